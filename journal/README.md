@@ -159,6 +159,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
 - [A bank let water out of a valley that enters the terrain](bug-banks-opened-valleys-that-enter.md)
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
+- [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
 - [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
 - [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
 - [Three kinds of cut-out building still let water out](bug-buildings-that-let-water-out.md)

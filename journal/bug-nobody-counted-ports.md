@@ -5,7 +5,7 @@ ports and waited for the rest, so nothing was copied and a new run failed.
 
 **Cause.** The queue counts cores. Keepers and repairs take none, but a port each.
 
-**Fix.** Agents say how many ports they have, and a run or a repair starts only if its processes fit the sum. Keepers leave the smallest machine's ports free. A repair that
+**The first fix.** Agents say how many ports they have, and a run or a repair starts only if its processes fit the sum. Keepers leave the smallest machine's ports free. A repair that
 finds no port gives its own back after 5 s.
 
 Asking for three ports a core would have mended only the first case, and giving up at once only the second, by luck: four repairs fail together as easily as they start together.
@@ -15,7 +15,9 @@ watched 120 later ones take each two that came free. On unequal machines, leavin
 
 A third tester then found a hopeless repair that held its ports while a run waited on an idle cluster. Such a repair now gives way. That tester also found small repairs waiting behind a wide one, which they no longer do.
 
-**Open.** A repair of five processes with exactly five ports free did not end in five of six runs of a test. By the processes and folders that were left, a lost machine's node had taken the last port of a machine, so the node
-whose folder is there could not list it. What is left to try: start a machine's own nodes first. `known_issue_a_repair_starts_the_nodes_whose_folders_a_machine_has_before_newcomers` shows that order, and not the stall.
+A repair of five processes with exactly five ports free did not end in five of six runs of a test. A lost machine's node had taken the last port of a machine, so the node
+whose folder was there could not list it.
+
+**All this counting is gone.** A node that finds no port now [shares its agent's](bug-a-backlog-blocked-a-repair.md).
 
 **Tests.** They are in crates/cli/tests/standing/ports.rs.

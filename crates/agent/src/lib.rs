@@ -38,6 +38,7 @@ use ledgerline_raft::Group;
 use ledgerline_registry::{Profile, Registry, machine_id};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{self, Dialer, Link, Service};
+use ledgerline_wire::node::Switchboard;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -67,7 +68,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where other machines reach the agent.
     pub advertise: SocketAddr,
-    /// The ports for its nodes, if not any free one.
+    /// The ports for its nodes, if not any free one. Nodes that find none of them free share the agent's.
     pub node_ports: Option<RangeInclusive<u16>>,
     /// Other agents, each a `host:port`.
     pub join: Vec<String>,
@@ -126,7 +127,6 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
             size,
             boot: u64::from_le_bytes(random()),
             release: Some(ledgerline_results::RELEASE.into()),
-            ports: config.node_ports.as_ref().map(|ports| ports.len() as u32),
         },
         store: Store::open(dir.join(folder::STORE), address, dialer.clone())?,
         dialer,
@@ -136,11 +136,13 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         revoked: Revocations::default(),
         config: Config { dir, ..config },
     });
-    let runs = Runs::new(agent.clone(), hosting)?;
+    let switchboard = Switchboard::default();
+    let runs = Runs::new(agent.clone(), hosting, switchboard.clone())?;
     log(format_args!("{} listens on {}, and is reached at {address}", agent.config.name, agent.config.listen));
     let server = agent.clone();
+    let serve = move |service, link| server.clone().serve(service, link);
     let result = tokio::select! {
-        result = link::serve(listener, &agent.config.credentials, move |service, link| server.clone().serve(service, link)) => Ok(result?),
+        result = link::serve_with_nodes(listener, &agent.config.credentials, switchboard, serve) => Ok(result?),
         result = agent.take_part(&runs) => result,
         never = runs.guard_disk() => never,
         never = scrub::for_ever(&agent) => never,

@@ -17,9 +17,10 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
 use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
-use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Preparing, Setup, Unready};
+use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Ports, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
 use ledgerline_registry::session::{Answer, Ask, Keep, Opening, Presence, Up};
+use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -81,10 +82,11 @@ struct Hosted {
 }
 
 impl Runs {
-    pub fn new(agent: Arc<Agent>, hosting: Handle) -> io::Result<Arc<Self>> {
+    pub fn new(agent: Arc<Agent>, hosting: Handle, switchboard: Switchboard) -> io::Result<Arc<Self>> {
         let _hosting = hosting.enter();
         let config = &agent.config;
-        let machine = Arc::new(Machine::new(config.listen.ip(), config.advertise.ip(), config.node_ports.clone())?);
+        let ports = config.node_ports.clone().map(|range| Ports { range, agent: config.advertise.port(), switchboard });
+        let machine = Arc::new(Machine::new(config.listen.ip(), config.advertise.ip(), ports)?);
         Ok(Arc::new(Self { agent, machine, hosting: hosting.clone(), state: Mutex::default() }))
     }
 

@@ -46,7 +46,7 @@ pub struct Args {
     /// Where other machines reach this one [default: --listen, or this machine's address on the way to --join]
     #[arg(long, value_name = "HOST[:PORT]")]
     advertise: Option<String>,
-    /// The ports for nodes, one each [default: any free port]
+    /// The ports for nodes, one each. Further nodes share the agent's [default: any free port]
     #[arg(long, value_name = "FIRST-LAST", value_parser = ports)]
     node_ports: Option<RangeInclusive<u16>>,
     /// The cores to offer to runs [default: all]

@@ -259,7 +259,7 @@ impl Coordinator {
     /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
     pub fn view(&self, now: Time) -> View {
         let Self { run, stall, saves, partition, .. } = self;
-        let stalled = stall.reason(run, &self.search, partition).or_else(|| self.failures.reason());
+        let stalled = stall.reason(run, &self.search, partition);
         let mut view = view::of(run, saves, stall, &self.collection, stalled);
         view.run_seconds = self.collection.ran_for(run, now).unwrap_or_default().as_secs_f64();
         if run.outcome() != Some(&Outcome::Complete) {
@@ -405,7 +405,6 @@ impl Coordinator {
         if !run.nodes.all_up() {
             return;
         }
-        self.failures.all_up();
         if none_started && !self.search.choose_save(run) {
             return;
         }
@@ -600,10 +599,6 @@ impl Coordinator {
             Report::Broken(error) => {
                 self.search.node_broken(run, node);
                 self.failures.broken(run, node, &error);
-            }
-            Report::NoPort(error) => {
-                self.search.node_broken(run, node);
-                self.failures.no_port(run, node, &error);
             }
             Report::Spoilt(error) => run.fail(error),
             Report::NotDeterministic(error) => Failures::not_deterministic(run, error),

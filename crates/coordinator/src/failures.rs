@@ -12,8 +12,6 @@ use crate::{Cause, Outcome};
 
 /// The pause before a node's third restart in a row without progress. It doubles with each further one.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
-/// The pause before a node that found no free port tries another machine.
-const PORT_PAUSE: Duration = Duration::from_secs(1);
 /// A process that exits of its own accord will do so again, so it uses up its restarts sooner, and without pauses.
 const WEIGHT_OF_AN_EXIT: u32 = 3;
 
@@ -27,8 +25,6 @@ pub(crate) struct Failures {
     broken_since: Option<Time>,
     /// How the node that ended last did so, and its last line of output, if it had any.
     last_exit: Option<(String, String)>,
-    /// Since when some node has found no free port, and what its machine last said.
-    no_port: Option<(Time, String)>,
 }
 
 impl Failures {
@@ -110,34 +106,6 @@ impl Failures {
             run.avoid_machine_of(node);
             run.restart(node, Destination::Elsewhere);
         }
-    }
-
-    /// The node's machine has no free port. That is no fault of the node's, so it goes round the machines until one has.
-    pub fn no_port(&mut self, run: &mut Run, node: NodeId, error: &str) {
-        let why = format!("{} can't start: {error}", run.describe(node));
-        let since = self.no_port.take().map(|(since, _)| since).unwrap_or_else(|| {
-            run.log(format!("stalled: {why}"));
-            run.now()
-        });
-        // A repair must not keep the ports that it has from a run, which may be waiting for them.
-        let limit = if run.repairs { run.config.patience } else { run.config.stall_timeout };
-        if run.now() >= since + limit {
-            return run.fail(format!("gave up after {} s: {why}", limit.as_secs_f64()));
-        }
-        self.no_port = Some((since, why));
-        run.avoid_machine_of(node);
-        run.restart(node, Destination::Elsewhere);
-        let later = run.now() + PORT_PAUSE;
-        run.to_spawn.entry(node).and_modify(|(_, not_before)| *not_before = later);
-    }
-
-    pub fn all_up(&mut self) {
-        self.no_port = None;
-    }
-
-    /// Why the run is stalled, if a node can't start.
-    pub fn reason(&self) -> Option<String> {
-        self.no_port.as_ref().map(|(_, why)| why.clone())
     }
 
     /// An owner no longer holds a version that a replay needs.

@@ -26,7 +26,8 @@ use crate::{Incarnation, NodeId, Position, SaveId, TileId};
 pub const NODE_ENV: &str = "LEDGERLINE_NODE";
 /// The descriptor of a node's Unix stream socket to its agent.
 pub const CONTROL_FD: i32 = 3;
-/// The descriptor of the TCP listener that the agent has bound for the node.
+/// The descriptor of the TCP listener that the agent has bound for the node, or of a Unix socket over which the agent
+/// hands it connections.
 pub const LISTENER_FD: i32 = 4;
 /// In a node's folder: if a kernel kills the process, one line with the task's number, a space and the kernel's name.
 pub const CRASH_FILE: &str = "crash";
@@ -397,8 +398,6 @@ pub enum Report {
     },
     /// The node can't go on, but a restart may help: a full or damaged disk, say. It exits.
     Broken(String),
-    /// Its host could not start it, since all its machine's ports for nodes are in use.
-    NoPort(String),
     /// The names of the first tiles that it has declared after more reads than fit in [`Report::FirstReads`]. All nodes'
     /// together have at most as many bytes. It comes before a save that has them.
     LateTiles(Vec<String>),

@@ -34,7 +34,7 @@ use tokio::task::JoinHandle;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
-pub use process::{Machine, raise_descriptor_limit};
+pub use process::{Machine, Ports, raise_descriptor_limit};
 pub use reread::{Reread, reread};
 pub use strays::end_strays;
 pub use supervisor::{SUPERVISOR, Supervised, supervise};

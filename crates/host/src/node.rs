@@ -14,6 +14,7 @@ use ledgerline_coordinator::{Instance, Process};
 use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, Order, PART_FILE, Report, SPILL_FILE, TASKS_GO_ON};
 use ledgerline_files::about;
 use ledgerline_wire::frame;
+use ledgerline_wire::node::{Identity, Line};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf, pipe};
@@ -53,6 +54,7 @@ pub(super) struct Node {
 struct Started {
     process: Supervised,
     control: UnixStream,
+    line: Option<Arc<Line>>,
     /// Its standard error, and its standard output unless that is `shown`.
     output: pipe::Receiver,
     /// Node 0's standard output, which is shown as the run's.
@@ -70,10 +72,10 @@ impl Node {
         let log = NodeLog::new(&self.setup.logs, self.instance.node, self.setup.nodes);
         match self.start().await {
             Ok(started) => log.write_until(self.watch(started, orders, killed, &log)).await,
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
-                (self.sink)(Event::Report(self.instance, Report::NoPort(error.to_string())));
-            }
-            Err(error) if is_disk_trouble(&error) || error.kind() == io::ErrorKind::ResourceBusy => {
+            Err(error)
+                if is_disk_trouble(&error)
+                    || matches!(error.kind(), io::ErrorKind::ResourceBusy | io::ErrorKind::AddrInUse) =>
+            {
                 (self.sink)(Event::Report(self.instance, Report::Broken(error.to_string())));
             }
             Err(error) => self.exited(false, format!("could not be started: {error}")),
@@ -96,7 +98,7 @@ impl Node {
         let lock = disk::lock(&self.dir, DEATH).await?.ok_or_else(busy)?;
         // An earlier part may be linked into the machine's store of files, and must not be written over.
         let _ = [CRASH_FILE, PART_FILE].map(|name| fs::remove_file(self.dir.join(name)));
-        let (listener, address) = self.machine.bind()?;
+        let (listener, address, line) = self.machine.bind(Identity::from(&self.launch(None)))?;
         let (control, theirs) = std::os::unix::net::UnixStream::pair()?;
         control.set_nonblocking(true)?;
         let control = UnixStream::from_std(control)?;
@@ -104,7 +106,7 @@ impl Node {
         // Every node runs the same program and prints the same things, so only node 0's output is shown.
         let (shown, stdout) = (self.instance.node == 0).then(output_pipe).transpose()?.unzip();
         let stdio = [stdout.map_or_else(|| stderr.try_clone(), Ok)?.into(), stderr.into()];
-        let descriptors = Descriptors { control: theirs.into(), listener: listener.into(), lock: lock.into() };
+        let descriptors = Descriptors { control: theirs.into(), listener, lock: lock.into() };
         let mut exec = self.setup.exec.clone();
         exec.env.push((NODE_ENV.into(), "1".into()));
         let process = Supervised::start_with(&self.machine, exec, stdio, Some(descriptors)).await;
@@ -115,7 +117,7 @@ impl Node {
         let software_of_folder = if software.is_empty() { Vec::new() } else { software::of_folder(&dir).await };
         let new_software = Some(software.clone()).filter(|software| *software != software_of_folder);
         (self.sink)(Event::Spawned(Process { instance, address, pid, dir, software, software_of_folder }));
-        Ok(Started { process, control, output, shown, new_software })
+        Ok(Started { process, control, line, output, shown, new_software })
     }
 
     /// Relays messages and output until the process is dead, and says how it ended.
@@ -126,7 +128,7 @@ impl Node {
         killed: impl Future,
         log: &NodeLog,
     ) {
-        let Started { mut process, mut control, output, shown, new_software } = started;
+        let Started { mut process, mut control, line: _line, output, shown, new_software } = started;
         let (reader, writer) = control.split();
         let (liveness, dead, pid) = (Liveness::default(), AtomicBool::new(false), process.pid);
         let pipe = shown.as_ref().and_then(|pipe| rustix::fs::fstat(pipe).ok());
@@ -322,7 +324,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,
         Report::Ready | Report::Status(_) | Report::Readout(_) | Report::Names(_) | Report::Gone { .. } => false,
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
-        Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) | Report::NoPort(_) => false,
+        Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
         Report::Spoilt(_) | Report::Unchecked | Report::LateTiles(_) => false,
     }

@@ -3,10 +3,12 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
+use ledgerline_wire::node::{Identity, Line, Switchboard};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 use socket2::{Domain, Socket, Type};
 use tokio::process::{Child, Command};
@@ -19,11 +21,21 @@ const BACKLOG: i32 = 4096;
 
 type Request = (Command, oneshot::Sender<io::Result<Child>>);
 
+/// The only ports at which a machine's nodes may be dialled.
+pub struct Ports {
+    /// Each node takes one of these, while any is free.
+    pub range: RangeInclusive<u16>,
+    /// The others share the agent's, so no node ever waits for a port.
+    pub agent: u16,
+    /// What hands them their connections.
+    pub switchboard: Switchboard,
+}
+
 /// A machine's means of starting nodes: its addresses, and the thread that is their parent.
 pub struct Machine {
     listen: IpAddr,
     advertise: IpAddr,
-    ports: Option<RangeInclusive<u16>>,
+    ports: Option<Ports>,
     next_port: AtomicU32,
     parent: mpsc::Sender<Request>,
     pub(super) starting: Semaphore,
@@ -32,7 +44,7 @@ pub struct Machine {
 impl Machine {
     /// Nodes will listen on `listen`, on one of `ports` or else any free port, and be dialled at `advertise`.
     /// Must be called within a Tokio runtime.
-    pub fn new(listen: IpAddr, advertise: IpAddr, ports: Option<RangeInclusive<u16>>) -> io::Result<Self> {
+    pub fn new(listen: IpAddr, advertise: IpAddr, ports: Option<Ports>) -> io::Result<Self> {
         let (parent, requests) = mpsc::channel::<Request>();
         let runtime = tokio::runtime::Handle::current();
         // The death signal is tied to the thread that forked, so a pool thread, which ends when idle, won't do.
@@ -59,27 +71,32 @@ impl Machine {
         Self::new(Ipv4Addr::LOCALHOST.into(), Ipv4Addr::LOCALHOST.into(), None)
     }
 
-    /// Binds a node's listener, and says where its peers reach it.
-    pub(super) fn bind(&self) -> io::Result<(TcpListener, SocketAddr)> {
+    /// Makes a node's listener, and says where its peers reach it. A line must be kept for as long as the node lives.
+    pub(super) fn bind(&self, node: Identity) -> io::Result<(OwnedFd, SocketAddr, Option<Arc<Line>>)> {
         let listener = match &self.ports {
             None => self.listen_on(0)?,
-            Some(ports) => self.listen_within(ports)?,
+            Some(ports) => match self.listen_within(&ports.range)? {
+                Some(listener) => listener,
+                None => {
+                    let (line, listener) = ports.switchboard.add(node)?;
+                    return Ok((listener, SocketAddr::new(self.advertise, ports.agent), Some(line)));
+                }
+            },
         };
         let port = listener.local_addr()?.port();
-        Ok((listener, SocketAddr::new(self.advertise, port)))
+        Ok((listener.into(), SocketAddr::new(self.advertise, port), None))
     }
 
-    fn listen_within(&self, ports: &RangeInclusive<u16>) -> io::Result<TcpListener> {
+    fn listen_within(&self, ports: &RangeInclusive<u16>) -> io::Result<Option<TcpListener>> {
         let count = ports.len() as u32;
         for _ in 0..count {
             let offset = self.next_port.fetch_add(1, Ordering::Relaxed) % count;
             match self.listen_on(ports.start() + offset as u16) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
-                result => return result,
+                result => return result.map(Some),
             }
         }
-        let why = format!("ports {}-{} are all in use: widen --node-ports", ports.start(), ports.end());
-        Err(io::Error::new(io::ErrorKind::AddrInUse, why))
+        Ok(None)
     }
 
     fn listen_on(&self, port: u16) -> io::Result<TcpListener> {

@@ -4,8 +4,7 @@
 //! the program ends, the host asks, or the host dies, it kills them all. It then ends as the program did. It also holds
 //! the lock of a node's folder, which no descendant ever has, until the last of them is gone, however long that takes.
 
-use std::io::{self, IoSlice, IoSliceMut, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -14,12 +13,10 @@ use std::time::{Duration, Instant};
 
 use command_fds::{CommandFdExt, FdMapping};
 use ledgerline_core::control::{CONTROL_FD, LISTENER_FD};
-use ledgerline_wire::frame;
+use ledgerline_wire::{descriptors, frame};
 use nix::sys::signal::{SigSet, Signal as Awaited};
 use rustix::io::Errno;
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
-};
+use rustix::net::RecvFlags;
 use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
 use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
@@ -128,20 +125,12 @@ impl Drop for Supervised {
 }
 
 fn send_descriptors(to: &UnixStream, node: Option<Descriptors>) -> io::Result<()> {
-    let descriptors = Vec::from_iter(node.iter().flat_map(|it| [&it.control, &it.listener, &it.lock]).map(AsFd::as_fd));
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
-    let mut message = SendAncillaryBuffer::new(&mut space);
-    message.push(SendAncillaryMessage::ScmRights(&descriptors));
-    rustix::net::sendmsg(to, &[IoSlice::new(&[0])], &mut message, SendFlags::NOSIGNAL)?;
-    Ok(())
+    let three = node.iter().flat_map(|it| [&it.control, &it.listener, &it.lock]);
+    descriptors::send(to, &Vec::from_iter(three.map(AsFd::as_fd)))
 }
 
 fn receive_descriptors(from: &UnixStream) -> io::Result<Option<Descriptors>> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
-    let mut message = RecvAncillaryBuffer::new(&mut space);
-    rustix::net::recvmsg(from, &mut [IoSliceMut::new(&mut [0])], &mut message, RecvFlags::CMSG_CLOEXEC)?;
-    let Some(RecvAncillaryMessage::ScmRights(descriptors)) = message.drain().next() else { return Ok(None) };
-    let three = <[OwnedFd; 3]>::try_from(Vec::from_iter(descriptors));
+    let three = <[OwnedFd; 3]>::try_from(descriptors::receive(from)?);
     Ok(three.ok().map(|[control, listener, lock]| Descriptors { control, listener, lock }))
 }
 

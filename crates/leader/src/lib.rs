@@ -13,7 +13,6 @@ mod gate;
 mod losses;
 mod machines;
 mod names;
-mod ports;
 mod proof;
 mod reach;
 mod repair;
@@ -114,7 +113,6 @@ struct Live {
     proofs: HashMap<RunId, Proof>,
     spared: Spared,
     queue: Queue,
-    kept_ports: ports::KeptPorts,
     load: Load,
 }
 

@@ -135,9 +135,7 @@ impl Leader {
         let (mut busy, mut stalled) = (0, 0);
         for (id, active) in live.runs.iter().filter(|(_, active)| active.repairs) {
             *(if active.view.state == State::Stalled { &mut stalled } else { &mut busy }) += 1;
-            let is_in_the_way = active.view.state == State::Stalled && live.kept_ports.for_start.is_some();
-            if is_in_the_way || !registry.runs.contains_key(id) || live.repairs.tries.get(id).is_some_and(Tries::is_due)
-            {
+            if !registry.runs.contains_key(id) || live.repairs.tries.get(id).is_some_and(Tries::is_due) {
                 active.tell(Input::Cancel);
             }
         }
@@ -159,16 +157,9 @@ impl Leader {
         // Each leader takes another order, so that leaders who don't last still come round to every save.
         due.sort_by_cached_key(|&(need, id, _)| (need, scramble(scramble(self.fencing_token) ^ id)));
         let has_machines = live.working(registry).count() >= COPIES;
-        live.kept_ports.for_repair = None;
         for (need, id, record) in due.into_iter().filter(|_| has_machines) {
             let most_stalled = if need < Need::Doubtful { MOST_STALLED } else { MOST_STALLED / 2 };
-            let gives_way = need >= Need::Doubtful && live.kept_ports.for_start.is_some();
-            if gives_way || busy >= need.waits_from() || stalled >= most_stalled {
-                continue;
-            } else if !live.has_ports_for_repair(registry, id) {
-                // A hopeless repair, or a mere check, holds up no run.
-                live.kept_ports.for_repair = live.kept_ports.for_repair.or((need < Need::Doubtful).then_some(id));
-            } else {
+            if busy < need.waits_from() && stalled < most_stalled {
                 busy += 1;
                 log(format_args!("copying the saves of run {id}, which is not under way"));
                 live.repairs.tries.entry(id).or_default().wait(TIME_LIMIT);

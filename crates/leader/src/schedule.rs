@@ -100,8 +100,6 @@ impl Live {
     pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
         if let Some(why) = self.why_too_large(registry, id, run) {
             return why;
-        } else if !self.has_ports_for_start(registry, id, &[]) {
-            return "too few of the machines' --node-ports are free".into();
         }
         match self.queue.kept_for() {
             Some(head) if head == id => "cores are being kept free for it".into(),
@@ -143,8 +141,7 @@ impl Leader {
                     last_served: registry.last_served.clone(),
                     now: self.began.elapsed(),
                 };
-                let mut starts = live.queue.decide(&situation);
-                live.fit_to_ports(registry, &mut starts);
+                let starts = live.queue.decide(&situation);
                 if situation.waiting.is_empty() || !starts.is_empty() {
                     last_change = Instant::now();
                 }

@@ -6,7 +6,6 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::TcpListener;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -128,10 +127,10 @@ impl Pump {
 
 impl Process {
     /// Accepts connections for as long as the process lives.
-    pub fn listen(&'static self, listener: TcpListener) {
+    pub fn listen(&'static self, listener: wire::Listener) {
         let mut door = wire::Door::default();
-        for socket in listener.incoming() {
-            let socket = socket.and_then(|socket| Ok((door.admit(&socket)?, socket)));
+        loop {
+            let socket = listener.accept().and_then(|socket| Ok((door.admit(&socket)?, socket)));
             let greet = move |(waiting, socket)| match wire::accept(&Identity::from(&self.launch), socket, waiting) {
                 Ok((hello, stream)) if hello.purpose == Purpose::Saves => self.serve(hello, stream),
                 Ok((Hello { node, incarnation, .. }, stream)) => {

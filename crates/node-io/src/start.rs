@@ -1,7 +1,6 @@
 //! How a process becomes a node: its descriptors, its disk and its threads.
 
 use std::io;
-use std::net::TcpListener;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
@@ -39,12 +38,12 @@ pub fn join() -> Option<(Walk, Program, Courier)> {
         exit(1)
     });
     crash::note_crashes_in(launch.dir.join(CRASH_FILE));
-    Some(start(launch, control, listener.into()))
+    Some(start(launch, control, listener))
 }
 
 /// Starts a node's threads, and returns once its agent has said where its walk begins. The process ends when the agent
 /// closes `control`, or the node fails.
-pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Walk, Program, Courier) {
+pub fn start(launch: Launch, control: UnixStream, listener: OwnedFd) -> (Walk, Program, Courier) {
     let agent: &'static Agent = Box::leak(Box::new(Agent::new(control).unwrap_or_else(|error| {
         eprintln!("error: the node can't start: {error}");
         exit(1)
@@ -53,7 +52,7 @@ pub fn start(launch: Launch, control: UnixStream, listener: TcpListener) -> (Wal
         .unwrap_or_else(|error| agent.exit_with(Report::Broken(format!("the node can't start: {error}"))));
     let process: &'static Process = Box::leak(Box::new(process));
     process.spawn("control", SMALL_STACK, || process.control());
-    process.spawn("listen", SMALL_STACK, || process.listen(listener));
+    process.spawn("listen", SMALL_STACK, || process.listen(listener.into()));
     process.take_turns(&mut None);
     let (walk, walker) = process.lock().node.begin_walk();
     printing::flush_each_line();

@@ -89,9 +89,6 @@ pub struct Profile {
     /// Its agent's release. The first release stored none.
     #[serde(default)]
     pub release: Option<String>,
-    /// How many ports it has for nodes, unless they may take any.
-    #[serde(default)]
-    pub ports: Option<u32>,
 }
 
 /// A machine that has joined the cluster.

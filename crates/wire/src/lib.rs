@@ -4,6 +4,7 @@
 
 #[cfg(feature = "agent")]
 pub mod credentials;
+pub mod descriptors;
 pub mod frame;
 #[cfg(feature = "agent")]
 pub mod link;

@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credentials, Role};
+use crate::node::Switchboard;
 use crate::unproved::Unproved;
 use crate::{frame, socket, tls};
 
@@ -171,11 +172,25 @@ where
     H: Fn(Service, Link) -> F + Send + Sync + 'static,
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
+    serve_with_nodes(listener, credentials, Switchboard::default(), handle).await
+}
+
+/// The same on a port that `nodes` share.
+pub async fn serve_with_nodes<H, F>(
+    listener: TcpListener,
+    credentials: &Credentials,
+    nodes: Switchboard,
+    handle: H,
+) -> io::Result<()>
+where
+    H: Fn(Service, Link) -> F + Send + Sync + 'static,
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
     // A whole cluster may dial at once, and a dial that finds the queue full waits a second. The kernel caps this.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     let mut config = credentials.server_config()?;
     config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec(), b"http/1.1".to_vec()];
-    let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), handle));
+    let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), nodes, handle));
     let (mut connections, mut unproved) = (JoinSet::new(), Unproved::new(1));
     // One more than the limit, for the connection that takes another's place. The next waits until that has closed.
     let places = Arc::new(Semaphore::new(unproved.limit + 1));
@@ -190,18 +205,21 @@ where
         let (shared, (end, crowded_out)) = (shared.clone(), oneshot::channel::<()>());
         drop(unproved.admit(from.ip(), end, |end| !end.is_closed()));
         connections.spawn(async move {
-            let (acceptor, handle) = &*shared;
-            let (service, link) = tokio::select! {
-                admitted = within(ACCEPT_TIMEOUT, admit(acceptor, socket)) => admitted?,
+            let (acceptor, nodes, handle) = &*shared;
+            let admitted = tokio::select! {
+                admitted = within(ACCEPT_TIMEOUT, admit(acceptor, nodes, socket)) => admitted?,
                 _ = crowded_out => return Ok(()),
             };
             drop(place);
+            let Some((service, link)) = admitted else { return Ok(()) };
             handle(service, link).await
         });
     }
 }
 
-async fn admit(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<(Service, Link)> {
+/// Gives `None` for a connection that has gone to one of the `nodes`.
+async fn admit(acceptor: &TlsAcceptor, nodes: &Switchboard, socket: TcpStream) -> io::Result<Option<(Service, Link)>> {
+    let Some(socket) = nodes.put_through(socket).await? else { return Ok(None) };
     let mut link = Link::new(acceptor.accept(buffered(socket)?).await?.into())?;
     match link.protocol() {
         Some(ALPN) => {}
@@ -210,13 +228,13 @@ async fn admit(acceptor: &TlsAcceptor, socket: TcpStream) -> io::Result<(Service
             link.send_to_any_release(&Err::<(), _>(another_release(RELEASE))).await?;
             return Err(refusal("the peer is of another release"));
         }
-        _ => return Ok((Service::Http, link)),
+        _ => return Ok(Some((Service::Http, link))),
     }
     let service: Service = link.recv(OPENING_FRAME_LIMIT).await?;
     let verdict = service.admits(&link.peer);
     link.send(&verdict).await?;
     verdict.map_err(|why| refusal(&why))?;
-    Ok((service, link))
+    Ok(Some((service, link)))
 }
 
 fn another_release(cluster: &str) -> String {

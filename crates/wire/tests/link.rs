@@ -125,3 +125,42 @@ fn a_mailed_file_loads_and_a_cut_or_mixed_one_does_not() {
     assert!(Credentials::from_pem(&modeler[..key_at(&modeler) + 60]).is_err());
     assert!(Credentials::from_pem([&machine[..key_at(&machine)], &modeler[key_at(&modeler)..]].concat()).is_err());
 }
+
+/// Two runs have a node of the same numbers. Their peers dial before either accepts.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_share_an_agents_port_get_their_own_connections() {
+    use std::io::{Read, Write};
+
+    use ledgerline_core::control::Peer;
+    use ledgerline_wire::node::{self, Door, Identity, Listener, Purpose, Switchboard};
+
+    const PEERS: u16 = 100;
+    let machine = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
+    let (port, nodes) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Switchboard::default());
+    let (address, dialer) = (port.local_addr().unwrap(), Dialer::new(&machine).unwrap());
+    let identity = |run: u8, node| Identity { secret: [run; 32], epoch: 1, node, incarnation: 0 };
+    let added = [1, 2].map(|run| (run, nodes.add(identity(run, 0)).unwrap()));
+    tokio::spawn(async move { link::serve_with_nodes(port, &machine, nodes, |_, _| async { Ok(()) }).await });
+    let dial = move |run, node| {
+        tokio::task::spawn_blocking(move || {
+            let peer = Peer { node: 0, incarnation: 0, address };
+            let mut answer = [0];
+            node::dial(&identity(run, node), peer, Purpose::Tiles)?.read_exact(&mut answer).map(|()| answer[0])
+        })
+    };
+    let dials = Vec::from_iter([1, 2].into_iter().flat_map(|run| (1..=PEERS).map(move |node| (run, dial(run, node)))));
+    assert!(dial(3, 1).await.unwrap().is_err());
+    dialer.dial(address, Service::Client).await.unwrap();
+    for (run, (line, listener)) in added {
+        std::thread::spawn(move || {
+            let (_line, listener, mut door) = (line, Listener::from(listener), Door::default());
+            for socket in (0..PEERS).map(|_| listener.accept().unwrap()) {
+                let waiting = door.admit(&socket).unwrap();
+                node::accept(&identity(run, 0), socket, waiting).unwrap().1.write_all(&[run]).unwrap();
+            }
+        });
+    }
+    for (run, dial) in dials {
+        assert_eq!(dial.await.unwrap().unwrap(), run);
+    }
+}

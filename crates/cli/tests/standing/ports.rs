@@ -1,23 +1,28 @@
 //! Machines with only a few ports for nodes.
 
+use std::net::{SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 
 use ledgerline_wire::Reserved;
 
-use crate::repair::until_logged;
-use crate::resume::until;
+use crate::repair::{destroy, until_logged};
+use crate::resume::{finish, start, until};
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, wait_for};
+use crate::support::{List, Node, Scene, Status, wait_for};
 
 /// Machines with these many ports, and half as many cores.
 fn with_ports<'a>(scene: &'a Scene, counts: &[u16]) -> (StandIn<'a>, Vec<Reserved>) {
+    with_ports_and_cores(scene, counts, |ports| ports / 2)
+}
+
+fn with_ports_and_cores<'a>(scene: &'a Scene, counts: &[u16], cores: fn(u16) -> u16) -> (StandIn<'a>, Vec<Reserved>) {
     let all: u16 = counts.iter().sum();
     let reserve =
         |first: u16| (first..first + all).map(|port| Reserved::new(([127, 0, 0, 1], port).into()).ok()).collect();
     let ports: Vec<Reserved> = (7000..9000).step_by(all.into()).find_map(reserve).unwrap();
     let (mut cluster, mut first) = (StandIn::founding(scene, counts.len(), ""), ports[0].address.port());
     for (machine, count) in counts.iter().enumerate() {
-        let words = [format!("--node-ports={first}-{}", first + count - 1), format!("--cores={}", count / 2)];
+        let words = [format!("--node-ports={first}-{}", first + count - 1), format!("--cores={}", cores(*count))];
         cluster.machines[machine].command.extend(words);
         cluster.restart(machine);
         first += count;
@@ -27,20 +32,54 @@ fn with_ports<'a>(scene: &'a Scene, counts: &[u16]) -> (StandIn<'a>, Vec<Reserve
 }
 
 #[test]
-fn a_run_whose_copies_would_find_no_port_waits_in_the_queue() {
+fn runs_whose_copies_find_no_port_do_not_wait() {
     let (scene, list) = (Scene::new(), List::ring(1, 64, 1000));
     let (cluster, _ports) = with_ports(&scene, &[4; 3]);
     scene.model("model", &list, 10, "");
     (0..6).for_each(|_| _ = cluster.json("ana", "submit --nodes 1 --copies 3 --save-every 0.2 ./model"));
-    (1..=2).for_each(|run| _ = until(&cluster, run, |now| now.tasks_saved >= 10));
-    let last = cluster.json("ana", "ps 6 --json");
-    assert!(last["waiting"].as_str().is_some_and(|why| why.contains("ports")), "{last}");
+    (1..=6).for_each(|run| _ = until(&cluster, run, |now| now.tasks_saved >= 10 && now.short_of_copies == 0));
     std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
     (1..=6).for_each(|run| _ = cluster.ask("ana", &format!("wait {run} --out out")).right(&list));
 }
 
 #[test]
-fn repairs_that_do_not_fit_the_ports_together_take_turns() {
+fn nodes_that_find_no_port_are_reached_at_their_agents() {
+    let scene = Scene::new();
+    let (cluster, ports) = with_ports_and_cores(&scene, &[2; 3], |ports| ports);
+    let (list, _) = start(&scene, &cluster, "--nodes 6 --stall-timeout 30");
+    cluster.kill(&[(cluster.leader() + 1) % 3]);
+    let is_back = |now: &Status| now.recoveries > 0 && now.short_of_copies == 0;
+    let now = until(&cluster, 1, |now| is_back(now) || now.state == "failed");
+    assert_eq!(now.state, "running");
+    let count = |among: &[SocketAddr]| {
+        now.nodes.iter().filter(|node| among.contains(&node.address.as_ref().unwrap().parse().unwrap())).count()
+    };
+    assert_eq!(count(&Vec::from_iter(ports.iter().map(|port| port.address))), 4);
+    assert_eq!(count(&Vec::from_iter(cluster.machines.iter().map(|machine| machine.address))), 2);
+    scene.release();
+    cluster.ask("ana", "wait 1 --out out").right(&list);
+}
+
+#[test]
+fn a_save_is_copied_and_resumed_though_another_program_has_all_the_ports() {
+    let scene = Scene::new();
+    let (mut cluster, ports) = with_ports(&scene, &[4; 5]);
+    let (list, saved) = start(&scene, &cluster, "--nodes 2");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let take = |port: &Reserved| wait_for("a port", || TcpListener::bind(port.address).ok());
+    let _taken = Vec::from_iter(ports.iter().map(take));
+    let machine_of = |node: &Node| cluster.machines.iter().position(|it| node.machine.as_ref() == Some(&it.name));
+    let holders = Vec::from_iter(saved.nodes.iter().flat_map(machine_of));
+    destroy(&cluster, holders[0]);
+    let has_ended = |log: &String| log.contains("run 1 are copied") || log.contains("gave up copying");
+    let log = wait_for("the repair's end", || Some(cluster.logged()).filter(has_ended));
+    assert!(log.contains("the saves of run 1 are copied"), "{log}");
+    destroy(&cluster, holders[1]);
+    finish(&scene, &cluster, &list);
+}
+
+#[test]
+fn repairs_that_do_not_fit_the_ports_together_all_end() {
     let (scene, list) = (Scene::new(), List::ring(6, 64, 1000));
     let (mut cluster, _ports) = with_ports(&scene, &[4; 3]);
     scene.model("model", &list, 0, "");
@@ -63,7 +102,7 @@ fn hold_ports(scene: &Scene, cluster: &StandIn, runs: RangeInclusive<u64>) {
 }
 
 #[test]
-fn ports_that_come_free_are_kept_for_the_run_that_has_waited_for_them() {
+fn a_run_with_three_copies_is_not_starved_by_later_ones() {
     let (scene, list) = (Scene::new(), List::ring(1, 64, 5));
     let (cluster, _ports) = with_ports(&scene, &[4; 3]);
     hold_ports(&scene, &cluster, 1..=3);
@@ -76,7 +115,7 @@ fn ports_that_come_free_are_kept_for_the_run_that_has_waited_for_them() {
 }
 
 #[test]
-fn a_repair_takes_the_ports_that_runs_have_left_free() {
+fn a_repair_ends_beside_runs_that_hold_ports() {
     let scene = Scene::new();
     let (mut cluster, _ports) = with_ports(&scene, &[4; 3]);
     hold_ports(&scene, &cluster, 1..=1);
@@ -89,7 +128,7 @@ fn a_repair_takes_the_ports_that_runs_have_left_free() {
 }
 
 #[test]
-fn a_large_machines_ports_are_not_all_kept_free() {
+fn runs_of_one_node_start_on_unequal_machines() {
     let scene = Scene::new();
     let (cluster, _ports) = with_ports(&scene, &[16, 4]);
     hold_ports(&scene, &cluster, 1..=3);
@@ -97,7 +136,7 @@ fn a_large_machines_ports_are_not_all_kept_free() {
 }
 
 #[test]
-fn a_hopeless_repair_gives_its_ports_to_a_run() {
+fn a_hopeless_repair_holds_up_no_run() {
     let (scene, list) = (Scene::new(), List::ring(4, 64, 5));
     let (mut cluster, _ports) = with_ports(&scene, &[4; 5]);
     scene.model("old", &List::ring(10, 64, 1000), 100, "");
@@ -128,5 +167,22 @@ fn repairs_that_fit_do_not_wait_behind_a_wide_one() {
         }
     }
     cluster.kill(&[cluster.machines.iter().position(|it| machines[0].as_ref() == Some(&it.name)).unwrap()]);
+    until_logged(&mut cluster, "the saves of run 1 are copied");
+}
+
+#[test]
+fn a_wide_repair_neither_waits_for_a_run_nor_holds_one_up() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 5));
+    let (mut cluster, _ports) = with_ports_and_cores(&scene, &[5; 3], |_| 3);
+    scene.model("wide", &List::ring(9, 64, 1000), 20, "");
+    cluster.json("ana", "submit --nodes 9 --save-every 0.2 ./wide");
+    until(&cluster, 1, |now| now.tasks_saved > 0 && now.short_of_copies == 0);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    hold_ports(&scene, &cluster, 2..=2);
+    until(&cluster, 2, |now| now.state == "running");
+    cluster.kill(&[(cluster.leader() + 1) % 3]);
+    wait_for("the loss", || (cluster.count_machines("up") == 2).then_some(()));
+    scene.model("model", &list, u64::MAX, "");
+    cluster.ask("ana", "submit --nodes 2 --out out ./model").right(&list);
     until_logged(&mut cluster, "the saves of run 1 are copied");
 }

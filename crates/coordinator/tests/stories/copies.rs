@@ -306,23 +306,3 @@ fn a_repair_puts_copies_on_machines_without_cores_last() {
 fn known_issue_draining_all_machines_with_cores_leaves_a_save_only_on_those_without() {
     assert_ne!(repaired_beside(&[]), BTreeSet::from([Some(2), Some(3)]), "known issue");
 }
-
-/// The machine's agent gives out its ports in this order.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_repair_starts_the_nodes_whose_folders_a_machine_has_before_newcomers() {
-    let mut stage = on_a_cluster(3, 3, 2);
-    stage.save(5);
-    repair(&mut stage);
-    stage.actions.clear();
-    [spare(1), spare(2), Event::MachineLost(0)].into_iter().for_each(|event| stage.run.handle(stage.now, event));
-    stage.settle();
-    let spawned = |action: &Action| match *action {
-        Action::Spawn { machine, instance, .. } => Some((machine, instance.node)),
-        _ => None,
-    };
-    let spawns = Vec::from_iter(stage.actions.iter().filter_map(spawned));
-    let newcomer = spawns.iter().position(|&(_, node)| node == 0).unwrap();
-    let has_resident_first = spawns[..newcomer].iter().any(|&(machine, _)| machine == spawns[newcomer].0);
-    assert!(has_resident_first, "known issue: the newcomer may take the last port");
-}

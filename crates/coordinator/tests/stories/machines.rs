@@ -122,26 +122,6 @@ fn a_resumed_run_does_without_a_folder_in_which_no_node_can_start() {
 }
 
 #[test]
-fn a_node_that_finds_no_free_port_waits_for_one_until_the_stall_times_out() {
-    for returns in [true, false] {
-        let mut stage = Stage::new(3, 3, |_| {});
-        stage.save(5);
-        stage.refusals.extend([0, 1].map(|id| (id, Report::NoPort("ports 1-1 are all in use".into()))));
-        stage.happen(Event::MachineLost(2));
-        stage.wait(200);
-        assert_eq!(stage.view().state, State::Stalled);
-        if returns {
-            stage.happen(machine(2, &[2]));
-            stage.wait(200);
-            assert_eq!((stage.view().state, homes(&stage)), (State::Running, vec![0, 1, 2]));
-        } else {
-            stage.wait(200);
-            stage.assert_failed(1, &["node 2", "all in use"]);
-        }
-    }
-}
-
-#[test]
 fn a_node_gets_past_any_number_of_full_disks_to_one_with_room() {
     let mut stage = Stage::new(2, 2, |_| {});
     stage.save(5);

@@ -108,7 +108,7 @@ impl Node {
             }
         });
         thread::spawn(move || {
-            let (mut walk, mut program, _) = ledgerline_node_io::start(launch, its_end, listener);
+            let (mut walk, mut program, _) = ledgerline_node_io::start(launch, its_end, listener.into());
             to_make.into_iter().for_each(|calls: Calls| calls(&mut walk, &mut program));
         });
         let node = Self { dir, peer, control, reports, calls };

@@ -1,11 +1,35 @@
-//! Bounds the connections to a node's port that have yet to prove themselves.
+//! Where a node's connections come in, and the bound on those that have yet to prove themselves.
 
 use std::io;
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use socket2::{Domain, Socket};
+
+use crate::descriptors;
 use crate::unproved::Unproved;
+
+/// A node's own port, or a Unix socket over which its agent hands it connections.
+pub struct Listener(Socket);
+
+impl From<OwnedFd> for Listener {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket.into())
+    }
+}
+
+impl Listener {
+    /// Waits for the next connection.
+    pub fn accept(&self) -> io::Result<TcpStream> {
+        if self.0.domain()? == Domain::UNIX {
+            Ok(descriptors::receive(&self.0)?.pop().ok_or(io::ErrorKind::ConnectionAborted)?.into())
+        } else {
+            Ok(self.0.accept()?.0.into())
+        }
+    }
+}
 
 /// A listener's count of them.
 pub struct Door(Unproved<Weak<TcpStream>>);

@@ -14,6 +14,8 @@
 mod door;
 mod secure;
 mod stream;
+#[cfg(feature = "agent")]
+mod switchboard;
 #[cfg(test)]
 mod tests;
 
@@ -26,8 +28,10 @@ use ledgerline_core::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{frame, socket};
-pub use door::{Door, Waiting};
+pub use door::{Door, Listener, Waiting};
 pub use stream::Stream;
+#[cfg(feature = "agent")]
+pub use switchboard::{Line, Switchboard};
 
 /// How long a whole handshake may take, however slowly its bytes drip in.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -85,6 +89,19 @@ struct Greeting {
     nonce: Tag,
 }
 
+impl Greeting {
+    /// Fails unless it is from a peer of this node, and meant for it.
+    fn check_for(&self, identity: &Identity, tag: Tag) -> io::Result<()> {
+        if self.epoch != identity.epoch {
+            return Err(refusal("the peer belongs to another epoch of this run"));
+        }
+        if self.target != (identity.node, identity.incarnation) {
+            return Err(refusal("the peer wants another node, or another incarnation of this one"));
+        }
+        check(mac(identity, "greeting", self)?, tag)
+    }
+}
+
 /// Connects to `peer`. The stream is blocking, with no time-outs set.
 pub fn dial(identity: &Identity, peer: Peer, purpose: Purpose) -> io::Result<Stream> {
     let socket = socket::connect(peer.address, CONNECT_TIMEOUT)?;
@@ -121,13 +138,7 @@ fn greet(identity: &Identity, socket: TcpStream, peer: Peer, purpose: Purpose, e
 fn answer(identity: &Identity, socket: TcpStream, is_local: bool, timeout: Duration) -> io::Result<(Hello, Stream)> {
     let mut timed = Timed::start(&socket, timeout)?;
     let (greeting, tag): (Greeting, Tag) = frame::read(&mut timed, HANDSHAKE_FRAME_LIMIT)?;
-    check(mac(identity, "greeting", &greeting)?, tag)?;
-    if greeting.epoch != identity.epoch {
-        return Err(refusal("the peer belongs to another epoch of this run"));
-    }
-    if greeting.target != (identity.node, identity.incarnation) {
-        return Err(refusal("the peer wants another node, or another incarnation of this one"));
-    }
+    greeting.check_for(identity, tag)?;
     if !greeting.encrypt && !is_local {
         return Err(refusal("a connection between machines must be encrypted"));
     }
