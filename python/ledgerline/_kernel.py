@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from . import _outputs
 from ._native import Each, Kernel
 from ._source import inner, name_of, number_of
-from ._state import Watcher
 from ._values import unmasked
+from ._watcher import Watcher
 
 
 class Mode(enum.IntEnum):

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import xarray
 from ledgerline._large_copy import LargeCopy
-from ledgerline._state import Watcher
+from ledgerline._watcher import Watcher
 from test_program_order import both_ways, kernel, program
 
 STEPS = "for t in range(5):\n    step.map(y)"
