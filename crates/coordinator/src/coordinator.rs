@@ -28,7 +28,7 @@ use crate::saves::Saves;
 use crate::shifts::Shifts;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
-use crate::values::Comparison;
+use crate::values::Comparisons;
 use crate::vouching::Vouching;
 use crate::walks::Walks;
 use crate::{Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, Time, View, view};
@@ -53,7 +53,7 @@ pub struct Coordinator {
     lossy: LossyLinks,
     deadlock: Deadlock,
     shifts: Shifts,
-    values: Comparison,
+    values: Comparisons,
     names: Names,
     vouching: Vouching,
     collection: Collection,
@@ -91,7 +91,7 @@ impl Coordinator {
             lossy: LossyLinks::default(),
             deadlock: Deadlock::default(),
             shifts: Shifts::default(),
-            values: Comparison::default(),
+            values: Comparisons::default(),
             names: Names::default(),
             vouching: Vouching::default(),
             collection,
@@ -336,6 +336,11 @@ impl Coordinator {
             }
             Change::Spawning(node, machine) => self.search.spawning(&mut self.run, node, machine),
             Change::MustRollBack => self.recovery.roll_back(),
+            Change::Unvouched => {
+                // Each node checks the walk's hash in its save.
+                self.run.walks = Walks::default();
+                self.values.forget_unsaved();
+            }
             Change::RolledBack => {
                 self.run.leavers = Default::default();
                 self.recovery.rolled_back();
@@ -345,10 +350,14 @@ impl Coordinator {
             Change::NeedsBackups(node) => self.startup.needs_backups(node),
             Change::BackupsOrdered => self.saves.interrupt(),
             Change::Introduced => self.partition.restart_clocks(now),
-            Change::SaveAnnounced => self.search.save_announced(),
+            Change::SaveAnnounced => {
+                self.search.save_announced();
+                self.values.save_announced();
+            }
             Change::SaveChosen => self.stall.forget_tries(),
             Change::SaveCommitted => {
                 self.search.save_committed();
+                self.values.save_committed();
                 self.partition.save_committed();
                 self.lossy.save_committed();
                 self.crowding.save_committed();
@@ -555,7 +564,7 @@ impl Coordinator {
             Report::Status(status) => self.status(node, status),
             Report::Readout(readout) => run.readout.update(readout),
             Report::Marks(marks) => run.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
-            Report::Values(values) => self.values.add(node, values).unwrap_or_else(|error| run.fail(error)),
+            Report::Values(values) => self.values.now.add(node, values).unwrap_or_else(|error| run.fail(error)),
             Report::Exported(part) => self.vouching.exported(run, node, part),
             Report::Vouched(round) => self.vouching.vouched(node, round),
             Report::Unchecked => run.leavers.unchecked(instance),
@@ -587,7 +596,7 @@ impl Coordinator {
             Report::Computed => {
                 run.nodes.edit(node, |state| state.computed = true);
                 if run.all_computed() {
-                    self.values.judge().unwrap_or_else(|error| run.fail(error));
+                    self.values.now.judge().unwrap_or_else(|error| run.fail(error));
                     self.collection.all_computed(run.now());
                 }
             }

@@ -57,6 +57,9 @@ pub(crate) fn poll(run: &mut Run) {
     let since = run.leavers.awaited.values().map(|&(_, since)| since).min();
     let is_overdue = since.is_some_and(|since| run.clock.due(since + PATIENCE));
     let lacks_word = take(&mut run.leavers.lacks_word) && run.config.has_inputs;
+    if is_overdue || lacks_word {
+        run.note(Change::Unvouched);
+    }
     if is_overdue || lacks_word && (0..run.layout().nodes()).any(|node| run.nodes[node].may_have_run()) {
         run.log("a machine can't say whether its copies of the inputs were sound, so its work is undone".into());
         run.note(Change::MustRollBack);

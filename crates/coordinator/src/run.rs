@@ -45,6 +45,8 @@ pub(crate) enum Change {
     Spawning(NodeId, MachineId),
     /// Replay can't work, so all nodes must restart.
     MustRollBack,
+    /// What nodes have reported since the save may have come of a damaged input.
+    Unvouched,
     /// All nodes that had run have been restarted.
     RolledBack,
     /// A node has been given its first order under this epoch.

@@ -10,7 +10,7 @@ const ADVICE: &str = "Every node runs the program, and must get the same value, 
      kernels leave in variables";
 
 /// The first digest of a value, and the first node that has reported another.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Digests {
     first: Option<(NodeId, u64)>,
     other: Option<NodeId>,
@@ -33,7 +33,7 @@ impl Digests {
 }
 
 /// What all nodes have said of one variable.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Evidence {
     merged: Variable,
     /// Who gave which digest, at each time.
@@ -65,7 +65,29 @@ impl Evidence {
     }
 }
 
+/// What nodes have said so far, and how much of that a save's check of the inputs has covered.
 #[derive(Default)]
+pub(crate) struct Comparisons {
+    pub now: Comparison,
+    announced: Comparison,
+    saved: Comparison,
+}
+
+impl Comparisons {
+    pub fn save_announced(&mut self) {
+        self.announced = self.now.clone();
+    }
+
+    pub fn save_committed(&mut self) {
+        self.saved = self.announced.clone();
+    }
+
+    pub fn forget_unsaved(&mut self) {
+        (self.now, self.announced) = (self.saved.clone(), self.saved.clone());
+    }
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct Comparison {
     fixed: BTreeMap<String, Digests>,
     /// The first node to name its report's fields, and those.

@@ -2,7 +2,7 @@
 
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Order, Report};
+use ledgerline_core::control::{Mark, Order, Report, Values, WalkEnd};
 
 use crate::stage::Stage;
 
@@ -90,6 +90,36 @@ fn all_go_back_to_the_save_if_a_machine_with_inputs_gives_no_word() {
         },
     ];
     assert_eq!(vouched_for.map(|fault| roll_backs_after(true, fault)), [0; 3]);
+}
+
+fn value(what: &str, digest: u64) -> Report {
+    Report::Values(Values { fixed: vec![(what.into(), digest)], ..Values::default() })
+}
+
+#[test]
+fn work_that_nobody_vouches_for_is_not_compared_with_its_repeat() {
+    let reports: [fn(u64) -> Report; 3] = [
+        |hash| Report::Marks(vec![Mark { position: 70, hash, what: "task 70".into() }]),
+        |walk_hash| Report::Walked(WalkEnd { position: 90, walk_hash, ..WalkEnd::default() }),
+        |digest| value("the total", digest),
+    ];
+    for (report, has_inputs) in reports.into_iter().flat_map(|report| [(report, true), (report, false)]) {
+        let mut stage = saved(has_inputs);
+        stage.say(0, report(1));
+        lose(&mut stage, 1);
+        stage.say(0, report(2));
+        assert_eq!(stage.view().state, if has_inputs { State::Running } else { State::Failed });
+    }
+}
+
+#[test]
+fn a_value_from_before_the_save_is_still_compared_after_a_loss() {
+    let mut stage = saved(true);
+    stage.say(0, value("the rate", 1));
+    stage.save(9);
+    lose(&mut stage, 1);
+    stage.say(0, value("the rate", 2));
+    stage.assert_failed(1, &["the rate differs between two starts"]);
 }
 
 #[test]
