@@ -287,6 +287,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
 - [A copy that could not be made held up a move for ever](bug-rot-held-up-a-move-for-ever.md)
 - [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
+- [A roll-back compared the sound walk with the rotten one](bug-roll-back-kept-rotten-marks.md)
 - [Rot on a machine that was then lost reached results and early exports](bug-rot-on-a-lost-machine.md)
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
@@ -331,6 +332,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)
 - [Connections that proved nothing could use up an agent's descriptors](bug-unproved-connections-exhaust-an-agent.md)
 - [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
+- [An unreadable copy outlasted `rm`](bug-unreadable-copy-outlasted-rm.md)
 - [An unreadable copy was never replaced, and failed every run that needed it](bug-unreadable-copy-is-never-replaced.md)
 - [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
 - [Waves grew in a plain river](bug-unstable-uniform-river.md)

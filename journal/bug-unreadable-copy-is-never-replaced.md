@@ -8,8 +8,7 @@
 can't cause is the machine's, so the node moves. The test is `an_unreadable_copy_does_not_count_and_stays_until_a_sound_one_replaces_it`, which reads
 `/proc/self/mem` to get EIO without a loop device.
 
-Deleting the copy was rejected: a loose cable gives the same error, and the copy may be the last. The price is that a copy which was replaced on another
-machine may stay on the disk until its agent restarts.
+Deleting the copy was rejected: a loose cable gives the same error, and the copy may be the last. At first such a copy even [outlasted `rm`](bug-unreadable-copy-outlasted-rm.md).
 
 **A loss that did not come again.** The tester's script has a control, in which the sector gives wrong bytes and no error. On one day that lost the results in 4 of 6 runs. The next day, on the
 same commit, 48 of 48 runs passed, in three builds, loaded and idle: the copy was removed and made again within half a second. The logs of the first day were not kept, so the cause is unknown.

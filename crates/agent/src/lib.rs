@@ -35,6 +35,7 @@ use ledgerline_files::{about, create_durably};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_leader::{Leader, Policy, log};
 use ledgerline_raft::Group;
+use ledgerline_registry::session::Listing;
 use ledgerline_registry::{Profile, Registry, machine_id};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::{self, Dialer, Link, Service};
@@ -317,10 +318,11 @@ impl Agent {
         blocking(move || ledgerline_blobs::Disk::of(&dir)).await
     }
 
-    /// The files that this machine holds.
-    async fn files(&self) -> Vec<ledgerline_blobs::Blob> {
+    /// The files that this machine has.
+    async fn files(&self) -> Listing {
         let store = self.store.clone();
         // A file that can't be listed counts as lost, and is copied again.
-        blocking(move || store.list()).await.inspect_err(|error| log(error)).unwrap_or_default()
+        let held = blocking(move || store.list()).await.inspect_err(|error| log(error)).unwrap_or_default();
+        Listing { held, set_aside: self.store.set_aside() }
     }
 }

@@ -19,7 +19,7 @@ use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Ports, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
-use ledgerline_registry::session::{Answer, Ask, Keep, Opening, Presence, Up};
+use ledgerline_registry::session::{Answer, Ask, Keep, Listing, Opening, Presence, Up};
 use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -99,7 +99,7 @@ impl Runs {
     }
 
     /// Sends the inventory to `uplink`, and from then on every event.
-    pub async fn connect(self: &Arc<Self>, uplink: mpsc::UnboundedSender<Up>, files: Vec<Blob>) {
+    pub async fn connect(self: &Arc<Self>, uplink: mpsc::UnboundedSender<Up>, files: Listing) {
         let runs = self.clone();
         let mut inventory: BTreeMap<RunId, Presence> = blocking(move || {
             let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();

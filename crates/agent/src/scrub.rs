@@ -15,7 +15,8 @@ const BYTES_A_SECOND: f64 = 10e6;
 pub async fn for_ever(agent: &Agent) -> ! {
     sleep(FIRST_PAUSE).await;
     loop {
-        for blob in [agent.store.set_aside(), agent.files().await].concat() {
+        let files = agent.files().await;
+        for blob in [files.set_aside, files.held].concat() {
             match agent.store.scrub(blob).await {
                 Ok(true) => {}
                 Ok(false) => log(format_args!("the file {blob} is damaged or gone")),

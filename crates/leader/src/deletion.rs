@@ -10,7 +10,7 @@ use std::time::Duration;
 use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
-use ledgerline_registry::session::Down;
+use ledgerline_registry::session::{Down, Listing};
 use ledgerline_registry::{Edit, Registry};
 use tokio::time::Instant;
 
@@ -54,7 +54,7 @@ pub fn close<'a>(sessions: impl IntoIterator<Item = &'a Arc<Session>>, registry:
 
 impl Live {
     /// Keeps the `files` of a machine that has had `runs`, if the registry knows nothing of some of those.
-    pub fn spare_unclaimed(&mut self, registry: &Registry, session: &Session, mut runs: Vec<RunId>, files: &[Blob]) {
+    pub fn spare_unclaimed(&mut self, registry: &Registry, session: &Session, mut runs: Vec<RunId>, files: &Listing) {
         runs.retain(|&run| !registry.runs.contains_key(&run) && !registry.is_removed(run));
         self.spared.unclaimed.remove(&session.id);
         if !runs.is_empty() {
@@ -62,7 +62,7 @@ impl Live {
             let name = &session.profile.name;
             log(format_args!("{name} keeps the runs {runs:?}, which the registry has lost. The admin can `rm` them"));
             let needed = self.needed(registry);
-            let files = files.iter().copied().filter(|blob| !needed.contains_key(blob));
+            let files = files.held.iter().chain(&files.set_aside).copied().filter(|blob| !needed.contains_key(blob));
             self.spared.unclaimed.insert(session.id, (runs, files.collect()));
         }
     }
@@ -76,12 +76,11 @@ impl Live {
         // A machine names a file by its hash alone, so one that it has listed with a wrong size may be mended by now.
         let wanted = HashSet::<_>::from_iter(needed.into_keys().chain(self.files.pinned()).map(|blob| blob.hash));
         for blob in blobs.into_iter().filter(|blob| !wanted.contains(&blob.hash)) {
-            self.files.holders(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
+            self.files.places(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
         }
         for (id, blobs) in by_machine {
             if let Some(session) = self.session(id).cloned() {
-                blobs.iter().for_each(|&blob| self.files.set(id, blob, false));
-                self.files.deleting.insert(id);
+                self.files.deleted(id, &blobs);
                 session.send(Down::Delete(blobs));
             }
         }
@@ -114,7 +113,7 @@ impl Live {
         let needed = self.needed(registry);
         let has_told = |id| self.session(id).is_some() && !self.files.deleting.contains(&id);
         let all_have_told = registry.members().all(|(id, _)| has_told(id));
-        let is_gone = |part| all_have_told && self.files.holders(part).next().is_none();
+        let is_gone = |part| all_have_told && self.files.places(part).next().is_none();
         registry.removed_parts.iter().copied().filter(|&part| needed.contains_key(&part) || is_gone(part)).collect()
     }
 }
@@ -124,7 +123,8 @@ impl Leader {
     pub(super) fn sweep_files(self: &Arc<Self>) {
         let (goes, swept) = self.with(|live, registry| {
             let mut goes = live.expired(registry, self.policy.keep_files);
-            goes.extend(registry.removed_parts.iter().filter(|&&part| !live.sources(part).is_empty()));
+            let is_in_reach = |part: &&Blob| live.files.places(**part).any(|id| live.session(id).is_some());
+            goes.extend(registry.removed_parts.iter().filter(is_in_reach));
             (goes, live.swept(registry))
         });
         let leader = self.clone();

@@ -25,6 +25,8 @@ pub const TRIES: usize = 6;
 pub struct Files {
     holders: HashMap<Blob, BTreeSet<MachineId>>,
     held: HashMap<MachineId, HashSet<Blob>>,
+    /// The files that a machine has and can't read, if it has any.
+    set_aside: HashMap<MachineId, Vec<Blob>>,
     /// What each machine has confirmed since its last list, which may have been made just before.
     arrived: HashMap<MachineId, HashSet<Blob>>,
     /// The machines that have been told to delete files since their last list.
@@ -60,14 +62,30 @@ impl Files {
         self.pins.keys().copied()
     }
 
-    /// The files that some machine holds.
+    /// The files that some machine has, readable or not.
     pub fn all(&self) -> impl Iterator<Item = Blob> {
-        self.holders.keys().copied()
+        self.holders.keys().chain(self.set_aside.values().flatten()).copied()
+    }
+
+    /// The machines on which `blob` takes room, readable or not.
+    pub fn places(&self, blob: Blob) -> impl Iterator<Item = MachineId> {
+        let aside = self.set_aside.iter().filter(move |(_, files)| files.iter().any(|file| file.hash == blob.hash));
+        self.holders(blob).chain(aside.map(|(&id, _)| id))
+    }
+
+    /// Takes note that a machine is told to delete these.
+    pub fn deleted(&mut self, machine: MachineId, blobs: &[Blob]) {
+        blobs.iter().for_each(|&blob| self.set(machine, blob, false));
+        if let Some(files) = self.set_aside.get_mut(&machine) {
+            files.retain(|file| blobs.iter().all(|blob| blob.hash != file.hash));
+        }
+        self.deleting.insert(machine);
     }
 
     /// Takes note of all that a machine holds as its session begins. Nothing that it said before counts.
     pub fn listed_anew(&mut self, machine: MachineId, blobs: Vec<Blob>) {
         self.arrived.remove(&machine);
+        self.set_aside.remove(&machine);
         self.listed(machine, blobs);
         self.touch();
     }
@@ -83,6 +101,12 @@ impl Files {
             self.set(machine, blob, self.is_pinned(blob) && arrived.contains(&blob));
         }
         now.into_iter().for_each(|blob| self.set(machine, blob, true));
+    }
+
+    /// Takes note of all that a machine has and can't read.
+    pub fn listed_aside(&mut self, machine: MachineId, blobs: Vec<Blob>) {
+        self.set_aside.insert(machine, blobs);
+        self.set_aside.retain(|_, files| !files.is_empty());
     }
 
     /// Takes note that a machine has just said that it holds `blob`.

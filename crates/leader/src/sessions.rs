@@ -7,9 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_api::{REQUEST_BYTES, RunId, Standing};
-use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
-use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Presence, Up, Verdict};
+use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Listing, Presence, Up, Verdict};
 use ledgerline_registry::{Edit, Profile, Registry, machine_id};
 use ledgerline_wire::link::{Link, within};
 use parking_lot::Mutex;
@@ -133,7 +132,10 @@ impl Leader {
                     }
                     Up::Room(disk) => live.files.measured(session.id, disk),
                     Up::Fetched(blob) => live.files.confirmed(session.id, blob),
-                    Up::Files(files) => live.files.listed(session.id, files),
+                    Up::Files(files) => {
+                        live.files.listed(session.id, files.held);
+                        live.files.listed_aside(session.id, files.set_aside);
+                    }
                     Up::Answer(number, answer) => {
                         if let Some(asker) = session.unanswered.lock().remove(&number) {
                             let _ = asker.send(answer);
@@ -160,15 +162,16 @@ impl Leader {
         registry: &Registry,
         session: &Arc<Session>,
         inventory: Vec<(RunId, Presence)>,
-        files: Vec<Blob>,
+        files: Listing,
     ) {
         live.members.entry(session.id).or_default().connect(session.clone());
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
         live.spare_unclaimed(registry, session, inventory.keys().copied().collect(), &files);
-        self.take_back_parts(registry, &inventory, &files);
-        live.files.listed_anew(session.id, files);
+        self.take_back_parts(registry, &inventory, &files.held);
+        live.files.listed_anew(session.id, files.held);
+        live.files.listed_aside(session.id, files.set_aside);
         live.note_folders(registry, session, &inventory);
         for (id, run) in &live.runs {
             run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);

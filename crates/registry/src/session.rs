@@ -69,17 +69,26 @@ pub struct Presence {
     pub receipts: Vec<u64>,
 }
 
+/// A machine's files.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    /// Those that count as copies.
+    pub held: Vec<Blob>,
+    /// Those that it can't read. They count only as files to delete, once nothing needs them.
+    pub set_aside: Vec<Blob>,
+}
+
 /// From an agent.
 #[derive(Serialize, Deserialize)]
 pub enum Up {
     /// Every run of which the machine has anything, and all of its files.
-    Inventory(Vec<(RunId, Presence)>, Vec<Blob>),
+    Inventory(Vec<(RunId, Presence)>, Listing),
     /// The answer to [`Down::Recall`].
     Present(RunId, Presence),
     /// What has happened to a run's nodes.
     Events(RunId, Vec<ledgerline_host::Event>),
     /// All of its files, now and then.
-    Files(Vec<Blob>),
+    Files(Listing),
     /// Its disk, whenever the free room has changed much.
     Room(Disk),
     /// It has fetched this file for a run.

@@ -120,8 +120,7 @@ fn a_copy_that_was_cut_short_is_not_deleted_once_it_is_mended() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_unreadable_copy_of_results_goes_with_its_run() {
+fn an_unreadable_copy_of_results_goes_with_its_run() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 2");
     cluster.ask("ana", &format!("submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)))).says(0, &[]);
@@ -137,7 +136,7 @@ fn known_issue_an_unreadable_copy_of_results_goes_with_its_run() {
     });
     cluster.ask("ana", "rm 1").says(0, &[]);
     wait_for("the other part to go", || parts(&cluster).is_empty().then_some(()));
-    assert!(!copies.iter().any(|copy| copy.is_symlink()), "known issue: an unreadable copy stays");
+    wait_for("the unreadable copies to go", || (!copies.iter().any(|copy| copy.is_symlink())).then_some(()));
 }
 
 /// Five voters with a complete run, of which the first two are `--join`. Those two are emptied while the others are

@@ -72,8 +72,7 @@ impl Leader {
             };
             if is_same && !live.files.is_pinned(blob) && !registry.runs.values().any(needs_more) {
                 for other in others {
-                    live.files.set(other.id, blob, false);
-                    live.files.deleting.insert(other.id);
+                    live.files.deleted(other.id, &[blob]);
                     other.send(Down::Delete(vec![blob]));
                 }
             }
