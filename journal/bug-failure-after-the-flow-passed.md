@@ -5,10 +5,13 @@ Found by a model testing the clients. A C program that returned 1 after `ll_clos
 **Cause.** A node delivers its results in an exit handler, which did not know the status. `run --sequential` looked only for results.
 
 **Fix.** The handler is registered with `on_exit`, and fails the run unless the status is 0. A forked child's exit, which hung the run, now does nothing. A sequential program has published by then, so it keeps a file beside the run's state until it
-exits with 0, and the command sets the results aside if that is left. The command's own view of the status would not do: a wrapper's later steps, and a Python script's, never run on nodes.
+exits with 0, and the command takes the results back if that is left. The command's own view of the status would not do: a wrapper's later steps, and a Python script's, never run on nodes.
 
 The same model found that a pure kernel with a local array of 100 MB crashed only on nodes, under `ulimit -s unlimited`. Workers had 64 MiB of stack, and now follow the limit up to 1 GiB.
 
 **Tests:** `test_a_program_that_fails_after_its_flow_fails_the_run`, `test_its_child_may_fail` and `test_a_pure_kernel_has_as_much_stack_as_the_limit_gives`.
 
-**What is left.** Only glibc tells a handler the status. A sequential run has replaced the earlier results by the time it fails.
+**A loss in the fix**, found by a model that tried it. The sequential program had deleted the earlier results by the time it failed, and its own were then filed as the last complete run's. Now the command deletes
+them, once the program has exited. `test_a_program_that_fails_after_its_flow_leaves_the_earlier_results` failed before.
+
+**What is left.** Only glibc tells a handler the status.

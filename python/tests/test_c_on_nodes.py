@@ -81,6 +81,18 @@ def test_a_program_that_fails_after_its_flow_fails_the_run(scene, built, way):
 
 
 @ways
+def test_a_program_that_fails_after_its_flow_leaves_the_earlier_results(scene, built, way):
+    run = ["run", *way.split(), "--out", "out"]
+    source = f"#define BYTES 1\n#define THEN return 0\n{ENDS}"
+    for _ in range(2):
+        scene.command(*run, program(built, source))
+    assert not Path("out/ledgerline-previous").exists()
+    scene.command(*run, program(built, source.replace("THEN return 0", "THEN return 5").replace("< 3", "< 9")), code=1)
+    assert Path("out/ledgerline-previous/sum.bin").read_bytes() == (3).to_bytes(4, "little")
+    assert not Path("out/sum.bin").exists()
+
+
+@ways
 def test_its_child_may_fail(scene, built, way):
     scene.run(*way.split(), program(built, f"#define BYTES 1\n#define THEN if (fork()) wait(0); else exit(5)\n{ENDS}"))
     assert Path("out/sum.bin").read_bytes() == (3).to_bytes(4, "little")

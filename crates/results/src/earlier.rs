@@ -154,6 +154,11 @@ impl Earlier {
         if self.out.join(TILES_FILE).exists() || !self.out.join(FILE_LIST).exists() || !is_newer {
             return Ok(());
         }
+        self.unpublish(staging)
+    }
+
+    /// Removes the results that are in place, which have lost their tiles or never had them, and puts the earlier ones back.
+    pub fn unpublish(&self, staging: &Path) -> Result<()> {
         let mut files = published_files(&self.out)?;
         files.retain(|file| !staging.join(file).exists());
         for name in files.iter().map(String::as_str).chain([REPORT_FILE, FILE_LIST]) {

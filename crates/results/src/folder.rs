@@ -210,9 +210,22 @@ impl Folder {
         if let Err(error) = published {
             return self.earlier.undo_publication(&self.staging).and(Err(error));
         }
-        // What can't be deleted now is deleted by the next run.
-        let _ = (self.earlier.delete(), self.delete_own_partial());
+        // A program may yet fail, and then its command needs the earlier results.
+        if self.start().held.is_none() {
+            self.confirm();
+        }
         Ok(report)
+    }
+
+    /// Deletes what the published results replace. What can't be deleted now is deleted by the next run.
+    pub fn confirm(&self) {
+        let _ = (self.earlier.delete(), self.delete_own_partial());
+    }
+
+    /// Takes back the results that a sequential run's own process has published.
+    pub fn withdraw(&self) -> Result<()> {
+        fs::remove_file(self.out.join(TILES_FILE)).at(&self.out)?;
+        self.earlier.unpublish(&self.staging)
     }
 
     /// Publishes the report of a run that failed. Of the earlier results, only those stay in place that are its inputs,

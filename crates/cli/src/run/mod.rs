@@ -213,8 +213,10 @@ impl Launch {
         if out.join(TILES_FILE).exists() {
             self.report = Report::read(out)?;
             if signal.is_none() && !status.success() && ledgerline::unfinished_mark(&start).exists() {
+                self.folder.withdraw()?;
                 bail!("{name} ended with {status} after its flow had ended");
             }
+            self.folder.confirm();
             return Ok(());
         }
         match (signal, Report::read(out)) {
