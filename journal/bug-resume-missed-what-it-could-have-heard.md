@@ -14,11 +14,20 @@ crates/cli/tests/undeclared.rs, and each failed before.
 | A variable behind `env=os.environ` in a `lambda`, an `async def` or a call of the script's own | Any `env=` was taken for a child's | Only that in a call of `subprocess` is | `every_variable_counts_for_a_script_that_computes_a_name` |
 | A computed name in a script behind a wrapper | Only the command's own files were searched for that | So is each module that is loaded and not installed | `every_variable_counts_for_a_wrapped_script_that_computes_a_name` |
 
+A model that tried these fixes found four more. Only the first was new.
+
+| what changed | fix | test |
+| --- | --- | --- |
+| A plain argument that the program had written and read, after a kill | Only one that it never read passes for its log | `a_plain_argument_that_the_program_made_is_an_input_if_it_reads_it` |
+| An optional module appeared | A new module in a folder of `sys.path` counts if the user's code names it in an import, or imports by a call. Counting all would refuse a resume for any new script | `test_a_new_file_counts_only_where_the_script_itself_has_looked` |
+| A file that had arrived during the run and was opened for update | It counts unless it changes while it is open | `a_file_that_somebody_else_writes_during_the_run_counts_once_the_program_reads_it` |
+| An inbox was filled again | What the program took away is noted as gone when the command ends, so not after a kill | `a_file_that_the_program_took_away_counts_if_it_is_there_again` |
+
 ## Who lists
 
 Kinds of file and a list of words such as `glob` had been guesses at whether a listing was the importer's or GDAL's. Both are gone: `opendir` now looks at its caller. If that is Python, it takes
 the interpreter's lock and reads the name of the running module. An audit hook from the package would have missed listings above its import and in children, and slowed every `id()`.
-`test_a_new_file_counts_only_where_the_script_itself_has_looked` has six cases. The few instructions for ARM have not been run.
+`test_a_new_file_counts_only_where_the_script_itself_has_looked` holds that. The few instructions for ARM have not been run.
 
 ## Cost
 

@@ -160,6 +160,12 @@ LISTINGS = {
     "a plain listing": ("os.listdir()", "1.csv", True),
     "a pattern elsewhere": ("import glob\nglob.glob('data/*.csv')", "1.csv", False),
     "a search for packages": ("import importlib.metadata as m\nm.entry_points()", "1.csv", False),
+    "an optional module": (
+        "try:\n    __import__('site_' + 'north')\nexcept ImportError:\n    pass",
+        "site_north.py",
+        True,
+    ),
+    "another script": ("plot = 1", "plot.py", False),
     "another raster": ("import rasterio\nrasterio.open('data/dem.asc').read()", "data/shade.asc", False),
     "a raster's sidecar": ("import rasterio\nrasterio.open('data/dem.asc').read()", "data/dem.asc.aux.xml", True),
 }

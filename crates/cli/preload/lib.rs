@@ -170,8 +170,8 @@ stand_in! {
     mkdirat: |it| tell(NAMES_IF_NEW, it[0], it[1]);
     remove unlink: |it| tell(NAMES, HERE, it[0]);
     unlinkat: |it| tell(NAMES, it[0], it[1]);
-    rename: |it| (tell(NAMES, HERE, it[0]), tell(NAMES, HERE, it[1]));
-    renameat renameat2: |it| (tell(NAMES, it[0], it[1]), tell(NAMES, it[2], it[3]));
+    rename: |it| (tell(MOVES, HERE, it[0]), tell(NAMES, HERE, it[1]));
+    renameat renameat2: |it| (tell(MOVES, it[0], it[1]), tell(NAMES, it[2], it[3]));
     link: |it| (tell(LINKS, HERE, it[0]), tell(NAMES, HERE, it[1]));
     linkat: |it| (tell(LINKS, it[0], it[1]), tell(NAMES, it[2], it[3]));
     symlink: |it| tell(NAMES, HERE, it[1]);

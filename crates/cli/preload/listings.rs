@@ -60,7 +60,9 @@ unsafe extern "C" fn opendir_for(path: usize, caller: *mut c_void) -> isize {
         let (errno, library) = (*__errno_location(), path_of_code(caller));
         if file_name(text(library)).starts_with(b"libgdal") {
             tell(SEEKS_SIDECARS, HERE, path);
-        } else if !is_pythons_importer(library) {
+        } else if is_pythons_importer(library) {
+            tell(SEEKS_MODULES, HERE, path);
+        } else {
             lists(HERE, path);
         }
         *__errno_location() = errno;

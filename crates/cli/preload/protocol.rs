@@ -15,12 +15,16 @@ pub const WRITES: u8 = b'w';
 pub const LINKS: u8 = b'h';
 /// It makes or removes a name, which may be a link's or a folder's.
 pub const NAMES: u8 = b'n';
+/// It moves a file or a folder away.
+pub const MOVES: u8 = b'o';
 /// It asks about a file that exists.
 pub const FINDS: u8 = b'f';
 /// It asks about or opens a file that does not exist.
 pub const MISSES: u8 = b'x';
 /// It lists a folder.
 pub const LISTS: u8 = b'l';
+/// Python lists a folder to import from it.
+pub const SEEKS_MODULES: u8 = b'i';
 /// GDAL lists the folder of a file that it opens.
 pub const SEEKS_SIDECARS: u8 = b'g';
 /// It starts an executable.

@@ -205,8 +205,8 @@ fn a_program_that_writes_logs_and_files_of_its_own_runs_again_and_goes_on() {
 
 #[test]
 fn a_file_that_somebody_else_writes_during_the_run_counts_once_the_program_reads_it() {
-    for changes in [false, true] {
-        let scene = scene("mkdir -p waits; until test -d ready; do sleep 0.05; done; cat rain", &[]);
+    for (read, changes) in [("cat rain", false), ("cat rain", true), ("cat 0<>rain", false), ("cat 0<>rain", true)] {
+        let scene = scene(&format!("mkdir -p waits; until test -d ready; do sleep 0.05; done; {read}"), &[]);
         let (waits, rain, ready) = (scene.path("waits"), scene.path("rain"), scene.path("ready"));
         let feeder = std::thread::spawn(move || {
             support::wait_for("the program", || waits.exists().then_some(()));
@@ -249,13 +249,32 @@ fn a_log_that_a_plain_argument_names_stops_no_resume() {
 }
 
 #[test]
-fn a_plain_argument_that_the_program_made_counts_if_it_reads_it() {
+fn a_plain_argument_that_the_program_made_is_an_input_if_it_reads_it() {
     let (scene, what) = (scene("flock . sh -c \"test -f $1 || echo 1 >$1\"; cat $1", &[]), "./model rates");
-    let run = start(&scene, what);
-    signal(run.pid(), libc::SIGTERM);
-    run.wait();
+    kill(&scene, what);
+    release(&scene);
     fs::write(scene.path("rates"), "22").unwrap();
-    is_refused(&scene, what, "rates has changed");
+    assert_eq!(scene.run(OPTIONS, what).right(&ring()).count("tasks_executed"), ring().tasks());
+}
+
+#[test]
+fn a_file_that_the_program_took_away_counts_if_it_is_there_again() {
+    for take in ["mv rate used", "cp rate used; rm rate"] {
+        let prelude = format!("flock . sh -c 'if test -f rate; then {take}; fi'; cat used");
+        assert!(is_change_elsewhere_refused(&prelude, Some(1), libc::SIGTERM), "{take}");
+    }
+}
+
+#[test]
+fn a_log_here_that_is_opened_for_update_stops_no_resume() {
+    let scene = scene("exec 7<>log; sleep 0.1; echo $$ >&7", &["log"]);
+    for _ in 0..2 {
+        let run = start(&scene, "./model");
+        signal(run.pid(), libc::SIGTERM);
+        run.wait();
+    }
+    release(&scene);
+    went_on(scene.run(OPTIONS, "./model"));
 }
 
 #[test]

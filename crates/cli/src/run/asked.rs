@@ -93,6 +93,8 @@ pub(super) struct Asked {
     open: Vec<(PathBuf, bool)>,
     /// All that it reads and also makes or writes.
     own: HashSet<PathBuf>,
+    /// What was there, and the program has moved, or read and removed.
+    taken: HashSet<PathBuf>,
     next_look: Instant,
 }
 
@@ -122,6 +124,7 @@ impl Asked {
             versions: HashMap::new(),
             open: Vec::new(),
             own: HashSet::new(),
+            taken: HashSet::new(),
             next_look: Instant::now(),
         }
     }
@@ -156,6 +159,7 @@ impl Asked {
         if self.is_no_input(named) {
             return;
         }
+        let (is_moved, kind) = if kind == MOVES { (true, NAMES) } else { (false, kind) };
         let path = match (kind, named.parent().zip(named.file_name())) {
             (NAMES, Some((folder, name))) => without_links(folder).join(name),
             _ => without_links(named),
@@ -168,7 +172,10 @@ impl Asked {
         match (kind, self.seen.get(&path).copied()) {
             (LISTS, _) => self.notes.add(&Note::Listed(path.clone().into(), names_in(&path))),
             (SEEKS_SIDECARS, _) => self.notes.add(&Note::Sidecars(path.clone().into(), names_in(&path))),
-            (READS | UPDATES | LOADS, Some(Use::Made)) => _ = self.own.insert(path),
+            (SEEKS_MODULES, _) => self.notes.add(&Note::Importable(path.clone().into(), names_in(&path))),
+            (READS | UPDATES | LOADS, Some(Use::Made)) if self.own.insert(path.clone()) => {
+                self.notes.add(&Note::Reread(path.into()));
+            }
             (_, Some(Use::Made)) => {}
             (MAKES | NAMES, before) => {
                 // Libraries read their caches before they write them, and GDAL its outputs.
@@ -176,6 +183,7 @@ impl Asked {
                     self.notes.add(&Note::Cache(path.clone().into()));
                 }
                 self.own.extend((before == Some(Use::Read)).then(|| path.clone()));
+                self.taken.extend((is_moved || before == Some(Use::Read)).then(|| path.clone()));
                 self.notes.add(&Note::Made(path.clone().into()));
                 self.seen.insert(path, Use::Made);
             }
@@ -198,9 +206,11 @@ impl Asked {
                 // The watch misses what is read under another name.
                 if before != Some(Use::Read) && !self.is_watched(&path) || kind == LINKS {
                     self.note_read(&path, if kind == LOADS { CODE_BYTES } else { SMALL_BYTES });
-                } else if before != Some(Use::Read) && kind != UPDATES {
+                } else if before != Some(Use::Read) {
                     // Hashing it would look like a read to the watch.
-                    self.notes.add(&Note::Heard(path.clone().into(), Stat::of(&path, self.folder.out())));
+                    let stat = Stat::of(&path, self.folder.out());
+                    self.notes.add(&Note::Heard(path.clone().into(), stat));
+                    self.versions.extend((kind == UPDATES).then(|| (path.clone(), Version { stat, hash: None })));
                 }
                 if kind == UPDATES || before == Some(Use::Written) {
                     self.note_open(&path, kind == UPDATES);
@@ -255,7 +265,9 @@ impl Asked {
 
     fn note_open(&mut self, path: &Path, is_for_update: bool) {
         if self.own.insert(path.into()) && self.versions.contains_key(path) {
-            self.notes.add(&Note::Updated(path.into()));
+            if !self.is_watched(path) {
+                self.notes.add(&Note::Updated(path.into()));
+            }
             self.open.push((path.into(), is_for_update));
         }
     }
@@ -265,7 +277,11 @@ impl Asked {
         let written = self.open.extract_if(.., |(path, is_for_update)| {
             self.versions[&*path].is_overwritten(path, Stat::of(path, self.folder.out()), *is_for_update)
         });
-        written.for_each(|(path, _)| self.notes.add(&Note::Cache(path.into())));
+        for (path, _) in Vec::from_iter(written) {
+            // The watch knows whether one of its files was read first.
+            let note = if self.is_watched(&path) { Note::Written } else { Note::Cache };
+            self.notes.add(&note(path.into()));
+        }
         self.next_look = Instant::now() + LOOK_EVERY;
     }
 
@@ -297,7 +313,7 @@ impl Asked {
 impl Drop for Asked {
     fn drop(&mut self) {
         self.note_written();
-        for path in self.own.iter().filter(|path| path.is_file()) {
+        for path in self.own.iter().filter(|path| path.is_file()).chain(self.taken.iter().filter(|it| !it.exists())) {
             self.notes.add(&Note::Left(path.into(), Stat::of(path, self.folder.out()), hash_up_to(SMALL_BYTES, path)));
         }
     }

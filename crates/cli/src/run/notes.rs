@@ -45,7 +45,9 @@ pub(super) enum Note {
     Updated(OsString),
     /// It lies outside the watch, and the program both reads and writes it.
     Cache(OsString),
-    /// The program has both read and written it, and the command left it so.
+    /// The program has read a file that it had made.
+    Reread(OsString),
+    /// The program has both read and written it, or has taken it away, and the command left it so.
     Left(OsString, Option<Stat>, Option<String>),
     /// The program has looked for it.
     Looked(OsString, Found),
@@ -53,6 +55,8 @@ pub(super) enum Note {
     Listed(OsString, Vec<(OsString, Found)>),
     /// GDAL has, to find those that are named after a file that it opens.
     Sidecars(OsString, Vec<(OsString, Found)>),
+    /// Python has, to import from it.
+    Importable(OsString, Vec<(OsString, Found)>),
     /// The program has asked for a variable, whose value has this hash.
     Asked(String, Option<String>),
     /// Python has loaded it. It keeps a copy of the environment, so only the source shows what this asks for.
@@ -139,8 +143,8 @@ fn read(path: &Path) -> Vec<Note> {
     notes.collect::<Result<_, _>>().unwrap_or_default()
 }
 
-/// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them.
-/// Taken for inputs, they would make it another command.
+/// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them,
+/// and never read them. Taken for inputs, they would make it another command.
 pub(super) fn outputs_among_arguments(path: &Path, job: &Job) -> Vec<PathBuf> {
     let notes = read(path);
     let Some(Note::Began(then)) = notes.first() else { return Vec::new() };
@@ -149,7 +153,9 @@ pub(super) fn outputs_among_arguments(path: &Path, job: &Job) -> Vec<PathBuf> {
     }
     let is_output = |file: OsString| {
         let is_written = |note: &Note| matches!(note, Note::Made(it) | Note::Written(it) if *it == file);
-        !then.places.contains(&file) && notes.iter().any(is_written)
+        let is_read =
+            |note: &Note| matches!(note, Note::Reread(it) | Note::Heard(it, _) | Note::Read(it, ..) if *it == file);
+        !then.places.contains(&file) && notes.iter().any(is_written) && !notes.iter().any(is_read)
     };
     job.args.iter().map(PathBuf::from).filter(|arg| arg.canonicalize().is_ok_and(|it| is_output(it.into()))).collect()
 }
@@ -272,7 +278,7 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
             then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
         Note::Output(_) | Note::Made(_) | Note::Written(_) | Note::Updated(_) | Note::Cache(_) => None,
-        Note::Linked(_) | Note::Module(_) => None,
+        Note::Linked(_) | Note::Reread(_) | Note::Module(_) => None,
         Note::Looked(path, then) => {
             let now = Found::at(path.as_ref());
             let how = if now < *then { "has gone" } else { "has appeared" };
@@ -287,6 +293,15 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
             let path = come_or_gone(folder, then).into_iter().find(|path| is_sought(path) && !is_own(path))?;
             Some(format!("{} has come or gone since the program listed its folder", path.display()))
         }
+        Note::Importable(folder, then) => {
+            let is_a_module = |path: &PathBuf| {
+                path.join("__init__.py").exists()
+                    || path.is_file() && path.extension().is_some_and(|it| it == "py" || it == "so")
+            };
+            let mut new = come_or_gone(folder.as_ref(), then).into_iter().filter(is_a_module);
+            let path = new.find(|path| !is_own(path) && modules.iter().any(|it| may_import(it.as_ref(), path)))?;
+            Some(format!("{} has appeared, and the program may have tried to import it", path.display()))
+        }
         Note::Asked(name, then) => (value_hash(name) != *then && environment::counts_if_asked_for(name, job))
             .then(|| has_changed(format_args!("the environment variable {name}"))),
         Note::Changed(path) => Some(changed(path)),
@@ -296,6 +311,17 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         }
         Note::Doubt(why) => Some(format!("not all that the program read is known: {why}")),
     })
+}
+
+/// Whether one of the user's own modules names `other` in an import, or imports by a name that it may compute.
+fn may_import(module: &Path, other: &Path) -> bool {
+    let name = other.file_prefix().unwrap_or_default();
+    let imports = |line: &str| {
+        let mut words = line.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        words.clone().any(|word| ["import_module", "__import__", "find_spec"].contains(&word))
+            || words.clone().any(|word| word == "import") && words.any(|word| word == name)
+    };
+    !is_installed(module) && String::from_utf8_lossy(&fs::read(module).unwrap_or_default()).lines().any(imports)
 }
 
 /// Whether it is in the user's folder of caches, or is one of Numba's.
