@@ -188,6 +188,12 @@ def test_a_zone_that_a_time_format_spells_out_is_not_dropped(zone, spelt, m3_s):
         ("time (hours since 2024-05-01)", ', time_unit = "h"', 1),
         ("# gauged since 1950\ntime since start (h)", ', time_unit = "h"', 1),
         ("time (hours since 2024-04-30 12:00)", ', time_unit = "min"', "Give their unit"),
+        ("# Logged every 15 minutes since 2024-04-30\ntime (h)", ', time_unit = "h"', 1),
+        ("# Wettest hours since 1998\ntime (h)", ', time_unit = "h"', 1),
+        ("# Times are in hours since 2024-04-30 12:00\ntime (h)", ', time_unit = "h"', 13),
+        ("hours since 2024-04-30 12:00 (AEST)", ', time_unit = "h"', "zone is not certain"),
+        ("time (hours since 2024-04-30 12:00) [+10:00]", "", "zone is not certain"),
+        ("# local times\ntime (hours since 2024-04-30 12:00)", "", "zone is not certain"),
         ("time (hours since 30/04/2024 12:00)", ', time_unit = "h"', "Write that as in"),
     ],
 )

@@ -8,7 +8,7 @@ use super::headings::{self, DAY_WORDS, elapsed};
 use super::sheet::{Row, Sheet};
 use super::{Fault, Request, Run, gaps, time_columns};
 use crate::units::{self, Label};
-use crate::words::words;
+use crate::words::{is_among, words};
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
@@ -39,13 +39,26 @@ fn spreadsheet_dates(numbers: &[f64]) -> Option<Vec<Written>> {
     numbers.iter().map(date).collect()
 }
 
-/// The date or time of day that follows a word in some text, and the seconds in any unit of time before that word.
-fn origin<'a>(text: &'a str, word: &str) -> Option<(Option<f64>, &'a str)> {
+/// The date or time of day that follows a word in some text, after the seconds in any unit of time before that word, and
+/// before the rest of the text.
+fn origin<'a>(text: &'a str, word: &str) -> Option<(Option<f64>, &'a str, &'a str)> {
     let at = text.to_ascii_lowercase().find(word)?;
-    let moment = text[at + word.len()..].split(['(', ')', '[', ']', '"', ';']).next()?.trim_matches([' ', '_']);
+    let after = &text[at + word.len()..];
+    let (moment, rest) = after.split_once(['(', ')', '[', ']', '"', ';']).unwrap_or((after, ""));
+    let moment = moment.trim_matches([' ', '_']);
     let has_year = moment.as_bytes().array_windows::<4>().any(|year| year.iter().all(u8::is_ascii_digit));
     let has_numbers = moment.split(|c: char| !c.is_ascii_digit()).filter(|part| !part.is_empty()).count() > 1;
-    (has_year || has_numbers).then(|| (words(&text[..at]).last().and_then(|unit| units::time_s(unit)), moment))
+    (has_year || has_numbers).then(|| (words(&text[..at]).last().and_then(|unit| units::time_s(unit)), moment, rest))
+}
+
+/// Whether a remark gives a unit, as `time: hours since …` does, and is no sentence that has those words.
+fn is_a_unit(text: &str) -> bool {
+    let before =
+        text.to_ascii_lowercase().find("since").and_then(|at| text[..at].rsplit([':', '=', '(', '"', ',']).next());
+    let mut words = words(before.unwrap_or_default());
+    words.retain(|word| !is_among(word, "time times in is are unit units"));
+    matches!(&words[..], [unit] if units::time_s(unit).is_some())
+        && !before.is_some_and(|it| it.contains(char::is_numeric))
 }
 
 /// A column of times, and what is known of it.
@@ -144,9 +157,8 @@ impl TimeColumn<'_> {
     /// The times of numbers that the file says are `hours since 2024-05-01` or the like, if the run has a `start`.
     fn since_a_date(&self, numbers: &[f64], unit_s: Option<f64>) -> Result<Option<Times>, Fault> {
         let headed = ["since", "from", "after"].into_iter().find_map(|word| origin(self.heading(), word));
-        let remarked =
-            || self.remarks.iter().filter_map(|text| origin(text, "since")).find(|(unit_s, _)| unit_s.is_some());
-        let Some((start, (own_s, text))) = self.run.start.zip(headed.or_else(remarked)) else { return Ok(None) };
+        let remarked = || self.remarks.iter().filter(|text| is_a_unit(text)).find_map(|text| origin(text, "since"));
+        let Some((start, (own_s, text, rest))) = self.run.start.zip(headed.or_else(remarked)) else { return Ok(None) };
         let fault = |what: &str| Fault::new(self.sheet.line, format_args!("the times count from `{text:.40}`{what}"));
         let Some(unit_s) = own_s.or(unit_s).filter(|used_s| unit_s.is_none_or(|given_s| given_s == *used_s)) else {
             return Err(
@@ -157,7 +169,7 @@ impl TimeColumn<'_> {
             return Err(fault(". Write that as in 2024-05-01 12:00 UTC, or delete it if it is the run's start"));
         };
         if date.offset.is_none() {
-            date.offset = self.offset_of_origin(start, date.clock)?;
+            date.offset = self.offset_of_origin(start, date.clock, rest)?;
         }
         let origin_s = start.seconds_to(&date).map_err(|what| fault(&format!(": {what}")))?;
         let seconds = numbers.iter().map(|time| origin_s + time * unit_s).collect();

@@ -52,6 +52,11 @@ fn may_name_another(text: &str, zone: &TimeZone) -> bool {
     })
 }
 
+/// Whether some text that has no date in it has a number with a sign.
+fn has_an_offset(text: &str) -> bool {
+    text.as_bytes().array_windows().any(|[sign, digit]| b"+-".contains(sign) && digit.is_ascii_digit())
+}
+
 impl TimeColumn<'_> {
     /// Seconds from the start to each row's date.
     pub(super) fn seconds_from(&self, start: Start, dates: &[Written]) -> Result<Vec<f64>, Fault> {
@@ -139,11 +144,14 @@ impl TimeColumn<'_> {
     }
 
     /// The offset of a date with none that times count from, unless it is on the clock of the start.
-    pub(super) fn offset_of_origin(&self, start: Start, clock: DateTime) -> Result<Option<Offset>, Fault> {
+    /// `rest` is the text after it.
+    pub(super) fn offset_of_origin(&self, start: Start, clock: DateTime, rest: &str) -> Result<Option<Offset>, Fault> {
+        let mut texts = self.sheet.headings.iter().map(String::as_str).chain(self.remarks.iter().copied());
+        let is_plain = !has_an_offset(rest) && !texts.any(|text| may_name_another(text, &TimeZone::UTC));
         let given = self.request.time_zone.as_deref().map(|name| offsets_at(&meanings(name, true, None), clock));
         match (given.as_deref(), start.offset) {
             (Some(&[AmbiguousOffset::Unambiguous { offset }]), _) => Ok(Some(offset)),
-            (None, None | Some(Offset::UTC)) => Ok(None),
+            (None, None | Some(Offset::UTC)) if is_plain => Ok(None),
             _ => Err(self.doubt_of_zone(format_args!("its times count from {clock}, whose zone is not certain"))),
         }
     }
@@ -180,8 +188,7 @@ impl TimeColumn<'_> {
             }
         };
         let spelt = self.request.time_format.as_deref().map(dates::spelt_in).unwrap_or_default();
-        let is_signed = |[sign, digit]: &[u8; 2]| b"+-".contains(sign) && digit.is_ascii_digit();
-        if may_name_another(&spelt, &zone) || spelt.as_bytes().array_windows().any(is_signed) {
+        if may_name_another(&spelt, &zone) || has_an_offset(&spelt) {
             return Err(says(&self.text(&sheet.rows[0])));
         }
         let headings = sheet.columns_but(self.columns).map(|column| &*sheet.headings[column]);
