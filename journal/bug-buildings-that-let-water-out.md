@@ -10,10 +10,14 @@
 stay open. Once water stands 0.5 m deep on a bite's flank, the run stops and prints a `[[boundary]]`, which closes or frees all of that bite's faces. A river that ends in
 nodata has its banks on the flanks, and is not asked about.
 
-**On the way.** I first watched only open faces. A building in an outlet that has lower ground beside it has walls for flanks, and went unseen. Watching those stopped a test
-whose terrain is speckled with nodata, so a single cell in an outlet is let be.
+**On the way.** I first watched only open faces. A building in an outlet that has lower ground beside it has walls for flanks, and went unseen.
 
-**The cost.** Rain fell on 160 squares of real terrain that were clipped by a coast, a turned frame, or a smooth or ragged ring. One, a coast, is now refused. Two tests with ragged
-outlets under deep water now state their bites. Water under 0.5 m deep still leaves by a bite unasked, as it does by any free edge.
+I also doubted bites of any size, since rain on 160 clipped squares of real terrain stopped only one. Another model then ran rivers out over slightly ragged outlines, and 14 of 16 stopped, for
+notches of a cell or two. So a bite must now reach four cells and 5 m inward, and lie in no river's wall or sea's.
 
 **The test** is `a_bite_that_may_be_a_building_stops_the_run_until_it_is_stated`, which replaces three known issues.
+
+## Still open
+
+A smaller building looks just like those notches, and still lets water out. The test is `known_issue_a_building_under_four_cells_deep_lets_water_out`. So does any bite beside which
+the water stays under 0.5 m. Gaps share 44 bits, so with more than that the stop also lists some that are dry.

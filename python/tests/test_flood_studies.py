@@ -216,12 +216,33 @@ def test_a_level_holds_a_flank_that_no_bank_parts_from_its_shore():
     assert cells(out / "depth.tif")[45, 60] == pytest.approx(1.025, abs=0.001)
 
 
-@pytest.mark.parametrize("is_island", [True, False])
-def test_a_tide_gets_behind_an_island_but_not_behind_a_strip(is_island):
+def test_a_flank_behind_a_bank_that_the_tide_covers_is_dry_until_then():
+    def bed(x, y):
+        return np.where(600 - y < 0.2 * (x - 400), -9999, np.where(x > 1010, -3, np.where(x > 980, 1, -1)))
+
+    write_grid(60, 120, 10, bed)
+    keys = 'snapshots_s = [1500]\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]'
+    out = solve("out", 9000, CLOSED + keys)
+    assert cells(out / "depth_001500s.tif")[45, 50] < 0.2, "only the sea's first wave has got over"
+    assert cells(out / "depth.tif")[45, 50] == pytest.approx(3, abs=0.05)
+
+
+def test_a_level_does_not_jump_a_canal_of_nodata():
+    def bed(x, y):
+        land = np.where(x > 1010, -3, np.where(x > 980, 4, -1 + 0.08 * np.maximum(abs(y - 300) - 160, 0)))
+        return np.where((abs(x - 515) < 15) | (abs(y - 300) > 300 - 0.1 * (x - 400)), -9999, land)
+
+    write_grid(60, 120, 10, bed)
+    out = solve("out", 1800, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = 1 }]')
+    assert cells(out / "max_depth.tif")[30, :95].max() == 0
+
+
+@pytest.mark.parametrize(("is_island", "river_m"), [(True, 0), (True, 10), (False, 0)])
+def test_a_tide_gets_behind_an_island_but_not_behind_a_strip(is_island, river_m):
     def bed(x, y):
         land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
         is_in_front = (abs(x - 1050) < 80) & (abs(y - 300) < (160 if is_island else 999))
-        return np.where(x < 800, land, np.where(is_in_front, 3, -9999))
+        return np.where((x < 800) & (abs(y - 270) > river_m), land, np.where(is_in_front, 3, -9999))
 
     write_grid(60, 120, 10, bed)
     out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')

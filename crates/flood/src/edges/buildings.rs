@@ -8,15 +8,16 @@ use ledgerline_flood_io::{Cell, Edge, Edges, Scenario};
 use serde::{Deserialize, Serialize};
 
 use super::gaps::Gap;
-use super::outlets::Outlet;
 use super::outline::Outline;
-use super::profile::{cell_at, inward};
+use super::profile::{Foot, cell_at, inward};
 use super::ring::{Tracer, beyond};
 use super::walk::Walk;
 use super::{ALL, Area, LEVEL_M, is_row};
 
 /// No building is longer or wider.
 const LONGEST_M: f64 = 200.0;
+/// A bite that reaches fewer cells or metres inward is in no doubt. Ragged outlines have many.
+const LEAST_DEPTH: (usize, f64) = (4, 5.0);
 
 /// A bite that is in the water's way, or may be.
 #[derive(Serialize, Deserialize)]
@@ -30,13 +31,22 @@ pub struct Building {
 }
 
 impl Building {
-    /// Its stretch of its side, if water may leave by it. In an outlet, it may even by one that is sure. But if that is a
-    /// single cell, the water only leaves one cell early.
-    pub fn gap(&self, outlets: &[Outlet]) -> Option<Gap> {
-        let places = self.area.0[usize::from(is_row(ALL[self.side]))].clone();
-        let overlaps = |outlet: &Outlet| outlet.overlaps(self.side, &places);
-        (!self.is_sure || self.area.longest() > 1 && outlets.iter().any(overlaps))
-            .then(|| Gap::of_bite(self.side, places))
+    /// Whether it reaches further inward than the notches of a ragged outline.
+    fn stands_out(&self, scenario: &Scenario) -> bool {
+        let cells = self.area.0[usize::from(!is_row(ALL[self.side]))].len();
+        cells >= LEAST_DEPTH.0 && cells as f64 * scenario.terrain.grid().cell_m() >= LEAST_DEPTH.1
+    }
+
+    /// Its stretch of its side, if water may leave by it. In an outlet, it may even by one that is sure. In a river's
+    /// wall or a sea's, it may not.
+    pub fn gap(&self, scenario: &Scenario, outline: &Outline<'_>, edges: &super::Edges) -> Option<Gap> {
+        let side = ALL[self.side];
+        let places = self.area.0[usize::from(is_row(side))].clone();
+        let is_walled = outline.feet(side)[places.clone()].iter().flatten().any(|&Foot { cell, bed_m, .. }| {
+            edges.walls.contains(&(cell.row, cell.col, self.side)) || edges.seas.cover_s(side, cell, bed_m) == 0.0
+        });
+        let is_open = !self.is_sure || edges.outlets.iter().any(|outlet| outlet.overlaps(self.side, &places));
+        (is_open && !is_walled && self.stands_out(scenario)).then(|| Gap::of_bite(self.side, places))
     }
 }
 
@@ -55,8 +65,9 @@ pub fn of(scenario: &Scenario, outline: &Outline<'_>) -> Result<Vec<Building>> {
             let Some(line) = line.filter(|line| (margins[place - 1]..margins[place]).contains(line)) else { continue };
             if let Some((area, lowest)) = bite(scenario, &mut beds, side, cell_at(grid, side, place, line))? {
                 let is_sure = line == 0 && runs_on(outline, &mut beds, lowest)?;
-                if is_sure || scenario.edges == Edges::Free {
-                    buildings.push(Building { side: side as usize, area, is_sure });
+                let building = Building { side: side as usize, area, is_sure };
+                if is_sure || scenario.edges == Edges::Free && building.stands_out(scenario) {
+                    buildings.push(building);
                 }
             }
         }

@@ -109,8 +109,9 @@ impl Edges {
         for (index, level) in scenario.levels.iter().enumerate() {
             let lowest_m = Some(outline.floor_m(index)).filter(|bed_m| bed_m.is_finite());
             edges.refusal = edges.refusal.or_else(|| doubt_of_datum(index + 1, &level.level_m, lowest_m?));
-            edges.refusal = edges.refusal.or(shores::refusal(scenario, &outline, index)?);
-            edges.levels.push(outline.shore(index).iter().map(|post| (post.cell.row, post.cell.col)).collect());
+            let (held, refusal) = shores::settle(scenario, &outline, index)?;
+            edges.refusal = edges.refusal.or(refusal);
+            edges.levels.push(held.iter().map(|post| (post.cell.row, post.cell.col)).collect());
         }
         if edges.refusal.is_some() || !has_free(scenario) {
             return Ok(edges);
@@ -124,7 +125,9 @@ impl Edges {
             (edges.refusal, edges.walls) = (outline.refusal(&walls, &doubts), walls);
             edges.seas = Seas::of(scenario, &outline, &edges.levels)?;
             edges.gaps.extend(edges.seas.gaps(scenario, &edges.outlets));
-            edges.gaps.extend(edges.buildings.iter().filter_map(|building| building.gap(&edges.outlets)));
+            edges
+                .gaps
+                .extend(Vec::from_iter(edges.buildings.iter().filter_map(|it| it.gap(scenario, &outline, &edges))));
         }
         if edges.refusal.is_none() && starts_wet(scenario) {
             (edges.pools, edges.refusal) = pools::of(scenario, &edges, &outline)?;

@@ -10,7 +10,7 @@ use ledgerline_flood_io::{LevelBoundary, Scenario};
 use super::outline::Outline;
 use super::profile::{extents, inward};
 use super::ring::{Post, Tracer};
-use super::walk::Works;
+use super::walk::{Walk, Works};
 use super::{LEVEL_M, along, is_held, notes, place, seas};
 
 /// A shorter stretch that faces a level's edge may be a step in a ragged flank, and shorter low ground is a cove
@@ -32,12 +32,13 @@ pub fn of(scenario: &Scenario, level: &LevelBoundary, rings: &[Vec<Post>]) -> Ve
         spans.push(firsts.keys().next().map_or(0..0, |&start| start..start + firsts.len()));
         firsts.into_iter().for_each(|(at, post)| lines[at].push((piece, *post)));
     }
-    // An island lies off a piece that reaches further each way, or as far as the raster does.
+    let mut open = vec![0; rings.len()];
+    let fronts = lines.iter().filter_map(|line| line.iter().min_by_key(|(_, post)| inward(grid, edge, post.cell)));
+    fronts.filter(|(_, post)| post.side == edge).for_each(|(piece, _)| open[*piece] += 1);
+    // An island lies off a piece that has open shore of its own, and the terrain goes on past each of its ends.
     let lies_off = |island: usize, land: usize| {
-        let (island, land) = (&spans[island], &spans[land]);
-        island != land
-            && (land.start < island.start || land.start == 0)
-            && (island.end < land.end || land.end == lines.len())
+        let ends = [spans[island].start.wrapping_sub(1), spans[island].end];
+        open[land] >= LEAST_SHORE && ends.iter().all(|&at| lines.get(at).is_none_or(|line| !line.is_empty()))
     };
     let held = |line: &Vec<(usize, Post)>| {
         let is_seen = |(land, post): &&(usize, Post)| {
@@ -49,8 +50,9 @@ pub fn of(scenario: &Scenario, level: &LevelBoundary, rings: &[Vec<Post>]) -> Ve
     lines[along(edge, level.cells)].iter().flat_map(held).collect()
 }
 
-/// Why a level has to be limited: it holds low ground on a flank, which a bank parts from its shore.
-pub fn refusal(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Result<Option<String>> {
+/// Those that a level keeps. Low ground on a flank that a bank parts from the shore gets its water over that bank. If the
+/// peak does not well cover the bank, this also gives the level's refusal.
+pub fn settle(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Result<(Vec<Post>, Option<String>)> {
     let (level, held) = (&scenario.levels[index], outline.shore(index));
     let faces_it = HashSet::<usize>::from_iter(
         held.iter().filter(|it| it.side == level.edge).map(|it| place(level.edge, it.cell)),
@@ -69,36 +71,54 @@ pub fn refusal(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Resu
     let (shore, mut flanks) =
         (Vec::from_iter(held.iter().filter(is_shore)), Vec::from_iter(held.iter().filter(is_in_doubt)));
     let Some(lowest) = shore.iter().min_by(|a, b| a.bed_m.total_cmp(&b.bed_m)).filter(|_| !flanks.is_empty()) else {
-        return Ok(None);
+        return Ok((held.to_vec(), None));
     };
-    // What joins the sea under one height does so under a greater.
     flanks.sort_by(|a, b| a.bed_m.total_cmp(&b.bed_m));
     let low_m = level.level_m.points().iter().map(|point| point.1).fold(f64::INFINITY, f64::min);
     let works = Works::of(scenario, |_| false).without_culverts();
-    let (mut beds, mut sea) =
-        (Tracer::new(&works.terrain), shore.iter().map(|it| (it.cell.row, it.cell.col)).collect());
-    for flank in &flanks {
-        let top_m = low_m.max(flank.bed_m + LEVEL_M);
-        if seas::inland(&works, &mut beds, &mut sea, (flank.cell, top_m), lowest.cell)?
-            .is_none_or(|(_, area)| area.longest() < LEAST_SHORE)
-        {
-            continue;
-        }
-        let stretch = |edge, posts: &mut dyn Iterator<Item = &&Post>| {
-            let places = Vec::from_iter(posts.map(|post| place(edge, post.cell)));
-            let (first, last) = (places.iter().min().unwrap_or(&0), places.iter().max().unwrap_or(&0));
-            notes::stretch(scenario.terrain.grid(), edge, &(*first..last + 1))
-        };
-        let (x, y) = scenario.terrain.grid().centre(flank.cell);
-        return Ok(Some(format!(
+    let banked = parted(&works, (&shore, lowest), &flanks, low_m)?;
+    let diked = parted(&works, (&shore, lowest), &banked, low_m.max(level.level_m.peak() - LEVEL_M))?;
+    let banked = HashSet::<_>::from_iter(banked.iter().map(|post| (post.cell.row, post.cell.col)));
+    let kept = held.iter().copied().filter(|post| !banked.contains(&(post.cell.row, post.cell.col))).collect();
+    let refusal = diked.first().map(|flank| {
+        let (grid, middle) = (scenario.terrain.grid(), place(level.edge, lowest.cell));
+        let (ends, all) = (|| diked.iter().map(|post| place(level.edge, post.cell)), along(level.edge, level.cells));
+        let inland = ends().filter(|&at| at < middle).max().map_or(all.start, |at| at + 1)
+            ..ends().filter(|&at| at > middle).min().unwrap_or(all.end);
+        let beside = || diked.iter().filter(|it| it.side == flank.side).map(|post| place(flank.side, post.cell));
+        let beside = beside().min().unwrap_or(0)..beside().max().unwrap_or(0) + 1;
+        let (x, y) = grid.centre(flank.cell);
+        format!(
             "[[level]] number {} would hold low ground at x = {x:.0}, y = {y:.0}, where the outline faces {}, behind a \
              bank from the rest of its shore. If that is inland, give the level these keys:\n\n{}\n\nIf it is shore too, add \
              a [[level]] with the same `level_m` and these:\n\n{}",
             index + 1,
             notes::name(flank.side),
-            stretch(level.edge, &mut shore.iter()),
-            stretch(flank.side, &mut flanks.iter().filter(|it| it.side == flank.side))
-        )));
+            notes::stretch(grid, level.edge, &inland),
+            notes::stretch(grid, flank.side, &beside)
+        )
+    });
+    Ok((kept, refusal))
+}
+
+/// Those of some flanks, the lowest first, whose low ground a bank over a height parts from a shore and its lowest face.
+fn parted<'a>(
+    works: &Works,
+    (shore, lowest): (&[&Post], &Post),
+    flanks: &[&'a Post],
+    over_m: f64,
+) -> Result<Vec<&'a Post>> {
+    let mut sea = shore.iter().map(|post| (post.cell.row, post.cell.col)).collect();
+    let (mut beds, mut inland, mut parted) = (Tracer::new(&works.terrain), Vec::<Walk>::new(), Vec::new());
+    for &flank in flanks {
+        let is_known = |inland: &[Walk]| inland.iter().any(|walk| walk.has_taken(flank.cell));
+        if !is_known(&inland) {
+            // What joins the sea under one height does so under a greater.
+            let found =
+                seas::inland(works, &mut beds, &mut sea, (flank.cell, over_m.max(flank.bed_m + LEVEL_M)), lowest.cell)?;
+            inland.extend(found.filter(|(_, area)| area.longest() >= LEAST_SHORE).map(|(walk, _)| walk));
+        }
+        parted.extend(is_known(&inland).then_some(flank));
     }
-    Ok(None)
+    Ok(parted)
 }

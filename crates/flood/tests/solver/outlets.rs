@@ -188,7 +188,6 @@ fn a_ragged_shore_has_the_same_bits_in_any_blocks_and_vectors() {
     for (slope, has_river) in [(0.0, false), (0.0, true), (0.004, false), (0.004, true)] {
         let mut scenario = ragged_shore(slope, has_river);
         scenario.solver.block = Some(400);
-        guessed_walls::state(&mut scenario, Edges::Free);
         let scalar = Model::new(scenario.clone()).unwrap().with_level(ledgerline_flood::Level::fallback());
         let whole = Run::try_model(scalar).unwrap();
         whole.assert_balanced();
