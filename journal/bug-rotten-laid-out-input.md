@@ -18,4 +18,7 @@ ask together share one pass. With that, a copy's time of change is not compared.
 
 **Cost.** Each machine reads all of a run's shipped files once or twice a save, also those parts that no node maps. Give very large inputs with `--shared`.
 
+**A false alarm.** A copy was opened to compare its size and times, so an agent with no descriptor left took it for damaged and failed the run. It is now only looked at, and a hash that can't be made restarts the node.
+The test is `a_copy_does_not_pass_for_damaged_when_descriptors_run_out`.
+
 **What stays.** A file that the program may write, named as in `--log=FILE`, is not checked. A machine that rots and is then lost before the next save was [mended later](bug-rot-on-a-lost-machine.md).

@@ -155,8 +155,9 @@ impl Pin {
             fs::symlink_metadata(link).is_ok_and(|now| Stat::of(&now, self.kind) == *then)
         };
         // A network file system may answer from its cache, unless the file is opened. A watcher would take that for a read.
+        // A copy is hashed anyway, and must not pass for damaged because its agent is short of descriptors.
         let open = || File::open(&self.absolute).and_then(|file| file.metadata());
-        let what = match if self.may_be_output() { fs::metadata(&self.absolute) } else { open() } {
+        let what = match if self.may_be_output() || self.is_copy() { fs::metadata(&self.absolute) } else { open() } {
             Ok(now) if Stat::of(&now, self.kind) == self.stat && self.links.iter().all(is_same_link) => {
                 match self.folders.moved() {
                     Some(folder) => format!("changed its place, with the folder {},", folder.display()),
