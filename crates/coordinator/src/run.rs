@@ -286,10 +286,11 @@ impl Run {
         }
     }
 
-    /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind.
+    /// Whether a good machine other than the node's own could take it. Without a backup, its save would stay behind,
+    /// so it then leaves only a machine on which it can run no task.
     pub fn has_elsewhere(&self, node: NodeId) -> bool {
         let is_better = |host: &Host| host.accepts_nodes(self.now()) || self.lacks_cores(node);
-        (self.record.save.is_none() || self.keepers() > 1)
+        (self.record.save.is_none() || self.keepers() > 1 || self.lacks_cores(node))
             && self.hosts.with_cores().any(|(id, host)| Some(id) != self.machine_of(node) && is_better(host))
     }
 

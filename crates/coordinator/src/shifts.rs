@@ -46,6 +46,8 @@ impl Shifts {
     }
 
     pub fn poll(&mut self, run: &mut Run, is_saving: bool) {
+        // A process that has been added since the hold would never answer its probe.
+        self.disturbed |= self.holding && !run.nodes.all_running();
         // A record may be from before the run began, though walks are held. They are released once it has caught up.
         if run.has_begun() && take(&mut self.disturbed) {
             self.release(run);

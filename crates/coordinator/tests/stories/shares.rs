@@ -380,3 +380,27 @@ fn a_run_whose_saves_are_slow_is_resharded_only_if_much_more_is_left() {
     };
     assert_eq!([0.7, 0.01].map(is_resharded), [false, true]);
 }
+
+#[test]
+fn a_keeper_that_is_added_while_the_walks_are_held_does_not_hold_them_for_ever() {
+    let mut stage = Stage::new(2, 3, |config| (config.copies, config.machines) = (3, 2));
+    stage.run.shift_to(RunLayout::weighted(&[1.0, 0.5]));
+    let held = stage.run.poll(stage.now);
+    held.iter().for_each(|action| stage.perform(action));
+    stage.happen(Event::MachinesNeeded(3));
+    stage.wait(5);
+    assert!(stage.nodes.values().all(|node| node.status.holds_at.is_none()));
+    assert_eq!(stage.view().shifts, 1);
+}
+
+#[test]
+fn a_sole_node_without_a_backup_leaves_a_machine_without_cores() {
+    let mut stage = Stage::new(1, 1, |_| {});
+    stage.save(1);
+    let machine = |id, has_no_cores| Event::MachineUp(Machine { id, has_no_cores, ..Machine::default() });
+    for event in [machine(1, true), Event::MachineLost(0), machine(0, false)] {
+        stage.happen(event);
+    }
+    stage.wait(5);
+    assert_eq!(stage.nodes[&0].machine, 0);
+}
