@@ -188,6 +188,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
 - [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
 - [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
+- [A drain of the leader restarted all nodes](bug-drain-of-the-leader.md)
 - [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
 - [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
 - [Early exports of an older package ended up in the new one's results](bug-early-exports-of-an-older-package.md)
@@ -218,6 +219,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
 - [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
+- [A healthy machine was emptied for packet loss](bug-healthy-machine-emptied.md)
+- [A new keeper held every walk for ever](bug-new-keeper-held-the-walks.md)
 - [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
 - [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
 - [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)

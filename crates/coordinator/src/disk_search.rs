@@ -15,7 +15,7 @@ use crate::commit_test::readers_behind;
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
 use crate::vigil::{Fragment, Vigil};
-use crate::{MachineId, SaveEvery};
+use crate::{MachineId, SaveEvery, Time};
 
 #[derive(Default)]
 pub(crate) struct DiskSearch {
@@ -54,6 +54,11 @@ pub(crate) struct DiskSearch {
     reviewed: bool,
     /// Whether running nodes can't vouch for the record, so that they must restart for a search.
     must_search: bool,
+    /// The folders that the inherited record's nodes had left, and whether one that an agent lists has yet to be judged.
+    left_folders: BTreeSet<(NodeId, MachineId)>,
+    has_met_left_folder: bool,
+    /// When every machine that is up has been heard from.
+    all_heard_at: Time,
     /// Whether a search has seen all that it must, since the record last fell into doubt.
     has_seen_enough: bool,
     /// The epoch whose nodes have been told which earlier saves they need.
@@ -67,6 +72,8 @@ impl DiskSearch {
         let mut search = Self { inherited: run.record.announced, unchecked: true, ..Self::default() };
         if inherited {
             search.homes = Some(run.nodes.ids().map(|node| run.machine_of(node)).collect());
+            search.left_folders.clone_from(&run.record.left_folders);
+            search.all_heard_at = run.now() + run.config.patience * 2;
         } else {
             search.draw_epoch(run);
         }
@@ -129,7 +136,11 @@ impl DiskSearch {
         let is_on_record =
             self.homes.as_ref().is_some_and(|homes| homes.get(usize::from(node)) == Some(&Some(machine)));
         // The node may have gone on there after this record, whose own nodes were given up and know nothing of that.
-        self.must_search |= !is_on_record && run.config.save_every != SaveEvery::Never;
+        if !is_on_record && run.config.save_every != SaveEvery::Never {
+            let was_left = self.left_folders.contains(&(node, machine));
+            self.has_met_left_folder |= was_left;
+            self.must_search |= !was_left;
+        }
         if !self.new_folders.contains(&(node, machine)) {
             self.old_folders.insert((node, machine));
         }
@@ -180,12 +191,24 @@ impl DiskSearch {
             run.record.first_save_on = earlier.filter(|_| are_away).map(|earlier| &earlier | &hidden);
             self.renew_epoch(run);
         }
+        if self.has_met_left_folder {
+            let (has_witness, are_all_heard) = (self.has_witness(run), run.hosts.absent().next().is_none());
+            self.has_met_left_folder = has_witness && !are_all_heard && !run.clock.due(self.all_heard_at);
+            self.must_search |= !(self.has_met_left_folder || has_witness && are_all_heard);
+        }
         if take(&mut self.must_search) && run.nodes.ids().any(|node| run.nodes[node].may_have_run()) {
             run.log(
                 "the run's record may be out of date, so all nodes restart from the newest save on the disks".into(),
             );
             run.restart_all();
         }
+    }
+
+    /// Whether a running node shows that no other has gone back to a folder that it had left, under a later record. It has left
+    /// none itself. So if it had been given up, it would have a folder that this record doesn't name, on some machine.
+    fn has_witness(&self, run: &Run) -> bool {
+        let has_stayed = |node| self.left_folders.range((node, 0)..=(node, MachineId::MAX)).next().is_none();
+        run.nodes.ids().any(|node| run.nodes[node].inherited && run.nodes[node].process.is_some() && has_stayed(node))
     }
 
     /// If the record names no save: the machines of each node whose part would be only in folders that are out of sight.

@@ -80,6 +80,9 @@ pub struct Record {
     /// The last save before `save` that had just the tasks of [`Record::floor`].
     #[serde(default)]
     pub(crate) fallback: Option<SaveId>,
+    /// The folders that nodes have moved out of since the last commit, which deletes them.
+    #[serde(default)]
+    pub(crate) left_folders: BTreeSet<(NodeId, MachineId)>,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.

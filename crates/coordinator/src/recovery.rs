@@ -115,6 +115,7 @@ impl Recovery {
         run.hosts.assign(node, old, machine);
         run.note(Change::Spawning(node, machine));
         if old != Some(machine) {
+            run.record.left_folders.extend(old.map(|old| (node, old)));
             self.moved = true;
             run.note(Change::Moved);
         }

@@ -365,6 +365,7 @@ impl Saves {
             (self.length, self.replay_time) = (run.expected_length(), replay_time(run));
         }
         // The folders that moved nodes have left behind are useless now.
+        run.record.left_folders.clear();
         for (machine, node) in run.hosts.take_unused_folders() {
             run.outbox.push(Action::Discard(machine, node));
         }

@@ -241,7 +241,7 @@ impl Leader {
     }
 
     /// Drains a machine, or takes it back into use.
-    pub(super) async fn stand(&self, id: MachineId, standing: Standing) {
+    pub(super) async fn stand(self: &Arc<Self>, id: MachineId, standing: Standing) {
         let was_active = self.group.peek(|registry| registry.is_active(id));
         let was_lost = self.live.lock().members.get(&id).is_some_and(Member::is_lost);
         self.commit(Edit::Stand(id, standing)).await;
@@ -249,7 +249,17 @@ impl Leader {
         live.members
             .entry(id)
             .and_modify(|it| it.is_given_up = standing == Standing::Leaving && was_lost && it.is_lost());
-        if standing != Standing::Active {
+        if standing != Standing::Active && id == self.id {
+            // Its vote is about to move, and a change of leader in the middle of a node's move can cost a roll-back. So the
+            // next leader moves the nodes, unless none comes.
+            let leader = self.clone();
+            self.spawn(async move {
+                sleep(leader.policy.silence).await;
+                leader.with(|live, registry| {
+                    live.runs.values().filter(|_| !registry.is_active(id)).for_each(|it| it.tell(Input::Draining(id)));
+                });
+            });
+        } else if standing != Standing::Active {
             live.runs.values().for_each(|run| run.tell(Input::Draining(id)));
         } else if !was_active {
             // Runs take a machine back when they get its inventory.

@@ -236,7 +236,7 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    async fn set_standing(&self, role: &Role, name: &str, standing: Standing) -> Verdict {
+    async fn set_standing(self: &Arc<Self>, role: &Role, name: &str, standing: Standing) -> Verdict {
         if *role != Role::Admin {
             return Err(format!("only the admin may drain or remove a machine, and these credentials are for {role}"));
         }

@@ -7,7 +7,7 @@ use ledgerline_wire::link::Dialer;
 
 use crate::resume::start;
 use crate::stand_in::StandIn;
-use crate::support::{Node, Scene, signal, wait_for};
+use crate::support::{List, Node, Scene, signal, wait_for};
 
 #[test]
 fn a_drain_while_two_of_five_voters_are_dead_leaves_a_majority_that_is_up() {
@@ -73,4 +73,21 @@ fn with_most_voters_silent_a_run_computes_on_and_is_completed_only_when_they_are
     assert!(before.nodes.iter().all(has_part), "a completed run's folders are deleted");
     silent.iter().for_each(|&agent| signal(agent, libc::SIGCONT));
     cluster.ask("ana", "wait 1 --out out").right(&list);
+}
+
+#[test]
+fn a_drain_of_the_leader_restarts_only_its_own_node() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 5, "--cores 1");
+    let list = List::ring(5, 4096, 100);
+    scene.model("model", &list, 20, "");
+    std::fs::write(scene.path("rain"), "12 mm").unwrap();
+    cluster.json("ana", "submit --nodes 5 --balance never --save-every 1000 --input rain ./model");
+    let run = || cluster.json("ana", "ps 1 --json");
+    wait_for("some work", || (run()["tasks_done"].as_u64() > Some(0)).then_some(()));
+    cluster.ask("admin", &format!("cluster drain m{}", cluster.leader())).says(0, &["is empty"]);
+    std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster.ask("ana", "wait 1 --out out").right(&list);
+    let log = cluster.ask("ana", "logs 1").output;
+    assert!(log.contains("restarting 1 of the nodes") && !log.contains("all nodes"), "{log}");
 }

@@ -294,3 +294,19 @@ fn the_last_confirmed_save_outlasts_reshards_of_one_that_was_only_found() {
     let is_it = |it: &Action| matches!(it, Action::Broadcast(_, Order::Settled(kept)) if *kept == [found, confirmed]);
     assert!(stage.actions.iter().any(is_it));
 }
+
+#[test]
+fn a_folder_that_the_record_knows_to_be_left_restarts_nobody_unless_a_machine_is_out_of_sight() {
+    for members in [4, 5] {
+        let mut stage = Stage::new(3, 4, |_| {});
+        stage.save(5);
+        let left = stage.nodes[&1].machine;
+        stage.happen(Event::Move(1));
+        stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+        (0..members).for_each(|id| stage.run.name_machine(id, &format!("m{id}")));
+        stage.run.handle(stage.now, with_folders(left, &[1]));
+        stage.connect(4);
+        stage.wait(30);
+        assert_eq!(stage.incarnations()[0] > 0, members == 5);
+    }
+}

@@ -1,0 +1,12 @@
+# A drain of the leader restarted all nodes
+
+**Found by** a model that checked a cluster's record of requests. Each run with a node on that machine lost all its unsaved work. 0.4.0 does not have it.
+
+**Cause.** The drain moved the node and the vote at once. The node's old folder stays until the next commit, and the new leader took it for a sign of [an old record](old-records.md).
+
+**Fix.** The record names the folders that its nodes have left. A later record could have sent a node back to one, so they pass only if a node that has not moved still runs, and every machine is heard from within 10 s. Had that node been given up,
+some machine would show its other folder. And a draining leader leaves the moves to its successor, unless none comes within `--silence`, since a change of leader in the middle of a move [can cost a roll-back](bug-rot-on-a-lost-machine.md) too.
+
+**Tests.** `a_folder_that_the_record_knows_to_be_left_restarts_nobody_unless_a_machine_is_out_of_sight` and `a_drain_of_the_leader_restarts_only_its_own_node`. 130,000 seeds with `--focus registry` pass.
+
+**What stays.** If a machine is out of reach, an election between a move and the next save still restarts all nodes.
