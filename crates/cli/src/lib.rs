@@ -10,6 +10,7 @@ mod connect;
 mod credentials;
 mod environment;
 mod exit;
+mod fetched;
 mod imports;
 mod job;
 mod kept;
@@ -61,7 +62,7 @@ enum Command {
     Credentials(credentials::Args),
     #[command(hide = true)]
     Program(program::Args),
-    /// What an agent runs in place of a stopped run's program, to copy its save
+    /// What an agent runs in place of a run's program, to copy its save
     #[command(hide = true)]
     CopySaves,
 }

@@ -135,14 +135,38 @@ fn a_task_ends_if_its_launcher_does_before_the_briefing() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
-#[should_panic(expected = "known issue")]
-fn known_issue_results_that_a_job_has_not_fetched_outlast_it() {
+fn results_that_a_job_has_not_fetched_outlast_it() {
+    for code in [0, 7] {
+        let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
+        let submit = |then: &str| format!("./ledgerline submit --nodes 2 {then} {}", scene.tasks(&list));
+        let job = [submit("--out out"), submit("--wait"), submit("--wait"), format!("./ledgerline rm 3\nexit {code}")];
+        sbatch(&scene, "--nodes=2 --mem=1G", &job.join("\n")).says(code, &["ledgerline-1-results/2"]);
+        assert_eq!(scene.names("ledgerline-1-results"), ["2"]);
+        assert_eq!(scene.files("ledgerline-1-results/2")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
+    }
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_job_whose_results_can_not_be_kept_fails() {
     let scene = Scene::new();
-    let job = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
-    sbatch(&scene, "--nodes=2 --mem=1G", &job).says(0, &["complete"]);
+    let tasks = scene.tasks(&List::ring(2, 4096, 5));
+    let job = format!("touch ledgerline-1-results\n./ledgerline submit --nodes 2 --wait {tasks}");
+    sbatch(&scene, "--nodes=2 --mem=1G", &job).says(1, &["the results of run 1 are lost with the cluster"]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_saves_of_a_run_that_a_job_leaves_unfinished_outlast_it() {
+    let scene = Scene::new();
+    scene.model("model", &List::ring(2, 4096, 100), 10, "");
+    let job = r#"./ledgerline submit --nodes 2 --save-every 0.2 ./model
+        until ./ledgerline ps 1 --json | grep -q '"tasks_saved":[1-9]'; do sleep 0.1; done"#;
+    sbatch(&scene, "--nodes=2 --mem=1G", job).says(1, &["before run 1"]);
     let mut files = walkdir::WalkDir::new(scene.path("")).into_iter().flatten();
-    let is_kept = files.any(|file| fs::read(file.path()).is_ok_and(|bytes| bytes.starts_with(b"LLPART")));
-    assert!(is_kept, "known issue: the results are on no disk");
+    let is_kept = files.any(|file| file.path().extension().is_some_and(|it| it == "manifest"));
+    assert!(is_kept, "known issue: the save is on no disk");
 }
 
 #[test]

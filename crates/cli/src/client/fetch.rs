@@ -12,9 +12,9 @@ use ledgerline_results::{Folder, Report, Start};
 use super::download::{Download, RETRY};
 use super::{early, run_view};
 use crate::connect::Connect;
-use crate::exit;
 use crate::progress::summary;
 use crate::text::{count, printable_lines, say};
+use crate::{exit, fetched};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -43,7 +43,12 @@ pub(super) async fn run(args: Args) -> Result<()> {
         bail!("run {id} is {state}{ready}. `ledgerline wait {id} --out {out}` fetches it when it ends");
     }
     let folder = begin(Folder::hold(&args.out)?, &run)?;
-    conclude(&mut client, &run, Some(Download::new(folder)), args.connect.patience, args.json).await
+    conclude(&mut client, &run, Some(Download::new(folder)), &args.connect, args.json).await
+}
+
+/// Does what `ledgerline fetch RUN --out OUT` does.
+pub(crate) async fn fetch(connect: &Connect, id: RunId, out: PathBuf) -> Result<()> {
+    run(Args { run: id, out, json: false, connect: connect.clone() }).await
 }
 
 /// Makes `folder` the run's. Its inputs there stay in place, since it may read them on shared storage.
@@ -72,10 +77,10 @@ pub(super) async fn conclude(
     client: &mut Client,
     run: &RunView,
     download: Option<Download>,
-    patience: Duration,
+    connect: &Connect,
     json: bool,
 ) -> Result<()> {
-    let run = &once_in_reach(client, run.clone(), patience).await?;
+    let run = &once_in_reach(client, run.clone(), connect.patience).await?;
     let (outcome, mut report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
     let mut ready = String::new();
     if let Some(download) = download.as_ref().filter(|_| *outcome != Outcome::Complete && run.early_parts > 0) {
@@ -83,9 +88,10 @@ pub(super) async fn conclude(
     }
     match (download, outcome) {
         (Some(mut download), Outcome::Complete) => {
-            if let Some(lost) = download.finish(client, run.id, &mut report, patience).await? {
-                return Box::pin(conclude(client, &lost, Some(download), patience, json)).await;
+            if let Some(lost) = download.finish(client, run.id, &mut report, connect.patience).await? {
+                return Box::pin(conclude(client, &lost, Some(download), connect, json)).await;
             }
+            fetched::note(connect, run.id);
         }
         (Some(download), Outcome::Cancelled) => {
             download.folder.fail(&Report { error: Some("the run was cancelled".into()), ..report.clone() })?;

@@ -20,6 +20,8 @@ use crate::connect::{call, unexpected};
 use crate::progress::say_where_earlier_results_are;
 use crate::signals::block_on;
 
+pub(crate) use fetch::fetch;
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Send a program and its inputs to a cluster, and print the run's number.

@@ -39,5 +39,5 @@ pub(super) async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let folder = folder.map(|folder| fetch::begin(folder, &run)).transpose()?;
-    wait::finish(&mut client, id, folder, args.connect.patience, args.json).await
+    wait::finish(&mut client, id, folder, &args.connect, args.json).await
 }

@@ -92,7 +92,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     }
     folder.iter().try_for_each(|folder| folder.begin(packed.start.clone()))?;
     tokio::select! {
-        ended = wait::finish(&mut client, id, folder, args.connect.patience, args.json) => ended,
+        ended = wait::finish(&mut client, id, folder, &args.connect, args.json) => ended,
         signal = stop.heard() => bail!("stopped by {signal}. Run {id} stays on the cluster: see `ledgerline ps`"),
     }
 }

@@ -1,7 +1,6 @@
 //! `ledgerline wait`: follows a run to its end.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_api::client::Client;
@@ -50,7 +49,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     let run = run_view(&mut client, Request::Run(args.run)).await?;
     let folder = args.out.as_deref().map(|out| fetch::begin(Folder::hold(out)?, &run)).transpose()?;
-    finish(&mut client, args.run, folder, args.connect.patience, args.json).await
+    finish(&mut client, args.run, folder, &args.connect, args.json).await
 }
 
 /// Shows the run until it ends, fetches it if there is a folder, and gives its outcome as the command's.
@@ -58,13 +57,13 @@ pub(super) async fn finish(
     client: &mut Client,
     id: RunId,
     folder: Option<Folder>,
-    patience: Duration,
+    connect: &Connect,
     json: bool,
 ) -> Result<()> {
     let mut download = folder.map(Download::new);
     let run = follow(client, id, download.as_mut()).await;
     let run = run.with_context(|| format!("can't follow run {id}, which may still be going"))?;
-    fetch::conclude(client, &run, download, patience, json).await
+    fetch::conclude(client, &run, download, connect, json).await
 }
 
 async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Download>) -> Result<RunView> {

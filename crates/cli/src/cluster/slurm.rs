@@ -12,12 +12,14 @@ use std::fs::File;
 use std::io::BufRead;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ledgerline_api::options::Size;
-use ledgerline_api::{Reply, Request};
+use ledgerline_api::{Reply, Request, RunView};
+use ledgerline_coordinator::Outcome;
 use ledgerline_host::Machine;
 use ledgerline_wire::credentials::{Credentials, Role};
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,7 @@ use crate::connect::Connect;
 use crate::exit::{self, bad_input};
 use crate::scratch::Scratch;
 use crate::signals::Stop;
+use crate::{client, fetched};
 
 /// How long the agents have to stop and delete their folders, before `srun` is killed.
 const STOPPING: Duration = Duration::from_secs(30);
@@ -97,13 +100,15 @@ pub async fn run(args: Args) -> Result<()> {
         command.args(&args.command[1..]).env("LEDGERLINE_CLUSTER", cluster.join(","));
         command.env("LEDGERLINE_CREDENTIALS", &credentials);
         let connect = Connect { cluster, credentials: Some(credentials), patience: PATIENCE };
+        fetched::begin(&connect)?;
         let ready = timeout(PATIENCE, until_ready(&connect, hosts.len(), args.policy.voters)).await;
         ready.with_context(|| format!("not all agents have joined: see {log}"))??;
         eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
         let started = command.kill_on_drop(true).spawn();
         let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
+        let wound_up = wind_up(&connect, format!("ledgerline-{job}-results").as_ref()).await;
         match status.code().or(status.signal().map(|signal| 128 + signal)) {
-            Some(0) => check_none_is_left(&connect).await,
+            Some(0) => wound_up,
             code => Err(exit::with_code(code.map_or(exit::FAILED, |code| code as u8), "")),
         }
     };
@@ -117,9 +122,23 @@ pub async fn run(args: Args) -> Result<()> {
     result
 }
 
-/// The cluster's runs go with it, so a command that leaves one unfinished has not succeeded.
-async fn check_none_is_left(connect: &Connect) -> Result<()> {
+/// The cluster's runs go with it. So the results that the command has neither fetched nor removed are fetched into
+/// `folder`, and a command that leaves a run unfinished has not succeeded.
+async fn wind_up(connect: &Connect, folder: &Path) -> Result<()> {
     let Reply::Runs(runs) = connect.client()?.call(&Request::Runs).await? else { bail!("the cluster lists no runs") };
+    let is_left = |run: &&RunView| run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id);
+    let mut lost = None;
+    for &RunView { id, .. } in runs.iter().filter(is_left) {
+        let out = folder.join(id.to_string());
+        eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
+        if let Err(error) = client::fetch(connect, id, out).await {
+            eprintln!("error: can't fetch run {id}: {error:#}");
+            lost.get_or_insert(id);
+        }
+    }
+    if let Some(id) = lost {
+        bail!("the results of run {id} are lost with the cluster");
+    }
     match runs.iter().find(|run| run.outcome.is_none()) {
         None => Ok(()),
         Some(run) => bail!(
