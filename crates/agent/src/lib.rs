@@ -275,13 +275,12 @@ impl Agent {
                 Err(error) => log(error),
             }
         }
-        if founding || self.config.policy.voters > 1 {
-            seeds.extend(joined);
-        } else {
-            // A sole voter waits for nobody, but its disk may be from before the vote moved to another machine.
+        if !founding && self.config.policy.voters == 1 {
+            // A sole voter's disk may be from before the vote moved to another machine.
             let known = join_all(joined.iter().map(|&other| founding::known_to(self, other))).await;
-            hints.extend(known.into_iter().flatten().flatten().chain(joined));
+            hints.extend(known.into_iter().flatten().flatten());
         }
+        seeds.extend(joined);
         seeds.retain(|&seed| seed != address);
         let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.config.trust_disk);
         let dialer = self.dialer.clone();

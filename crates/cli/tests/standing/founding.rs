@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::process::Command;
 
 use crate::stand_in::StandIn;
 use crate::support::{Scene, signal, wait_for};
@@ -68,6 +69,32 @@ fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
     cluster.until_said(0, "in session with the leader");
     let view = cluster.json("admin", &format!("cluster status --json --cluster {founder}"));
     assert_eq!(view["revoked"], serde_json::json!(["ben"]));
+}
+
+#[test]
+fn a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 3, "--voters 1");
+    let (dir, image) = (cluster.machines[0].dir.clone(), scene.path("image"));
+    cluster.kill(&[0]);
+    assert!(Command::new("cp").arg("-a").args([&dir, &image]).status().unwrap().success());
+    cluster.restart(0);
+    wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
+    cluster.ask("admin", "cluster drain m0").says(0, &[]);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    cluster.kill(&[1, 2]);
+    wipe(&cluster, &[0]);
+    fs::rename(image, dir).unwrap();
+    cluster.restart(0);
+    let answers = |cluster: &StandIn| cluster.ask("ben", "ps --patience 1").code == Some(0);
+    let waits = wait_for("its choice", || {
+        let waits = cluster.logged().contains("the registry waits for the agents at");
+        (waits || answers(&cluster)).then_some(waits)
+    });
+    assert!(waits && !answers(&cluster), "the old image leads");
+    (1..3).for_each(|machine| cluster.restart(machine));
+    wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
+    assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
 }
 
 /// The second machine joins the old cluster before that is emptied. Nothing tells it that those voters are gone for good.
