@@ -26,8 +26,9 @@ orders with pauses of up to 3 s. Each row is 20 seeds, and a cluster had 45 s to
 ## What stays
 
 An emptied agent that starts while the old leader lives joins the old cluster, and rightly. If the rest are emptied afterwards, that is
-a cluster which has lost its voters' disks. It could found anew once all the voters that it remembers answer with empty disks. But the votes may have
-moved since, and joining a new cluster deletes its saves and files. So it waits, and it and the founder say what to do.
+a cluster which has lost its voters' disks. It could found anew once all the voters that it remembers answer with empty disks. But take a second history: the agent is cut off, the vote moves to a machine that it has never heard of, that one confirms
+submissions and is cut off in turn, and the old voter is emptied. Both agents have the same disks and hear the same answers in either history. So any rule that founds anew in the first also does in the second, where it
+hides confirmed runs and gives their numbers out again. A stall is better, so it waits, and it and the founder say what to do.
 
 Their advice was first to empty every agent's folder, which is just what such an admin had done. It now says to stop all agents first, and
 `the_logs_advice_leads_out_of_emptying_one_agent_after_the_other` follows it.

@@ -1,4 +1,4 @@
-# Four limits that stay
+# Limits that stay
 
 Each was examined as a bug, and follows from the design.
 
@@ -7,7 +7,11 @@ that were put back from images, while the third holds the only record of a confi
 a stall, and `--trust-disk` is the admin's word that no disk was put back.
 
 **Under Slurm, saves end with the job.** Slurm takes every machine's scratch folder at once, so each owner and its backup fail together, which is the brief's own
-exception. Saves on a shared file system would be a new feature. `known_issue_results_that_a_job_has_not_fetched_outlast_it` shows it.
+exception. So it is with results that are unfetched when Slurm ends the job. [If the command ends first](bug-slurm-deleted-unfetched-results.md), they are fetched. The saves of a run that it
+leaves unfinished or failed are not, since no later cluster can take a run over, and the job or the run's client then exits with an error. `known_issue_the_saves_of_a_run_that_a_job_leaves_unfinished_outlast_it` shows it.
+
+**A node that Slurm marks down keeps its scratch folder** until the user's next job there, which sweeps it. We gave a task handlers for five signals and marked its node down: it was killed, and none had run. A helper that
+forked twice did survive to clean up under `proctrack/linuxproc`, but only by hiding from Slurm, which a job must not do and which cgroups prevent. A node that is really down runs nothing anyway.
 
 **A submitted program can read `machine.pem`, and no role only reads.** A program runs as the agent's user, with no sandbox, so whatever the agent can read, it can. Revoking
 that file would not help while the program can read the next one. Only a sandbox or a user for each modeler would, and a cluster is for people who trust each other.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared, join_all};
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_api::options::Size;
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk, Offer};
@@ -66,10 +66,22 @@ impl State {
     }
 }
 
+/// What a run's nodes execute.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Work {
+    Program,
+    /// The copier, for a run that is not under way.
+    Repair,
+    /// The copier, on a machine without cores where the program does not start. Nodes there only hand their copies back.
+    StandIn,
+}
+
 struct Hosted {
     nodes: HostedNodes,
     spec: Arc<Spec>,
-    repairs: bool,
+    work: Work,
+    /// Whether any node has come up.
+    has_started: bool,
     processes: HashMap<NodeId, (Process, LatestReports)>,
     turns: Turns,
     workplace: Option<Workplace>,
@@ -128,8 +140,8 @@ impl Runs {
 
     pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, repairs, sources, hold }: Opening) {
         // This machine was cut off while the run was stopped or resumed.
-        let differs = |Hosted { spec: old, repairs: repaired, .. }: &Hosted| {
-            (&old.options, &old.settings, old.secret, *repaired)
+        let differs = |Hosted { spec: old, work, .. }: &Hosted| {
+            (&old.options, &old.settings, old.secret, *work == Work::Repair)
                 != (&spec.options, &spec.settings, spec.secret, repairs)
         };
         if self.state.lock().hosted.get(&run).is_some_and(differs) {
@@ -145,8 +157,8 @@ impl Runs {
                 runs.note(run, event);
             }
         });
-        let turns = Turns::default();
-        let prepare = self.prepare(run, spec.clone(), repairs, sources, turns.clone());
+        let (turns, work) = (Turns::default(), if repairs { Work::Repair } else { Work::Program });
+        let prepare = self.prepare(run, spec.clone(), work, sources, turns.clone());
         // It stays listed: if the run is closed before that tidying is over, the next opening must wait for it too.
         let prepare = join_all(state.stopping.get(&run).cloned()).then(|_| prepare).boxed().shared();
         let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
@@ -157,7 +169,8 @@ impl Runs {
             Hosted {
                 nodes,
                 spec,
-                repairs,
+                work,
+                has_started: false,
                 processes,
                 turns,
                 workplace: None,
@@ -175,7 +188,7 @@ impl Runs {
             (Some(hosted), _) => {
                 if matches!(command, Command::Spawn { .. }) {
                     hosted.nodes.prepare_again_if_failed(|| {
-                        self.prepare(run, hosted.spec.clone(), hosted.repairs, Vec::new(), hosted.turns.clone())
+                        self.prepare(run, hosted.spec.clone(), hosted.work, Vec::new(), hosted.turns.clone())
                     });
                 }
                 hosted.nodes.obey(command);
@@ -195,6 +208,19 @@ impl Runs {
     fn note(self: Arc<Self>, run: RunId, event: Event) {
         let state = &mut *self.state.lock();
         let Some(hosted) = state.hosted.get_mut(&run) else { return };
+        hosted.has_started |= matches!(event, Event::Report(_, Report::Up(_)));
+        let can_not_start =
+            !hosted.has_started && matches!(event, Event::Exited { .. } | Event::Report(_, Report::Broken(_)));
+        if can_not_start && hosted.work == Work::Program && self.agent.config.size.cores == 0 {
+            hosted.work = Work::StandIn;
+            hosted.nodes.change_setup(self.prepare(
+                run,
+                hosted.spec.clone(),
+                hosted.work,
+                Vec::new(),
+                hosted.turns.clone(),
+            ));
+        }
         let events = hosted.note(event);
         if hosted.output.is_holding() && !std::mem::replace(&mut hosted.releasing_output, true) {
             self.hosting.spawn(self.clone().release_output(run));
@@ -328,14 +354,15 @@ impl Runs {
         self: &Arc<Self>,
         run: RunId,
         spec: Arc<Spec>,
-        repairs: bool,
+        work: Work,
         sources: Vec<Vec<SocketAddr>>,
         turns: Turns,
     ) -> Preparing {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
         let runs = Arc::downgrade(self);
+        let has_cores = agent.config.size.cores > 0;
         let prepare = async move {
-            let shipped = spec.package.files.iter().filter(|file| !file.shared && !repairs);
+            let shipped = spec.package.files.iter().filter(|file| !file.shared && work == Work::Program);
             let fetches =
                 shipped.zip(sources.into_iter().chain(std::iter::repeat(Vec::new()))).map(|(file, sources)| {
                     let (agent, runs, patience) = (&agent, &runs, spec.options.stall_timeout);
@@ -355,8 +382,11 @@ impl Runs {
                 claim(&dir, &logs, &spec).map_err(about(&dir))?;
                 let files = dir.join("files");
                 // Inputs that don't fit must not keep the room that they did get.
-                let laid_out =
-                    if repairs { Ok((copier(), Vec::new())) } else { spec.package.lay_out(&files, &agent.store) };
+                let laid_out = if work == Work::Program {
+                    spec.package.lay_out(&files, &agent.store)
+                } else {
+                    Ok((copier(), Vec::new()))
+                };
                 let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
                 let reread =
                     Some(copies::reread(&spec.package, &files, &pins, exec.program.as_ref(), &agent.config.name));
@@ -388,7 +418,12 @@ impl Runs {
                 .await
                 .unwrap_or(Err(Unready::Machine("the run has stopped".into())))
         };
-        prepare.boxed().shared()
+        // A machine that runs no tasks need not have what the program needs.
+        let blame = move |unready| match unready {
+            Unready::Run(why) if !has_cores => Unready::Machine(why),
+            unready => unready,
+        };
+        prepare.map_err(blame).boxed().shared()
     }
 }
 

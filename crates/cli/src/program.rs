@@ -43,7 +43,7 @@ pub fn run(Args { program, input }: Args) -> anyhow::Result<()> {
     }))
 }
 
-/// Runs as a node that only copies a stopped run's save. Such a node never walks a list, so this program has none.
+/// Runs as a node that only copies a run's save. It has no list, so it can't name tiles that are missing.
 pub fn copy_saves() -> anyhow::Result<()> {
     outcome(ledgerline::main(|_| Ok(())))
 }

@@ -20,6 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 #[derive(Default)]
 struct Lack {
     tiles: Vec<String>,
+    /// Whether they were named on a machine with cores.
+    had_program: bool,
     /// Whether the node may have more tiles than it could name.
     is_partial: bool,
     all_answered: bool,
@@ -69,13 +71,23 @@ impl Stall {
             tiles.extend(Vec::from_iter(late.cloned()));
         }
         run.nodes.edit(node, |state| state.phase = Phase::Missing);
-        let Lack { mut tried, met_silence, .. } = self.lacks.remove(&node).unwrap_or_default();
+        let Lack { tiles: named, had_program, mut tried, met_silence, .. } =
+            self.lacks.remove(&node).unwrap_or_default();
+        // On a machine without cores the agent's copier may stand in for the program, which alone knows the names.
+        let has_program = !run.lacks_cores(node);
+        let (tiles, had_program) =
+            (if had_program && !has_program { named } else { tiles }, had_program || has_program);
         // A holder that has restarted since may not have been asked, in either of its folders.
         let asked = run.nodes[node].holders.iter().filter(|&&holder| run.is_current(holder));
         let disks = asked.map(|holder| holder.node).chain([node]);
         tried.extend(disks.filter_map(|disk| Some((disk, run.machine_of(disk)?))));
-        self.lacks
-            .insert(node, Lack { tiles, is_partial, all_answered, tried, met_silence: met_silence || !all_answered });
+        if !had_program && run.has_elsewhere(node) {
+            run.restart(node, Destination::Elsewhere);
+        }
+        self.lacks.insert(
+            node,
+            Lack { tiles, had_program, is_partial, all_answered, tried, met_silence: met_silence || !all_answered },
+        );
     }
 
     /// A machine has returned, perhaps with a missing disk.

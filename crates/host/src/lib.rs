@@ -214,6 +214,11 @@ impl HostedNodes {
         }
     }
 
+    /// Has the nodes that are spawned from now on use another setup.
+    pub fn change_setup(&mut self, setup: Preparing) {
+        self.setup = setup;
+    }
+
     /// Starts to carry out a command, without waiting for it.
     pub fn obey(&mut self, command: &Command) {
         match *command {

@@ -205,3 +205,47 @@ fn a_number_that_a_machine_has_seen_is_not_given_out_again_and_no_run_takes_anot
     assert_eq!(cluster.json("ana", "submit --nodes 2 --input list.jsonl ./model"), 4);
     cluster.ask("ana", "wait 4 --out out").right(&list);
 }
+
+/// Leaves a cancelled run's save only on two machines without cores, on which its program exits.
+fn stranded<'a>(scene: &'a Scene, list: &List, options: &str) -> StandIn<'a> {
+    let mut cluster = StandIn::founding(scene, 4, "");
+    for machine in 0..4 {
+        cluster.machines[machine].command.push(format!("--cores={}", if machine < 2 { 2 } else { 0 }));
+        cluster.restart(machine);
+    }
+    wait_for("all machines", || (cluster.count_machines("up") == 4).then_some(()));
+    scene.model("model", list, 100, "case $PWD in */cluster/m[23]/*) exit 1;; esac");
+    cluster.json("ana", &format!("submit --nodes 2 --save-every 0.2 {options} ./model"));
+    until(&cluster, 1, |now| now.tasks_saved >= 100 && now.short_of_copies == 0);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    for machine in ["m0", "m1"] {
+        cluster.ask("admin", &format!("cluster drain {machine}")).says(0, &[]);
+    }
+    for machine in 0..2 {
+        destroy(&cluster, machine);
+        cluster.restart(machine);
+        cluster.ask("admin", &format!("cluster undrain m{machine}")).says(0, &[]);
+    }
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster
+}
+
+#[test]
+fn a_save_that_is_only_on_machines_that_can_not_start_its_program_is_resumed() {
+    for nodes in 1..=3 {
+        let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
+        let cluster = stranded(&scene, &list, "--stall-timeout 60");
+        let ended = cluster.ask("ana", &format!("resume 1 --nodes {nodes} --out out")).right(&list);
+        assert!(ended.count("tasks_executed") <= list.tasks() - 100, "{}", ended.report);
+    }
+}
+
+#[test]
+fn tiles_that_are_missing_on_machines_that_can_not_start_the_program_are_named() {
+    let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
+    let cluster = stranded(&scene, &list, "--stall-timeout 10");
+    until_safe(&cluster, 4);
+    let files = walkdir::WalkDir::new(scene.path("cluster")).into_iter().flatten();
+    files.filter(|file| file.file_name() == "1.tiles").for_each(|file| fs::remove_file(file.path()).unwrap());
+    cluster.ask("ana", "resume 1 --wait").says(3, &["t1, t3, t5, t7"]);
+}

@@ -299,10 +299,3 @@ fn a_repair_puts_copies_on_machines_without_cores_last() {
     assert_eq!(repaired_beside(&[4, 5]), BTreeSet::from([Some(4), Some(5)]));
     assert_eq!(repaired_beside(&[4]), BTreeSet::from([Some(2), Some(4)]));
 }
-
-/// Only the run's program hands copies back, and such a machine may be unable to start it.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_draining_all_machines_with_cores_leaves_a_save_only_on_those_without() {
-    assert_ne!(repaired_beside(&[]), BTreeSet::from([Some(2), Some(3)]), "known issue");
-}
