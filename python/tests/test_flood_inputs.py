@@ -194,7 +194,11 @@ def test_a_zone_that_a_time_format_spells_out_is_not_dropped(zone, spelt, m3_s):
         ("hours since 2024-04-30 12:00 (AEST)", ', time_unit = "h"', "zone is not certain"),
         ("time (hours since 2024-04-30 12:00) [+10:00]", "", "zone is not certain"),
         ("# local times\ntime (hours since 2024-04-30 12:00)", "", "zone is not certain"),
-        ("time (hours since 30/04/2024 12:00)", ', time_unit = "h"', "Write that as in"),
+        ("time (hours since 30/04/2024 12:00)", ', time_unit = "h"', 13),
+        ("time (hours since 1 May 2024)", ', time_unit = "h"', 1),
+        ("time (h from 00:00)", ', time_unit = "h"', 1),
+        ("time (h from 09:00)", ', time_unit = "h"', "Write that as in"),
+        ("time (hours since 04/05/2024 12:00)", ', time_unit = "h"', "Write that as in"),
     ],
 )
 def test_times_count_from_the_date_that_their_heading_gives(heading, keys, m3_s):

@@ -61,8 +61,9 @@ impl Start {
         Ok(date.clock.duration_since(self.clock).as_secs_f64() + f64::from(shift_s))
     }
 
-    pub(super) fn is_midnight(&self) -> bool {
-        self.clock.time() == Time::midnight()
+    /// Whether it is so many seconds after midnight.
+    pub(super) fn is_at(&self, clock_s: f64) -> bool {
+        self.clock.time().duration_since(Time::midnight()).as_secs_f64() == clock_s
     }
 
     /// Seconds from 1970 to this moment.

@@ -159,13 +159,17 @@ impl TimeColumn<'_> {
         let headed = ["since", "from", "after"].into_iter().find_map(|word| origin(self.heading(), word));
         let remarked = || self.remarks.iter().filter(|text| is_a_unit(text)).find_map(|text| origin(text, "since"));
         let Some((start, (own_s, text, rest))) = self.run.start.zip(headed.or_else(remarked)) else { return Ok(None) };
+        if dates::clock_s(text).is_some_and(|clock_s| start.is_at(clock_s)) {
+            return Ok(None);
+        }
         let fault = |what: &str| Fault::new(self.sheet.line, format_args!("the times count from `{text:.40}`{what}"));
         let Some(unit_s) = own_s.or(unit_s).filter(|used_s| unit_s.is_none_or(|given_s| given_s == *used_s)) else {
             return Err(
                 self.doubt(format_args!("the times count from `{text:.40}`. Give their unit, one of {TIME_UNITS}"))
             );
         };
-        let Some(mut date) = Written::read(text, DAY_FORMATS[0]) else {
+        let mut dates = DAY_FORMATS.iter().filter_map(|format| Written::read(text, format));
+        let Some(mut date) = dates.next().filter(|date| dates.all(|other| other.clock == date.clock)) else {
             return Err(fault(". Write that as in 2024-05-01 12:00 UTC, or delete it if it is the run's start"));
         };
         if date.offset.is_none() {
@@ -180,7 +184,7 @@ impl TimeColumn<'_> {
     fn may_be_of_the_calendar(&self, numbers: &[f64], unit_s: Option<f64>) -> bool {
         let (first, last) = (numbers[0], numbers[numbers.len() - 1]);
         let is_hours = unit_s == Some(3600.0) && first >= 0.0 && last <= 24.0;
-        let starts_by_day = self.run.start.is_some_and(|start| !start.is_midnight());
+        let starts_by_day = self.run.start.is_some_and(|start| !start.is_at(0.0));
         // Totals are listed from the end of their first period.
         let begins_late = numbers.get(1).is_some_and(|second| first > 1.01 * (second - first));
         if headings::may_be_part_of_a_date(self.heading()) {
