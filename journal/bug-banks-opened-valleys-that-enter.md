@@ -9,10 +9,17 @@
 
 A pool's shape can't tell a bank from a hillside. Only what lies behind it can.
 
-**What failed.** Asking the few cells before the bank for a sure slope missed beds with 2 cm of noise. A bank under three cells from the edge, or one higher than
-the valley's sides at the edge, still shows nothing of what is behind it.
+**What failed.** Asking the few cells before the bank for a sure slope missed beds with 2 cm of noise.
 
 **Checks.** Rain fell on 120 squares of three real terrains, and on each with 25 more cells all round. The first rule left the cells that were over 0.3 m too deep at 10.
 
 **The tests** are `a_bank_near_an_edge_does_not_open_it`, which was a known issue, `a_bank_near_an_outlet_does_not_shut_it`, and
 `a_valley_that_enters_is_no_outlet_though_its_floor_is_flat_behind_a_bank`.
+
+## Still open
+
+- A bank under three cells from the edge. One low cell before it may as well be the ditch of a gully that drains outward, which has a ridge and lower ground behind it too.
+- A flat valley's bank that is higher than its sides at the edge. The pond spills sideways before it shows what is behind. Walling every such valley was tried once, and
+  [dammed those that begin at a hillside](bug-first-rules-for-edges-misfired.md).
+
+The tests are `known_issue_a_bank_under_three_cells_from_an_edge_opens_it` and `known_issue_a_bank_higher_than_a_flat_valleys_sides_opens_its_upper_end`.

@@ -41,6 +41,8 @@ crossing a weir. A straight gap has one such direction, as before. The last colu
 
 In the third row the law itself is too high: the water must pass the wedge between the arms, which is narrower than the line between the gap's ends.
 
+Another model measured breaches on a line that jitters. They pass 5 to 14% more than before, as their notches are now wider at the foot.
+
 **Test.** `test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends`.
 
 ## Still open: a gap under two cells across

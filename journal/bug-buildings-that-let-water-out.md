@@ -13,7 +13,7 @@ nodata has its banks on the flanks, and is not asked about.
 **On the way.** I first watched only open faces. A building in an outlet that has lower ground beside it has walls for flanks, and went unseen.
 
 I also doubted bites of any size, since rain on 160 clipped squares of real terrain stopped only one. Another model then ran rivers out over slightly ragged outlines, and 14 of 16 stopped, for
-notches of a cell or two. So a bite must now reach four cells and 5 m inward, and lie in no river's wall or sea's.
+notches of a cell or two. So a bite must now reach four cells and 5 m inward, and lie in no river's wall or sea's. One of 16 such rivers still stops.
 
 **The test** is `a_bite_that_may_be_a_building_stops_the_run_until_it_is_stated`, which replaces three known issues.
 

@@ -107,6 +107,11 @@ def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees, c
     assert 0.75 < share_at_a_corner(degrees, cell_m) < 1.1
 
 
+@pytest.mark.parametrize("degrees", [20, 30])
+def test_a_corners_gap_under_two_cells_across_is_within_a_quarter_of_the_weir_law(degrees):
+    assert 0.75 < share_at_a_corner(degrees) < 1.25
+
+
 @known_issue
 @pytest.mark.parametrize("degrees", [20, 30])
 def test_known_issue_a_corners_gap_under_two_cells_across_passes_too_much(degrees):

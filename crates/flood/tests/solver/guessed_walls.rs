@@ -322,6 +322,29 @@ fn a_bank_near_an_edge_does_not_open_it() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_bank_under_three_cells_from_an_edge_opens_it() {
+    let turned = Turned::each(80, 21, 10.0)[0];
+    let left_m3 = left_uphill_m3(turned, &Run::of(&banked_valley(turned, 20.0)));
+    assert!(left_m3 == 0.0, "known issue: {left_m3} m³ left uphill");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_bank_higher_than_a_flat_valleys_sides_opens_its_upper_end() {
+    let turned = Turned::each(80, 21, 10.0)[0];
+    let bed = |x: f64, y: f64| {
+        let floor_m = if x < 630.0 { 0.004 * (100.0 - x).max(0.0) } else { -1.0 };
+        let side_m = 0.1 * ((y - 105.0).abs() - 40.0).max(0.0) + 0.0002 * (y - 105.0).abs();
+        if (600.0..630.0).contains(&x) { 9.0 } else { floor_m + side_m }
+    };
+    let mut scenario = turned.scenario(7200.0, 0.035, bed);
+    scenario.rain = vec![rain(0.0, 300.0)];
+    let left_m3 = left_uphill_m3(turned, &Run::of(&scenario));
+    assert!(left_m3 == 0.0, "known issue: {left_m3} m³ left uphill");
+}
+
+#[test]
 fn a_bank_near_an_outlet_does_not_shut_it() {
     for (turned, bank_x) in Turned::each(60, 12, 10.0).into_iter().zip([460.0, 490.0, 520.0, 550.0]) {
         let bed = move |x: f64, y: f64| match y {
