@@ -14,4 +14,7 @@ The same model found that a pure kernel with a local array of 100 MB crashed onl
 **A loss in the fix**, found by a model that tried it. The sequential program had deleted the earlier results by the time it failed, and its own were then filed as the last complete run's. Now the command deletes
 them, once the program has exited. `test_a_program_that_fails_after_its_flow_leaves_the_earlier_results` failed before.
 
+**A crash in the fix**, found by the same model. Unlike `atexit`, `on_exit` is not tied to a library, so a program that had closed ours jumped to unmapped code. The library now keeps itself loaded. A linker's flag would
+have missed a user's own library that has ours inside. `test_a_program_may_unload_the_library_after_its_flow` failed before.
+
 **What is left.** Only glibc tells a handler the status.

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, compile_with
+from conftest import COMMAND, ROOT, compile_with
 
 HEAD = r"""
 #include <ledgerline.h>
@@ -90,6 +90,44 @@ def test_a_program_that_fails_after_its_flow_leaves_the_earlier_results(scene, b
     scene.command(*run, program(built, source.replace("THEN return 0", "THEN return 5").replace("< 3", "< 9")), code=1)
     assert Path("out/ledgerline-previous/sum.bin").read_bytes() == (3).to_bytes(4, "little")
     assert not Path("out/sum.bin").exists()
+
+
+UNLOADS = r"""
+#include <dlfcn.h>
+
+#define CALL(name) ((__typeof__(name) *)dlsym(library, #name))
+
+static int set(const ll_view *views, size_t count, const void *arg) {
+    *(int *)views[0].data = 7;
+    return 0;
+}
+
+static int model(void *library) {
+    ll_flow *flow = CALL(ll_open)();
+    ll_tile tile = CALL(ll_declare)(flow, "tile", sizeof(int), 0, NULL, NULL, 0);
+    CALL(ll_task)(flow, "set", set, &(ll_access){tile, LL_UPDATE}, 1, NULL, 0);
+    CALL(ll_export)(flow, tile, "tile.bin", 0);
+    return CALL(ll_close)(flow);
+}
+
+int main(int count, char **words) {
+    void *library = dlopen(words[1], RTLD_NOW);
+    thrd_t thread;
+    int code = 1;
+    thrd_create(&thread, model, library);
+    thrd_join(thread, &code);
+    dlclose(library);
+    return code;
+}
+"""
+
+
+@ways
+def test_a_program_may_unload_the_library_after_its_flow(scene, built, way):
+    Path("host.c").write_text(HEAD + UNLOADS)
+    subprocess.run(["cc", f"-I{ROOT / 'include'}", "host.c", "-o", "host"], check=True)
+    scene.run(*way.split(), "./host", built / "libledgerline_c.so")
+    assert Path("out/tile.bin").read_bytes() == (7).to_bytes(4, "little")
 
 
 @ways

@@ -48,8 +48,22 @@ extern "C" fn at_exit(status: c_int, _: *mut c_void) {
     }
 }
 
+/// Keeps this code in memory, if it is in a shared library that the program may close before it exits.
+fn stay_loaded() {
+    // SAFETY: all zeros are a valid `Dl_info`, and the name that `dladdr` gives lasts while the library is loaded.
+    unsafe {
+        let mut about: libc::Dl_info = std::mem::zeroed();
+        if libc::dladdr(at_exit as *const c_void, &mut about) != 0 {
+            libc::dlopen(about.dli_fname, libc::RTLD_LAZY | libc::RTLD_NOLOAD | libc::RTLD_NODELETE);
+            // An executable is no library.
+            libc::dlerror();
+        }
+    }
+}
+
 /// Says whether it could.
 fn watch_exit() -> bool {
+    stay_loaded();
     CLOSER.store(process::id(), Relaxed);
     #[cfg(target_env = "gnu")]
     unsafe extern "C" {
