@@ -16,6 +16,6 @@ number before it reports the node's death. See crates/host/src/strays.rs.
 
 **Supervisor and host together.** Then nobody was left to search, and the next host did not know the number. Storing it in the node's folder would lose it to `--fresh`, and cost a search for each
 node. So the upper 41 bits now come from the path and inode of the folder that the host has locked, and the rest count its starts. Whoever next takes that lock searches once.
-`a_child_outside_the_programs_group_ends_even_if_supervisor_and_launcher_are_killed_together` failed before.
+`a_child_outside_the_programs_group_ends_even_if_supervisor_and_launcher_are_killed_together` failed before. An agent has a test of its own in crates/cli/tests/standing/hosting.rs.
 
 **What stays.** Such children live until that next start. A hard limit on file locks leaves no room for the mark.

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use crate::stand_in::StandIn;
-use crate::support::{Family, List, MIB, Scene, Status, size_of_tree, wait_for};
+use crate::support::{Family, List, MIB, Scene, Status, signal, size_of_tree, wait_for};
 
 fn until_running(cluster: &StandIn, run: u64, recoveries: u64) -> Status {
     wait_for("the run to go on", || {
@@ -36,6 +36,30 @@ fn children_end_with_a_crashed_agent_and_a_cancelled_run_and_block_no_folder() {
     until_running(&cluster, 2, 0).nodes.iter().for_each(|node| _ = family.of(node.pid()));
     cluster.ask("ana", "cancel 2").says(0, &[]);
     family.wait_until_dead(&family.all());
+}
+
+#[test]
+fn children_whose_supervisor_and_agent_are_killed_together_end_when_that_agent_restarts() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    let family = Family::new(&scene, "model", &scene.braked(&list, 100));
+    cluster.json("ana", "submit --nodes 3 ./model");
+    let before = until_running(&cluster, 1, 0);
+    let machine = (cluster.leader() + 1) % 3;
+    let node = before.nodes.iter().find(|node| node.machine.as_ref() == Some(&cluster.machines[machine].name)).unwrap();
+    let parent = |pid: u32| -> u32 {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().parse().unwrap()
+    };
+    let (children, supervisor) = (family.of(node.pid()), parent(node.pid()));
+    signal(parent(supervisor), libc::SIGSTOP);
+    signal(supervisor, libc::SIGKILL);
+    cluster.kill(&[machine]);
+    assert!(children.iter().any(|child| family.alive().contains(child)));
+    cluster.restart(machine);
+    family.wait_until_dead(&children);
+    scene.release();
+    cluster.ask("ana", "wait 1 --out out").right(&list);
 }
 
 #[test]
