@@ -15,3 +15,6 @@ The same model found two more in that code, which 0.4.0 has too. Each test faile
 | --- | --- | --- |
 | After any command had failed in `out`, a flood with `continue_from = "out"` was refused | Only users' programs had the earlier results put back before their input was checked. Now all do | `a_flood_continues_in_place_after_another_command_has_failed_there` |
 | On a full disk the earlier files stayed in place with no report, though the message said that they were aside | A report that could not be written ended the tidying. That now goes on | `the_earlier_results_go_aside_though_the_disk_has_no_room_for_the_failed_report` |
+
+**A bug in the first of those fixes**, found by a model that tried it. Ctrl-C during a flood's check left the older maps in place, beside a failed report: the abandoned check kept the folder from being dropped. They are
+now put back before the check, and set aside on a signal. `a_command_that_is_stopped_in_its_check_leaves_the_earlier_results_aside` failed before. A kill in that time still leaves them in place.

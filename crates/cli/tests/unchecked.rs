@@ -95,6 +95,20 @@ fn a_flood_continues_in_place_after_another_command_has_failed_there() {
     assert!(fs::read(scene.path("out/depth.tif")).unwrap() == fs::read(right.path("out/depth.tif")).unwrap());
 }
 
+/// The list is a pipe, so the check waits.
+#[test]
+fn a_command_that_is_stopped_in_its_check_leaves_the_earlier_results_aside() {
+    let scene = first_day();
+    scene.run("", "./program bad-task error").failed(1, &[]);
+    let before = scene.files("out");
+    assert!(std::process::Command::new("mkfifo").arg(scene.path("list")).status().unwrap().success());
+    let run = Run::start(&scene, scene.command("run --out out tasks list"));
+    let _list = fs::File::options().write(true).open(scene.path("list")).unwrap();
+    signal(run.pid(), libc::SIGTERM);
+    run.wait().says(1, &["before the run started"]);
+    assert!(scene.files("out") == before);
+}
+
 #[test]
 fn a_flood_that_was_stopped_while_it_continued_in_place_goes_on_under_another_build_of_its_solver() {
     let scene = first_day();

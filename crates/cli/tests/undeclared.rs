@@ -250,11 +250,25 @@ fn a_log_that_a_plain_argument_names_stops_no_resume() {
 
 #[test]
 fn a_plain_argument_that_the_program_made_is_an_input_if_it_reads_it() {
-    let (scene, what) = (scene("flock . sh -c \"test -f $1 || echo 1 >$1\"; cat $1", &[]), "./model rates");
-    kill(&scene, what);
+    for stop in [libc::SIGTERM, libc::SIGKILL] {
+        let (scene, what) = (scene("flock . sh -c \"test -f $1 || echo 1 >$1\"; cat $1", &[]), "./model rates");
+        let run = start(&scene, what);
+        signal(run.pid(), stop);
+        run.wait();
+        release(&scene);
+        fs::write(scene.path("rates"), "22").unwrap();
+        assert_eq!(scene.run(OPTIONS, what).right(&ring()).count("tasks_executed"), ring().tasks());
+    }
+}
+
+#[test]
+fn a_database_that_a_plain_argument_names_stops_no_resume_if_it_is_as_it_was_left() {
+    let (scene, what) = (scene("cat 0<>$1; echo $$ >>$1; cat $1", &[]), "./model runs.db");
+    let run = start(&scene, what);
+    signal(run.pid(), libc::SIGTERM);
+    run.wait();
     release(&scene);
-    fs::write(scene.path("rates"), "22").unwrap();
-    assert_eq!(scene.run(OPTIONS, what).right(&ring()).count("tasks_executed"), ring().tasks());
+    went_on(scene.run(OPTIONS, what));
 }
 
 #[test]

@@ -95,6 +95,13 @@ impl Folder {
         self.earlier.put_back().map(|files| _ = self.put_back.set(files))
     }
 
+    /// Sets aside again what [`Folder::put_back`] has moved, unless a run has begun. Dropping the folder does so too.
+    pub fn undo_put_back(&self) {
+        if let (Some(put_back), None) = (self.put_back.get(), self.begun.get()) {
+            let _ = self.earlier.arrange(|file| !put_back.contains(file));
+        }
+    }
+
     /// Publishes without waiting for the disk, for results that are looked at once and deleted.
     pub fn throwaway(mut self) -> Self {
         self.is_durable = false;
@@ -311,8 +318,6 @@ impl Drop for Folder {
     fn drop(&mut self) {
         // What can't be removed now is removed by the next run.
         let _ = fs::remove_dir_all(&self.staging);
-        if let (Some(put_back), None) = (self.put_back.get(), self.begun.get()) {
-            let _ = self.earlier.arrange(|file| !put_back.contains(file));
-        }
+        self.undo_put_back();
     }
 }

@@ -27,14 +27,13 @@ pub(super) struct Checked {
 
 /// Checks the command's input. It blocks, for as long as it takes to read the files.
 pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Checked> {
-    folder.put_back().map_err(bad_input)?;
     let mut job = job::prepare(&args.words, scratch)?;
     job.check_syntax()?;
     job.check_options::<Args>()?;
     let earlier_notes = State::all_reads(args.state.as_ref().unwrap_or(&args.out), args.state.is_some());
-    for output in Vec::from_iter(earlier_notes.iter().flat_map(|path| notes::outputs_among_arguments(path, &job))) {
-        job.option_files.extend(job.inputs.extract_if(.., |input| *input == output));
-    }
+    let outputs = earlier_notes.iter().flat_map(|path| notes::outputs_among_arguments(path, &job, folder.out()));
+    let outputs = Vec::from_iter(outputs);
+    job.inputs.retain(|input| !outputs.contains(input));
     job.inputs.extend(args.input.iter().cloned());
     job.variables.clone_from(&args.env);
     let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));

@@ -105,10 +105,15 @@ impl Launch {
         let folder = Arc::new(Folder::hold(&args.out)?);
         let named = args.state.as_ref().filter(|_| !args.sequential);
         let state = State::open(named.unwrap_or(&args.out), named.is_some()).await.map_err(exit::bad_input)?;
+        folder.put_back().map_err(exit::bad_input)?;
         let check = (args.clone(), folder.clone(), state.scratch());
         let checked = tokio::select! {
             checked = tokio::task::spawn_blocking(move || admit::check(&check.0, &check.1, &check.2)) => checked??,
-            signal = stop.heard() => bail!("stopped by {signal}, before the run started"),
+            signal = stop.heard() => {
+                // The abandoned check keeps the folder from being dropped.
+                folder.undo_put_back();
+                bail!("stopped by {signal}, before the run started")
+            }
         };
         let saves =
             (!args.sequential).then(|| admit::choose_saves(&args, &state, folder.out(), &checked)).transpose()?;

@@ -143,9 +143,9 @@ fn read(path: &Path) -> Vec<Note> {
     notes.collect::<Result<_, _>>().unwrap_or_default()
 }
 
-/// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them,
-/// and never read them. Taken for inputs, they would make it another command.
-pub(super) fn outputs_among_arguments(path: &Path, job: &Job) -> Vec<PathBuf> {
+/// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them.
+/// Taken for inputs, they would make it another command. One that the program has read must be as it was left.
+pub(super) fn outputs_among_arguments(path: &Path, job: &Job, out: &Path) -> Vec<PathBuf> {
     let notes = read(path);
     let Some(Note::Began(then)) = notes.first() else { return Vec::new() };
     if then.args != job.args || then.places.first().is_none_or(|program| *program != job.program) {
@@ -155,7 +155,10 @@ pub(super) fn outputs_among_arguments(path: &Path, job: &Job) -> Vec<PathBuf> {
         let is_written = |note: &Note| matches!(note, Note::Made(it) | Note::Written(it) if *it == file);
         let is_read =
             |note: &Note| matches!(note, Note::Reread(it) | Note::Heard(it, _) | Note::Read(it, ..) if *it == file);
-        !then.places.contains(&file) && notes.iter().any(is_written) && !notes.iter().any(is_read)
+        let now = Stat::of(file.as_ref(), out);
+        let is_left = |note: &Note| matches!(note, Note::Left(it, stat, _) if *it == file && *stat == now);
+        let any = |is_it: &dyn Fn(&Note) -> bool| notes.iter().any(is_it);
+        !then.places.contains(&file) && any(&is_written) && (!any(&is_read) || any(&is_left))
     };
     job.args.iter().map(PathBuf::from).filter(|arg| arg.canonicalize().is_ok_and(|it| is_output(it.into()))).collect()
 }
