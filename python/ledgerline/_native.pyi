@@ -21,6 +21,7 @@ __all__ = [
     "Trail",
     "Watch",
     "__version__",
+    "clear_new_arrays",
     "fail_compiled_kernel",
     "without_mirror",
 ]
