@@ -54,7 +54,7 @@ Now a result that could be changed is compared by itself, and only if each node 
 A function that names a clock or a generator is called again at its first use, if it reaches only plain values, NumPy and Python's own arithmetic. If its results vary, and a kept task gives other tiles with a new one, the run fails.
 That is the end's verdict, made before a save can hide it. Any other function may have effects, and the attempt above shows what calling it does.
 
-**Tests:** those that name a cache in `test_trials.py`, `test_look_alikes.py` and `test_restarts.py`, which has one expected failure.
+**Tests:** those that name a cache in `test_trials.py`, `test_look_alikes.py` and `test_restarts.py`, whose expected failure has what still passes if only saved tasks used it: a draw from a file, a draw that the kernel's first tasks didn't use, and a process id. A second reader found that the last two had lost their test.
 
 **Cost.** At the end, one more run of each kept task whose cache may be stale, and a digest of up to 256 results of each cache.
 

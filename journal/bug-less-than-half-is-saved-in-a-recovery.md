@@ -16,5 +16,9 @@ abandoned. Losing the machine a little earlier does the same:
 
 I first suspected the pause in saving while a node catches up. It adds nothing here, since these nodes replay at once. Where it does last, an earlier save would fail the commit test.
 
-**No fix is worth having.** The share could be held only by stopping the healthy nodes, which would save not one task more. Nothing that was saved is lost, and the share is back at the first save after the recovery. The
+The 76% is luck: that run's gap ended just as the script began to look.
+
+**Options.** If the loss comes when the run is younger than the gap, even a save at that very moment is under half by the gap's end. Only stopping the healthy nodes would hold the share, and that saves not one task more.
+For a later loss, as a second reader pointed out, saving earlier by one recovery's length would hold it. I did not try that: the length is not known before a loss, and depends on the disks, the links and the replay.
+Nothing that was saved is lost, and the share is back at the first save after the recovery. The
 coordinator's README now says that a recovery is excepted. The test is `known_issue_half_of_the_work_stays_saved_during_an_early_recovery`.

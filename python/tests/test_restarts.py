@@ -134,26 +134,35 @@ def test_nor_is_one_that_a_last_trial_has_failed(stopped):
     assert "the run can't be resumed" in stopped.refusal(2)
 
 
-@pytest.mark.parametrize("draw", ["time.time()", "np.random.default_rng().random(1)"])
+@pytest.mark.parametrize("draw", ["time.time()", "np.random.default_rng().random(1)", "time.time()\ndraw()"])
 def test_a_cached_draw_is_refused_before_a_save_can_hide_it(scene, draw):
     before = f"@functools.cache\ndef draw(): return {draw}" + kernel("h += draw()")
     block = "step.map(y)\nflow.read(y)\nraise SystemExit('the tasks may be saved by now')"
     assert "what `draw` has remembered" in scene.fail("--nodes", 2, program(scene, before, block))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to call it again might move a file on")
-def test_known_issue_a_cached_draw_from_a_file_that_only_saved_tasks_used(stopped):
-    before = "@functools.cache\ndef draw(): return np.frombuffer(open('/dev/urandom', 'rb').read(4), 'u4')"
-    stopped.begin(before + kernel("h += draw()"), "step.map(y)")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no task is left to try again")
+@pytest.mark.parametrize(
+    ("draw", "value"),
+    [
+        ("np.frombuffer(open('/dev/urandom', 'rb').read(4), 'u4')", "draw()"),
+        ("time.time()", "draw() if h[0] == 11 else 1"),
+        ("0", "os.getpid()"),
+    ],
+)
+def test_known_issue_a_value_that_differs_and_that_only_saved_tasks_used(stopped, draw, value):
+    before = f"@functools.cache\ndef draw(): return {draw}" + kernel(f"h += {value}")
+    stopped.begin(before, "for _ in range(13):\n    step.map(y)\nflow.read(y)")
     assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
 
 
+@layouts
 @pytest.mark.parametrize("cache", ["cache", "lru_cache"])
 @pytest.mark.parametrize("value", ["n", "np.full(1, n)"])
-def test_a_stale_cache_that_is_filled_anew_after_a_stop_is_refused(stopped, cache, value):
+def test_a_stale_cache_that_is_filled_anew_after_a_stop_is_refused(stopped, nodes, cache, value):
     before = f"@functools.{cache}\ndef rate(): return {value}" + kernel("h += rate()")
     stopped.begin(before, "n = 1\nstep.map(y)", last="n = 2\nstep.map(y)")
-    assert "what `rate`" in stopped.refusal(2)
+    assert "what `rate`" in stopped.refusal(nodes)
 
 
 def test_a_cached_time_that_no_tile_gets_and_a_seeded_draw_may_outlast_a_stop(stopped):

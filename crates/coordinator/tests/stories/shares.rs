@@ -337,25 +337,39 @@ fn by_default_no_save_begins_until_a_lost_node_has_caught_up_or_is_overdue() {
     }
 }
 
+/// Whether half of the work is saved at 16 s and at 20 s. A node that is lost at 6 s takes 10 s to get its copy.
+fn is_half_saved(loses_a_node: bool) -> [bool; 2] {
+    let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Auto);
+    let is_restoring = Cell::new(false);
+    let go_on = |stage: &mut Stage, seconds| {
+        let save = |stage: &mut Stage| {
+            if !is_restoring.get() {
+                stage.acknowledge(stage.view().tasks_done / 12);
+            }
+        };
+        compute_and_save(stage, seconds, 0.1, |_| (1.0, 1.0), save);
+        stage.view().tasks_saved * 2 >= stage.view().tasks_done
+    };
+    (0..12).for_each(|node| stage.set(node, |status| (status.walked, status.prefix) = (1000, 1000)));
+    go_on(&mut stage, 6);
+    if loses_a_node {
+        stage.kill(3, None);
+    }
+    [(loses_a_node, 10), (false, 4)].map(|(restores, seconds)| {
+        is_restoring.set(restores);
+        go_on(&mut stage, seconds)
+    })
+}
+
+#[test]
+fn half_of_the_work_is_saved_without_a_loss_and_again_after_one() {
+    assert_eq!((is_half_saved(false), is_half_saved(true)[1]), ([true; 2], true));
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_half_of_the_work_stays_saved_during_an_early_recovery() {
-    let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Auto);
-    let go_on = |stage: &mut Stage, seconds, save: fn(&mut Stage)| {
-        compute_and_save(stage, seconds, 0.1, |_| (1.0, 1.0), save);
-        let view = stage.view();
-        view.tasks_saved * 2 >= view.tasks_done
-    };
-    (0..12).for_each(|node| stage.set(node, |status| (status.walked, status.prefix) = (1000, 1000)));
-    assert!(go_on(&mut stage, 6, |stage| stage.acknowledge(stage.view().tasks_done / 12)));
-    stage.kill(3, None);
-    let is_half_saved = go_on(&mut stage, 10, |stage| {
-        // Its copy has to come over a slow link first.
-        if stage.now > Duration::from_secs(16) {
-            stage.acknowledge(stage.view().tasks_done / 12);
-        }
-    });
-    assert!(is_half_saved, "known issue: the other nodes go on, and nothing can be saved");
+    assert!(is_half_saved(true)[0], "known issue: the other nodes go on, and nothing can be saved");
 }
 
 fn save_slowly(stage: &mut Stage, began: &Cell<Option<Time>>) {
