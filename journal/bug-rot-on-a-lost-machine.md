@@ -21,6 +21,6 @@ roll-backs and the last round switched on.
 | **Keep nothing until all have vouched, and roll back without a word** | chosen |
 
 **Cost.** For a flood, a script or a program with inputs, a cluster's lost machine now costs all nodes their work since the last save. [On 8 nodes](replay-cost.md) a roll-back added 1.0 to 2.7 s where a replay added 0.2 to 1.4 s, and redid six to twelve times
-as many tasks. It was not measured again. A crash of a node, a move and a drain still replay, and so does `run`. Each batch of early parts, and the end of a run, has every machine read its inputs once more. While a machine is silent, no file becomes ready.
+as many tasks. It was not measured again. A crash of a node, a move and a drain still replay, and so does `run`. Each batch of early parts, and the end of a run, has every machine read its inputs once more. A model testing this measured one run each, on a busy machine: with 500 MB of inputs the agents' processor time went from 21 to 50 s, and with 1.6 GB the tasks saved after 71 s fell from 1,674 to 1,211 of 2,630. While a machine is silent, no file becomes ready.
 
-**What stays.** A task list still replays, as the walk's hash covers its input. So does an executable with no inputs: a fault in its own code, on a machine that is then lost, is as unseen as one in a shared library or in memory. Rot that comes and goes between two checks is not seen.
+**What stays.** A task list still replays, as the walk's hash covers its input. So does any program but a Python script that has no inputs: a fault in its own code, on a machine that is then lost, is as unseen as one in a shared library or in memory. Rot that comes and goes between two checks is not seen.

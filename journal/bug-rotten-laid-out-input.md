@@ -21,4 +21,7 @@ ask together share one pass. With that, a copy's time of change is not compared.
 **A false alarm.** A copy was opened to compare its size and times, so an agent with no descriptor left took it for damaged and failed the run. It is now only looked at, and a hash that can't be made restarts the node.
 The test is `a_copy_does_not_pass_for_damaged_when_descriptors_run_out`.
 
-**What stays.** A file that the program may write, named as in `--log=FILE`, is not checked. A machine that rots and is then lost before the next save was [mended later](bug-rot-on-a-lost-machine.md).
+**A file after an equals sign.** One that is named as in `--rain=FILE` may be an output, so it was never hashed, and a model testing this got a complete, wrong result. It is now hashed for as long as its size and time are as
+laid out, since a write moves those and rot doesn't. The test is `rot_is_found_in_a_file_that_is_named_after_an_equals_sign_and_the_program_may_write_another`.
+
+**What stays.** Once the program has written such a file, it is not checked. A machine that rots and is then lost before the next save was [mended later](bug-rot-on-a-lost-machine.md).

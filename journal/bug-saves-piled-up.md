@@ -11,6 +11,6 @@ and the save that it goes on from has all its copies. The next commit would dele
 The last confirmed save is the way back, so the record now names it and it stays. Calling the adopted save saved during the reshard failed too: in a reshard to one node it has no backup.
 
 **Tests.** `an_interrupted_reshards_save_is_deleted_once_the_old_one_has_its_copies_unless_the_record_is_lost`, `the_last_confirmed_save_outlasts_reshards_of_one_that_was_only_found` and
-`epochs_that_never_commit_leave_only_their_base_and_the_last_save`. 200,000 seeds pass.
+`epochs_that_never_commit_leave_only_their_base_and_the_last_save`, and for a whole node `only_the_needed_saves_of_earlier_epochs_stay_once_the_run_is_settled`. 200,000 seeds pass.
 
-**What stays.** After the record is lost, nothing is deleted until a commit, since any of the saves may have been called saved.
+**What stays.** After the record is lost, nothing is deleted until a commit, since any of the saves may have been called saved. That is by design: only the lost record could show that one is of no use.

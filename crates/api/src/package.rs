@@ -162,7 +162,7 @@ impl Package {
         let mirror = |path: &Path| Self::mirror(root, path);
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
-        let mut pins = Vec::new();
+        let (mut pins, mut outputs) = (Vec::new(), Vec::new());
         for (index, file) in self.files.iter().enumerate() {
             let place = mirror(&file.path);
             place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
@@ -180,7 +180,9 @@ impl Package {
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
-                if !self.may_be_output(&file.path) {
+                if self.may_be_output(&file.path) {
+                    outputs.push(Pin::copy_or_output(&place)?);
+                } else {
                     pins.push(Pin::copy(&place)?);
                 }
             }
@@ -201,6 +203,7 @@ impl Package {
         for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
             command.env_remove(name);
         }
+        pins.extend(outputs);
         Ok((Exec::of(&command), pins))
     }
 

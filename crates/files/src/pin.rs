@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ use crate::moves::Moves;
 const OUTPUT: &str = "output";
 /// The numbers of tmpfs, ramfs and hugetlbfs.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+const COARSEST_TICK: Duration = Duration::from_secs(2);
 const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// A file as it was when a run began.
@@ -40,6 +41,7 @@ enum Kind {
     Input,
     Copy,
     Program,
+    CopyOrOutput,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +103,20 @@ impl Pin {
         Self::new(path, Kind::Copy)
     }
 
+    /// Pins such a copy that the program may write instead. It always passes [`Pin::check`].
+    pub fn copy_or_output(path: &Path) -> io::Result<Self> {
+        // However coarse the file system's clock is, a write must move the time.
+        let file = File::open(path).map_err(about(path))?;
+        file.set_modified(SystemTime::now() - COARSEST_TICK).map_err(about(path))?;
+        Self::new(path, Kind::CopyOrOutput)
+    }
+
+    /// Whether it is a [`Pin::copy_or_output`] that the program has changed. Rot moves neither its size nor its time.
+    pub fn is_rewritten_copy(&self) -> bool {
+        let is_same = || fs::metadata(&self.absolute).is_ok_and(|now| Stat::of(&now, self.kind) == self.stat);
+        self.kind == Kind::CopyOrOutput && !is_same()
+    }
+
     /// Pins a file that a node reads only as it starts, so that rebuilding it harms no running node.
     pub fn program(path: &Path) -> io::Result<Self> {
         Self::new(path, Kind::Program)
@@ -151,6 +167,9 @@ impl Pin {
 
     /// Says what is wrong if the file is no longer the one that was pinned.
     pub fn check(&self) -> Result<(), String> {
+        if self.kind == Kind::CopyOrOutput {
+            return Ok(());
+        }
         let is_same_link = |(link, then): &(OsString, Stat)| {
             fs::symlink_metadata(link).is_ok_and(|now| Stat::of(&now, self.kind) == *then)
         };

@@ -199,6 +199,8 @@ fn no_early_export_has_another_machines_rot_in_it_and_the_run_resumes() {
     assert_eq!([1, 2, 3].map(is_ready), [true, false, false]);
     fs::remove_dir(scene.path("signs/brake-3")).unwrap();
     assert_all_sums(&scene, &cluster, "resume 1");
+    fs::remove_dir_all(scene.path("out")).unwrap();
+    assert_all_sums(&scene, &cluster, "fetch 1");
 }
 
 #[test]
@@ -210,10 +212,27 @@ fn rot_that_nobody_finds_reaches_no_early_export() {
         signal(cluster.machines[machine].pid, libc::SIGSTOP);
         spoil_rain_and_go_on(&scene, &cluster, machine);
         wait_for_step(&scene, 3);
+        cluster.ask("ana", "fetch 1 --out out");
+        // Once that machine is given up, they are made again from sound rain.
+        for (step, sum) in [(2, 3_u64), (3, 6)] {
+            let ready = fs::read(scene.path(&format!("out/ledgerline-partial/sum-{step}.bin")));
+            assert!(ready.is_err() || ready.unwrap() == sum.to_le_bytes());
+        }
         cluster.kill(&[machine]);
         fs::remove_dir(scene.path("signs/brake-3")).unwrap();
         assert_all_sums(&scene, &cluster, "wait 1");
     }
+}
+
+#[test]
+fn rot_is_found_in_a_file_that_is_named_after_an_equals_sign_and_the_program_may_write_another() {
+    let scene = Scene::new();
+    fs::write(scene.path("log"), "old").unwrap();
+    let (cluster, machine) = run_with(&scene, "echo new > ${2#*=}", "./model --rain=rain --log=log");
+    spoil_rain_and_go_on(&scene, &cluster, machine);
+    fs::remove_dir(scene.path("signs/brake-3")).unwrap();
+    cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
+    assert_eq!(sum_of(&scene, &cluster, "resume 1"), 1 + 2 + 3 + 4);
 }
 
 fn assert_all_sums(scene: &Scene, cluster: &StandIn, command: &str) {
@@ -249,12 +268,16 @@ fn wait_for_step(scene: &Scene, step: u32) {
 
 /// A run that waits after step 1, and the machine of node 1, which reads the rain.
 fn run_until_step_1<'a>(scene: &'a Scene, recovery: &str) -> (StandIn<'a>, usize) {
+    run_with(scene, "", &format!("--recovery {recovery} ./model rain"))
+}
+
+fn run_with<'a>(scene: &'a Scene, prelude: &str, command: &str) -> (StandIn<'a>, usize) {
     let cluster = StandIn::up(scene, "--machines 4 --cores 1");
     let (program, signs) = (example("rain_total"), scene.path("signs"));
-    scene.script("model", &format!("exec '{}' 4 $1 '{}'", program.display(), signs.display()));
+    scene.script("model", &format!("{prelude}\nexec '{}' 4 ${{1#*=}} '{}'", program.display(), signs.display()));
     ["brake-1", "brake-3"].iter().for_each(|sign| fs::create_dir_all(signs.join(sign)).unwrap());
     fs::write(scene.path("rain"), "1").unwrap();
-    cluster.json("ana", &format!("submit --nodes 2 --save-every 1000 --audit 0 --recovery {recovery} ./model rain"));
+    cluster.json("ana", &format!("submit --nodes 2 --save-every 1000 --audit 0 {command}"));
     wait_for_step(scene, 1);
     let name =
         wait_for("its place", || cluster.json("ana", "ps 1 --json")["nodes"][1]["machine"].as_str().map(String::from));

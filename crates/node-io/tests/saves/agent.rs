@@ -93,7 +93,11 @@ fn from_zero() -> Start {
 impl Node {
     /// A node that has had no order to start, and so only keeps others' saves.
     pub fn new(node: NodeId, incarnation: u32, memory: u64) -> Self {
-        let dir = TempDir::new().unwrap();
+        Self::on_disk(TempDir::new().unwrap(), 0, node, incarnation, memory)
+    }
+
+    /// The same in a folder that has this many manifests.
+    pub fn on_disk(dir: TempDir, manifests: usize, node: NodeId, incarnation: u32, memory: u64) -> Self {
         let (launch, peer, listener) = launch(node, incarnation, dir.path().to_owned(), memory);
         let ((control, its_end), (report, reports), (calls, to_make)) =
             (UnixStream::pair().unwrap(), channel(), channel());
@@ -112,7 +116,7 @@ impl Node {
             to_make.into_iter().for_each(|calls: Calls| calls(&mut walk, &mut program));
         });
         let node = Self { dir, peer, control, reports, calls };
-        assert_eq!(node.report(), Report::Up(Vec::new()));
+        assert!(matches!(node.report(), Report::Up(acks) if acks.len() == manifests));
         node
     }
 
@@ -122,10 +126,14 @@ impl Node {
 
     /// The first incarnation of the node that owns all tiles.
     pub fn owner(memory: u64) -> Self {
-        let owner = Self::new(OWNER, 1, memory);
-        owner.order(Order::Start(from_zero()));
-        assert_eq!(owner.report(), Report::Restored);
-        owner
+        Self::new(OWNER, 1, memory).started()
+    }
+
+    /// Has it begin from the start of the list.
+    pub fn started(self) -> Self {
+        self.order(Order::Start(from_zero()));
+        assert_eq!(self.report(), Report::Restored);
+        self
     }
 
     /// Has it begin from a save that the backup holds.

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use agent::{AMPLE, BACKUP, EPOCH, Node, OWNER, PATIENCE, id, silent_backup, tile};
-use ledgerline_core::Rules;
 use ledgerline_core::control::{Order, Report};
-use ledgerline_core::manifest::Ack;
+use ledgerline_core::manifest::{Ack, Cut, Manifest};
+use ledgerline_core::{Rules, SaveId};
 use ledgerline_store::{Caller, RealFs, Store, StoreError};
 
 fn saves(node: &Node) -> PathBuf {
@@ -154,6 +154,25 @@ fn a_save_that_overtakes_the_last_ones_commit_takes_no_third_share_of_either_dis
             assert_eq!(fs::metadata(tiles_file(node)).unwrap().len(), number.min(2) * BYTES as u64);
         }
     }
+}
+
+#[test]
+fn only_the_needed_saves_of_earlier_epochs_stay_once_the_run_is_settled() {
+    let (dir, earlier) = (tempfile::tempdir().unwrap(), [1, 2, 3].map(|epoch| SaveId { epoch, number: 1 }));
+    let open = |folder: PathBuf, epoch| {
+        Store::open(Arc::new(RealFs::new(folder)), Caller { epoch, node: OWNER, incarnation: 0 }, Rules::ALL).unwrap()
+    };
+    for save in earlier {
+        let disk = open(dir.path().join("saves"), save.epoch);
+        let manifest = Manifest { save, node: OWNER, disks: vec![OWNER], cut: Cut::default(), entries: Vec::new() };
+        disk.seal(disk.draft(), manifest.into()).unwrap();
+    }
+    let owner = Node::on_disk(dir, earlier.len(), OWNER, 1, AMPLE).started();
+    owner.order(Order::Settled(vec![earlier[1]]));
+    // A save waits for the deletions that were ordered before it.
+    owner.save(1, &[tile(1, 100)]);
+    expect_saved(&owner, 1);
+    assert!(open(saves(&owner), EPOCH).acks().iter().map(|ack| ack.save).eq([id(1), earlier[1]]));
 }
 
 #[test]
