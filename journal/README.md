@@ -312,6 +312,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A drowned weir at a slant dammed a river](bug-slanting-drowned-weir-dams-a-river.md)
 - [A river that left at a slant was drawn down](bug-slanting-river-drawn-down-at-its-outlet.md)
 - [A save to a slow disk was abandoned after 120 s](bug-slow-save-abandoned.md)
+- [A working copy that went was never laid out again](bug-lost-working-copy-stopped-saves.md)
 - [A Slurm job deleted results that nobody had fetched](bug-slurm-deleted-unfetched-results.md)
 - [A Slurm job left files in `/dev/shm`](bug-slurm-leaves-bookmarks.md)
 - [Small tiles took `--memory` once for each size](bug-small-tiles-escape-the-memory-bound.md)

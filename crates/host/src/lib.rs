@@ -19,10 +19,11 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared, join_all};
 use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, Order, Report, Settings};
@@ -30,7 +31,6 @@ use ledgerline_files::Pin;
 use ledgerline_wire::frame;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinHandle;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
@@ -169,6 +169,8 @@ impl Event {
 pub struct HostedNodes {
     machine: Arc<Machine>,
     setup: Preparing,
+    /// Whether a node has found that a copy which this setup laid out is gone.
+    has_lost_copy: Arc<AtomicBool>,
     software: Arc<software::Software>,
     /// Holds the nodes' folders.
     disks: PathBuf,
@@ -179,7 +181,7 @@ pub struct HostedNodes {
 /// The latest use of a node's folder. Each use waits for the one before it.
 struct FolderUse {
     alive: Option<Alive>,
-    done: JoinHandle<()>,
+    done: Shared<BoxFuture<'static, ()>>,
 }
 
 /// Dropping this kills the process.
@@ -204,19 +206,32 @@ pub fn folders(disks: &Path) -> Vec<NodeId> {
 impl HostedNodes {
     /// It has no nodes yet. Their folders go in `disks`.
     pub fn new(machine: Arc<Machine>, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
-        Self { machine, setup, software: Arc::default(), disks, sink, folders: HashMap::new() }
+        Self {
+            machine,
+            setup,
+            has_lost_copy: Arc::default(),
+            software: Arc::default(),
+            disks,
+            sink,
+            folders: HashMap::new(),
+        }
     }
 
-    /// Tries the setup again if it failed because of this machine.
+    /// Tries the setup again if it failed because of this machine, or has lost a copy.
     pub fn prepare_again_if_failed(&mut self, prepare: impl FnOnce() -> Preparing) {
         if matches!(self.setup.peek(), Some(Err(Unready::Machine(_)))) {
-            self.setup = prepare();
+            self.change_setup(prepare());
+        } else if self.has_lost_copy.load(Ordering::Relaxed) {
+            // The nodes that used the old copies must end first, or the new ones would vouch for their work.
+            self.folders.values_mut().for_each(|used| used.alive = None);
+            let (ended, setup) = (join_all(self.folders.values().map(|used| used.done.clone())), prepare());
+            self.change_setup(ended.then(|_| setup).boxed().shared());
         }
     }
 
     /// Has the nodes that are spawned from now on use another setup.
     pub fn change_setup(&mut self, setup: Preparing) {
-        self.setup = setup;
+        (self.setup, self.has_lost_copy) = (setup, Arc::default());
     }
 
     /// Starts to carry out a command, without waiting for it.
@@ -247,6 +262,7 @@ impl HostedNodes {
         let (_kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
         let (dir, software) = (node_dir(&self.disks, instance.node), self.software.clone());
+        let has_lost_copy = self.has_lost_copy.clone();
         self.reuse_folder(instance.node, Some(Alive { instance, orders, _kill }), async move {
             let setup = tokio::select! {
                 biased;
@@ -258,7 +274,7 @@ impl HostedNodes {
             };
             match setup {
                 Ok(setup) => {
-                    node::Node { machine, setup, software, instance, borrowed_workers, dir, sink }
+                    node::Node { machine, setup, has_lost_copy, software, instance, borrowed_workers, dir, sink }
                         .live(queued, killed)
                         .await
                 }
@@ -272,17 +288,17 @@ impl HostedNodes {
         let before = self.folders.remove(&node).map(|used| used.done);
         let done = tokio::spawn(async move {
             if let Some(before) = before {
-                let _ = before.await;
+                before.await;
             }
             work.await;
         });
-        self.folders.insert(node, FolderUse { alive, done });
+        self.folders.insert(node, FolderUse { alive, done: done.map(drop).boxed().shared() });
     }
 
     /// Kills the nodes now. The future ends once they are all dead and their last events are out.
     pub fn dismiss(self) -> impl Future<Output = ()> {
         let folders: Vec<_> = self.folders.into_values().map(|used| used.done).collect();
-        async { drop(futures_util::future::join_all(folders).await) }
+        async { drop(join_all(folders).await) }
     }
 }
 

@@ -43,6 +43,7 @@ const DEATH: Duration = Duration::from_secs(10);
 pub(super) struct Node {
     pub machine: Arc<Machine>,
     pub setup: Arc<Setup>,
+    pub has_lost_copy: Arc<AtomicBool>,
     pub software: Arc<Software>,
     pub instance: Instance,
     pub borrowed_workers: u32,
@@ -263,6 +264,7 @@ impl Node {
         let mut pins = self.setup.pins.iter().filter(|pin| program_too || !pin.is_program());
         let Some((pin, error)) = pins.find_map(|pin| Some((pin, pin.check().err()?))) else { return true };
         if pin.is_lost_copy() {
+            self.has_lost_copy.store(true, Ordering::Relaxed);
             let error = format!("{} is gone from its machine", pin.path().display());
             (self.sink)(Event::Report(self.instance, Report::Broken(error)));
         } else if pin.is_copy() {

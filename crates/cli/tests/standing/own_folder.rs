@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::Command;
 
+use crate::resume::until;
 use crate::stand_in::StandIn;
 use crate::support::{List, Run, Scene, example, signal, wait_for};
 
@@ -162,6 +163,25 @@ fn rot_in_a_laid_out_file_fails_the_run_which_resumes_from_a_sound_copy() {
     fs::remove_dir(scene.path("model.d/brake")).unwrap();
     cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged on the disk of m1"]);
     cluster.ask("ana", "resume 1 --out out").right(&list);
+}
+
+#[test]
+fn a_laid_out_file_that_goes_is_laid_out_again() {
+    for nodes in [2, 4] {
+        let (scene, list) = (Scene::new(), List::ring(4, 4096, 100));
+        let cluster = StandIn::up(&scene, "--machines 2 --cores 2");
+        scene.model("model", &list, 20, "");
+        fs::write(scene.path("rain"), "12 mm").unwrap();
+        cluster.json("ana", &format!("submit --nodes {nodes} --save-every 0.2 --input rain ./model"));
+        until(&cluster, 1, |now| now.tasks_saved >= 20);
+        let mut files = walkdir::WalkDir::new(cluster.machines[1].dir.join("runs/1/files")).into_iter().flatten();
+        let rain = files.find(|file| file.file_name() == "rain").unwrap().into_path();
+        fs::remove_file(&rain).unwrap();
+        fs::remove_dir(scene.path("model.d/brake")).unwrap();
+        let ended = cluster.ask("ana", "wait 1 --out out").right(&list);
+        assert!(ended.count("recoveries") > 0);
+        assert!(!ended.output.contains("no save is made"), "{}", ended.output);
+    }
 }
 
 #[test]
