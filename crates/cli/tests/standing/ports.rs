@@ -154,20 +154,18 @@ fn a_hopeless_repair_holds_up_no_run() {
 #[test]
 fn repairs_that_fit_do_not_wait_behind_a_wide_one() {
     let scene = Scene::new();
-    let (mut cluster, _ports) = with_ports(&scene, &[6; 3]);
-    scene.model("model", &List::ring(9, 64, 1000), 20, "");
-    // Repairs come in a random order, so most are wide. The last run goes on, and keeps four ports.
-    let mut machines = Vec::new();
-    for (run, nodes) in (1..).zip([2, 9, 9, 9, 9, 9, 4]) {
+    let (mut cluster, _ports) = with_ports(&scene, &[4; 3]);
+    scene.model("model", &List::ring(6, 64, 1000), 20, "");
+    // Repairs come in a random order, so there are several of each kind. The last run goes on, and keeps three ports.
+    for (run, nodes) in (1..).zip([6, 6, 6, 5, 5, 5, 3]) {
         cluster.json("ana", &format!("submit --nodes {nodes} --save-every 0.2 ./model"));
-        machines
-            .push(until(&cluster, run, |now| now.tasks_saved > 0 && now.short_of_copies == 0).nodes.remove(0).machine);
+        until(&cluster, run, |now| now.tasks_saved > 0 && now.short_of_copies == 0);
         if run < 7 {
             cluster.ask("ana", &format!("cancel {run}")).says(0, &[]);
         }
     }
-    cluster.kill(&[cluster.machines.iter().position(|it| machines[0].as_ref() == Some(&it.name)).unwrap()]);
-    until_logged(&mut cluster, "the saves of run 1 are copied");
+    cluster.kill(&[(cluster.leader() + 1) % 3]);
+    (4..=6).for_each(|run| until_logged(&mut cluster, &format!("the saves of run {run} are copied")));
 }
 
 #[test]
