@@ -174,9 +174,10 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         Down::Recall(run) => runs.recall(run).await,
         // This is done before the next message, which may ask for one of these files again.
         Down::Delete(blobs) => {
-            let (store, mut others) = (agent.store.clone(), blobs.into_iter().filter(|&blob| !executable::is(blob)));
-            let deleted = blocking(move || others.try_for_each(|blob| store.remove(blob))).await;
-            let _ = deleted.inspect_err(|error| log(format_args!("can't delete a file: {error}")));
+            let (store, others) = (agent.store.clone(), blobs.into_iter().filter(|&blob| !executable::is(blob)));
+            for error in blocking(move || store.remove_all(others)).await {
+                log(format_args!("can't delete a file: {error}"));
+            }
         }
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
         Down::Revoked(revoked) => agent.revoked.set(revoked),

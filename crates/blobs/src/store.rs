@@ -239,6 +239,11 @@ impl Store {
         Ok(())
     }
 
+    /// Deletes each of `blobs` that will go, and says why the others don't.
+    pub fn remove_all(&self, blobs: impl IntoIterator<Item = Blob>) -> Vec<io::Error> {
+        blobs.into_iter().filter_map(|blob| self.remove(blob).map_err(about(&self.path(blob))).err()).collect()
+    }
+
     /// The blobs that are held. It blocks.
     pub fn list(&self) -> io::Result<Vec<Blob>> {
         let mut blobs = Vec::new();

@@ -265,3 +265,13 @@ async fn an_unreadable_copy_does_not_count_and_stays_until_a_sound_one_replaces_
     assert_eq!(ailing.store.list().unwrap(), [blob]);
     assert!(ailing.store.verify(blob).await.unwrap());
 }
+
+#[tokio::test]
+async fn a_file_that_will_not_go_keeps_no_other() {
+    let world = World::new();
+    let (agent, (_, stuck), (path, sound)) = (world.agent().await, world.file(1000), world.file(2000));
+    put(&world.modeler, agent.address, &path, sound).await.unwrap();
+    std::fs::create_dir(agent.store.path(stuck)).unwrap();
+    assert_eq!(agent.store.remove_all([stuck, sound]).len(), 1);
+    assert!(!agent.store.path(sound).exists());
+}

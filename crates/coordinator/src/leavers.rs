@@ -61,7 +61,11 @@ pub(crate) fn poll(run: &mut Run) {
         run.note(Change::Unvouched);
     }
     if is_overdue || lacks_word && (0..run.layout().nodes()).any(|node| run.nodes[node].may_have_run()) {
-        run.log("a machine can't say whether its copies of the inputs were sound, so its work is undone".into());
+        run.log(
+            "a machine can't say whether its copies of the inputs were sound, so its work is undone. Lines that were \
+             printed since the last save come again if they were wrong"
+                .into(),
+        );
         run.note(Change::MustRollBack);
     }
 }
