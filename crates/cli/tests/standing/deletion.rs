@@ -107,6 +107,8 @@ fn a_copy_that_was_cut_short_is_not_deleted_once_it_is_mended() {
     let (held, leader) = (holders(&cluster, &part), cluster.leader());
     let machine = (0..4).find(|it| !held.contains(it) && *it != leader).unwrap();
     let [sound, copy] = [held[0], machine].map(|it| cluster.machines[it].dir.join("files/v1").join(&part));
+    // On a machine that takes work, the mended copy would be one too many, and might rightly go.
+    cluster.ask("admin", &format!("cluster drain {}", cluster.machines[machine].name)).says(0, &[]);
     cluster.kill(&[machine]);
     wait_for("its loss", || (cluster.count_machines("up") == 3).then_some(()));
     fs::write(&copy, "LL").unwrap();
