@@ -193,6 +193,8 @@ def test_a_zone_that_a_time_format_spells_out_is_not_dropped(zone, spelt, m3_s):
         ("# Times are in hours since 2024-04-30 12:00\ntime (h)", ', time_unit = "h"', 13),
         ("hours since 2024-04-30 12:00 (AEST)", ', time_unit = "h"', "zone is not certain"),
         ("time (hours since 2024-04-30 12:00) [+10:00]", "", "zone is not certain"),
+        ("# Station 12; time in decimal hours since 2024-04-30 12:00\ntime (h)", "", 13),
+        ("# Time zone: Pacific Standard Time\ntime (hours since 2024-04-30 12:00)", "", "zone is not certain"),
         ("# local times\ntime (hours since 2024-04-30 12:00)", "", "zone is not certain"),
         ("time (hours since 30/04/2024 12:00)", ', time_unit = "h"', 13),
         ("time (hours since 1 May 2024)", ', time_unit = "h"', 1),

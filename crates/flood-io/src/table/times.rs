@@ -51,14 +51,13 @@ fn origin<'a>(text: &'a str, word: &str) -> Option<(Option<f64>, &'a str, &'a st
     (has_year || has_numbers).then(|| (words(&text[..at]).last().and_then(|unit| units::time_s(unit)), moment, rest))
 }
 
-/// Whether a remark gives a unit, as `time: hours since …` does, and is no sentence that has those words.
-fn is_a_unit(text: &str) -> bool {
-    let before =
-        text.to_ascii_lowercase().find("since").and_then(|at| text[..at].rsplit([':', '=', '(', '"', ',']).next());
-    let mut words = words(before.unwrap_or_default());
-    words.retain(|word| !is_among(word, "time times in is are unit units"));
-    matches!(&words[..], [unit] if units::time_s(unit).is_some())
-        && !before.is_some_and(|it| it.contains(char::is_numeric))
+/// The origin that a remark gives. A length of time, as in `every 15 minutes since`, has none, and a year is none.
+fn remarked_origin(text: &str) -> Option<(Option<f64>, &str, &str)> {
+    let mut before = text[..text.to_ascii_lowercase().find("since")?].split_whitespace().rev();
+    let is_count = |word: &str| word.parse::<f64>().is_ok() || is_among(&word.to_lowercase(), "every each");
+    let is_length = before.nth(1).is_some_and(is_count);
+    let is_year = |moment: &str| moment.chars().filter(char::is_ascii_digit).count() == 4 && !moment.contains(':');
+    origin(text, "since").filter(|(unit_s, moment, _)| unit_s.is_some() && !is_length && !is_year(moment))
 }
 
 /// A column of times, and what is known of it.
@@ -157,7 +156,7 @@ impl TimeColumn<'_> {
     /// The times of numbers that the file says are `hours since 2024-05-01` or the like, if the run has a `start`.
     fn since_a_date(&self, numbers: &[f64], unit_s: Option<f64>) -> Result<Option<Times>, Fault> {
         let headed = ["since", "from", "after"].into_iter().find_map(|word| origin(self.heading(), word));
-        let remarked = || self.remarks.iter().filter(|text| is_a_unit(text)).find_map(|text| origin(text, "since"));
+        let remarked = || self.remarks.iter().find_map(|text| remarked_origin(text));
         let Some((start, (own_s, text, rest))) = self.run.start.zip(headed.or_else(remarked)) else { return Ok(None) };
         if dates::clock_s(text).is_some_and(|clock_s| start.is_at(clock_s)) {
             return Ok(None);

@@ -147,7 +147,12 @@ impl TimeColumn<'_> {
     /// `rest` is the text after it.
     pub(super) fn offset_of_origin(&self, start: Start, clock: DateTime, rest: &str) -> Result<Option<Offset>, Fault> {
         let mut texts = self.sheet.headings.iter().map(String::as_str).chain(self.remarks.iter().copied());
-        let is_plain = !has_an_offset(rest) && !texts.any(|text| may_name_another(text, &TimeZone::UTC));
+        // As with dates, any other comment may name a zone.
+        let is_its_own =
+            |note: &String| ["since", "zone"].map(|word| note.to_lowercase().contains(word)) == [true, false];
+        let is_plain = self.sheet.notes.iter().all(is_its_own)
+            && !has_an_offset(rest)
+            && !texts.any(|text| may_name_another(text, &TimeZone::UTC));
         let given = self.request.time_zone.as_deref().map(|name| offsets_at(&meanings(name, true, None), clock));
         match (given.as_deref(), start.offset) {
             (Some(&[AmbiguousOffset::Unambiguous { offset }]), _) => Ok(Some(offset)),
