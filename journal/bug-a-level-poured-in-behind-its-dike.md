@@ -6,14 +6,11 @@
 
 **The cause.** A level held the first valid cell of each row. In a short row that is far inland, and beside an island it is the island's.
 
-**The fix.** A level also holds the shore behind an island. And the scenario is refused if a held cell faces another side, in low ground that a bank parts from the shore. Leaving such cells out
+**The fix.** The scenario is refused if a held cell faces another side, in low ground that a bank parts from the shore. Leaving such cells out
 would be a guess, since they are shore if the nodata beside them is sea. They are left out only if the peak covers the bank by 0.5 m, and so gets there either way.
 
-**What failed.** Without a least size for that low ground, coves refused 34 of 60 coasts that were made from real terrain. Another model found three more faults in the first fix:
-
-- It refused banks that the tide covers, in 11 of 49 rough coasts, and its advice cut off true shore.
-- It took the seaward side of a canal of nodata for an island, and flooded the polder behind that. The land behind an island must now have open shore of its own.
-- It missed an island off a river of nodata, as it compared the island with one piece of land at a time.
+**What failed.** Without a least size for that low ground, coves refused 34 of 60 coasts that were made from real terrain. Another model found that it also refused banks that the tide covers, in 11 of 49
+rough coasts, and that its advice cut off true shore.
 
 | 60 squares of real terrain | refused now |
 | --- | --- |
@@ -21,10 +18,16 @@ would be a guess, since they are shore if the nodata beside them is sea. They ar
 | with the sea as nodata | 2 |
 | in a turned frame | 16. With the printed keys, a median of 189 cells changed by over 0.5 m |
 
-**The tests** are `test_a_level_pours_no_sea_in_behind_its_dike`, `test_a_level_does_not_jump_a_canal_of_nodata`,
-`test_a_flank_behind_a_bank_that_the_tide_covers_is_dry_until_then` and `test_a_tide_gets_behind_an_island_but_not_behind_a_strip`.
+**The tests** are `test_a_level_pours_no_sea_in_behind_its_dike` and `test_a_flank_behind_a_bank_that_the_tide_covers_is_dry_until_then`.
 
-## Still open: a spit
+## Still open: the bay
 
-A spit joins the land, so the nodata behind it has the shape of a notch that was clipped out of a polder. One must be held and the other must not, and the raster can't tell which.
-A refusal would need a key to settle it. The test is `test_known_issue_a_bay_behind_a_spit_gets_no_tide_from_a_sea_of_nodata`.
+I held the shore behind an island too, and undid it after models had broken two rules for what an island is.
+
+| an island is a piece of terrain that | what broke |
+| --- | --- |
+| the land behind it reaches past | The level jumped a canal of nodata, and flooded the polder behind that. It still missed an island off a river of nodata |
+| has terrain past each end, before land with open shore | The level ran inland along any road or drain of nodata |
+
+The raster doesn't say which nodata is sea, and a refusal would need a key to settle it. The test is `test_known_issue_a_bay_behind_an_island_gets_no_tide_from_a_sea_of_nodata`.
+`test_a_level_does_not_jump_a_canal_of_nodata` and `test_a_level_does_not_run_inland_along_a_drain_of_nodata` guard the next try.

@@ -237,23 +237,21 @@ def test_a_level_does_not_jump_a_canal_of_nodata():
     assert cells(out / "max_depth.tif")[30, :95].max() == 0
 
 
-@pytest.mark.parametrize(("is_island", "river_m"), [(True, 0), (True, 10), (False, 0)])
-def test_a_tide_gets_behind_an_island_but_not_behind_a_strip(is_island, river_m):
+def test_a_level_does_not_run_inland_along_a_drain_of_nodata():
     def bed(x, y):
-        land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
-        is_in_front = (abs(x - 1050) < 80) & (abs(y - 300) < (160 if is_island else 999))
-        return np.where((x < 800) & (abs(y - 270) > river_m), land, np.where(is_in_front, 3, -9999))
+        return np.where(abs(500 - y - 0.15 * x) < 10, -9999, np.where(x > 1010, -3, np.where(x > 980, 4, -1)))
 
-    write_grid(60, 120, 10, bed)
-    out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')
-    assert cells(out / "depth.tif")[30, 70] == pytest.approx(1.31 * is_island, abs=0.02)
+    write_grid(80, 120, 10, bed)
+    out = solve("out", 1800, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = 1 }]')
+    assert cells(out / "max_depth.tif")[[5, 75], 50].max() == 0
 
 
 @known_issue
-def test_known_issue_a_bay_behind_a_spit_gets_no_tide_from_a_sea_of_nodata():
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_known_issue_a_bay_behind_an_island_gets_no_tide_from_a_sea_of_nodata(is_joined):
     def bed(x, y):
         land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
-        is_spit = (y > 540) & (x < 1100) | (abs(x - 1050) < 50) & (y > 140)
+        is_spit = is_joined & (y > 540) & (x < 1100) | (abs(x - 1050) < 50) & (y > 140)
         return np.where(x < 800, land, np.where(is_spit, 3, -9999))
 
     write_grid(60, 120, 10, bed)

@@ -28,12 +28,9 @@ impl<'a> Outline<'a> {
     /// Reads the terrain.
     pub fn of(scenario: &'a Scenario) -> Result<Self> {
         let feet = ALL.map(|edge| profile::feet(&scenario.terrain, edge, 0..extents(scenario.terrain.grid(), edge).0));
-        let mut outline = Self { scenario, feet: feet.into_iter().collect::<Result<_>>()?, shores: Vec::new() };
-        if !scenario.levels.is_empty() {
-            let rings = outline.rings(&mut Tracer::new(&scenario.terrain))?;
-            outline.shores = scenario.levels.iter().map(|level| shores::of(scenario, level, &rings)).collect();
-        }
-        Ok(outline)
+        let feet: Vec<_> = feet.into_iter().collect::<Result<_>>()?;
+        let shores = scenario.levels.iter().map(|level| shores::of(scenario, level, &feet[level.edge as usize]));
+        Ok(Self { scenario, shores: shores.collect::<Result<_>>()?, feet })
     }
 
     /// The faces of the cells that a level holds, given its place in the scenario.
@@ -57,17 +54,17 @@ impl<'a> Outline<'a> {
         ALL.into_iter().any(|edge| self.is_foot_of(edge, cell) && (is_free(edge) || is_held(self.scenario, edge, cell)))
     }
 
-    /// Every face of the outline, seen or not, for each piece of terrain.
-    pub fn rings(&self, beds: &mut Tracer<'_>) -> Result<Vec<Vec<Post>>> {
-        let (mut rings, mut traced) = (Vec::new(), HashSet::new());
+    /// Every face of the outline, seen or not.
+    pub fn posts(&self, beds: &mut Tracer<'_>) -> Result<Vec<Post>> {
+        let (mut posts, mut traced) = (Vec::new(), HashSet::new());
         for (edge, foot) in self.all() {
             if !traced.contains(&(foot.cell.row, foot.cell.col, edge as usize)) {
                 let ring = beds.ring((foot.cell, edge))?;
                 traced.extend(ring.iter().map(|post| (post.cell.row, post.cell.col, post.facing as usize)));
-                rings.push(ring);
+                posts.extend(ring);
             }
         }
-        Ok(rings)
+        Ok(posts)
     }
 
     /// Whether a level is a sea: the terrain rises from it, and none of the outline is lower.

@@ -64,7 +64,7 @@ pub fn of(scenario: &Scenario, edges: &Edges, outline: &Outline<'_>) -> Result<(
     let (mut land, mut judge) = (Land::new(scenario, &scenario.terrain), Judge::new(scenario, edges, &verdicts));
     let sources: HashSet<_> = edges.source_cells().map(|cell| (cell.row, cell.col)).collect();
     let (mut shore, mut ways_out) = (Vec::new(), HashSet::new());
-    for post in outline.rings(&mut land.beds)?.concat() {
+    for post in outline.posts(&mut land.beds)? {
         let (key, depth_m) = ((post.cell.row, post.cell.col), land.depth_m(post.cell)?);
         if !sources.contains(&key) && matches!(judge.face(post.cell, post.facing, post.side, false)?, Face::Open(..)) {
             ways_out.insert(key);

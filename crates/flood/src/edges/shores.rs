@@ -1,15 +1,15 @@
-//! The cells that a level holds: the first that are seen from its edge, and those behind islands.
+//! The cells that a level holds: the first that are seen from its edge.
 //!
 //! Where the terrain is clipped, some of them are on its flanks. That may be shore, or land behind a dike.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
 use ledgerline::Result;
 use ledgerline_flood_io::{LevelBoundary, Scenario};
 
 use super::outline::Outline;
-use super::profile::{extents, inward};
-use super::ring::{Post, Tracer};
+use super::profile::Foot;
+use super::ring::{Post, Tracer, side};
 use super::walk::{Walk, Works};
 use super::{LEVEL_M, along, is_held, notes, place, seas};
 
@@ -17,37 +17,13 @@ use super::{LEVEL_M, along, is_held, notes, place, seas};
 /// or a pit.
 const LEAST_SHORE: usize = 9;
 
-/// The faces of a level's cells, given the outline of each piece of terrain.
-pub fn of(scenario: &Scenario, level: &LevelBoundary, rings: &[Vec<Post>]) -> Vec<Post> {
-    let (grid, edge) = (scenario.terrain.grid(), level.edge);
-    // At each place, the first face of each piece that is there, with that piece's number.
-    let mut lines = vec![Vec::new(); extents(grid, edge).0];
-    let mut spans = Vec::new();
-    for (piece, ring) in rings.iter().enumerate() {
-        let mut firsts = BTreeMap::<usize, &Post>::new();
-        for post in ring.iter().filter(|post| post.facing == edge) {
-            let first = firsts.entry(place(edge, post.cell)).or_insert(post);
-            *first = std::cmp::min_by_key(*first, post, |it| inward(grid, edge, it.cell));
-        }
-        spans.push(firsts.keys().next().map_or(0..0, |&start| start..start + firsts.len()));
-        firsts.into_iter().for_each(|(at, post)| lines[at].push((piece, *post)));
-    }
-    let mut open = vec![0; rings.len()];
-    let fronts = lines.iter().filter_map(|line| line.iter().min_by_key(|(_, post)| inward(grid, edge, post.cell)));
-    fronts.filter(|(_, post)| post.side == edge).for_each(|(piece, _)| open[*piece] += 1);
-    // An island lies off a piece that has open shore of its own, and the terrain goes on past each of its ends.
-    let lies_off = |island: usize, land: usize| {
-        let ends = [spans[island].start.wrapping_sub(1), spans[island].end];
-        open[land] >= LEAST_SHORE && ends.iter().all(|&at| lines.get(at).is_none_or(|line| !line.is_empty()))
+/// The faces of a level's cells, given what is seen from its edge.
+pub fn of(scenario: &Scenario, level: &LevelBoundary, feet: &[Option<Foot>]) -> Result<Vec<Post>> {
+    let (mut beds, facing) = (Tracer::new(&scenario.terrain), level.edge);
+    let post = |&Foot { cell, bed_m, .. }: &Foot| {
+        Ok(Post { cell, facing, side: side(&scenario.terrain, cell, facing, |cell| beds.bed(cell))?, bed_m })
     };
-    let held = |line: &Vec<(usize, Post)>| {
-        let is_seen = |(land, post): &&(usize, Post)| {
-            let mut before = line.iter().filter(|(_, it)| inward(grid, edge, it.cell) < inward(grid, edge, post.cell));
-            before.all(|(island, _)| lies_off(*island, *land))
-        };
-        Vec::from_iter(line.iter().filter(is_seen).map(|(_, post)| *post))
-    };
-    lines[along(edge, level.cells)].iter().flat_map(held).collect()
+    feet[along(facing, level.cells)].iter().flatten().map(post).collect()
 }
 
 /// Those that a level keeps. Low ground on a flank that a bank parts from the shore gets its water over that bank. If the
