@@ -138,12 +138,14 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 Each page has the cause, the fix and the test. [The README](../README.md#known-issues) lists those that are open.
 
+- [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
 - [A drowned bank that goes at once splashes](bug-a-drowned-bank-splashes.md)
 - [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
 - [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
 - [A steep river's own depths were taken for a lake](bug-a-hot-start-was-taken-for-a-lake.md)
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
+- [A killed node's unfinished line was shown twice](bug-a-killed-node-tore-its-line.md)
 - [A level poured in behind its dike, and missed a bay](bug-a-level-poured-in-behind-its-dike.md)
 - [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
@@ -159,7 +161,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
 - [A bank let water out of a valley that enters the terrain](bug-banks-opened-valleys-that-enter.md)
 - [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
-- [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
 - [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
 - [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
 - [Three kinds of cut-out building still let water out](bug-buildings-that-let-water-out.md)
@@ -187,8 +188,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
 - [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
 - [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
-- [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
 - [A drain of the leader restarted all nodes](bug-drain-of-the-leader.md)
+- [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
 - [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
 - [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
 - [Early exports of an older package ended up in the new one's results](bug-early-exports-of-an-older-package.md)
@@ -219,8 +220,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
 - [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
-- [A healthy machine was emptied for packet loss](bug-healthy-machine-emptied.md)
-- [A new keeper held every walk for ever](bug-new-keeper-held-the-walks.md)
 - [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
 - [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
 - [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
@@ -233,6 +232,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Long steps raised a shower's peak by 28%](bug-long-steps-raise-peaks.md)
 - [With a damaged record, a resume mixed two versions of a package](bug-lost-record-forgets-packages.md)
 - [With a lost or old record, a run went backwards](bug-lost-record-goes-backwards.md)
+- [A working copy that went was never laid out again](bug-lost-working-copy-stopped-saves.md)
 - [Many small inputs refused a resume](bug-many-small-inputs-refused-a-resume.md)
 - [Markers of missing values passed in other units](bug-markers-in-other-units.md)
 - [A copy that had been cut short was deleted once it was mended](bug-mended-copy-was-deleted.md)
@@ -240,6 +240,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Three narrowed checks passed wrong results, and a reused solver was refused](bug-narrowed-checks-and-a-reused-solver.md)
 - [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
 - [New checks on series misfired](bug-new-checks-on-series-misfired.md)
+- [A new keeper held every walk for ever](bug-new-keeper-held-the-walks.md)
 - [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
 - [Keepers and repairs ran out of ports](bug-nobody-counted-ports.md)
 - [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
@@ -288,9 +289,9 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
 - [A run whose number was given out again never started](bug-reused-number-hangs-for-ever.md)
 - [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
+- [A roll-back compared the sound walk with the rotten one](bug-roll-back-kept-rotten-marks.md)
 - [A copy that could not be made held up a move for ever](bug-rot-held-up-a-move-for-ever.md)
 - [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
-- [A roll-back compared the sound walk with the rotten one](bug-roll-back-kept-rotten-marks.md)
 - [Rot on a machine that was then lost reached results and early exports](bug-rot-on-a-lost-machine.md)
 - [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
 - [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
@@ -312,7 +313,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A drowned weir at a slant dammed a river](bug-slanting-drowned-weir-dams-a-river.md)
 - [A river that left at a slant was drawn down](bug-slanting-river-drawn-down-at-its-outlet.md)
 - [A save to a slow disk was abandoned after 120 s](bug-slow-save-abandoned.md)
-- [A working copy that went was never laid out again](bug-lost-working-copy-stopped-saves.md)
 - [A Slurm job deleted results that nobody had fetched](bug-slurm-deleted-unfetched-results.md)
 - [A Slurm job left files in `/dev/shm`](bug-slurm-leaves-bookmarks.md)
 - [Small tiles took `--memory` once for each size](bug-small-tiles-escape-the-memory-bound.md)
@@ -337,8 +337,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)
 - [Connections that proved nothing could use up an agent's descriptors](bug-unproved-connections-exhaust-an-agent.md)
 - [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
-- [An unreadable copy outlasted `rm`](bug-unreadable-copy-outlasted-rm.md)
 - [An unreadable copy was never replaced, and failed every run that needed it](bug-unreadable-copy-is-never-replaced.md)
+- [An unreadable copy outlasted `rm`](bug-unreadable-copy-outlasted-rm.md)
 - [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
 - [Waves grew in a plain river](bug-unstable-uniform-river.md)
 - [A Python run went on through an upgrade, and mixed two releases' halos](bug-upgrade-mixed-two-releases-halos.md)

@@ -268,15 +268,14 @@ PRINTS = r"""
 #include <signal.h>
 #include <stdio.h>
 
-/* What the status says of saved tasks. */
+/* Whether the status says that 200 tasks are saved. */
 static int saved(void) {
-    return system(LEDGERLINE " status --state out --json | grep -Eq '\"tasks_saved\": ?[1-9]'") == 0;
+    return system(LEDGERLINE " status --state out --json | grep -Eq '\"tasks_saved\": ?200'") == 0;
 }
 
 static int add(const ll_view *views, size_t count, const void *arg) {
     int step = *(const int *)arg;
     *(int *)views[0].data += 1;
-    if (step > 10 && step < 200 && access(".killed", F_OK) && !saved()) sleep(1);
     if (step == 350 && access(".killed", F_OK) && !fclose(fopen(".killed", "w"))) raise(SIGKILL);
     return 0;
 }
@@ -285,6 +284,8 @@ int main(void) {
     ll_flow *flow = ll_open();
     ll_tile sum = ll_declare(flow, "sum", sizeof(int), 0, NULL, NULL, 0);
     for (int step = 0; step < 400; step++) {
+        /* No save is under way when the equal lines come. */
+        while (step == 200 && access(".killed", F_OK) && !saved()) sleep(1);
         ll_task(flow, "add", add, &(ll_access){sum, LL_UPDATE}, 1, &step, sizeof step);
         printf("step %d\n----------\n%s", step, step > 340 ? "it overflows\n" : "");
     }
@@ -298,6 +299,34 @@ def test_each_line_is_shown_once_and_whole_although_node_0_is_killed(scene, buil
     words = [COMMAND, "run", "--nodes", "2", "--save-every", "3", "--out", "out", made]
     lines = (f"step {step}\n----------\n" + "it overflows\n" * (step > 340) for step in range(400))
     assert subprocess.check_output(words, text=True) == "".join(lines)
+    assert json.loads(Path("out/report.json").read_text())["recoveries"] == 1
+
+
+DIES_IN_A_LINE = r"""
+#include <signal.h>
+#include <stdio.h>
+
+static int die_once(const ll_view *views, size_t count, const void *arg) {
+    if (access(".killed", F_OK) && !fclose(fopen(".killed", "w"))) raise(SIGKILL);
+    return 0;
+}
+
+int main(void) {
+    ll_flow *flow = ll_open();
+    ll_tile tile = ll_declare(flow, "tile", 4, 0, NULL, NULL, 0);
+    printf("solving... ");
+    fflush(stdout);
+    ll_task(flow, "die_once", die_once, &(ll_access){tile, LL_UPDATE}, 1, NULL, 0);
+    printf("done\nno newline");
+    fflush(stdout);
+    return ll_close(flow);
+}
+"""
+
+
+def test_a_line_that_a_killed_node_left_unfinished_is_shown_once_and_whole(scene, built):
+    words = [COMMAND, "run", "--nodes", "2", "--out", "out", program(built, DIES_IN_A_LINE)]
+    assert subprocess.check_output(words, text=True) == "solving... done\nno newline"
     assert json.loads(Path("out/report.json").read_text())["recoveries"] == 1
 
 

@@ -141,7 +141,7 @@ impl Node {
             Report::Sealing(save) => _ = answer.send(Order::Seal(save)),
             question => (self.sink)(Event::Report(self.instance, question)),
         };
-        let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)) }.shared();
+        let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)).1 }.shared();
         let verdict = tokio::select! {
             _ = process.wait() => None,
             _ = killed => None,
@@ -155,8 +155,13 @@ impl Node {
         let status = process.wait().await;
         dead.store(true, Ordering::Relaxed);
         // A node's last reports say why it ended, so they are relayed before its exit.
-        let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed) }).await;
+        let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed.clone()) }).await;
         let signalled = status.as_ref().is_ok_and(|status| status.signal().is_some());
+        // The successor of a killed node prints the whole line.
+        let is_cut_short = signalled && reports.peek() != Some(&true);
+        if let Some(unfinished) = printed.peek().filter(|line| !line.is_empty() && !is_cut_short) {
+            (self.sink)(Event::Output(self.instance, unfinished.clone()));
+        }
         let mut how = match (verdict, status) {
             (Some(verdict), _) => verdict.into(),
             (None, Ok(status)) => describe(status),
@@ -291,8 +296,9 @@ impl Node {
         (self.sink)(Event::Report(self.instance, Report::Failed { error, bad_input: false }));
     }
 
-    async fn relay_stdout(&self, shown: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) {
-        let Some(mut shown) = shown.map(BufReader::new) else { return };
+    /// Returns the last line, if it is unfinished.
+    async fn relay_stdout(&self, shown: Option<pipe::Receiver>, log: &NodeLog, dead: &AtomicBool) -> Vec<u8> {
+        let Some(mut shown) = shown.map(BufReader::new) else { return Vec::new() };
         let (mut line, mark) = (Vec::new(), format!("{TASKS_GO_ON}\n"));
         loop {
             // The mark may come anywhere in a line, so a piece goes only when there is room for one behind it.
@@ -304,8 +310,9 @@ impl Node {
                 line.truncate(start.len());
                 (self.sink)(Event::Output(self.instance, TASKS_GO_ON.into()));
                 continue;
-            } else if line.is_empty() {
-                return;
+            } else if !line.ends_with(b"\n") && line.len() <= LINE_BYTES {
+                log.push(&line);
+                return line;
             }
             let piece = Vec::from_iter(line.drain(..line.len().min(LINE_BYTES)));
             log.push(&piece);

@@ -186,6 +186,16 @@ mod tests {
         assert_eq!(new_lines(once, 3, &["overflow"]), ["overflow"]);
     }
 
+    /// They look like the lines of kernels that are in the save.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_equal_lines_that_began_while_a_save_was_written_are_shown_once() {
+        let once = &mut Once::default();
+        new_lines(once, 1, &["overflow", "overflow"]);
+        once.note_save(1);
+        assert!(new_lines(once, 2, &[TASKS_GO_ON, "overflow", "overflow"]).is_empty(), "known issue: they come again");
+    }
+
     #[test]
     fn each_task_has_one_line_whichever_were_saved_or_done_again() {
         let once = &mut Once::default();
