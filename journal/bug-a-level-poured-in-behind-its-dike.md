@@ -7,7 +7,7 @@
 **The cause.** A level held the first valid cell of each row. In a short row that is far inland, and beside an island it is the island's.
 
 **The fix.** The scenario is refused if a held cell faces another side, in low ground that a bank parts from the shore. Leaving such cells out
-would be a guess, since they are shore if the nodata beside them is sea. They are left out only if the peak covers the bank by 0.5 m, and so gets there either way.
+would be a guess, since they are shore if the nodata beside them is sea. A second level with the same series says that they are, and counts as the same sea.
 
 **What failed.** Without a least size for that low ground, coves refused 34 of 60 coasts that were made from real terrain. Another model found that it also refused banks that the tide covers, in 11 of 49
 rough coasts, and that its advice cut off true shore.
@@ -15,10 +15,17 @@ rough coasts, and that its advice cut off true shore.
 | 60 squares of real terrain | refused now |
 | --- | --- |
 | whole | 0 |
-| with the sea as nodata | 2 |
-| in a turned frame | 16. With the printed keys, a median of 189 cells changed by over 0.5 m |
+| with the sea as nodata | 5 |
+| in a turned frame | 17. With the printed keys, a median of 171 cells changed by over 0.5 m |
 
-**The tests** are `test_a_level_pours_no_sea_in_behind_its_dike` and `test_a_flank_behind_a_bank_that_the_tide_covers_is_dry_until_then`.
+In the tester's own rough coasts with no dike, a nearly equal rule refused 9 of 72, and 3 of those had been right.
+
+**The test** is `test_a_level_pours_no_sea_in_behind_its_dike`.
+
+## Still open: a bank that the peak covers
+
+Such a flank is still held, so the water comes behind the bank too soon. Refusing it stopped the rough coasts above. I then left those cells out, to be flooded over the bank. Where the sea is
+nodata that took the tide off true shore: 51 of 56 capes came out lower, by up to 2 m. It is undone. The test is `test_known_issue_a_flank_behind_a_bank_that_the_tide_will_cover_floods_too_soon`.
 
 ## Still open: the bay
 

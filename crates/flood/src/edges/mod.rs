@@ -109,9 +109,8 @@ impl Edges {
         for (index, level) in scenario.levels.iter().enumerate() {
             let lowest_m = Some(outline.floor_m(index)).filter(|bed_m| bed_m.is_finite());
             edges.refusal = edges.refusal.or_else(|| doubt_of_datum(index + 1, &level.level_m, lowest_m?));
-            let (held, refusal) = shores::settle(scenario, &outline, index)?;
-            edges.refusal = edges.refusal.or(refusal);
-            edges.levels.push(held.iter().map(|post| (post.cell.row, post.cell.col)).collect());
+            edges.refusal = edges.refusal.or(shores::refusal(scenario, &outline, index)?);
+            edges.levels.push(outline.shore(index).iter().map(|post| (post.cell.row, post.cell.col)).collect());
         }
         if edges.refusal.is_some() || !has_free(scenario) {
             return Ok(edges);

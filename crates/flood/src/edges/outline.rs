@@ -67,8 +67,14 @@ impl<'a> Outline<'a> {
         Ok(posts)
     }
 
-    /// Whether a level is a sea: the terrain rises from it, and none of the outline is lower.
+    /// Whether a level is a sea, or has the series of one, and so is more of its shore.
     pub fn is_sea(&self, level: usize) -> bool {
+        let levels = &self.scenario.levels;
+        (0..levels.len()).any(|other| levels[other].level_m == levels[level].level_m && self.is_low_end(other))
+    }
+
+    /// Whether the terrain rises from a level, and none of the outline is lower.
+    fn is_low_end(&self, level: usize) -> bool {
         let far_m = self.lowest(opposite(self.scenario.levels[level].edge)).map_or(f64::INFINITY, crest_m);
         let floor_m = self.floor_m(level);
         far_m > floor_m + LEVEL_M && self.all().all(|(_, foot)| foot.bed_m >= floor_m - LEVEL_M)

@@ -26,9 +26,8 @@ pub fn of(scenario: &Scenario, level: &LevelBoundary, feet: &[Option<Foot>]) -> 
     feet[along(facing, level.cells)].iter().flatten().map(post).collect()
 }
 
-/// Those that a level keeps. Low ground on a flank that a bank parts from the shore gets its water over that bank. If the
-/// peak does not well cover the bank, this also gives the level's refusal.
-pub fn settle(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Result<(Vec<Post>, Option<String>)> {
+/// Why a level has to be limited: it holds low ground on a flank, behind a bank that its peak does not well cover.
+pub fn refusal(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Result<Option<String>> {
     let (level, held) = (&scenario.levels[index], outline.shore(index));
     let faces_it = HashSet::<usize>::from_iter(
         held.iter().filter(|it| it.side == level.edge).map(|it| place(level.edge, it.cell)),
@@ -47,16 +46,13 @@ pub fn settle(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Resul
     let (shore, mut flanks) =
         (Vec::from_iter(held.iter().filter(is_shore)), Vec::from_iter(held.iter().filter(is_in_doubt)));
     let Some(lowest) = shore.iter().min_by(|a, b| a.bed_m.total_cmp(&b.bed_m)).filter(|_| !flanks.is_empty()) else {
-        return Ok((held.to_vec(), None));
+        return Ok(None);
     };
     flanks.sort_by(|a, b| a.bed_m.total_cmp(&b.bed_m));
     let low_m = level.level_m.points().iter().map(|point| point.1).fold(f64::INFINITY, f64::min);
     let works = Works::of(scenario, |_| false).without_culverts();
-    let banked = parted(&works, (&shore, lowest), &flanks, low_m)?;
-    let diked = parted(&works, (&shore, lowest), &banked, low_m.max(level.level_m.peak() - LEVEL_M))?;
-    let banked = HashSet::<_>::from_iter(banked.iter().map(|post| (post.cell.row, post.cell.col)));
-    let kept = held.iter().copied().filter(|post| !banked.contains(&(post.cell.row, post.cell.col))).collect();
-    let refusal = diked.first().map(|flank| {
+    let diked = parted(&works, (&shore, lowest), &flanks, low_m.max(level.level_m.peak() - LEVEL_M))?;
+    Ok(diked.first().map(|flank| {
         let (grid, middle) = (scenario.terrain.grid(), place(level.edge, lowest.cell));
         let (ends, all) = (|| diked.iter().map(|post| place(level.edge, post.cell)), along(level.edge, level.cells));
         let inland = ends().filter(|&at| at < middle).max().map_or(all.start, |at| at + 1)
@@ -73,8 +69,7 @@ pub fn settle(scenario: &Scenario, outline: &Outline<'_>, index: usize) -> Resul
             notes::stretch(grid, level.edge, &inland),
             notes::stretch(grid, flank.side, &beside)
         )
-    });
-    Ok((kept, refusal))
+    }))
 }
 
 /// Those of some flanks, the lowest first, whose low ground a bank over a height parts from a shore and its lowest face.
