@@ -97,3 +97,24 @@ fn a_value_is_private_while_its_run_is_kept_and_on_no_disk_after_rm() {
     cluster.ask("ana", "rm 1").says(0, &[]);
     wait_for("the value to leave the disks", || (holders() == 0).then_some(()));
 }
+
+/// The first machine's log names only the second as voter, and that one is off when the run is removed.
+#[test]
+fn a_former_sole_voter_drops_removed_variables_though_its_successor_is_gone() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 4, "--voters 1 --cores 2");
+    model(&scene, "");
+    submit(&scene, &cluster, "--env BYPASS_RATE,DATABASE_URL ./model").complete();
+    let has_password = || {
+        let mut files = fs::read_dir(cluster.machines[0].dir.join("registry")).unwrap().flatten();
+        let holds = |bytes: Vec<u8>| bytes.windows(PASSWORD.len()).any(|it| it == PASSWORD.as_bytes());
+        files.any(|file| fs::read(file.path()).is_ok_and(holds))
+    };
+    cluster.ask("admin", "cluster drain m0").says(0, &[]);
+    let second = cluster.leader();
+    cluster.ask("admin", &format!("cluster drain m{second}")).says(0, &[]);
+    cluster.kill(&[second]);
+    assert!(has_password());
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("the password to go", || (!has_password()).then_some(()));
+}
