@@ -24,3 +24,6 @@ That also ends three other faults: a newcomer that took the last port from a nod
 
 **Tests.** `a_save_is_copied_and_resumed_though_another_program_has_all_the_ports` and `nodes_that_find_no_port_are_reached_at_their_agents` failed before. They are in
 crates/cli/tests/standing/ports.rs, with the cases of the earlier rounds.
+
+As a trial, we put every node on its agent's port and ran the standing cluster's tests. The only one that failed for that reason was one that blocks an agent's port: its results were right, and its count of machines was not.
+A tester then found that 1,250 half-sent greetings cost an agent 73% of a core, as each was looked at every 20 ms. The pause now doubles, which makes ten looks in place of 500.

@@ -14,8 +14,9 @@ use tokio::net::{TcpStream, UnixStream};
 use super::{Greeting, HANDSHAKE_FRAME_LIMIT, Identity, Tag, refusal};
 use crate::{descriptors, frame};
 
-/// The pause before another look at a greeting that has come only in part.
-const LOOK_AGAIN: Duration = Duration::from_millis(20);
+/// The pause before another look at a greeting that has come only in part. It doubles each time, since a peek does
+/// not show that the peer has gone.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 /// The nodes that share one agent's port. Clones share them.
 #[derive(Clone, Default)]
@@ -42,6 +43,7 @@ impl Switchboard {
     /// Hands a node's connection over, and returns any other, unread. The caller sets a time limit.
     pub(crate) async fn put_through(&self, socket: TcpStream) -> io::Result<Option<TcpStream>> {
         let mut bytes = [0; frame::HEADER_BYTES + HANDSHAKE_FRAME_LIMIT];
+        let mut pause = LOOK_AGAIN;
         let (greeting, tag): (Greeting, Tag) = loop {
             let count = socket.peek(&mut bytes).await?;
             // TLS begins with 22.
@@ -49,9 +51,10 @@ impl Switchboard {
                 return Ok(Some(socket));
             }
             match frame::read(&mut &bytes[..count], HANDSHAKE_FRAME_LIMIT) {
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => tokio::time::sleep(LOOK_AGAIN).await,
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => tokio::time::sleep(pause).await,
                 whole => break whole?,
             }
+            pause *= 2;
         };
         let line = self.find(&greeting, tag).ok_or_else(|| refusal("no such node is here"))?;
         let socket = socket.into_std()?;
