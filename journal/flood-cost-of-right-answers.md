@@ -31,4 +31,13 @@ After the fixes for the film, the edges and breaches, ed59119 and f661a22 ran in
 | `river` | 0.4.0 | 14.00, 13.22, 13.78 | 348, 329, 344 |
 | | f661a22 | 18.94, 18.53, 19.01 | 481, 473, 482 |
 
+With that limit, and the shorter steps before rain eases on soaking ground, ed59119 and 700252c gave:
+
+| flood | build | seconds | CPU seconds |
+| --- | --- | --- | --- |
+| `county` | 0.4.0 | 15.74, 15.52, 13.78 | 456, 451, 397 |
+| | 700252c | 36.02, 33.71, 32.66 | 1,019, 1,007, 979 |
+| `river` | 0.4.0 | 13.88, 14.72, 13.80 | 344, 362, 344 |
+| | 700252c | 20.34, 18.51, 18.28 | 514, 470, 466 |
+
 A tester counted up to 4.3 times 0.4.0's updates in light showers.
