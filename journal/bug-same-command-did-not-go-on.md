@@ -17,3 +17,5 @@ A kill before the first record was stored also left empty disks that passed for 
 Without a record, disks now count only if a node has a folder there.
 
 After a complete run, `--log run.log` still names an input, and the next run fails as it writes there. Nothing of the last run's notes is left by then.
+
+**Open: the rule for a session's variables misses `environ`.** A C program that walks `environ` for `TEMP` never asks for it by name. Stopped with `TEMP=1` and repeated with `TEMP=2`, it went on from its saves and gave 296 and 297 for 300, with exit 0. Comparing every such name that an executable holds would bring back the refusals above. No other fix was tried. The test is `test_known_issue_a_sessions_variable_that_is_read_through_environ_is_compared`.
