@@ -247,6 +247,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [One call of `np.empty` hid differing data in every work array](bug-np-empty-hid-differing-data.md)
 - [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
 - [An old record passed for the true one](bug-old-record-passes.md)
+- [Three faults with old records, in a million seeds](bug-old-records-in-a-million-seeds.md)
 - [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
 - [A state of 0.2.0 took a moved `start` or a mistimed forecast](bug-oldest-states-took-any-clock.md)
 - [One token stood for two jobs](bug-one-token-two-jobs.md)

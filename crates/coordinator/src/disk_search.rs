@@ -329,7 +329,11 @@ impl DiskSearch {
             return;
         }
         let is_safe = self.has_seen_all(run) && run.parts_short() == 0 && !self.may_miss_a_part(run);
-        let Some(needed) = run.record.needed_saves().filter(|_| is_safe) else { return };
+        // A record that needs a save which no disk has is old, and doesn't know which one was last called saved.
+        let is_there = |save: &SaveId| self.manifests.values().flatten().any(|ack| ack.save == *save);
+        let Some(needed) = run.record.needed_saves().filter(|saves| is_safe && saves.iter().all(is_there)) else {
+            return;
+        };
         self.settled_in = Some(epoch);
         if self.manifests.values().flatten().any(|ack| ack.save.epoch != epoch && !needed.contains(&ack.save)) {
             run.broadcast(Order::Settled(needed));
@@ -337,7 +341,7 @@ impl DiskSearch {
     }
 
     /// Whether a manifest may be of a later save than the record knows of. Epochs are random, so saves of different
-    /// epochs are compared by their task counts.
+    /// epochs are compared by their task counts and walks.
     fn is_unheard_of(&self, run: &Run, node: NodeId, ack: &Ack) -> bool {
         if ack.save.epoch == run.record.epoch {
             return ack.save.number > run.record.announced;
@@ -350,8 +354,8 @@ impl DiskSearch {
         if ack.layout.as_ref().is_some_and(|layout| !layout.leads_to(&run.record.saved_layout)) {
             return self.unchecked && !run.nodes[node].inherited;
         }
-        self.unchecked
-            && run.record.nodes.get(usize::from(ack.node)).is_some_and(|assignment| ack.tasks > assignment.tasks)
+        let known = run.record.nodes.get(usize::from(ack.node));
+        self.unchecked && known.is_some_and(|known| ack.tasks > known.tasks || ack.walked > known.walked)
     }
 
     /// A node that an earlier leader started may have written saves since it listed its folder.

@@ -296,6 +296,31 @@ fn the_last_confirmed_save_outlasts_reshards_of_one_that_was_only_found() {
 }
 
 #[test]
+fn an_old_record_deletes_no_leftovers() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let (old, epoch) = (stage.record.clone(), stage.announced().unwrap().epoch);
+    let [confirmed, found] = [11, 12].map(|number| SaveId { epoch, number });
+    stage.on_disks = [whole(confirmed, 28), whole(found, 31)].concat();
+    stage.config.nodes = 3;
+    elect(&mut stage, old, 2, &[(0, &[0]), (1, &[1])]);
+    stage.wait(5);
+    assert_eq!(stage.record.as_ref().unwrap().save(), Some(found));
+    assert!(!stage.actions.iter().any(|it| matches!(it, Action::Broadcast(_, Order::Settled(_)))));
+}
+
+#[test]
+fn a_later_part_without_tasks_shows_that_the_record_is_old() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let (old, later) = (stage.record.clone(), SaveId { epoch: 1, number: 9 });
+    stage.own_parts = vec![Ack { tasks: 0, ..part(later, 2, 0, 38) }];
+    elect(&mut stage, old, 2, &[(0, &[0]), (1, &[1])]);
+    let is_noticed = |it: &Action| matches!(it, Action::Log(line) if line.contains("record of the run is out of date"));
+    assert!(stage.actions.iter().any(is_noticed));
+}
+
+#[test]
 fn a_folder_that_the_record_knows_to_be_left_restarts_nobody_unless_a_machine_is_out_of_sight() {
     for members in [4, 5] {
         let mut stage = Stage::new(3, 4, |_| {});
