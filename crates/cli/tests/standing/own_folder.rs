@@ -170,7 +170,7 @@ fn a_laid_out_file_that_goes_is_laid_out_again() {
     for nodes in [2, 4] {
         let (scene, list) = (Scene::new(), List::ring(4, 4096, 100));
         let cluster = StandIn::up(&scene, "--machines 2 --cores 2");
-        scene.model("model", &list, 20, "");
+        scene.model("model", &list, 20, "test -f rain || exit 1");
         fs::write(scene.path("rain"), "12 mm").unwrap();
         cluster.json("ana", &format!("submit --nodes {nodes} --save-every 0.2 --input rain ./model"));
         until(&cluster, 1, |now| now.tasks_saved >= 20);
