@@ -38,3 +38,10 @@ An attempt digested the allocation behind a handle, less the words that point in
 One solve for each factorization on each node, and the last is kept in memory until another is met. At first every call solved again.
 
 **What is left.** Arrays of over 64 MiB, and a node whose tasks changed nothing in the array.
+
+## Views, and a field's later arrays
+
+A model testing the zeroing allocator found two gaps. A view has no allocator of its own, so a reshaped work array was taken to be possibly unset, and data that differed in it passed. Now the array that owns the memory is asked.
+The test is the case `a view` of `test_data_that_differs_in_a_work_array_is_named`.
+
+Only the first array of a `jitclass`'s field is watched, so one that the script puts in its place is never compared. That is open. The fix to try is to replace the kept view when the field's address, shape or strides change.

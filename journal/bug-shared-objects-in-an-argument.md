@@ -11,3 +11,8 @@ So other saves of 0.4.0 resume, and those that may have split work are refused. 
 **Tests:** `test_an_object_that_an_argument_holds_twice_is_one_in_the_kernels_copy` and `test_the_lists_hash_says_whether_it_is`.
 
 **Cost.** A second pickle and a walk through containers: about 10 µs more for a small object. Numbers, text and flat tuples are not pickled at all.
+
+## What the fix caused
+
+A model testing it found two costs. Which parts are one object is now in a call's hash, so a correct script is refused if a bounded cache makes two equal arrays one object on some nodes only. That is open. Hashing plain arrays by value
+would cure it, and would miss a kernel that writes one of its two copies. And the search for shared objects made a run that passes 5,000 dicts 3 to 7 times slower, on a busy machine.

@@ -14,4 +14,6 @@ _ALLOCATOR = clear_new_arrays(_NUMPY) if _process.LAUNCHED or _process.ON_NODE e
 
 def may_be_unset(array: Any) -> bool:
     """Another thread, Numba or an earlier import may have made it. Then only the script's source can tell."""
+    while isinstance(getattr(array, "base", None), np.ndarray):
+        array = array.base
     return _NUMPY.get_handler_name(array) != _ALLOCATOR and _script.makes_unset_arrays()

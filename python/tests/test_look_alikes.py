@@ -584,3 +584,18 @@ def test_what_no_task_reads_or_freezes_is_not_compared(scene, case):
     assert (
         scene.run("--nodes", 2, program(scene, before, "for t in range(5):\n    step.map(y, given)"))["y"] == 5
     ).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a field's first array is watched")
+def test_known_issue_an_array_that_replaces_a_compiled_objects_field_is_not_compared(scene):
+    before = f"{FIELDS.format('zeros')}limit = 1.0\nsoil = Soil(1.0, np.ones(1), 1.0)" + kernel("h += soil.rate")
+    block = "step.map(y)\nfor _ in range(3):\n    soil.given = np.random.rand(1)\n    step.map(y)"
+    assert "`soil.given`" in scene.fail("--nodes", 2, program(scene, before, block))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="which parts are one object is in a call's hash")
+def test_known_issue_an_argument_whose_equal_parts_are_one_object_on_some_nodes_only(scene):
+    before = "@functools.lru_cache(2)\ndef frame(k): return np.full(1, k + 1.0)\nfirst = frame(0)"
+    before += kernel("h += pair[1] - pair[0]\nif h[0] > 50: h += frame(3) + frame(4)", parameters="h: ll.Update, pair")
+    block = "add.map(y, ll.each([0, 0, 0, 99, 99, 99]))\nfor t in range(4):\n    step.map(y, (first, frame(t % 2)))"
+    assert list(scene.run("--nodes", 2, program(scene, before, block))["y"]) == [2, 2, 2, 137, 137, 137]

@@ -179,3 +179,29 @@ def test_work_space_and_a_folder_from_a_cache_may_differ_after_a_stop(stopped, n
     before += kernel("h[:] = np.add(h, setup['t'] * os.path.isdir(folder()), out=work())")
     stopped.begin(before, "setup['t'] = 1\nstep.map(y)", last="setup['t'] = 2\nstep.map(y)")
     assert (stopped.result(nodes) == 3).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the save keeps a digest that the killed node doubted")
+def test_known_issue_a_cached_work_array_that_a_killed_node_used_only_before_the_save(scene):
+    before = f"""
+import json, subprocess
+def saved():
+    return json.loads(subprocess.check_output([{str(COMMAND)!r}, "status", "--state", "out", "--json"]))["tasks_saved"]
+n = 2
+@functools.cache
+def work(k): return np.zeros(k + 0 * n)
+"""
+    body = "h += n\nw = work(1) if h[0] % 2 == 0 or t < 30 else np.zeros(1)\nw[:] = h % 2\nh += w * 0"
+    before += kernel(body, parameters="h: ll.Update, t")
+    before += kernel("if not os.path.exists('.killed'):\n    open('.killed', 'w')\n    os.kill(os.getpid(), 9)", "die")
+    block = """
+        add.map(y, ll.each([0, 0, 0, 1, 1, 1]))
+        for t in range(60):
+            n = 2 * t
+            step.map(y, t)
+            while t == 40 and not os.path.exists('.killed') and saved() < 6 * 40:
+                time.sleep(0.1)
+            if t == 50:
+                die(y[5])
+    """
+    assert (scene.run("--nodes", 2, "--save-every", 0.1, program(scene, before, block))["y"] // 2 == 1770).all()

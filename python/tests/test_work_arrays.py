@@ -56,6 +56,7 @@ DIFFERENT = {
     "whole numbers": ("pad = np.array([-1, os.getpid()])", "pad[0] = h[0]\nh[:] = pad.sum()"),
     "beside unset items": ("pad = np.empty(9)\npad[1] = np.random.rand()", "pad[0] = 1\nh[:] = pad[:2].sum()"),
     "all of an unset array": ("pad = np.empty(2)\npad[:] = np.random.rand(2)", "pad[0] = h[0]\nh[:] = pad.sum()"),
+    "a view": ("pad = np.empty(4).reshape(2, 2)\npad[:] = np.random.rand()", "pad[0] = h[0]\nh[:] = pad.sum()"),
     "in a list": ("pad = [1, np.random.rand(2)]", "pad[1][0] = h[0]\nh[:] = pad[1].sum()"),
 }
 
