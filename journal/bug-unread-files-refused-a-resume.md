@@ -18,4 +18,4 @@ The others can't be told from a real input by what the program is heard to do. E
 **A file that the program rewrites just before `run` is killed** is refused too, and must be. A write through a descriptor that is open for update makes no call that names the file. So the launcher learns of it
 only by looking, and a kill can come between the write and any look. The disk is then just as if the user had edited an input after the kill. Only the half second could be shortened.
 
-**Open: two more refusals**, reproduced by a model that checked earlier fixes. A file that arrives while the program waits for it, and is rewritten with the same bytes after the stop, refuses the resume. A script with an SQLite log in its working folder resumes once, but not twice: by the second start the log exists, and SQLite reads it before writing it. Both refusals keep the saves and advise `--resume`. No fix was tried. The tests are in `python/tests/test_refused_resumes.py`.
+**Open: two more refusals**, reproduced by a model that checked earlier fixes. A file that arrives while the program waits for it, and is rewritten with the same bytes after the stop, refuses the resume. A script with an SQLite log in its working folder resumes once, but not twice: by the second start the log exists, and SQLite reads it before writing it. A script that rewrites an existing GeoTIFF is refused at the first resume. These refusals keep the saves and advise `--resume`. No fix was tried. The tests are in `python/tests/test_refused_resumes.py`.
