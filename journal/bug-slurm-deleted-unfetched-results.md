@@ -11,4 +11,8 @@ Failing the job alone would still have lost the results. Fetching every run woul
 
 **Tests.** `results_that_a_job_has_not_fetched_outlast_it` and `a_job_whose_results_can_not_be_kept_fails`, under a real Slurm. Both failed before.
 
+**A gap in the fix.** A model testing the operator's tools ran `cluster slurm` twice in one job. Each cluster numbers its runs from 1, so the second fetch replaced the first one's results, with exit code 0.
+A requeued job keeps its number too. Now each cluster makes a folder of its own: the first free one of `ledgerline-JOB-results`, `-results-2` and so on.
+`a_second_cluster_of_a_job_spares_the_results_of_the_first` failed before.
+
 **What stays** is in [the limits](what-stays-by-design.md).

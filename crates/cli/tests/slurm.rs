@@ -10,6 +10,11 @@ use support::{COMMAND, Ended, List, Run, Scene};
 
 /// Runs `job` as the command of a batch job with these options.
 fn sbatch(scene: &Scene, options: &str, job: &str) -> Ended {
+    sbatch_steps(scene, options, job, 1)
+}
+
+/// Like [`sbatch`], with this many clusters one after the other.
+fn sbatch_steps(scene: &Scene, options: &str, job: &str, steps: usize) -> Ended {
     let isolated = || {
         let mut command = Command::new("unshare");
         command.args(["--net", "--uts", "--pid", "--mount-proc", "--kill-child", "sh"]).current_dir(scene.path(""));
@@ -20,8 +25,9 @@ fn sbatch(scene: &Scene, options: &str, job: &str) -> Ended {
     std::os::unix::fs::symlink(COMMAND, scene.path("ledgerline")).unwrap();
     fs::create_dir(scene.path("tmp")).unwrap();
     scene.script("job", job);
+    let steps = vec!["./ledgerline cluster slurm ./job"; steps].join(" && ");
     let batch = format!(
-        "sbatch --wait --output=job.log {options} --wrap './ledgerline cluster slurm ./job' && code=0 || code=$?
+        "sbatch --wait --output=job.log {options} --wrap '{steps}' && code=0 || code=$?
          cat job.log ledgerline-1.log; exit $code"
     );
     let mut command = isolated();
@@ -144,6 +150,17 @@ fn results_that_a_job_has_not_fetched_outlast_it() {
         assert_eq!(scene.names("ledgerline-1-results"), ["2"]);
         assert_eq!(scene.files("ledgerline-1-results/2")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
     }
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_second_cluster_of_a_job_spares_the_results_of_the_first() {
+    let scene = Scene::new();
+    let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+    sbatch_steps(&scene, "--nodes=2 --mem=1G", &submit, 2)
+        .says(0, &["ledgerline-1-results/1", "ledgerline-1-results-2/1"]);
+    let tiles = |folder| scene.files(folder)["tiles.jsonl"].clone();
+    assert_eq!(tiles("ledgerline-1-results/1"), tiles("ledgerline-1-results-2/1"));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io::BufRead;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -106,7 +106,7 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
         let started = command.kill_on_drop(true).spawn();
         let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
-        let wound_up = wind_up(&connect, format!("ledgerline-{job}-results").as_ref()).await;
+        let wound_up = wind_up(&connect, &format!("ledgerline-{job}-results")).await;
         match status.code().or(status.signal().map(|signal| 128 + signal)) {
             Some(0) => wound_up,
             code => Err(exit::with_code(code.map_or(exit::FAILED, |code| code as u8), "")),
@@ -123,13 +123,13 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// The cluster's runs go with it. So the results that the command has neither fetched nor removed are fetched into
-/// `folder`, and a command that leaves a run unfinished has not succeeded.
-async fn wind_up(connect: &Connect, folder: &Path) -> Result<()> {
+/// a new folder, and a command that leaves a run unfinished has not succeeded.
+async fn wind_up(connect: &Connect, name: &str) -> Result<()> {
     let Reply::Runs(runs) = connect.client()?.call(&Request::Runs).await? else { bail!("the cluster lists no runs") };
     let is_left = |run: &&RunView| run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id);
-    let mut lost = None;
+    let (mut lost, mut folder) = (None, None);
     for &RunView { id, .. } in runs.iter().filter(is_left) {
-        let out = folder.join(id.to_string());
+        let out = folder.get_or_insert_with(|| new_folder(name)).join(id.to_string());
         eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
         if let Err(error) = client::fetch(connect, id, out).await {
             eprintln!("error: can't fetch run {id}: {error:#}");
@@ -146,6 +146,17 @@ async fn wind_up(connect: &Connect, folder: &Path) -> Result<()> {
             run.id
         ),
     }
+}
+
+/// The first of `name`, `name-2` and so on that no other cluster has filled, since each numbers its runs from 1. If it
+/// can't be made, the fetch says why.
+fn new_folder(name: &str) -> PathBuf {
+    let (mut folder, mut number) = (PathBuf::from(name), 1);
+    while std::fs::create_dir(&folder).is_err() && folder.is_dir() {
+        number += 1;
+        folder = format!("{name}-{number}").into();
+    }
+    folder
 }
 
 fn variable(name: &str) -> Result<String> {
