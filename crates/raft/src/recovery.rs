@@ -87,7 +87,8 @@ impl Recovery<'_> {
                 };
                 say(format_args!(
                     "the registry waits for the agents at {:?}. Only they can show that no disk is damaged or was put \
-                     back from an older image. Bring them back. If they are gone for good {remedy}",
+                     back from an older image. Bring them back. Take any that has left the cluster out of --join, and \
+                     restart this agent. If others are gone for good {remedy}",
                     answers.silent
                 ));
             }

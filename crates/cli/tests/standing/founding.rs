@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use crate::stand_in::StandIn;
-use crate::support::{Scene, signal, wait_for};
+use crate::support::{Scene, is_alive, signal, wait_for};
 
 fn wipe(cluster: &StandIn, machines: &[usize]) {
     cluster.kill(machines);
@@ -54,9 +54,7 @@ fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
     let mut cluster = StandIn::founding(&scene, 4, "--voters 3 --replace-voter 1");
     let founder = cluster.machines[0].address.to_string();
     for machine in 0..4 {
-        let words = &mut cluster.machines[machine].command;
-        let join = words.iter().position(|word| word == "--join").unwrap();
-        words[join + 1].clone_from(&founder);
+        set_join(&mut cluster, machine, &founder);
         cluster.restart(machine);
     }
     cluster.until_whole(3);
@@ -71,10 +69,9 @@ fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
     assert_eq!(view["revoked"], serde_json::json!(["ben"]));
 }
 
-#[test]
-fn a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founded(&scene, 3, "--voters 1");
+/// Only the first machine's agent is left to start, on a disk from before its vote moved and ben was revoked.
+fn former_sole_voter_put_back(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founded(scene, 3, "--voters 1");
     let (dir, image) = (cluster.machines[0].dir.clone(), scene.path("image"));
     cluster.kill(&[0]);
     assert!(Command::new("cp").arg("-a").args([&dir, &image]).status().unwrap().success());
@@ -85,16 +82,79 @@ fn a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins() {
     cluster.kill(&[1, 2]);
     wipe(&cluster, &[0]);
     fs::rename(image, dir).unwrap();
-    cluster.restart(0);
+    cluster
+}
+
+/// Whether the registry says that it waits, instead of answering ben.
+fn waits(cluster: &mut StandIn) -> bool {
     let answers = |cluster: &StandIn| cluster.ask("ben", "ps --patience 1").code == Some(0);
     let waits = wait_for("its choice", || {
         let waits = cluster.logged().contains("the registry waits for the agents at");
-        (waits || answers(&cluster)).then_some(waits)
+        (waits || answers(cluster)).then_some(waits)
     });
-    assert!(waits && !answers(&cluster), "the old image leads");
+    waits && !answers(cluster)
+}
+
+fn set_join(cluster: &mut StandIn, machine: usize, agents: &str) {
+    let words = &mut cluster.machines[machine].command;
+    let join = words.iter().position(|word| word == "--join").unwrap();
+    words[join + 1] = agents.into();
+}
+
+#[test]
+fn a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins() {
+    let scene = Scene::new();
+    let mut cluster = former_sole_voter_put_back(&scene);
+    cluster.restart(0);
+    assert!(waits(&mut cluster), "the old image leads");
     (1..3).for_each(|machine| cluster.restart(machine));
     wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
     assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_restored_sole_voter_waits_for_names_that_dont_resolve() {
+    let scene = Scene::new();
+    let mut cluster = former_sole_voter_put_back(&scene);
+    // A name with an empty label fails without a question to any name server.
+    set_join(&mut cluster, 0, "m1..test:7411,m2..test:7411");
+    cluster.restart(0);
+    assert!(waits(&mut cluster), "known issue: the old image leads");
+}
+
+/// The third machine has left. A copy of the voter's folder is in doubt, as the folder itself is after a reboot.
+fn sole_voter_in_doubt_after_a_leave(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founded(scene, 3, "--voters 1");
+    cluster.ask("admin", "cluster leave m2").says(0, &[]);
+    wait_for("its agent to stop", || (!is_alive(cluster.machines[2].pid)).then_some(()));
+    let (dir, image) = (cluster.machines[0].dir.clone(), scene.path("image"));
+    cluster.kill(&[0]);
+    assert!(Command::new("cp").arg("-a").args([&dir, &image]).status().unwrap().success());
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(image, dir).unwrap();
+    cluster.restart(0);
+    cluster
+}
+
+#[test]
+fn the_logs_advice_ends_the_wait_for_a_machine_that_has_left() {
+    let scene = Scene::new();
+    let mut cluster = sole_voter_in_doubt_after_a_leave(&scene);
+    cluster.until_said(0, "Take any that has left the cluster out of --join");
+    cluster.kill(&[0]);
+    let other = cluster.machines[1].address.to_string();
+    set_join(&mut cluster, 0, &other);
+    cluster.restart(0);
+    wait_for("both machines", || (cluster.count_machines("up") == 2).then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_sole_voter_waits_for_no_machine_that_has_left() {
+    let scene = Scene::new();
+    let mut cluster = sole_voter_in_doubt_after_a_leave(&scene);
+    assert!(!waits(&mut cluster), "known issue: it waits, with all members up");
 }
 
 /// The second machine joins the old cluster before that is emptied. Nothing tells it that those voters are gone for good.
