@@ -227,6 +227,16 @@ def test_known_issue_a_flank_behind_a_bank_that_the_tide_will_cover_floods_too_s
     assert cells(out / "depth_001500s.tif")[45, 50] < 0.2, "only the sea's first wave has got over"
 
 
+@known_issue
+def test_known_issue_a_level_on_a_round_clip_holds_land_behind_its_dike():
+    def bed(x, y):
+        return np.where(np.hypot(x - 910, y - 890) < 800, np.where(x > 1580, -3, np.where(x > 1520, 4, -1)), -9999)
+
+    write_grid(90, 90, 20, bed)
+    out = solve("out", 3600, CLOSED + 'level = [{ edge = "east", level_m = [[0, -3], [1800, 2]] }]')
+    assert cells(out / "max_depth.tif")[45, 45] == 0, "the dike is 2 m above the peak"
+
+
 def test_a_level_does_not_jump_a_canal_of_nodata():
     def bed(x, y):
         land = np.where(x > 1010, -3, np.where(x > 980, 4, -1 + 0.08 * np.maximum(abs(y - 300) - 160, 0)))
