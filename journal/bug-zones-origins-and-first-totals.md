@@ -9,7 +9,12 @@
 | Of totals that end at 5, 15, 30, 60 and 120 minutes, 16 mm of 21 fell | The first period was as long as the second, and so began before the run | Elapsed times tell of nothing before 0. Uneven dated totals that the run's start may cut are refused |
 
 Another model found that the new origin dropped a zone in brackets or in a comment, and took `Logged every 15 minutes since DATE` for an origin. Such a zone now asks for
-`time_zone`, as any other comment does. A length of time or a bare year is no origin. A list of allowed wordings, which I tried first, dropped true ones.
+`time_zone`, as any other comment does. A bare year is no origin.
+
+Guessing which comments are origins failed three times. A list of allowed wordings dropped true ones. Taking all but lengths of time let `One reading per hour since DATE` shift
+a series by a day, and still dropped `Hours elapsed since DATE`. Now only the strict wording is taken. Any other comment with a unit of time or the word `time`, and `since`, `from` or `after`
+before a full date that is not `start`, is refused. The cost is that harmless prose needs a `time_unit`, and that a scenario which has one already counts from `start` with no question.
+Brackets after an origin that hold more than UTC, GMT or a unit, such as `(Sydney time)`, ask for `time_zone`.
 
 **The tests** are in python/tests/test_flood_inputs.py: `test_a_zone_that_a_time_format_spells_out_is_not_dropped`, `test_times_count_from_the_date_that_their_heading_gives` and
 `test_all_of_the_first_of_uneven_totals_falls`.

@@ -6,11 +6,14 @@ use jiff::tz::Offset;
 use super::dates::{self, DAY_FORMATS, SHORT_YEAR_FIRST, Start, Written};
 use super::headings::{self, DAY_WORDS, elapsed};
 use super::sheet::{Row, Sheet};
-use super::{Fault, Request, Run, gaps, time_columns};
+use super::{Fault, Request, Run, gaps, time_columns, zones};
 use crate::units::{self, Label};
 use crate::words::{is_among, words};
 
 const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
+const ORIGIN_WORDS: [&str; 3] = ["since", "from", "after"];
+/// All that a remark may say before the unit, if its origin is to be taken.
+const BEFORE_A_UNIT: &str = "time times in is are unit units decimal elapsed given the";
 /// From 1973 on, Unix times are greater than this.
 const UNIX_MIN_S: f64 = 1e8;
 /// From this length on, a run's series are seldom given more finely than by the minute.
@@ -44,20 +47,52 @@ fn spreadsheet_dates(numbers: &[f64]) -> Option<Vec<Written>> {
 fn origin<'a>(text: &'a str, word: &str) -> Option<(Option<f64>, &'a str, &'a str)> {
     let at = text.to_ascii_lowercase().find(word)?;
     let after = &text[at + word.len()..];
-    let (moment, rest) = after.split_once(['(', ')', '[', ']', '"', ';']).unwrap_or((after, ""));
+    let (moment, rest) = after.split_at(after.find(['(', ')', '[', ']', '"', ';']).unwrap_or(after.len()));
     let moment = moment.trim_matches([' ', '_']);
     let has_year = moment.as_bytes().array_windows::<4>().any(|year| year.iter().all(u8::is_ascii_digit));
     let has_numbers = moment.split(|c: char| !c.is_ascii_digit()).filter(|part| !part.is_empty()).count() > 1;
     (has_year || has_numbers).then(|| (words(&text[..at]).last().and_then(|unit| units::time_s(unit)), moment, rest))
 }
 
-/// The origin that a remark gives. A length of time, as in `every 15 minutes since`, has none, and a year is none.
+/// The origin of a remark that says nothing else before it, as in `time in hours since …`. A year is none.
 fn remarked_origin(text: &str) -> Option<(Option<f64>, &str, &str)> {
-    let mut before = text[..text.to_ascii_lowercase().find("since")?].split_whitespace().rev();
-    let is_count = |word: &str| word.parse::<f64>().is_ok() || is_among(&word.to_lowercase(), "every each");
-    let is_length = before.nth(1).is_some_and(is_count);
+    let mut before = words(&text[..text.to_ascii_lowercase().find("since")?]);
+    before.pop();
+    let is_strict = before.iter().all(|word| is_among(word, BEFORE_A_UNIT));
     let is_year = |moment: &str| moment.chars().filter(char::is_ascii_digit).count() == 4 && !moment.contains(':');
-    origin(text, "since").filter(|(unit_s, moment, _)| unit_s.is_some() && !is_length && !is_year(moment))
+    origin(text, "since").filter(|(unit_s, moment, _)| unit_s.is_some() && is_strict && !is_year(moment))
+}
+
+/// Whether a remark speaks of time, and of counting from a full date that is not the start.
+fn may_give_an_origin(text: &str, start: Start) -> bool {
+    let text = text.to_ascii_lowercase();
+    let is_timed = || {
+        // The ends of `m3/s` and `gauge's` are no units of time.
+        let mut parts = text.split(|c: char| !c.is_alphanumeric() && !"/'’".contains(c));
+        parts.any(|part| units::time_s(part).is_some()) || words(&text).iter().any(|word| is_among(word, "time times"))
+    };
+    let is_start = |(_, moment, rest): (_, &str, &str)| {
+        let moment = moment.split(" to ").next().unwrap_or(moment).trim_end_matches(['.', ',']).to_uppercase();
+        let mut dates = DAY_FORMATS.iter().filter_map(|format| Written::read(&moment, format));
+        dates.any(|date| start.seconds_to(&date) == Ok(0.0)) && !zones::may_be_in_brackets(rest)
+    };
+    ORIGIN_WORDS.iter().flat_map(|word| text.match_indices(word)).any(|(at, word)| {
+        leads_to_a_date(&text[at + word.len()..]) && is_timed() && !origin(&text[at..], word).is_some_and(is_start)
+    })
+}
+
+/// Whether a day, month and year begin within three words, as in `noon on 30th April 2024`.
+fn leads_to_a_date(text: &str) -> bool {
+    let parts = text.split(|c: char| !c.is_alphanumeric() && !"-/.:".contains(c)).filter(|part| !part.is_empty());
+    let parts = Vec::from_iter(parts.take(5).map(|part| {
+        let part = part.trim_matches(['.', ':']);
+        // What follows a day's number is an ordinal's ending, or the `T` before a time.
+        let is_cut = |(at, _): &(usize, &str)| part[..*at].ends_with(|c: char| c.is_ascii_digit());
+        let cut = ["st", "nd", "rd", "t"].iter().find_map(|end| part.match_indices(end).find(is_cut));
+        cut.map_or(part, |(at, _)| &part[..at])
+    }));
+    let is_day = |day: String| DAY_FORMATS.iter().any(|format| Written::read(&day, format).is_some());
+    [1, 3].into_iter().any(|count| parts.windows(count).take(3).any(|day| is_day(day.join(" "))))
 }
 
 /// A column of times, and what is known of it.
@@ -155,9 +190,12 @@ impl TimeColumn<'_> {
 
     /// The times of numbers that the file says are `hours since 2024-05-01` or the like, if the run has a `start`.
     fn since_a_date(&self, numbers: &[f64], unit_s: Option<f64>) -> Result<Option<Times>, Fault> {
-        let headed = ["since", "from", "after"].into_iter().find_map(|word| origin(self.heading(), word));
+        let Some(start) = self.run.start else { return Ok(None) };
+        let headed = ORIGIN_WORDS.into_iter().find_map(|word| origin(self.heading(), word));
         let remarked = || self.remarks.iter().find_map(|text| remarked_origin(text));
-        let Some((start, (own_s, text, rest))) = self.run.start.zip(headed.or_else(remarked)) else { return Ok(None) };
+        let Some((own_s, text, rest)) = headed.or_else(remarked) else {
+            return self.check_remarks(start).map(|()| None);
+        };
         if dates::clock_s(text).is_some_and(|clock_s| start.is_at(clock_s)) {
             return Ok(None);
         }
@@ -177,6 +215,15 @@ impl TimeColumn<'_> {
         let origin_s = start.seconds_to(&date).map_err(|what| fault(&format!(": {what}")))?;
         let seconds = numbers.iter().map(|time| origin_s + time * unit_s).collect();
         Ok(Some(Times { seconds, unit_s: (origin_s == 0.0).then_some(unit_s) }))
+    }
+
+    /// Refuses a remark that may give an origin, unless `time_unit` says that the times count from the start.
+    fn check_remarks(&self, start: Start) -> Result<(), Fault> {
+        let is_doubtful = |text: &&&str| self.request.time_unit.is_none() && may_give_an_origin(text, start);
+        let Some(text) = self.remarks.iter().find(is_doubtful) else { return Ok(()) };
+        let what = format!("the times may count from a date, as the file says `{text:.120}`");
+        let fix = "If so, put `hours since DATE` or the like in their heading. If they count from `start`, give their `time_unit`";
+        Err(Fault::asking("time_unit", self.sheet.line, format_args!("{what}. {fix}")))
     }
 
     /// Whether times may count from midnight or from the first of a month, and would then be other times of the run.

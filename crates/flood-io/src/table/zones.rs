@@ -14,6 +14,7 @@ use super::headings::{DATE_WORDS, TIME_WORDS};
 use super::sheet::{Row, Sheet};
 use super::times::TimeColumn;
 use super::{Fault, Run, gaps};
+use crate::units;
 use crate::words::{is_among, words};
 
 const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;
@@ -55,6 +56,13 @@ fn may_name_another(text: &str, zone: &TimeZone) -> bool {
 /// Whether some text that has no date in it has a number with a sign.
 fn has_an_offset(text: &str) -> bool {
     text.as_bytes().array_windows().any(|[sign, digit]| b"+-".contains(sign) && digit.is_ascii_digit())
+}
+
+/// Whether the text after a date begins with brackets that may name its zone, as they hold more than UTC or a unit.
+pub(super) fn may_be_in_brackets(rest: &str) -> bool {
+    let parts = rest.split([')', ']']).map(|part| part.trim_start_matches([' ', '"']));
+    let mut held = parts.take_while(|part| part.is_empty() || part.starts_with(['(', '['])).flat_map(words);
+    held.any(|word| !is_among(&word, "utc gmt") && units::time_s(&word).is_none())
 }
 
 impl TimeColumn<'_> {
@@ -152,6 +160,7 @@ impl TimeColumn<'_> {
             |note: &String| ["since", "zone"].map(|word| note.to_lowercase().contains(word)) == [true, false];
         let is_plain = self.sheet.notes.iter().all(is_its_own)
             && !has_an_offset(rest)
+            && !may_be_in_brackets(rest)
             && !texts.any(|text| may_name_another(text, &TimeZone::UTC));
         let given = self.request.time_zone.as_deref().map(|name| offsets_at(&meanings(name, true, None), clock));
         match (given.as_deref(), start.offset) {
