@@ -216,15 +216,32 @@ def test_a_level_holds_a_flank_that_no_bank_parts_from_its_shore():
     assert cells(out / "depth.tif")[45, 60] == pytest.approx(1.025, abs=0.001)
 
 
-@known_issue
-def test_known_issue_a_flank_behind_a_bank_that_the_tide_will_cover_floods_too_soon():
+def flood_a_low_bank():
     def bed(x, y):
         return np.where(600 - y < 0.2 * (x - 400), -9999, np.where(x > 1010, -3, np.where(x > 980, 1, -1)))
 
     write_grid(60, 120, 10, bed)
     keys = 'snapshots_s = [1500]\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]'
-    out = solve("out", 9000, CLOSED + keys)
-    assert cells(out / "depth_001500s.tif")[45, 50] < 0.2, "only the sea's first wave has got over"
+    return solve("out", 9000, CLOSED + keys)
+
+
+def test_a_flank_behind_a_bank_that_the_tide_covers_fills_to_its_level():
+    assert cells(flood_a_low_bank() / "depth.tif")[45, 50] == pytest.approx(3, abs=0.05)
+
+
+@known_issue
+def test_known_issue_a_flank_behind_a_bank_that_the_tide_will_cover_floods_too_soon():
+    assert cells(flood_a_low_bank() / "depth_001500s.tif")[45, 50] < 0.2, "only the sea's first wave has got over"
+
+
+def test_a_tide_gets_behind_no_strip_of_land():
+    def bed(x, y):
+        land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
+        return np.where(x < 800, land, np.where(abs(x - 1050) < 80, 3, -9999))
+
+    write_grid(60, 120, 10, bed)
+    out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')
+    assert cells(out / "depth.tif")[30, 70] == pytest.approx(0, abs=0.02)
 
 
 @known_issue
