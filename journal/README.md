@@ -282,6 +282,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An agent that kept restarting stopped saves, or the whole run](bug-restarting-agent.md)
 - [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
+- [Results were lost with the voters' disks](bug-results-were-lost-with-the-voters.md)
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)

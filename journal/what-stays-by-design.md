@@ -15,8 +15,3 @@ forked twice did survive to clean up under `proctrack/linuxproc`, but only by hi
 
 **A submitted program can read `machine.pem`, and no role only reads.** A program runs as the agent's user, with no sandbox, so whatever the agent can read, it can. Revoking
 that file would not help while the program can read the next one. Only a sandbox or a user for each modeler would, and a cluster is for people who trust each other.
-
-**If all voters' disks go, results on other machines can't be fetched.** The registry alone knows which files are a run's parts, and has its report. This is outside the brief's exception whenever there are more machines than voters,
-since an owner and its backup may both survive. We lost the sole voter of four machines after a run, and started it again with `--trust-disk`: all four parts were still on the disks, and no leader came, as no other
-disk has a log to go on from. A fix is possible, and none was built. It takes a copy of each run's record beside its parts and a command that salvages from those, or else a copy of the registry, with everyone's variables, on every machine.
-`known_issue_results_outlast_the_disks_of_all_voters` shows it.

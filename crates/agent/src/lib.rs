@@ -8,6 +8,7 @@ mod executable;
 mod folder;
 mod founding;
 mod output;
+mod packing;
 mod parts;
 mod revoked;
 mod room;
@@ -45,6 +46,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub use self::packing::Remains;
 use self::revoked::Revocations;
 use self::runs::Runs;
 

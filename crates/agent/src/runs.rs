@@ -30,7 +30,7 @@ use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::thin::Thinner;
 use super::turns::Turns;
-use super::{Agent, copies, executable, log, parts};
+use super::{Agent, copies, executable, log, packing, parts};
 
 /// The pause before asking where a file is again.
 const REFETCH: Duration = Duration::from_millis(500);
@@ -335,6 +335,7 @@ impl Runs {
             }
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
+            Ask::KeepPackingList(run, list) => packing::keep(self.logs(run), list).await,
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)

@@ -29,8 +29,9 @@ const WELCOME_LIMIT: Duration = Duration::from_secs(5);
 const INVENTORY: Duration = Duration::from_secs(30);
 /// How often a machine that has no leader says so.
 pub const COMPLAINT: Duration = Duration::from_secs(10);
-pub const ADVICE: &str = "If the disks of all that cluster's voters are gone, start anew: stop all agents, empty every \
-                          agent's --dir, and only then start them again";
+pub const ADVICE: &str = "If the disks of all that cluster's voters are gone, get the results with `ledgerline \
+                          cluster salvage`. Then start anew: stop all agents, empty every agent's --dir, and only then \
+                          start them again";
 
 /// Stays in session until the machine leaves the cluster or is refused.
 pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {

@@ -3,6 +3,7 @@
 pub mod client;
 pub mod options;
 pub mod package;
+pub mod packing;
 pub mod sizing;
 mod views;
 

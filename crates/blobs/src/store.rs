@@ -23,6 +23,8 @@ use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
 use crate::{Blob, blocking, client, hash};
 
+/// The folder of whole blobs. Its name is the layout's version.
+const WHOLE: &str = "v1";
 const FAN_OUT: usize = 2;
 /// Below this size a referral costs more than the blob.
 const RELAYED_BYTES_MIN: u64 = 256 << 10;
@@ -53,7 +55,7 @@ impl Activity {
 }
 
 struct Shared {
-    /// Whole blobs, each named by its hash. The folder's name is the layout's version.
+    /// Whole blobs, each named by its hash.
     whole: PathBuf,
     drafts: PathBuf,
     address: SocketAddr,
@@ -93,7 +95,7 @@ impl Store {
     /// Opens `dir`, which no other process may be using. Other machines reach this one at `address`.
     pub fn open(dir: impl AsRef<Path>, address: SocketAddr, dialer: Dialer) -> io::Result<Self> {
         let dir = std::path::absolute(dir)?;
-        let (whole, drafts) = (dir.join("v1"), dir.join("drafts"));
+        let (whole, drafts) = (dir.join(WHOLE), dir.join("drafts"));
         let prepare = || {
             create_durably(&whole)?;
             // The last process may have died between naming a blob and syncing that name.
@@ -117,6 +119,11 @@ impl Store {
     /// Where `blob` is, if it is held. The file is read-only and executable.
     pub fn path(&self, blob: Blob) -> PathBuf {
         self.0.whole.join(blob.to_string())
+    }
+
+    /// The same for a store in `dir` that is not open.
+    pub fn path_in(dir: &Path, blob: Blob) -> PathBuf {
+        dir.join(WHOLE).join(blob.to_string())
     }
 
     /// Whether a file of the right name and size is held. [`Store::verify`] also reads it.

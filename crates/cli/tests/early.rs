@@ -189,6 +189,10 @@ fn fetch_gets_what_is_ready_of_a_running_a_cancelled_and_a_failed_run() {
 
     frames.take("fail-45");
     frames.complete(cluster.ask("ana", "resume --nodes 2 1 --out out"));
+    let disks = Vec::from_iter(cluster.machines.iter().map(|machine| machine.dir.display().to_string())).join(" ");
+    wait_for("its packing list", || cluster.machines.iter().find(|it| it.dir.join("logs/1/packing-list").exists()));
+    scene.ledgerline(&format!("cluster salvage --out saved {disks}")).says(0, &[]);
+    scene.assert_same_results("saved/1", "out");
     cluster.ask("ana", "rm 1").says(0, &[]);
     let files = |dir: &Path| fs::read_dir(dir.join("files/v1")).unwrap().count();
     wait_for("its parts to go", || cluster.machines.iter().all(|machine| files(&machine.dir) == 0).then_some(()));

@@ -25,7 +25,8 @@ pub fn store_by_name(path: &Path, value: &impl Serialize) -> io::Result<()> {
     replace(path, &NAMED.seal(&serde_json::to_vec(value)?))
 }
 
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Like [`store`], for bytes that have a format of their own.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
     let write = || {
         let mut file = File::create(&draft)?;

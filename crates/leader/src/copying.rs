@@ -139,12 +139,15 @@ impl Leader {
         // The files that a sweep has passed over as they were being copied, perhaps to a machine that is lost since.
         let mut passed_over = HashSet::new();
         let mut shedding = FuturesUnordered::new();
+        let (mut listing, mut lists_are_due) = (FuturesUnordered::new(), false);
         loop {
             tokio::select! {
                 Some(()) = shedding.next() => {}
+                Some(()) = listing.next() => {}
                 Some((blob, is_done)) = copies.next() => {
                     busy.remove(&blob);
                     (done, tried) = (done + usize::from(is_done), tried + 1);
+                    lists_are_due = true;
                     if passed_over.remove(&blob) {
                         self.live.lock().files.touch();
                     }
@@ -156,9 +159,13 @@ impl Leader {
                         (swept, waiting) = (Instant::now(), self.to_mend());
                         passed_over.extend(waiting.extract_if(.., |(blob, _)| busy.contains(blob)).map(|(blob, _)| blob));
                         self.sweep_files();
+                        lists_are_due = true;
                         if shedding.is_empty() {
                             shedding.push(self.shed_surplus());
                         }
+                    }
+                    if listing.is_empty() && std::mem::take(&mut lists_are_due) {
+                        listing.push(self.send_all_lists());
                     }
                 }
             }

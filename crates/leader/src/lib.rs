@@ -13,6 +13,7 @@ mod gate;
 mod losses;
 mod machines;
 mod names;
+mod packing;
 mod proof;
 mod reach;
 mod repair;

@@ -153,8 +153,11 @@ impl Live {
             Some(format!("the save of run {run}, which is short of a copy"))
         } else if let Some((run, _)) = self.runs.iter().find(|(_, run)| run.uses(machine)) {
             Some(format!("the nodes of run {run}"))
+        } else if self.is_needed_for_files(registry, machine) {
+            Some("files that are short of a copy".into())
         } else {
-            self.is_needed_for_files(registry, machine).then(|| "files that are short of a copy".into())
+            let why = "results whose packing lists other machines have yet to write";
+            self.is_needed_for_lists(registry, machine).then(|| why.into())
         }
     }
 }

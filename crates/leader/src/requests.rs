@@ -52,10 +52,10 @@ impl Leader {
             Request::Runs => Ok(Reply::Runs(self.with(|live, registry| {
                 registry.runs.iter().map(|(&id, run)| live.run_view(registry, id, run, false)).collect()
             }))),
-            Request::Run(id) => self.run(id),
+            Request::Run(id) => self.run(id).await,
             Request::Wait(id) => {
                 let _ = tokio::time::timeout(WAIT, self.ended_or_delivered(id)).await;
-                self.run(id)
+                self.run(id).await
             }
             Request::Log(id, from) => self.log(id, from),
             Request::NodeLog(id, node) => self.node_log(id, node).await,
@@ -105,8 +105,10 @@ impl Leader {
         })
     }
 
-    fn run(&self, id: RunId) -> Verdict {
-        self.with_run(id, |live, registry, run| Ok(Reply::Run(live.run_view(registry, id, run, true).into())))
+    async fn run(self: &Arc<Self>, id: RunId) -> Verdict {
+        let shown = self.with_run(id, |live, registry, run| Ok(live.run_view(registry, id, run, true)))?;
+        self.await_list(id).await;
+        Ok(Reply::Run(shown.into()))
     }
 
     async fn ended(&self, id: RunId) {
@@ -170,7 +172,7 @@ impl Leader {
         })
     }
 
-    async fn cancel(&self, role: &Role, id: RunId) -> Verdict {
+    async fn cancel(self: &Arc<Self>, role: &Role, id: RunId) -> Verdict {
         let queued = self.with_run(id, |live, _, run| {
             may_change(role, id, run)?;
             let is_idle = live.under_way(id).map(|active| active.tell(Input::Cancel)).is_none();
@@ -182,7 +184,7 @@ impl Leader {
             self.retire(id);
         }
         self.ended(id).await;
-        self.run(id)
+        self.run(id).await
     }
 
     async fn remove(&self, role: &Role, id: RunId) -> Verdict {

@@ -1,6 +1,6 @@
 //! The leader's end of each agent's session.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -27,6 +27,8 @@ pub struct Session {
     pub id: MachineId,
     pub profile: Profile,
     pub ended: CancellationToken,
+    /// The runs whose packing lists the machine has confirmed.
+    pub packing_lists: Mutex<HashSet<RunId>>,
     down: mpsc::UnboundedSender<Down>,
     sent: AtomicU64,
     asks: AtomicU64,
@@ -62,9 +64,10 @@ impl Leader {
             return Ok(());
         }
         let (down, queue) = mpsc::unbounded_channel();
-        let (sent, asks, unanswered) = Default::default();
+        let (packing_lists, sent, asks, unanswered) = Default::default();
         let (id, ended) = (machine_id(&hello.profile.name), self.over.child_token());
-        let session = Arc::new(Session { id, profile: hello.profile, ended, down, sent, asks, unanswered });
+        let session =
+            Arc::new(Session { id, profile: hello.profile, ended, packing_lists, down, sent, asks, unanswered });
         let (from, to) = tokio::io::split(link);
         let result = tokio::select! {
             result = session::speak(to, queue) => result,

@@ -161,6 +161,8 @@ pub enum Ask {
     Log(RunId, NodeId),
     /// Read this file through from the disk itself, and fail unless it is sound.
     Scrub(Blob),
+    /// Keep this sealed [packing list](ledgerline_api::packing::PackingList), synced, until the run is removed.
+    KeepPackingList(RunId, Vec<u8>),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use ledgerline_api::client::Client;
 use ledgerline_api::{Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
-use ledgerline_results::{Folder, Report, Start};
+use ledgerline_results::{Folder, Provenance, Report, Start};
 
 use super::download::{Download, RETRY};
 use super::{early, run_view};
@@ -51,9 +51,13 @@ pub(crate) async fn fetch(connect: &Connect, id: RunId, out: PathBuf) -> Result<
     run(Args { run: id, out, json: false, connect: connect.clone() }).await
 }
 
-/// Makes `folder` the run's. Its inputs there stay in place, since it may read them on shared storage.
+/// Makes `folder` the run's.
 pub(super) fn begin(folder: Folder, run: &RunView) -> Result<Folder> {
-    let provenance = run.provenance.as_deref().cloned().unwrap_or_default();
+    begin_with(folder, run.provenance.as_deref().cloned().unwrap_or_default())
+}
+
+/// The same for a run of this provenance. Its inputs there stay in place, since it may read them on shared storage.
+pub(crate) fn begin_with(folder: Folder, provenance: Provenance) -> Result<Folder> {
     let inputs = provenance.inputs.iter().map(|input| input.path.clone().into()).collect();
     folder.begin(Start { provenance, inputs, ..Start::default() })?;
     Ok(folder)

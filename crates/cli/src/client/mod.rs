@@ -20,7 +20,7 @@ use crate::connect::{call, unexpected};
 use crate::progress::say_where_earlier_results_are;
 use crate::signals::block_on;
 
-pub(crate) use fetch::fetch;
+pub(crate) use fetch::{begin_with, fetch};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

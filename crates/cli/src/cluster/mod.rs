@@ -1,5 +1,6 @@
 //! `ledgerline cluster`: starting a cluster on this machine or under Slurm, and looking after a cluster's machines.
 
+mod salvage;
 mod slurm;
 mod up;
 
@@ -43,6 +44,8 @@ pub enum Command {
     Undrain(Target),
     /// Drain a machine and stop its agent, or forget one that is gone for good.
     Leave(Target),
+    /// Get complete runs' results from agents' folders, when all voters' disks are lost.
+    Salvage(salvage::Args),
 }
 
 #[derive(clap::Args)]
@@ -66,6 +69,7 @@ pub fn run(command: Command) -> Result<()> {
             Command::Drain(target) => stand(target, Standing::Draining, "is empty, and takes no work").await,
             Command::Undrain(target) => stand(target, Standing::Active, "takes work again").await,
             Command::Leave(target) => stand(target, Standing::Leaving, "has left the cluster").await,
+            Command::Salvage(args) => tokio::task::block_in_place(|| salvage::run(args)),
         }
     })
 }

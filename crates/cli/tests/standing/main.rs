@@ -21,6 +21,7 @@ mod recount;
 mod refit;
 mod repair;
 mod resume;
+mod salvage;
 mod shared_inputs;
 mod shares;
 mod shown;

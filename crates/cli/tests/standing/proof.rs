@@ -133,19 +133,3 @@ fn saves_that_are_beyond_repair_hold_up_no_other() {
     until(&cluster, 6, |now| now.short_of_copies == 0);
     assert!((1..=5).all(|run| until(&cluster, run, |_| true).short_of_copies > 0));
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_results_outlast_the_disks_of_all_voters() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founding(&scene, 3, "--voters 1 --cores 1");
-    (0..3).for_each(|machine| cluster.restart(machine));
-    wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
-    cluster.ask("ana", &format!("submit --nodes 3 --wait {}", scene.tasks(&List::ring(3, 64, 5)))).says(0, &[]);
-    let voter = cluster.leader();
-    cluster.kill(&[voter]);
-    fs::remove_dir_all(&cluster.machines[voter].dir).unwrap();
-    assert_eq!(crate::copies::parts(&cluster).len(), 3);
-    let fetched = cluster.ask("ana", "fetch 1 --out out --patience 2");
-    assert!(fetched.code == Some(0), "known issue: no command gets results that no registry names");
-}

@@ -97,6 +97,9 @@ fn has_all_it_had(scene: &Scene, cluster: &mut StandIn) {
             cluster.ask("ana", &format!("fetch {run} --out out-{run}-{round}")).says(0, &[]);
             assert_eq!(fs::read_to_string(scene.path(&format!("out-{run}-{round}/tiles.jsonl"))).unwrap(), tiles);
         }
+        wait_for("a packing list", || scene.path("cluster/m0/logs/1/packing-list").exists().then_some(()));
+        scene.ledgerline("cluster salvage --run 1 --out saved cluster/m0 cluster/m1").says(0, &[]);
+        scene.assert_same_results("saved/1", &format!("out-1-{round}"));
         // A new leader counts a stopped run's save as short of a copy until it has read it.
         let is_read = |runs: &Value| runs[2]["short_of_copies"] == 0;
         let runs =

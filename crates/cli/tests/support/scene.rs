@@ -63,6 +63,19 @@ impl Scene {
         paths.map(|path| (name(&path), fs::read(path).unwrap_or_default())).collect()
     }
 
+    /// Checks that two folders of results are the same, but for the time that it took to write them.
+    #[track_caller]
+    pub fn assert_same_results(&self, one: &str, other: &str) {
+        let [one, other] = [one, other].map(|dir| {
+            let mut files = self.files(dir);
+            let mut report: serde_json::Value = serde_json::from_slice(&files.remove("report.json").unwrap()).unwrap();
+            report["total_seconds"].take();
+            (files, report)
+        });
+        assert_eq!(one.1, other.1);
+        assert!(one.0 == other.0, "the files differ");
+    }
+
     /// Writes an executable shell script.
     pub fn script(&self, name: &str, body: &str) {
         fs::write(self.path(name), format!("#!/bin/sh\nset -e\n{body}\n")).unwrap();

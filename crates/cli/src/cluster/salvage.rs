@@ -1,0 +1,100 @@
+//! `ledgerline cluster salvage`: gets complete runs' results from agents' folders, when there is no registry to ask.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use ledgerline_agent::Remains;
+use ledgerline_api::packing::PackingList;
+use ledgerline_api::{RunId, unix_seconds};
+use ledgerline_blobs::Blob;
+use ledgerline_results::Folder;
+
+use crate::client::begin_with;
+use crate::exit;
+use crate::text::{count, printable, say};
+
+/// As for a run whose tiles are missing.
+const INCOMPLETE: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The --dir of each agent that is left, or a copy of its `logs` and `files`. They are only read
+    #[arg(required = true, value_name = "FOLDER")]
+    folders: Vec<PathBuf>,
+    /// Each run's results go to the folder in here that has its number
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Only this run
+    #[arg(long, value_name = "RUN")]
+    run: Option<RunId>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let disks = args.folders.iter().map(|dir| Remains::open(dir)).collect::<io::Result<Vec<_>>>();
+    let disks = disks.map_err(|error| exit::bad_input(format!("{error}. Name folders that were agents' --dir")))?;
+    let runs: BTreeSet<_> = args.run.map_or_else(|| disks.iter().flat_map(Remains::runs).collect(), |run| [run].into());
+    let (mut salvaged, mut failures) = (0, Vec::new());
+    for id in runs {
+        let (lists, are_damaged) = lists_of(&disks, id);
+        if lists.is_empty() && are_damaged {
+            eprintln!("run {id} is not salvaged: no copy of its packing list can be read");
+            failures.push(INCOMPLETE);
+        } else if lists.is_empty() {
+            eprintln!("run {id} has no packing list here: it was not complete, or its results are on other disks");
+        }
+        for list in &lists {
+            let which = if lists.len() > 1 { format!("-ended-{}", unix_seconds(list.ended)) } else { String::new() };
+            let out = args.out.join(format!("{id}{which}"));
+            let run = printable(&format!("run {id} ({}, of {})", list.name, list.owner));
+            match salvage(&disks, list, &out) {
+                Ok(()) => salvaged += say(format!("{run} is in {}", out.display())).map(|_| 1)?,
+                Err(error) => {
+                    eprintln!("{run} is not salvaged: {error:#}");
+                    failures.push(exit::code_of(&error));
+                }
+            }
+        }
+    }
+    match failures.iter().min() {
+        Some(&code) => {
+            Err(exit::with_code(code, format!("{} could not be salvaged", count(failures.len() as u64, "run"))))
+        }
+        None if salvaged == 0 => Err(exit::with_code(INCOMPLETE, "there is nothing to salvage in these folders")),
+        None => Ok(()),
+    }
+}
+
+/// One list for each run that has had this number, and whether any other could not be read.
+fn lists_of(disks: &[Remains], id: RunId) -> (Vec<PackingList>, bool) {
+    let (mut lists, mut are_damaged) = (BTreeMap::new(), false);
+    for disk in disks {
+        match disk.list(id).inspect_err(pass_over) {
+            Ok(list) => lists.extend(list.filter(|list| list.run == id).map(|list| (list.ended, list))),
+            Err(_) => are_damaged = true,
+        }
+    }
+    (lists.into_values().collect(), are_damaged)
+}
+
+/// Leaves `out` alone unless every part is there.
+fn salvage(disks: &[Remains], list: &PackingList, out: &Path) -> Result<()> {
+    let find = |&part: &Blob| disks.iter().find_map(|disk| disk.part(part).inspect_err(pass_over).ok().flatten());
+    let [parts, early] = [&list.parts, &list.early_parts].map(|parts| Vec::from_iter(parts.iter().map(find)));
+    let nodes = (0..parts.len()).filter(|&node| parts[node].is_none());
+    let mut missing = Vec::from_iter(nodes.map(|node| format!("node {node}'s part ({})", list.parts[node])));
+    let exports = early.iter().filter(|part| part.is_none()).count() as u64;
+    missing.extend((exports > 0).then(|| count(exports, "early part")));
+    if !missing.is_empty() {
+        return Err(exit::with_code(INCOMPLETE, format!("no folder has a sound copy of {}", missing.join(", "))));
+    }
+    let parts = Vec::from_iter(parts.into_iter().flatten());
+    let early = Vec::from_iter(early.into_iter().map(Vec::from_iter));
+    let folder = begin_with(Folder::hold(out)?, list.report.provenance.clone())?;
+    folder.assemble_with(&early, &parts, &list.report).map(drop).context("can't write the results")
+}
+
+fn pass_over(error: &io::Error) {
+    eprintln!("passing over {error}");
+}
