@@ -17,4 +17,7 @@ them, once the program has exited. `test_a_program_that_fails_after_its_flow_lea
 **A crash in the fix**, found by the same model. Unlike `atexit`, `on_exit` is not tied to a library, so a program that had closed ours jumped to unmapped code. The library now keeps itself loaded. A linker's flag would
 have missed a user's own library that has ours inside. `test_a_program_may_unload_the_library_after_its_flow` failed before.
 
+**A gap in the fix**, found by a model that read it. The mark was made after the results were published, and a failure to make it was ignored. A program that was killed in between, or that had no mark and then
+failed, gave exit code 0, and the earlier results were deleted. Now the mark comes first, and the run fails without it. Both cases of `test_a_sequential_program_that_fails_is_never_complete` failed before.
+
 **What is left.** Only glibc tells a handler the status.

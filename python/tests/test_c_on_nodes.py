@@ -92,6 +92,41 @@ def test_a_program_that_fails_after_its_flow_leaves_the_earlier_results(scene, b
     assert not Path("out/sum.bin").exists()
 
 
+DIES_AS_IT_PUBLISHES = r"""
+#include <signal.h>
+#include <string.h>
+
+int renameat(int, const char *, int, const char *);
+
+int rename(const char *from, const char *to) {
+    int result = renameat(-100, from, -100, to);
+    if (strstr(to, "out/tiles.jsonl")) raise(SIGKILL);
+    return result;
+}
+"""
+CANT_MAKE_ITS_MARK = r"""
+#include <stdio.h>
+
+int symlink(const char *, const char *);
+
+__attribute__((constructor)) static void block(void) {
+    char mark[4096];
+    snprintf(mark, sizeof mark, "%s.unfinished", getenv("LEDGERLINE_START"));
+    if (symlink("no/such/file", mark)) abort();
+}
+"""
+
+
+@pytest.mark.parametrize("fault", [DIES_AS_IT_PUBLISHES, CANT_MAKE_ITS_MARK], ids=["killed", "no mark"])
+def test_a_sequential_program_that_fails_is_never_complete(scene, built, fault):
+    run = ["run", "--sequential", "--out", "out"]
+    scene.command(*run, program(built, f"#define BYTES 1\n#define THEN return 0\n{ENDS}"))
+    failing = f"#define BYTES 1\n#define THEN return 5\n{fault}{ENDS.replace('< 3', '< 9')}"
+    scene.command(*run, program(built, failing), code=1)
+    assert Path("out/ledgerline-previous/sum.bin").read_bytes() == (3).to_bytes(4, "little")
+    assert not Path("out/tiles.jsonl").exists()
+
+
 UNLOADS = r"""
 #include <dlfcn.h>
 

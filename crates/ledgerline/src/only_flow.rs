@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{env, fs, process};
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use ledgerline_core::control::NODE_ENV;
 use ledgerline_results::START_ENV;
 use parking_lot::Mutex;
@@ -35,6 +35,13 @@ pub fn unfinished_mark(start: &Path) -> PathBuf {
 
 fn own_mark() -> Option<PathBuf> {
     env::var_os(START_ENV).map(|start| unfinished_mark(start.as_ref()))
+}
+
+/// The mark goes first, so that no results are ever published without it.
+fn mark_unfinished() -> Result<()> {
+    let Some(mark) = own_mark() else { return Ok(()) };
+    watch_exit();
+    fs::write(&mark, "").with_context(|| format!("can't make {}", mark.display()))
 }
 
 extern "C" fn at_exit(status: c_int, _: *mut c_void) {
@@ -97,8 +104,6 @@ impl Flow {
             *CLOSED.lock() = Some(self);
             return Ok(());
         }
-        self.deliver(Ok(()))?;
-        _ = own_mark().filter(|_| watch_exit()).map(fs::File::create);
-        Ok(())
+        self.deliver(mark_unfinished())
     }
 }
