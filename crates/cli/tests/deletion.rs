@@ -233,3 +233,31 @@ fn known_issue_a_program_that_runs_alone_after_a_failed_command_finds_no_earlier
     assert!(alone.arg("model").current_dir(scene.path("")).env(ledgerline::OUT_ENV, "out").status().unwrap().success());
     assert!(scene.path("found").exists(), "known issue: the earlier results were still aside");
 }
+
+#[test]
+fn earlier_results_outlast_a_sequential_run_that_fails_after_its_first_flows() {
+    let spin_up = "./program notes first.txt; ./program notes second.txt; cat out/second.txt";
+    for end in ["./program bad-task error", "touch stuck; sleep 1000"] {
+        let scene = Scene::new();
+        scene.run("--sequential", "./program notes old.txt").complete();
+        scene.script("model", &format!("{spin_up}; {end}"));
+        let run = scene.start("--sequential", "./model");
+        if end.contains("stuck") {
+            // The last flow is cut short, as by a power cut.
+            wait_for("the flows", || scene.path("stuck").exists().then_some(()));
+            signal(run.pid(), libc::SIGKILL);
+            fs::remove_file(scene.path("out/tiles.jsonl")).unwrap();
+            run.wait();
+            scene.run("--sequential", "./program bad-task error").failed(1, &[]);
+        } else {
+            run.wait().failed(1, &[]);
+        }
+        scene.ledgerline("verify out/ledgerline-previous ./program notes old.txt").says(0, &[]);
+        let notes = || Vec::from_iter(scene.files("out").into_keys().filter(|name| name.ends_with(".txt")));
+        assert_eq!(notes(), ["ledgerline-previous/old.txt"]);
+
+        scene.script("model", &format!("{spin_up}; ./program notes new.txt"));
+        scene.run("--sequential", "./model").complete();
+        assert_eq!(notes(), ["new.txt"]);
+    }
+}

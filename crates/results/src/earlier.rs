@@ -21,6 +21,8 @@ use crate::{
 };
 
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
+/// Has the results of an earlier command, while those that are aside are of an earlier flow of this one.
+const SHELTER: &str = ".ledgerline-sheltered";
 const STAY_MARK: &str = ".ledgerline-stayed-";
 
 /// The files that the last run published in `out`, apart from the report and the tiles.
@@ -54,6 +56,33 @@ pub(crate) struct Earlier {
 impl Earlier {
     pub fn of(out: &Path) -> Self {
         Self { out: out.into(), aside: out.join(EARLIER_FOLDER) }
+    }
+
+    /// The results that [`Earlier::shelter`] has moved.
+    pub fn sheltered(&self) -> Self {
+        Self { out: self.out.clone(), aside: self.out.join(SHELTER) }
+    }
+
+    /// Keeps the results that are aside from being replaced by those of a command that has not ended yet.
+    pub fn shelter(&self) -> Result<()> {
+        let shelter = self.sheltered().aside;
+        if !shelter.exists() {
+            if_present(fs::rename(&self.aside, shelter)).at(&self.aside)?;
+        }
+        sync(&self.out)
+    }
+
+    /// Undoes that if the command's last flow has left no results, and deletes those of its other flows.
+    pub fn unshelter(&self) -> Result<()> {
+        let shelter = self.sheltered().aside;
+        if !shelter.exists() || self.out.join(TILES_FILE).exists() {
+            return Ok(());
+        }
+        self.set_aside()?;
+        self.arrange(|_| false)?;
+        self.delete()?;
+        fs::rename(&shelter, &self.aside).at(&shelter)?;
+        sync(&self.out)
     }
 
     /// Moves away what marks the folder as a run's: the tiles, the report and the list of files.

@@ -81,6 +81,7 @@ impl Folder {
         }
         let (staging, earlier) = (out.join(STAGING), Earlier::of(&out));
         earlier.undo_publication(&staging)?;
+        earlier.unshelter()?;
         let (begun, put_back, read) = Default::default();
         Ok(Self { out, staging, earlier, made: made.into(), begun, put_back, read, _lock: lock, is_durable: true })
     }
@@ -117,6 +118,12 @@ impl Folder {
     pub fn begin(&self, start: Start) -> Result<()> {
         let begun = Begun { inputs: self.earlier.inputs_among(&start.inputs)?, start };
         self.clear_staging()?;
+        match (self.out.join(TILES_FILE).exists(), &begun.start.held) {
+            // A sequential run's command began by setting the earlier results aside, so these are of its own last flow.
+            (true, Some(_)) => self.earlier.shelter()?,
+            (true, None) => self.earlier.sheltered().delete()?,
+            (false, _) => {}
+        }
         self.earlier.set_aside()?;
         self.earlier.arrange(|file| begun.start.reads_others || begun.reads(file))?;
         std::mem::take(&mut *self.made.lock()).keep();
@@ -226,7 +233,7 @@ impl Folder {
 
     /// Deletes what the published results replace. What can't be deleted now is deleted by the next run.
     pub fn confirm(&self) {
-        let _ = (self.earlier.delete(), self.delete_own_partial());
+        let _ = (self.earlier.delete(), self.earlier.sheltered().delete(), self.delete_own_partial());
     }
 
     /// Takes back the results that a sequential run's own process has published.
@@ -242,6 +249,7 @@ impl Folder {
         self.earlier.undo_publication(&self.staging)?;
         // A full disk may be why the run failed, and the report needs a little room.
         let _ = fs::remove_dir_all(&self.staging);
+        self.earlier.unshelter()?;
         let begun = self.begun();
         let report = Report { status: Status::Failed, provenance: begun.start.provenance.clone(), ..report.clone() };
         self.earlier.set_aside()?;
