@@ -193,6 +193,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
 - [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
 - [Early exports of an older package ended up in the new one's results](bug-early-exports-of-an-older-package.md)
+- [An edit of a file that the program had made was mixed in](bug-edit-of-a-generated-file-was-mixed-in.md)
 - [An ensemble's levels stood on the first member's ground](bug-ensemble-levels-on-the-first-members-ground.md)
 - [`submit` sent a password unasked](bug-executable-takes-a-password.md)
 - [An export that fell behind kept old versions in memory](bug-exports-fall-behind.md)
@@ -284,6 +285,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
 - [Results were lost with the voters' disks](bug-results-were-lost-with-the-voters.md)
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
+- [A resume missed a variable that was read through `environ`](bug-resume-missed-a-variable-in-environ.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
 - [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)
 - [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
@@ -305,6 +307,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Interrupted reshards each left a save on the disks](bug-saves-piled-up.md)
 - [A search gave up the committed save for good](bug-search-drops-the-committed-save.md)
 - [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)
+- [A second flow deleted the earlier results](bug-second-flow-deleted-the-earlier-results.md)
 - [A second flow in a package was dropped](bug-second-flow-in-a-package.md)
 - [A section along a tidal edge read zero](bug-section-on-a-held-edge-reads-zero.md)
 - [A sequential run took another run's results for its own](bug-sequential-run-let-go-of-its-folder.md)

@@ -34,10 +34,13 @@ the interpreter's lock and reads the name of the running module. An audit hook f
 A new file in a listed folder refuses a resume even if the pattern would not match it. A program with a static or unheard part needs `--resume` every time, and that waives the other checks too. `ldconfig` and the
 loader are exempt, since `ctypes` and `ldd` start them. Putting the library back into a cleared environment would avoid some of those refusals, but would leave no way to run a tool without it.
 
-## What stays
+## An empty file that goes
 
-**An empty file that goes.** Counting it was tried, and closes the case. But then neither of two scripts that were tried could ever resume: they wait while a file `.hold` exists, and that
-must be removed first. Such a script and one that is steered by the file make the same calls and get the same answers, so no rule can serve both. An empty file that appears has no such use.
+This stayed open at first, for scripts that wait while a file `.hold` exists, which must be removed before they go on. Such a script and one that is steered by the file make the same calls and get the same
+answers, so no rule can serve both. But one gets a refusal that names the file, where the other got a wrong result. So the file now counts like any other, and the first kind needs `--resume`. A lock that the
+program itself opens for writing may still go. `an_empty_file_counts_when_it_goes` failed before, and `a_lock_of_the_programs_own_may_go` holds the other side.
+
+## What stays
 
 **The program's own file after a kill.** Nothing runs at the kill to note how it was left. Refusing every such resume was tried. Four tests of unchanged programs then
 failed, such as one that prints its own log. The file's time can't decide, since the program may have written it up to the moment of the kill.

@@ -18,4 +18,16 @@ Without a record, disks now count only if a node has a folder there.
 
 After a complete run, `--log run.log` still names an input, and the next run fails as it writes there. Nothing of the last run's notes is left by then.
 
-**Open: the rule for a session's variables misses `environ`.** A C program that walks `environ` for `TEMP` never asks for it by name. Stopped with `TEMP=1` and repeated with `TEMP=2`, it went on from its saves and gave 296 and 297 for 300, with exit 0. Comparing every such name that an executable holds would bring back the refusals above. No other fix was tried. The test is `test_known_issue_a_sessions_variable_that_is_read_through_environ_is_compared`.
+The rule for a session's variables at first [missed `environ`](bug-resume-missed-a-variable-in-environ.md).
+
+## A file that arrived, rewritten with the same bytes
+
+The watch takes a file that is written before it is read for an output, and follows it no further, so only its times were noted. Hashing it when the program opens it would not do: it may be changed
+during the run, read by a later node, and changed back. So it is hashed when the command ends, if its times are still those of the program's first read. After a kill nobody does that, and the refusal stays.
+`test_a_file_that_arrived_can_be_rewritten_with_the_same_bytes` failed before, and `a_file_that_arrived_counts_by_its_bytes_only_if_it_was_left_alone_during_the_run` holds the other side.
+
+## Open: a database of the program's own
+
+In its second command the program finds its SQLite log, opens it for update and reads it, and then the file changes. No event says who wrote. A Fortran program that opens its own file of defaults, which the user edits
+during that command, gives the same notes. Passing over a change of a file that the run had made and that is as it was left was tried. It closed the case, and let that edit through:
+`a_file_of_the_programs_own_counts_if_it_is_edited_during_a_later_command` failed. So the refusal stays.

@@ -51,12 +51,13 @@ def script(scene, monkeypatch, tmp_path_factory):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path_factory.mktemp("site")))
     monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
     install(Path(os.environ["PYTHONPATH"]), 1, None)
-    return scene.script(SCRIPT.format(brake=str(scene.folder / "brake")))
+    return scene.script(SCRIPT.format(brake=str(scene.folder / ".brake")))
 
 
 def interrupt(scene, start, status):
     """Holds a run back until it has saved, and ends the command that started it."""
-    (scene.folder / "brake").mkdir()
+    # A listing of the folder would count any other name, when it goes.
+    (scene.folder / ".brake").mkdir()
     with subprocess.Popen([COMMAND, *map(str, start)]) as run:
         try:
             deadline = time.monotonic() + PATIENCE
@@ -72,7 +73,7 @@ def interrupt(scene, start, status):
 
 def interrupt_locally(scene, *words):
     interrupt(scene, [*RUN, *words], ["status", "--state", "state"])
-    (scene.folder / "brake").rmdir()
+    (scene.folder / ".brake").rmdir()
 
 
 def test_a_resume_does_not_mix_two_values_of_a_variable_whatever_its_name(scene, script, monkeypatch):
@@ -204,7 +205,7 @@ def test_a_kernel_may_read_a_copy_of_the_environment(scene, script, state, monke
     script.write_text(source.replace("x += rate", "x += 'PATH' in ENV"))
     run = [*RUN[:4], state, *RUN[5:], script]
     interrupt(scene, run, ["status", "--state", state])
-    (scene.folder / "brake").rmdir()
+    (scene.folder / ".brake").rmdir()
     assert "going on from the saves" in scene.command(*run)
     assert ll.load("out")["y"].tolist() == [2000] * 2
 
@@ -257,7 +258,7 @@ def test_a_clusters_resume_keeps_the_submitted_values_and_packages(scene, script
     submit = ["submit", "--env", "BYPASS_RATE", "--nodes", 2, "--save-every", 0.05, "--wait", script]
     interrupt(scene, submit, ["ps", "1"])
     scene.command("cancel", 1)
-    (scene.folder / "brake").rmdir()
+    (scene.folder / ".brake").rmdir()
     monkeypatch.setenv("BYPASS_RATE", "2")
     install(site, 2, None)
     assert "the run began with friction" in scene.command("resume", 1, "--wait", code=1)

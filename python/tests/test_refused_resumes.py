@@ -1,6 +1,7 @@
 """Resumes that are wrongly refused or wrongly allowed."""
 
 import json
+import signal
 import subprocess
 import sys
 import sysconfig
@@ -55,7 +56,7 @@ def folder_with(root, prelude):
     return folder
 
 
-def stop_after_a_save(folder, meanwhile=lambda: None, words=RUN):
+def stop_after_a_save(folder, meanwhile=lambda: None, words=RUN, by=signal.SIGTERM):
     run = subprocess.Popen(words, cwd=folder)
     try:
         while run.poll() is None:
@@ -67,7 +68,7 @@ def stop_after_a_save(folder, meanwhile=lambda: None, words=RUN):
             time.sleep(0.05)
         assert run.poll() is None
     finally:
-        run.terminate()
+        run.send_signal(by)
         run.wait()
 
 
@@ -79,8 +80,7 @@ def finish(folder, changed):
     assert np.load(folder / "out/a.npy").tolist() == [150, 150]
 
 
-@known_issue
-def test_known_issue_a_file_that_arrived_can_be_rewritten_with_the_same_bytes(tmp_path):
+def rewrite_an_arrival(tmp_path, by):
     folder = folder_with(tmp_path, ARRIVAL)
 
     def deliver():
@@ -88,9 +88,18 @@ def test_known_issue_a_file_that_arrived_can_be_rewritten_with_the_same_bytes(tm
             (tmp_path / "rain.txt").write_text("1")
             (tmp_path / "rain.txt").rename(folder / "rain.txt")
 
-    stop_after_a_save(folder, deliver)
+    stop_after_a_save(folder, deliver, by=by)
     (folder / "rain.txt").write_text("1")
     finish(folder, "rain.txt")
+
+
+def test_a_file_that_arrived_can_be_rewritten_with_the_same_bytes(tmp_path):
+    rewrite_an_arrival(tmp_path, signal.SIGTERM)
+
+
+@known_issue
+def test_known_issue_a_file_that_arrived_can_be_rewritten_with_the_same_bytes_after_a_kill(tmp_path):
+    rewrite_an_arrival(tmp_path, signal.SIGKILL)
 
 
 @known_issue
@@ -105,10 +114,10 @@ WRAPPER = """
 #include <string.h>
 #include <unistd.h>
 extern char **environ;
-int main(void) {
+int main(int count, char **words, char **variables) {
     char *value = "0";
-    for (char **it = environ; *it; it++)
-        if (!strncmp(*it, "TEMP=", 5)) value = *it + 5;
+    for (char **it = LIST; *it; it++)
+        if (IS_IT) value = *it + 5;
     return execl(PYTHON, PYTHON, "model.py", value, (char *)0);
 }
 """
@@ -118,13 +127,12 @@ class MixedError(Exception):
     """The result is that of the earlier value."""
 
 
-@pytest.mark.xfail(strict=True, raises=MixedError, reason="known issue")
-def test_known_issue_a_sessions_variable_that_is_read_through_environ_is_compared(tmp_path, monkeypatch):
+def change_temp(tmp_path, monkeypatch, is_it, variables="environ", level="-O0"):
     folder = folder_with(tmp_path, "import sys")
     script = folder / "model.py"
     script.write_text(script.read_text().replace("x += 1", "x += float(sys.argv[1])"))
-    (folder / "tool.c").write_text(WRAPPER)
-    subprocess.run(["cc", f'-DPYTHON="{sys.executable}"', "tool.c", "-o", "tool"], cwd=folder, check=True)
+    (folder / "tool.c").write_text(WRAPPER.replace("LIST", variables).replace("IS_IT", is_it))
+    subprocess.run(["cc", level, f'-DPYTHON="{sys.executable}"', "tool.c", "-o", "tool"], cwd=folder, check=True)
     words = [*RUN[:-1], "./tool"]
     monkeypatch.setenv("TEMP", "1")
     stop_after_a_save(folder, words=words)
@@ -134,3 +142,16 @@ def test_known_issue_a_sessions_variable_that_is_read_through_environ_is_compare
         assert "TEMP" in again.stderr
     elif (result := np.load(folder / "out/a.npy").tolist()) != [300, 300]:
         raise MixedError(result)
+
+
+@pytest.mark.parametrize(
+    "way", [['!strncmp(*it, "TEMP=", 5)'], ['!memcmp(*it, "TEMP=", 5)', "variables", "-O2"]], ids=["plain", "inlined"]
+)
+def test_a_sessions_variable_that_is_read_through_environ_is_compared(tmp_path, monkeypatch, way):
+    change_temp(tmp_path, monkeypatch, *way)
+
+
+@pytest.mark.xfail(strict=True, raises=MixedError, reason="known issue")
+def test_known_issue_a_sessions_variable_whose_name_runs_into_another_is_compared(tmp_path, monkeypatch):
+    # Rust and Fortran pack their strings like this.
+    change_temp(tmp_path, monkeypatch, """!strncmp(*it, "TEMPRAIN", 4) && it[0][4] == '='""")

@@ -4,8 +4,8 @@
 //! No name is judged to be a secret or a setting. What a program mentions, the user must send or hold back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::env;
 use std::path::PathBuf;
+use std::{env, fs};
 
 use anyhow::Result;
 use ledgerline_api::package::HELD_BACK;
@@ -13,6 +13,7 @@ use ledgerline_host::{Code, set_variables, settled_environment};
 
 use crate::exit::bad_input;
 use crate::job::Job;
+use crate::system;
 
 /// Each machine has its own of these, and nearly every executable holds their names, whatever its author wrote.
 const MACHINES_OWN: [&str; 15] = [
@@ -97,7 +98,10 @@ impl Mentioned {
 pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
     let files = files_of(job);
     let Mentioned { mut settings, held, .. } = Mentioned::in_files(&files)?;
-    settings.extend(held.into_iter().filter(|name| may_be_a_setting(name)));
+    // A program that walks `environ` is never heard to ask. Shells and interpreters name a session's variables for themselves.
+    let is_the_users = |file: &PathBuf| !system::has(file) && !system::is_of_an_environment(file);
+    let own = Code::of(files.iter().flat_map(fs::canonicalize).filter(is_the_users)).map_err(bad_input)?;
+    settings.extend(held.into_iter().filter(|name| may_be_a_setting(name) || own.executable_names(name)));
     if Code::source_of(&files).map_err(bad_input)?.computes_a_name() {
         settings.extend(set_variables().filter(|name| may_be_a_setting(name)));
     }

@@ -23,6 +23,7 @@ mod run;
 mod scratch;
 mod signals;
 mod status;
+mod system;
 mod text;
 mod verify;
 

@@ -33,10 +33,17 @@ fn start<'a>(scene: &'a Scene, what: &str) -> Run<'a> {
     run
 }
 
+fn end(run: Run, by: i32) -> Ended {
+    signal(run.pid(), by);
+    run.wait()
+}
+
 fn kill(scene: &Scene, what: &str) {
-    let run = start(scene, what);
-    signal(run.pid(), libc::SIGKILL);
-    run.wait();
+    end(start(scene, what), libc::SIGKILL);
+}
+
+fn stop(scene: &Scene, what: &str) -> Ended {
+    end(start(scene, what), libc::SIGTERM)
 }
 
 fn release(scene: &Scene) {
@@ -118,9 +125,7 @@ fn more_reads_than_the_kernel_queues_stop_no_resume_and_all_count() {
         file.set_len(1 << 20).unwrap();
     }
     for _ in 0..2 {
-        let run = start(&scene, "./model");
-        signal(run.pid(), libc::SIGTERM);
-        run.wait().failed(1, &["stopped by"]);
+        stop(&scene, "./model").failed(1, &["stopped by"]);
     }
     fs::write(scene.path("rain/9-last"), "22\n").unwrap();
     scene.run(OPTIONS, "./model").says(2, &["9-last has changed"]);
@@ -203,17 +208,24 @@ fn a_program_that_writes_logs_and_files_of_its_own_runs_again_and_goes_on() {
     }
 }
 
+/// Runs `./model`, which does `read` once somebody else has written `rain`, up to a save.
+fn start_with_arrival<'a>(scene: &'a Scene, read: &str) -> Run<'a> {
+    scene.model("model", &ring(), FREE, &format!("mkdir -p waits; until test -d ready; do sleep 0.05; done; {read}"));
+    let (waits, rain, ready) = (scene.path("waits"), scene.path("rain"), scene.path("ready"));
+    let feeder = std::thread::spawn(move || {
+        support::wait_for("the program", || waits.exists().then_some(()));
+        fs::write(rain, "1").and_then(|()| fs::create_dir(ready)).unwrap();
+    });
+    let run = start(scene, "./model");
+    feeder.join().unwrap();
+    run
+}
+
 #[test]
 fn a_file_that_somebody_else_writes_during_the_run_counts_once_the_program_reads_it() {
     for (read, changes) in [("cat rain", false), ("cat rain", true), ("cat 0<>rain", false), ("cat 0<>rain", true)] {
-        let scene = scene(&format!("mkdir -p waits; until test -d ready; do sleep 0.05; done; {read}"), &[]);
-        let (waits, rain, ready) = (scene.path("waits"), scene.path("rain"), scene.path("ready"));
-        let feeder = std::thread::spawn(move || {
-            support::wait_for("the program", || waits.exists().then_some(()));
-            fs::write(rain, "1").and_then(|()| fs::create_dir(ready)).unwrap();
-        });
-        kill(&scene, "./model");
-        feeder.join().unwrap();
+        let scene = Scene::new();
+        end(start_with_arrival(&scene, read), libc::SIGKILL);
         if changes {
             fs::write(scene.path("rain"), "22").unwrap();
             is_refused(&scene, "./model", "rain has changed");
@@ -222,6 +234,29 @@ fn a_file_that_somebody_else_writes_during_the_run_counts_once_the_program_reads
             went_on(scene.run(OPTIONS, "./model"));
         }
     }
+}
+
+#[test]
+fn a_file_that_arrived_counts_by_its_bytes_only_if_it_was_left_alone_during_the_run() {
+    for (during, after) in [(None, "2"), (Some("22"), "22"), (Some("22"), "1")] {
+        let scene = Scene::new();
+        let run = start_with_arrival(&scene, "cat rain");
+        during.inspect(|text| fs::write(scene.path("rain"), text).unwrap());
+        end(run, libc::SIGTERM);
+        fs::write(scene.path("rain"), after).unwrap();
+        is_refused(&scene, "./model", "rain has changed");
+    }
+}
+
+/// Fortran opens a file for update whichever it means, so this is all that is seen of a program that keeps a database.
+#[test]
+fn a_file_of_the_programs_own_counts_if_it_is_edited_during_a_later_command() {
+    let scene = scene("flock . sh -c 'test -f rate || echo 1 >rate'; cat 0<>rate", &[]);
+    stop(&scene, "./model");
+    let run = start(&scene, "./model");
+    fs::write(scene.path("rate"), "22").unwrap();
+    end(run, libc::SIGTERM);
+    is_refused(&scene, "./model", "rate has changed");
 }
 
 #[test]
@@ -250,23 +285,52 @@ fn a_log_that_a_plain_argument_names_stops_no_resume() {
 
 #[test]
 fn a_plain_argument_that_the_program_made_is_an_input_if_it_reads_it() {
-    for stop in [libc::SIGTERM, libc::SIGKILL] {
+    for by in [libc::SIGTERM, libc::SIGKILL] {
         let (scene, what) = (scene("flock . sh -c \"test -f $1 || echo 1 >$1\"; cat $1", &[]), "./model rates");
-        let run = start(&scene, what);
-        signal(run.pid(), stop);
-        run.wait();
+        end(start(&scene, what), by);
         release(&scene);
         fs::write(scene.path("rates"), "22").unwrap();
         assert_eq!(scene.run(OPTIONS, what).right(&ring()).count("tasks_executed"), ring().tasks());
     }
 }
 
+/// Both nodes look before either writes. So the command that makes the file never reads it, and any later one does.
+const KEEPS_ITS_RATE: &str = "if test -f $1; then cat $1; else mkdir -p .came/$$\n\
+                              until test $(ls .came | wc -l) = 2; do sleep 0.05; done; echo 1 >$1; fi";
+
+#[test]
+fn a_file_that_the_program_has_only_written_counts_as_it_was_left() {
+    assert!(is_change_elsewhere_refused(&format!("set rate; {KEEPS_ITS_RATE}"), None, libc::SIGTERM));
+}
+
+#[test]
+fn a_plain_argument_that_the_program_made_is_an_input_once_it_is_edited() {
+    let (scene, what) = (scene(KEEPS_ITS_RATE, &[]), "./model rate");
+    stop(&scene, what);
+    release(&scene);
+    fs::write(scene.path("rate"), "22").unwrap();
+    assert_eq!(scene.run(OPTIONS, what).right(&ring()).count("tasks_executed"), ring().tasks());
+    fs::write(scene.path("rate"), "333").unwrap();
+    scene.ledgerline(&format!("verify out {what}")).says(1, &["rate"]);
+}
+
+#[test]
+fn a_fresh_start_goes_on_although_the_run_before_made_its_argument() {
+    for prelude in [KEEPS_ITS_RATE, "echo $$ >>$1"] {
+        let scene = scene(prelude, &[]);
+        stop(&scene, "./model rate");
+        // It has the earlier run's count of saved tasks.
+        fs::remove_file(scene.path("out/.ledgerline-state/status.json")).unwrap();
+        stop(&scene, "--fresh ./model rate");
+        release(&scene);
+        went_on(scene.run(OPTIONS, "./model rate"));
+    }
+}
+
 #[test]
 fn a_database_that_a_plain_argument_names_stops_no_resume_if_it_is_as_it_was_left() {
     let (scene, what) = (scene("cat 0<>$1; echo $$ >>$1; cat $1", &[]), "./model runs.db");
-    let run = start(&scene, what);
-    signal(run.pid(), libc::SIGTERM);
-    run.wait();
+    stop(&scene, what);
     release(&scene);
     went_on(scene.run(OPTIONS, what));
 }
@@ -283,9 +347,7 @@ fn a_file_that_the_program_took_away_counts_if_it_is_there_again() {
 fn a_log_here_that_is_opened_for_update_stops_no_resume() {
     let scene = scene("exec 7<>log; sleep 0.1; echo $$ >&7", &["log"]);
     for _ in 0..2 {
-        let run = start(&scene, "./model");
-        signal(run.pid(), libc::SIGTERM);
-        run.wait();
+        stop(&scene, "./model");
     }
     release(&scene);
     went_on(scene.run(OPTIONS, "./model"));
@@ -299,8 +361,7 @@ fn another_runs_report_counts_only_if_the_program_reads_it() {
         fail();
         let run = start(&scene, "./model");
         fail();
-        signal(run.pid(), libc::SIGTERM);
-        run.wait();
+        end(run, libc::SIGTERM);
         release(&scene);
         scene.run(OPTIONS, "./model").says(code, &[]);
     }
@@ -329,9 +390,7 @@ fn a_sessions_variable_counts_for_an_executable_only_if_it_asks_for_it() {
 fn an_earlier_result_that_was_read_stops_no_resume() {
     let scene = scene("cat out/tiles.bin >/dev/null", &[]);
     scene.run("", "./program random 7").complete();
-    let run = start(&scene, "./model");
-    signal(run.pid(), libc::SIGTERM);
-    run.wait();
+    stop(&scene, "./model");
     release(&scene);
     went_on(scene.run(OPTIONS, "./model"));
 }
@@ -342,8 +401,7 @@ fn ledgerlines_own_marks_stop_no_resume() {
     let run = start(&scene, "./model");
     let mark = scene.path("out/.ledgerline-partial-of");
     fs::read(&mark).and_then(|_| fs::write(&mark, "another command")).unwrap();
-    signal(run.pid(), libc::SIGTERM);
-    run.wait();
+    end(run, libc::SIGTERM);
     release(&scene);
     went_on(scene.run(OPTIONS, "./model"));
 }
@@ -469,9 +527,7 @@ fn what_a_wrapped_script_imports_lists_and_dates_counts() {
 #[test]
 fn a_failed_report_stops_no_resume_of_a_program_that_lists_its_results() {
     let scene = scene("ls out", &[]);
-    let run = start(&scene, "./model");
-    signal(run.pid(), libc::SIGTERM);
-    run.wait();
+    stop(&scene, "./model");
     release(&scene);
     went_on(scene.run(OPTIONS, "./model"));
 }
@@ -498,8 +554,7 @@ fn the_commands_own_logs_stop_no_resume_of_a_program_that_lists_their_folder() {
     for log in ["first.log", "second.log"] {
         let mut run = logged(log);
         run.until_saved(FREE);
-        signal(run.pid(), libc::SIGTERM);
-        run.wait();
+        end(run, libc::SIGTERM);
     }
     release(&scene);
     went_on(logged("third.log").wait());
@@ -528,9 +583,7 @@ fn an_old_output_elsewhere_that_is_opened_for_reading_first_stops_no_resume() {
         fs::write(&log, "old").unwrap();
         let noted = until_noted(log.path());
         let scene = scene(&format!("log={}\n{open}\n{noted}\n{write}", log.path().display()), &[]);
-        let run = start(&scene, "./model");
-        signal(run.pid(), libc::SIGTERM);
-        run.wait();
+        stop(&scene, "./model");
         release(&scene);
         went_on(scene.run(OPTIONS, "./model"));
     }
@@ -549,8 +602,7 @@ fn known_issue_a_file_that_the_program_rewrites_just_before_a_kill_stops_no_resu
     signal(run.pid(), libc::SIGSTOP);
     fs::create_dir(scene.path("gate")).unwrap();
     support::wait_for("the new text", || (fs::read(&log).unwrap() == b"new\n").then_some(()));
-    signal(run.pid(), libc::SIGKILL);
-    run.wait();
+    end(run, libc::SIGKILL);
     fs::remove_dir(scene.path("gate")).unwrap();
     release(&scene);
     let ended = scene.run(OPTIONS, "./model");
@@ -626,6 +678,20 @@ fn a_new_shell_stops_no_resume() {
 }
 
 #[test]
+fn a_new_shell_stops_no_resume_of_an_executable() {
+    let session = "SSH_CLIENT SSH_TTY SHLVL PS1 STY WINDOW TMUX TMP TEMP LINES COLUMNS DISPLAY SLURM_JOB_ID";
+    for what in ["./program braked model.d/compiled 20", "bash model"] {
+        let scene = scene("", &[]);
+        symlink("model.d/brake", scene.path("brake")).unwrap();
+        kill(&scene, what);
+        release(&scene);
+        let mut command = scene.command(&format!("run --out out {OPTIONS} {what}"));
+        command.envs(session.split(' ').map(|name| (name, "1000")));
+        went_on(Run::start(&scene, command).wait());
+    }
+}
+
+#[test]
 fn a_run_is_in_doubt_if_a_part_of_it_was_not_heard() {
     for (prelude, why) in [
         ("env -i cat rate", "cat ran without its LD_PRELOAD"),
@@ -661,14 +727,26 @@ fn an_empty_file_counts_when_it_appears() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_empty_file_that_steers_a_program_can_go_before_a_resume() {
-    let scene = scene("test -e fine || true", &[]);
-    fs::write(scene.path("fine"), "").unwrap();
-    kill(&scene, "./model");
-    release(&scene);
-    fs::remove_file(scene.path("fine")).unwrap();
-    assert!(scene.run(OPTIONS, "./model").tiles.is_none(), "known issue: the run went on");
+fn an_empty_file_counts_when_it_goes() {
+    for look in ["test -e flags/fine || true", "ls flags"] {
+        let scene = scene(look, &["flags/README"]);
+        fs::write(scene.path("flags/fine"), "").unwrap();
+        kill(&scene, "./model");
+        fs::remove_file(scene.path("flags/fine")).unwrap();
+        is_refused(&scene, "./model", "fine has");
+    }
+}
+
+#[test]
+fn a_lock_of_the_programs_own_may_go() {
+    for (take, is_old) in [("touch lock", false), ("touch lock", true), ("flock lock true", true)] {
+        let scene = scene(&format!("test -e lock || true; ls; {take}; test -e lock"), &[]);
+        is_old.then(|| fs::write(scene.path("lock"), "").unwrap());
+        kill(&scene, "./model");
+        fs::remove_file(scene.path("lock")).unwrap();
+        release(&scene);
+        went_on(scene.run(OPTIONS, "./model"));
+    }
 }
 
 #[test]
@@ -682,15 +760,13 @@ fn known_issue_a_program_that_is_killed_outright_leaves_the_earlier_files_in_pla
 
 /// Stops a run whose `prelude` uses the file `rate` in another folder. Says whether a resume is refused once that has changed,
 /// and holds that it goes on if nothing has.
-fn is_change_elsewhere_refused(prelude: &str, bytes: Option<usize>, stop: i32) -> bool {
+fn is_change_elsewhere_refused(prelude: &str, bytes: Option<usize>, by: i32) -> bool {
     let [as_it_was, changed] = [false, true].map(|changes| {
         let elsewhere = tempfile::tempdir().unwrap();
         let fill = |text: &str| fs::write(elsewhere.path().join("rate"), text.repeat(bytes.unwrap_or(1))).unwrap();
         bytes.inspect(|_| fill("1"));
         let scene = scene(&format!("cd {}; {prelude}", elsewhere.path().display()), &[]);
-        let run = start(&scene, "./model");
-        signal(run.pid(), stop);
-        run.wait();
+        end(start(&scene, "./model"), by);
         release(&scene);
         changes.then(|| fill("2"));
         scene.run(OPTIONS, "./model")

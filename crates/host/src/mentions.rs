@@ -108,6 +108,13 @@ impl Code {
         let holds = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
         self.compiled.iter().map(Vec::as_slice).any(holds)
     }
+
+    /// Whether it has them in its code or data, and they don't go on as a longer name or a sentence.
+    pub fn executable_names(&self, name: &str) -> bool {
+        let goes_on = |byte: Option<&u8>| matches!(byte, Some(b'A'..=b'Z' | b'0'..=b'9' | b'_' | b' '));
+        let names = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| !goes_on(bytes.get(at + name.len())));
+        self.compiled.iter().map(|file| loaded_part(file)).any(names)
+    }
 }
 
 /// An executable without its symbols and debugging records, which hold nearly every word.

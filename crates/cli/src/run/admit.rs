@@ -1,6 +1,6 @@
 //! All that can refuse a run. Nothing here changes the output folder's results, or any saves that are still wanted.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use ledgerline_api::options::{RunOptions, Size};
@@ -19,6 +19,8 @@ use crate::program::BuiltIn;
 /// A job whose files have been checked, pinned and hashed.
 pub(super) struct Checked {
     pub job: Job,
+    /// The files among its arguments that its own stopped run has made.
+    pub outputs: Vec<PathBuf>,
     pub options: RunOptions,
     pub pins: Vec<Pin>,
     pub identity: Identity,
@@ -60,7 +62,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let solver = blake3::hash(env!("FLOOD_SOLVER").as_bytes()).into();
     let program = if job.built_in == Some(BuiltIn::Flood) { solver } else { *program };
     let identity = Identity::of(nodes, &Exec::of(&job.command()), program, inputs);
-    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, identity, start })
+    Ok(Checked { job, outputs, options: RunOptions { nodes, ..args.options.resolved() }, pins, identity, start })
 }
 
 /// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it can't use.

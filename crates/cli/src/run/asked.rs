@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,23 +17,7 @@ use super::preload::is_deaf;
 use super::preload::protocol::*;
 use super::reads::{Known, is_read_by_commands, source_of};
 use crate::job::Job;
-
-/// What is here changes with a reboot or an update of the system, and is nobody's input.
-const SYSTEMS: [&str; 13] = [
-    "/bin",
-    "/lib",
-    "/lib64",
-    "/proc",
-    "/run/lock",
-    "/run/user",
-    "/sbin",
-    "/sys",
-    "/usr/bin",
-    "/usr/lib",
-    "/usr/lib64",
-    "/usr/sbin",
-    "/var/cache",
-];
+use crate::system::{self, is_of_an_environment};
 
 /// The least time between two looks at the files that are open for update. Each save gives an occasion.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -297,7 +282,7 @@ impl Asked {
                 path.strip_prefix(folder).ok().and_then(|it| Path::new(it.iter().next()?).file_stem()?.to_str());
             is_python(path) && module.is_some_and(|module| self.words.contains(module))
         };
-        SYSTEMS.iter().any(|top| path.starts_with(top))
+        system::has(path)
             || path.starts_with("/dev") && !path.starts_with("/dev/shm")
             || path.iter().any(|part| is_apart(part.as_bytes()))
             || path.ends_with("pyvenv.cfg")
@@ -316,15 +301,14 @@ impl Drop for Asked {
         for path in self.own.iter().filter(|path| path.is_file()).chain(self.taken.iter().filter(|it| !it.exists())) {
             self.notes.add(&Note::Left(path.into(), Stat::of(path, self.folder.out()), hash_up_to(SMALL_BYTES, path)));
         }
+        // The next command may find such a file and read it. Another name of an input changes with that input.
+        let made = self.seen.iter().filter(|(path, used)| **used == Use::Made && !self.own.contains(*path));
+        for (path, _) in
+            made.filter(|(path, _)| path.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1))
+        {
+            self.notes.add(&Note::Left(path.into(), Stat::of(path, self.folder.out()), None));
+        }
     }
-}
-
-/// Whether it is a Python's own code or a conda package's, which count by their versions.
-fn is_of_an_environment(code: &Path) -> bool {
-    let name = code.file_name().unwrap_or_default().as_bytes();
-    name.starts_with(b"python3")
-        || name.starts_with(b"libpython3")
-        || code.ancestors().any(|it| it.join("conda-meta").exists())
 }
 
 /// Whether it is of the standard library.

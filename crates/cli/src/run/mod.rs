@@ -135,11 +135,12 @@ impl Launch {
     }
 
     fn watch(&self, saves: Option<&Saves>) -> Option<Watch> {
-        let Checked { job, pins, .. } = &self.checked;
+        let Checked { job, .. } = &self.checked;
         if job.built_in.is_some() || saves.is_none() && job.option_files.is_empty() {
             return None;
         }
-        let watch = Watch::start(job, pins, saves.map(Saves::reads).as_deref(), &self.folder, &self.state.scratch());
+        let watch =
+            Watch::start(&self.checked, saves.map(Saves::reads).as_deref(), &self.folder, &self.state.scratch());
         watch
             .inspect_err(|error| Progress::default().log(&format!("can't watch what the program reads: {error:#}")))
             .ok()
@@ -178,6 +179,10 @@ impl Launch {
             ledgerline_local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await })
                 .await;
         let _ = printer.join();
+        drop(watch);
+        if saves.exist() && !matches!(outcome, Outcome::Complete) {
+            notes::hash_arrivals(&saves.reads(), self.folder.out());
+        }
         self.report = report;
         let error = match &outcome {
             Outcome::Complete => return Ok(()),

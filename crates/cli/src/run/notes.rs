@@ -31,6 +31,8 @@ pub(super) enum Note {
     Output(OsString),
     /// The program has read a watched file. It is then no output, if it was somebody else who wrote it.
     Heard(OsString, Option<Stat>),
+    /// The hash of such a file, which was still as the program had read it when the command ended.
+    Hashed(OsString, Stat, String),
     /// It was read, and then written.
     Changed(OsString),
     /// A symbolic link, and where it leads in the end.
@@ -47,16 +49,16 @@ pub(super) enum Note {
     Cache(OsString),
     /// The program has read a file that it had made.
     Reread(OsString),
-    /// The program has both read and written it, or has taken it away, and the command left it so.
+    /// The program has made it, has both read and written it, or has taken it away, and the command left it so.
     Left(OsString, Option<Stat>, Option<String>),
     /// The program has looked for it.
     Looked(OsString, Found),
     /// The program has listed a folder with these entries.
-    Listed(OsString, Vec<(OsString, Found)>),
+    Listed(OsString, Vec<OsString>),
     /// GDAL has, to find those that are named after a file that it opens.
-    Sidecars(OsString, Vec<(OsString, Found)>),
+    Sidecars(OsString, Vec<OsString>),
     /// Python has, to import from it.
-    Importable(OsString, Vec<(OsString, Found)>),
+    Importable(OsString, Vec<OsString>),
     /// The program has asked for a variable, whose value has this hash.
     Asked(String, Option<String>),
     /// Python has loaded it. It keeps a copy of the environment, so only the source shows what this asks for.
@@ -144,7 +146,8 @@ fn read(path: &Path) -> Vec<Note> {
 }
 
 /// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them.
-/// Taken for inputs, they would make it another command. One that the program has read must be as it was left.
+/// Taken for inputs, they would make it another command. Each must be as it was left. After a kill that is not known, and
+/// it must never have been read.
 pub(super) fn outputs_among_arguments(path: &Path, job: &Job, out: &Path) -> Vec<PathBuf> {
     let notes = read(path);
     let Some(Note::Began(then)) = notes.first() else { return Vec::new() };
@@ -158,9 +161,35 @@ pub(super) fn outputs_among_arguments(path: &Path, job: &Job, out: &Path) -> Vec
         let now = Stat::of(file.as_ref(), out);
         let is_left = |note: &Note| matches!(note, Note::Left(it, stat, _) if *it == file && *stat == now);
         let any = |is_it: &dyn Fn(&Note) -> bool| notes.iter().any(is_it);
-        !then.places.contains(&file) && any(&is_written) && (!any(&is_read) || any(&is_left))
+        let mut since = notes.iter().rev().take_while(|note| !is_written(note));
+        let is_known = since.any(|note| matches!(note, Note::Left(it, ..) if *it == file));
+        !then.places.contains(&file) && any(&is_written) && (any(&is_left) || !is_known && !any(&is_read))
     };
     job.args.iter().map(PathBuf::from).filter(|arg| arg.canonicalize().is_ok_and(|it| is_output(it.into()))).collect()
+}
+
+fn written_first(notes: &[Note]) -> BTreeSet<&OsString> {
+    BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Output(path) => Some(path),
+        _ => None,
+    }))
+}
+
+/// Adds to the notes at `path` the hashes of the files that arrived during the run. The watch has stopped following those,
+/// so only unchanged times at the command's end show that every node has read the same bytes.
+pub(super) fn hash_arrivals(path: &Path, out: &Path) {
+    let notes = read(path);
+    let outputs = written_first(&notes);
+    let hashed = Vec::from_iter(notes.iter().filter_map(|note| match note {
+        Note::Heard(file, Some(then)) if outputs.contains(file) => {
+            let hash = hash_up_to(SMALL_BYTES, file.as_ref())?;
+            (Stat::of(file.as_ref(), out) == Some(*then)).then(|| Note::Hashed(file.clone(), *then, hash))
+        }
+        _ => None,
+    }));
+    if !hashed.is_empty() {
+        Notes::open(path).into_iter().for_each(|mut notes| hashed.iter().for_each(|note| notes.add(note)));
+    }
 }
 
 /// Says why saves with the notes at `path` may not be those that `job` would make today.
@@ -173,10 +202,7 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
         Ok(now) => now,
         Err(error) => return Some(format!("the program's files can't be examined ({error:#})")),
     };
-    let outputs = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
-        Note::Output(path) => Some(path),
-        _ => None,
-    }));
+    let outputs = written_first(&notes);
     let inputs = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
         Note::Opened(path, _) if outputs.contains(path) => None,
         Note::Opened(path, _) | Note::Read(path, ..) | Note::Heard(path, _) => Some(Path::new(path)),
@@ -184,9 +210,9 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
     }));
     let changed = |path: &OsString| has_changed(path.display());
     let hashes = BTreeMap::from_iter(notes.iter().filter_map(|note| match note {
-        Note::Read(path, Some(stat), Some(hash)) | Note::Left(path, Some(stat), Some(hash)) => {
-            Some(((path, stat), hash))
-        }
+        Note::Read(path, Some(stat), Some(hash))
+        | Note::Left(path, Some(stat), Some(hash))
+        | Note::Hashed(path, stat, hash) => Some(((path, stat), hash)),
         _ => None,
     }));
     let linked = BTreeSet::from_iter(notes.iter().filter_map(|note| match note {
@@ -281,11 +307,11 @@ pub(super) fn doubt(path: &Path, job: &Job, out: &Path) -> Option<String> {
             then.as_ref().is_none_or(|then| !is_as_it_was(path, then)).then(|| changed(path))
         }
         Note::Output(_) | Note::Made(_) | Note::Written(_) | Note::Updated(_) | Note::Cache(_) => None,
-        Note::Linked(_) | Note::Reread(_) | Note::Module(_) => None,
+        Note::Linked(_) | Note::Reread(_) | Note::Module(_) | Note::Hashed(..) => None,
         Note::Looked(path, then) => {
             let now = Found::at(path.as_ref());
             let how = if now < *then { "has gone" } else { "has appeared" };
-            (now != *then && !then.may_go(now) && !is_own(path.as_ref()))
+            (now != *then && !is_own(path.as_ref()))
                 .then(|| format!("{} {how} since the program looked for it", path.display()))
         }
         Note::Listed(folder, then) | Note::Sidecars(folder, then) => {
@@ -356,26 +382,19 @@ impl Found {
             Err(_) => Self::Missing,
         }
     }
-
-    /// An empty file is often a lock, or a sign to wait or stop, which must be removed before a run can go on.
-    fn may_go(self, now: Self) -> bool {
-        self == Self::Empty && now == Self::Missing
-    }
 }
 
 /// The entries of a folder, but for hidden ones and Python's own.
-pub(super) fn names_in(folder: &Path) -> Vec<(OsString, Found)> {
+pub(super) fn names_in(folder: &Path) -> Vec<OsString> {
     let names = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
-    let names = names.filter(|name| !name.as_encoded_bytes().starts_with(b".") && name != "__pycache__");
-    names.map(|name| (name.clone(), Found::at(&folder.join(name)))).collect()
+    names.filter(|name| !name.as_encoded_bytes().starts_with(b".") && name != "__pycache__").collect()
 }
 
 /// The entries by which a folder differs from a listing of it.
-fn come_or_gone(folder: &Path, then: &[(OsString, Found)]) -> Vec<PathBuf> {
-    let mut now = BTreeMap::from_iter(names_in(folder));
-    let gone = then.iter().filter(|(name, found)| now.remove(name).is_none() && !found.may_go(Found::Missing));
-    let gone = Vec::from_iter(gone.map(|(name, _)| name));
-    gone.into_iter().chain(now.keys()).map(|name| folder.join(name)).collect()
+fn come_or_gone(folder: &Path, then: &[OsString]) -> Vec<PathBuf> {
+    let mut now = BTreeSet::from_iter(names_in(folder));
+    let gone = Vec::from_iter(then.iter().filter(|name| !now.remove(*name)));
+    gone.into_iter().chain(&now).map(|name| folder.join(name)).collect()
 }
 
 /// Where this command's own output goes.

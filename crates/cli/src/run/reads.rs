@@ -21,6 +21,7 @@ use ledgerline_results::{Folder, REPORT_FILE, TILES_FILE};
 use rustix::fs::inotify::{ReadFlags, Reader};
 use rustix::io::Errno;
 
+use super::admit::Checked;
 use super::asked::Asked;
 use super::notes::{Note, Notes, SMALL_BYTES, Setting, Stat, hash_up_to, printed_to};
 use super::preload::Preload;
@@ -44,8 +45,7 @@ pub(super) struct Watch {
 impl Watch {
     /// Settles the pins of the job's options, and adds to the notes at `notes`, if the run has saves.
     pub fn start(
-        job: &Job,
-        pins: &[Pin],
+        Checked { job, outputs, pins, .. }: &Checked,
         notes: Option<&Path>,
         folder: &Arc<Folder>,
         scratch: &Path,
@@ -64,6 +64,11 @@ impl Watch {
             watched.add_surroundings(job);
             watched.notes.drain(..).for_each(|note| notes.add(&note));
             printed_to().for_each(|file| notes.add(&Note::Written(file.into())));
+            // The notes that said so are gone if the run starts anew, and the next command must leave out the same files.
+            for file in outputs.iter().flat_map(fs::canonicalize) {
+                notes.add(&Note::Made(file.clone().into()));
+                notes.add(&Note::Left(file.clone().into(), Stat::of(&file, folder.out()), None));
+            }
             let mut asked = Asked::new(
                 job,
                 notes.clone(),
