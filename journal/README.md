@@ -167,6 +167,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
 - [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
 - [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
+- [A cached work array failed a correct run after a kill](bug-cached-work-array-failed-after-a-kill.md)
+- [What a script later gave to a compiled object's field was not compared](bug-compiled-objects-later-fields.md)
 - [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
 - [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
 - [New checks refused clean files](bug-clean-files-were-refused.md)

@@ -60,5 +60,4 @@ That is the end's verdict, made before a save can hide it. Any other function ma
 
 **What is left.** A draw from a file or a library that only tasks from before a restart used. Results are compared only for arguments that are numbers, text, or objects whose attributes the kernel reads.
 
-**A refusal that the second form caused,** found by a model testing it, is open. A save keeps the digest of a cached work array, and only the process that noted it withdraws it at the end. If that one is killed and its successor never
-uses the array, the run fails. The fix to try is to withdraw every restored result that the process has not vouched for, while still refusing a cache that is filled anew with another value.
+The second form caused [a refusal after a kill](bug-cached-work-array-failed-after-a-kill.md).

@@ -44,4 +44,4 @@ One solve for each factorization on each node, and the last is kept in memory un
 A model testing the zeroing allocator found two gaps. A view has no allocator of its own, so a reshaped work array was taken to be possibly unset, and data that differed in it passed. Now the array that owns the memory is asked.
 The test is the case `a view` of `test_data_that_differs_in_a_work_array_is_named`.
 
-Only the first array of a `jitclass`'s field is watched, so one that the script puts in its place is never compared. That is open. The fix to try is to replace the kept view when the field's address, shape or strides change.
+The other gap was [a `jitclass`'s later arrays](bug-compiled-objects-later-fields.md).

@@ -14,5 +14,9 @@ So other saves of 0.4.0 resume, and those that may have split work are refused. 
 
 ## What the fix caused
 
-A model testing it found two costs. Which parts are one object is now in a call's hash, so a correct script is refused if a bounded cache makes two equal arrays one object on some nodes only. That is open. Hashing plain arrays by value
-would cure it, and would miss a kernel that writes one of its two copies. And the search for shared objects made a run that passes 5,000 dicts 3 to 7 times slower, on a busy machine.
+A model testing it found two costs. Which parts are one object is now in a call's hash, so a correct script is refused if a bounded cache makes two equal arrays one object on some nodes only. That is open. And the search for shared objects made a run that passes 5,000 dicts 3 to 7 times slower, on a busy machine.
+From 1,000 rows to 400,000 the time for a row stays within a factor of 2.5, for lists of dicts, of objects and of named tuples, and falls for pandas tables.
+
+**Hashing plain arrays by value** was tried. It passes the known issue's test, and was not kept, since it turns a refusal into a wrong answer. A kernel that writes one of the two sees whether they are one.
+So does a kernel that only reads: NumPy computes `a @ b.T` by another routine if `a` is `b`. With two nodes that differed so, 10 items differed from the sequential run's in their last bits, and `verify` passed.
+A check for writes would not see that. Nor can the nodes agree on one form, as none knows which a sequential run would have. `test_such_an_argument_is_refused_where_a_kernel_can_tell` keeps the refusal.

@@ -51,6 +51,8 @@ class Caches:
         self._looks: collections.Counter[str] = collections.Counter()
         # The results of each cache that tasks may have changed, with their first digests. They are compared singly.
         self._doubtful: dict[str, dict[str, int]] = collections.defaultdict(dict)
+        # Each such result that the running task has been seen to make, by its id, with its digest at that moment.
+        self._made: dict[int, tuple[object, int]] = {}
 
     def meet(self, caches: list[Any], outers: Iterable[Outer]) -> None:
         """A call has them in its reach."""
@@ -61,6 +63,20 @@ class Caches:
                 with contextlib.suppress(TypeError):
                     forget = functools.partial(self._names.pop, id(value))
                     self._names[id(value)] = weakref.ref(value, forget), f"{name}, {number} of call {Watch.now()}"
+
+    def to_trace(self, caches: list[Any]) -> set[types.CodeType]:
+        """The functions of those that are yet unused, or have given a result that a task could change."""
+        return {
+            cache.__wrapped__.__code__
+            for cache in caches
+            if self._looks[_what(cache)] < _MOST_RESULTS and (cache not in self._misses or self._doubtful[_what(cache)])
+        }
+
+    def note_made(self, result: object) -> None:
+        """One of those functions returns it to a task, which must see no exception that comes of looking into it."""
+        with contextlib.suppress(Exception):
+            if len(self._made) < _MOST_RESULTS and not _is_fixed(result):
+                self._made[id(result)] = result, digest_of(result)
 
     def note_news(self, caches: list[Any]) -> bool:
         """Notes what a task has added, so that a save of its work has that too. Says whether one has its first."""
@@ -74,22 +90,28 @@ class Caches:
                 results = list(remembered(cache).items()) if looks <= _MOST_RESULTS else []
                 self._note(cache, results[-max(misses - (before or 0), 1) :])
                 has_first |= looks == 1
+        self._made.clear()
         return has_first
 
-    def note_results(self, caches: list[Any]) -> None:
+    def note_results(self, caches: list[Any], is_last: bool = False) -> None:
         """Notes what each holds. That counts only once a node has shown that it must be alike."""
         for cache in caches:
-            self._note(cache, list(remembered(cache).items()))
+            self._note(cache, list(remembered(cache).items()), is_last)
 
-    def _note(self, cache: Any, results: list[tuple[tuple[Any, ...], object]]) -> None:
+    def _note(self, cache: Any, results: list[tuple[tuple[Any, ...], object]], is_last: bool = False) -> None:
+        """A save gets only digests of results as they were made: this process may not live to withdraw another."""
         info, doubtful = cache.cache_info(), self._doubtful[_what(cache)]
         for args, result in results[:_MOST_RESULTS]:
             with contextlib.suppress(Exception):
                 if key := self._key((cache, args)):
-                    what, digest = _what_result(cache, key, result), digest_of(result)
-                    is_changed = what != _what(cache) and doubtful.setdefault(what, digest) != digest
-                    cleared = ANY_READER if is_changed else None
-                    self._session.note_variable(what, digests={digest_of(key): digest}, cleared=cleared)
+                    what = _what_result(cache, key, result)
+                    if id(result) in self._made:
+                        doubtful.setdefault(what, self._made[id(result)][1])
+                    if is_last or what in doubtful or _is_fixed(result):
+                        digest = digest_of(result)
+                        is_changed = not _is_fixed(result) and doubtful.setdefault(what, digest) != digest
+                        cleared = ANY_READER if is_changed else None
+                        self._session.note_variable(what, digests={digest_of(key): digest}, cleared=cleared)
         # One that has dropped a result may rightly have another for the same arguments.
         if info.currsize == info.maxsize and info.misses > info.currsize:
             self._clear([_what(cache), *doubtful])

@@ -88,6 +88,13 @@ def finds_names_in_text(code: types.CodeType) -> bool:
 
 
 @functools.lru_cache(maxsize=4096)
+def assigned_in(code: types.CodeType) -> frozenset[str]:
+    """The outer variables and the attributes that a function assigns, unless it sets up a new object."""
+    steps = (step for part in nested(code) if part.co_name != "__init__" for step in dis.get_instructions(part))
+    return frozenset(step.argval for step in steps if step.opname in ("STORE_GLOBAL", "STORE_DEREF", "STORE_ATTR"))
+
+
+@functools.lru_cache(maxsize=4096)
 def assigned_on_globals(code: types.CodeType) -> list[tuple[str, str]]:
     """Each global of which a function assigns an attribute, and that attribute."""
     pairs = (pair for part in nested(code) for pair in itertools.pairwise(dis.get_instructions(part)))

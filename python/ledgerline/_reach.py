@@ -24,6 +24,7 @@ from ._names import (
     ALL_ATTRIBUTES,
     HOUSEKEEPING,
     Names,
+    assigned_in,
     assigned_on_globals,
     attributes_in,
     names_in_code,
@@ -34,7 +35,6 @@ from ._names import (
 from ._native import Kernel
 from ._seldom import SELDOM_MEANT
 from ._source import inner, nested
-from ._unset import may_be_unset
 
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
 
@@ -180,7 +180,7 @@ class Reach:
             is_subclass = isinstance(value, (*CONTAINERS, tuple, np.ndarray)) and is_own(type(value).__module__)
             if is_subclass and getattr(value, "__dict__", None):
                 self._held(f"{label}.__dict__", value.__dict__, is_compared_at_once=False)
-        self._follow(label, type(value) if is_record(value) else value)
+        self._follow(label, type(value) if is_record(value) else value, place._replace(value=value))
 
     def _attributes(self, label: str, place: Place) -> None:
         value, kind = place.value, type(place.value)
@@ -215,7 +215,7 @@ class Reach:
         members = (member for base in kind.__mro__ for member in vars(base).items())
         return {name for name, member in members if isinstance(member, functools.cached_property)} & self.attributes
 
-    def _follow(self, label: str, value: Any) -> None:
+    def _follow(self, label: str, value: Any, place: Place | None = None) -> None:
         if isinstance(value, types.MethodType):
             owner, parameter = f"self (a {type(value.__self__).__name__})", _receivers.first_parameter(value.__func__)
             self._variable(owner, _held(owner, value.__self__)._replace(parameter=parameter))
@@ -244,29 +244,23 @@ class Reach:
             self._class(type(value), is_named=False)
             self._library_object(label, value)
             if self._into_bases:
-                self._compiled_fields(label, value)
+                self._compiled_fields(label, place or _held(label, value))
 
-    def _compiled_fields(self, label: str, value: object) -> None:
+    def _compiled_fields(self, label: str, place: Place) -> None:
         """Those of a `jitclass` that the code reads, and assigns only in a new object."""
-        plain = _compiled_classes.fields(value)
+        plain = _compiled_classes.fields(type(place.value))
         named = plain.keys() & self.attributes
         names = {name for name in named if plain[name]}
         for code in (code for code in self.codes if names and code.co_name != "__init__"):
             names -= names_in_code(code).assigned_attributes
+        # An object that a task puts in the variable is work space.
+        if names and any(not assigned_in(code).isdisjoint([*place.keys, place.name]) for code in self.codes):
+            place = _held(label, place.value)
         for name in sorted(names):
-            field = f"{label}.{name}"
-            if not isinstance(found := getattr(value, name), np.ndarray):
-                self._variable(field, Place(value, (name,), value, found, name))
+            field = _compiled_classes.field(place.root, place.keys, name)
             # Another field may say what tasks have left in an array, and a trial could not undo that too.
-            elif names == named:
-                self._compiled_array(field, name, found)
-
-    def _compiled_array(self, label: str, name: str, found: object) -> None:
-        """Each look may give another view of it, so the first is kept."""
-        if f"{label} (its array)" not in self._inside:
-            self._inside[f"{label} (its array)"] = [] if may_be_unset(found) else [found]
-        for array in self._inside[f"{label} (its array)"]:
-            self._variable(label, _held(name, array))
+            if names == named or not isinstance(getattr(place.value, name), np.ndarray):
+                self._variable(f"{label}.{name}", Place(field, ("value",), field, field.value, name))
 
     def _library_object(self, label: str, value: Any) -> None:
         self.libraries.add(str(getattr(value if inspect.isroutine(value) else type(value), "__module__", "builtins")))

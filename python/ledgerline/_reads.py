@@ -9,6 +9,7 @@ from collections.abc import Container, Iterable, Iterator
 import numpy as np
 
 from . import _script
+from ._compiled_classes import Field
 from ._contents import CONTAINERS, is_own, is_record
 from ._names import names_of
 from ._reach import Place, Reach, global_place
@@ -38,6 +39,15 @@ class Reads:
             if readers is not None and (not readers or (through_functions and readers - self.task_code)):
                 found.append(outer)
         return found
+
+    def may_fill(self, outer: Outer) -> bool:
+        """Whether the script reads it, or it is a `jitclass`'s field that the script names, maybe in a method."""
+        if not isinstance(field := outer.place.root, Field):
+            return bool(self.of([outer]))
+        reach = Reach({}, self.task_code)
+        reach.attributes |= self._named([], [(self._frame, self._block())], self.task_code)[1].attributes
+        reach.explore({}, [("", field.owner.value())], given={})
+        return outer.place.name in reach.attributes or bool(self.of([outer]))
 
     def note_callers(self, function: str, outers: list[Outer]) -> bool:
         """Looks at what the functions between the block and this call go on to read. Says whether they are new.

@@ -1,6 +1,7 @@
 """Reads the script around a flow's `with` block."""
 
 import ast
+import functools
 import importlib.util
 import inspect
 import sys
@@ -55,9 +56,14 @@ def mentions(name: str) -> bool:
 def makes_unset_arrays() -> bool:
     """Whether they call `np.empty` or its like. If the script's source is not at hand, it might."""
     trees = _own_trees()
-    calls = (node.func for tree in trees for node in ast.walk(tree) if isinstance(node, ast.Call))
+    return not trees or any(map(_makes_unset_arrays, trees))
+
+
+@functools.lru_cache(maxsize=64)
+def _makes_unset_arrays(tree: ast.Module) -> bool:
+    calls = (node.func for node in ast.walk(tree) if isinstance(node, ast.Call))
     called = {next(names_in(function), ("", 0))[0] for function in calls}
-    return not trees or any("empty" in name or name in ("ndarray", "masked_all") for name in called)
+    return any("empty" in name or name in ("ndarray", "masked_all") for name in called)
 
 
 def _own_trees() -> list[ast.Module]:

@@ -3,10 +3,8 @@
 No name shows whether they run. So all nodes watch their variables, and those count once a task is seen to call one.
 """
 
-import contextlib
-import sys
 import types
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -22,20 +20,3 @@ def methods(given: Mapping[Any, bool], attributes: set[str]) -> list[types.Funct
     members = (member for base in bases for name, member in vars(base).items() if name in names)
     found = (it.fget if isinstance(it, property) else getattr(it, "__func__", it) for it in members)
     return list(dict.fromkeys(it for it in found if isinstance(it, types.FunctionType)))
-
-
-@contextlib.contextmanager
-def calls_of(codes: Container[types.CodeType]) -> Iterator[set[types.CodeType]]:
-    """Those that this thread calls meanwhile. It sees none under a debugger, which it must not displace."""
-    called: set[types.CodeType] = set()
-
-    def note(frame: types.FrameType, *_: object) -> None:
-        if frame.f_code in codes:
-            called.add(frame.f_code)
-
-    before = sys.gettrace()
-    sys.settrace(before or note)
-    try:
-        yield called
-    finally:
-        sys.settrace(before)

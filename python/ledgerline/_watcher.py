@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _draws, _process, _processor, _seldom, _tasks
+from . import _draws, _process, _processor, _seldom, _tasks, _tracing
 from ._contents import OWN_PACKAGES, is_own
 from ._frozen import Frozen
 from ._native import Error, Slot, Watch
@@ -64,7 +64,7 @@ class Watcher:
         # A call's own glance is too short for a library's object or a large array.
         # Once a task changes a variable, the nodes compare its values only as far as the last mark before that.
         count = calls if self._function.calls == 1 else self._function.calls * (not calls)
-        if _process.ON_NODE and count and count == _next_mark(count - 1):
+        if _process.ON_NODE and count and _is_mark(count):
             for outer in (outer for outer in self._subject.read if not outer.variable.changer):
                 outer.slot.glance_closely()
                 if outer.variable.trail.varies():
@@ -184,7 +184,7 @@ class Watcher:
                 if _is_power(function.doubtful_runs):
                     try_changes(self._subject, args, self._state.gate, is_kept=False)
                 function.doubtful_runs += 1
-        returned = self._run_watching_calls(args) if self._uncalled else self._subject.body(*args)
+        returned = self._run_traced(args, run) if self._uncalled or self._caches else self._subject.body(*args)
         for frozen, count in versions:
             frozen.note_since(count)
         if due:
@@ -202,11 +202,20 @@ class Watcher:
         if _is_power(run, bits=2):
             self._state.caches.note_results(self._caches)
 
-    def _run_watching_calls(self, args: tuple[Any, ...]) -> Any:
+    def _run_traced(self, args: tuple[Any, ...], run: int) -> Any:
+        """Tracing slows Python's code, so only a sample of the tasks has it."""
         uncalled, self._watched_runs = self._uncalled, self._watched_runs + 1
-        if self._watched_runs != _next_mark(self._watched_runs - 1):
+        caches = self._state.caches.to_trace(self._caches) if _is_mark(run + 1) and not self._pure else set()
+        if not (caches or (uncalled and _is_mark(self._watched_runs))):
             return self._subject.body(*args)
-        with _seldom.calls_of(uncalled) as called:
+        called = set()
+
+        def note(code: types.CodeType, result: object) -> None:
+            called.add(code)
+            if code in caches:
+                self._state.caches.note_made(result)
+
+        with _tracing.returns_of({*uncalled, *caches}, note):
             returned = self._subject.body(*args)
         for variable in (outer.variable for code in called for outer in uncalled.pop(code, ())):
             if not variable.trail.has_only_addresses():
@@ -238,7 +247,7 @@ class Watcher:
             if self._state.is_read_by_script(outer):
                 outer.edits += 1
                 return
-            if self._overlaps_a_change(value) or (outer.slot.is_large() and not self._state.reads.of([outer])):
+            if self._overlaps_a_change(value) or (outer.slot.is_large() and not self._state.reads.may_fill(outer)):
                 self._changed_by_a_task(outer, is_late=True)
                 return
         outer.edits += 1
@@ -306,7 +315,7 @@ class Watcher:
         """Looks for what has changed, or come into reach, since the last look."""
         if not self._pure:
             self._discover(compare=False)
-            self._state.caches.note_results(self._caches)
+            self._state.caches.note_results(self._caches, is_last=True)
             large = [slot for slot, outer in self._outers.items() if outer.scripts and slot.is_large()]
             for slot in Watch.after(large):
                 self._changed_meanwhile(self._outers[slot])
@@ -329,6 +338,10 @@ def _next_mark(count: int) -> int:
     """The next number with at most four significant bits: there are 8 for each doubling."""
     stride = 1 << max(count.bit_length() - 4, 0)
     return (count // stride + 1) * stride
+
+
+def _is_mark(count: int) -> bool:
+    return count == _next_mark(count - 1)
 
 
 def _is_power(count: int, bits: int = 4) -> bool:

@@ -83,6 +83,7 @@ class Soil:
         self.k, self.given, self.own, self.work = k, given, own + np.zeros(1), np.{}(50)
     @property
     def rate(self): return self.k + self.given[0] + self.own[0] + limit
+    def fill(self, value): self.given[:] = value
     def step(self, h):
         self.last = self.work[0] = h[0]
         h[0] = (self.last + self.work[0]) / 2 + self.rate + len(self.never)
@@ -102,6 +103,55 @@ def test_a_compiled_object_may_have_work_space_and_unused_or_unset_fields(scene,
     before = f"{FIELDS.format(work)}limit = 1.0\nsoil = Soil(0.0, np.ones(1), 1.0)\nsoil.began = time.time()"
     block = "for t in range(20):\n    soil.k = t\n    step.map(y)"
     assert (scene.run(*way.split(), program(scene, before + kernel("soil.step(h)"), block))["y"] == 250).all()
+
+
+# How the script gives the object a new value `v` at each step, and the field that gets it.
+REPLACED = {
+    "an array": ("soil.given = np.full(1, v)", "given"),
+    "one of Numba's": ("soil.own = Soil(1.0, np.ones(1), v).own", "own"),
+    "a view": ("soil.given = np.array([v, 1.0])[:1]", "given"),
+    "a large array": ("soil.given = np.full(99_999, v)", "given"),
+    "a large array's items": ("soil.given[:] = v", "given"),
+    "the same by a method": ("soil.fill(v)", "given"),
+    "an object's number": ("soil = Soil(v, np.ones(1), 1.0)", "k"),
+    "an object's array": ("soil = Soil(1.0, np.ones(1), v)", "own"),
+}
+
+
+def with_replaced(scene, case, value, body):
+    before = f"{FIELDS.format('zeros')}limit = 1.0\nsoil = Soil(1.0, np.ones(99_999), 1.0)" + kernel(body)
+    block = f"step.map(y)\nfor t in range(3):\n    v = {value}\n    {REPLACED[case][0]}\n    step.map(y)"
+    return program(scene, before, block)
+
+
+@pytest.mark.parametrize("case", REPLACED)
+def test_so_is_what_the_script_gives_its_field_later(scene, case):
+    error = scene.fail("--nodes", 2, with_replaced(scene, case, "np.random.rand()", "h += soil.rate"))
+    assert f"`soil.{REPLACED[case][1]}`, which step reads, differs" in error
+
+
+@both_ways
+@pytest.mark.parametrize("case", REPLACED)
+def test_that_may_be_another_at_each_step(scene, case, way):
+    script = with_replaced(scene, case, "t + 2.0", "soil.work[:1] = h + soil.rate\nh[:] = soil.work[0]")
+    assert (scene.run(*way.split(), script)["y"] == 22).all()
+
+
+@both_ways
+@pytest.mark.parametrize(
+    ("body", "each"),
+    [
+        ("", "soil.work = np.zeros(50)"),
+        ("", "soil.work = np.empty(50)"),
+        ("", "soil.work, soil.never = np.zeros(50), soil.work"),
+        ("global soil\nsoil = Soil(h[0], -h, 3.0)\n", ""),
+    ],
+)
+def test_its_work_space_may_be_replaced(scene, body, each, way):
+    before = f"{FIELDS.format('zeros')}limit = 1.0\nsoil = Soil(1.0, np.ones(1), 1.0)"
+    before += kernel(body + "soil.work[:1] = h + soil.rate + 0 * len(soil.never)\nh[:] = soil.work[0]")
+    block = f"for t in range(12):\n    step.map(y)\n    {each}"
+    assert (scene.run(*way.split(), program(scene, before, block))["y"] == 48).all()
 
 
 @both_ways
@@ -586,16 +636,20 @@ def test_what_no_task_reads_or_freezes_is_not_compared(scene, case):
     ).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a field's first array is watched")
-def test_known_issue_an_array_that_replaces_a_compiled_objects_field_is_not_compared(scene):
-    before = f"{FIELDS.format('zeros')}limit = 1.0\nsoil = Soil(1.0, np.ones(1), 1.0)" + kernel("h += soil.rate")
-    block = "step.map(y)\nfor _ in range(3):\n    soil.given = np.random.rand(1)\n    step.map(y)"
-    assert "`soil.given`" in scene.fail("--nodes", 2, program(scene, before, block))
+def with_frames(scene, body):
+    """The second node's tasks push the first frame out of its cache, so only the first node passes that twice."""
+    before = "@functools.lru_cache(2)\ndef frame(k): return np.full(1, k + 1.0)\nfirst = frame(0)"
+    before += kernel(f"{body}\nif h[0] > 50: h += frame(3) + frame(4)", parameters="h: ll.Update, pair")
+    block = "add.map(y, ll.each([0, 0, 0, 99, 99, 99]))\nfor t in range(4):\n    step.map(y, (first, frame(t % 2)))"
+    return program(scene, before, block)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="which parts are one object is in a call's hash")
 def test_known_issue_an_argument_whose_equal_parts_are_one_object_on_some_nodes_only(scene):
-    before = "@functools.lru_cache(2)\ndef frame(k): return np.full(1, k + 1.0)\nfirst = frame(0)"
-    before += kernel("h += pair[1] - pair[0]\nif h[0] > 50: h += frame(3) + frame(4)", parameters="h: ll.Update, pair")
-    block = "add.map(y, ll.each([0, 0, 0, 99, 99, 99]))\nfor t in range(4):\n    step.map(y, (first, frame(t % 2)))"
-    assert list(scene.run("--nodes", 2, program(scene, before, block))["y"]) == [2, 2, 2, 137, 137, 137]
+    script = with_frames(scene, "h += pair[1] - pair[0]")
+    assert list(scene.run("--nodes", 2, script)["y"]) == [2, 2, 2, 137, 137, 137]
+
+
+@pytest.mark.parametrize("body", ["pair[0][:] += 1\nh += pair[1]", "h += np.shares_memory(*pair)"])
+def test_such_an_argument_is_refused_where_a_kernel_can_tell(scene, body):
+    assert "different lists" in scene.fail("--nodes", 2, with_frames(scene, body))

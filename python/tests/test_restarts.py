@@ -181,8 +181,12 @@ def test_work_space_and_a_folder_from_a_cache_may_differ_after_a_stop(stopped, n
     assert (stopped.result(nodes) == 3).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the save keeps a digest that the killed node doubted")
-def test_known_issue_a_cached_work_array_that_a_killed_node_used_only_before_the_save(scene):
+@pytest.mark.parametrize(
+    "used",
+    ["h[0] % 2 == 0 or t < 30", "h[0] % 2 == 0 or t == 21", "True"],
+    ids=["only before the save", "by one task in mid-run", "and left alone after it"],
+)
+def test_a_cached_work_array_may_have_been_written_by_a_killed_node(scene, used):
     before = f"""
 import json, subprocess
 def saved():
@@ -191,7 +195,7 @@ n = 2
 @functools.cache
 def work(k): return np.zeros(k + 0 * n)
 """
-    body = "h += n\nw = work(1) if h[0] % 2 == 0 or t < 30 else np.zeros(1)\nw[:] = h % 2\nh += w * 0"
+    body = f"h += n\nw = work(1) if {used} else np.zeros(1)\nif t < 30:\n    w[:] = h % 2\nh += w * 0"
     before += kernel(body, parameters="h: ll.Update, t")
     before += kernel("if not os.path.exists('.killed'):\n    open('.killed', 'w')\n    os.kill(os.getpid(), 9)", "die")
     block = """
