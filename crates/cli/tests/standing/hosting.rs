@@ -13,16 +13,22 @@ fn until_running(cluster: &StandIn, run: u64, recoveries: u64) -> Status {
     })
 }
 
-#[test]
-fn children_end_with_a_crashed_agent_and_a_cancelled_run_and_block_no_folder() {
-    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
-    let mut cluster = StandIn::up(&scene, "--machines 3");
-    let family = Family::new(&scene, "model", &scene.braked(&list, 100));
+/// Runs a program that starts children. Also returns a machine that does not lead, and the process of its node.
+fn start_family<'a>(scene: &'a Scene, list: &List) -> (StandIn<'a>, Family, usize, u32) {
+    let cluster = StandIn::up(scene, "--machines 3");
+    let family = Family::new(scene, "model", &scene.braked(list, 100));
     cluster.json("ana", "submit --nodes 3 ./model");
     let before = until_running(&cluster, 1, 0);
     let machine = (cluster.leader() + 1) % 3;
     let node = before.nodes.iter().find(|node| node.machine.as_ref() == Some(&cluster.machines[machine].name)).unwrap();
-    let children = family.of(node.pid());
+    (cluster, family, machine, node.pid())
+}
+
+#[test]
+fn children_end_with_a_crashed_agent_and_a_cancelled_run_and_block_no_folder() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
+    let (mut cluster, family, machine, node) = start_family(&scene, &list);
+    let children = family.of(node);
     cluster.kill(&[machine]);
     family.wait_until_dead(&children);
     cluster.restart(machine);
@@ -41,17 +47,12 @@ fn children_end_with_a_crashed_agent_and_a_cancelled_run_and_block_no_folder() {
 #[test]
 fn children_whose_supervisor_and_agent_are_killed_together_end_when_that_agent_restarts() {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
-    let mut cluster = StandIn::up(&scene, "--machines 3");
-    let family = Family::new(&scene, "model", &scene.braked(&list, 100));
-    cluster.json("ana", "submit --nodes 3 ./model");
-    let before = until_running(&cluster, 1, 0);
-    let machine = (cluster.leader() + 1) % 3;
-    let node = before.nodes.iter().find(|node| node.machine.as_ref() == Some(&cluster.machines[machine].name)).unwrap();
+    let (mut cluster, family, machine, node) = start_family(&scene, &list);
     let parent = |pid: u32| -> u32 {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
         status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().parse().unwrap()
     };
-    let (children, supervisor) = (family.of(node.pid()), parent(node.pid()));
+    let (children, supervisor) = (family.of(node), parent(node));
     signal(parent(supervisor), libc::SIGSTOP);
     signal(supervisor, libc::SIGKILL);
     cluster.kill(&[machine]);
