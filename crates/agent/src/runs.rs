@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared, join_all};
@@ -82,6 +82,8 @@ struct Hosted {
     work: Work,
     /// Whether any node has come up.
     has_started: bool,
+    /// The processes that have yet to come up.
+    starting: HashSet<Instance>,
     processes: HashMap<NodeId, (Process, LatestReports)>,
     turns: Turns,
     workplace: Option<Workplace>,
@@ -171,6 +173,7 @@ impl Runs {
                 spec,
                 work,
                 has_started: false,
+                starting: HashSet::new(),
                 processes,
                 turns,
                 workplace: None,
@@ -209,9 +212,22 @@ impl Runs {
         let state = &mut *self.state.lock();
         let Some(hosted) = state.hosted.get_mut(&run) else { return };
         hosted.has_started |= matches!(event, Event::Report(_, Report::Up(_)));
+        let hands_back = hosted.work != Work::Repair && self.agent.config.size.cores == 0;
+        match &event {
+            Event::Spawned(process) if hands_back => {
+                hosted.starting.insert(process.instance);
+                // The other half is left for the copier, since the run may be stalled for these copies already.
+                let limit = hosted.spec.options.stall_timeout / 2;
+                self.hosting.spawn(Self::limit_start(Arc::downgrade(&self), run, process.instance, limit));
+            }
+            Event::Report(instance, Report::Up(_)) | Event::Exited { instance, .. } => {
+                hosted.starting.remove(instance);
+            }
+            _ => {}
+        }
         let can_not_start =
             !hosted.has_started && matches!(event, Event::Exited { .. } | Event::Report(_, Report::Broken(_)));
-        if can_not_start && hosted.work == Work::Program && self.agent.config.size.cores == 0 {
+        if can_not_start && hands_back && hosted.work == Work::Program {
             hosted.work = Work::StandIn;
             hosted.nodes.change_setup(self.prepare(
                 run,
@@ -230,6 +246,16 @@ impl Runs {
             self.hosting.spawn(self.clone().release_after(hold));
         }
         state.tell(run, events);
+    }
+
+    /// On a machine without cores, a program that hangs at its start counts as one that fails there.
+    async fn limit_start(runs: Weak<Self>, run: RunId, instance: Instance, limit: Duration) {
+        sleep(limit).await;
+        let Some(runs) = runs.upgrade() else { return };
+        if runs.state.lock().hosted.get(&run).is_some_and(|hosted| hosted.starting.contains(&instance)) {
+            let why = format!("it has not started in {} s, on a machine without cores", limit.as_secs_f64());
+            runs.note(run, Event::Report(instance, Report::Broken(why)));
+        }
     }
 
     async fn release_output(self: Arc<Self>, run: RunId) {

@@ -206,15 +206,15 @@ fn a_number_that_a_machine_has_seen_is_not_given_out_again_and_no_run_takes_anot
     cluster.ask("ana", "wait 4 --out out").right(&list);
 }
 
-/// Leaves a cancelled run's save only on two machines without cores, on which its program exits.
-fn stranded<'a>(scene: &'a Scene, list: &List, options: &str) -> StandIn<'a> {
+/// Leaves a cancelled run's save only on two machines without cores, on which its program first runs `trouble`.
+fn stranded<'a>(scene: &'a Scene, list: &List, trouble: &str, options: &str) -> StandIn<'a> {
     let mut cluster = StandIn::founding(scene, 4, "");
     for machine in 0..4 {
         cluster.machines[machine].command.push(format!("--cores={}", if machine < 2 { 2 } else { 0 }));
         cluster.restart(machine);
     }
     wait_for("all machines", || (cluster.count_machines("up") == 4).then_some(()));
-    scene.model("model", list, 100, "case $PWD in */cluster/m[23]/*) exit 1;; esac");
+    scene.model("model", list, 100, &format!("case $PWD in */cluster/m[23]/*) {trouble};; esac"));
     cluster.json("ana", &format!("submit --nodes 2 --save-every 0.2 {options} ./model"));
     until(&cluster, 1, |now| now.tasks_saved >= 100 && now.short_of_copies == 0);
     cluster.ask("ana", "cancel 1").says(0, &[]);
@@ -230,20 +230,29 @@ fn stranded<'a>(scene: &'a Scene, list: &List, options: &str) -> StandIn<'a> {
     cluster
 }
 
-#[test]
-fn a_save_that_is_only_on_machines_that_can_not_start_its_program_is_resumed() {
+fn resume_stranded(trouble: &str, options: &str) {
     for nodes in 1..=3 {
         let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
-        let cluster = stranded(&scene, &list, "--stall-timeout 60");
+        let cluster = stranded(&scene, &list, trouble, options);
         let ended = cluster.ask("ana", &format!("resume 1 --nodes {nodes} --out out")).right(&list);
         assert!(ended.count("tasks_executed") <= list.tasks() - 100, "{}", ended.report);
     }
 }
 
 #[test]
+fn a_save_that_is_only_on_machines_that_can_not_start_its_program_is_resumed() {
+    resume_stranded("exit 1", "--stall-timeout 60");
+}
+
+#[test]
+fn a_save_that_is_only_on_machines_where_its_program_hangs_is_resumed() {
+    resume_stranded("sleep 100000", "--stall-timeout 20");
+}
+
+#[test]
 fn tiles_that_are_missing_on_machines_that_can_not_start_the_program_are_named() {
     let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
-    let cluster = stranded(&scene, &list, "--stall-timeout 10");
+    let cluster = stranded(&scene, &list, "exit 1", "--stall-timeout 10");
     until_safe(&cluster, 4);
     let files = walkdir::WalkDir::new(scene.path("cluster")).into_iter().flatten();
     files.filter(|file| file.file_name() == "1.tiles").for_each(|file| fs::remove_file(file.path()).unwrap());
