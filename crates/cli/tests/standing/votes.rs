@@ -1,11 +1,13 @@
 //! No change of standing or of voters leaves the registry without the machines that it needs.
 
+use std::time::{Duration, Instant};
+
 use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, Standing};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
 
-use crate::resume::start;
+use crate::resume::{start, until};
 use crate::stand_in::StandIn;
 use crate::support::{List, Node, Scene, signal, wait_for};
 
@@ -75,19 +77,44 @@ fn with_most_voters_silent_a_run_computes_on_and_is_completed_only_when_they_are
     cluster.ask("ana", "wait 1 --out out").right(&list);
 }
 
+/// Starts a run with an input, and returns once it has unsaved work.
+fn start_unsaved(scene: &Scene, cluster: &StandIn, nodes: usize) -> List {
+    let list = List::ring(5, 4096, 100);
+    scene.model("model", &list, 20, "");
+    std::fs::write(scene.path("rain"), "12 mm").unwrap();
+    cluster.json("ana", &format!("submit --nodes {nodes} --balance never --save-every 1000 --input rain ./model"));
+    let run = || cluster.json("ana", "ps 1 --json");
+    wait_for("some work", || (run()["tasks_done"].as_u64() > Some(0)).then_some(()));
+    list
+}
+
 #[test]
 fn a_drain_of_the_leader_restarts_only_its_own_node() {
     let scene = Scene::new();
     let cluster = StandIn::founded(&scene, 5, "--cores 1");
-    let list = List::ring(5, 4096, 100);
-    scene.model("model", &list, 20, "");
-    std::fs::write(scene.path("rain"), "12 mm").unwrap();
-    cluster.json("ana", "submit --nodes 5 --balance never --save-every 1000 --input rain ./model");
-    let run = || cluster.json("ana", "ps 1 --json");
-    wait_for("some work", || (run()["tasks_done"].as_u64() > Some(0)).then_some(()));
+    let list = start_unsaved(&scene, &cluster, 5);
     cluster.ask("admin", &format!("cluster drain m{}", cluster.leader())).says(0, &["is empty"]);
     std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
     cluster.ask("ana", "wait 1 --out out").right(&list);
     let log = cluster.ask("ana", "logs 1").output;
     assert!(log.contains("restarting 1 of the nodes") && !log.contains("all nodes"), "{log}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_election_after_a_move_restarts_no_other_node_while_a_machine_is_down() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 5, "--cores 1");
+    cluster.kill(&[(cluster.leader() + 1) % 5]);
+    wait_for("the loss", || (cluster.count_machines("up") == 4).then_some(()));
+    start_unsaved(&scene, &cluster, 3);
+    cluster.ask("ana", "move 1 0").says(0, &[]);
+    until(&cluster, 1, |now| now.state == "running" && now.recoveries > 0);
+    cluster.ask("admin", &format!("cluster drain m{}", cluster.leader())).says(0, &["is empty"]);
+    // The new leader gives the missing machine 10 s.
+    let long_after = Instant::now() + Duration::from_secs(120);
+    wait_for("its verdict", || {
+        assert!(!cluster.ask("ana", "logs 1").output.contains("record may be out of date"), "known issue");
+        (Instant::now() > long_after).then_some(())
+    });
 }
