@@ -182,6 +182,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Copies counted without proof, and machines left with the last ones](bug-copies-counted-without-proof.md)
 - [A run kept the number of machines that the cluster had at its start](bug-copies-fixed-at-launch.md)
 - [A copy on a machine without cores blocked every resume](bug-copy-on-a-machine-without-python.md)
+- [A program that hung on a machine without cores stalled a resume](bug-program-hung-on-a-machine-without-cores.md)
 - [Correct Python scripts were refused](bug-correct-scripts-were-refused.md)
 - [A new leader counted no copy as missing](bug-count-after-a-new-leader.md)
 - [A kernel that overflowed its stack was not named](bug-crashed-kernel-is-not-named.md)
@@ -286,6 +287,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
 - [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
 - [Results were lost with the voters' disks](bug-results-were-lost-with-the-voters.md)
+- [A sole voter waits for a machine that has left](bug-sole-voter-waits-for-a-machine-that-left.md)
 - [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
 - [A resume missed a variable that was read through `environ`](bug-resume-missed-a-variable-in-environ.md)
 - [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)

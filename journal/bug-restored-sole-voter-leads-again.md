@@ -7,19 +7,21 @@
 **The first fix.** They were hints: asked, but not waited for. So were the voters that they know of, since an agent that has never voted has no log to show. The test is
 `a_sole_voter_from_before_the_vote_moved_follows_the_real_leader`.
 
-**The second fix.** A sole voter that was put back while no other agent answered still led. Now it waits for all of `--join` whose names resolve, as any voter does whom no other can vouch for.
+**The second fix.** A sole voter that was put back while no other agent answered still led. Now it waits for all of `--join`, as any voter does whom no other can vouch for.
 `a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins` failed before.
 
 **Cost.** After a reboot of the voter, a dead machine in `--join` means a wait for `--trust-disk`. A restart of the agent alone waits for nobody.
-It also waits for a machine that has left cleanly, at every reboot, which it did not before the second fix. The manual and the log now say to take that machine out of `--join`.
-`known_issue_a_sole_voter_waits_for_no_machine_that_has_left` shows the wait. We have not tried to remove it.
+It also waits for [a machine that has left](bug-sole-voter-waits-for-a-machine-that-left.md).
 
-**What stays.** It still leads if `--join` is empty, or if all of those answer and every machine with a later log is silent. To wait for the voters that they have only heard of would hang a voter whose own
-address has changed, and would still miss a move that they never heard of. In that last case its disk and all answers are those of an ordinary reboot, so no rule can tell.
+**The third fix.** A model testing the operator's tools found that it still led if the names in `--join` didn't resolve at its start, as when DNS is not up yet after a power cut. A confirmed run and a revocation
+were gone, and two leaders stayed once the others were back. The agent resolved each name once, and dropped one that failed. Now such a name counts as a silent seed, and is looked up again. Refusing to start would have stopped
+every sole voter with one outdated name, even after a mere restart of its agent. The tests are `a_restored_sole_voter_waits_for_names_that_dont_resolve` and `a_sole_voter_in_doubt_leads_once_the_names_of_its_join_resolve`.
 
-**A gap that is open.** A model testing the operator's tools found that it also leads if the names in `--join` don't resolve at its start, as when DNS is not up yet after a power cut. A confirmed run and a revocation
-were gone, and two leaders stayed once the others were back. The agent resolves each name once, and drops one that fails. Addresses in `--join` avoid this.
-`known_issue_a_restored_sole_voter_waits_for_names_that_dont_resolve` shows it.
+**The fourth fix.** Reading that code showed the same mistake twice more. The agents of `--join` were asked for their voters only once, so one that came up later was never asked. And a voter that they named was not waited for.
+Now each member's answer names the voters that its machine last heard of, and those count as seeds. We had feared that this would hang a voter whose own address has changed, but a member's stored address is
+already excused once that member answers. The test is `a_restored_sole_voter_waits_for_a_voter_that_an_agent_of_its_join_has_heard_of`.
 
-No fix was tried. Refusing to start would stop every sole voter with one outdated name, even after a mere restart of its agent. The right fix counts such a name as a silent seed and resolves it again, but the
-registry's seeds are addresses that are fixed when it opens.
+**Their cost.** After a reboot, an outdated name in `--join` means a wait. So does an agent that has been off since the vote was on a machine that is now gone. The log names what is missing, and `--trust-disk` ends either wait.
+A member's answer has one more field, within this release's wire version.
+
+**What stays.** It still leads if `--join` is empty, or if all of those answer and none has heard that the vote moved. Its disk and all answers are then those of an ordinary reboot, so no rule can tell.

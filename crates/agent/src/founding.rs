@@ -80,7 +80,7 @@ async fn objection(agent: &Agent, other: SocketAddr, must_answer: bool) -> Optio
 
 /// The voters that another agent knows of. The agent is asked, and not only its member of the registry, which is empty
 /// on a machine that has never voted.
-pub async fn known_to(agent: &Agent, other: SocketAddr) -> io::Result<Vec<SocketAddr>> {
+async fn known_to(agent: &Agent, other: SocketAddr) -> io::Result<Vec<SocketAddr>> {
     let ask = async {
         agent.dialer.dial(other, Service::Client).await?.call(&Request::Leader, REPLY_BYTES, ANSWER_LIMIT).await
     };

@@ -14,6 +14,7 @@ mod revoked;
 mod room;
 mod runs;
 mod scrub;
+mod seeds;
 mod thin;
 mod turns;
 mod uplink;
@@ -27,8 +28,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
-use ledgerline_api::client::{Client, resolve};
+use futures_util::FutureExt;
+use ledgerline_api::client::Client;
 use ledgerline_api::options::{Size, random};
 use ledgerline_api::{REQUEST_BYTES, Reply, Request};
 use ledgerline_blobs::Store;
@@ -262,36 +263,26 @@ impl Agent {
     async fn be_member(&self) -> io::Result<std::convert::Infallible> {
         let Profile { ref name, address, .. } = self.profile;
         let dir = self.config.dir.join(folder::REGISTRY);
-        // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
         let founding = self.config.found && self.memory.borrow().cluster.is_none();
-        // A member whose disk may be old waits for all seeds. A sole voter's stored address is left out: it is this
-        // machine's own, and may have changed.
-        let mut hints = self.memory.borrow().voters.clone();
-        let mut seeds = if hints.len() > 1 { hints.clone() } else { Vec::new() };
-        let mut joined = Vec::new();
-        for seed in &self.config.join {
-            match resolve(seed).await {
-                Ok(found) if found.contains(&address) => {}
-                Ok(found) => joined.extend(found.iter().min_by_key(|seed| seed.is_ipv4() != address.is_ipv4())),
-                Err(error) if founding => return Err(error),
-                Err(error) => log(error),
+        let hints = self.memory.borrow().voters.clone();
+        let (seeds, errors) = seeds::look_up(self, &hints).await;
+        for error in errors {
+            // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
+            if founding {
+                return Err(error);
             }
+            log(error);
         }
-        if !founding && self.config.policy.voters == 1 {
-            // A sole voter's disk may be from before the vote moved to another machine.
-            let known = join_all(joined.iter().map(|&other| founding::known_to(self, other))).await;
-            hints.extend(known.into_iter().flatten().flatten());
-        }
-        seeds.extend(joined);
-        seeds.retain(|&seed| seed != address);
+        let (addresses, (found_seeds, seeds)) = (seeds.addresses.clone(), watch::channel(seeds));
         let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.config.trust_disk);
         let dialer = self.dialer.clone();
         let config =
-            ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds: seeds.clone(), hints };
+            ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds, hints: hints.clone() };
         let group = Group::open(config).await?;
         self.group.send_replace(Some(group.clone()));
-        let found = async { if founding { founding::found(self, &group, &seeds).await } else { Ok(()) } };
-        tokio::try_join!(found, self.lead_when_elected(&group)).map(|((), never)| never)
+        let found = async { if founding { founding::found(self, &group, &addresses).await } else { Ok(()) } };
+        let follow = seeds::follow(self, &group, &hints, found_seeds).map(Ok);
+        tokio::try_join!(found, follow, self.lead_when_elected(&group)).map(|((), (), never)| never)
     }
 
     async fn lead_when_elected(&self, group: &Group<Registry>) -> io::Result<std::convert::Infallible> {

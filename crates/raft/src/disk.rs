@@ -49,6 +49,8 @@ pub(crate) struct Summary {
     pub bytes: u64,
     /// Where it has found members that are not at their stored addresses.
     pub moved: Vec<SocketAddr>,
+    /// Its [hints](crate::Config::hints), which are all that a machine that has never voted can tell.
+    pub hints: Vec<SocketAddr>,
 }
 
 pub(crate) fn random_id() -> io::Result<RaftId> {
@@ -153,6 +155,7 @@ impl Disk {
             membership: log.membership(),
             bytes: log.bytes(),
             moved: Vec::new(),
+            hints: Vec::new(),
         }
     }
 

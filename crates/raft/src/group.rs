@@ -16,7 +16,7 @@ use crate::disk::{Disk, random_id};
 use crate::encoding::{decode, encode};
 use crate::member::{Local, stopped};
 use crate::recovery::RETRY;
-use crate::{Config, Encoded, Error, Machine, Member, Status};
+use crate::{Config, Encoded, Error, Machine, Member, Seeds, Status};
 
 /// One member's view of a replicated [`Machine`]. Clones share it, and it stops when the last is dropped.
 pub struct Group<M: Machine> {
@@ -51,11 +51,13 @@ impl<M: Machine> Group<M> {
     pub async fn found(&self) -> io::Result<()> {
         let local = &self.local;
         while local.disk.group().is_none() {
-            let answers = join_all(local.config.seeds.iter().map(|&seed| local.network.ask(seed))).await;
+            let Seeds { addresses, unresolved } = local.config.seeds.borrow().clone();
+            let others = addresses.into_iter().filter(|&seed| seed != local.config.address);
+            let answers = join_all(others.map(|seed| local.network.ask(seed))).await;
             if answers.iter().flatten().any(|answer| answer.group.is_some()) {
                 break;
             }
-            if answers.iter().any(Option::is_none) {
+            if answers.iter().any(Option::is_none) || !unresolved.is_empty() {
                 tokio::time::sleep(RETRY).await;
             } else if local.disk.join(random_id()?) {
                 local.found().await?;
@@ -104,9 +106,9 @@ impl<M: Machine> Group<M> {
         self.local.network.contacts.lock().iter().copied().collect()
     }
 
-    /// Adds to the [hints](Config::hints).
-    pub fn hint(&self, agents: &[SocketAddr]) {
-        self.local.network.contacts.lock().extend(agents);
+    /// Renews the [hints](Config::hints). The earlier ones stay among the [contacts](Group::contacts).
+    pub fn hint(&self, voters: &[SocketAddr]) {
+        self.local.network.hint(voters);
     }
 
     /// Makes this member one of the [contacts](Group::contacts) of the one at `address`, if there is one.

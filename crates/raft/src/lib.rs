@@ -24,6 +24,7 @@ use std::path::PathBuf;
 use ledgerline_wire::link::Dialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 pub use disk::replay;
 pub use file::owner;
@@ -74,9 +75,18 @@ pub struct Config {
     /// A dialer with a machine's credentials.
     pub dialer: Dialer,
     /// Other agents, which may know the group better than this disk does. If no voter can vouch for it, all must answer.
-    pub seeds: Vec<SocketAddr>,
-    /// Agents that are asked like the seeds, but never waited for.
+    pub seeds: watch::Receiver<Seeds>,
+    /// The voters as this machine last heard of them. It asks them, and names them to members that ask.
     pub hints: Vec<SocketAddr>,
+}
+
+/// The agents that a member was given, as far as they have been found.
+#[derive(Clone, Debug, Default)]
+pub struct Seeds {
+    /// Where they are.
+    pub addresses: Vec<SocketAddr>,
+    /// The names that have no address yet. Each counts as a seed that is silent.
+    pub unresolved: Vec<String>,
 }
 
 /// What one member knows of its group.

@@ -61,11 +61,10 @@ fn settings() -> openraft::Config {
 }
 
 impl<M: Machine> Local<M> {
-    pub fn new(mut config: Config, disk: Disk) -> Self {
-        config.seeds.retain(|&seed| seed != config.address);
+    pub fn new(config: Config, disk: Disk) -> Self {
         let own = Member { id: config.id, address: config.address };
         let network = Network::new(own, config.dialer.clone(), disk.clone());
-        network.contacts.lock().extend(&config.hints);
+        network.hint(&config.hints);
         Self {
             network,
             running: watch::Sender::new(None),

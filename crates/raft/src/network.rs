@@ -66,6 +66,8 @@ pub(crate) struct Network {
     refusals: Arc<Mutex<HashMap<RaftId, Refusal>>>,
     /// The members that have called, and the hints. An old disk may know of none of them.
     pub contacts: Arc<Mutex<BTreeSet<SocketAddr>>>,
+    /// The latest hints.
+    hints: Arc<Mutex<Vec<SocketAddr>>>,
     /// Where members have answered that were not at their stored addresses, which only a leader can change.
     moved: Arc<Mutex<BTreeMap<Member, SocketAddr>>>,
     /// Signalled when the disk's group calls.
@@ -76,13 +78,18 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(own: Member, dialer: Dialer, disk: Disk) -> Self {
-        let (idle, refusals, contacts, moved, called, called_by_former_id) = Default::default();
-        Self { own, dialer, disk, idle, refusals, contacts, moved, called, called_by_former_id }
+        let (idle, refusals, contacts, hints, moved, called, called_by_former_id) = Default::default();
+        Self { own, dialer, disk, idle, refusals, contacts, hints, moved, called, called_by_former_id }
     }
 
     pub fn called_by(&self, caller: Member) {
         self.contacts.lock().insert(caller.address);
         self.moved.lock().remove(&caller);
+    }
+
+    pub fn hint(&self, voters: &[SocketAddr]) {
+        self.contacts.lock().extend(voters);
+        *self.hints.lock() = voters.into();
     }
 
     /// Takes note of where a member has answered.
@@ -93,7 +100,7 @@ impl Network {
     /// What this member tells those that ask.
     pub fn summary(&self) -> Summary {
         let moved = self.moved.lock().iter().filter(|&(member, &at)| at != member.address).map(|(_, &at)| at).collect();
-        Summary { moved, ..self.disk.summary() }
+        Summary { moved, hints: self.hints.lock().clone(), ..self.disk.summary() }
     }
 
     pub fn address_of(&self, member: &Member) -> SocketAddr {

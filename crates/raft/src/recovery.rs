@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::network::Network;
-use crate::{Config, Member, Membership, RaftId, Status, Vote, file, say};
+use crate::{Config, Member, Membership, RaftId, Seeds, Status, Vote, file, say};
 
 /// How long members wait for a silent voter before they go on without it. Its elections and leases end far sooner.
 const GRACE: Duration = Duration::from_secs(10);
@@ -33,8 +33,8 @@ pub(crate) struct Answers {
     heard: BTreeMap<u64, (SocketAddr, Summary)>,
     /// The newest that any of them holds.
     membership: Membership,
-    /// The members and seeds that did not answer.
-    silent: Vec<SocketAddr>,
+    /// The members, the seeds, and the voters that others have heard of, that did not answer.
+    silent: Vec<String>,
 }
 
 /// What a member with an unproven disk does.
@@ -86,10 +86,10 @@ impl Recovery<'_> {
                     true => "then start agents of their names on empty folders, on any machines",
                 };
                 say(format_args!(
-                    "the registry waits for the agents at {:?}. Only they can show that no disk is damaged or was put \
+                    "the registry waits for the agents at [{}]. Only they can show that no disk is damaged or was put \
                      back from an older image. Bring them back. Take any that has left the cluster out of --join, and \
                      restart this agent. If others are gone for good {remedy}",
-                    answers.silent
+                    answers.silent.join(", ")
                 ));
             }
             sleep(RETRY).await;
@@ -168,9 +168,11 @@ impl Recovery<'_> {
         self.disk.restore(id, log).await.map(|()| true)
     }
 
-    /// Asks the seeds, the contacts, the members of the newest membership that any answer shows, and those that have moved.
+    /// Asks the seeds, the contacts, the members of the newest membership that any answer shows, those that have moved, and
+    /// the voters that any answer hints at.
     async fn ask(&self) -> Answers {
         let own = self.disk.summary();
+        let Seeds { addresses: seeds, unresolved } = self.config.seeds.borrow().clone();
         let mut heard = BTreeMap::from([(own.machine, (self.config.address, own.clone()))]);
         let mut asked = BTreeSet::from([self.config.address]);
         let mut answered = BTreeSet::from([Member { id: own.machine, address: self.config.address }]);
@@ -178,7 +180,8 @@ impl Recovery<'_> {
             let memberships = heard.values().filter_map(|(_, answer)| answer.membership.as_ref());
             let membership = memberships.max_by_key(|membership| *membership.log_id()).cloned().unwrap_or_default();
             let unheard = membership.nodes().filter(|(_, member)| !heard.contains_key(&member.id));
-            let needed: BTreeSet<_> = unheard.map(|(_, it)| it.address).chain(self.config.seeds.clone()).collect();
+            let mut needed: BTreeSet<_> = unheard.map(|(_, it)| it.address).collect();
+            needed.extend(seeds.iter().chain(heard.values().flat_map(|(_, answer)| &answer.hints)));
             let mut others = self.network.contacts.lock().clone();
             others.extend(heard.values().flat_map(|(_, answer)| &answer.moved));
             let next = &(&needed | &others) - &asked;
@@ -192,7 +195,8 @@ impl Recovery<'_> {
                         silent.remove(&member.address);
                     }
                 }
-                return Answers { own, heard, membership, silent: Vec::from_iter(silent) };
+                let silent = silent.iter().map(SocketAddr::to_string).chain(unresolved).collect();
+                return Answers { own, heard, membership, silent };
             }
             for (&address, answer) in next.iter().zip(join_all(next.iter().map(|&it| self.network.ask(it))).await) {
                 if let Some(answer) = answer.filter(|it| it.group.is_none_or(|group| Some(group) == own.group)) {
@@ -295,7 +299,7 @@ mod tests {
         let heard: BTreeMap<_, _> = (0..).zip(letters.chars()).filter_map(summary).collect();
         let voters = 0..letters.trim_end_matches('?').len() as u64;
         let nodes: BTreeMap<_, _> = voters.map(|id| (id, Member { id, address })).collect();
-        let silent = vec![address; letters.matches(['-', '?']).count()];
+        let silent = vec![address.to_string(); letters.matches(['-', '?']).count()];
         Answers { own: heard[&0].1.clone(), heard, membership: Membership::new(None, nodes.into()), silent }
     }
 

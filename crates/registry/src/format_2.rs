@@ -184,7 +184,7 @@ mod tests {
             bookmarks: dir.path().into(),
             trust_disk: false,
             dialer: Dialer::new(&credentials).unwrap(),
-            seeds: Vec::new(),
+            seeds: tokio::sync::watch::channel(Default::default()).1,
         };
         Group::<crate::Registry>::open(config).await.unwrap();
     }

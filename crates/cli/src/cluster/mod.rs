@@ -68,8 +68,10 @@ pub fn run(command: Command) -> Result<()> {
             }
             Command::Drain(target) => stand(target, Standing::Draining, "is empty, and takes no work").await,
             Command::Undrain(target) => stand(target, Standing::Active, "takes work again").await,
-            Command::Leave(target) => stand(target, Standing::Leaving, "has left the cluster").await,
             Command::Salvage(args) => tokio::task::block_in_place(|| salvage::run(args)),
+            Command::Leave(target) => {
+                stand(target, Standing::Leaving, "has left the cluster. Take it out of every agent's --join").await
+            }
         }
     })
 }

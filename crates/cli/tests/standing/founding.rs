@@ -2,8 +2,8 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::process::Command;
 
+use crate::own_folder::{copy, put_back};
 use crate::stand_in::StandIn;
 use crate::support::{Scene, is_alive, signal, wait_for};
 
@@ -71,18 +71,37 @@ fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
 
 /// Only the first machine's agent is left to start, on a disk from before its vote moved and ben was revoked.
 fn former_sole_voter_put_back(scene: &Scene) -> StandIn<'_> {
-    let mut cluster = StandIn::founded(scene, 3, "--voters 1");
-    let (dir, image) = (cluster.machines[0].dir.clone(), scene.path("image"));
-    cluster.kill(&[0]);
-    assert!(Command::new("cp").arg("-a").args([&dir, &image]).status().unwrap().success());
-    cluster.restart(0);
-    wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
-    cluster.ask("admin", "cluster drain m0").says(0, &[]);
-    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
-    cluster.kill(&[1, 2]);
-    wipe(&cluster, &[0]);
-    fs::rename(image, dir).unwrap();
+    let cluster = vote_moved_since_an_image(scene);
+    revoke_and_put_back(scene, &cluster, &[0, 1, 2]);
     cluster
+}
+
+fn vote_moved_since_an_image(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founded(scene, 3, "--voters 1");
+    take_image(scene, &cluster);
+    cluster.restart(0);
+    cluster.until_whole(1);
+    cluster.ask("admin", "cluster drain m0").says(0, &[]);
+    cluster
+}
+
+/// Stops the first machine's agent, and copies its folder.
+fn take_image(scene: &Scene, cluster: &StandIn) {
+    cluster.kill(&[0]);
+    copy(scene, "cluster/m0", "image");
+}
+
+fn revoke_and_put_back(scene: &Scene, cluster: &StandIn, running: &[usize]) {
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    cluster.kill(running);
+    put_back(scene, "image", "cluster/m0");
+}
+
+/// Starts the agents that the old image waits for.
+fn rejoins_with_nothing_lost(cluster: &mut StandIn, others: &[usize]) {
+    others.iter().for_each(|&machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
 }
 
 /// Whether the registry says that it waits, instead of answering ben.
@@ -107,32 +126,98 @@ fn a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins() {
     let mut cluster = former_sole_voter_put_back(&scene);
     cluster.restart(0);
     assert!(waits(&mut cluster), "the old image leads");
-    (1..3).for_each(|machine| cluster.restart(machine));
-    wait_for("all machines", || (cluster.count_machines("up") == 3).then_some(()));
-    assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
+    rejoins_with_nothing_lost(&mut cluster, &[1, 2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_restored_sole_voter_waits_for_names_that_dont_resolve() {
+fn a_restored_sole_voter_waits_for_a_voter_that_an_agent_of_its_join_has_heard_of() {
+    let scene = Scene::new();
+    let mut cluster = vote_moved_since_an_image(&scene);
+    let voter = cluster.leader();
+    let witness = 3 - voter;
+    let memory = cluster.machines[witness].dir.join("cluster");
+    let voters = || ledgerline_host::disk::load::<(Option<u64>, Vec<SocketAddr>)>(&memory).unwrap().unwrap().1;
+    wait_for("the voter to be remembered", || (voters() == [cluster.machines[voter].address]).then_some(()));
+    revoke_and_put_back(&scene, &cluster, &[0, 1, 2]);
+    let join = cluster.machines[witness].address.to_string();
+    set_join(&mut cluster, 0, &join);
+    [0, witness].into_iter().for_each(|machine| cluster.restart(machine));
+    assert!(waits(&mut cluster), "the old image leads");
+    rejoins_with_nothing_lost(&mut cluster, &[voter]);
+}
+
+#[test]
+fn a_restored_sole_voter_waits_for_names_that_dont_resolve() {
     let scene = Scene::new();
     let mut cluster = former_sole_voter_put_back(&scene);
     // A name with an empty label fails without a question to any name server.
     set_join(&mut cluster, 0, "m1..test:7411,m2..test:7411");
     cluster.restart(0);
-    assert!(waits(&mut cluster), "known issue: the old image leads");
+    assert!(waits(&mut cluster), "the old image leads");
+    cluster.until_said(0, "waits for the agents at [m1..test:7411, m2..test:7411]");
+    rejoins_with_nothing_lost(&mut cluster, &[1, 2]);
 }
 
-/// The third machine has left. A copy of the voter's folder is in doubt, as the folder itself is after a reboot.
-fn sole_voter_in_doubt_after_a_leave(scene: &Scene) -> StandIn<'_> {
-    let mut cluster = StandIn::founded(scene, 3, "--voters 1");
-    cluster.ask("admin", "cluster leave m2").says(0, &[]);
-    wait_for("its agent to stop", || (!is_alive(cluster.machines[2].pid)).then_some(()));
-    let (dir, image) = (cluster.machines[0].dir.clone(), scene.path("image"));
+#[test]
+fn a_sole_voter_in_doubt_leads_once_the_names_of_its_join_resolve() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
+    take_image(&scene, &cluster);
+    put_back(&scene, "image", "cluster/m0");
+    let join = format!("m1..test:{}", cluster.machines[1].address.port());
+    set_join(&mut cluster, 0, &join);
+    fs::write(scene.path("hosts"), "").unwrap();
+    let own_hosts =
+        ["unshare", "--map-root-user", "--mount", "sh", "-c", r#"mount --bind hosts /etc/hosts && exec "$@""#, "sh"];
+    cluster.machines[0].command.splice(..0, own_hosts.map(String::from));
+    cluster.restart(0);
+    assert!(waits(&mut cluster), "it leads unasked");
+    fs::write(scene.path("hosts"), "127.0.0.1 m1..test\n").unwrap();
+    cluster.until_whole(1);
+}
+
+#[test]
+fn a_sole_voter_whose_agent_merely_restarts_waits_for_no_name() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
     cluster.kill(&[0]);
-    assert!(Command::new("cp").arg("-a").args([&dir, &image]).status().unwrap().success());
-    fs::remove_dir_all(&dir).unwrap();
-    fs::rename(image, dir).unwrap();
+    set_join(&mut cluster, 0, "m1..test:7411");
+    cluster.restart(0);
+    cluster.until_whole(1);
+}
+
+/// The last machine has left, and the first is stopped for an image.
+fn imaged_after_a_leave(scene: &Scene, machines: usize) -> StandIn<'_> {
+    let cluster = StandIn::founded(scene, machines, "--voters 1");
+    let last = &cluster.machines[machines - 1];
+    cluster.ask("admin", &format!("cluster leave {}", last.name)).says(0, &["out of every agent's --join"]);
+    wait_for("its agent to stop", || (!is_alive(last.pid)).then_some(()));
+    take_image(scene, &cluster);
+    cluster
+}
+
+/// The old image and the second machine are just as they would be after a reboot.
+#[test]
+fn a_restored_sole_voter_waits_for_a_machine_that_had_left_and_has_since_taken_its_vote() {
+    let scene = Scene::new();
+    let mut cluster = imaged_after_a_leave(&scene, 4);
+    cluster.kill(&[1]);
+    [0, 3].into_iter().for_each(|machine| cluster.restart(machine));
+    wait_for("the others", || (cluster.count_machines("up") == 3).then_some(()));
+    cluster.ask("admin", "cluster drain m0").says(0, &[]);
+    assert_eq!(cluster.leader(), 3);
+    revoke_and_put_back(&scene, &cluster, &[0, 2, 3]);
+    let join = format!("{},{}", cluster.machines[1].address, cluster.machines[3].address);
+    set_join(&mut cluster, 0, &join);
+    (0..2).for_each(|machine| cluster.restart(machine));
+    assert!(waits(&mut cluster), "the old image leads");
+    rejoins_with_nothing_lost(&mut cluster, &[2, 3]);
+}
+
+/// A copy of the voter's folder is in doubt, as the folder itself is after a reboot.
+fn sole_voter_in_doubt_after_a_leave(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = imaged_after_a_leave(scene, 3);
+    put_back(scene, "image", "cluster/m0");
     cluster.restart(0);
     cluster
 }

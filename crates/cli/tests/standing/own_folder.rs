@@ -18,11 +18,11 @@ fn refusal(scene: &Scene, cluster: &StandIn, options: &str, words: &[&str]) {
     agent.wait().says(1, words);
 }
 
-fn copy(scene: &Scene, from: &str, to: &str) {
+pub fn copy(scene: &Scene, from: &str, to: &str) {
     assert!(Command::new("cp").arg("-a").args([from, to].map(|it| scene.path(it))).status().unwrap().success());
 }
 
-fn put_back(scene: &Scene, backup: &str, dir: &str) {
+pub fn put_back(scene: &Scene, backup: &str, dir: &str) {
     fs::remove_dir_all(scene.path(dir)).and_then(|()| fs::rename(scene.path(backup), scene.path(dir))).unwrap();
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use ledgerline_raft::{Config, Group, Machine, Member};
+use ledgerline_raft::{Config, Group, Machine, Member, Seeds};
 use ledgerline_wire::credentials::{Credentials, Role};
 use ledgerline_wire::frame::HEADER_BYTES;
 use ledgerline_wire::link::{self, Dialer, Link, Service};
@@ -155,6 +155,7 @@ impl Cluster {
 
     pub async fn start_with(&self, id: usize, seeds: &[usize], trust_disk: bool) {
         fs::create_dir_all(self.bookmarks(id)).unwrap();
+        let addresses = seeds.iter().map(|&seed| self.hosts[seed].address).collect();
         let config = Config {
             id: id as u64,
             address: self.hosts[id].address,
@@ -162,7 +163,7 @@ impl Cluster {
             bookmarks: self.bookmarks(id),
             trust_disk,
             dialer: Dialer::new(&self.credentials).unwrap(),
-            seeds: seeds.iter().map(|&seed| self.hosts[seed].address).collect(),
+            seeds: watch::channel(Seeds { addresses, unresolved: Vec::new() }).1,
             hints: Vec::new(),
         };
         let group = self.runtime(id).spawn(Group::open(config)).await.unwrap().unwrap();
