@@ -26,6 +26,8 @@ pub(crate) enum Doubt {
     Mentioned(String),
     /// The description, which has a factor or a logarithm, or names another unit than the file's.
     Described(String),
+    /// An item of metadata that tells of a scale or an offset, where the band has neither.
+    Packed(String),
 }
 
 impl Display for Doubt {
@@ -36,6 +38,11 @@ impl Display for Doubt {
             }
             Doubt::Disagree([a, b]) => write!(out, "its file has both the unit `{a:.40}` and `{b:.40}`"),
             Doubt::Mentioned(text) => write!(out, "its file has no unit, and its band is described as `{text:.60}`"),
+            Doubt::Packed(item) => write!(
+                out,
+                "its metadata has `{item:.60}`, and its band has no scale or offset. If the values are still packed, set \
+                 those with `gdal_translate -a_scale S -a_offset O`. If not, state their unit"
+            ),
             Doubt::Described(text) => write!(
                 out,
                 "its band is described as `{text:.60}`. A unit may start with a factor, as in \"0.1 m\", and logarithms \
@@ -83,7 +90,7 @@ impl Measure {
 
     /// The labels of a raster that name a unit, each with its size if it is one of this measure.
     pub fn labels(self, source: &Source) -> Vec<(String, Option<f64>)> {
-        let described = source.notes.description.as_deref().filter(|text| !is_scaled(text)).and_then(|text| {
+        let described = source.descriptions().filter(|text| !is_scaled(text)).filter_map(|text| {
             let (_, unit) = text.strip_suffix([')', ']'])?.split_once(['(', '['])?;
             // A number there may be the size of the cells, as in `Lidar (50 cm)`.
             Some(unit).filter(|unit| !unit.starts_with(|c: char| c.is_ascii_digit()) && self.size(unit).is_some())
@@ -98,7 +105,11 @@ impl Measure {
         let known =
             |(text, size): (String, Option<f64>)| size.map(|size| (text.clone(), size)).ok_or(Doubt::Unknown(text));
         let labels: Vec<(String, f64)> = self.labels(source).into_iter().map(known).collect::<Result<_, _>>()?;
-        if let Some(text) = &source.notes.description {
+        let is_unscaled = source.notes.scale.unwrap_or(1.0) == 1.0 && source.notes.offset.unwrap_or(0.0) == 0.0;
+        if let Some(item) = source.notes.packing.clone().filter(|_| is_unscaled) {
+            return Err(Doubt::Packed(item));
+        }
+        for text in source.descriptions() {
             // Beside a scale and a unit, a factor tells of the stored numbers.
             let is_applied =
                 source.notes.scale.is_some_and(|scale| scale != 1.0) && source.unit_labels().next().is_some();
@@ -107,17 +118,16 @@ impl Measure {
                     && labels.iter().any(|(_, size)| !Measure::agree(unit.size, *size))
             };
             if (is_scaled(text) && !is_applied) || without_sizes(text).units.iter().any(is_another) {
-                return Err(Doubt::Described(text.clone()));
+                return Err(Doubt::Described(text.to_owned()));
             }
         }
         let Some((first, size)) = labels.first() else {
             let is_other = |unit: &Unit| !Measure::agree(unit.size, usual);
-            return match &source.notes.description {
-                Some(text) if self.dimension().is_some() && Label::read(text).units.iter().any(is_other) => {
-                    Err(Doubt::Mentioned(text.clone()))
-                }
-                _ => Ok(None),
-            };
+            let mentions = |text: &&str| self.dimension().is_some() && Label::read(text).units.iter().any(is_other);
+            return source
+                .descriptions()
+                .find(mentions)
+                .map_or(Ok(None), |text| Err(Doubt::Mentioned(text.to_owned())));
         };
         match labels.iter().find(|(_, other)| !Measure::agree(*size, *other)) {
             Some((other, _)) => Err(Doubt::Disagree([first.clone(), other.clone()])),

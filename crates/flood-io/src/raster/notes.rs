@@ -4,11 +4,12 @@ use roxmltree::{Document, Node};
 
 use crate::words::is_among;
 
-/// Items of metadata that may name the unit of the values.
-const UNIT_ITEMS: &str = "unit units unittype z_unit z_units zunits vertical_unit vertical_units grib_unit";
+/// What an item of metadata may have before `unit` or `units` in its name, if that is the unit of the values.
+const UNIT_OWNERS: &str = "z vertical vert elevation elev height depth value data band grib";
 /// The items in which an advised copy keeps what it would lose.
 pub(super) const GAPS_ITEM: &str = "undeclared_gaps";
 pub(super) const DESCRIPTION_ITEM: &str = "band_description";
+pub(super) const LONG_NAME_ITEM: &str = "long_name";
 
 /// What the stored numbers mean, where a file says so.
 #[derive(Default, Clone, PartialEq)]
@@ -22,6 +23,10 @@ pub(crate) struct Notes {
     pub unit_items: Vec<String>,
     /// The band's description.
     pub description: Option<String>,
+    /// netCDF's description, which a copy keeps as an item of metadata.
+    pub long_name: Option<String>,
+    /// An item of metadata that tells of a scale or an offset. A copy may keep it though its values are unpacked.
+    pub packing: Option<String>,
     /// The values are depths.
     pub is_down: bool,
     /// It is an advised copy of a file that declared no gaps, and whether that had bytes. Its own nodata value marks
@@ -63,6 +68,8 @@ impl Notes {
         self.unit_items.extend(other.unit_items.into_iter().chain(self.unit.take_if(|_| other.unit.is_some())));
         self.unit = other.unit.or(self.unit.take());
         self.description = other.description.or(self.description.take());
+        self.long_name = other.long_name.or(self.long_name.take());
+        self.packing = other.packing.or(self.packing.take());
         self.is_down |= other.is_down;
         clash
     }
@@ -71,6 +78,12 @@ impl Notes {
 /// NaN and the largest floats are markers whether they are declared or not.
 pub(super) fn is_always_nodata(value: f64) -> bool {
     value.is_nan() || value.abs() > 1e30
+}
+
+fn names_the_unit(item: &str) -> bool {
+    let item = item.replace(['_', '-', ' '], "");
+    let owner = ["unit", "units", "unittype"].into_iter().find_map(|end| item.strip_suffix(end));
+    owner.is_some_and(|owner| owner.is_empty() || is_among(owner, UNIT_OWNERS))
 }
 
 /// Reads `<GDALMetadata>` or `<PAMDataset>`, as far as they concern the first band.
@@ -103,7 +116,13 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
                 let numbers: Vec<f64> = text.split(',').map(number).collect::<Result<_, _>>()?;
                 placing.transform = Some(numbers.try_into().map_err(|_| "a GeoTransform has six numbers")?);
             }
-            _ if is_among(&item, UNIT_ITEMS) => notes.unit_items.push(text.to_owned()),
+            _ if names_the_unit(&item) => notes.unit_items.push(text.to_owned()),
+            _ if item == LONG_NAME_ITEM => notes.long_name = Some(text.to_owned()),
+            _ if (item == "scale_factor" && number(text) != Ok(1.0))
+                || (item == "add_offset" && number(text) != Ok(0.0)) =>
+            {
+                notes.packing = Some(format!("{item}={text}"));
+            }
             _ if item == GAPS_ITEM => notes.copied_gaps = Some(text == "bytes"),
             _ if item == DESCRIPTION_ITEM => _ = notes.description.get_or_insert(text.to_owned()),
             // A copy of a netCDF file has such as `z#positive`.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::crs::Crs;
-use super::notes::{DESCRIPTION_ITEM, GAPS_ITEM, Notes};
+use super::notes::{DESCRIPTION_ITEM, GAPS_ITEM, LONG_NAME_ITEM, Notes};
 use crate::Error;
 use crate::words::is_among;
 
@@ -41,6 +41,11 @@ impl Source {
     pub fn unit_labels(&self) -> impl Iterator<Item = &str> {
         let is_blank = |text: &&str| is_among(&text.to_lowercase(), "unknown unspecified none undefined n/a - 1");
         self.notes.unit.iter().chain(&self.notes.unit_items).map(String::as_str).filter(move |text| !is_blank(text))
+    }
+
+    /// The texts that describe the band.
+    pub(super) fn descriptions(&self) -> impl Iterator<Item = &str> {
+        self.notes.description.iter().chain(&self.notes.long_name).map(String::as_str)
     }
 
     pub fn is_down(&self) -> bool {
@@ -106,11 +111,12 @@ impl Source {
         };
         let (unit, description) =
             (item("units", self.unit_labels().next()), item(DESCRIPTION_ITEM, self.notes.description.as_deref()));
+        let long_name = item(LONG_NAME_ITEM, self.notes.long_name.as_deref());
         let down = if self.notes.is_down { "-mo positive=down" } else { "" };
         let input = format!("{name}.vrt");
         self.advise(
             what,
-            &[&turn, &merge, "&& gdal_translate", &self.labels(), down, &unit, &description, TILED, &input],
+            &[&turn, &merge, "&& gdal_translate", &self.labels(), down, &unit, &description, &long_name, TILED, &input],
             &name,
         )
     }

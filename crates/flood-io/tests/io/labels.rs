@@ -35,6 +35,12 @@ fn heights_follow_the_unit_scale_and_direction_that_the_file_states() {
         ("-a_scale 0.1 -of AAIGrid", 15.0),
         ("-mo z#positive=down", -150.0),
         ("-mo UNITS=feet", 150.0 * 0.3048),
+        ("-mo ELEVATION_UNITS=feet", 150.0 * 0.3048),
+        ("-mo VerticalUnits=feet", 150.0 * 0.3048),
+        ("-mo 'long_name=elevation (ft)'", 150.0 * 0.3048),
+        ("-mo 'long_name=Elevation relative to sea level' -mo x#units=km -mo HorizontalUnits=feet", 150.0),
+        ("-mo scale_factor=1 -mo add_offset=0", 150.0),
+        ("-mo scale_factor=0.01 -a_scale 0.01", 1.5),
     ] {
         let folder = Folder::new().with_flat("f.tif", 150.0, options);
         let terrain = folder.scenario_on("f.tif", "").expect(options).terrain;
@@ -72,6 +78,18 @@ fn a_unit_of_height_that_is_in_doubt_must_be_given() {
     assert_eq!(extent(&ledgerline_flood_io::Scenario::open(&folder.path("own.toml")).unwrap().terrain)[1], 100.0);
 
     assert_refused(height(&Folder::new().with_flat("f.tif", 15_000.0, ""), ""), "give their `vertical_unit`");
+}
+
+#[test]
+fn a_scale_that_only_the_metadata_has_is_in_doubt() {
+    let height = |folder: &Folder, keys| folder.scenario_on("f.tif", keys).map(|it| extent(&it.terrain)[1]);
+    for item in ["scale_factor=0.5", "add_offset=10"] {
+        let folder = Folder::new().with_flat("f.tif", 100.0, &format!("-mo units=m -mo {item}"));
+        assert_refused(height(&folder, ""), item);
+        assert_eq!(height(&folder, "vertical_unit = 'm'").unwrap(), 100.0);
+        folder.run("gdal_translate -q -a_scale 0.5 -a_offset 10 f.tif g.tif && mv g.tif f.tif");
+        assert_eq!(height(&folder, "").unwrap(), 60.0);
+    }
 }
 
 #[test]
