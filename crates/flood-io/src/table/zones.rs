@@ -48,7 +48,10 @@ fn may_name_another(text: &str, zone: &TimeZone) -> bool {
         Some(named) => named != *zone,
         None => {
             let is_abbreviation = (3..=5).contains(&part.len()) && part.chars().all(|c| c.is_ascii_uppercase());
-            (is_abbreviation && part.ends_with('T')) || is_among(&part.to_lowercase(), "local offset daylight summer")
+            let word = part.to_lowercase();
+            (is_abbreviation && part.ends_with('T'))
+                || word.ends_with("offset")
+                || is_among(&word, "local daylight summer gmtoff utcoff")
         }
     })
 }

@@ -46,6 +46,15 @@ fn every_way_to_write_a_moment_gives_the_same_times() {
 }
 
 #[test]
+fn a_column_of_offsets_is_not_passed_over() {
+    for heading in ["gmtoffset", "UTCOffset", "tzoffset", "gmtoff", "utc_offset"] {
+        let csv = format!("time,{heading},m3_s\n2024-05-01 22:00,36000,1\n2024-05-01 22:30,36000,2\n");
+        assert_refused(read(&from(NOON, FLOW), &csv, ""), "zone is not certain");
+        assert_reads(&from(NOON, FLOW), &csv, "time_zone = '+10:00'", &[0.0, 1.0, 1800.0, 2.0]);
+    }
+}
+
+#[test]
 fn a_day_past_the_twelfth_shows_whether_the_month_comes_first() {
     for (heading, first, second) in [
         ("Date", "21/05/2024 12:00", "21/05/2024 12:30"),
