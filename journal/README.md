@@ -362,4 +362,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Four things grew without a bound](bug-what-grew-without-a-bound.md)
 - [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
 - [A zone, an origin and half of a first total were dropped](bug-zones-origins-and-first-totals.md)
+- [Dates beside a `gmtoffset` column were read as UTC](bug-a-column-of-offsets-was-passed-over.md)
+- [A continued flood took a record that had stopped as dry weather](bug-continued-run-took-a-stale-record-as-dry.md)
+- [A raster's feet or scale were dropped if only its metadata had them](bug-raster-labels-in-metadata.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)

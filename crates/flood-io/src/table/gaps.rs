@@ -118,13 +118,14 @@ impl Record {
         let is_a_storm = self.is_rain && !is_regular;
         let is_dry = |end: &Point| end.value == 0.0 && self.values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
-        // A gauge's record from long before the run says nothing of the weather after its last row.
-        let is_stale = is_regular && run.from_s - first.time_s > (last.time_s - run.from_s).max(most_s);
+        // A gauge's record from long before the run says nothing of the weather after its last row. A storm that
+        // began with the first run does, so a continued run judges from time 0, as one longer run would.
+        let is_stale = is_regular && -first.time_s > last.time_s.max(most_s);
         if first.time_s - run.from_s > most_s.max(self.max_gap_s) && !is_dry(&first) && !is_a_storm {
             return Err(gap(usual_s, run.from_s, &first));
         }
         if run.duration_s - last.time_s > most_s.max(self.max_gap_s)
-            && (!(is_dry(&last) || (is_a_storm && self.values == Values::Totals)) || (is_stale && run.from_s == 0.0))
+            && (!(is_dry(&last) || (is_a_storm && self.values == Values::Totals)) || is_stale)
         {
             return Err(gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last }));
         }

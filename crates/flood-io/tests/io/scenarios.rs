@@ -154,14 +154,31 @@ fn bad_sections_and_weirs_are_refused_by_name() {
     assert_eq!((breach.stretches, breach.during_s, breach.crest_m), (vec![(0, 10.0..14.0)], 60.0..90.0, None));
 }
 
+/// A folder with the index of a state that a run kept at some time.
+fn kept(time_s: f64) -> Folder {
+    let mut first = Folder::new().scenario("start = 2024-05-01T00:00:00").unwrap();
+    first.duration_s = time_s;
+    let (name, index) = ledgerline_flood_io::KeptState::index(&first, vec!["end/u.tif".into()]);
+    Folder::new().with(&format!("old/{name}"), index)
+}
+
+#[test]
+fn a_continued_run_takes_a_record_that_stops_as_one_longer_run_does() {
+    let rows = |hour: &str, minutes| String::from_iter((0..minutes).map(|at| format!("{hour}:{at:02},{}\n", at % 2)));
+    let storm = rows("2024-05-01 00", 15);
+    let gauge = rows("2024-04-30 23", 60) + &storm;
+    for keys in ["", "continue_from = 'old'"] {
+        let open = |rows: &str| {
+            let folder = kept(600.0).with("old/state/end/u.tif", "").with("r.csv", format!("date,rain_mm_h\n{rows}"));
+            folder.scenario(&format!("start = 2024-05-01T00:00:00\nrain_mm_h = 'r.csv'\n{keys}"))
+        };
+        open(&storm).unwrap();
+        assert_refused(open(&gauge), "none from 840 s to 3600 s");
+    }
+}
+
 #[test]
 fn a_continued_run_takes_its_state_along_and_needs_series_only_from_then_on() {
-    let kept = |time_s| {
-        let mut first = Folder::new().scenario("start = 2024-05-01T00:00:00").unwrap();
-        first.duration_s = time_s;
-        let (name, index) = ledgerline_flood_io::KeptState::index(&first, vec!["end/u.tif".into()]);
-        Folder::new().with(&format!("old/{name}"), index)
-    };
     let keys = "start = 2024-05-01T00:00:00\ncontinue_from = 'old'\n[[inflow]]\nx = 105\ny = 205\nm3_s = 'q.csv'";
     assert_refused(Folder::new().scenario(keys), "a complete run that had `keep_state = true`");
     assert_refused(kept(3600.0).scenario(keys), "that run ended at 3600 s");
