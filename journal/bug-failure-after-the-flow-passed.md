@@ -20,4 +20,8 @@ have missed a user's own library that has ours inside. `test_a_program_may_unloa
 **A gap in the fix**, found by a model that read it. The mark was made after the results were published, and a failure to make it was ignored. A program that was killed in between, or that had no mark and then
 failed, gave exit code 0, and the earlier results were deleted. Now the mark comes first, and the run fails without it. Both cases of `test_a_sequential_program_that_fails_is_never_complete` failed before.
 
+**Two more**, found by a model testing the command. A program that Ctrl-C or `--time-limit` stopped after its flow was complete, though it might have been about to fail. Now its results are taken back too, as on nodes. And a
+user's file that had made way for a result stayed in `ledgerline-replaced/` when that result was taken back, so the same command no longer found its input. Such moves are now listed until the run is complete, and undone with it.
+`test_a_sequential_program_that_is_stopped_after_its_flow_is_not_complete` and `test_a_program_that_fails_after_its_flow_leaves_the_users_file_in_place` failed before.
+
 **What is left.** Only glibc tells a handler the status.

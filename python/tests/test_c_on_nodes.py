@@ -92,6 +92,22 @@ def test_a_program_that_fails_after_its_flow_leaves_the_earlier_results(scene, b
     assert not Path("out/sum.bin").exists()
 
 
+def test_a_sequential_program_that_is_stopped_after_its_flow_is_not_complete(scene, built):
+    stops = f'#define BYTES 1\n#define THEN system("kill $(cat launcher)"); pause()\n{ENDS}'
+    line = f"echo $$ >launcher; exec '{COMMAND}' run --sequential --out out '{program(built, stops)}'"
+    assert subprocess.run(line, shell=True).returncode == 1
+    assert json.loads(Path("out/report.json").read_text())["error"] == "stopped by SIGTERM"
+    assert not Path("out/tiles.jsonl").exists()
+
+
+@ways
+def test_a_program_that_fails_after_its_flow_leaves_the_users_file_in_place(scene, built, way):
+    Path("out").mkdir()
+    Path("out/sum.bin").write_text("mine")
+    scene.fail(*way.split(), program(built, f"#define BYTES 1\n#define THEN return 5\n{ENDS}"))
+    assert Path("out/sum.bin").read_text() == "mine"
+
+
 DIES_AS_IT_PUBLISHES = r"""
 #include <signal.h>
 #include <string.h>

@@ -261,3 +261,13 @@ fn earlier_results_outlast_a_sequential_run_that_fails_after_its_first_flows() {
         assert_eq!(notes(), ["new.txt"]);
     }
 }
+
+#[test]
+fn a_users_file_comes_back_if_the_flow_after_the_one_that_replaced_it_fails() {
+    let scene = Scene::new();
+    fs::create_dir(scene.path("out")).and_then(|()| fs::write(scene.path("out/state.txt"), "mine")).unwrap();
+    scene.script("model", "./program notes state.txt; ./program bad-task error");
+    scene.run("--sequential", "./model").failed(1, &[]);
+    assert_eq!(Vec::from_iter(scene.files("out").into_keys()), ["report.json", "state.txt"]);
+    assert_eq!(fs::read(scene.path("out/state.txt")).unwrap(), b"mine");
+}

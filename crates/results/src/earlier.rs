@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -23,6 +24,8 @@ use crate::{
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
 /// Has the results of an earlier command, while those that are aside are of an earlier flow of this one.
 const SHELTER: &str = ".ledgerline-sheltered";
+/// Lists the user's files that have made way for results which may yet be taken back. A line has a name, a tab and its new name.
+const DISPLACED: &str = ".ledgerline-displaced";
 const STAY_MARK: &str = ".ledgerline-stayed-";
 
 /// The files that the last run published in `out`, apart from the report and the tiles.
@@ -59,7 +62,7 @@ impl Earlier {
     }
 
     /// The results that [`Earlier::shelter`] has moved.
-    pub fn sheltered(&self) -> Self {
+    fn sheltered(&self) -> Self {
         Self { out: self.out.clone(), aside: self.out.join(SHELTER) }
     }
 
@@ -67,7 +70,7 @@ impl Earlier {
     pub fn shelter(&self) -> Result<()> {
         let shelter = self.sheltered().aside;
         if !shelter.exists() {
-            if_present(fs::rename(&self.aside, shelter)).at(&self.aside)?;
+            fs::create_dir_all(&self.aside).and_then(|()| fs::rename(&self.aside, shelter)).at(&self.aside)?;
         }
         sync(&self.out)
     }
@@ -81,7 +84,10 @@ impl Earlier {
         self.set_aside()?;
         self.arrange(|_| false)?;
         self.delete()?;
+        self.bring_displaced_back()?;
         fs::rename(&shelter, &self.aside).at(&shelter)?;
+        // This fails, rightly, if there were earlier results.
+        let _ = fs::remove_dir(&self.aside);
         sync(&self.out)
     }
 
@@ -99,7 +105,7 @@ impl Earlier {
                 // Either a kill came between two of the renames below, or one came just before the tiles were published.
                 Ok(Status::Complete) if !has_older || !files.is_empty() => {}
                 Ok(_) => fs::remove_file(&report).at(&report)?,
-                Err(_) => self.clear_way(REPORT_FILE)?,
+                Err(_) => _ = self.clear_way(REPORT_FILE)?,
             }
             if !has(REPORT_FILE) && !has_older {
                 // `mv out/* elsewhere` leaves the list behind.
@@ -193,6 +199,7 @@ impl Earlier {
         for name in files.iter().map(String::as_str).chain([REPORT_FILE, FILE_LIST]) {
             if_present(fs::remove_file(self.out.join(name))).at(&self.out.join(name))?;
         }
+        self.bring_displaced_back()?;
         sync(&self.out)?;
         self.arrange(|_| true)
     }
@@ -217,16 +224,47 @@ impl Earlier {
     }
 
     /// Makes room for a file that a run publishes. The earlier results are aside, so what is there is the user's.
-    pub fn clear_way(&self, name: &str) -> Result<()> {
+    fn clear_way(&self, name: &str) -> Result<Option<PathBuf>> {
         let path = self.out.join(name);
-        if path.symlink_metadata().is_ok_and(|file| !file.is_dir()) { self.keep_for_user(&path, name) } else { Ok(()) }
+        let is_taken = path.symlink_metadata().is_ok_and(|file| !file.is_dir());
+        is_taken.then(|| self.keep_for_user(&path, name)).transpose()
     }
 
-    fn keep_for_user(&self, file: &Path, name: &str) -> Result<()> {
+    /// Like [`Earlier::clear_way`], but the file comes back if the new one is taken back.
+    pub fn displace(&self, name: &str) -> Result<()> {
+        let Some(kept) = self.clear_way(name)? else { return Ok(()) };
+        let (list, kept) = (self.out.join(DISPLACED), kept.strip_prefix(&self.out).expect("it is kept in the folder"));
+        let file = fs::File::options().create(true).append(true).open(&list);
+        file.and_then(|mut file| file.write_all(format!("{name}\t{}\n", kept.display()).as_bytes())).at(&list)
+    }
+
+    fn bring_displaced_back(&self) -> Result<()> {
+        let list = self.out.join(DISPLACED);
+        let lines = if_present(fs::read_to_string(&list)).at(&list)?.unwrap_or_default();
+        for (name, kept) in lines.split_inclusive('\n').filter_map(|it| it.strip_suffix('\n')?.split_once('\t')) {
+            let (place, kept) = (self.out.join(name), self.out.join(kept));
+            if place.symlink_metadata().is_err() {
+                make_parent(&place).and_then(|()| if_present(fs::rename(&kept, &place)).at(&kept))?;
+                // This fails, rightly, for a folder that still has files.
+                _ = kept.ancestors().skip(1).take_while(|it| *it != self.out).try_for_each(fs::remove_dir);
+            }
+        }
+        if_present(fs::remove_file(&list)).map(drop).at(&list)
+    }
+
+    /// Gives up what would undo the results that are in place, apart from those that are aside.
+    pub fn settle(&self) -> Result<()> {
+        if_present(fs::remove_file(self.out.join(DISPLACED))).at(&self.out)?;
+        self.sheltered().delete()
+    }
+
+    /// Returns the file's new path.
+    fn keep_for_user(&self, file: &Path, name: &str) -> Result<PathBuf> {
         let to = unused(self.out.join(REPLACED_FOLDER).join(name));
         make_parent(&to)?;
         fs::rename(file, &to).at(file)?;
-        to.ancestors().skip(1).take_while(|folder| folder.starts_with(&self.out)).try_for_each(sync)
+        to.ancestors().skip(1).take_while(|folder| folder.starts_with(&self.out)).try_for_each(sync)?;
+        Ok(to)
     }
 
     /// Gives the files that are aside their places too, and names those that had none.

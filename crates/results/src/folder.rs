@@ -121,7 +121,7 @@ impl Folder {
         match (self.out.join(TILES_FILE).exists(), &begun.start.held) {
             // A sequential run's command began by setting the earlier results aside, so these are of its own last flow.
             (true, Some(_)) => self.earlier.shelter()?,
-            (true, None) => self.earlier.sheltered().delete()?,
+            (true, None) => self.earlier.settle()?,
             (false, _) => {}
         }
         self.earlier.set_aside()?;
@@ -233,7 +233,7 @@ impl Folder {
 
     /// Deletes what the published results replace. What can't be deleted now is deleted by the next run.
     pub fn confirm(&self) {
-        let _ = (self.earlier.delete(), self.earlier.sheltered().delete(), self.delete_own_partial());
+        let _ = (self.earlier.delete(), self.earlier.settle(), self.delete_own_partial());
     }
 
     /// Takes back the results that a sequential run's own process has published.
@@ -281,7 +281,7 @@ impl Folder {
         if files.is_empty() {
             return Ok(());
         }
-        files.iter().try_for_each(|file| self.earlier.clear_way(file))?;
+        files.iter().try_for_each(|file| self.earlier.displace(file))?;
         for stale in files.iter().flat_map(|file| sidecars(file)) {
             // Most are not there, and some can't be, as their names would be too long.
             let _ = fs::remove_file(self.out.join(stale));

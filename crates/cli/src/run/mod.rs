@@ -222,9 +222,12 @@ impl Launch {
         let status = child.wait().await?;
         if out.join(TILES_FILE).exists() {
             self.report = Report::read(out)?;
-            if signal.is_none() && !status.success() && ledgerline::unfinished_mark(&start).exists() {
+            if !status.success() && ledgerline::unfinished_mark(&start).exists() {
                 self.folder.withdraw()?;
-                bail!("{name} ended with {status} after its flow had ended");
+                match signal {
+                    Some(signal) => bail!("stopped by {signal}"),
+                    None => bail!("{name} ended with {status} after its flow had ended"),
+                }
             }
             self.folder.confirm();
             return Ok(());
