@@ -12,6 +12,10 @@ Each test failed before.
 
 **Wrong guess.** Counting only files that the program looked for before it made them would spare its logs. But a program may look for one file, or a folder, and then make or read others.
 
-**Cost.** A resume needs `--resume` if a log that the program made has been edited since, or rewritten by another run. Such a log that is a plain argument must be removed first.
+**Cost.** A resume needs `--resume` if a log that the program made has been edited since, or rewritten by another run. If it is a plain argument, it is otherwise taken for an input.
+
+**A log that is opened for update.** The same model found that such a plain argument became an input after a kill, so that even `--resume` started from zero, and then failed. `--resume` now leaves out any argument that the
+stopped run has made. The test is `a_log_that_a_plain_argument_names_and_that_is_read_stops_no_resume_that_insists`. Without that option it stays a known issue: leaving the file out unasked was tried
+[before](bug-resume-missed-what-it-could-have-heard.md), and let an edit of it through.
 
 **What is left.** After a kill nothing says how the file was left. That is [the known issue](bug-resume-missed-what-it-could-have-heard.md#what-stays) of the program's own files.

@@ -335,6 +335,39 @@ fn a_database_that_a_plain_argument_names_stops_no_resume_if_it_is_as_it_was_lef
     went_on(scene.run(OPTIONS, what));
 }
 
+/// Kills a run whose log is a plain argument, and is opened for update as Fortran does.
+fn killed_with_a_log() -> Scene {
+    let scene = scene("echo $$ >>$1; cat 0<>$1", &[]);
+    kill(&scene, "./model log");
+    release(&scene);
+    scene
+}
+
+#[test]
+fn a_log_that_a_plain_argument_names_and_that_is_read_stops_no_resume_that_insists() {
+    went_on(killed_with_a_log().run(&format!("{OPTIONS} --resume"), "./model log"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_log_that_a_plain_argument_names_and_that_is_read_stops_no_resume_after_a_kill() {
+    let ended = killed_with_a_log().run(OPTIONS, "./model log");
+    assert!(ended.output.contains("going on"), "known issue: the log is taken for an input");
+    went_on(ended);
+}
+
+#[test]
+fn a_resume_that_insists_goes_on_with_the_run_that_took_the_edited_argument() {
+    let scene = scene(KEEPS_ITS_RATE, &[]);
+    stop(&scene, "./model rate");
+    fs::write(scene.path("rate"), "22").unwrap();
+    fs::remove_file(scene.path("out/.ledgerline-state/status.json")).unwrap();
+    stop(&scene, "./model rate");
+    release(&scene);
+    let ended = went_on(scene.run(&format!("{OPTIONS} --resume"), "./model rate"));
+    assert_eq!(ended.report["provenance"]["inputs"].as_array().unwrap().len(), 1);
+}
+
 #[test]
 fn a_file_that_the_program_took_away_counts_if_it_is_there_again() {
     for take in ["mv rate used", "cp rate used; rm rate"] {

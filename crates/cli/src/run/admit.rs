@@ -33,8 +33,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     job.check_syntax()?;
     job.check_options::<Args>()?;
     let earlier_notes = State::all_reads(args.state.as_ref().unwrap_or(&args.out), args.state.is_some());
-    let outputs = earlier_notes.iter().flat_map(|path| notes::outputs_among_arguments(path, &job, folder.out()));
-    let outputs = Vec::from_iter(outputs);
+    let outputs = notes::outputs_among_arguments(&earlier_notes, &job, folder.out(), args.resume);
     job.inputs.retain(|input| !outputs.contains(input));
     job.inputs.extend(args.input.iter().cloned());
     job.variables.clone_from(&args.env);

@@ -145,25 +145,29 @@ fn read(path: &Path) -> Vec<Note> {
     notes.collect::<Result<_, _>>().unwrap_or_default()
 }
 
-/// The files among `job`'s arguments that are there only since the same words, with the notes at `path`, have written them.
+/// The files among `job`'s arguments that are there only since the same words, with notes at one of `paths`, have written them.
 /// Taken for inputs, they would make it another command. Each must be as it was left. After a kill that is not known, and
-/// it must never have been read.
-pub(super) fn outputs_among_arguments(path: &Path, job: &Job, out: &Path) -> Vec<PathBuf> {
-    let notes = read(path);
-    let Some(Note::Began(then)) = notes.first() else { return Vec::new() };
-    if then.args != job.args || then.places.first().is_none_or(|program| *program != job.program) {
-        return Vec::new();
-    }
+/// it must never have been read. Neither is asked if the user `insists`, unless another stopped run has the file as its input.
+pub(super) fn outputs_among_arguments(paths: &[PathBuf], job: &Job, out: &Path, insists: bool) -> Vec<PathBuf> {
+    let runs = Vec::from_iter(paths.iter().map(|path| read(path)));
+    let runs = Vec::from_iter(runs.iter().filter_map(|notes| match notes.first() {
+        Some(Note::Began(then)) if then.args == job.args && *then.places.first()? == job.program => Some((then, notes)),
+        _ => None,
+    }));
     let is_output = |file: OsString| {
         let is_written = |note: &Note| matches!(note, Note::Made(it) | Note::Written(it) if *it == file);
         let is_read =
             |note: &Note| matches!(note, Note::Reread(it) | Note::Heard(it, _) | Note::Read(it, ..) if *it == file);
         let now = Stat::of(file.as_ref(), out);
         let is_left = |note: &Note| matches!(note, Note::Left(it, stat, _) if *it == file && *stat == now);
-        let any = |is_it: &dyn Fn(&Note) -> bool| notes.iter().any(is_it);
-        let mut since = notes.iter().rev().take_while(|note| !is_written(note));
-        let is_known = since.any(|note| matches!(note, Note::Left(it, ..) if *it == file));
-        !then.places.contains(&file) && any(&is_written) && (any(&is_left) || !is_known && !any(&is_read))
+        let is_waived = insists && !runs.iter().any(|(then, _)| then.places.contains(&file));
+        runs.iter().any(|(then, notes)| {
+            let any = |is_it: &dyn Fn(&Note) -> bool| notes.iter().any(is_it);
+            let mut since = notes.iter().rev().take_while(|note| !is_written(note));
+            let is_known = since.any(|note| matches!(note, Note::Left(it, ..) if *it == file));
+            let may_stay_out = is_waived || any(&is_left) || !is_known && !any(&is_read);
+            !then.places.contains(&file) && any(&is_written) && may_stay_out
+        })
     };
     job.args.iter().map(PathBuf::from).filter(|arg| arg.canonicalize().is_ok_and(|it| is_output(it.into()))).collect()
 }
