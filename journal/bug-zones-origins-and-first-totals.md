@@ -14,6 +14,7 @@ Another model found that the new origin dropped a zone in brackets or in a comme
 Guessing which comments are origins failed three times. A list of allowed wordings dropped true ones. Taking all but lengths of time let `One reading per hour since DATE` shift
 a series by a day, and still dropped `Hours elapsed since DATE`. Now only the strict wording is taken. Any other comment with a unit of time or the word `time`, and `since`, `from` or `after`
 before a full date that is not `start`, is refused. The cost is that harmless prose needs a `time_unit`, and that a scenario which has one already counts from `start` with no question.
+A model that read this change found that it passed over compact dates, as in `# hours from 20240430`. Those of 1900 to 2099 now count, unless they follow a word such as `station`.
 Brackets after an origin that hold more than UTC, GMT or a unit, such as `(Sydney time)`, ask for `time_zone`.
 
 **The tests** are in python/tests/test_flood_inputs.py: `test_a_zone_that_a_time_format_spells_out_is_not_dropped`, `test_times_count_from_the_date_that_their_heading_gives` and

@@ -9,6 +9,14 @@ const CUBIC_FOOT_M3: f64 = FOOT_M * FOOT_M * FOOT_M;
 const UNIT_WORDS_MAX: usize = 5;
 /// Areas, which a discharge may be divided by.
 const AREAS: &str = "km km2 sq sqkm sqmi square ha hectare acre mi mi2 m2";
+/// Words that scale a unit wherever they stand.
+const FACTORS: &str = "k kilo mil mille milliers tsd tausend thousand thousands million millions hundred hundreds tens \
+                       tenths hundredths log log10 ln";
+/// Words that do so only just before it, since some are also names, as in `Mill Creek`.
+const LEADING_FACTORS: &str = "mio mill mln mn mega millionen millones milhões milioni miljoen miljoner mrd bn billion \
+                               billions lakh lakhs lac crore crores tys tis тыс млн duizend tusen miles migliaia";
+/// Words after which a number is a name.
+pub(crate) const NAMED_BY_NUMBER: &str = "gauge gage station site node section reach no km";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Dimension {
@@ -61,16 +69,14 @@ pub(crate) struct Label {
     pub words: Vec<String>,
     /// A unit goes on in a way that is not understood, as in `cfs-days` or `mm/h*32`.
     is_compound: bool,
-    /// One of [`FACTORS`] leads up to a unit, as in `Mio. m3`.
+    /// A word scales its unit, as in `thousands` or `Mio. m3`.
     has_spelt_factor: bool,
 }
 
 impl Label {
     pub fn read(text: &str) -> Label {
         let words = words(text);
-        let mut label =
-            Label { has_spelt_factor: text.split(['(', '[', ',']).any(spells_a_factor), ..Label::default() };
-        let mut rest = &words[..];
+        let (mut label, mut rest) = (Label::default(), &words[..]);
         while let [word, ..] = rest {
             let longest = (1..=rest.len().min(UNIT_WORDS_MAX)).rev().find_map(|count| {
                 // `in` is inches only where it can't be the preposition.
@@ -81,11 +87,13 @@ impl Label {
                 Some((unit, count)) => {
                     label.units.push(unit);
                     label.is_compound |= rest.get(count).is_some_and(|next| continues_a_unit(next));
+                    label.has_spelt_factor |= ends_in_a_factor(text, &words[..words.len() - rest.len()]);
                 }
                 None => label.words.extend(split_datum(word, &mut label.units)),
             }
             rest = &rest[longest.map_or(1, |(_, count)| count)..];
         }
+        label.has_spelt_factor |= label.has(FACTORS);
         label.units.dedup_by(|a, b| a.agrees_with(*b));
         label
     }
@@ -113,25 +121,20 @@ impl Label {
                 "" => b.parse::<u8>().is_ok(),
                 _ => is_among(a, "1 10") && b.bytes().all(|b| b.is_ascii_digit()),
             });
-            let is_a_name = is_among(word(at.wrapping_sub(1)), "gauge gage station site node section reach no km")
+            let is_a_name = is_among(word(at.wrapping_sub(1)), NAMED_BY_NUMBER)
                 || is_among(word(at + 1), "y yr yrs year years ari");
             let is_fraction = word(at).trim_start_matches('x').starts_with("0.");
             (is_round && !digits.starts_with("11") || is_power || is_fraction) && !is_a_name
         };
         self.has_spelt_factor || (0..self.words.len()).any(is_factor)
-            || self.has("k kilo mil mille milliers tsd tausend thousand thousands million millions hundred hundreds tens tenths hundredths log log10 ln")
     }
 }
 
-/// Words for large numbers. Some are also names, as in `Mill Creek`, so they count only just before a unit.
-const FACTORS: &str = "mio mill mln mn mega millionen millones milhões milioni miljoen miljoner mrd bn billion billions \
-                       lakh lakhs lac crore crores tys tis тыс млн duizend tusen miles migliaia";
-
-fn spells_a_factor(text: &str) -> bool {
-    let words = Vec::from_iter(words(text).into_iter().filter(|word| !is_among(word, "of de di")));
-    let starts_a_unit =
-        |rest: &[String]| (1..=rest.len().min(UNIT_WORDS_MAX)).any(|n| unit(&rest[..n].concat()).is_some());
-    (0..words.len()).any(|at| is_among(&words[at], FACTORS) && starts_a_unit(&words[at + 1..]))
+/// Whether the first words of a text end in one of [`LEADING_FACTORS`], with no bracket or comma before the next.
+fn ends_in_a_factor(text: &str, first: &[String]) -> bool {
+    let Some(last) = first.iter().rposition(|word| !is_among(word, "of de di")) else { return false };
+    let is_after_it = |(at, _)| (last + 1..=first.len()).contains(&words(&text[..at]).len());
+    is_among(&first[last], LEADING_FACTORS) && !text.match_indices(['(', '[', ',']).any(is_after_it)
 }
 
 /// Whether a word that follows a unit multiplies or divides it.

@@ -14,6 +14,8 @@ const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 const ORIGIN_WORDS: [&str; 3] = ["since", "from", "after"];
 /// All that a remark may say before the unit, if its origin is to be taken.
 const BEFORE_A_UNIT: &str = "time times in is are unit units decimal elapsed given the";
+/// In a remark, digits that would be a day of any other year are a number, such as a station's.
+const COMPACT_YEARS: std::ops::Range<i16> = 1900..2100;
 /// From 1973 on, Unix times are greater than this.
 const UNIX_MIN_S: f64 = 1e8;
 /// From this length on, a run's series are seldom given more finely than by the minute.
@@ -73,15 +75,18 @@ fn may_give_an_origin(text: &str, start: Start) -> bool {
     };
     let is_start = |(_, moment, rest): (_, &str, &str)| {
         let moment = moment.split(" to ").next().unwrap_or(moment).trim_end_matches(['.', ',']).to_uppercase();
-        let mut dates = DAY_FORMATS.iter().filter_map(|format| Written::read(&moment, format));
-        dates.any(|date| start.seconds_to(&date) == Ok(0.0)) && !zones::may_be_in_brackets(rest)
+        let dates = DAY_FORMATS.iter().filter_map(|format| Written::read(&moment, format));
+        dates
+            .chain(Written::read_compact(&moment.replace(['T', ' '], "")))
+            .any(|date| start.seconds_to(&date) == Ok(0.0))
+            && !zones::may_be_in_brackets(rest)
     };
     ORIGIN_WORDS.iter().flat_map(|word| text.match_indices(word)).any(|(at, word)| {
         leads_to_a_date(&text[at + word.len()..]) && is_timed() && !origin(&text[at..], word).is_some_and(is_start)
     })
 }
 
-/// Whether a day, month and year begin within three words, as in `noon on 30th April 2024`.
+/// Whether a day, month and year begin within three words, as in `noon on 30th April 2024` or `20240430`.
 fn leads_to_a_date(text: &str) -> bool {
     let parts = text.split(|c: char| !c.is_alphanumeric() && !"-/.:".contains(c)).filter(|part| !part.is_empty());
     let parts = Vec::from_iter(parts.take(5).map(|part| {
@@ -92,7 +97,11 @@ fn leads_to_a_date(text: &str) -> bool {
         cut.map_or(part, |(at, _)| &part[..at])
     }));
     let is_day = |day: String| DAY_FORMATS.iter().any(|format| Written::read(&day, format).is_some());
+    let is_compact =
+        |part: &&str| Written::read_compact(part).is_some_and(|date| COMPACT_YEARS.contains(&date.clock.year()));
+    let is_a_name = |at: usize| parts[..at].iter().any(|word| is_among(word, units::NAMED_BY_NUMBER));
     [1, 3].into_iter().any(|count| parts.windows(count).take(3).any(|day| is_day(day.join(" "))))
+        || parts.iter().take(3).position(is_compact).is_some_and(|at| !is_a_name(at))
 }
 
 /// A column of times, and what is known of it.
