@@ -360,6 +360,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)
 - [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
 - [Four things grew without a bound](bug-what-grew-without-a-bound.md)
+- [Damage to two kinds of working copy passed](bug-working-copies-that-were-not-guarded.md)
 - [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
 - [A zone, an origin and half of a first total were dropped](bug-zones-origins-and-first-totals.md)
 - [Dates beside a `gmtoffset` column were read as UTC](bug-a-column-of-offsets-was-passed-over.md)

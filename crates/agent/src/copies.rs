@@ -23,7 +23,7 @@ pub fn reread(package: &Package, root: &Path, pins: &[Pin], program: &Path, mach
     ledgerline_host::reread(pins, move || {
         copies.iter().try_for_each(|(copy, pin)| {
             // The program may begin to write while the file is being read.
-            let is_output = || pin.as_ref().is_some_and(Pin::is_rewritten_copy);
+            let is_output = || pin.as_ref().is_some_and(Pin::is_no_input);
             if is_output() { Ok(()) } else { check(copy, &machine).or_else(|why| is_output().then_some(()).ok_or(why)) }
         })
     })

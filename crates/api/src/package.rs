@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
@@ -163,6 +164,7 @@ impl Package {
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let (mut pins, mut outputs) = (Vec::new(), Vec::new());
+        let mut program = None;
         for (index, file) in self.files.iter().enumerate() {
             let place = mirror(&file.path);
             place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
@@ -177,10 +179,12 @@ impl Package {
             } else if index == 0 && !is_python(&file.path) {
                 // The kernel lets nobody write to a running executable, so runs can share it.
                 fs::hard_link(store.path(file.blob), &place).map_err(about(&place))?;
+                program = Some(Pin::copy(&place)?);
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
                 if self.may_be_output(&file.path) {
+                    fs::set_permissions(&place, fs::Permissions::from_mode(0o755)).map_err(about(&place))?;
                     outputs.push(Pin::copy_or_output(&place)?);
                 } else {
                     pins.push(Pin::copy(&place)?);
@@ -203,7 +207,7 @@ impl Package {
         for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
             command.env_remove(name);
         }
-        pins.extend(outputs);
+        pins.extend(outputs.into_iter().chain(program));
         Ok((Exec::of(&command), pins))
     }
 

@@ -6,6 +6,7 @@ mod framing;
 mod moves;
 mod parallel;
 mod pin;
+mod uses;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};

@@ -5,12 +5,14 @@ use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
 use crate::about;
 use crate::moves::Moves;
+use crate::uses::Uses;
 
 const OUTPUT: &str = "output";
 /// The numbers of tmpfs, ramfs and hugetlbfs.
@@ -34,6 +36,9 @@ pub struct Pin {
     hash: Option<[u8; 32]>,
     /// For a file that the program may write instead of reading it: where [`Pin::settle`] says which.
     verdict: Option<OsString>,
+    /// For a [`Pin::copy_or_output`], in the process that made it.
+    #[serde(skip)]
+    uses: Option<Arc<Uses>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,13 +113,18 @@ impl Pin {
         // However coarse the file system's clock is, a write must move the time.
         let file = File::open(path).map_err(about(path))?;
         file.set_modified(SystemTime::now() - COARSEST_TICK).map_err(about(path))?;
-        Self::new(path, Kind::CopyOrOutput)
+        Ok(Self { uses: Some(Uses::watch(path).into()), ..Self::new(path, Kind::CopyOrOutput)? })
     }
 
-    /// Whether it is a [`Pin::copy_or_output`] that the program has changed. Rot moves neither its size nor its time.
-    pub fn is_rewritten_copy(&self) -> bool {
-        let is_same = || fs::metadata(&self.absolute).is_ok_and(|now| Stat::of(&now, self.kind) == self.stat);
-        self.kind == Kind::CopyOrOutput && !is_same()
+    /// Whether it is a [`Pin::copy_or_output`] that nothing has opened, or that the program has written or replaced. Rot
+    /// moves neither its time nor its inode. Nobody else may open such a file, as that would count.
+    pub fn is_no_input(&self) -> bool {
+        let Some(uses) = &self.uses else { return false };
+        !uses.was_opened()
+            || match fs::metadata(&self.absolute).map(|now| Stat::of(&now, self.kind)) {
+                Ok(now) => (now.inode, now.modified) != (self.stat.inode, self.stat.modified),
+                Err(_) => uses.was_written(),
+            }
     }
 
     /// Pins a file that a node reads only as it starts, so that rebuilding it harms no running node.
@@ -137,6 +147,7 @@ impl Pin {
             folders: Moves::default(),
             hash: None,
             verdict: None,
+            uses: None,
         })
     }
 
@@ -162,7 +173,7 @@ impl Pin {
 
     /// Whether it is a machine's own copy and is gone, so that the node should move and the run need not fail.
     pub fn is_lost_copy(&self) -> bool {
-        self.is_copy() && !Path::new(&self.absolute).exists()
+        matches!(self.kind, Kind::Copy | Kind::CopyOrOutput) && !self.absolute().exists() && !self.is_no_input()
     }
 
     /// Says what is wrong if the file is no longer the one that was pinned.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use ledgerline_coordinator::{Instance, Process};
 use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, Order, PART_FILE, Report, SPILL_FILE, TASKS_GO_ON};
-use ledgerline_files::about;
+use ledgerline_files::{Pin, about};
 use ledgerline_wire::frame;
 use ledgerline_wire::node::{Identity, Line};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -266,16 +266,19 @@ impl Node {
 
     /// Checks the pinned inputs, and the program if asked. A change fails the run.
     fn pins_hold(&self, program_too: bool) -> bool {
-        let mut pins = self.setup.pins.iter().filter(|pin| program_too || !pin.is_program());
-        let Some((pin, error)) = pins.find_map(|pin| Some((pin, pin.check().err()?))) else { return true };
-        if pin.is_lost_copy() {
-            self.has_lost_copy.store(true, Ordering::Relaxed);
-            let error = format!("{} is gone from its machine", pin.path().display());
-            (self.sink)(Event::Report(self.instance, Report::Broken(error)));
-        } else if pin.is_copy() {
-            (self.sink)(Event::Report(self.instance, Report::Spoilt(error)));
-        } else {
-            self.fail(error);
+        self.setup.pins.iter().filter(|pin| program_too || !pin.is_program()).all(|pin| self.pin_holds(pin))
+    }
+
+    fn pin_holds(&self, pin: &Pin) -> bool {
+        match pin.check() {
+            _ if pin.is_lost_copy() => {
+                self.has_lost_copy.store(true, Ordering::Relaxed);
+                let error = format!("{} is gone from its machine", pin.path().display());
+                (self.sink)(Event::Report(self.instance, Report::Broken(error)));
+            }
+            Ok(()) => return true,
+            Err(error) if pin.is_copy() => (self.sink)(Event::Report(self.instance, Report::Spoilt(error))),
+            Err(error) => self.fail(error),
         }
         false
     }

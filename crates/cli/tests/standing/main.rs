@@ -34,3 +34,4 @@ mod surplus;
 mod tokens;
 mod upgrade;
 mod votes;
+mod working_copies;
