@@ -81,12 +81,3 @@ fn a_seed_replays_exactly() {
     // The tally includes a hash of the time of every step.
     assert_eq!(simulate_all(0..1000, Setup::default()), simulate_all(0..1000, Setup::default()));
 }
-
-/// The record is lost and then put back, and the only save in sight never committed and lacks a tile. Its cause has yet
-/// to be made a story, so if a change gives this seed another meaning, find another with the same stop.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_goes_on_without_a_damaged_save_that_was_never_called_saved() {
-    let outcome = simulate(810_134_597, Setup { focus: Some(Focus::Registry), ..Setup::default() });
-    assert!(!outcome.is_err_and(|error| error.to_string().contains("tiles t1 are missing")), "known issue: it stops");
-}

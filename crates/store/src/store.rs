@@ -9,7 +9,7 @@ use ledgerline_core::{Buffer, Incarnation, NodeId, Rule, Rules, SaveId};
 use parking_lot::Mutex;
 
 use crate::record::{self, stored_keys};
-use crate::shelf::Shelf;
+use crate::shelf::{Kept, Shelf};
 use crate::{Caller, Draft, Fs, Key, StoreError};
 
 /// What the coordinator has said about this epoch's saves.
@@ -31,6 +31,8 @@ pub struct Store {
     shelves: Mutex<BTreeMap<NodeId, Arc<Shelf>>>,
     incarnations: Mutex<BTreeMap<NodeId, Incarnation>>,
     verdicts: Mutex<Verdicts>,
+    /// Deleted manifests that a power loss could bring back. They keep their room until the folder has been synced.
+    half_deleted: Mutex<Vec<Arc<Kept>>>,
 }
 
 impl Store {
@@ -44,8 +46,8 @@ impl Store {
                 manifests.entry(owner).or_default().extend(is_manifest.then_some(name));
             }
         }
-        let (shelves, incarnations, verdicts) = Default::default();
-        let store = Self { fs, me, rules, shelves, incarnations, verdicts };
+        let (shelves, incarnations, verdicts, half_deleted) = Default::default();
+        let store = Self { fs, me, rules, shelves, incarnations, verdicts, half_deleted };
         manifests.into_iter().try_for_each(|(owner, files)| store.shelf(owner).adopt(files))?;
         Ok(store)
     }
@@ -180,13 +182,13 @@ impl Store {
         update(&mut self.verdicts.lock());
         let committed = self.verdicts.lock().committed;
         let shelves = self.shelves();
-        let removed: Vec<_> = shelves.iter().flat_map(|shelf| shelf.remove(|save| self.is_obsolete(save))).collect();
+        let mut removed = std::mem::take(&mut *self.half_deleted.lock());
+        removed.extend(shelves.iter().flat_map(|shelf| shelf.remove(|save| self.is_obsolete(save))));
         // A manifest that came back after a power loss, with its room reused, could pass for the newest save. One
         // from before the committed save can't, so the usual commit needs no sync.
         let could_pass = |save: SaveId| save.epoch != self.me.epoch || save.number > committed;
-        if removed.iter().any(|kept| could_pass(kept.manifest.save)) {
-            // If this fails too, the checksums still keep such a save from being used.
-            let _ = self.fs.sync_folder();
+        if removed.iter().any(|kept| could_pass(kept.manifest.save)) && self.fs.sync_folder().is_err() {
+            self.half_deleted.lock().append(&mut removed);
         }
         drop(removed);
         shelves.iter().for_each(|shelf| shelf.tidy());

@@ -330,6 +330,47 @@ fn a_failed_sync_spoils_every_draft_that_was_open() {
     assert!(owner.tiles(id(3)).unwrap() == big);
 }
 
+/// Whether a save is whole each time that a power loss brings it back after `delete`.
+fn comes_back_whole(delete: fn(&mut Node)) -> bool {
+    let after_power_loss = |seed| {
+        let mut owner = Pair::new().owner;
+        owner.write(id(1), &three()).unwrap();
+        delete(&mut owner);
+        owner.power_loss(seed);
+        owner.saves().contains(&1).then(|| owner.tiles(id(1)) == Some(three()))
+    };
+    let returns = Vec::from_iter((0..20).filter_map(after_power_loss));
+    assert!(!returns.is_empty());
+    !returns.contains(&false)
+}
+
+fn abandon_with_a_failed_sync(owner: &mut Node) {
+    owner.fs.fail_syncs(1);
+    owner.store.abandoned(0, 2);
+}
+
+#[test]
+fn an_abandoned_save_keeps_its_bytes_until_its_deletion_is_durable() {
+    assert!(comes_back_whole(abandon_with_a_failed_sync));
+
+    let mut owner = Pair::new().owner;
+    owner.write(id(1), &three()).unwrap();
+    abandon_with_a_failed_sync(&mut owner);
+    owner.store.abandoned(0, 2);
+    assert_eq!(owner.fs.bytes_used(), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_half_deleted_save_keeps_its_bytes_when_its_node_restarts() {
+    let is_whole = comes_back_whole(|owner| {
+        abandon_with_a_failed_sync(owner);
+        owner.restart();
+        owner.store.abandoned(0, 2);
+    });
+    assert!(is_whole, "known issue: the next process frees its room");
+}
+
 /// The build folder is used since it is on a disk, which the temporary folder may not be.
 #[test]
 fn bytes_that_a_save_reuses_are_checked_on_the_disk_and_not_in_the_page_cache() {
