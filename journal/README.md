@@ -140,6 +140,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 
 - [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
+- [A deleted save came back without its bytes](bug-a-deleted-save-came-back-hollow.md)
 - [A drowned bank that goes at once splashes](bug-a-drowned-bank-splashes.md)
 - [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
 - [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
@@ -343,6 +344,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Two `cluster up` at once could pick one port](bug-two-clusters-pick-one-port.md)
 - [Two old images vouched for each other](bug-two-images-vouch-for-each-other.md)
 - [Undeclared gaps became ground or water, even by our own advice](bug-undeclared-gaps-in-rasters.md)
+- [Undone reads stayed in the record](bug-undone-reads-stayed-in-the-record.md)
 - [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)
 - [Connections that proved nothing could use up an agent's descriptors](bug-unproved-connections-exhaust-an-agent.md)
 - [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)

@@ -583,7 +583,8 @@ impl Coordinator {
                 let has_part = run.has_part(node);
                 run.nodes.edit(node, |state| (state.short_of_copies, state.lacks_part) = (false, has_part));
             }
-            Report::FirstReads(log) if log.len() > run.record.first_reads.len() => run.record.first_reads = log,
+            // One that differs replaces reads which were undone, since they came of a damaged input.
+            Report::FirstReads(log) if !run.record.first_reads.starts_with(&log) => run.record.first_reads = log,
             Report::LateTiles(names) => run.assignment_mut(node).late_tiles = names,
             Report::NothingToCopy(_) | Report::FirstReads(_) => {}
             // A node reports each version that is gone, and one roll-back answers them all.

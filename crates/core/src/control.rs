@@ -133,7 +133,7 @@ pub struct Start {
     pub walked: Position,
     /// How many of its tasks are in `save`. With none, it can do without its part.
     pub tasks: u64,
-    /// The longest [`Report::FirstReads`] so far.
+    /// The longest [`Report::FirstReads`] that no later one contradicts.
     pub first_reads: Vec<u8>,
     /// The highest save number announced so far. The node takes no cut for these.
     pub announced: u64,

@@ -277,13 +277,7 @@ fn an_interrupted_reshards_save_is_deleted_once_the_old_one_has_its_copies_unles
 
 #[test]
 fn the_last_confirmed_save_outlasts_reshards_of_one_that_was_only_found() {
-    let mut stage = Stage::new(2, 2, |_| {});
-    stage.save(5);
-    let confirmed = stage.announced().unwrap();
-    stage.work(8);
-    stage.wait(1);
-    let found = stage.announced().unwrap();
-    stage.on_disks = [whole(confirmed, 5), whole(found, 8)].concat();
+    let (mut stage, confirmed, found) = with_a_later_save_on_the_disks();
     for nodes in [3, 4] {
         stage.config.nodes = nodes;
         let record = stage.record.clone();

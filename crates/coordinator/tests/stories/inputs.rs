@@ -179,3 +179,19 @@ fn results_are_collected_only_after_a_round_that_began_after_the_last_task() {
     vouch(&mut stage, &[0, 1, 2]);
     assert!(is_collected(&stage));
 }
+
+#[test]
+fn reads_that_were_undone_do_not_stay_in_the_record() {
+    let mut stage = saved(true);
+    stage.say(0, Report::FirstReads(b"rotten".into()));
+    lose(&mut stage, 1);
+    stage.say(0, Report::FirstReads(b"sound".into()));
+    stage.say(1, Report::FirstReads(b"so".into()));
+    stage.save(9);
+    stage.kill(0, None);
+    let reads = stage.actions.iter().rev().find_map(|action| match action {
+        Action::Order(.., Order::Start(start)) => Some(&start.first_reads[..]),
+        _ => None,
+    });
+    assert_eq!(reads, Some(&b"sound"[..]));
+}
