@@ -150,6 +150,20 @@ fn no_node_outlives_a_killed_launcher_and_the_same_command_resumes() {
 }
 
 #[test]
+fn a_run_resumes_on_fewer_machines_when_the_last_ones_disk_is_gone() {
+    let scene = Scene::new();
+    let (list, what, free) = braked_ring(&scene, 3);
+    let mut run = scene.start(&format!("--nodes 3 --machines 3 {SAVING}"), &what);
+    let status = run.until_saved(free);
+    signal(run.pid(), libc::SIGINT);
+    run.wait().failed(1, &["stopped by"]);
+    std::fs::remove_dir_all(status.nodes[2].dir.as_ref().unwrap().parent().unwrap()).unwrap();
+    scene.release();
+    let ended = scene.start(&format!("--nodes 3 {SAVING}"), &what).wait().right(&list);
+    assert!(ended.count("tasks_executed") <= list.tasks() - status.tasks_saved, "{}", ended.report);
+}
+
+#[test]
 fn a_state_folder_is_refused_to_another_program_or_input() {
     let scene = Scene::new();
     let (list, what, free) = braked_ring(&scene, 3);

@@ -267,7 +267,10 @@ impl Launcher {
             }
             for action in actions {
                 match action.into() {
-                    Step::To(machine, command) => self.hosts[machine as usize].obey(&command),
+                    // The record may name a machine whose folder has gone, and which has no process to kill.
+                    Step::To(machine, command) => {
+                        self.hosts.get_mut(machine as usize).into_iter().for_each(|host| host.obey(&command));
+                    }
                     Step::ToAll(command) => self.hosts.iter_mut().for_each(|host| host.obey(&command)),
                     Step::Persist(record) => {
                         self.early.mend(record.save());
