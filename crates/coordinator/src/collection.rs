@@ -64,7 +64,7 @@ impl Collection {
         if !std::mem::replace(&mut self.counting, true) {
             run.probe();
         }
-        if run.is_probed() && run.is_all(run.nodes.tally.delivered) {
+        if run.is_probed() && run.all_delivered() {
             (self.collecting, self.list) = (true, run.walks.end());
             let parts = (0..run.layout().nodes()).filter_map(|node| Some((run.machine_of(node)?, run.instance(node))));
             run.outbox.push(Action::Collect(parts.collect()));

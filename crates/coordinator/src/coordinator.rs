@@ -172,8 +172,8 @@ impl Coordinator {
     /// Decides what follows from the events so far and from the time, and returns what to do.
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
         self.run.clock.begin_poll(now);
-        // A run whose tasks are all done may still gather its results.
-        if self.out_of_time.is_some_and(|time| self.run.clock.due(time)) && !self.run.all_computed() {
+        // A program may go on after its last task, and delivers when it exits. Then the results may still be gathered.
+        if self.out_of_time.is_some_and(|time| self.run.clock.due(time)) && !self.run.all_delivered() {
             let seconds = self.run.config.time_limit.unwrap_or_default().as_secs_f64();
             self.run.fail(format!("the run has reached its --time-limit of {seconds} s"));
         }

@@ -224,6 +224,10 @@ impl Run {
         self.is_all(self.nodes.tally.computed)
     }
 
+    pub fn all_delivered(&self) -> bool {
+        self.is_all(self.nodes.tally.delivered)
+    }
+
     /// Adds processes until there are this many. Says whether it added any.
     pub fn grow_to(&mut self, count: NodeId) -> bool {
         let grows = usize::from(count) > self.record.nodes.len();

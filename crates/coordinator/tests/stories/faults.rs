@@ -435,3 +435,17 @@ fn a_run_whose_saves_fit_no_machine_fails_before_it_has_tried_them_all() {
     stage.assert_failed(1, &["no space left", "resume"]);
     assert!((1..20).contains(&stage.incarnations()[0]));
 }
+
+#[test]
+fn a_time_limit_stops_a_program_that_goes_on_after_its_flow_but_not_the_gathering_of_results() {
+    for delivering in [1, 2] {
+        let mut stage = Stage::new(2, 2, |config| config.time_limit = Some(Duration::from_secs(5)));
+        (0..2).for_each(|node| stage.say(node, Report::Computed));
+        (0..delivering).for_each(|node| stage.say(node, Report::Delivered));
+        stage.wait(10);
+        match delivering {
+            1 => stage.assert_failed(1, &["--time-limit"]),
+            _ => assert_ne!(stage.view().state, State::Failed),
+        }
+    }
+}
