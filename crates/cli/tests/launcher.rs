@@ -40,6 +40,16 @@ fn a_time_limit_stops_a_run_with_or_without_nodes() {
 }
 
 #[test]
+fn a_run_that_is_stopped_shows_the_line_that_its_program_had_begun() {
+    let (scene, list) = (Scene::new(), ring());
+    scene.script("model", &format!("printf 'solving...'\nexec {}", scene.braked(&list, FREE)));
+    let mut run = scene.start(OPTIONS, "./model");
+    run.until_saved(FREE);
+    signal(run.pid(), libc::SIGINT);
+    run.wait().failed(1, &["SIGINT"]).says(1, &["solving..."]);
+}
+
+#[test]
 fn a_second_launcher_is_refused_and_harms_nothing() {
     let (scene, list) = (Scene::new(), ring());
     let what = scene.braked(&list, FREE);

@@ -188,7 +188,8 @@ struct FolderUse {
 struct Alive {
     instance: Instance,
     orders: mpsc::UnboundedSender<Frame>,
-    _kill: oneshot::Sender<()>,
+    /// A message kills it too, and says that it will have no successor.
+    kill: oneshot::Sender<()>,
 }
 
 const NODE_PREFIX: &str = "node-";
@@ -259,11 +260,11 @@ impl HostedNodes {
 
     fn spawn(&mut self, instance: Instance, borrowed_workers: u32) {
         let (orders, queued) = mpsc::unbounded_channel();
-        let (_kill, mut killed) = oneshot::channel();
+        let (kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
         let (dir, software) = (node_dir(&self.disks, instance.node), self.software.clone());
         let has_lost_copy = self.has_lost_copy.clone();
-        self.reuse_folder(instance.node, Some(Alive { instance, orders, _kill }), async move {
+        self.reuse_folder(instance.node, Some(Alive { instance, orders, kill }), async move {
             let setup = tokio::select! {
                 biased;
                 _ = &mut killed => {
@@ -297,8 +298,9 @@ impl HostedNodes {
 
     /// Kills the nodes now. The future ends once they are all dead and their last events are out.
     pub fn dismiss(self) -> impl Future<Output = ()> {
-        let folders: Vec<_> = self.folders.into_values().map(|used| used.done).collect();
-        async { drop(join_all(folders).await) }
+        let (alive, done): (Vec<_>, Vec<_>) = self.folders.into_values().map(|used| (used.alive, used.done)).unzip();
+        alive.into_iter().flatten().for_each(|alive| _ = alive.kill.send(()));
+        async { drop(join_all(done).await) }
     }
 }
 

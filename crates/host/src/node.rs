@@ -18,7 +18,7 @@ use ledgerline_wire::node::{Identity, Line};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf, pipe};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::log::NodeLog;
@@ -65,8 +65,8 @@ struct Started {
 }
 
 impl Node {
-    /// Runs the node until it dies, or until `killed` ends.
-    pub async fn live(self, orders: mpsc::UnboundedReceiver<Frame>, killed: impl Future) {
+    /// Runs the node until it dies, or until `killed` ends. That has a message if no successor will come.
+    pub async fn live(self, orders: mpsc::UnboundedReceiver<Frame>, killed: oneshot::Receiver<()>) {
         if !self.pins_hold(true) {
             return;
         }
@@ -126,7 +126,7 @@ impl Node {
         &self,
         started: Started,
         orders: mpsc::UnboundedReceiver<Frame>,
-        killed: impl Future,
+        killed: oneshot::Receiver<()>,
         log: &NodeLog,
     ) {
         let Started { mut process, mut control, line: _line, output, shown, new_software } = started;
@@ -142,9 +142,13 @@ impl Node {
             question => (self.sink)(Event::Report(self.instance, question)),
         };
         let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)).1 }.shared();
+        let mut is_last = false;
         let verdict = tokio::select! {
             _ = process.wait() => None,
-            _ = killed => None,
+            message = killed => {
+                is_last = message.is_ok();
+                None
+            }
             _ = self.relay_orders(writer, launch, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
             () = vouch(questions, || self.inputs_hold(), pass).then(|_| std::future::pending()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
@@ -158,7 +162,7 @@ impl Node {
         let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed.clone()) }).await;
         let signalled = status.as_ref().is_ok_and(|status| status.signal().is_some());
         // The successor of a killed node prints the whole line.
-        let is_cut_short = signalled && reports.peek() != Some(&true);
+        let is_cut_short = signalled && !is_last && reports.peek() != Some(&true);
         if let Some(unfinished) = printed.peek().filter(|line| !line.is_empty() && !is_cut_short) {
             (self.sink)(Event::Output(self.instance, unfinished.clone()));
         }
