@@ -184,6 +184,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A run kept the number of machines that the cluster had at its start](bug-copies-fixed-at-launch.md)
 - [A copy on a machine without cores blocked every resume](bug-copy-on-a-machine-without-python.md)
 - [A program that hung on a machine without cores stalled a resume](bug-program-hung-on-a-machine-without-cores.md)
+- [The Python of a machine without cores failed every resume](bug-python-of-a-machine-without-cores.md)
+- [A test of repairs took unsaved tasks for saved ones](bug-repair-test-counted-unsaved-tasks.md)
 - [Correct Python scripts were refused](bug-correct-scripts-were-refused.md)
 - [A new leader counted no copy as missing](bug-count-after-a-new-leader.md)
 - [A kernel that overflowed its stack was not named](bug-crashed-kernel-is-not-named.md)

@@ -1,4 +1,4 @@
-//! Holding all of a run's processes, on any machine and after any resume, to the software that its first one had.
+//! Holding the processes that run a run's tasks, on any machine and after any resume, to the software that its first one had.
 
 use ledgerline_core::NodeId;
 
@@ -7,8 +7,7 @@ use crate::run::Run;
 
 /// Fails the run if a process on `machine` has other `software`. See [`Process::software`](crate::Process::software).
 pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
-    // A repair only copies saves.
-    if run.repairs || software.is_empty() || software == run.record.software {
+    if only_copies(run, machine) || software.is_empty() || software == run.record.software {
         return;
     }
     if run.record.software.is_empty() {
@@ -23,9 +22,14 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
 pub(crate) fn check_folder(run: &mut Run, node: NodeId) {
     let Some((process, machine)) = run.nodes[node].process.clone().zip(run.machine_of(node)) else { return };
     let (now, then) = (&process.software, &process.software_of_folder);
-    if !run.repairs && !run.config.any_software && !now.is_empty() && !then.is_empty() && now != then {
+    if !only_copies(run, machine) && !run.config.any_software && !now.is_empty() && !then.is_empty() && now != then {
         refuse(run, machine, now, then);
     }
+}
+
+/// Whether the run's processes there run no task, so that their software can't get into a result.
+fn only_copies(run: &Run, machine: MachineId) -> bool {
+    run.repairs || run.hosts[machine].has_no_cores
 }
 
 fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[String]) {

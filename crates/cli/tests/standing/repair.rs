@@ -159,10 +159,14 @@ fn a_repair_that_waits_is_shown_takes_no_room_and_yields_to_resume_and_rm() {
         cluster.ask("ana", &format!("submit --nodes 3 --wait {tasks}")).says(0, &[]);
         cluster.ask("ana", if is_removed { "rm 1" } else { "resume 1" }).says(0, &[]);
         until_logged(&mut cluster, "gave up copying the saves of run 1");
+        // A machine that returns just after the nodes have started restarts them, and their unsaved tasks would count twice.
+        fs::write(scene.path("gate"), "").unwrap();
         holders.into_iter().for_each(|machine| cluster.restart(machine));
         if is_removed {
             wait_for("the saves to go", || (machines_with_saves(&cluster) == 0).then_some(()));
         } else {
+            wait_for("both machines", || (cluster.count_machines("up") == 5).then_some(()));
+            fs::remove_file(scene.path("gate")).unwrap();
             finish(&scene, &cluster, &list);
         }
     }
@@ -207,7 +211,7 @@ fn a_number_that_a_machine_has_seen_is_not_given_out_again_and_no_run_takes_anot
 }
 
 /// Leaves a cancelled run's save only on two machines without cores, on which its program first runs `trouble`.
-fn stranded<'a>(scene: &'a Scene, list: &List, trouble: &str, options: &str) -> StandIn<'a> {
+fn stranded<'a>(scene: &'a Scene, list: &List, trouble: &str, what: &str) -> StandIn<'a> {
     let mut cluster = StandIn::founding(scene, 4, "");
     for machine in 0..4 {
         cluster.machines[machine].command.push(format!("--cores={}", if machine < 2 { 2 } else { 0 }));
@@ -215,7 +219,7 @@ fn stranded<'a>(scene: &'a Scene, list: &List, trouble: &str, options: &str) -> 
     }
     wait_for("all machines", || (cluster.count_machines("up") == 4).then_some(()));
     scene.model("model", list, 100, &format!("case $PWD in */cluster/m[23]/*) {trouble};; esac"));
-    cluster.json("ana", &format!("submit --nodes 2 --save-every 0.2 {options} ./model"));
+    cluster.json("ana", &format!("submit --nodes 2 --save-every 0.2 {what}"));
     until(&cluster, 1, |now| now.tasks_saved >= 100 && now.short_of_copies == 0);
     cluster.ask("ana", "cancel 1").says(0, &[]);
     for machine in ["m0", "m1"] {
@@ -230,10 +234,10 @@ fn stranded<'a>(scene: &'a Scene, list: &List, trouble: &str, options: &str) -> 
     cluster
 }
 
-fn resume_stranded(trouble: &str, options: &str) {
+fn resume_stranded(trouble: &str, prepare: impl Fn(&Scene) -> String) {
     for nodes in 1..=3 {
         let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
-        let cluster = stranded(&scene, &list, trouble, options);
+        let cluster = stranded(&scene, &list, trouble, &prepare(&scene));
         let ended = cluster.ask("ana", &format!("resume 1 --nodes {nodes} --out out")).right(&list);
         assert!(ended.count("tasks_executed") <= list.tasks() - 100, "{}", ended.report);
     }
@@ -241,18 +245,32 @@ fn resume_stranded(trouble: &str, options: &str) {
 
 #[test]
 fn a_save_that_is_only_on_machines_that_can_not_start_its_program_is_resumed() {
-    resume_stranded("exit 1", "--stall-timeout 60");
+    resume_stranded("exit 1", |_| "--stall-timeout 60 ./model".into());
 }
 
 #[test]
 fn a_save_that_is_only_on_machines_where_its_program_hangs_is_resumed() {
-    resume_stranded("sleep 100000", "--stall-timeout 20");
+    resume_stranded("sleep 100000", |_| "--stall-timeout 20 ./model".into());
+}
+
+#[test]
+fn a_script_whose_save_is_only_on_machines_without_cores_is_resumed_whatever_their_python() {
+    for trouble in ["exit 1", "true"] {
+        resume_stranded(trouble, |scene| {
+            // It stands in for a Python, and runs the model in place of the script.
+            let list_packages = "case $PWD in */cluster/m[23]/*) echo uses old;; *) echo uses new;; esac";
+            let model = scene.path("model");
+            scene.script("python", &format!("test $1 = -c || exec '{}'\n{list_packages}", model.display()));
+            fs::write(scene.path("model.py"), "").unwrap();
+            format!("--python {} model.py", scene.path("python").display())
+        });
+    }
 }
 
 #[test]
 fn tiles_that_are_missing_on_machines_that_can_not_start_the_program_are_named() {
     let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
-    let cluster = stranded(&scene, &list, "exit 1", "--stall-timeout 10");
+    let cluster = stranded(&scene, &list, "exit 1", "--stall-timeout 10 ./model");
     until_safe(&cluster, 4);
     let files = walkdir::WalkDir::new(scene.path("cluster")).into_iter().flatten();
     files.filter(|file| file.file_name() == "1.tiles").for_each(|file| fs::remove_file(file.path()).unwrap());
