@@ -8,3 +8,6 @@
 loses nothing but the names of missing tiles, and those only if no machine with cores is left. Machines with cores still wait for as long as a program takes.
 
 **Test.** `a_save_that_is_only_on_machines_where_its_program_hangs_is_resumed`, which failed before.
+
+A model testing that fix found that once one node had come up on such a machine, slower ones were killed again and again with no copier. Now any start that times out brings the copier in:
+`a_save_that_is_only_on_machines_where_its_program_starts_just_once_is_resumed`.

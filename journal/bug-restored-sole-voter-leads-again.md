@@ -18,10 +18,13 @@ were gone, and two leaders stayed once the others were back. The agent resolved 
 every sole voter with one outdated name, even after a mere restart of its agent. The tests are `a_restored_sole_voter_waits_for_names_that_dont_resolve` and `a_sole_voter_in_doubt_leads_once_the_names_of_its_join_resolve`.
 
 **The fourth fix.** Reading that code showed the same mistake twice more. The agents of `--join` were asked for their voters only once, so one that came up later was never asked. And a voter that they named was not waited for.
-Now each member's answer names the voters that its machine last heard of, and those count as seeds. We had feared that this would hang a voter whose own address has changed, but a member's stored address is
+Now each member's answer names the voters that its machine last heard of, and those that a seed names count as seeds. We had feared that this would hang a voter whose own address has changed, but a member's stored address is
 already excused once that member answers. The test is `a_restored_sole_voter_waits_for_a_voter_that_an_agent_of_its_join_has_heard_of`.
 
-**Their cost.** After a reboot, an outdated name in `--join` means a wait. So does an agent that has been off since the vote was on a machine that is now gone. The log names what is missing, and `--trust-disk` ends either wait.
+At first the voters of any answer were waited for. A model testing that found that a machine outside `--join`, which had long been off, then stopped the cluster after a power cut. Such voters are now only asked:
+`a_sole_voter_waits_for_no_voter_that_only_a_machine_outside_its_join_remembers`.
+
+**Their cost.** After a reboot, an outdated name in `--join` means a wait. So does an agent of `--join` that has been off since the vote was on a machine that is now gone. The log names what is missing, and `--trust-disk` ends either wait.
 A member's answer has one more field, within this release's wire version.
 
 **What stays.** It still leads if `--join` is empty, or if all of those answer and none has heard that the vote moved. Its disk and all answers are then those of an ordinary reboot, so no rule can tell.

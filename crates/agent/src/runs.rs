@@ -225,8 +225,11 @@ impl Runs {
             }
             _ => {}
         }
-        let can_not_start =
-            !hosted.has_started && matches!(event, Event::Exited { .. } | Event::Report(_, Report::Broken(_)));
+        let can_not_start = match &event {
+            Event::Report(instance, Report::Broken(_)) => !hosted.has_started || hosted.starting.contains(instance),
+            Event::Exited { .. } => !hosted.has_started,
+            _ => false,
+        };
         if can_not_start && hands_back && hosted.work == Work::Program {
             hosted.work = Work::StandIn;
             hosted.nodes.change_setup(self.prepare(

@@ -33,7 +33,7 @@ pub(crate) struct Answers {
     heard: BTreeMap<u64, (SocketAddr, Summary)>,
     /// The newest that any of them holds.
     membership: Membership,
-    /// The members, the seeds, and the voters that others have heard of, that did not answer.
+    /// The members, the seeds, and the voters that seeds have heard of, that did not answer.
     silent: Vec<String>,
 }
 
@@ -181,9 +181,11 @@ impl Recovery<'_> {
             let membership = memberships.max_by_key(|membership| *membership.log_id()).cloned().unwrap_or_default();
             let unheard = membership.nodes().filter(|(_, member)| !heard.contains_key(&member.id));
             let mut needed: BTreeSet<_> = unheard.map(|(_, it)| it.address).collect();
-            needed.extend(seeds.iter().chain(heard.values().flat_map(|(_, answer)| &answer.hints)));
+            // Only a seed's hints are waited for. Any machine that has long been off has outdated ones.
+            let of_seeds = answered.iter().filter(|it| seeds.contains(&it.address)).map(|it| &heard[&it.id].1.hints);
+            needed.extend(seeds.iter().chain(of_seeds.flatten()));
             let mut others = self.network.contacts.lock().clone();
-            others.extend(heard.values().flat_map(|(_, answer)| &answer.moved));
+            others.extend(heard.values().flat_map(|(_, answer)| answer.moved.iter().chain(&answer.hints)));
             let next = &(&needed | &others) - &asked;
             if next.is_empty() {
                 let mut silent = &needed - &answered.iter().map(|member| member.address).collect();

@@ -97,6 +97,13 @@ fn revoke_and_put_back(scene: &Scene, cluster: &StandIn, running: &[usize]) {
     put_back(scene, "image", "cluster/m0");
 }
 
+/// Waits until `machine` has stored that `voter` alone votes.
+fn until_remembered(cluster: &StandIn, machine: usize, voter: usize) {
+    let memory = cluster.machines[machine].dir.join("cluster");
+    let voters = || ledgerline_host::disk::load::<(Option<u64>, Vec<SocketAddr>)>(&memory).unwrap().map(|it| it.1);
+    wait_for("the voter to be remembered", || (voters()? == [cluster.machines[voter].address]).then_some(()));
+}
+
 /// Starts the agents that the old image waits for.
 fn rejoins_with_nothing_lost(cluster: &mut StandIn, others: &[usize]) {
     others.iter().for_each(|&machine| cluster.restart(machine));
@@ -135,9 +142,7 @@ fn a_restored_sole_voter_waits_for_a_voter_that_an_agent_of_its_join_has_heard_o
     let mut cluster = vote_moved_since_an_image(&scene);
     let voter = cluster.leader();
     let witness = 3 - voter;
-    let memory = cluster.machines[witness].dir.join("cluster");
-    let voters = || ledgerline_host::disk::load::<(Option<u64>, Vec<SocketAddr>)>(&memory).unwrap().unwrap().1;
-    wait_for("the voter to be remembered", || (voters() == [cluster.machines[voter].address]).then_some(()));
+    until_remembered(&cluster, witness, voter);
     revoke_and_put_back(&scene, &cluster, &[0, 1, 2]);
     let join = cluster.machines[witness].address.to_string();
     set_join(&mut cluster, 0, &join);
@@ -212,6 +217,32 @@ fn a_restored_sole_voter_waits_for_a_machine_that_had_left_and_has_since_taken_i
     (0..2).for_each(|machine| cluster.restart(machine));
     assert!(waits(&mut cluster), "the old image leads");
     rejoins_with_nothing_lost(&mut cluster, &[2, 3]);
+}
+
+#[test]
+fn a_sole_voter_waits_for_no_voter_that_only_a_machine_outside_its_join_remembers() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 4, "--voters 1");
+    cluster.ask("admin", "cluster drain m0").says(0, &[]);
+    let gone = cluster.leader();
+    until_remembered(&cluster, 0, gone);
+    cluster.kill(&[0]);
+    cluster.ask("admin", &format!("cluster leave m{gone}")).says(0, &[]);
+    wait_for("its agent to stop", || (!is_alive(cluster.machines[gone].pid)).then_some(()));
+    let voter = cluster.leader();
+    let other = 6 - gone - voter;
+    until_remembered(&cluster, other, voter);
+    cluster.kill(&[voter]);
+    copy(&scene, &format!("cluster/m{voter}"), "image");
+    put_back(&scene, "image", &format!("cluster/m{voter}"));
+    let join = cluster.machines[other].address.to_string();
+    set_join(&mut cluster, voter, &join);
+    // With its seed silent, the voter waits until the first machine has called it.
+    cluster.kill(&[other]);
+    [voter, 0].into_iter().for_each(|machine| cluster.restart(machine));
+    cluster.until_said(voter, "the registry waits for the agents at");
+    cluster.restart(other);
+    wait_for("the members", || (cluster.count_machines("up") == 3).then_some(()));
 }
 
 /// A copy of the voter's folder is in doubt, as the folder itself is after a reboot.

@@ -219,7 +219,7 @@ fn stranded<'a>(scene: &'a Scene, list: &List, trouble: &str, what: &str) -> Sta
     }
     wait_for("all machines", || (cluster.count_machines("up") == 4).then_some(()));
     scene.model("model", list, 100, &format!("case $PWD in */cluster/m[23]/*) {trouble};; esac"));
-    cluster.json("ana", &format!("submit --nodes 2 --save-every 0.2 {what}"));
+    cluster.json("ana", &format!("submit --save-every 0.2 {what}"));
     until(&cluster, 1, |now| now.tasks_saved >= 100 && now.short_of_copies == 0);
     cluster.ask("ana", "cancel 1").says(0, &[]);
     for machine in ["m0", "m1"] {
@@ -245,12 +245,19 @@ fn resume_stranded(trouble: &str, prepare: impl Fn(&Scene) -> String) {
 
 #[test]
 fn a_save_that_is_only_on_machines_that_can_not_start_its_program_is_resumed() {
-    resume_stranded("exit 1", |_| "--stall-timeout 60 ./model".into());
+    resume_stranded("exit 1", |_| "--nodes 2 --stall-timeout 60 ./model".into());
 }
 
 #[test]
 fn a_save_that_is_only_on_machines_where_its_program_hangs_is_resumed() {
-    resume_stranded("sleep 100000", |_| "--stall-timeout 20 ./model".into());
+    resume_stranded("sleep 100000", |_| "--nodes 2 --stall-timeout 20 ./model".into());
+}
+
+#[test]
+fn a_save_that_is_only_on_machines_where_its_program_starts_just_once_is_resumed() {
+    let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
+    let cluster = stranded(&scene, &list, "mkdir ../once || sleep 100000", "--nodes 4 --stall-timeout 20 ./model");
+    cluster.ask("ana", "resume 1 --out out").right(&list);
 }
 
 #[test]
@@ -262,7 +269,7 @@ fn a_script_whose_save_is_only_on_machines_without_cores_is_resumed_whatever_the
             let model = scene.path("model");
             scene.script("python", &format!("test $1 = -c || exec '{}'\n{list_packages}", model.display()));
             fs::write(scene.path("model.py"), "").unwrap();
-            format!("--python {} model.py", scene.path("python").display())
+            format!("--nodes 2 --python {} model.py", scene.path("python").display())
         });
     }
 }
@@ -270,7 +277,7 @@ fn a_script_whose_save_is_only_on_machines_without_cores_is_resumed_whatever_the
 #[test]
 fn tiles_that_are_missing_on_machines_that_can_not_start_the_program_are_named() {
     let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
-    let cluster = stranded(&scene, &list, "exit 1", "--stall-timeout 10 ./model");
+    let cluster = stranded(&scene, &list, "exit 1", "--nodes 2 --stall-timeout 10 ./model");
     until_safe(&cluster, 4);
     let files = walkdir::WalkDir::new(scene.path("cluster")).into_iter().flatten();
     files.filter(|file| file.file_name() == "1.tiles").for_each(|file| fs::remove_file(file.path()).unwrap());
