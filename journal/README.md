@@ -167,13 +167,13 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Three kinds of cut-out building still let water out](bug-buildings-that-let-water-out.md)
 - [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
 - [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
-- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [A cached work array failed a correct run after a kill](bug-cached-work-array-failed-after-a-kill.md)
-- [What a script later gave to a compiled object's field was not compared](bug-compiled-objects-later-fields.md)
+- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
 - [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
 - [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
 - [New checks refused clean files](bug-clean-files-were-refused.md)
 - [Code in an argument, or behind a library's base class, was not checked](bug-code-in-arguments-and-subclasses.md)
+- [What a script later gave to a compiled object's field was not compared](bug-compiled-objects-later-fields.md)
 - [A complete run could never be fetched](bug-complete-run-with-overlapping-exports.md)
 - [Submissions and results were confirmed with too few copies](bug-confirmed-with-too-few-copies.md)
 - [A continued run mixed up culverts, and a narrowed one surged](bug-continued-culverts.md)
@@ -192,9 +192,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A cut-off agent served a revoked user](bug-cut-off-agent-serves-a-revoked-user.md)
 - [Under `run`, a damaged copy of an early export was never mended](bug-damaged-early-copy-under-run.md)
 - [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
+- [Data that differed between nodes passed in a table with a work column](bug-data-in-work-tables.md)
 - [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
 - [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
 - [A drain of the leader restarted all nodes](bug-drain-of-the-leader.md)
+- [`each` turned times into whole numbers](bug-each-turned-times-into-numbers.md)
 - [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
 - [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
 - [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
@@ -225,6 +227,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Holes in a record passed](bug-holes-in-records.md)
 - [Horton's infiltration never reached its final rate](bug-horton-never-reaches-its-final-rate.md)
 - [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
+- [Correct kernels were refused for assigning to a name](bug-kernel-refused-for-a-name.md)
 - [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
 - [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
 - [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)

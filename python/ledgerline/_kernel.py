@@ -92,13 +92,24 @@ def compiled(function: Any, /, *, returns_status: bool = False, pure: bool = Fal
 
 
 def each(values: Iterable[Any]) -> Each:
-    """One argument for each task of a `Kernel.map` or a sweep. An array counts in C's order, as Python numbers."""
+    """One argument for each task of a `Kernel.map` or a sweep.
+
+    An array counts in C's order, as Python's values. Times that Python has no type for stay NumPy's.
+    """
     if not isinstance(values, np.ndarray):
         return Each(values)
     flat = unmasked("the array of an `each`", values).ravel()
     if flat.dtype.kind in "iu" and np.can_cast(flat.dtype, np.int64):
         return Each(flat.astype(np.int64, copy=False))
+    if _has_times_that_become_numbers(flat):
+        return Each(list(flat))
     return Each(flat if flat.dtype == np.float64 else flat.tolist())
+
+
+def _has_times_that_become_numbers(values: NDArray[Any]) -> bool:
+    if values.dtype.names:
+        return any(_has_times_that_become_numbers(values[name]) for name in values.dtype.names)
+    return values.dtype.kind in "Mm" and any(type(item) is int for item in values.ravel().tolist())
 
 
 def _make(name: str, function: Any, modes: dict[str, Mode | None], signature: inspect.Signature, *code: Any) -> Kernel:

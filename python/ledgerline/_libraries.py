@@ -12,6 +12,9 @@ import numpy as np
 _FILLED_LATER = {"_has_sorted_indices", "_has_canonical_format", "_transform", "_vertex_neighbor_vertices"}
 _FILLED_LATER |= {"_vertex_to_simplex"}
 
+_TABLES = {"pandas": {"DataFrame", "Series"}, "xarray": {"Dataset", "DataArray"}, "scipy": {"_spbase", "spmatrix"}}
+_MOST_COLUMNS = 256
+
 # Each factorization that has been compared, by its id, with the checksum of one solution.
 _SOLVED: dict[int, tuple[Any, list[int]]] = {}
 
@@ -91,6 +94,34 @@ def hidden_data_of(value: Any) -> object:
         solution = value.solve(np.arange(1, value.shape[0] + 1, dtype=np.float32))
         _SOLVED[id(value)] = value, [zlib.crc32(solution.tobytes())]
     return _SOLVED[id(value)][1]
+
+
+def is_table(value: object) -> bool:
+    """Whether `columns_of` knows its class."""
+    return _kind_of_table(type(value)) is not None  # type: ignore[arg-type]
+
+
+def columns_of(table: Any) -> dict[object, Any]:
+    """The arrays of numbers that an object of pandas, xarray or `scipy.sparse` has in memory, by their names."""
+    match _kind_of_table(type(table)):  # type: ignore[arg-type]
+        case "DataFrame":
+            kinds = list(table.dtypes.items())[:_MOST_COLUMNS]
+            found = {name: table.iloc[:, at].values for at, (name, kind) in enumerate(kinds) if kind.kind in "biufc"}
+        case "Series":
+            found = {"": table.values}
+        case "Dataset":
+            found = {name: variable._data for name, variable in table.variables.items()}
+        case "DataArray":
+            found = {"": table.variable._data}
+        case _:
+            found = {"": getattr(table, "data", None)}
+    return {name: it for name, it in found.items() if isinstance(it, np.ndarray) and it.dtype.kind in "biufc"}
+
+
+@functools.cache
+def _kind_of_table(kind: type) -> str | None:
+    bases = ((base.__module__.partition(".")[0], base.__name__) for base in kind.__mro__)
+    return next((name for package, name in bases if name in _TABLES.get(package, ())), None)
 
 
 def without_cached_properties(value: object, attributes: dict[str, Any]) -> dict[str, Any]:

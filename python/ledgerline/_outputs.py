@@ -20,16 +20,21 @@ def guard(function: Callable[..., Any], outputs: dict[str, int]) -> Callable[...
     code = getattr(inner(function).function, "__code__", None)
     if not isinstance(code, types.CodeType) or not _assigned(code):
         return function
-    if lost := _plainly_lost(code, frozenset(outputs)):
-        raise _refusal(function, lost)
-    rebound = {name: place for name, place in outputs.items() if name in _assigned(code)}
-    if not rebound:
+    lost = _plainly_lost(code, frozenset(outputs))
+    for name in lost & outputs.keys():
+        raise _refusal(function, name)
+    rebound = {name: at for name, at in outputs.items() if name in _assigned(code) and not _has_stand_in(code, name)}
+    if not (rebound or lost):
         return function
 
     def checked(*args: Any) -> Any:
         returned, variables = _call_and_look(function, code, args)
         for name, place in rebound.items():
             if not _is_kept(variables.get(name, args[place]), args[place]):
+                raise _refusal(function, name)
+        # Only a run shows whether `h[i]` is a part of the tile, or a number.
+        for name in lost:
+            if not np.isscalar(variables.get(name, 0)):
                 raise _refusal(function, name)
         return returned
 
@@ -90,13 +95,18 @@ def _is_kept(value: Any, given: Any) -> bool:
 
 
 @functools.lru_cache(maxsize=1024)
-def _plainly_lost(code: types.CodeType, outputs: frozenset[str]) -> str | None:
-    """The name of an output, or of a part of one, that the source gives a new value which then goes nowhere."""
+def _statements(code: types.CodeType) -> list[ast.stmt]:
+    """A function's, in the order of their lines, if its source is at hand."""
     functions = [node for node in nodes_around(code, code.co_firstlineno) if isinstance(node, ast.FunctionDef)]
     if not functions or functions[-1].name != code.co_name:
-        return None
-    nodes = sorted((node for node in ast.walk(functions[-1]) if isinstance(node, ast.stmt)), key=lambda it: it.lineno)
-    views = set(outputs)
+        return []
+    return sorted((node for node in ast.walk(functions[-1]) if isinstance(node, ast.stmt)), key=lambda it: it.lineno)
+
+
+@functools.lru_cache(maxsize=1024)
+def _plainly_lost(code: types.CodeType, outputs: frozenset[str]) -> set[str]:
+    """The names of outputs, or of parts of them, that the source gives a new value which then goes nowhere."""
+    nodes, views, lost = _statements(code), set(outputs), set()
     for node in nodes:
         match node:
             case ast.Assign(targets=[ast.Name(id=name)], value=value) | ast.For(target=ast.Name(id=name), iter=value):
@@ -104,10 +114,24 @@ def _plainly_lost(code: types.CodeType, outputs: frozenset[str]) -> str | None:
                     views.add(name)
                 elif name in views and isinstance(node, ast.Assign):
                     if name not in code.co_cellvars and _goes_nowhere(name, node, nodes):
-                        return name
+                        lost.add(name)
                     if name not in outputs:
                         views.remove(name)
-    return None
+    return lost
+
+
+@functools.lru_cache(maxsize=1024)
+def _has_stand_in(code: types.CodeType, output: str) -> bool:
+    """Whether the source gives the output's name to something else, and then writes the tile under another."""
+    views = {output}
+    for node in _statements(code):
+        match node:
+            case ast.Assign(targets=[ast.Name(id=name)], value=value):
+                (views.add if _root(value) in views else views.discard)(name)
+            case ast.Assign(targets=[target]) | ast.AugAssign(target=target):
+                if output not in views and _root(target) in views:
+                    return True
+    return False
 
 
 def _root(node: ast.AST) -> str | None:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _values
+from . import _libraries, _values
 from ._contents import CONTAINERS, SCALARS, has_fields, is_generator, is_record, items_of, parts
 from ._large_copy import LargeCopy
 
@@ -26,6 +26,9 @@ class Snapshot:
         # Each number, text and generator's state, by the keys that lead to it.
         self._scalars: dict[tuple[object, ...], bytes] = {}
         self._copies: list[tuple[Any, Any]] = []
+        # The ids of the arrays, and the tables, that are not inside a library's object.
+        self._scripts: set[int] = set()
+        self.tables: list[object] = []
         found: list[tuple[tuple[object, ...], Any, bool]] = [((), value, True)]
         seen = set()
         for path, item, is_scripts in found:
@@ -40,14 +43,16 @@ class Snapshot:
                 self.is_partial = True
             elif id(item) not in seen:
                 seen.add(id(item))
-                self._copy(item)
+                self._copy(item, is_scripts)
+                if is_scripts and _libraries.is_table(item):
+                    self.tables.append(item)
                 is_scripts &= isinstance(item, (*CONTAINERS, tuple)) or is_record(item)
                 self.has_library_objects |= not (is_scripts or item is None or callable(item) or _is_array(item))
                 # A list of floats is a work array like any other.
                 if not (isinstance(item, list) and all(isinstance(part, float) for part in item)):
                     found += [((*path, key), part, is_scripts) for key, part in items_of(item)]
 
-    def _copy(self, item: Any) -> None:
+    def _copy(self, item: Any, is_scripts: bool = False) -> None:
         if isinstance(item, np.ndarray):
             array, is_large = np.asarray(item), item.nbytes > LARGEST_ARRAY
             if (is_large and not self._with_large) or _values.is_mapped(item):
@@ -55,6 +60,8 @@ class Snapshot:
             elif item.flags.writeable:
                 is_bytes = not array.dtype.hasobject and array.dtype.kind != "T"
                 self._copies.append((array, LargeCopy(array) if is_large and is_bytes else np.array(array)))
+                if is_scripts:
+                    self._scripts.add(id(array))
         elif isinstance(item, CONTAINERS):
             self._copies.append((item, list(item.items()) if isinstance(item, dict) else list(item)))
         elif has_fields(item) and isinstance(getattr(item, "__dict__", None), dict):
@@ -63,6 +70,10 @@ class Snapshot:
     def small_arrays(self) -> list[tuple[NDArray[Any], NDArray[Any]]]:
         """Those that can be written, each with its copy."""
         return [(item, copy) for item, copy in self._copies if isinstance(copy, np.ndarray)]
+
+    def scripts_arrays(self) -> list[tuple[NDArray[Any], NDArray[Any]]]:
+        """The same, less those inside a library's object, which may hold anything."""
+        return [(item, copy) for item, copy in self.small_arrays() if id(item) in self._scripts]
 
     def overwrites(self, earlier: "Snapshot") -> bool:
         """Whether a number, a text or a generator's state has been replaced since. To add one is to fill a cache."""

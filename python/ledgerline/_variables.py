@@ -6,12 +6,16 @@ import io
 import pickle
 import types
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from . import _libraries, _process
 from ._native import Session, Slot
 from ._reach import Place
 from ._snapshot import LARGEST_ARRAY, Snapshot
+from ._unset import may_be_unset
 
 # The time after all calls.
 END = 2**64 - 1
@@ -115,6 +119,7 @@ class Baseline(Snapshot):
         # A library's object may hold its data where a snapshot doesn't reach.
         self.digest = slot.digest() if self.has_library_objects and not self.is_partial else None
         self.copy = None if self.digest is None else _copier(self.value)
+        self.columns = [(table, _copies_of_columns(table)) for table in self.tables if _process.ON_NODE]
 
 
 class Outer:
@@ -180,6 +185,12 @@ class Outer:
             kind.__delattr__(owner, key)
         else:
             kind.__setattr__(owner, key, value)
+
+
+def _copies_of_columns(table: object) -> dict[object, NDArray[Any]]:
+    columns = {name: column for name, column in _libraries.columns_of(table).items() if not may_be_unset(column)}
+    is_small = sum(column.nbytes for column in columns.values()) <= LARGEST_ARRAY
+    return {name: np.array(column) for name, column in columns.items()} if is_small else {}
 
 
 def _copier(value: object) -> Callable[[], object] | None:

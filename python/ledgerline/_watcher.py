@@ -269,6 +269,8 @@ class Watcher:
 
     def _may_hold_changes(self, baseline: Baseline) -> bool:
         changed = [variable.changed for variable in list(self._state.variables.values()) if variable.changed]
+        if changed and baseline.tables:
+            return True
         # Of an object that tasks have made, or one that is too large, the arrays are not known.
         if any(not it.scripts or it.scripts.value is not it.held or not it.scripts.small_arrays() for it in changed):
             return True

@@ -72,6 +72,22 @@ def test_map_makes_the_same_list_as_a_loop():
     assert outcome(lambda a: add.map(a[rows, cols], ll.each(amounts + 1)))[0] != looped[0]
 
 
+@pytest.mark.parametrize("dtype", ["M8[ns]", "M8[s]", "M8[D]", "m8[ns]", "m8[M]", "m8[h]"])
+@pytest.mark.parametrize("in_records", [False, True])
+def test_each_gives_times_as_times(dtype, in_records):
+    times = np.array([3, 5]).astype(dtype)
+
+    @ll.kernel
+    def find(h: ll.Fill, given):
+        when = given[0] if in_records else given
+        h[:] = -1 if type(when) is int else np.flatnonzero(times == when) + 1
+
+    with ll.Flow() as flow:
+        a = flow.array("a", 2, tile=1)
+        find.map(a, ll.each(np.rec.fromarrays([times, [0, 0]]) if in_records else times))
+        assert [flow.read(tile) for tile in a] == [1, 2]
+
+
 @pytest.mark.parametrize("shape", [(7, 11), (3, 7, 11)])
 @pytest.mark.parametrize("dtype", ["f8", "i2"])
 def test_a_grid_matches_a_padded_array(shape, dtype):

@@ -93,6 +93,28 @@ def test_an_assignment_that_would_be_lost_is_refused():
     assert (run_once(reshapes) == 4).all()
 
 
+def test_a_number_from_a_tile_and_a_name_with_a_stand_in_may_be_assigned():
+    def counts(source: ll.Read, target: ll.Update):
+        n = target[0]
+        target[:] = n + source
+        n = n + 1
+
+    def stands_in(source: ll.Read, target: ll.Update):
+        inside = target[:]
+        target = (target + source) / 2
+        inside[:] = 2 * target
+
+    def writes_too_soon(source: ll.Read, target: ll.Update):
+        inside = target[:]
+        inside += 1
+        target = target + source
+        assert target.all()
+
+    assert (run_once(counts) == 4).all() and (run_once(stands_in) == 4).all()
+    with pytest.raises(ll.Error, match=r"write `target\[:\] =`"):
+        run_once(writes_too_soon)
+
+
 def test_an_exception_fails_the_run_even_if_the_script_catches_it():
     @ll.kernel
     def divide(x: ll.Update):

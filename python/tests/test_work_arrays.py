@@ -68,6 +68,38 @@ def test_data_that_differs_in_a_work_array_is_named(scene, case):
     assert "the part of the variable `pad` that no task writes" in error and "differs between nodes" in error
 
 
+# What holds `data`, which has four numbers, beside work space, and a kernel that adds the first of them.
+TABLES = {
+    "a column": ("pad = pd.DataFrame({'k': data, 'q': 0.0, 's': 'a'})", "pad['q'] = h[0] + pad['k']\nh[:] = pad.q[0]"),
+    "a new column": ("pad = pd.DataFrame({'k': data})", "pad['q'] = h[0] + pad['k']\nh[:] = pad.q[0]"),
+    "a cell": ("pad = pd.DataFrame({'k': data})", "pad.loc[3, 'k'] = h[0] + pad.k[0]\nh[:] = pad.k[3]"),
+    "a series": ("pad = pd.Series(data)", "pad[3] = h[0] + pad[0]\nh[:] = pad[3]"),
+    "a field": ("pad = np.zeros(4, 'f8, f8')\npad['f0'] = data", "pad['f1'] = h + pad['f0']\nh[:] = pad['f1'][0]"),
+    "a masked array": ("pad = np.ma.array(data)", "pad[3] = h[0] + pad[0]\nh[:] = pad[3]"),
+    "a data array": ("pad = xarray.DataArray(data)", "pad[3] = h[0] + pad[0]\nh[:] = pad[3]"),
+    "a dataset": ("pad = xarray.Dataset({'k': ('x', data)})", "pad.k[3] = h[0] + pad.k[0]\nh[:] = pad.k[3]"),
+    "a sparse matrix": ("pad = sparse.csr_matrix([data])", "pad.data[3] = h[0] + pad[0, 0]\nh[:] = pad[0, 3]"),
+    "Numba's": ("import numba\npad = numba.njit(lambda a: a + 0)(data)", "pad[3] = h[0] + pad[0]\nh[:] = pad[3]"),
+    "beside a table": ("pad = [data, pd.Series([1])]", "pad[0][3] = h[0] + pad[0][0]\nh[:] = pad[0][3]"),
+}
+
+
+def with_table(scene, case, data):
+    before, body = TABLES[case]
+    before = f"import pandas as pd, xarray\nfrom scipy import sparse\ndata = {data}\n{before}"
+    return program(scene, before + kernel(body), f"add(y[0], 5)\n{STEPS}")
+
+
+@pytest.mark.parametrize("case", TABLES)
+def test_so_is_data_in_a_table_of_which_tasks_write_another_part(scene, case):
+    assert "the variable `pad`" in scene.fail("--nodes", 2, with_table(scene, case, "np.random.rand(4)"))
+
+
+@pytest.mark.parametrize("case", TABLES)
+def test_such_a_table_is_fine_if_its_data_is_alike(scene, case):
+    assert scene.run("--nodes", 3, with_table(scene, case, "np.arange(1.0, 5)"))["y"].tolist() == [25] + [20] * 5
+
+
 # It gets the memory that a draw has just left.
 UNSET = "np.random.random({0})\npad = np.empty({0})\n"
 # What is set up, and a kernel that adds 1.
