@@ -15,4 +15,7 @@ If tasks assign the variable, its objects are their work space, and only the one
 
 **Cost.** A call of a Python function for each such field, at each call of the kernel.
 
-**What is left.** A compiled object in a list or a dict is compared only by its class.
+## In a container
+
+A compiled object in a list or a dict was compared only by its class. The first 16 that a container holds when it is met are now watched like any other, as `test_compiled_objects_in_a_list_are_compared` shows.
+Watching all was tried: with one for each of 1,000 tiles, a run of 18 s had not ended after 100, since every field is looked at around every task. Later objects are a known issue.

@@ -37,6 +37,8 @@ from ._seldom import SELDOM_MEANT
 from ._source import inner, nested
 
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
+# Each field of these is looked at around every task.
+_MOST_COMPILED = 16
 
 
 class Place(NamedTuple):
@@ -437,7 +439,7 @@ def _functions_in(value: object) -> list[object]:
 
 
 def _search(value: object) -> list[object]:
-    """The functions and the script's classes inside a container."""
+    """The functions, the script's classes and the first few compiled objects inside a container."""
     found, seen = [value], {id(value)}
     code: dict[int, object] = {}
     for item in found:
@@ -451,4 +453,5 @@ def _search(value: object) -> list[object]:
             if not isinstance(part, int | float | str) and id(part) not in seen:
                 seen.add(id(part))
                 found.append(part)
-    return list(code.values())
+    compiled = [item for item in found[1:] if _compiled_classes.fields(type(item))]
+    return [*code.values(), *compiled[:_MOST_COMPILED]]

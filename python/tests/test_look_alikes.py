@@ -154,6 +154,28 @@ def test_its_work_space_may_be_replaced(scene, body, each, way):
     assert (scene.run(*way.split(), program(scene, before, block))["y"] == 48).all()
 
 
+def with_soils(scene, k, body):
+    before = f"{FIELDS.format('zeros')}limit = 1.0\nsoils = [Soil({k}, np.ones(1), 1.0) for i in range(30)]"
+    before += kernel(body, parameters="h: ll.Update, i")
+    return program(scene, before, "for t in range(5):\n    step.map(y, ll.each(range(t, 30, 5)))")
+
+
+def test_compiled_objects_in_a_list_are_compared(scene):
+    assert "`soils.k`" in scene.fail("--nodes", 2, with_soils(scene, "np.random.rand()", "h += soils[i].rate"))
+
+
+@both_ways
+@pytest.mark.parametrize("body", ["soils[i].step(h)", "soils[i].work[:1] = h + soils[i].rate\nh[:] = soils[i].work[0]"])
+def test_each_of_those_may_have_work_space(scene, body, way):
+    assert scene.run(*way.split(), with_soils(scene, "i", body))["y"].tolist() == [25 + 25 * n for n in range(6)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a container's first compiled objects are watched")
+def test_known_issue_a_late_compiled_object_in_a_list_is_not_compared(scene):
+    script = with_soils(scene, "np.random.rand() * (i == 29)", "h += soils[i].rate")
+    assert "`soils.k`" in scene.fail("--nodes", 2, script)
+
+
 @both_ways
 def test_it_may_fill_a_table_when_that_is_first_needed(scene, way):
     before = """
