@@ -11,10 +11,10 @@ const UNIT_WORDS_MAX: usize = 5;
 const AREAS: &str = "km km2 sq sqkm sqmi square ha hectare acre mi mi2 m2";
 /// Words that scale a unit wherever they stand.
 const FACTORS: &str = "k kilo mil mille milliers tsd tausend thousand thousands million millions hundred hundreds tens \
-                       tenths hundredths log log10 ln";
-/// Words that do so only just before it, since some are also names, as in `Mill Creek`.
-const LEADING_FACTORS: &str = "mio mill mln mn mega millionen millones milhões milioni miljoen miljoner mrd bn billion \
-                               billions lakh lakhs lac crore crores tys tis тыс млн duizend tusen miles migliaia";
+                       tenths hundredths log log10 ln mln millionen millones milhões milioni miljoen miljoner mrd \
+                       billion billions lakh lakhs crore crores тыс млн duizend tusen migliaia";
+/// Words that do so only beside it, since they are also names, as in `Mill Creek`.
+const LEADING_FACTORS: &str = "mio mill mn mega bn lac tys tis miles";
 /// Words after which a number is a name.
 pub(crate) const NAMED_BY_NUMBER: &str = "gauge gage station site node section reach no km";
 
@@ -87,7 +87,8 @@ impl Label {
                 Some((unit, count)) => {
                     label.units.push(unit);
                     label.is_compound |= rest.get(count).is_some_and(|next| continues_a_unit(next));
-                    label.has_spelt_factor |= ends_in_a_factor(text, &words[..words.len() - rest.len()]);
+                    label.has_spelt_factor |= ends_in_a_factor(text, &words[..words.len() - rest.len()])
+                        || matches!(&rest[count..], [last] if is_among(last, LEADING_FACTORS));
                 }
                 None => label.words.extend(split_datum(word, &mut label.units)),
             }
@@ -130,11 +131,16 @@ impl Label {
     }
 }
 
-/// Whether the first words of a text end in one of [`LEADING_FACTORS`], with no bracket or comma before the next.
+/// Whether the first words of a text end in one of [`LEADING_FACTORS`]. Before a bracket or a comma that is a name,
+/// unless it follows `in` or has the point of an abbreviation.
 fn ends_in_a_factor(text: &str, first: &[String]) -> bool {
     let Some(last) = first.iter().rposition(|word| !is_among(word, "of de di")) else { return false };
     let is_after_it = |(at, _)| (last + 1..=first.len()).contains(&words(&text[..at]).len());
-    is_among(&first[last], LEADING_FACTORS) && !text.match_indices(['(', '[', ',']).any(is_after_it)
+    let is_no_name = || {
+        first[..last].last().is_some_and(|word| word == "in")
+            || text.to_lowercase().contains(&format!("{}.", first[last]))
+    };
+    is_among(&first[last], LEADING_FACTORS) && (is_no_name() || !text.match_indices(['(', '[', ',']).any(is_after_it))
 }
 
 /// Whether a word that follows a unit multiplies or divides it.

@@ -6,7 +6,7 @@ pub(crate) fn is_among(word: &str, list: &str) -> bool {
 }
 
 /// Signs and spellings that mean something, though they are no plain words.
-const SPELT_OUT: [(&str, &str); 12] = [
+const SPELT_OUT: [(&str, &str); 15] = [
     ("³", "3"),
     ("²", "2"),
     ("¹", "1"),
@@ -16,16 +16,24 @@ const SPELT_OUT: [(&str, &str); 12] = [
     ("%", " percent "),
     ("(in)", " inch "),
     ("(\")", " inch "),
+    ("[\"]", " inch "),
+    ("('')", " inch "),
     ("(')", " ft "),
+    ("[']", " ft "),
     ("**", "^"),
     ("×", "*"),
 ];
+
+/// The marks for feet and for inches, as they are typed, and as programs curl them.
+pub(crate) const FOOT_MARKS: [char; 5] = ['\'', '′', '’', '‘', '´'];
+pub(crate) const INCH_MARKS: [char; 4] = ['"', '″', '”', '“'];
 
 /// Runs of letters and digits, in lower case. A number keeps its decimal mark, as a point, and a star before it is `x`.
 pub(crate) fn words(text: &str) -> Vec<String> {
     // A superscript 3 from a Windows code page has become the replacement character.
     let mut text = text.to_lowercase().replace(char::REPLACEMENT_CHARACTER, "³");
     if !text.is_ascii() {
+        text = text.replace(FOOT_MARKS, "'").replace(INCH_MARKS, "\"");
         let powers = (1..).zip("¹²³⁴⁵⁶⁷⁸⁹".chars());
         text = powers.fold(text, |text, (power, sign)| text.replace(&format!("10{sign}"), &format!("1e{power} ")));
     }

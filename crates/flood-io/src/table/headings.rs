@@ -2,11 +2,11 @@
 //!
 //! The unit comes from the scenario, or from a heading that is understood whole: every word of it is listed here, or is a unit.
 
-use super::Request;
 use super::sheet::Sheet;
+use super::{Request, dates};
 use crate::datums::LAND_DATUMS;
 use crate::units::{self, Dimension, Label, Unit};
-use crate::words::{is_among, words};
+use crate::words::{FOOT_MARKS, INCH_MARKS, is_among, words};
 
 /// What a series measures, and how its column may be headed. Lists of words are parted by spaces.
 pub(crate) struct Quantity {
@@ -149,19 +149,20 @@ impl Quantity {
     ) -> Result<Option<Unit>, String> {
         let is_units = |other: &usize| is_among(&words(&sheet.headings[*other]).concat(), "unit units unitname uom");
         let in_rows = sheet.columns().find(is_units).map_or("", |units| sheet.sample(units));
-        let label = self.label(&format!("{} {in_rows}", sheet.headings[column]));
+        let heading = format!("{} {in_rows}", sheet.headings[column]);
+        let label = self.label(&heading);
         let (name, choices) = (sheet.list([column]), self.units);
         let Some(text) = &request.unit else {
             // A scenario that names the column vouches for the heading's other words, but not for those of a unit.
             let is_named = request.column.is_some() && (in_rows.is_empty() || Unit::given(in_rows).is_some());
             return match label.unit().filter(|unit| self.takes(*unit) && (is_named || self.understands(&label))) {
-                Some(unit) => match remarks.iter().find(|text| contradicts(&Label::read(text), unit)) {
+                Some(unit) => match remarks.iter().find(|text| contradicts(text, unit)) {
                     Some(text) => {
                         Err(format!("the file says `{text:.80}`. Give the unit, with any factor, as in \"1000 m3/s\""))
                     }
                     None => Ok(Some(unit)),
                 },
-                None if self.understands(&label) => Ok(None),
+                None if self.understands(&label) && is_bare(&label, &heading) => Ok(None),
                 None => Err(format!("can't tell the unit of the column {name}. Give one such as {choices}")),
             };
         };
@@ -200,8 +201,19 @@ impl Quantity {
     }
 }
 
+/// Whether a heading has no sign of a unit or a factor, so that it may be in its key's unit.
+fn is_bare(label: &Label, heading: &str) -> bool {
+    // A mark at the very beginning opens a quotation.
+    let first_mark = heading.find(|c| FOOT_MARKS.contains(&c) || INCH_MARKS.contains(&c));
+    label.units.is_empty() && !label.has_factor() && first_mark.is_none_or(|at| at == 0)
+}
+
 /// Whether a remark names another unit of the same kind, or a factor. A round number alone, as in `Route 100`, is none.
-fn contradicts(remark: &Label, unit: Unit) -> bool {
+fn contradicts(remark: &str, unit: Unit) -> bool {
+    // Nor is the `00` of a time of day, or the `10` of a date.
+    let is_a_moment = |part: &str| dates::is_date(part) || (part.len() >= 5 && dates::clock_s(part).is_some());
+    let parts = remark.split(' ').filter(|part| !is_a_moment(part.trim_matches([',', ';', '.', '(', ')'])));
+    let remark = Label::read(&Vec::from_iter(parts).join(" "));
     let is_beside_a_unit = remark.units.iter().any(|other| other.dimension == unit.dimension);
     remark.units.iter().any(|other| other.dimension == unit.dimension && !other.agrees_with(unit))
         || remark.has("thousands millions hundreds tenths hundredths 1000s x10 x100 x1000 multiplier multiplied scaled")

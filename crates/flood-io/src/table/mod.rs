@@ -8,6 +8,7 @@ mod flags;
 mod gaps;
 mod headings;
 mod numbers;
+mod origins;
 mod points;
 mod reading;
 mod sheet;

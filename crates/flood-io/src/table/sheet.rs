@@ -173,7 +173,9 @@ impl Sheet {
 
 impl Row {
     fn new<'a>(line: usize, cells: impl Iterator<Item = &'a str>, separator: char, is_comment: bool) -> Row {
-        let cells = cells.map(|cell| cell.trim().trim_matches('"').to_owned());
+        // A quote that only ends a cell may stand for inches.
+        let unquoted = |cell: &str| if cell.starts_with('"') { cell.trim_matches('"') } else { cell }.to_owned();
+        let cells = cells.map(str::trim).map(unquoted);
         let mut cells: Vec<String> = cells.filter(|cell| separator != ' ' || !cell.is_empty()).collect();
         let width = cells.len();
         while cells.pop_if(|cell| cell.is_empty()).is_some() {}

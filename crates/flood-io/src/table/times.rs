@@ -6,16 +6,10 @@ use jiff::tz::Offset;
 use super::dates::{self, DAY_FORMATS, SHORT_YEAR_FIRST, Start, Written};
 use super::headings::{self, DAY_WORDS, elapsed};
 use super::sheet::{Row, Sheet};
-use super::{Fault, Request, Run, gaps, time_columns, zones};
+use super::{Fault, Request, Run, gaps, time_columns};
 use crate::units::{self, Label};
-use crate::words::{is_among, words};
 
-const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
-const ORIGIN_WORDS: [&str; 3] = ["since", "from", "after"];
-/// All that a remark may say before the unit, if its origin is to be taken.
-const BEFORE_A_UNIT: &str = "time times in is are unit units decimal elapsed given the";
-/// In a remark, digits that would be a day of any other year are a number, such as a station's.
-const COMPACT_YEARS: std::ops::Range<i16> = 1900..2100;
+pub(super) const TIME_UNITS: &str = r#""s", "min", "h" or "d""#;
 /// From 1973 on, Unix times are greater than this.
 const UNIX_MIN_S: f64 = 1e8;
 /// From this length on, a run's series are seldom given more finely than by the minute.
@@ -44,66 +38,6 @@ fn spreadsheet_dates(numbers: &[f64]) -> Option<Vec<Written>> {
     numbers.iter().map(date).collect()
 }
 
-/// The date or time of day that follows a word in some text, after the seconds in any unit of time before that word, and
-/// before the rest of the text.
-fn origin<'a>(text: &'a str, word: &str) -> Option<(Option<f64>, &'a str, &'a str)> {
-    let at = text.to_ascii_lowercase().find(word)?;
-    let after = &text[at + word.len()..];
-    let (moment, rest) = after.split_at(after.find(['(', ')', '[', ']', '"', ';']).unwrap_or(after.len()));
-    let moment = moment.trim_matches([' ', '_']);
-    let has_year = moment.as_bytes().array_windows::<4>().any(|year| year.iter().all(u8::is_ascii_digit));
-    let has_numbers = moment.split(|c: char| !c.is_ascii_digit()).filter(|part| !part.is_empty()).count() > 1;
-    (has_year || has_numbers).then(|| (words(&text[..at]).last().and_then(|unit| units::time_s(unit)), moment, rest))
-}
-
-/// The origin of a remark that says nothing else before it, as in `time in hours since …`. A year is none.
-fn remarked_origin(text: &str) -> Option<(Option<f64>, &str, &str)> {
-    let mut before = words(&text[..text.to_ascii_lowercase().find("since")?]);
-    before.pop();
-    let is_strict = before.iter().all(|word| is_among(word, BEFORE_A_UNIT));
-    let is_year = |moment: &str| moment.chars().filter(char::is_ascii_digit).count() == 4 && !moment.contains(':');
-    origin(text, "since").filter(|(unit_s, moment, _)| unit_s.is_some() && is_strict && !is_year(moment))
-}
-
-/// Whether a remark speaks of time, and of counting from a full date that is not the start.
-fn may_give_an_origin(text: &str, start: Start) -> bool {
-    let text = text.to_ascii_lowercase();
-    let is_timed = || {
-        // The ends of `m3/s` and `gauge's` are no units of time.
-        let mut parts = text.split(|c: char| !c.is_alphanumeric() && !"/'’".contains(c));
-        parts.any(|part| units::time_s(part).is_some()) || words(&text).iter().any(|word| is_among(word, "time times"))
-    };
-    let is_start = |(_, moment, rest): (_, &str, &str)| {
-        let moment = moment.split(" to ").next().unwrap_or(moment).trim_end_matches(['.', ',']).to_uppercase();
-        let dates = DAY_FORMATS.iter().filter_map(|format| Written::read(&moment, format));
-        dates
-            .chain(Written::read_compact(&moment.replace(['T', ' '], "")))
-            .any(|date| start.seconds_to(&date) == Ok(0.0))
-            && !zones::may_be_in_brackets(rest)
-    };
-    ORIGIN_WORDS.iter().flat_map(|word| text.match_indices(word)).any(|(at, word)| {
-        leads_to_a_date(&text[at + word.len()..]) && is_timed() && !origin(&text[at..], word).is_some_and(is_start)
-    })
-}
-
-/// Whether a day, month and year begin within three words, as in `noon on 30th April 2024` or `20240430`.
-fn leads_to_a_date(text: &str) -> bool {
-    let parts = text.split(|c: char| !c.is_alphanumeric() && !"-/.:".contains(c)).filter(|part| !part.is_empty());
-    let parts = Vec::from_iter(parts.take(5).map(|part| {
-        let part = part.trim_matches(['.', ':']);
-        // What follows a day's number is an ordinal's ending, or the `T` before a time.
-        let is_cut = |(at, _): &(usize, &str)| part[..*at].ends_with(|c: char| c.is_ascii_digit());
-        let cut = ["st", "nd", "rd", "t"].iter().find_map(|end| part.match_indices(end).find(is_cut));
-        cut.map_or(part, |(at, _)| &part[..at])
-    }));
-    let is_day = |day: String| DAY_FORMATS.iter().any(|format| Written::read(&day, format).is_some());
-    let is_compact =
-        |part: &&str| Written::read_compact(part).is_some_and(|date| COMPACT_YEARS.contains(&date.clock.year()));
-    let is_a_name = |at: usize| parts[..at].iter().any(|word| is_among(word, units::NAMED_BY_NUMBER));
-    [1, 3].into_iter().any(|count| parts.windows(count).take(3).any(|day| is_day(day.join(" "))))
-        || parts.iter().take(3).position(is_compact).is_some_and(|at| !is_a_name(at))
-}
-
 /// A column of times, and what is known of it.
 pub(super) struct TimeColumn<'a> {
     pub sheet: &'a Sheet,
@@ -117,11 +51,11 @@ pub(super) struct TimeColumn<'a> {
 }
 
 impl TimeColumn<'_> {
-    fn heading(&self) -> &str {
+    pub(super) fn heading(&self) -> &str {
         &self.sheet.headings[self.columns[0]]
     }
 
-    fn doubt(&self, what: impl std::fmt::Display) -> Fault {
+    pub(super) fn doubt(&self, what: impl std::fmt::Display) -> Fault {
         Fault::doubt(self.sheet.line, what)
     }
 
@@ -195,44 +129,6 @@ impl TimeColumn<'_> {
         }
         let unit_s = unit_s.unwrap_or(1.0);
         Ok(Times { seconds: numbers.iter().map(|time| time * unit_s).collect(), unit_s: Some(unit_s) })
-    }
-
-    /// The times of numbers that the file says are `hours since 2024-05-01` or the like, if the run has a `start`.
-    fn since_a_date(&self, numbers: &[f64], unit_s: Option<f64>) -> Result<Option<Times>, Fault> {
-        let Some(start) = self.run.start else { return Ok(None) };
-        let headed = ORIGIN_WORDS.into_iter().find_map(|word| origin(self.heading(), word));
-        let remarked = || self.remarks.iter().find_map(|text| remarked_origin(text));
-        let Some((own_s, text, rest)) = headed.or_else(remarked) else {
-            return self.check_remarks(start).map(|()| None);
-        };
-        if dates::clock_s(text).is_some_and(|clock_s| start.is_at(clock_s)) {
-            return Ok(None);
-        }
-        let fault = |what: &str| Fault::new(self.sheet.line, format_args!("the times count from `{text:.40}`{what}"));
-        let Some(unit_s) = own_s.or(unit_s).filter(|used_s| unit_s.is_none_or(|given_s| given_s == *used_s)) else {
-            return Err(
-                self.doubt(format_args!("the times count from `{text:.40}`. Give their unit, one of {TIME_UNITS}"))
-            );
-        };
-        let mut dates = DAY_FORMATS.iter().filter_map(|format| Written::read(text, format));
-        let Some(mut date) = dates.next().filter(|date| dates.all(|other| other.clock == date.clock)) else {
-            return Err(fault(". Write that as in 2024-05-01 12:00 UTC, or delete it if it is the run's start"));
-        };
-        if date.offset.is_none() {
-            date.offset = self.offset_of_origin(start, date.clock, rest)?;
-        }
-        let origin_s = start.seconds_to(&date).map_err(|what| fault(&format!(": {what}")))?;
-        let seconds = numbers.iter().map(|time| origin_s + time * unit_s).collect();
-        Ok(Some(Times { seconds, unit_s: (origin_s == 0.0).then_some(unit_s) }))
-    }
-
-    /// Refuses a remark that may give an origin, unless `time_unit` says that the times count from the start.
-    fn check_remarks(&self, start: Start) -> Result<(), Fault> {
-        let is_doubtful = |text: &&&str| self.request.time_unit.is_none() && may_give_an_origin(text, start);
-        let Some(text) = self.remarks.iter().find(is_doubtful) else { return Ok(()) };
-        let what = format!("the times may count from a date, as the file says `{text:.120}`");
-        let fix = "If so, put `hours since DATE` or the like in their heading. If they count from `start`, give their `time_unit`";
-        Err(Fault::asking("time_unit", self.sheet.line, format_args!("{what}. {fix}")))
     }
 
     /// Whether times may count from midnight or from the first of a month, and would then be other times of the run.

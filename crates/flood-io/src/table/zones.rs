@@ -10,7 +10,7 @@ use jiff::civil::DateTime;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
 
 use super::dates::{self, Start, Written};
-use super::headings::{DATE_WORDS, TIME_WORDS};
+use super::headings::{DATE_WORDS, TIME_WORDS, names_a_measure};
 use super::sheet::{Row, Sheet};
 use super::times::TimeColumn;
 use super::{Fault, Run, gaps};
@@ -61,8 +61,12 @@ fn has_an_offset(text: &str) -> bool {
     text.as_bytes().array_windows().any(|[sign, digit]| b"+-".contains(sign) && digit.is_ascii_digit())
 }
 
-/// Whether the text after a date begins with brackets that may name its zone, as they hold more than UTC or a unit.
-pub(super) fn may_be_in_brackets(rest: &str) -> bool {
+/// Whether the text after a date may name its zone: it begins with brackets that hold more than UTC or a unit, or with
+/// a comma and a clause that is not about the values.
+pub(super) fn may_follow(rest: &str) -> bool {
+    if let Some(clauses) = rest.strip_prefix(',') {
+        return clauses.split(',').any(|clause| !words(clause).is_empty() && !names_a_measure(clause));
+    }
     let parts = rest.split([')', ']']).map(|part| part.trim_start_matches([' ', '"']));
     let mut held = parts.take_while(|part| part.is_empty() || part.starts_with(['(', '['])).flat_map(words);
     held.any(|word| !is_among(&word, "utc gmt") && units::time_s(&word).is_none())
@@ -163,7 +167,7 @@ impl TimeColumn<'_> {
             |note: &String| ["since", "zone"].map(|word| note.to_lowercase().contains(word)) == [true, false];
         let is_plain = self.sheet.notes.iter().all(is_its_own)
             && !has_an_offset(rest)
-            && !may_be_in_brackets(rest)
+            && !may_follow(rest)
             && !texts.any(|text| may_name_another(text, &TimeZone::UTC));
         let given = self.request.time_zone.as_deref().map(|name| offsets_at(&meanings(name, true, None), clock));
         match (given.as_deref(), start.offset) {

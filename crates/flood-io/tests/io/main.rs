@@ -8,6 +8,7 @@ mod labels;
 mod layers;
 mod maps;
 mod meaning;
+mod origins;
 mod rasters;
 mod scenarios;
 mod series;

@@ -114,6 +114,41 @@ fn a_factor_in_words_is_not_lost_when_the_column_is_named() {
     }
 }
 
+#[test]
+fn a_factor_is_not_lost_across_a_bracket() {
+    let csv = |heading: &str| format!("time_s,{heading}\n0,1\n1800,2\n");
+    for heading in ["Flow in Mio (m3/d)", "Zufluss Mio. [m3/d]", "Flow (m3/d) Mio.", "Discharge in lakhs (cusecs)"] {
+        assert_refused(read(FLOW, csv(heading), "column = 2"), "can't tell the unit");
+        assert_reads(FLOW, &csv(heading), "column = 2, unit = '86400 m3/d'", &[0.0, 1.0, 1800.0, 2.0]);
+    }
+    for heading in ["Flow in Mill Creek (m3/s)", "St Paul MN (m3/s)", "Flow (m3/s) Mill Creek", "Flow (m3/s) at Mio"] {
+        assert_reads(FLOW, &csv(heading), "column = 2", &[0.0, 1.0, 1800.0, 2.0]);
+    }
+}
+
+#[test]
+fn a_heading_with_a_sign_of_a_unit_is_never_in_the_keys_unit() {
+    let csv = |heading: &str| format!("time_s,{heading}\n0,1\n1800,2\n");
+    for (key, heading, one) in [
+        (FLOW, "Flow (mega litres per day)", 1000.0 / 86_400.0),
+        (LEVEL, "Level [']", 0.3048),
+        (LEVEL, "Level (′)", 0.3048),
+        (LEVEL, "Level (’)", 0.3048),
+        (LEVEL, "Level [\"]", 0.0254),
+        (LEVEL, "Level (”)", 0.0254),
+        (LEVEL, "Level ('')", 0.0254),
+        (LEVEL, "'Level'", 1.0),
+        (LEVEL, " \"Level\"", 1.0),
+    ] {
+        assert_reads(key, &csv(heading), "", &[0.0, one, 1800.0, 2.0 * one]);
+    }
+    for heading in ["Level'", "Level\"", "Level (’ NAVD88)", "Level ″"] {
+        assert_refused(read(LEVEL, csv(heading), ""), "unit = \"?\"");
+        assert_reads(LEVEL, &csv(heading), "unit = 'ft'", &[0.0, 0.3048, 1800.0, 0.6096]);
+    }
+    assert_refused(read(LEVEL, "time_s,level\n0,1\n1800,2\"\n", ""), "is not a number");
+}
+
 /// Each file is refused as it is, and read with the keys.
 #[test]
 fn keys_settle_what_a_file_leaves_in_doubt() {
