@@ -148,6 +148,9 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
 - [A killed node's unfinished line was shown twice](bug-a-killed-node-tore-its-line.md)
 - [A level poured in behind its dike, and missed a bay](bug-a-level-poured-in-behind-its-dike.md)
+- [A level held polders and rivers' flanks](bug-a-level-held-polders-and-flanks.md)
+- [A river between two levels was advised to leave sideways](bug-advice-for-two-levels-opened-a-flank.md)
+- [A valley's own side is taken for another valley](bug-a-valleys-side-taken-for-another.md)
 - [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
 - [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)

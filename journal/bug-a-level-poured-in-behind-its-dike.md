@@ -22,20 +22,7 @@ In the tester's own rough coasts with no dike, a nearly equal rule refused 9 of 
 
 **The test** is `test_a_level_pours_no_sea_in_behind_its_dike`.
 
-## Still open: a bank that the peak covers
-
-Such a flank is still held, so the water comes behind the bank too soon. Refusing it stopped the rough coasts above. I then left those cells out, to be flooded over the bank. Where the sea is
-nodata that took the tide off true shore: 51 of 56 capes came out lower, by up to 2 m. It is undone. The test is `test_known_issue_a_flank_behind_a_bank_that_the_tide_will_cover_floods_too_soon`.
-
-## Still open: a rounded or turned clip
-
-A model testing floods tried 200 random clips of one straight dike, 2 m above the peak. The polder flooded in 29: 23 were never refused, and 6 flooded with the printed keys. 0.4.0 gives the same maps.
-
-It traced this to `refusal` in edges/shores.rs. A face that looks towards the level's edge is never in doubt, and `is_shore` takes it for the sea on either side of the dike. One such face
-behind the dike joins the polder to the sea, so the true flanks pass too.
-
-Its proposal has not been tried: seed the sea with the lowest cell alone and doubt every held cell, but only where the sea has a bed, or capes would be refused.
-The test is `test_known_issue_a_level_on_a_round_clip_holds_land_behind_its_dike`.
+That rule missed [round clips, covered banks and rivers](bug-a-level-held-polders-and-flanks.md).
 
 ## Still open: the bay
 
@@ -48,3 +35,5 @@ I held the shore behind an island too, and undid it after models had broken two 
 
 The raster doesn't say which nodata is sea, and a refusal would need a key to settle it. The test is `test_known_issue_a_bay_behind_an_island_gets_no_tide_from_a_sea_of_nodata`.
 `test_a_level_does_not_jump_a_canal_of_nodata` and `test_a_level_does_not_run_inland_along_a_drain_of_nodata` guard the next try.
+
+The later rule for polders does not reach it: that judges held cells, and the bay has none. A canal of nodata between two margins is the same raster as an island's strait, so a refusal would stop those two guards.

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import rasterio
 from conftest import COMMAND, PATIENCE
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
@@ -27,3 +28,8 @@ def attempt(name, duration_s, keys):
 def solve(name, duration_s, keys):
     attempt(name, duration_s, keys).check_returncode()
     return Path(name)
+
+
+def cells(file):
+    with rasterio.open(file) as raster:
+        return raster.read(1)

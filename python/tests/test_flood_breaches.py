@@ -6,8 +6,8 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, known_issue, solve, write_grid
-from test_flood_studies import CONTINUES, DRAINS_EAST, KEEPS, cells, column, notes
+from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
+from test_flood_studies import CONTINUES, DRAINS_EAST, KEEPS, column, notes
 
 LEVEE = "[[weir]]\nline = [[200, 0], [200, 300]]\ncrest_m = 14.2\n"
 RIVER = f"""{CLOSED}output_every_s = 20

@@ -6,8 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import rasterio
-from floods import CLOSED, attempt, known_issue, solve, write_grid
+from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -26,11 +25,6 @@ def road(x, y):
 def column(file, heading):
     with file.open() as rows:
         return [float(row[heading]) if row[heading] else None for row in csv.DictReader(rows)]
-
-
-def cells(file):
-    with rasterio.open(file) as raster:
-        return raster.read(1)
 
 
 def notes(results):
@@ -193,94 +187,12 @@ def test_a_burst_that_only_just_wets_soaking_ground_peaks_as_in_short_steps(slop
     assert usual_m3_s == pytest.approx(short_m3_s, rel=0.02)
 
 
-@pytest.mark.parametrize(("slant", "dike_m"), [(0.05, 4), (0.2, 4), (0.2, -1)])
-def test_a_level_pours_no_sea_in_behind_its_dike(slant, dike_m):
-    def bed(x, y):
-        return np.where(600 - y < slant * (x - 400), -9999, np.where(x > 1010, -3, np.where(x > 980, dike_m, -1)))
-
-    write_grid(60, 120, 10, bed)
-    weir = "weir = [{ line = [[990, 0], [990, 600]], crest_m = 4 }]\n" * (dike_m < 0)
-    keys = f'terrain = "dem.asc"\n{weir}[[level]]\nlevel_m = 1\n'
-    why, inland, _, shore = attempt("out", 1800, keys + 'edge = "east"').stderr.split("\n\n")[:4]
-    assert "behind a bank" in why
-    deepest_m = cells(solve("inland", 1800, keys + inland) / "max_depth.tif")
-    assert deepest_m[45, 50] == 0
-    assert deepest_m[45, 110] > 4
-    both = solve("shore", 1800, f'{keys}edge = "east"\n[[level]]\nlevel_m = 1\n{shore}')
-    assert cells(both / "depth.tif")[45, 50] > 1.5
-
-
-def test_a_level_holds_a_flank_that_no_bank_parts_from_its_shore():
-    write_grid(60, 120, 10, lambda x, y: np.where(600 - y < 0.2 * (x - 400), -9999, 3 - 0.005 * x))
-    out = solve("out", 600, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = 1 }]\ninitial_level_m = 1')
-    assert cells(out / "depth.tif")[45, 60] == pytest.approx(1.025, abs=0.001)
-
-
-def flood_a_low_bank():
-    def bed(x, y):
-        return np.where(600 - y < 0.2 * (x - 400), -9999, np.where(x > 1010, -3, np.where(x > 980, 1, -1)))
-
-    write_grid(60, 120, 10, bed)
-    keys = 'snapshots_s = [1500]\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]'
-    return solve("out", 9000, CLOSED + keys)
-
-
-def test_a_flank_behind_a_bank_that_the_tide_covers_fills_to_its_level():
-    assert cells(flood_a_low_bank() / "depth.tif")[45, 50] == pytest.approx(3, abs=0.05)
-
-
 @known_issue
-def test_known_issue_a_flank_behind_a_bank_that_the_tide_will_cover_floods_too_soon():
-    assert cells(flood_a_low_bank() / "depth_001500s.tif")[45, 50] < 0.2, "only the sea's first wave has got over"
-
-
-def test_a_tide_gets_behind_no_strip_of_land():
+def test_known_issue_a_dip_in_a_clipped_valleys_side_is_taken_for_another_valley():
     def bed(x, y):
-        land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
-        return np.where(x < 800, land, np.where(abs(x - 1050) < 80, 3, -9999))
+        across = abs(y - 450 - 100 * np.sin(x / 250))
+        return np.where(across > 250 + 100 * np.sin(x / 70), -9999, 10 - 0.003 * x + 0.012 * across)
 
-    write_grid(60, 120, 10, bed)
-    out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')
-    assert cells(out / "depth.tif")[30, 70] == pytest.approx(0, abs=0.02)
-
-
-@known_issue
-def test_known_issue_a_level_on_a_round_clip_holds_land_behind_its_dike():
-    def bed(x, y):
-        return np.where(np.hypot(x - 910, y - 890) < 800, np.where(x > 1580, -3, np.where(x > 1520, 4, -1)), -9999)
-
-    write_grid(90, 90, 20, bed)
-    out = solve("out", 3600, CLOSED + 'level = [{ edge = "east", level_m = [[0, -3], [1800, 2]] }]')
-    assert cells(out / "max_depth.tif")[45, 45] == 0, "the dike is 2 m above the peak"
-
-
-def test_a_level_does_not_jump_a_canal_of_nodata():
-    def bed(x, y):
-        land = np.where(x > 1010, -3, np.where(x > 980, 4, -1 + 0.08 * np.maximum(abs(y - 300) - 160, 0)))
-        return np.where((abs(x - 515) < 15) | (abs(y - 300) > 300 - 0.1 * (x - 400)), -9999, land)
-
-    write_grid(60, 120, 10, bed)
-    out = solve("out", 1800, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = 1 }]')
-    assert cells(out / "max_depth.tif")[30, :95].max() == 0
-
-
-def test_a_level_does_not_run_inland_along_a_drain_of_nodata():
-    def bed(x, y):
-        return np.where(abs(500 - y - 0.15 * x) < 10, -9999, np.where(x > 1010, -3, np.where(x > 980, 4, -1)))
-
-    write_grid(80, 120, 10, bed)
-    out = solve("out", 1800, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = 1 }]')
-    assert cells(out / "max_depth.tif")[[5, 75], 50].max() == 0
-
-
-@known_issue
-@pytest.mark.parametrize("is_joined", [False, True])
-def test_known_issue_a_bay_behind_an_island_gets_no_tide_from_a_sea_of_nodata(is_joined):
-    def bed(x, y):
-        land = np.minimum(0.5 + 0.002 * (800 - x) + 0.03 * np.maximum(abs(y - 300) - 60, 0), 9)
-        is_spit = is_joined & (y > 540) & (x < 1100) | (abs(x - 1050) < 50) & (y > 140)
-        return np.where(x < 800, land, np.where(is_spit, 3, -9999))
-
-    write_grid(60, 120, 10, bed)
-    out = solve("out", 7200, 'terrain = "dem.asc"\nlevel = [{ edge = "east", level_m = [[0, 0], [3600, 2]] }]')
-    assert cells(out / "depth.tif")[30, 70] == pytest.approx(1.31, abs=0.02)
+    write_grid(90, 120, 10, bed)
+    done = attempt("out", 600, 'terrain = "dem.asc"\ninflow = [{ x = 15, y = 445, m3_s = 300 }]')
+    assert "another valley" not in done.stderr

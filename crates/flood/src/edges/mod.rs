@@ -13,6 +13,7 @@ pub mod nodata;
 pub mod notes;
 mod outlets;
 mod outline;
+mod polders;
 mod pools;
 mod profile;
 mod ring;
@@ -69,7 +70,7 @@ impl Edges {
     pub fn find(flow: &mut Flow, scenario: &Scenario, fingerprint: u64) -> Result<Self> {
         let inflow_cells = scenario.inflows.iter().map(|inflow| inlets::most(scenario, inflow));
         // A level also has room for its refusal.
-        let level_cells = scenario.levels.iter().map(|level| level.cells.cells() + 8);
+        let level_cells = scenario.levels.iter().map(|level| level.cells.cells() + 24);
         // No source's cell takes more than 32 bytes. Walls, outlets and pools each have that for half of the border.
         let grid = scenario.terrain.grid();
         let kinds = 1 + usize::from(!scenario.inflows.is_empty()) + usize::from(starts_wet(scenario));

@@ -99,6 +99,7 @@ impl<'a> Outline<'a> {
         if scenario.edges_are_stated || unsaid().next().is_none() {
             return None;
         }
+        let mut is_drained = self.has_way_out() && !doubts.is_empty();
         let (why, divide) = match doubts.first() {
             Some((index, Doubt::Inside)) => {
                 let what = format!("is not where a river crosses an edge, nor within {NEAR_CELLS} cells of that");
@@ -113,11 +114,11 @@ impl<'a> Outline<'a> {
                     open().any(|(edge, foot)| edge != level.edge && foot.bed_m < top_m && !is_lake(foot))
                 };
                 let index = (0..scenario.levels.len()).find(|&at| !self.is_sea(at) && covers(&scenario.levels[at]))?;
+                is_drained = (0..scenario.levels.len()).any(|at| self.floor_m(at) < self.floor_m(index) - LEVEL_M);
                 let what = "stands above other parts of the edge, which may be the sides of a sea or a river's outlet";
                 (format!("[[level]] number {} {what}", index + 1), None)
             }
         };
-        let is_drained = self.has_way_out() && !doubts.is_empty();
         let or_else = "Or write edges = \"free\" to let it leave wherever the ground doesn't rise outward";
         Some(format!(
             "{why}. Say where water may leave. {}",

@@ -11,7 +11,7 @@ use super::gaps::Gap;
 use super::outlets::Outlet;
 use super::outline::Outline;
 use super::ring::Tracer;
-use super::walk::{Walk, Works, apart};
+use super::walk::{Way, Works};
 use super::{ALL, Area, place};
 
 /// The walls of a scenario's levels.
@@ -73,15 +73,18 @@ impl Seas {
         let (mut beds, mut found) = (Tracer::new(&works.terrain), Vec::new());
         for side in ALL {
             let Some(top_m) = self.tops_m[side as usize] else { continue };
-            let mut sea: Cells = held.iter().flatten().copied().collect();
+            let mut sea: HashSet<_> = held.iter().flatten().copied().collect();
             let low = |at: usize| outline.feet(side).get(at).copied().flatten().filter(|foot| foot.bed_m < top_m);
             let mut at = 0;
             while at < outline.feet(side).len() {
                 let first = at;
                 at += 1;
-                if let Some(foot) = low(first)
-                    && let Some((walk, area)) = inland(works, &mut beds, &mut sea, (foot.cell, top_m), middle)?
-                {
+                let Some(foot) = low(first) else { continue };
+                let Way { walk, area, met } =
+                    works.spread(&mut beds, (foot.cell, top_m), middle, |it| sea.contains(it))?;
+                if met.is_some() || walk.is_too_long() {
+                    sea.extend(walk.cells());
+                } else {
                     at += (at..).map_while(low).take_while(|foot| walk.has_taken(foot.cell)).count();
                     found.push(Inland { side: side as usize, places: first..at, area, until_s });
                 }
@@ -109,35 +112,4 @@ impl Seas {
             |it: &&Outlet| is_fed && self.tops_m[it.edge].is_some() && it.brim_m.is_some_and(|m| m > low_m);
         outlets.iter().filter(is_in_doubt).map(|it| Gap::of_sea(it.edge, it.places.clone())).collect()
     }
-}
-
-/// Rows and columns.
-pub type Cells = HashSet<(usize, usize)>;
-
-/// The ground under a height that joins a cell, unless it joins the cells known to be `sea`, which it then adds to.
-/// The search heads for a cell that a level holds.
-pub fn inland(
-    works: &Works,
-    beds: &mut Tracer<'_>,
-    sea: &mut Cells,
-    (first, top_m): (Cell, f64),
-    held: Cell,
-) -> Result<Option<(Walk, Area)>> {
-    let (mut walk, mut area, mut way) = (Walk::from(first, 0.0), Area::of(first), Vec::new());
-    let mut is_sea = sea.contains(&(first.row, first.col));
-    while !is_sea && let Some((cell, _)) = walk.take() {
-        area.add(cell);
-        way.push((cell.row, cell.col));
-        for (next, crest_m) in works.onward(beds, cell)? {
-            if beds.bed(next)?.max(crest_m) < top_m {
-                is_sea |= sea.contains(&(next.row, next.col));
-                walk.offer(next, apart(next, held));
-            }
-        }
-    }
-    if is_sea || walk.is_too_long() {
-        sea.extend(way);
-        return Ok(None);
-    }
-    Ok(Some((walk, area)))
 }

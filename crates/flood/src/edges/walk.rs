@@ -6,8 +6,8 @@ use std::collections::{BinaryHeap, HashMap, HashSet};
 use ledgerline::Result;
 use ledgerline_flood_io::{Breach, Cell, Initial, Raster, Scenario};
 
-use super::ALL;
 use super::ring::Tracer;
+use super::{ALL, Area};
 
 /// No walk takes more cells than this, so that none holds a large grid in memory.
 const MOST_CELLS: usize = 1 << 22;
@@ -76,6 +76,11 @@ impl Walk {
         self.taken.contains(&(cell.row as u32, cell.col as u32))
     }
 
+    /// The rows and columns that it has given, in no order.
+    pub fn cells(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.taken.iter().map(|&(row, col)| (row as usize, col as usize))
+    }
+
     /// Whether it has given up.
     pub fn is_too_long(&self) -> bool {
         self.taken.len() >= MOST_CELLS
@@ -119,6 +124,16 @@ impl<'a> Land<'a> {
     }
 }
 
+/// Where water has spread to from a cell.
+pub struct Way {
+    /// It has taken those cells.
+    pub walk: Walk,
+    /// What they span.
+    pub area: Area,
+    /// The row and the column of the known cell that it stopped at.
+    pub met: Option<(usize, usize)>,
+}
+
 /// The weirs and culverts, as they bar water's way or open it, and the ground that breaches have cut.
 pub struct Works {
     /// That ground.
@@ -159,6 +174,30 @@ impl Works {
     /// With no way under a bank.
     pub fn without_culverts(self) -> Self {
         Self { ends: HashMap::new(), ..self }
+    }
+
+    /// Follows the ground under a height from a cell, heading for another, until it meets a known row and column.
+    pub fn spread(
+        &self,
+        beds: &mut Tracer<'_>,
+        (first, top_m): (Cell, f64),
+        goal: Cell,
+        is_known: impl Fn(&(usize, usize)) -> bool,
+    ) -> Result<Way> {
+        let known = |cell: Cell| Some((cell.row, cell.col)).filter(&is_known);
+        let mut way = Way { walk: Walk::from(first, 0.0), area: Area::of(first), met: known(first) };
+        while way.met.is_none()
+            && let Some((cell, _)) = way.walk.take()
+        {
+            way.area.add(cell);
+            for (next, crest_m) in self.onward(beds, cell)? {
+                if beds.bed(next)?.max(crest_m) < top_m {
+                    way.met = way.met.or(known(next));
+                    way.walk.offer(next, apart(next, goal));
+                }
+            }
+        }
+        Ok(way)
     }
 
     /// The cells that water can go to from one, each with the crest on the way.

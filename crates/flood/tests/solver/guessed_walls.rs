@@ -286,13 +286,18 @@ fn left_uphill_m3(turned: Turned, run: &Run) -> f64 {
     run.json("volume.json")["outflow_by_edge_m3"][format!("{:?}", turned.start).to_lowercase()].as_f64().unwrap()
 }
 
-#[test]
-fn a_valley_that_enters_is_no_outlet_though_a_bank_crosses_it() {
-    for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip([450.0, 200.0, 600.0, 300.0]) {
+/// Turns that valley each way, with one of the banks.
+fn assert_ponds_above(banks_x: [f64; 4], least_m: f64) {
+    for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip(banks_x) {
         let run = Run::of(&banked_valley(turned, bank_x));
-        assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > 0.5, "{}", run.notes());
+        assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > least_m, "{}", run.notes());
         assert_eq!(left_uphill_m3(turned, &run), 0.0);
     }
+}
+
+#[test]
+fn a_valley_that_enters_is_no_outlet_though_a_bank_crosses_it() {
+    assert_ponds_above([450.0, 200.0, 600.0, 300.0], 0.5);
 }
 
 #[test]
@@ -314,11 +319,7 @@ fn a_valley_that_enters_is_no_outlet_though_its_floor_is_flat_behind_a_bank() {
 
 #[test]
 fn a_bank_near_an_edge_does_not_open_it() {
-    for (turned, bank_x) in Turned::each(80, 21, 10.0).into_iter().zip([30.0, 100.0, 50.0, 140.0]) {
-        let run = Run::of(&banked_valley(turned, bank_x));
-        assert!(turned.map(&run, "depth.tif")(5.0, 105.0) > 1.5, "{}", run.notes());
-        assert_eq!(left_uphill_m3(turned, &run), 0.0);
-    }
+    assert_ponds_above([30.0, 100.0, 50.0, 140.0], 1.5);
 }
 
 #[test]
