@@ -149,6 +149,9 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A killed node's unfinished line was shown twice](bug-a-killed-node-tore-its-line.md)
 - [A level poured in behind its dike, and missed a bay](bug-a-level-poured-in-behind-its-dike.md)
 - [A level held polders and rivers' flanks](bug-a-level-held-polders-and-flanks.md)
+- [A resume on fewer stand-in machines crashed](bug-a-resume-on-fewer-machines-crashed.md)
+- [A stopped run dropped its program's unfinished line](bug-a-stopped-run-dropped-its-last-line.md)
+- [A time limit missed what a program does after its flow](bug-a-time-limit-missed-what-follows-the-flow.md)
 - [A river between two levels was advised to leave sideways](bug-advice-for-two-levels-opened-a-flank.md)
 - [A valley's own side is taken for another valley](bug-a-valleys-side-taken-for-another.md)
 - [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
