@@ -51,6 +51,19 @@ def test_an_unnamed_culvert_keeps_its_past_when_another_is_listed_before_it(new_
     assert column(second, "culvert 2")[:6] == column(first, "culvert 1")[:6]
 
 
+@pytest.mark.parametrize(("name", "half_m", "width_m"), [("c", 28, 2), ("c", 28, 8), ("", 28, 2), ("", 8, 2)])
+def test_a_culvert_whose_ends_a_continued_run_swaps_reads_the_other_way_throughout(name, half_m, width_m):
+    write_grid(20, 100, 5, lambda x, y: slope(x, y) + 5 * (abs(x - 250) < half_m - 4))
+    keys = f"{DRAINS_EAST}{BROOK}output_every_s = 1\n[[culvert]]\nwidth_m = {width_m}\nheight_m = 2\n"
+    keys += f'name = "{name}"\n' if name else ""
+    ends, heading = [[250 - half_m, 52], [250 + half_m, 52]], name or "culvert 1"
+    solve("first", 3600, f"{KEEPS}{keys}line = {ends}")
+    same_m3_s = column(solve("same", 3800, f"{CONTINUES}{keys}line = {ends}") / "culverts.csv", heading)
+    m3_s = column(solve("swapped", 3800, f"{CONTINUES}{keys}line = {ends[::-1]}") / "culverts.csv", heading)
+    assert same_m3_s[3600] > 3
+    assert m3_s == pytest.approx([-value for value in same_m3_s], abs=0.05)
+
+
 def test_a_continued_run_with_another_period_of_readings_keeps_the_past_rows():
     write_grid(20, 100, 5, slope)
     keys = DRAINS_EAST + WAVE + 'gauge = [{ name = "g", x = 300, y = 50 }]\n'

@@ -48,6 +48,21 @@ fn apart(culvert: &Culvert, end: usize, (row, col): (usize, usize), cell_m: f64)
     (cells as f64 <= culvert.cells_across(cell_m) + MOST_MOVED).then_some(cells)
 }
 
+/// Whether a culvert runs against a kept way, as it does once its ends are swapped.
+fn is_reversed(culvert: &Culvert, [from, to]: Way) -> bool {
+    let ([first, last], step) = (culvert.ends, |from: usize, to: usize| to as f64 - from as f64);
+    step(first.row, last.row) * step(from.0, to.0) + step(first.col, last.col) * step(from.1, to.1) < 0.0
+}
+
+/// A chain's parts, as seen from its other end.
+fn reversed(parts: &[Part]) -> Vec<Part> {
+    let turn = |(at, &Part { m3, m3_s, ends_m: [first_m, last_m] }): (usize, &Part)| {
+        let is_link = at % 2 == 1;
+        Part { m3, m3_s: if is_link { 0.0 - m3_s } else { m3_s }, ends_m: [last_m, first_m] }
+    };
+    parts.iter().rev().enumerate().map(turn).collect()
+}
+
 fn mouths(chain: &Chain) -> Way {
     chain.mouths().map(|cell| (cell.row, cell.col))
 }
@@ -102,8 +117,9 @@ impl KeptCulverts {
         Ok(Self { stored, built, waters })
     }
 
-    /// For each culvert, its column among the kept `headings`. One with no name of its own goes by its place.
-    pub fn columns(&self, scenario: &Scenario, headings: &[String]) -> Vec<Option<usize>> {
+    /// For each culvert, its column among the kept `headings`, and whether that counts the other way. One with no name
+    /// of its own goes by its place.
+    pub fn columns(&self, scenario: &Scenario, headings: &[String]) -> Vec<Option<(usize, bool)>> {
         let (culverts, cell_m) = (&scenario.culverts, scenario.terrain.grid().cell_m());
         // Version 1 tells the places only if each culvert was one chain.
         let mut kept = self.built.clone().unwrap_or(self.stored.chains.iter().map(|chain| (chain.0, 0)).collect());
@@ -122,8 +138,9 @@ impl KeptCulverts {
             }
             let (_, own) = built(culvert);
             pairs.extend(kept.iter().enumerate().filter_map(|(column, &([from, to], hash))| {
-                let moved = apart(culvert, 0, from, cell_m)? + apart(culvert, 1, to, cell_m)?;
-                Some((moved, hash != own, index.abs_diff(column), index, column))
+                let first = usize::from(is_reversed(culvert, [from, to]));
+                let moved = apart(culvert, first, from, cell_m)? + apart(culvert, 1 - first, to, cell_m)?;
+                Some((moved, hash != own, first, index.abs_diff(column), index, column))
             }));
         }
         pairs.sort_unstable();
@@ -133,7 +150,15 @@ impl KeptCulverts {
                 columns[index] = Some(column);
             }
         }
-        columns
+        let is_turned = |culvert: &Culvert, column: usize| match kept.get(column) {
+            Some(&(way, _)) => is_reversed(culvert, way),
+            // A culvert's first chain has its own ends.
+            None => {
+                let (([from, to], _), had) = (built(culvert), |way| self.stored.chains.iter().any(|it| it.0 == way));
+                had([to, from]) && !had([from, to])
+            }
+        };
+        culverts.iter().zip(columns).map(|(culvert, column)| column.map(|at| (at, is_turned(culvert, at)))).collect()
     }
 
     /// Puts it in the chains, in place of what they would have at time 0.
@@ -145,10 +170,15 @@ impl KeptCulverts {
             kept.entry((*mouths, parts.len())).or_default().push_back((index, parts));
         }
         let unchanged = HashSet::<&Built>::from_iter(self.built.iter().flatten());
-        for chain in &chains.all {
-            if let Some((index, parts)) = kept.get_mut(&(mouths(chain), chain.parts())).and_then(VecDeque::pop_front) {
+        let mut take = |way: Way, parts: usize| kept.get_mut(&(way, parts)).and_then(VecDeque::pop_front);
+        // A chain that runs as it did comes before one whose ends are swapped.
+        let alike = Vec::from_iter(chains.all.iter().map(|chain| take(mouths(chain), chain.parts())));
+        for (chain, alike) in chains.all.iter().zip(alike) {
+            let [first, last] = mouths(chain);
+            let swapped = || take([last, first], chain.parts()).map(|(index, parts)| (index, reversed(parts)));
+            if let Some((index, parts)) = alike.map(|(index, parts)| (index, parts.clone())).or_else(swapped) {
                 let own = &mut chains.first[chain.first..][..parts.len()];
-                own.copy_from_slice(parts);
+                own.copy_from_slice(&parts);
                 waters[index].1 = None;
                 if !unchanged.contains(&built(&culverts[chain.culvert]))
                     && let Some((end, m3)) = chain.relieve(own)

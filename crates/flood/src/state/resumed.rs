@@ -180,7 +180,7 @@ impl Resumed {
         let places: HashMap<_, _> = headings.iter().zip(0..).collect();
         let columns = match file {
             readings::CULVERTS => self.culverts.columns(scenario, headings),
-            _ => table.names.iter().map(|name| places.get(name).copied()).collect(),
+            _ => table.names.iter().map(|name| places.get(name).map(|&column| (column, false))).collect(),
         };
 
         // All the kept tables have the same times.
@@ -192,7 +192,11 @@ impl Resumed {
 
         let mut values = Vec::new();
         for (column, own) in columns.into_iter().zip(table.values.chunks(table.times_s.len())) {
-            let value = |row: &usize| Some(kept?.values[column? * kept_s.len() + row]);
+            let value = |row: &usize| {
+                let (column, is_reversed) = column?;
+                let value = kept?.values[column * kept_s.len() + row];
+                Some(if is_reversed { 0.0 - value } else { value })
+            };
             values.extend(rows.iter().map(|row| value(row).unwrap_or(f32::NAN)));
             values.extend(&own[earlier_s.len()..]);
         }
