@@ -153,7 +153,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A stopped run dropped its program's unfinished line](bug-a-stopped-run-dropped-its-last-line.md)
 - [A time limit missed what a program does after its flow](bug-a-time-limit-missed-what-follows-the-flow.md)
 - [A river between two levels was advised to leave sideways](bug-advice-for-two-levels-opened-a-flank.md)
-- [A valley's own side is taken for another valley](bug-a-valleys-side-taken-for-another.md)
+- [A valley's own side was taken for another valley](bug-a-valleys-side-taken-for-another.md)
+- [A culvert whose ends were swapped kept its old readings' sign](bug-a-swapped-culvert-kept-its-sign.md)
 - [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
 - [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
 - [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)

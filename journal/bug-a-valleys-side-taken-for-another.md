@@ -1,11 +1,16 @@
-# A valley's own side is taken for another valley
+# A valley's own side was taken for another valley
 
-**Found by** a model testing floods, in 1 of 16 clipped rivers. 0.4.0 runs it. It is still open.
+**Found by** a model testing floods, in 1 of 16 clipped rivers. 0.4.0 runs it.
 
-**How it shows.** In one smooth valley with a wavy clip, the run stops for water "in another valley than the inflow's". No map is wrong, and the printed lines with `kind = "closed"` settle it.
+**How it showed.** In one smooth valley with a wavy clip, the run stopped for water "in another valley than the inflow's". No map was wrong.
 
-**The likely cause.** `valleys` in edges/gaps.rs judges by heights along the outline. Where the clip swings out and back, it climbs the valley's side and comes down again, which looks like a bank.
+**The cause.** A stretch in doubt was known only by its side and its rows or columns. A lobe of the clip far downstream, which never got wet, had the same rows as the river's own bank at its mouth. So water
+at the mouth counted as water in the lobe.
 
-**Why it stays.** No fix was built. Asking whether the two join inland would also pass an arm behind an island, and a stream that the river backs into, which that stop is there for.
+**The fix.** Each face of a river's wall says whether it is in doubt, and only those stop a run. Of 90 random wavy clips, 35 were stopped for another valley, and none is now.
+Five of the 90 stop to ask about a bay in the clip that is as small as a building, which is another rule.
 
-**The test** is `test_known_issue_a_dip_in_a_clipped_valleys_side_is_taken_for_another_valley`.
+**A wrong guess.** We first blamed the heights along the outline, which climb the valley's side and come down again like a bank. So I cleared every stretch that drains inland to the river's way out.
+That settled 1 of the 35, and none more beside the fix, so it was left out. A river that does stand 0.5 m deep in such a lobe is still asked about.
+
+**The test** is `test_a_dip_in_a_clipped_valleys_side_is_not_taken_for_another_valley`.

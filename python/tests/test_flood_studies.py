@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
+from floods import CLOSED, attempt, cells, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -200,12 +200,12 @@ def test_a_burst_that_only_just_wets_soaking_ground_peaks_as_in_short_steps(slop
     assert usual_m3_s == pytest.approx(short_m3_s, rel=0.02)
 
 
-@known_issue
-def test_known_issue_a_dip_in_a_clipped_valleys_side_is_taken_for_another_valley():
+@pytest.mark.parametrize("noise_m", [0, 0.03])
+def test_a_dip_in_a_clipped_valleys_side_is_not_taken_for_another_valley(noise_m):
     def bed(x, y):
-        across = abs(y - 450 - 100 * np.sin(x / 250))
-        return np.where(across > 250 + 100 * np.sin(x / 70), -9999, 10 - 0.003 * x + 0.012 * across)
+        across, noise = abs(y - 450 - 100 * np.sin(x / 250)), noise_m * np.sin(x * y)
+        return np.where(across > 250 + 100 * np.sin(x / 70), -9999, 10 - 0.003 * x + 0.012 * across + noise)
 
     write_grid(90, 120, 10, bed)
-    done = attempt("out", 600, 'terrain = "dem.asc"\ninflow = [{ x = 15, y = 445, m3_s = 300 }]')
-    assert "another valley" not in done.stderr
+    out = solve("out", 600, 'terrain = "dem.asc"\ninflow = [{ x = 15, y = 445, m3_s = 300 }]')
+    assert json.loads((out / "volume.json").read_text())["outflow_by_edge_m3"]["west"] == 0

@@ -43,7 +43,7 @@ impl Building {
         let side = ALL[self.side];
         let places = self.area.0[usize::from(is_row(side))].clone();
         let is_walled = outline.feet(side)[places.clone()].iter().flatten().any(|&Foot { cell, bed_m, .. }| {
-            edges.walls.contains(&(cell.row, cell.col, self.side)) || edges.seas.cover_s(side, cell, bed_m) == 0.0
+            edges.walls.contains_key(&(cell.row, cell.col, self.side)) || edges.seas.cover_s(side, cell, bed_m) == 0.0
         });
         let is_open = !self.is_sure || edges.outlets.iter().any(|outlet| outlet.overlaps(self.side, &places));
         (is_open && !is_walled && self.stands_out(scenario)).then(|| Gap::of_bite(self.side, places))

@@ -285,7 +285,9 @@ impl<'a> Judge<'a> {
         let fitted = if is_banked { f64::NEG_INFINITY } else { fitted_slope(beds, cell_m) };
         let slope = outlet.map_or(fitted, |outlet| outlet.slope(sure));
         let falls = sure.is_some_and(|sure| sure > FLAT_SLOPE) || outlet.is_some_and(|it| it.brim_m.is_some());
-        let gap = |reason| gaps::bit_at(&edges.gaps, reason, side, cell).filter(|_| falls);
+        // On a clipped terrain, a face of the river's own valley may be abreast of a gap.
+        let is_own = |reason| reason == Reason::River && !edges.walls[&(cell.row, cell.col, side as usize)];
+        let gap = |reason| gaps::bit_at(&edges.gaps, reason, side, cell).filter(|_| falls && !is_own(reason));
         let law = match given.map_or_else(|| self.reason_to_close(cell, beds[0], side, slope), |_| None) {
             Some(reason) => return Ok(gap(reason).map_or(Face::Wall(Some(reason)), |bit| Face::Gap(reason, bit))),
             None if slope > FLAT_SLOPE => Law::Outlet(slope as f32),
@@ -295,7 +297,7 @@ impl<'a> Judge<'a> {
     }
 
     fn reason_to_close(&self, cell: Cell, bed_m: f64, side: Edge, slope: f64) -> Option<Reason> {
-        if self.edges.walls.contains(&(cell.row, cell.col, side as usize)) {
+        if self.edges.walls.contains_key(&(cell.row, cell.col, side as usize)) {
             Some(Reason::River)
         } else if self.edges.seas.cover_s(side, cell, bed_m) == 0.0 {
             Some(Reason::Sea)

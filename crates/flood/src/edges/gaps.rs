@@ -84,9 +84,10 @@ impl Gap {
     }
 }
 
-/// The stretches that some faces make up.
-pub fn of(faces: &Walls) -> Vec<Gap> {
-    let mut places = Vec::from_iter(faces.iter().map(|&(row, col, side)| (side, place(ALL[side], Cell { row, col }))));
+/// The stretches that the faces in doubt make up.
+pub fn of(walls: &Walls) -> Vec<Gap> {
+    let faces = walls.iter().filter_map(|(face, is_in_doubt)| is_in_doubt.then_some(face));
+    let mut places = Vec::from_iter(faces.map(|&(row, col, side)| (side, place(ALL[side], Cell { row, col }))));
     places.sort_unstable();
     places.dedup();
     let runs = places.chunk_by(|one, next| one.0 == next.0 && next.1 == one.1 + 1);

@@ -2,7 +2,7 @@
 //!
 //! A wall follows from the terrain and the inflow's place alone, so no later peak changes the past of a run.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Scenario, Window};
@@ -19,8 +19,9 @@ pub const BANK_M: f64 = 2.0;
 /// The steepest slope of a river's bed between the outline and its inflow.
 const STEEPEST: f64 = 0.1;
 
-/// The faces of the outline that are walled, as their cells' rows and columns and their sides' numbers.
-pub type Walls = BTreeSet<(usize, usize, usize)>;
+/// The faces of the outline that are walled, as their cells' rows and columns and their sides' numbers. Each says
+/// whether it is in doubt.
+pub type Walls = BTreeMap<(usize, usize, usize), bool>;
 
 /// Why an inflow gets no wall.
 pub enum Doubt {
@@ -45,7 +46,7 @@ pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<Gap>, Doubts)> {
         cells.retain(|(_, bed_m)| !bed_m.is_nan());
         inflows.push(rings.mouths(scenario, &cells, &mut tracer, &mut search)?);
     }
-    let (mut walls, mut sure) = (Walls::new(), Walls::new());
+    let mut walls = Walls::new();
     for (index, mouths) in inflows.iter().enumerate() {
         let mut doubt = Some(Doubt::Inside);
         for mouth in mouths {
@@ -58,8 +59,9 @@ pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<Gap>, Doubts)> {
             match mouth.wall(scenario, &rings.all[mouth.ring], peak_m3_s, is_alone) {
                 Ok(wall) => {
                     for (post, valley) in wall.into_iter().filter(|(post, _)| !is_spoken_for(scenario, post)) {
-                        walls.extend((valley != Valley::High).then(|| key(&post)));
-                        sure.extend((valley == Valley::Own).then(|| key(&post)));
+                        if valley != Valley::High {
+                            *walls.entry(key(&post)).or_insert(true) &= valley == Valley::Low;
+                        }
                     }
                     doubt = None;
                 }
@@ -69,7 +71,7 @@ pub fn walls(scenario: &Scenario) -> Result<(Walls, Vec<Gap>, Doubts)> {
         }
         doubts.extend(doubt.map(|doubt| (index, doubt)));
     }
-    let mut gaps = gaps::of(&(&walls - &sure));
+    let mut gaps = gaps::of(&walls);
     // An inflow's line says that every arm which it crosses is its river's.
     for (inflow, mouths) in scenario.inflows.iter().zip(&inflows) {
         gaps.retain(|gap| !mouths.iter().any(|mouth| inflow.cells.iter().any(|&(cell, _)| gap.has(mouth.side, cell))));

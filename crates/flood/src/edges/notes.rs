@@ -58,7 +58,7 @@ pub fn of(model: &Model, tally: &Tally) -> Vec<String> {
     let sides = |reason: Reason| ALL.into_iter().filter(move |&side| tally.walls & reason.bit(side) != 0);
     let (grid, mut notes) = (model.scenario.terrain.grid(), Vec::new());
     let walled = |side: Edge| -> BTreeSet<usize> {
-        let walls = model.edges.walls.iter().filter(|wall| wall.2 == side as usize);
+        let walls = model.edges.walls.keys().filter(|wall| wall.2 == side as usize);
         walls.map(|&(row, col, _)| place(side, Cell { row, col })).collect()
     };
     for (side, m3) in ALL.into_iter().zip(tally.outflow_m3).filter(|(_, m3)| *m3 >= 0.5) {

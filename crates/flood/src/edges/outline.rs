@@ -84,7 +84,8 @@ impl<'a> Outline<'a> {
     pub fn refusal(&self, walls: &Walls, doubts: &[(usize, Doubt)]) -> Option<String> {
         let scenario = self.scenario;
         let unsaid = || self.all().filter(|(edge, foot)| !self.is_spoken_for(*edge, foot));
-        let open = || unsaid().filter(|(edge, foot)| !walls.contains(&(foot.cell.row, foot.cell.col, *edge as usize)));
+        let open =
+            || unsaid().filter(|(edge, foot)| !walls.contains_key(&(foot.cell.row, foot.cell.col, *edge as usize)));
         let is_lake = |foot: &Foot| matches!(scenario.initial, Initial::Level(level_m) if foot.bed_m < level_m);
         let is_fed = scenario.inflows.iter().any(|inflow| inflow.m3_s.peak() > 0.0) || scenario.has_rain();
         let floor_m = (0..scenario.levels.len()).map(|level| self.floor_m(level)).reduce(f64::min);
@@ -135,7 +136,7 @@ impl<'a> Outline<'a> {
     fn proposal(&self, walls: &Walls, divide: Option<Post>) -> String {
         let is_open = |edge: Edge, foot: &Foot| {
             !self.is_spoken_for(edge, foot)
-                && !walls.contains(&(foot.cell.row, foot.cell.col, edge as usize))
+                && !walls.contains_key(&(foot.cell.row, foot.cell.col, edge as usize))
                 && divide.is_none_or(|divide| divide.cell != foot.cell)
         };
         // A corner, or a slanting outline, is seen from two edges. Water leaves by the one that the ground falls to.
