@@ -20,8 +20,18 @@ The scenario is refused with the `from` and `to` that leave those out, and with 
 
 A second reader tried 200 random ellipses and turned rectangles across one straight dike. In 0.4.0 the polder floods in 199. Now those are refused, and with the printed keys no polder gets wet.
 
+**Three faults of that fix,** which a model testing the inputs found before it was released:
+
+- *The advice held the polder,* in 17 of 400 random ones, all with a sea of nodata. Its flank passed for a river's, and the few cells that were left between that and the dike passed for shore. They are now in doubt with
+  the flank, and none of the 400 is held. The test is `test_the_advice_for_a_slanting_dike_in_a_sea_of_nodata_holds_none_of_its_polder`.
+- *The advice kept 35 m of a 10 km shore.* Shoals on a rough outline put the open sea in doubt, and only a scrap was sure. A stretch that is eight times as long, and has most of the cells that face the edge, is now advised instead.
+  The test is `test_the_advice_for_a_rough_marsh_keeps_its_open_shore`. My first try compared only those facing cells, and advised the polder behind a short, slanting dike in 9 of 300.
+  `test_the_advice_for_a_short_dike_is_not_its_long_polder` guards that.
+- *The check took over 100 s* on 3,000² cells, as it flooded the terrain for each height and again for each stretch. edges/basins.rs now finds all basins in one pass, in about a second.
+  On 700 random clips its refusals were the same, apart from that first try's advice. No test times it.
+
 **Not chosen.** Leaving such cells out unasked took the tide off true shore, where the sea is nodata.
 
-**The cost.** A level on true shore may be refused, and has to be split.
+**The cost.** A level on true shore may be refused, and has to be split. Rough coasts on a round clip usually are.
 
 **Still open.** A polder that meets the outline only in a notch looks like a bay, and is held. The test is `test_known_issue_a_level_holds_a_polder_through_a_notch_in_the_clip`.

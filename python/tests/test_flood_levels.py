@@ -50,6 +50,39 @@ def test_a_level_on_a_round_clip_holds_no_land_behind_its_dike(sea_m, polder_m):
     assert sea_m == -9999 or deepest_m[45, 82] >= 1.99 - sea_m
 
 
+@pytest.mark.parametrize("degrees", [-25, 20, 30])
+def test_the_advice_for_a_slanting_dike_in_a_sea_of_nodata_holds_none_of_its_polder(degrees):
+    def bed(x, y):
+        out_m = (x - 600) * np.cos(np.radians(degrees)) + (y - 600) * np.sin(np.radians(degrees))
+        land = np.where(out_m > 260, 4, 0.002 * x - 2)
+        return np.where((np.hypot(x - 600, y - 600) < 580) & (out_m < 290), land, -9999)
+
+    write_grid(120, 120, 10, bed)
+    inland, _ = advised(CLOSED, 2)
+    assert cells(solve("inland", 60, inland) / "max_depth.tif").max() == 0
+
+
+def test_the_advice_for_a_short_dike_is_not_its_long_polder():
+    def bed(x, y):
+        out_m = 0.5 * (x - 600) + 0.87 * (y - 600)
+        return np.where((np.hypot(x - 600, y - 600) < 580) & (out_m < 450), np.where(out_m > 420, 4, -1), -9999)
+
+    write_grid(120, 120, 10, bed)
+    inland, _ = advised(CLOSED, 2)
+    assert cells(solve("inland", 60, inland) / "max_depth.tif").max() == 0
+
+
+@pytest.mark.parametrize("hummock_m", [21, 39, 69])
+def test_the_advice_for_a_rough_marsh_keeps_its_open_shore(hummock_m):
+    def bed(x, y):
+        marsh = 1 + 1.5 * np.sin(x / hummock_m) * np.sin(y / hummock_m) - np.maximum(x - 2490, 0) / 120
+        return np.where(np.hypot(x - 1500, y - 1500) < 1410, marsh, -9999)
+
+    write_grid(300, 300, 10, bed)
+    inland, _ = advised(CLOSED, "[[0, 0], [1, 2]]")
+    assert cells(solve("inland", 10, inland) / "depth.tif")[150, 290] > 2
+
+
 @known_issue
 def test_known_issue_a_level_holds_a_polder_through_a_notch_in_the_clip():
     def bed(x, y):

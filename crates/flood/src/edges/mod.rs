@@ -4,6 +4,7 @@
 //! own faces, in [`faces`].
 
 mod banks;
+mod basins;
 mod buildings;
 pub mod faces;
 pub mod gaps;
@@ -154,7 +155,7 @@ impl Edges {
 }
 
 /// The rows and columns that some cells span.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Area([Range<usize>; 2]);
 
 impl Area {
@@ -165,6 +166,12 @@ impl Area {
     fn add(&mut self, cell: Cell) {
         for (span, at) in self.0.iter_mut().zip([cell.row, cell.col]) {
             *span = span.start.min(at)..span.end.max(at + 1);
+        }
+    }
+
+    fn join(&mut self, other: &Self) {
+        for (span, other) in self.0.iter_mut().zip(&other.0) {
+            *span = span.start.min(other.start)..span.end.max(other.end);
         }
     }
 

@@ -1,15 +1,15 @@
 //! Which of a level's cells may be no shore, but a polder or a river's flank that a clipped outline cuts through.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use ledgerline::Result;
 use ledgerline_flood_io::{Edge, LevelBoundary, Scenario};
 
+use super::basins::{self, Basin};
 use super::outline::{Outline, crest_m};
-use super::ring::{Post, Tracer, beyond};
+use super::ring::{Post, beyond};
 use super::walk::Works;
-use super::{ALL, Area, LEVEL_M, REACH_M, is_held, is_row, opposite, place, profile};
+use super::{ALL, LEVEL_M, REACH_M, is_held, is_row, opposite, place, profile};
 
 /// A shorter stretch that faces a level's edge may be a step in a ragged flank, and shorter low ground is a cove
 /// or a pit.
@@ -24,43 +24,54 @@ pub struct Shore<'a> {
     pub scenario: &'a Scenario,
     /// Its outline.
     pub outline: &'a Outline<'a>,
-    /// The banks, with no way through.
-    pub works: &'a Works,
     /// The level.
     pub level: &'a LevelBoundary,
     /// Its greatest height.
     pub peak_m: f64,
     /// The cells' faces.
     pub held: &'a [Post],
-}
-
-/// The ground under a height that joins some held cells.
-struct Basin {
-    top_m: f64,
-    area: Area,
-    /// Their numbers, in order.
-    held: Vec<usize>,
+    /// How many of the level's come before them.
+    pub first: usize,
+    /// [Those](Self::find_basins) of the whole level.
+    pub basins: &'a [Basin],
 }
 
 impl Shore<'_> {
-    /// Whether each cell may be inland. That is never so of all.
-    pub fn doubts(&self, beds: &mut Tracer<'_>) -> Result<Vec<bool>> {
-        let mut doubts = self.river_flanks();
-        // A river's own channel joins such a flank, and would pass for a polder with it.
-        if doubts.contains(&true) {
-            return Ok(doubts);
+    /// Reads the terrain for the basins of a whole level, unless none could be in doubt.
+    pub fn find_basins(&self) -> Result<Vec<Basin>> {
+        let (heights_m, _) = self.heights_m();
+        if !self.numbers().any(|at| self.is_exposed(at, heights_m[0])) {
+            return Ok(Vec::new());
         }
+        basins::of(&Works::of(self.scenario, |_| false), self.held, &heights_m)
+    }
+
+    /// The heights at which banks are looked for, from the greatest down, and one that this run never well covers.
+    fn heights_m(&self) -> (Vec<f64>, f64) {
         let low_m = self.level.level_m.points().iter().map(|point| point.1).fold(f64::INFINITY, f64::min);
         let run_m = self.level.level_m.max(0.0, self.scenario.duration_s);
-        // This run never well covers a bank of this height.
         let dike_m = low_m.max(run_m - LEVEL_M);
         let covered_m = |at: u8| low_m + (dike_m - low_m) * f64::from(at) / f64::from(COVERED_HEIGHTS);
         let dikes_m = [self.peak_m + LEVEL_M, self.peak_m, run_m + LEVEL_M, run_m, dike_m];
         let mut heights_m = Vec::from_iter(dikes_m.into_iter().chain((0..COVERED_HEIGHTS).map(covered_m)));
         heights_m.sort_by(|a, b| b.total_cmp(a));
         heights_m.dedup();
+        (heights_m, dike_m)
+    }
+
+    /// Whether each cell may be inland. That is never so of all.
+    pub fn doubts(&self) -> Vec<bool> {
+        let mut doubts = self.river_flanks();
+        // A river's own channel joins such a flank, and would pass for a polder with it.
+        if doubts.contains(&true) {
+            for basin in self.basins(self.peak_m) {
+                self.rest_of_a_polder(&basin, &doubts).into_iter().for_each(|at| doubts[at] = true);
+            }
+            return doubts;
+        }
+        let (heights_m, dike_m) = self.heights_m();
         for top_m in heights_m {
-            for basin in self.basins(beds, top_m)?.iter().filter(|it| self.may_be_inland(it, top_m >= dike_m)) {
+            for basin in self.basins(top_m).iter().filter(|it| self.may_be_inland(it, top_m >= dike_m)) {
                 let mut more = doubts.clone();
                 basin.held.iter().for_each(|&at| more[self.up_its_banks(at, top_m)].fill(true));
                 if more.contains(&false) {
@@ -68,7 +79,7 @@ impl Shore<'_> {
                 }
             }
         }
-        Ok(doubts)
+        doubts
     }
 
     /// Whether each cell is on a flank that a river may run along. The level would flood it if it feeds that river, and
@@ -94,31 +105,34 @@ impl Shore<'_> {
         doubts
     }
 
+    /// The cells of a basin that run on from those in doubt, if it lies behind more of the shore than they make up.
+    /// Such a flank is a polder's and no river's, and they lead to the end of its dike.
+    fn rest_of_a_polder(&self, basin: &Basin, doubts: &[bool]) -> Vec<usize> {
+        let runs = basin.held.chunk_by(|a, b| a + 1 == *b).filter(|run| run.iter().any(|&at| doubts[at]));
+        let rest = Vec::from_iter(runs.flatten().copied().filter(|&at| !doubts[at]));
+        let span = &basin.area.0[usize::from(is_row(self.level.edge))];
+        let dike = self.numbers().filter(|&at| !doubts[at] && !self.is_low(at) && span.contains(&self.place(at)));
+        let is_polder =
+            dike.count() >= LEAST_SHORE.max(rest.len()) && rest.iter().all(|&at| self.has_nodata(at, self.level.edge));
+        if is_polder { rest } else { Vec::new() }
+    }
+
     /// The basins under a height, if any of them could be in doubt.
-    fn basins(&self, beds: &mut Tracer<'_>, top_m: f64) -> Result<Vec<Basin>> {
-        let under = Vec::from_iter(self.numbers().filter(|&at| self.held[at].bed_m < top_m));
-        let lowest = under.iter().map(|&at| self.held[at]).min_by(|a, b| a.bed_m.total_cmp(&b.bed_m));
-        let Some(Post { cell: lowest, .. }) = lowest.filter(|_| under.iter().any(|&at| self.is_exposed(at, top_m)))
-        else {
-            return Ok(Vec::new());
+    fn basins(&self, top_m: f64) -> Vec<Basin> {
+        if !self.numbers().any(|at| self.is_exposed(at, top_m)) {
+            return Vec::new();
+        }
+        let own = |basin: &Basin| {
+            let held = basin.held.iter().filter_map(|at| at.checked_sub(self.first).filter(|&at| at < self.held.len()));
+            Some(Basin { top_m, area: basin.area.clone(), held: held.collect() }).filter(|it| !it.held.is_empty())
         };
-        let mut basins = vec![Basin { top_m, area: Area::of(lowest), held: Vec::new() }];
-        let mut numbers = HashMap::from([((lowest.row, lowest.col), 0)]);
-        for at in under {
-            let way =
-                self.works.spread(beds, (self.held[at].cell, top_m), lowest, |cell| numbers.contains_key(cell))?;
-            let number = way.met.map_or(basins.len(), |cell| numbers[&cell]);
-            numbers.extend(way.walk.cells().map(|cell| (cell, number)));
-            match basins.get_mut(number) {
-                Some(basin) => basin.held.push(at),
-                None => basins.push(Basin { top_m, area: way.area, held: vec![at] }),
-            }
-        }
-        // The first has not been followed to its ends, and may be most of a large terrain.
-        if self.held.len() >= basins[0].held.len() + LEAST_SHORE {
-            basins[0].area = self.works.spread(beds, (lowest, top_m), lowest, |_| false)?.area;
-        }
-        Ok(basins)
+        let mut basins = Vec::from_iter(self.basins.iter().filter(|basin| basin.top_m == top_m).filter_map(own));
+        let lowest = self.numbers().min_by(|&a, &b| self.held[a].bed_m.total_cmp(&self.held[b].bed_m));
+        let is_lowest = |basin: &Basin| lowest.is_some_and(|at| basin.held.contains(&at));
+        // The lowest is the shore itself, if hardly any cells are outside it.
+        basins.retain(|basin| !is_lowest(basin) || self.held.len() >= basin.held.len() + LEAST_SHORE);
+        basins.sort_by_cached_key(|basin| (!is_lowest(basin), basin.held[0]));
+        basins
     }
 
     /// Whether a basin may be land behind a bank, which `is_dike` if the level never well covers it.

@@ -171,9 +171,12 @@ impl Works {
         works
     }
 
-    /// With no way under a bank.
-    pub fn without_culverts(self) -> Self {
-        Self { ends: HashMap::new(), ..self }
+    /// Each crest with the cell south or east of it, and whether it is that cell's north face.
+    pub fn crests(&self) -> impl Iterator<Item = (Cell, bool, f64)> {
+        self.crests_m.iter().filter_map(|(&[[first_col, _], [col, row]], &crest_m)| {
+            let cell = Cell { row: row.try_into().ok()?, col: col.try_into().ok()? };
+            self.terrain.grid().window().index_of(cell).map(|_| (cell, first_col == col, crest_m))
+        })
     }
 
     /// Follows the ground under a height from a cell, heading for another, until it meets a known row and column.
