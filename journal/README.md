@@ -378,6 +378,8 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
 - [A zone, an origin and half of a first total were dropped](bug-zones-origins-and-first-totals.md)
 - [An origin of times was dropped, and a clean comment refused](bug-origins-beyond-three-words.md)
+- [A pasted key settled a doubt that nobody had seen](bug-a-pasted-key-settled-the-origin.md)
+- [A continued flood gave the wrong advice about a storm that was over](bug-a-storm-that-was-over-missed-the-run.md)
 - [A heading that had a unit was read in its key's unit](bug-headings-fell-back-to-the-keys-unit.md)
 - [Dates beside a `gmtoffset` column were read as UTC](bug-a-column-of-offsets-was-passed-over.md)
 - [A continued flood took a record that had stopped as dry weather](bug-continued-run-took-a-stale-record-as-dry.md)

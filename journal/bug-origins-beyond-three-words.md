@@ -10,6 +10,9 @@ with any key. Any other comment that may give one must give `start`, or needs `t
 
 The test then showed that the `00` of a clock passed for a factor beside `m3/s`. Dates and clocks are now left out of that search.
 
+A later tester found that `# Start date: …` and `# Simulation start: …` still passed, as they lack the word `time`. So did a zone or an hour further on, as in `…12:00; Eastern time` and `…; run 12 UTC`. A date that is
+labelled as a start now counts, and any clause after an origin that ends like a zone's name asks for `time_zone`. Those wordings are in the same tests.
+
 **Not chosen.** Refusing every comment with a date would stop most agencies' files, for their dates of export and periods of record.
 
 **Cost, and what stays.** A comment such as `# Start time: DATE` now needs `time_unit`. With that key, a loosely worded origin is still passed over, as is one in a wording or language that is not listed.

@@ -7,6 +7,8 @@
 **Fix.** An item names the unit if it is `unit` or `units` after a word for the values, however the two are joined. `long_name` is a second description. A `scale_factor` or `add_offset` with no
 scale or offset of the band's is refused until the scenario gives a unit. I don't apply it, as a copy whose values are unpacked may still have the item.
 
+A later tester found `z#units`, `uom`, `UNITS_Z`, `DEM_UNITS` and `VERTICAL_UNIT_OF_MEASURE` passed over, and an `add_offset` dropped if the band had a scale. Those names are now read, and the scale and the offset are each checked.
+
 **Tests**, in crates/flood-io/tests/io/labels.rs: `heights_follow_the_unit_scale_and_direction_that_the_file_states` and `a_scale_that_only_the_metadata_has_is_in_doubt`.
 
 **What stays.** An item with any other name is still passed over, and a scenario that gives a unit is not asked.

@@ -234,6 +234,14 @@ def test_times_count_from_the_date_that_their_heading_gives(heading, keys, m3_s)
     assert m3_s in got if isinstance(m3_s, str) else got == m3_s
 
 
+def test_a_continued_flood_is_told_to_leave_out_a_storm_that_is_over():
+    write_series("time,rain (mm/h)", [f"2024-05-01 {hour:02}:00,{mm_h}" for hour, mm_h in enumerate([10, 5, 0])])
+    rain, continued = 'rain_mm_h = "q.csv"\n', DATED + 'continue_from = "first"\n'
+    first = solve("first", 10800, DATED + rain + "keep_state = true")
+    assert "leave the series out if it is over" in attempt("second", 14400, continued + rain).stderr
+    assert volume(solve("second", 14400, continued))["rain_m3"] == pytest.approx(volume(first)["rain_m3"])
+
+
 def test_all_of_the_first_of_uneven_totals_falls():
     totals, keys = {5: 10, 15: 5, 30: 3, 60: 2, 120: 1}, DATED + 'rain_mm_h = { file = "q.csv", totals = "ending" }'
     write_series("time (min),rain (mm)", [f"{minute},{mm}" for minute, mm in totals.items()])

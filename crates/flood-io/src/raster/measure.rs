@@ -26,7 +26,7 @@ pub(crate) enum Doubt {
     Mentioned(String),
     /// The description, which has a factor or a logarithm, or names another unit than the file's.
     Described(String),
-    /// An item of metadata that tells of a scale or an offset, where the band has neither.
+    /// An item of metadata that tells of a scale or an offset, which the band lacks.
     Packed(String),
 }
 
@@ -40,7 +40,7 @@ impl Display for Doubt {
             Doubt::Mentioned(text) => write!(out, "its file has no unit, and its band is described as `{text:.60}`"),
             Doubt::Packed(item) => write!(
                 out,
-                "its metadata has `{item:.60}`, and its band has no scale or offset. If the values are still packed, set \
+                "its metadata has `{item:.60}`, and its band has no such number. If the values are still packed, set \
                  those with `gdal_translate -a_scale S -a_offset O`. If not, state their unit"
             ),
             Doubt::Described(text) => write!(
@@ -105,8 +105,10 @@ impl Measure {
         let known =
             |(text, size): (String, Option<f64>)| size.map(|size| (text.clone(), size)).ok_or(Doubt::Unknown(text));
         let labels: Vec<(String, f64)> = self.labels(source).into_iter().map(known).collect::<Result<_, _>>()?;
-        let is_unscaled = source.notes.scale.unwrap_or(1.0) == 1.0 && source.notes.offset.unwrap_or(0.0) == 0.0;
-        if let Some(item) = source.notes.packing.clone().filter(|_| is_unscaled) {
+        let lacks = [source.notes.scale.unwrap_or(1.0) == 1.0, source.notes.offset.unwrap_or(0.0) == 0.0];
+        if let Some(item) =
+            source.notes.packing.iter().zip(lacks).find_map(|(item, lacks)| item.clone().filter(|_| lacks))
+        {
             return Err(Doubt::Packed(item));
         }
         for text in source.descriptions() {

@@ -4,8 +4,8 @@ use roxmltree::{Document, Node};
 
 use crate::words::is_among;
 
-/// What an item of metadata may have before `unit` or `units` in its name, if that is the unit of the values.
-const UNIT_OWNERS: &str = "z vertical vert elevation elev height depth value data band grib";
+/// What an item of metadata may have beside `unit` or `units` in its name, if that is the unit of the values.
+const UNIT_OWNERS: &str = "dem dtm dsm z vertical vert elevation elev height depth value data band grib";
 /// The items in which an advised copy keeps what it would lose.
 pub(super) const GAPS_ITEM: &str = "undeclared_gaps";
 pub(super) const DESCRIPTION_ITEM: &str = "band_description";
@@ -25,8 +25,8 @@ pub(crate) struct Notes {
     pub description: Option<String>,
     /// netCDF's description, which a copy keeps as an item of metadata.
     pub long_name: Option<String>,
-    /// An item of metadata that tells of a scale or an offset. A copy may keep it though its values are unpacked.
-    pub packing: Option<String>,
+    /// Items of metadata that tell of a scale and of an offset. A copy may keep them though its values are unpacked.
+    pub packing: [Option<String>; 2],
     /// The values are depths.
     pub is_down: bool,
     /// It is an advised copy of a file that declared no gaps, and whether that had bytes. Its own nodata value marks
@@ -69,7 +69,7 @@ impl Notes {
         self.unit = other.unit.or(self.unit.take());
         self.description = other.description.or(self.description.take());
         self.long_name = other.long_name.or(self.long_name.take());
-        self.packing = other.packing.or(self.packing.take());
+        self.packing.iter_mut().zip(other.packing).for_each(|(ours, theirs)| *ours = theirs.or(ours.take()));
         self.is_down |= other.is_down;
         clash
     }
@@ -81,8 +81,9 @@ pub(super) fn is_always_nodata(value: f64) -> bool {
 }
 
 fn names_the_unit(item: &str) -> bool {
-    let item = item.replace(['_', '-', ' '], "");
-    let owner = ["unit", "units", "unittype"].into_iter().find_map(|end| item.strip_suffix(end));
+    let item = item.replace(['_', '-', ' ', '#'], "");
+    let names = ["unitofmeasure", "unittype", "units", "unit", "uom"];
+    let owner = names.into_iter().find_map(|name| item.strip_suffix(name).or(item.strip_prefix(name)));
     owner.is_some_and(|owner| owner.is_empty() || is_among(owner, UNIT_OWNERS))
 }
 
@@ -121,7 +122,7 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
             _ if (item == "scale_factor" && number(text) != Ok(1.0))
                 || (item == "add_offset" && number(text) != Ok(0.0)) =>
             {
-                notes.packing = Some(format!("{item}={text}"));
+                notes.packing[usize::from(item == "add_offset")] = Some(format!("{item}={text}"));
             }
             _ if item == GAPS_ITEM => notes.copied_gaps = Some(text == "bytes"),
             _ if item == DESCRIPTION_ITEM => _ = notes.description.get_or_insert(text.to_owned()),

@@ -13,13 +13,14 @@ use crate::words::{is_among, words};
 
 const ORIGIN_WORDS: [&str; 3] = ["since", "from", "after"];
 /// Other words that may lead to an origin.
-const LEADS: &str = "relative start origin reference";
+const LEADS: &str = "relative start starts starting starttime startdate origin reference";
 /// All that a remark may say before the unit, if its origin is to be taken.
 const BEFORE_A_UNIT: &str = "time times in is are unit units decimal elapsed given the";
 /// Words before a date that leave its moment as it is.
-const BEFORE_A_DATE: &str = "the start of run model simulation forecast storm event time date to is at on midnight";
-/// Words that begin a clause about the file itself.
-const OF_THE_FILE: &str = "exported downloaded retrieved extracted created generated printed saved accessed updated";
+const BEFORE_A_DATE: &str = "the start of run model simulation forecast storm event time date per to is at on midnight";
+/// Words that begin a clause about the file itself, or about its end.
+const OF_THE_FILE: &str =
+    "end ends exported downloaded retrieved extracted created generated printed saved accessed updated";
 /// What ends a clause, besides a comma.
 const STOPS: [char; 6] = ['(', ')', '[', ']', '"', ';'];
 /// Digits that would be a day of any other year are just a number.
@@ -100,8 +101,8 @@ fn remarked(remark: &str) -> Option<Statement<'_>> {
     (is_plain && tells_a_moment(text)).then_some(Statement { unit_s: Some(unit_s), text })
 }
 
-/// Whether a remark speaks of time, and of counting from a full date that is not the start.
-fn may_give_an_origin(remark: &str, start: Start) -> bool {
+/// Whether a remark speaks of time and of counting from a full date that is not the start, or labels one as a start.
+pub(super) fn may_give_an_origin(remark: &str, start: Start) -> bool {
     let remark = remark.to_ascii_lowercase();
     let is_time = |word: &str| units::time_s(word).is_some() || is_among(word, "time times");
     // The ends of `m3/s` and `gauge's` are no units of time.
@@ -113,10 +114,15 @@ fn may_give_an_origin(remark: &str, start: Start) -> bool {
         let subject = before.iter().rfind(|word| !is_among(word, "elapsed counted measured is are"));
         // In `hours from …` the date may come anywhere. In `data from …` a late one is about something else.
         let counts = word == "since" || subject.is_some_and(|word| is_time(word));
-        find_date(text).is_some_and(|at| counts || words(&text[..at]).len() < 3) && !is_start(text, start)
+        let Some(between) = find_date(text).map(|at| words(&text[..at])) else { return false };
+        // As in `Start: …` and `Reference date: …`, but not `Reference: …`.
+        let is_a_label = is_among(word, LEADS)
+            && between.iter().all(|word| is_among(word, BEFORE_A_DATE))
+            && (word.starts_with("start") || between.iter().any(|word| is_among(word, "date time")));
+        (is_a_label || is_timed && (counts || between.len() < 3)) && !is_start(text, start)
     };
     let is_lead = |(_, word): &(usize, &str)| ORIGIN_WORDS.contains(word) || is_among(word, LEADS);
-    is_timed && tokens(&remark).into_iter().filter(is_lead).any(leads_to_another)
+    tokens(&remark).into_iter().filter(is_lead).any(leads_to_another)
 }
 
 /// Some text, up to any clause such as `; exported …`.
@@ -204,7 +210,9 @@ fn moment(text: &str) -> Option<(Vec<Written>, &str)> {
 /// Whether the text after a day may give its time of day.
 fn may_tell_the_hour(rest: &str) -> bool {
     let is_hour = |(_, token): &(usize, &str)| is_digits(token) || is_among(&token.to_lowercase(), "at noon midday");
-    has_digits_around(rest, b":") || tokens(rest).first().is_some_and(is_hour)
+    let is_zoned = |[(_, a), (_, b)]: &[(usize, &str); 2]| is_digits(a) && is_among(&b.to_lowercase(), "utc gmt z");
+    let tokens = tokens(rest);
+    has_digits_around(rest, b":") || tokens.first().is_some_and(is_hour) || tokens.array_windows().any(is_zoned)
 }
 
 /// Whether the first date in some text is surely the start. It may begin a period, as in `2024-05-01 to 2024-05-02`.

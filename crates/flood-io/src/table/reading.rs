@@ -12,7 +12,7 @@ use super::points::{self, Point, check_times, check_values};
 use super::sheet::{self, Sheet};
 use super::times::{TimeColumn, Times};
 use super::{Fault, Mark, Quantity, Record, Request, Run, Table, Totals};
-use super::{datum, flags, gaps, headings, time_columns, value_column};
+use super::{datum, flags, gaps, headings, origins, time_columns, value_column};
 use crate::markers::blank_markers;
 use crate::units::{Dimension, Label, Unit};
 
@@ -34,7 +34,7 @@ pub(super) fn read(sheet: &Sheet, request: &Request, quantity: &Quantity, run: &
 struct Settled {
     column: Option<usize>,
     unit: Option<Unit>,
-    /// Seconds in the unit of time, or none for dates.
+    /// Seconds in the unit of time, or none if no key should give it.
     time_unit_s: Option<Option<f64>>,
 }
 
@@ -61,7 +61,14 @@ impl Reading<'_> {
         let has_clock = time_columns.iter().any(|&column| sheet.sample(column).contains(':'));
         let half = time_columns::half_of_day(sheet).filter(|half| has_clock && !time_columns.contains(half));
         time_columns.extend(half);
-        self.settled.time_unit_s = headings::elapsed(&sheet.headings[time_columns[0]]).flatten().map(Some);
+        // The key also says that the times count from the start, so no refusal offers it before that is known.
+        let headed_s = headings::elapsed(&sheet.headings[time_columns[0]]).flatten();
+        let may_have_an_origin =
+            run.start.is_some_and(|start| sheet.notes.iter().any(|note| origins::may_give_an_origin(note, start)));
+        self.settled.time_unit_s = match request.time_unit {
+            Some(_) => headed_s.map(Some),
+            None => (headed_s.is_some() || may_have_an_origin).then_some(None),
+        };
         let (column, repeats) = match &request.column {
             Some(wanted) => (find(sheet, wanted).map_err(doubt)?, Vec::new()),
             None => value_column::choose(quantity, sheet, &time_columns, request).map_err(|(what, likely)| {
@@ -128,8 +135,12 @@ impl Reading<'_> {
             && (is_over || !gaps::meets(&points, run.from_s, run))
         {
             let [first, last] = [0, points.len() - 1].map(|row| time.text(&sheet.rows[row]));
-            let what = format!("its times go from {first:.40} to {last:.40}, and miss the run. Check `start`");
-            return Err(Fault::new(sheet.rows[0].line, what + ", or give the dates' layout as `time_format`"));
+            let fix = match (0.0..=run.from_s).contains(&points[points.len() - 1].time_s) && run.from_s > 0.0 {
+                true => "It continues one that ended later. Give newer values, or leave the series out if it is over",
+                false => "Check `start`, or give the dates' layout as `time_format`",
+            };
+            let what = format!("its times go from {first:.40} to {last:.40}, and miss the run. {fix}");
+            return Err(Fault::new(sheet.rows[0].line, what));
         }
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;

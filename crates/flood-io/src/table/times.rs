@@ -177,7 +177,7 @@ impl TimeColumn<'_> {
             let is_elapsed = self.request.time_unit.is_some() || dates::clock_s(&cells[0]) == Some(0.0);
             if self.unit_s()? != Some(3600.0) || !is_elapsed {
                 let what = "may be a time of day. If it is hours and minutes from the start, give the time_unit \"h\"";
-                return Err(self.doubt(format_args!("`{}` {what}", cells[0])));
+                return Err(Fault::asking("time_unit", self.sheet.line, format_args!("`{}` {what}", cells[0])));
             }
             let seconds = cells.iter().enumerate().map(|(row, cell)| dates::clock_s(cell).ok_or(self.not_a_date(row)));
             let seconds: Vec<f64> = seconds.collect::<Result<_, _>>()?;

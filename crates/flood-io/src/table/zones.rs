@@ -18,6 +18,8 @@ use crate::units;
 use crate::words::{is_among, words};
 
 const GIVE_A_ZONE: &str = r#"Give a `time_zone` such as "UTC", "-05:00" or "Europe/London""#;
+/// The last words of zones' names, as in `Sydney time` and `US Eastern`.
+const ZONE_ENDS: &str = "time eastern central mountain pacific atlantic western";
 /// The other words that a heading of dates may have.
 const DATE_PARTS: &str = "per and of in when valid iso am pm ampm year month day hour minute second uhrzeit heure hora";
 
@@ -62,8 +64,12 @@ fn has_an_offset(text: &str) -> bool {
 }
 
 /// Whether the text after a date may name its zone: it begins with brackets that hold more than UTC or a unit, or with
-/// a comma and a clause that is not about the values.
+/// a comma and a clause that is not about the values, or any of its clauses ends as a zone's name does.
 pub(super) fn may_follow(rest: &str) -> bool {
+    let mut last_words = rest.split([',', ';', '(', ')', '[', ']']).filter_map(|clause| words(clause).pop());
+    if last_words.any(|word| is_among(&word, ZONE_ENDS)) {
+        return true;
+    }
     if let Some(clauses) = rest.strip_prefix(',') {
         return clauses.split(',').any(|clause| !words(clause).is_empty() && !names_a_measure(clause));
     }

@@ -37,6 +37,11 @@ fn heights_follow_the_unit_scale_and_direction_that_the_file_states() {
         ("-mo UNITS=feet", 150.0 * 0.3048),
         ("-mo ELEVATION_UNITS=feet", 150.0 * 0.3048),
         ("-mo VerticalUnits=feet", 150.0 * 0.3048),
+        ("-mo z#units=feet -mo time#units=days", 150.0 * 0.3048),
+        ("-mo VERTICAL_UNIT_OF_MEASURE=feet", 150.0 * 0.3048),
+        ("-mo uom=feet", 150.0 * 0.3048),
+        ("-mo UNITS_Z=feet -mo UNITS_XY=m", 150.0 * 0.3048),
+        ("-mo DEM_UNITS=feet", 150.0 * 0.3048),
         ("-mo 'long_name=elevation (ft)'", 150.0 * 0.3048),
         ("-mo 'long_name=Elevation relative to sea level' -mo x#units=km -mo HorizontalUnits=feet", 150.0),
         ("-mo scale_factor=1 -mo add_offset=0", 150.0),
@@ -90,6 +95,8 @@ fn a_scale_that_only_the_metadata_has_is_in_doubt() {
         folder.run("gdal_translate -q -a_scale 0.5 -a_offset 10 f.tif g.tif && mv g.tif f.tif");
         assert_eq!(height(&folder, "").unwrap(), 60.0);
     }
+    let half_stated = Folder::new().with_flat("f.tif", 100.0, "-a_scale 0.5 -mo scale_factor=0.5 -mo add_offset=10");
+    assert_refused(height(&half_stated, ""), "add_offset=10");
 }
 
 #[test]

@@ -33,9 +33,28 @@ fn a_stated_origin_is_read_whatever_follows_it() {
             assert_counts_from(&under(comment), keys, -12.0);
         }
     }
-    let zoned = under("hours since 2024-04-30 12:00, Sydney time");
-    assert_refused(read(&key(), &zoned, ""), "zone is not certain");
-    assert_counts_from(&zoned, "time_zone = '+10:00'", -22.0);
+    for zoned in [
+        under("hours since 2024-04-30 12:00, Sydney time"),
+        under("hours since 2024-04-30 12:00; Sydney time"),
+        under("hours since 2024-04-30 12:00, flow in m3/s (Sydney time)"),
+        headed("Time (h since 2024-04-30 12:00) Eastern"),
+    ] {
+        assert_refused(read(&key(), &zoned, ""), "zone is not certain");
+        assert_counts_from(&zoned, "time_zone = '+10:00'", -22.0);
+    }
+}
+
+#[test]
+fn a_refusal_about_the_column_offers_no_key_that_would_settle_the_origin() {
+    for (head, then) in [
+        ("# hours from 2024-04-30 12:00\ntime_h", "may count from"),
+        ("# hours from 2024-04-30 12:00\ntime", "may count from"),
+        ("Hour", "a clock or a calendar"),
+    ] {
+        let csv = format!("{head},Q upper (m3/s),Q lower (m3/s)\n6,1,2\n7,2,3\n");
+        assert_refused(read(&key(), &csv, ""), r#"column = "?", unit = "?" }"#);
+        assert_refused(read(&key(), &csv, "column = 2, unit = 'm3/s'"), then);
+    }
 }
 
 #[test]
@@ -45,6 +64,7 @@ fn a_stated_origin_that_is_not_read_is_refused_with_any_key() {
         "hours since 2024-04-30; 12:00 UTC",
         "hours since 2024-05-01 (12:00)",
         "hours since 2024-05-01, noon",
+        "time in hours since 2024-04-30; run 12 UTC",
         "hours since noon on 2024-05-01",
         "hours since 6 am on 30 April",
         "hours since 30 avril 2024",
@@ -69,6 +89,13 @@ fn a_comment_that_may_give_an_origin_asks_for_the_time_unit() {
         "hours from 2024-05-01; 12:00",
         "hours relative to 2024-04-30 12:00",
         "Start time: 2024-04-30 12:00",
+        "Start date: 2024-04-30 12:00",
+        "Simulation start: 2024-04-30",
+        "StartTime: 2024-04-30 12:00",
+        "Starting time: 2024-04-30 12:00",
+        "Start Date/Time: 2024-04-30 12:00",
+        "Start time of the forecast: 2024-04-30 12:00",
+        "Reference date: 2024-04-30 12:00",
     ] {
         assert_refused(read(&key(), under(comment), ""), "may count from");
         assert_counts_from(&under(comment), HOURS, 0.0);
@@ -86,6 +113,11 @@ fn ordinary_comments_and_the_start_itself_need_no_key() {
         "time in hours since start at gauge 20240430",
         "Model time: hours since start of simulation, 2024-05-01 00:00",
         "Start time: 2024-05-01T00:00:00Z",
+        "Start Date/Time: 2024-05-01 00:00",
+        "Start date: 2024-05-01, end date: 2024-05-02",
+        "Reference: 2023-11-02",
+        "Start of the gauge's record: 1883-01-01",
+        "time in hours since 2024-05-01 00:00; time step 1 h",
         "Exported 2024-06-01 09:30, local time",
         "Time series from USGS, downloaded 2024-06-01",
         "Time series from the Thames at Kingston, period of record 1883-01-01 to 2024-05-02",

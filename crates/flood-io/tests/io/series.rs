@@ -205,7 +205,7 @@ fn keys_settle_what_a_file_leaves_in_doubt() {
         "Sea,Setup (m)",
     ] {
         let csv = format!("time_s,{headings}\n0,1,0.2\n");
-        assert_refused(read(LEVEL, &csv, ""), r#"column = "?", unit = "?", time_unit = "s" }"#);
+        assert_refused(read(LEVEL, &csv, ""), r#"column = "?", unit = "?" }"#);
         assert_reads(LEVEL, &csv, "column = 2, unit = 'm', offset_m = 10", &[0.0, 11.0]);
     }
     for csv in ["0,1\n0.5,2\n1,1\n", "time,m3_s\n0,1\n0.5,2\n1,1\n", "// hours\n0,1\n0.5,2\n1,1\n"] {
