@@ -336,6 +336,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A river that left at a slant was drawn down](bug-slanting-river-drawn-down-at-its-outlet.md)
 - [A save to a slow disk was abandoned after 120 s](bug-slow-save-abandoned.md)
 - [A Slurm job deleted results that nobody had fetched](bug-slurm-deleted-unfetched-results.md)
+- [A Slurm job succeeded although its run had failed](bug-slurm-job-hid-a-failed-run.md)
 - [A Slurm job left files in `/dev/shm`](bug-slurm-leaves-bookmarks.md)
 - [Small tiles took `--memory` once for each size](bug-small-tiles-escape-the-memory-bound.md)
 - [A snapshot in a loop repeated its first value](bug-snapshot-repeats-its-first-value.md)

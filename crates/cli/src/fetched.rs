@@ -1,12 +1,13 @@
-//! Which runs have been fetched from a cluster that will soon be gone.
+//! Which runs have been fetched from a cluster that will soon be gone, and which failures a client has told of.
 //!
-//! Its launcher makes a folder beside the cluster's credentials, and each client that has fetched a run notes it there.
+//! Its launcher makes a folder beside the cluster's credentials, and each client takes its notes there.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
-use ledgerline_api::RunId;
+use ledgerline_api::{RunId, RunView};
 
 use crate::connect::Connect;
 
@@ -26,4 +27,19 @@ pub(crate) fn note(connect: &Connect, run: RunId) {
 
 pub(crate) fn has(connect: &Connect, run: RunId) -> bool {
     folder(connect).is_some_and(|folder| folder.join(run.to_string()).exists())
+}
+
+/// A resumed run can fail again, so the note names the try.
+fn failure(connect: &Connect, run: &RunView) -> Option<PathBuf> {
+    let submitted = run.submitted.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    Some(folder(connect)?.join(format!("{}-failed-{submitted}", run.id)))
+}
+
+/// Notes that a client gives this run's failure as its own exit code.
+pub(crate) fn note_failure(connect: &Connect, run: &RunView) {
+    let _ = failure(connect, run).map(File::create);
+}
+
+pub(crate) fn has_failure(connect: &Connect, run: &RunView) -> bool {
+    failure(connect, run).is_some_and(|note| note.exists())
 }

@@ -120,6 +120,39 @@ fn a_command_that_leaves_a_run_unfinished_fails_the_job() {
     sbatch(&scene, "--nodes=2 --mem=1G", "./ledgerline submit --nodes 2 sleep 9999").says(1, &["before run 1"]);
 }
 
+/// A job's line that outlasts a run, as other work might, without taking its exit code.
+fn until_ended(run: u32) -> String {
+    format!("until ./ledgerline ps {run} --json | grep -q '\"state\":\"failed'; do sleep 0.1; done")
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_failed_run_that_nobody_has_waited_for_fails_the_job() {
+    let resumed = format!("./ledgerline wait 1 || true\n./ledgerline resume 1\n{}", until_ended(1));
+    for then in [until_ended(1), resumed] {
+        let scene = Scene::new();
+        scene.model("model", &List::ring(2, 4096, 100), 10, "");
+        let job = format!("./ledgerline submit --nodes 2 --time-limit 1 ./model\n{then}");
+        sbatch(&scene, "--nodes=2 --mem=1G", &job).says(1, &["did not wait for run 1", "--time-limit"]);
+    }
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_command_may_deal_with_its_failed_runs_and_cancel_others() {
+    let scene = Scene::new();
+    scene.model("model", &List::ring(2, 4096, 100), 10, "");
+    let submit = "./ledgerline submit --nodes 2 --time-limit 1";
+    let job = [
+        format!("{submit} --wait ./model || true"),
+        format!("{submit} ./model\n{}\n./ledgerline fetch 2 --out second || true", until_ended(2)),
+        format!("{submit} ./model\n{}\n./ledgerline rm 3", until_ended(3)),
+        "./ledgerline submit --nodes 2 ./model\n./ledgerline cancel 4".into(),
+    ];
+    sbatch(&scene, "--nodes=2 --mem=1G", &job.join("\n"))
+        .says(0, &["run 1 failed", "run 2 failed", "run 4: cancelled"]);
+}
+
 #[test]
 #[ignore = "needs root and Slurm"]
 fn one_machine_or_no_allocation_is_refused() {

@@ -114,6 +114,7 @@ pub(super) async fn conclude(
         Outcome::Cancelled => "was cancelled".into(),
         Outcome::Failed { error, .. } => format!("failed: {}", printable_lines(error)),
     };
+    fetched::note_failure(connect, run);
     let (id, saved) = (run.id, count(run.view.tasks_saved, "task"));
     let note = format!(
         "\nnote: `ledgerline resume {id}` goes on from {saved} saved, and `ledgerline rm {id}` frees the disks"

@@ -33,6 +33,7 @@ use crate::connect::Connect;
 use crate::exit::{self, bad_input};
 use crate::scratch::Scratch;
 use crate::signals::Stop;
+use crate::text::printable_lines;
 use crate::{client, fetched};
 
 /// How long the agents have to stop and delete their folders, before `srun` is killed.
@@ -123,7 +124,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// The cluster's runs go with it. So the results that the command has neither fetched nor removed are fetched into
-/// a new folder, and a command that leaves a run unfinished has not succeeded.
+/// a new folder, and a command has not succeeded if it leaves a run unfinished, or has not heard that one failed.
 async fn wind_up(connect: &Connect, name: &str) -> Result<()> {
     let Reply::Runs(runs) = connect.client()?.call(&Request::Runs).await? else { bail!("the cluster lists no runs") };
     let is_left = |run: &&RunView| run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id);
@@ -139,13 +140,21 @@ async fn wind_up(connect: &Connect, name: &str) -> Result<()> {
     if let Some(id) = lost {
         bail!("the results of run {id} are lost with the cluster");
     }
-    match runs.iter().find(|run| run.outcome.is_none()) {
-        None => Ok(()),
-        Some(run) => bail!(
-            "the command ended before run {}, which is lost with the cluster: use `submit --out DIR` or `wait --out DIR`",
-            run.id
-        ),
+    for run @ RunView { id, .. } in &runs {
+        match &run.outcome {
+            None => bail!(
+                "the command ended before run {id}, which is lost with the cluster: use `submit --out DIR` or `wait --out DIR`"
+            ),
+            // Results that are lost show as a failure, which is none if they have been fetched.
+            Some(Outcome::Failed { error, .. })
+                if !fetched::has_failure(connect, run) && !fetched::has(connect, *id) =>
+            {
+                bail!("the command did not wait for run {id}, which failed: {}", printable_lines(error))
+            }
+            Some(_) => {}
+        }
     }
+    Ok(())
 }
 
 /// The first of `name`, `name-2` and so on that no other cluster has filled, since each numbers its runs from 1. If it
