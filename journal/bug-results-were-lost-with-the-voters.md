@@ -22,6 +22,11 @@ agents' folders, hashes each part, and publishes through the code that `fetch` a
 
 **Cost.** One more small synced write on each holder before a waiting client hears of the completion. A list takes about 130 bytes for each part. After a change of leader, each is sent and compared again.
 
+**A regression.** A model testing this fix found that `cluster drain` and `cluster leave` never ended if another holder's disk was too full for its list, and named neither the disk nor the run.
+The drain wanted two holders with a list, and nothing made a third copy. Now the list goes to other working machines in that holder's place, until two have it. `salvage` takes a list from any folder.
+A machine that stands in is waited for in its own drain. If no two can write the list, the drain still waits, and names the run, the holder and its error. A third copy of the part would have been shed as surplus,
+and to stop waiting could have left the only list on the sole voter. `a_drain_puts_elsewhere_the_list_that_a_full_holder_can_not_write_or_says_what_it_waits_for` hung before.
+
 **What stays.** The queue and the saves of runs that were not complete go with the registry. If all voters go in the moment between a commit or a new copy and its list, that list is missing.
 A disk that was off during an `rm` knows nothing of it, and may still give that run's true results.
 

@@ -156,8 +156,7 @@ impl Live {
         } else if self.is_needed_for_files(registry, machine) {
             Some("files that are short of a copy".into())
         } else {
-            let why = "results whose packing lists other machines have yet to write";
-            self.is_needed_for_lists(registry, machine).then(|| why.into())
+            self.list_that_needs(registry, machine)
         }
     }
 }

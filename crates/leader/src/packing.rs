@@ -24,6 +24,25 @@ fn parts(run: &Run) -> &[Blob] {
     run.ending().filter(|ending| ending.outcome == Outcome::Complete).map_or(&[], |ending| &ending.parts)
 }
 
+/// What a session has shown of a machine's copy of a list.
+pub enum Listed {
+    /// It had a folder of the run when the session began.
+    Perhaps,
+    Kept,
+    /// Its last try to write it ended with this error.
+    Failed(String),
+}
+
+impl Session {
+    fn has_list(&self, id: RunId) -> bool {
+        matches!(self.packing_lists.lock().get(&id), Some(Listed::Kept))
+    }
+
+    fn list_error(&self, id: RunId) -> Option<String> {
+        if let Some(Listed::Failed(error)) = self.packing_lists.lock().get(&id) { Some(error.clone()) } else { None }
+    }
+}
+
 impl Live {
     fn packing_list(&self, registry: &Registry, id: RunId, run: &Run) -> Option<PackingList> {
         let shown = self.run_view(registry, id, run, true);
@@ -40,23 +59,45 @@ impl Live {
         })
     }
 
-    /// The machines that hold one of the run's parts, and have not confirmed its list in their present session.
-    fn without_list(&self, id: RunId, run: &Run) -> Vec<Arc<Session>> {
+    /// The machines that should have the run's list, and have not confirmed it in their present session: those that hold
+    /// one of its parts, and if one of them can't write it, others in its place.
+    fn without_list(&self, registry: &Registry, id: RunId, run: &Run) -> Vec<Arc<Session>> {
         let holders = BTreeSet::from_iter(parts(run).iter().flat_map(|&part| self.files.holders(part)));
-        let sessions = holders.into_iter().filter_map(|machine| self.session(machine));
-        sessions.filter(|session| !session.packing_lists.lock().contains(&id)).cloned().collect()
+        let mut lacking = Vec::from_iter(holders.iter().flat_map(|&it| self.session(it)).filter(|it| !it.has_list(id)));
+        if lacking.iter().any(|it| it.list_error(id).is_some()) {
+            let short = COPIES.saturating_sub(self.working(registry).filter(|it| it.has_list(id)).count());
+            let others = self.working(registry).filter(|it| short > 0 && !holders.contains(&it.id) && !it.has_list(id));
+            let (failed, untried): (Vec<_>, Vec<_>) = others.partition(|it| it.list_error(id).is_some());
+            lacking.extend(untried.into_iter().take(short).chain(failed));
+        }
+        lacking.into_iter().cloned().collect()
     }
 
-    /// Whether this machine, which takes no work, holds a part whose copies elsewhere still wait for their list.
-    pub fn is_needed_for_lists(&self, registry: &Registry, machine: MachineId) -> bool {
-        let waits = |id: RunId, part: Blob| {
-            let others = self.files.holders(part).filter(|&it| self.works(registry, it));
-            let with_list = others.filter_map(|it| self.session(it)).filter(|it| it.packing_lists.lock().contains(&id));
-            self.files.may_hold(machine, part) && with_list.count() < COPIES
-        };
-        let is_in_reach = |run: &Run| run.needs().into_iter().all(|part| self.out_of_reach(part).is_none());
-        self.session(machine).is_some()
-            && registry.runs.iter().any(|(&id, run)| parts(run).iter().any(|&part| waits(id, part)) && is_in_reach(run))
+    /// The list for which this machine, which takes no work, is still needed. Enough others must have it: the holders of
+    /// each part, or any machines in the place of those that can't write it.
+    pub fn list_that_needs(&self, registry: &Registry, machine: MachineId) -> Option<String> {
+        let session = self.session(machine)?;
+        registry.runs.iter().find_map(|(&id, run)| {
+            let may_have_list = session.packing_lists.lock().contains_key(&id);
+            let holders = |part: Blob| {
+                self.files.holders(part).filter(|&it| registry.is_active(it)).filter_map(|it| self.session(it))
+            };
+            let waits = |&part: &Blob| {
+                let is_short = || holders(part).filter(|it| it.has_list(id)).count() < COPIES;
+                let is_awaited = || holders(part).any(|it| !it.has_list(id) && it.list_error(id).is_none());
+                let is_elsewhere = || self.working(registry).filter(|it| it.has_list(id)).count() >= COPIES;
+                let is_relied_on =
+                    self.files.may_hold(machine, part) || may_have_list && holders(part).any(|it| !it.has_list(id));
+                is_relied_on && is_short() && (is_awaited() || !is_elsewhere())
+            };
+            let part = parts(run).iter().copied().find(waits)?;
+            let why = match holders(part).find_map(|it| Some((&it.profile.name, it.list_error(id)?))) {
+                Some((name, error)) => format!("{name} can't write ({error}). Make room there, or add a machine"),
+                None => "other machines have yet to write".into(),
+            };
+            let is_in_reach = run.needs().into_iter().all(|part| self.out_of_reach(part).is_none());
+            is_in_reach.then(|| format!("the packing list of run {id}, which {why}"))
+        })
     }
 }
 
@@ -65,9 +106,9 @@ impl Leader {
     pub(super) async fn send_all_lists(self: &Arc<Self>) {
         let lacking = self.with(|live, registry| {
             let mut lacking = BTreeMap::<_, (_, Vec<_>)>::new();
-            live.sessions().for_each(|it| it.packing_lists.lock().retain(|id| registry.runs.contains_key(id)));
+            live.sessions().for_each(|it| it.packing_lists.lock().retain(|id, _| registry.runs.contains_key(id)));
             for (&id, run) in registry.runs.iter().rev() {
-                for session in live.without_list(id, run) {
+                for session in live.without_list(registry, id, run) {
                     lacking.entry(session.id).or_insert((session, Vec::new())).1.push(id);
                 }
             }
@@ -83,7 +124,8 @@ impl Leader {
 
     /// Lets a run's lists reach the disks before a client hears that it is complete. A slow disk only delays the answer.
     pub(super) async fn await_list(self: &Arc<Self>, id: RunId) {
-        let lacking = self.with(|live, registry| registry.runs.get(&id).map(|run| live.without_list(id, run)));
+        let lacking =
+            self.with(|live, registry| registry.runs.get(&id).map(|run| live.without_list(registry, id, run)));
         if let Some(sessions) = lacking.filter(|sessions| !sessions.is_empty()) {
             let leader = self.clone();
             let sent = self.see_through(async move { leader.send_list(id, &sessions).await });
@@ -95,8 +137,12 @@ impl Leader {
         let list = self.with(|live, registry| live.packing_list(registry, id, registry.runs.get(&id)?));
         let Some(file) = list.as_ref().map(PackingList::seal) else { return };
         let send = async |session: &Arc<Session>| {
-            if let Some(Ok(_)) = session.ask(Ask::KeepPackingList(id, file.clone())).await {
-                session.packing_lists.lock().insert(id);
+            if let Some(answer) = session.ask(Ask::KeepPackingList(id, file.clone())).await {
+                if answer.is_err() && session.list_error(id).is_none() {
+                    // Another machine is asked at the next tick.
+                    self.live.lock().files.touch();
+                }
+                session.packing_lists.lock().insert(id, answer.map_or_else(Listed::Failed, |_| Listed::Kept));
             }
             // The run may have been removed meanwhile, and its folder deleted before the list was written.
             self.with(|_, registry| registry.is_removed(id).then(|| deletion::close([session], registry, id)));

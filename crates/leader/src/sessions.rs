@@ -1,6 +1,6 @@
 //! The leader's end of each agent's session.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,6 +16,7 @@ use tokio::io::ReadHalf;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use super::packing::Listed;
 use super::runner::Input;
 use super::{Leader, Live, deletion};
 use crate::log;
@@ -27,8 +28,8 @@ pub struct Session {
     pub id: MachineId,
     pub profile: Profile,
     pub ended: CancellationToken,
-    /// The runs whose packing lists the machine has confirmed.
-    pub packing_lists: Mutex<HashSet<RunId>>,
+    /// The runs whose packing lists the machine may have, or has been asked to keep.
+    pub packing_lists: Mutex<HashMap<RunId, Listed>>,
     down: mpsc::UnboundedSender<Down>,
     sent: AtomicU64,
     asks: AtomicU64,
@@ -171,6 +172,7 @@ impl Leader {
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
+        session.packing_lists.lock().extend(inventory.keys().map(|&run| (run, Listed::Perhaps)));
         live.spare_unclaimed(registry, session, inventory.keys().copied().collect(), &files);
         self.take_back_parts(registry, &inventory, &files.held);
         live.files.listed_anew(session.id, files.held);

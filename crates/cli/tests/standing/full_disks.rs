@@ -14,7 +14,7 @@ fn small_cluster(scene: &Scene) -> (StandIn<'_>, SmallDisks<'_>) {
 }
 
 /// Fills a machine's disk to the last byte, as another user of it might.
-fn fill(disks: &SmallDisks, machine: usize) {
+pub fn fill(disks: &SmallDisks, machine: usize) {
     let path = disks.path(&format!("cluster/m{machine}/stranger"));
     let mut file = File::options().create(true).append(true).open(path).unwrap();
     assert_eq!(io::copy(&mut io::repeat(1), &mut file).unwrap_err().kind(), io::ErrorKind::StorageFull);

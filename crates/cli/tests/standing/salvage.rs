@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use serde_json::Value;
 
 use crate::copies::{holders, parts};
+use crate::full_disks::fill;
 use crate::stand_in::StandIn;
-use crate::support::{Ended, List, Scene, wait_for};
+use crate::support::{Ended, List, MIB, Run, Scene, SmallDisks, wait_for};
 
 fn list_on(cluster: &StandIn, machine: usize, run: u32) -> PathBuf {
     cluster.machines[machine].dir.join(format!("logs/{run}/packing-list"))
@@ -91,6 +92,53 @@ fn a_packing_list_follows_its_results_through_losses_and_drains() {
         salvage(&scene, &format!("--out from-{machine}"), &[machine]).says(0, &[]);
         assert_right(&scene, &format!("from-{machine}/1"), &list, 1);
     }
+}
+
+#[test]
+#[ignore = "needs mount namespaces"]
+fn a_drain_puts_elsewhere_the_list_that_a_full_holder_can_not_write_or_says_what_it_waits_for() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 5));
+    let disks = SmallDisks::new(&scene, &["cluster/m1"], 64 * MIB);
+    let mut cluster = StandIn::founding(&scene, 4, "--voters 1 --cores 1");
+    cluster.machines[1].command.splice(..0, disks.enter());
+    // It gets no cores, so no node leaves files there.
+    *cluster.machines[1].command.last_mut().unwrap() = "0".into();
+    cluster.machines[1].dir = disks.path("cluster/m1");
+    (0..4).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    submit(&scene, &cluster, "--nodes 1", &list);
+    until_listed(&cluster, 1);
+
+    // As after an upgrade, the part's holders have no list. They are m1, which is full, and m2.
+    cluster.kill(&[0]);
+    let part = parts(&cluster).pop_first().unwrap();
+    let copies = Vec::from_iter(cluster.machines.iter().map(|it| it.dir.join("files/v1").join(&part)));
+    let bytes = copies.iter().find_map(|copy| fs::read(copy).ok()).unwrap();
+    (0..4).for_each(|machine| _ = [&copies[machine], &list_on(&cluster, machine, 1)].map(fs::remove_file));
+    // A cached input would be deleted to make room.
+    fs::read_dir(disks.path("cluster/m1/files/v1"))
+        .unwrap()
+        .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+    copies[1..3].iter().for_each(|copy| fs::write(copy, &bytes).unwrap());
+    fill(&disks, 1);
+    cluster.restart(0);
+    cluster.until_whole(1);
+
+    cluster.ask("admin", "cluster drain m2").says(0, &["is empty"]);
+    assert!(!list_on(&cluster, 1, 1).exists());
+    for other in [0, 3] {
+        disks.ledgerline(&format!("cluster salvage --out with-{other} cluster/m1 cluster/m{other}")).says(0, &[]);
+        assert_right(&scene, &format!("with-{other}/1"), &list, 1);
+    }
+
+    // Without m3, only the voter would have the list.
+    let mut leave = Run::start(&scene, cluster.command("admin", "cluster leave m3"));
+    let why = "the packing list of run 1, which m1 can't write";
+    let said = wait_for("its first line", || Some(leave.output()).filter(|said| said.contains('\n')));
+    assert!(said.contains(why), "{said}, and m1 has the list: {}", list_on(&cluster, 1, 1).exists());
+    fs::remove_file(disks.path("cluster/m1/stranger")).unwrap();
+    leave.wait().says(0, &["No space left", "has left"]);
+    assert!(list_on(&cluster, 1, 1).exists());
 }
 
 #[test]
