@@ -10,8 +10,9 @@ use toml::de::{DeTable, Deserializer};
 use toml::{Spanned, Value};
 
 use super::culverts::CulvertKeys;
+use super::edges::{BoundaryKeys, LevelKeys};
 use super::{Edges, Settings};
-use crate::{Edge, Error, Result, text};
+use crate::{Error, Result, text};
 
 pub(super) type Number = Spanned<f64>;
 /// Points, each of which should be [x, y], or a file that has them.
@@ -106,24 +107,6 @@ pub(super) struct InflowKeys {
     pub y: Option<f64>,
     pub line: Option<Line>,
     pub m3_s: Spanned<Value>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct BoundaryKeys {
-    pub edge: Spanned<Edge>,
-    pub from: Option<f64>,
-    pub to: Option<f64>,
-    pub kind: Edges,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct LevelKeys {
-    pub edge: Spanned<Edge>,
-    pub from: Option<f64>,
-    pub to: Option<f64>,
-    pub level_m: Spanned<Value>,
 }
 
 #[derive(Deserialize)]

@@ -1,13 +1,82 @@
 //! Stretches of the grid's edges, and lines across its cells.
 
-use toml::Spanned;
+use serde::Deserialize;
+use toml::{Spanned, Value};
 
-use super::document::{BoundaryKeys, Document, Line};
-use super::{Boundary, Scenario};
-use crate::{Cell, Edge, Grid, Result, Window};
+use super::Scenario;
+use super::document::{Document, Keys, Line};
+use super::inputs::Inputs;
+use crate::table::LEVEL;
+use crate::{Cell, Edge, Grid, Result, Series, Window};
+
+/// What water does at the edges of the grid and of nodata.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Edges {
+    /// It flows out.
+    Free,
+    /// It meets a wall.
+    Closed,
+}
+
+/// A stretch of the grid's edge that is free or closed, whatever the rest is.
+#[derive(Debug, Clone)]
+pub struct Boundary {
+    /// The side of the grid.
+    pub edge: Edge,
+    /// The grid's outermost cells along the stretch: one row or one column.
+    pub cells: Window,
+    /// What water does there.
+    pub kind: Edges,
+}
+
+/// A stretch of the grid's edge beyond which the water stands at a given level.
+#[derive(Debug, Clone)]
+pub struct LevelBoundary {
+    /// The side of the grid.
+    pub edge: Edge,
+    /// The grid's outermost cells along the stretch: one row or one column.
+    pub cells: Window,
+    /// The water's height, on the terrain's datum.
+    pub level_m: Series,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BoundaryKeys {
+    pub edge: Spanned<Edge>,
+    pub from: Option<f64>,
+    pub to: Option<f64>,
+    pub kind: Edges,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LevelKeys {
+    pub edge: Spanned<Edge>,
+    pub from: Option<f64>,
+    pub to: Option<f64>,
+    pub level_m: Spanned<Value>,
+}
 
 impl Scenario {
-    pub(super) fn read_boundaries(&mut self, document: &Document, boundaries: &[BoundaryKeys]) -> Result<()> {
+    pub(super) fn read_edges(&mut self, document: &Document, keys: &mut Keys, inputs: &mut Inputs) -> Result<()> {
+        (self.edges, self.edges_are_stated) = (keys.edges.unwrap_or(self.edges), keys.edges.is_some());
+        self.read_levels(document, &keys.level, inputs)?;
+        self.read_boundaries(document, &keys.boundary)
+    }
+
+    fn read_levels(&mut self, document: &Document, levels: &[LevelKeys], inputs: &mut Inputs) -> Result<()> {
+        let grid = self.terrain.grid();
+        for level in levels {
+            let (edge, earlier) = (*level.edge.get_ref(), self.levels.iter().map(|other| (other.edge, other.cells)));
+            let cells = stretch(document, grid, &level.edge, [level.from, level.to], earlier)?;
+            self.levels.push(LevelBoundary { edge, cells, level_m: inputs.series(&level.level_m, &LEVEL)? });
+        }
+        Ok(())
+    }
+
+    fn read_boundaries(&mut self, document: &Document, boundaries: &[BoundaryKeys]) -> Result<()> {
         for keys in boundaries {
             let earlier = self.boundaries.iter().map(|other| (other.edge, other.cells));
             let cells = stretch(document, self.terrain.grid(), &keys.edge, [keys.from, keys.to], earlier)?;

@@ -5,9 +5,9 @@ use std::path::Path;
 use toml::Spanned;
 use toml::de::DeTable;
 
-use super::document::{Document, Headings, Keys, LevelKeys, Number};
+use super::document::{Document, Headings, Keys, Number};
 use super::inputs::Inputs;
-use super::{Gauge, Inflow, Initial, LevelBoundary, Member, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
+use super::{Gauge, Inflow, Initial, Member, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Result, Window};
 
@@ -45,8 +45,7 @@ impl Scenario {
         scenario.exact_maps = keys.exact_maps;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
         scenario.read_ground(document, &keys, &mut inputs)?;
-        scenario.read_levels(document, &keys.level, &mut inputs)?;
-        scenario.read_boundaries(document, &keys.boundary)?;
+        scenario.read_edges(document, &mut keys, &mut inputs)?;
         scenario.requirements = std::mem::take(&mut inputs.requirements);
         scenario.read_lines(document, &keys)?;
         scenario.read_points(document, &keys, &mut inputs)?;
@@ -105,7 +104,6 @@ impl Scenario {
         if let Some(rain) = &keys.rain_mm_h {
             (self.rain, self.rain_times) = inputs.rain(rain, &self.terrain)?;
         }
-        (self.edges, self.edges_are_stated) = (keys.edges.unwrap_or(self.edges), keys.edges.is_some());
         match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
             Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..] }) => self.infiltration_m_s = m_s,
             soil => self.soil = soil,
@@ -156,16 +154,6 @@ impl Scenario {
             let on_nodata = |cell: Cell| window.index_of(cell).is_some_and(|at| heights[at].is_nan());
             if_on_nodata.iter().find(|(cell, _)| on_nodata(*cell)).map_or(Ok(()), |(_, error)| Err(error.clone()))
         });
-        Ok(())
-    }
-
-    fn read_levels(&mut self, document: &Document, levels: &[LevelKeys], inputs: &mut Inputs) -> Result<()> {
-        let grid = self.terrain.grid();
-        for level in levels {
-            let (edge, earlier) = (*level.edge.get_ref(), self.levels.iter().map(|other| (other.edge, other.cells)));
-            let cells = edges::stretch(document, grid, &level.edge, [level.from, level.to], earlier)?;
-            self.levels.push(LevelBoundary { edge, cells, level_m: inputs.series(&level.level_m, &LEVEL)? });
-        }
         Ok(())
     }
 

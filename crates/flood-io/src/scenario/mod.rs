@@ -18,11 +18,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use culverts::Culvert;
+pub use edges::*;
 pub use kept::KeptState;
 pub use lines::{Breach, Face, Section, Weir};
 pub use members::Member;
 
-use crate::{Cell, Edge, Error, Field, Raster, Result, Series, Times, Window};
+use crate::{Cell, Error, Field, Raster, Result, Series, Times};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -98,16 +99,6 @@ impl Requirement {
     }
 }
 
-/// What water does at the edges of the grid and of nodata.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Edges {
-    /// It flows out.
-    Free,
-    /// It meets a wall.
-    Closed,
-}
-
 /// Infiltration that varies from cell to cell, or with the water that has soaked in.
 #[derive(Clone)]
 pub struct Soil {
@@ -148,17 +139,6 @@ pub enum Initial {
     Depth(Raster),
 }
 
-/// A stretch of the grid's edge that is free or closed, whatever the rest is.
-#[derive(Debug, Clone)]
-pub struct Boundary {
-    /// The side of the grid.
-    pub edge: Edge,
-    /// The grid's outermost cells along the stretch: one row or one column.
-    pub cells: Window,
-    /// What water does there.
-    pub kind: Edges,
-}
-
 /// Water that enters at a point, or along a line.
 #[derive(Debug, Clone)]
 pub struct Inflow {
@@ -167,17 +147,6 @@ pub struct Inflow {
     pub cells: Vec<(Cell, f64)>,
     /// The discharge, which is never negative.
     pub m3_s: Series,
-}
-
-/// A stretch of the grid's edge beyond which the water stands at a given level.
-#[derive(Debug, Clone)]
-pub struct LevelBoundary {
-    /// The side of the grid.
-    pub edge: Edge,
-    /// The grid's outermost cells along the stretch: one row or one column.
-    pub cells: Window,
-    /// The water's height, on the terrain's datum.
-    pub level_m: Series,
 }
 
 /// A cell whose depth is recorded.
