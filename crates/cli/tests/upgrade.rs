@@ -4,8 +4,8 @@ mod support;
 
 use support::Scene;
 
-fn each_release() -> [(&'static str, Scene); 4] {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].map(|release| (release, Scene::with_files_of(release)))
+fn each_release() -> [(&'static str, Scene); 5] {
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].map(|release| (release, Scene::with_files_of(release)))
 }
 
 /// Resumes the task list, which has at least 20 tasks saved.

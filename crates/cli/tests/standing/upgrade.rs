@@ -21,8 +21,8 @@ fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way()
 }
 
 #[test]
-fn a_registry_of_format_3_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
-    for release in ["0.2.0", "0.3.0", "0.4.0"] {
+fn a_registry_of_format_3_or_4_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
+    for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
         let scene = Scene::with_files_of(release);
         let mut cluster = StandIn::on_disks(&scene, 2, &format!("TEST_COMMAND={COMMAND}"), OPTIONS);
         has_all_it_had(&scene, &mut cluster);
@@ -36,7 +36,7 @@ fn a_registry_of_format_3_opens_likewise_and_its_cancelled_run_goes_on_from_its_
 /// Run 1 was cancelled, and run 2 was under way.
 #[test]
 fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left_whole() {
-    for release in ["0.2.0", "0.3.0", "0.4.0"] {
+    for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
         let scene = with_disks(&format!("{release}/floods.tar.gz"));
         let folders = ["m0/runs/1/node-1", "m0/runs/2/node-1", "m1/runs/1/node-0", "m1/runs/2/node-0"];
         let saves = || folders.map(|folder| scene.files(&format!("cluster/{folder}/saves")));

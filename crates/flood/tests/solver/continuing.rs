@@ -316,6 +316,11 @@ fn a_state_of_scheme_4_is_continued_and_the_notes_say_whose_it_was() {
     assert!(notes.contains("the first 900 s with another scheme") && !notes.contains("does not repeat"), "{notes}");
 }
 
+#[test]
+fn a_state_of_version_3_is_continued() {
+    continue_old("kept-v3");
+}
+
 fn lake_bed(cell: Cell) -> f64 {
     13.0 - 0.05 * cell.col as f64
 }
