@@ -62,8 +62,9 @@ def put_on_one_machine(view: Json) -> None:
 
 
 def lose_a_copy(event: Json) -> None:
+    # A save that the cancel interrupted, or one that was being deleted, may have no part for node 0.
     for save in event["saves"].values():
-        save["0"] = save["0"][:1]
+        save["0"] = save.get("0", [])[:1]
 
 
 LIST, FLOOD, CRASH, REMOVED, PACED, SPILL, STOPPED = range(1, 8)
