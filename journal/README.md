@@ -62,6 +62,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [around-a-run](around-a-run.md) | the time before a run's first task, and after its last |
 | [slurm](slurm.md) | starting and ending a cluster inside a Slurm job |
 | [spreading-files](spreading-files.md) | getting one file to 150 machines along a tree |
+| [claims-on-parts](claims-on-parts.md) | every place where a cluster deletes, and on what evidence |
 | [lost-files](lost-files.md) | copies of inputs and results, and when they count as lost |
 | [full-disks](full-disks.md) | capped logs, the registry's reserve, and which run a full disk fails |
 | [child-processes](child-processes.md) | a supervisor for each node, against groups, namespaces and searches |

@@ -6,7 +6,7 @@ use std::path::Path;
 use ledgerline_blobs::{Blob, Offer, Store};
 use ledgerline_files::{create_durably, sync};
 use ledgerline_host::disk::{blocking, numbered};
-use ledgerline_registry::session::{Answer, Wanted};
+use ledgerline_registry::session::{Answer, Claim, Wanted};
 use ledgerline_registry::{Contents, Coverage};
 use ledgerline_results::Found;
 
@@ -28,9 +28,22 @@ pub fn receipts(run_dir: &Path) -> Vec<u64> {
     numbered(&run_dir.join(RECEIPTS), "")
 }
 
+/// A claim as the store keeps it.
+pub fn label(Claim { run, receipt }: &Claim) -> String {
+    format!("{run}-{receipt}")
+}
+
+/// The claims on the store's files, each with its file's hash.
+pub fn claims(store: &Store) -> impl Iterator<Item = ([u8; 32], Claim)> {
+    store.labels().into_iter().filter_map(|(hash, label)| {
+        let (run, receipt) = label.split_once('-')?;
+        Some((hash, Claim { run: run.parse().ok()?, receipt: receipt.parse().ok()? }))
+    })
+}
+
 /// Syncs and checks a part.
-pub async fn adopt(store: &Store, offer: Offer, wanted: Wanted) -> io::Result<Answer> {
-    let blob = offer.keep().await?;
+pub async fn adopt(store: &Store, offer: Offer, claim: Claim, wanted: Wanted) -> io::Result<Answer> {
+    let blob = store.with_labels(offer.blob(), vec![label(&claim)], offer.keep()).await?;
     // The held copy is what is checked, since the hash vouches for those bytes from here on.
     let (contents, coverage) = check(store, blob, wanted).await?;
     Ok(Answer::Adopted(blob, contents, coverage))

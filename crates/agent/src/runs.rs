@@ -125,6 +125,7 @@ impl Runs {
             found.into_iter().map(|run| (run, presence(run))).collect()
         })
         .await;
+        parts::claims(&self.agent.store).for_each(|it| inventory.entry(it.1.run).or_default().claims.push(it));
         let mut state = self.state.lock();
         for (&run, hosted) in &state.hosted {
             let presence = inventory.entry(run).or_default();
@@ -350,7 +351,10 @@ impl Runs {
     async fn work_out(&self, ask: Ask) -> io::Result<Answer> {
         let (store, folder) = (&self.agent.store, |run, node| ledgerline_host::node_dir(&self.dir(run), node));
         match ask {
-            Ask::Hold(blob, sources) => executable::fetch(store, blob, &sources).await.map(|()| Answer::Held),
+            Ask::Hold(blob, claims, sources) => {
+                let labels = claims.iter().map(parts::label).collect();
+                store.with_labels(blob, labels, executable::fetch(store, blob, &sources)).await.map(|()| Answer::Held)
+            }
             Ask::Scrub(blob) => store
                 .scrub(blob)
                 .await?
@@ -358,9 +362,10 @@ impl Runs {
                 .ok_or_else(|| io::Error::other("it is damaged or gone")),
             Ask::Offer(run, node) => self.offer(run, folder(run, node).join(PART_FILE)).await,
             Ask::OfferEarly(run, node, part) => self.offer(run, early_part(&folder(run, node), part)).await,
-            Ask::Adopt(run, blob, wanted) => {
-                let offer = self.state.lock().hosted.get_mut(&run).and_then(|hosted| hosted.offers.remove(&blob));
-                parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, wanted).await
+            Ask::Adopt(claim, blob, wanted) => {
+                let offer = self.state.lock().hosted.get_mut(&claim.run).and_then(|hosted| hosted.offers.remove(&blob));
+                parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, claim, wanted)
+                    .await
             }
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,

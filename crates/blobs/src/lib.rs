@@ -5,6 +5,7 @@
 
 mod client;
 mod hash;
+mod labels;
 mod protocol;
 mod store;
 mod stream;

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{Notify, watch};
 
+use crate::labels::Labels;
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
 use crate::{Blob, blocking, client, hash};
@@ -58,6 +59,7 @@ struct Shared {
     /// Whole blobs, each named by its hash.
     whole: PathBuf,
     drafts: PathBuf,
+    labels: Labels,
     address: SocketAddr,
     dialer: Dialer,
     activities: Mutex<HashMap<Blob, Weak<Activity>>>,
@@ -105,8 +107,9 @@ impl Store {
             left.try_for_each(|draft| fs::remove_file(draft?.path()))
         };
         prepare().map_err(about(&dir))?;
+        let labels = Labels::open(dir.join("labels"), &whole).map_err(about(&dir))?;
         let (activities, missed, set_aside) = Default::default();
-        let store = Self(Arc::new(Shared { whole, drafts, address, dialer, activities, missed, set_aside }));
+        let store = Self(Arc::new(Shared { whole, drafts, labels, address, dialer, activities, missed, set_aside }));
         // Each draft tries again.
         let _ = store.drafts();
         Ok(store)
@@ -246,9 +249,33 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes each of `blobs` that will go, and says why the others don't.
+    /// Puts `labels` on `blob`, and only then has `arrive` bring it, so that it is never here without them. They are synced
+    /// meanwhile. A copy that is here already counts even if the disk has no room for them.
+    pub async fn with_labels<T>(
+        &self,
+        blob: Blob,
+        labels: Vec<String>,
+        arrive: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let [adder, syncer] = [self.clone(), self.clone()];
+        let add =
+            move || adder.0.labels.add(blob.hash, labels).or_else(|it| adder.has(blob).then_some(false).ok_or(it));
+        if !blocking(add).await? {
+            return arrive.await;
+        }
+        let (synced, arrived) = tokio::join!(blocking(move || syncer.0.labels.sync()), arrive);
+        synced.and(arrived)
+    }
+
+    /// Every label, with the hash of its blob.
+    pub fn labels(&self) -> Vec<([u8; 32], String)> {
+        self.0.labels.all()
+    }
+
+    /// Deletes each of `blobs` that will go, with its labels, and says why the others don't.
     pub fn remove_all(&self, blobs: impl IntoIterator<Item = Blob>) -> Vec<io::Error> {
-        blobs.into_iter().filter_map(|blob| self.remove(blob).map_err(about(&self.path(blob))).err()).collect()
+        let remove = |blob: Blob| self.remove(blob).map(|()| self.0.labels.remove(blob.hash));
+        blobs.into_iter().filter_map(|blob| remove(blob).map_err(about(&self.path(blob))).err()).collect()
     }
 
     /// The blobs that are held. It blocks.

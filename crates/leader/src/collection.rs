@@ -10,8 +10,8 @@ use futures_util::future::try_join_all;
 use ledgerline_api::{Line, RunId};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Instance, MachineId};
-use ledgerline_registry::session::{Answer, Ask, Wanted};
-use ledgerline_registry::{Contents, Coverage, Edit, Log, Run};
+use ledgerline_registry::session::{Answer, Ask, Claim, Wanted};
+use ledgerline_registry::{Contents, Coverage, Edit, Log, Run, Spec};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -38,9 +38,11 @@ pub enum Collected {
 pub struct Collection {
     leader: Arc<Leader>,
     run: RunId,
+    spec: Arc<Spec>,
     copies: usize,
     patience: Duration,
-    /// The parts that machines have taken in, in any attempt.
+    /// The parts that were first claimed here, in any attempt. One that had its claim before may belong to a completion
+    /// that the registry has lost.
     adopted: Mutex<HashSet<Blob>>,
     lacks_machines: AtomicBool,
     pub tally: Tally,
@@ -51,6 +53,7 @@ impl Collection {
         Self {
             leader,
             run: id,
+            spec: run.spec.clone(),
             copies: run.copies(),
             patience: run.spec.options.stall_timeout,
             adopted: Mutex::default(),
@@ -178,11 +181,13 @@ impl Collection {
             let mut answer = ask(offer()).await?;
             if let Some(Answer::Offered(blob)) = answer {
                 offered(blob);
-                answer = ask(Ask::Adopt(self.run, blob, wanted)).await?;
+                if leader.live.lock().spared.claim(blob.hash, self.claim(blob)) {
+                    self.adopted.lock().insert(blob);
+                }
+                answer = ask(Ask::Adopt(self.claim(blob), blob, wanted)).await?;
             }
             if let Some(Answer::Adopted(blob, contents, coverage)) = answer {
                 let _pinned = Pinned::new(leader, blob);
-                self.adopted.lock().insert(blob);
                 leader.live.lock().files.confirmed(machine, blob);
                 let _turn = turns.acquire().await;
                 let has_company = self.has_machines();
@@ -201,9 +206,18 @@ impl Collection {
         }
     }
 
+    fn claim(&self, part: Blob) -> Claim {
+        Claim { run: self.run, receipt: self.spec.receipt(part) }
+    }
+
     /// Deletes the parts that the run's ending, which has just been committed, doesn't name.
     pub fn delete_leftovers(&self) {
         let adopted = std::mem::take(&mut *self.adopted.lock());
-        self.leader.with(|live, registry| live.delete_unneeded(registry, adopted));
+        self.leader.with(|live, registry| {
+            let named = HashSet::from_iter(registry.runs.get(&self.run).into_iter().flat_map(Run::needs));
+            let leftovers = &adopted - &named;
+            leftovers.iter().for_each(|&part| live.spared.withdraw(part, self.claim(part)));
+            live.delete_unneeded(registry, leftovers);
+        });
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use ledgerline_blobs::Blob;
 use ledgerline_registry::session::Ask;
@@ -57,7 +58,8 @@ impl Leader {
         let (mut copies, mut trouble) = (0, format!("fewer than {wanted} machines are up and take work"));
         for home in homes {
             let sources = [&self.live.lock().sources(blob), hints].concat();
-            match home.ask(Ask::Hold(blob, sources)).await {
+            let claims = self.live.lock().spared.claims(blob).collect();
+            match home.ask(Ask::Hold(blob, claims, sources)).await {
                 Some(Ok(_)) => {
                     self.live.lock().files.confirmed(home.id, blob);
                     copies += 1;
@@ -113,6 +115,8 @@ impl Leader {
             Want::On(machines) => (machines.iter().flat_map(|&id| live.session(id).cloned()).collect(), machines.len()),
         });
         let is_done = self.hold(blob, &homes, wanted.min(homes.len()).max(COPIES), &[]).await.is_ok();
+        let claims = Vec::from_iter(self.live.lock().spared.claims(blob));
+        join_all(claims.into_iter().map(|claim| self.give_receipts(claim.run, blob))).await;
         if is_done && matches!(want, Want::First(..)) {
             self.live.lock().files.touch();
         }

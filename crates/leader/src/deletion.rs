@@ -1,7 +1,8 @@
 //! All that the leader has machines delete.
 //!
 //! A run's saves and results go only on the evidence of a commit: its completion or its removal. That the registry does
-//! not know a run is no such evidence, since the registry may be an old one.
+//! not know a run is no such evidence, since the registry may be an old one. So every copy of a part has its run's
+//! [`Claim`] on its own disk, and only files with no standing claim are treated as a cache.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::Duration;
 use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
-use ledgerline_registry::session::{Down, Listing};
-use ledgerline_registry::{Edit, Registry};
+use ledgerline_registry::session::{Claim, Down, Listing, Presence};
+use ledgerline_registry::{Edit, Registry, Run};
 use tokio::time::Instant;
 
 use super::sessions::Session;
@@ -27,11 +28,37 @@ pub struct Spared {
     unneeded_since: HashMap<Blob, Instant>,
     /// The files of submissions that have yet to be confirmed, and until when they are waited for.
     expected: HashMap<Blob, Instant>,
-    /// For a machine that has had runs which the registry does not know: those, and the files that may be their results.
-    unclaimed: HashMap<MachineId, (Vec<RunId>, HashSet<Blob>)>,
+    /// The claims that machines have shown or have been given, by the hashes of their files.
+    claims: HashMap<[u8; 32], BTreeSet<Claim>>,
+    /// For a machine that has had runs which the registry does not know: those, and the files that may be theirs. Inputs
+    /// have no claims, and neither have the parts that releases up to 0.5.0 stored.
+    of_lost_runs: HashMap<MachineId, (Vec<RunId>, HashSet<Blob>)>,
 }
 
 impl Spared {
+    /// Says whether the claim is new.
+    pub fn claim(&mut self, hash: [u8; 32], claim: Claim) -> bool {
+        self.claims.entry(hash).or_default().insert(claim)
+    }
+
+    /// Takes back a claim that this leader has made, for a part that no commit came to name.
+    pub fn withdraw(&mut self, blob: Blob, claim: Claim) {
+        self.claims.entry(blob.hash).and_modify(|claims| _ = claims.remove(&claim));
+    }
+
+    pub fn claims(&self, blob: Blob) -> impl Iterator<Item = Claim> {
+        self.claims.get(&blob.hash).into_iter().flatten().copied()
+    }
+
+    /// Whether a run may need `blob` although the registry does not say so. A claim stands until its run is removed, or
+    /// is complete, since the registry then names all of its parts.
+    fn is_claimed(&self, registry: &Registry, removed: &HashSet<RunId>, blob: Blob) -> bool {
+        self.claims(blob).any(|claim| {
+            let is_settled = |run: &Run| run.is_complete() && run.spec.receipt(blob) == claim.receipt;
+            !removed.contains(&claim.run) && !registry.runs.get(&claim.run).is_some_and(is_settled)
+        })
+    }
+
     /// The time for which a file is kept starts anew.
     pub fn used(&mut self, blob: Blob) {
         self.unneeded_since.remove(&blob);
@@ -53,21 +80,29 @@ pub fn close<'a>(sessions: impl IntoIterator<Item = &'a Arc<Session>>, registry:
 }
 
 impl Live {
-    /// Keeps the `files` of a machine that has had `runs`, if the registry knows nothing of some of those.
-    pub fn spare_unclaimed(&mut self, registry: &Registry, session: &Session, mut runs: Vec<RunId>, files: &Listing) {
+    /// Takes note of a machine's claims, and keeps all its `files` if it has had a run of which the registry knows nothing.
+    pub fn spare(
+        &mut self,
+        registry: &Registry,
+        session: &Session,
+        inventory: &HashMap<RunId, Presence>,
+        files: &Listing,
+    ) {
+        inventory.values().flat_map(|it| &it.claims).for_each(|&(hash, claim)| _ = self.spared.claim(hash, claim));
+        let mut runs = Vec::from_iter(inventory.keys().copied());
         runs.retain(|&run| !registry.runs.contains_key(&run) && !registry.is_removed(run));
-        self.spared.unclaimed.remove(&session.id);
+        self.spared.of_lost_runs.remove(&session.id);
         if !runs.is_empty() {
             runs.sort_unstable();
             let name = &session.profile.name;
             log(format_args!("{name} keeps the runs {runs:?}, which the registry has lost. The admin can `rm` them"));
             let needed = self.needed(registry);
             let files = files.held.iter().chain(&files.set_aside).copied().filter(|blob| !needed.contains_key(blob));
-            self.spared.unclaimed.insert(session.id, (runs, files.collect()));
+            self.spared.of_lost_runs.insert(session.id, (runs, files.collect()));
         }
     }
 
-    /// Deletes those of `blobs` that nothing needs. The caller has just confirmed that it leads.
+    /// Deletes those of `blobs` that nothing needs or claims. The caller has just confirmed that it leads.
     ///
     /// Whatever is about to need a file pins it and then asks for it on the same sessions, so it finds the file either
     /// kept or already gone.
@@ -75,7 +110,9 @@ impl Live {
         let (needed, mut by_machine) = (self.needed(registry), HashMap::<MachineId, Vec<Blob>>::new());
         // A machine names a file by its hash alone, so one that it has listed with a wrong size may be mended by now.
         let wanted = HashSet::<_>::from_iter(needed.into_keys().chain(self.files.pinned()).map(|blob| blob.hash));
-        for blob in blobs.into_iter().filter(|blob| !wanted.contains(&blob.hash)) {
+        let removed = registry.removed_runs().collect();
+        let goes = |blob: &Blob| !wanted.contains(&blob.hash) && !self.spared.is_claimed(registry, &removed, *blob);
+        for blob in blobs.into_iter().filter(goes) {
             self.files.places(blob).for_each(|id| by_machine.entry(id).or_default().push(blob));
         }
         for (id, blobs) in by_machine {
@@ -91,9 +128,15 @@ impl Live {
     fn expired(&mut self, registry: &Registry, keep: Duration) -> Vec<Blob> {
         let (needed, files, spared) = (self.needed(registry), &self.files, &mut self.spared);
         spared.expected.retain(|_, until| Instant::now() < *until);
-        spared.unclaimed.retain(|_, (runs, _)| runs.iter().any(|&run| !registry.is_removed(run)));
-        let is_unclaimed = |blob: &Blob| spared.unclaimed.values().any(|(_, files)| files.contains(blob));
-        let unneeded = files.all().filter(|blob| !needed.contains_key(blob) && !is_unclaimed(blob));
+        let removed = HashSet::from_iter(registry.removed_runs());
+        spared.of_lost_runs.retain(|_, (runs, _)| runs.iter().any(|run| !removed.contains(run)));
+        spared.claims.values_mut().for_each(|claims| claims.retain(|claim| !removed.contains(&claim.run)));
+        spared.claims.retain(|_, claims| !claims.is_empty());
+        let is_spared = |blob: &Blob| {
+            spared.is_claimed(registry, &removed, *blob)
+                || spared.of_lost_runs.values().any(|(_, files)| files.contains(blob))
+        };
+        let unneeded = files.all().filter(|blob| !needed.contains_key(blob) && !is_spared(blob));
         let since = |blob: Blob| spared.unneeded_since.get(&blob).copied().unwrap_or_else(Instant::now);
         spared.unneeded_since = unneeded.map(|blob| (blob, since(blob))).collect();
         let mut newest_first = Vec::from_iter(spared.unneeded_since.iter().map(|(&blob, &since)| (since, blob)));
@@ -114,7 +157,9 @@ impl Live {
         let has_told = |id| self.session(id).is_some() && !self.files.deleting.contains(&id);
         let all_have_told = registry.members().all(|(id, _)| has_told(id));
         let is_gone = |part| all_have_told && self.files.places(part).next().is_none();
-        registry.removed_parts.iter().copied().filter(|&part| needed.contains_key(&part) || is_gone(part)).collect()
+        let removed = registry.removed_runs().collect();
+        let is_anothers = |part| needed.contains_key(&part) || self.spared.is_claimed(registry, &removed, part);
+        registry.removed_parts.iter().copied().filter(|&part| is_anothers(part) || is_gone(part)).collect()
     }
 }
 

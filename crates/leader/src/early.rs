@@ -11,7 +11,7 @@ use ledgerline_coordinator::{Instance, MachineId, Record};
 use ledgerline_core::SaveId;
 use ledgerline_core::control::Order;
 use ledgerline_host::Command;
-use ledgerline_registry::session::{Ask, Down, Presence, Wanted};
+use ledgerline_registry::session::{Ask, Down, Keep, Presence, Wanted};
 use ledgerline_registry::{Edit, Registry, Run};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use super::collection::Collection;
 use super::files::{AT_ONCE, Pinned};
 use super::proof::machines_of_parts;
-use super::{Leader, Live};
+use super::{Leader, Live, deletion};
 
 /// The parts of one run that are being copied. Dropping it gives them up.
 pub struct EarlyParts {
@@ -180,12 +180,25 @@ impl Leader {
         if self.see_through(register).await.is_none() {
             return false;
         }
+        self.give_receipts(run, part).await;
+        true
+    }
+
+    /// Has the holders of `part` note that it is an early part of this run, if it is and the run may yet go on.
+    pub(super) async fn give_receipts(&self, id: RunId, part: Blob) {
         let (receipt, holders) = self.with(|live, registry| {
             let holders = Vec::from_iter(live.files.holders(part).filter_map(|id| live.session(id).cloned()));
-            (registry.runs.get(&run).map(|run| run.spec.receipt(part)), holders)
+            let run = registry.runs.get(&id).filter(|run| !run.is_complete() && run.early_parts.contains(&part));
+            (run.map(|run| run.spec.receipt(part)), holders)
         });
-        join_all(holders.iter().filter_map(|holder| Some(holder.ask(Ask::KeepReceipt(run, receipt?))))).await;
-        true
+        let Some(receipt) = receipt else { return };
+        join_all(holders.iter().map(|holder| holder.ask(Ask::KeepReceipt(id, receipt)))).await;
+        // The run may have ended meanwhile, and its folder been deleted before the receipt was written.
+        self.with(|_, registry| {
+            if registry.keep(id) != Keep::Saves {
+                deletion::close(&holders, registry, id);
+            }
+        });
     }
 
     /// Gives runs back the early parts for which a machine has receipts, and which an old registry does not name.

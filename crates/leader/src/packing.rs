@@ -1,4 +1,4 @@
-//! Keeping a complete run's packing list on every machine that holds one of its nodes' parts.
+//! Keeping a complete run's packing list on every machine that holds one of its parts, final or early.
 //!
 //! So results that are whole on some disks can be salvaged from them if the registry is gone. A list is sent only after
 //! the run's completion is committed, and goes with the run's logs. The cluster itself never relies on one.
@@ -62,7 +62,8 @@ impl Live {
     /// The machines that should have the run's list, and have not confirmed it in their present session: those that hold
     /// one of its parts, and if one of them can't write it, others in its place.
     fn without_list(&self, registry: &Registry, id: RunId, run: &Run) -> Vec<Arc<Session>> {
-        let holders = BTreeSet::from_iter(parts(run).iter().flat_map(|&part| self.files.holders(part)));
+        let all = parts(run).iter().chain(run.is_complete().then_some(&run.early_parts).into_iter().flatten());
+        let holders = BTreeSet::from_iter(all.flat_map(|&part| self.files.holders(part)));
         let mut lacking = Vec::from_iter(holders.iter().flat_map(|&it| self.session(it)).filter(|it| !it.has_list(id)));
         if lacking.iter().any(|it| it.list_error(id).is_some()) {
             let short = COPIES.saturating_sub(self.working(registry).filter(|it| it.has_list(id)).count());

@@ -173,7 +173,7 @@ impl Leader {
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
         session.packing_lists.lock().extend(inventory.keys().map(|&run| (run, Listed::Perhaps)));
-        live.spare_unclaimed(registry, session, inventory.keys().copied().collect(), &files);
+        live.spare(registry, session, &inventory, &files);
         self.take_back_parts(registry, &inventory, &files.held);
         live.files.listed_anew(session.id, files.held);
         live.files.listed_aside(session.id, files.set_aside);

@@ -156,6 +156,11 @@ impl Run {
         matches!(self.stage, Stage::Started(..))
     }
 
+    /// Whether it has ended with results.
+    pub fn is_complete(&self) -> bool {
+        self.ending().is_some_and(|ending| ending.outcome == Outcome::Complete)
+    }
+
     /// How it ended, if it has.
     pub fn ending(&self) -> Option<&Ending> {
         match &self.stage {

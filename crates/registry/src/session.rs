@@ -67,6 +67,17 @@ pub struct Presence {
     pub output: Vec<(Instance, Vec<u8>)>,
     /// In an inventory, the [receipts](Spec::receipt) for early parts that are kept here, sorted.
     pub receipts: Vec<u64>,
+    /// In an inventory, its claims on this machine's files, each with the file's hash.
+    pub claims: Vec<([u8; 32], Claim)>,
+}
+
+/// Says that a file is a part of a run's results. A machine keeps it beside its copy, since the registry may forget it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    /// The run's number.
+    pub run: RunId,
+    /// The run's [receipt](Spec::receipt) for the file, which tells it from another run of that number.
+    pub receipt: u64,
 }
 
 /// A machine's files.
@@ -145,14 +156,14 @@ pub struct Opening {
 /// A request from the leader that the agent answers.
 #[derive(Serialize, Deserialize)]
 pub enum Ask {
-    /// Have this file whole and synced, fetching it from these machines if need be.
-    Hold(Blob, Vec<SocketAddr>),
+    /// Have this file whole and synced, with these claims on it, fetching it from these machines if need be.
+    Hold(Blob, Vec<Claim>, Vec<SocketAddr>),
     /// Let clients read this node's part of the results, which is not yet synced or checked.
     Offer(RunId, NodeId),
     /// The same for its early part of this number.
     OfferEarly(RunId, NodeId, u64),
-    /// Check this part that the run has on offer, and hold it.
-    Adopt(RunId, Blob, Wanted),
+    /// Check this part that the claim's run has on offer, and hold it.
+    Adopt(Claim, Blob, Wanted),
     /// Check this early part that the machine holds, and say what is in it.
     Survey(Blob),
     /// Keep this [receipt](Spec::receipt) with the run's saves, synced.

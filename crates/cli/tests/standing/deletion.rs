@@ -1,6 +1,7 @@
 //! Saves and results are deleted only on the evidence of a commit, and then from every disk.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use ledgerline_api::{Reply, Request};
@@ -65,6 +66,58 @@ fn what_a_machine_has_of_a_run_that_the_registry_has_lost_stays_until_the_admin_
     cluster.ask("admin", "rm 7").says(0, &[]);
     wait_for("them to go", || (!save.exists() && holders(&cluster, &results).is_empty()).then_some(()));
     cluster.ask("ana", "ps 7").says(2, &["has been removed"]);
+}
+
+/// Kills all three agents, moves or copies each one's registry as the shell `line` says, and starts them again.
+fn with_registries(cluster: &mut StandIn, line: &str) {
+    cluster.kill(&[0, 1, 2]);
+    for machine in &cluster.machines {
+        assert!(Command::new("sh").args(["-ec", line]).current_dir(&machine.dir).status().unwrap().success());
+    }
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(3);
+}
+
+const BACK_UP: &str = "cp -a registry $PWD.backup";
+const PUT_BACK: &str = "rm -r registry; mv $PWD.backup registry";
+
+/// A machine that was given only copies of parts may have neither saves nor logs of their run.
+#[test]
+fn results_that_an_old_registry_never_knew_stay_on_machines_that_have_nothing_else_of_their_run() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 3 --keep-files 0");
+    with_registries(&mut cluster, BACK_UP);
+    cluster.ask("ana", &format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(3, 4096, 5)))).says(0, &[]);
+    let part = parts(&cluster).pop_first().unwrap();
+    let first = holders(&cluster, &part);
+    cluster.ask("admin", &format!("cluster drain m{}", first[0])).says(0, &["is empty"]);
+    // Only the copy that the drain has made is left.
+    cluster.kill(&[0, 1, 2]);
+    first.iter().for_each(|&machine| fs::remove_dir_all(cluster.machines[machine].dir.join("files")).unwrap());
+    (0..3).for_each(|machine| cluster.restart(machine));
+    with_registries(&mut cluster, &format!("{PUT_BACK}; rm -rf runs logs"));
+    sweep(&mut cluster, first[0]);
+    assert_eq!(holders(&cluster, &part).len(), 1);
+    cluster.ask("admin", "rm 1").says(0, &[]);
+    wait_for("the part to go", || parts(&cluster).is_empty().then_some(()));
+}
+
+#[test]
+fn results_stay_if_an_old_registry_knows_their_run_only_as_cancelled() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 3 --keep-files 0");
+    let (list, _) = crate::resume::start(&scene, &cluster, "--nodes 3");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    with_registries(&mut cluster, BACK_UP);
+    cluster.ask("ana", "resume 1").says(0, &[]);
+    crate::resume::finish(&scene, &cluster, &list);
+    let results = parts(&cluster);
+    with_registries(&mut cluster, PUT_BACK);
+    (0..3).for_each(|machine| sweep(&mut cluster, machine));
+    assert_eq!((cluster.json("ana", "ps 1 --json")["state"].as_str(), parts(&cluster)), (Some("cancelled"), results));
+    scene.ledgerline("cluster salvage --out saved cluster/m0 cluster/m1 cluster/m2").says(0, &["saved/1"]);
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("the results to go", || parts(&cluster).is_empty().then_some(()));
 }
 
 #[test]
