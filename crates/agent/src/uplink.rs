@@ -11,12 +11,15 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use ledgerline_api::client::{Search, resolve};
+use ledgerline_api::client::{REVIEW_EVERY, Search, resolve};
 use ledgerline_blobs::Disk;
 use ledgerline_host::disk::{self, blocking};
+use ledgerline_raft::Group;
+use ledgerline_registry::Registry;
 use ledgerline_registry::session::{self, Down, FRAME_BYTES, HEARTBEAT, Hello, Up, Verdict};
 use ledgerline_wire::link::Service;
 use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::runs::Runs;
@@ -28,7 +31,7 @@ const WELCOME_LIMIT: Duration = Duration::from_secs(5);
 /// How often the machine's files are listed, which is how the leader learns of lost and unwanted ones.
 const INVENTORY: Duration = Duration::from_secs(30);
 /// How often a machine that has no leader says so.
-pub const COMPLAINT: Duration = Duration::from_secs(10);
+pub const COMPLAINT: Duration = REVIEW_EVERY;
 pub const ADVICE: &str = "If the disks of all that cluster's voters are gone, get the results with `ledgerline \
                           cluster salvage`. Then start anew: stop all agents, empty every agent's --dir, and only then \
                           start them again";
@@ -72,38 +75,36 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
 }
 
 async fn find_leader(agent: &Agent) -> SocketAddr {
-    let mut known = Default::default();
-    loop {
-        let mut search = Search::new(agent.dialer.clone(), agent.seeds());
-        search.known = known;
-        match timeout(COMPLAINT, search.leader()).await {
-            Ok(Ok((leader, _))) => return leader,
-            Ok(Err(error)) => {
-                log(error);
-                sleep(COMPLAINT).await;
-            }
-            Err(_) => {
-                log(format_args!("still looking for the leader: {}", search.trouble));
-                if let Memory { cluster: Some(_), voters } = agent.memory.borrow().clone() {
-                    log(format_args!(
-                        "this machine's folder belongs to a cluster with the voters {voters:?}. {ADVICE}"
-                    ));
-                }
-                if agent.memory.borrow().cluster.is_none() {
-                    introduce(agent, &search.known).await;
-                }
-            }
+    let mut introductions = JoinSet::new();
+    let mut review = |search: &Search| {
+        log(format_args!("still looking for the leader: {}", search.trouble));
+        let Memory { cluster, voters } = agent.memory.borrow().clone();
+        if cluster.is_some() {
+            // Silence proves nothing about a disk. It is far more often a switch or a power cut.
+            let are_gone = !voters.is_empty() && voters.iter().all(|voter| search.empty.contains(voter));
+            let advice =
+                if are_gone { ADVICE } else { "Keep the folder: the cluster goes on once most of them are back" };
+            log(format_args!("this machine's folder belongs to a cluster with the voters {voters:?}. {advice}"));
+        } else if let Some(group) = agent.group.borrow().clone().filter(|_| !search.known.is_empty()) {
+            while introductions.try_join_next().is_some() {}
+            introductions.spawn(introduce(group, agent.config.join.clone(), search.known.clone()));
         }
-        known = search.known;
+        agent.seeds()
+    };
+    loop {
+        match Search::new(agent.dialer.clone(), agent.seeds()).leader_with(&mut review).await {
+            Ok((leader, _)) => return leader,
+            Err(error) => log(error),
+        }
+        sleep(COMPLAINT).await;
     }
 }
 
 /// Tells the `voters` of a cluster that has no leader where this empty machine is. It may be one whose vote they need,
 /// at a new address.
-async fn introduce(agent: &Agent, voters: &HashSet<SocketAddr>) {
-    let Some(group) = agent.group.borrow().clone().filter(|_| !voters.is_empty()) else { return };
-    let joined = join_all(agent.config.join.iter().map(|seed| resolve(seed))).await.into_iter().flatten().flatten();
-    join_all(joined.chain(voters.iter().copied()).map(|other| group.call_on(other))).await;
+async fn introduce(group: Group<Registry>, seeds: Vec<String>, voters: HashSet<SocketAddr>) {
+    let joined = join_all(seeds.iter().map(|seed| resolve(seed))).await.into_iter().flatten().flatten();
+    join_all(joined.chain(voters).map(|other| group.call_on(other))).await;
 }
 
 /// Obeys the leader until the link breaks, or until it is quiet and a leader answers elsewhere, whose address is

@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use ledgerline_wire::link::{Dialer, Link, Service, within};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::options::random;
 use crate::{REPLY_BYTES, Reply, Request};
 
 /// An agent answers at least this often, if only with [`Reply::Pending`].
@@ -18,6 +19,10 @@ pub const ANSWER_EVERY: Duration = Duration::from_secs(2);
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// The pause before asking the same agent again.
 const PAUSE: Duration = Duration::from_millis(100);
+/// The pause before an agent is dialled again doubles up to this. A new leader gives machines only seconds to find it.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How often a search that goes on is reviewed.
+pub const REVIEW_EVERY: Duration = Duration::from_secs(10);
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +114,8 @@ pub struct Search {
     seeds: Vec<String>,
     /// The agents that it has heard of, besides the seeds.
     pub known: HashSet<SocketAddr>,
+    /// The agents whose last answer was that they know of no voter, as with an empty disk.
+    pub empty: HashSet<SocketAddr>,
     /// The last reason why no leader was found.
     pub trouble: String,
 }
@@ -119,24 +126,41 @@ type Place = String;
 impl Search {
     /// Starts from `seeds`, each a `host:port`.
     pub fn new(dialer: Dialer, seeds: Vec<String>) -> Self {
-        Self { dialer, seeds, known: HashSet::new(), trouble: "no agent answers".into() }
+        Self { dialer, seeds, known: HashSet::new(), empty: HashSet::new(), trouble: "no agent answers".into() }
     }
 
     /// Asks all agents that it knows of at once, so that a silent one costs no time, until one says that it leads.
     /// It fails only if they all refuse these credentials.
     pub async fn leader(&mut self) -> io::Result<(SocketAddr, Link)> {
-        let dialer = self.dialer.clone();
-        let mut asked: HashSet<Place> =
-            self.known.iter().map(SocketAddr::to_string).chain(self.seeds.clone()).collect();
-        let mut asking: FuturesUnordered<_> =
-            asked.iter().map(|place| ask(&dialer, place.clone(), None, Duration::ZERO)).collect();
+        self.leader_with(|_| Vec::new()).await
+    }
+
+    /// The same, with a `review` that is called every [`REVIEW_EVERY`] and may name more seeds. Each agent that answers
+    /// is dialled only once, however long the search takes.
+    pub async fn leader_with(
+        &mut self,
+        mut review: impl FnMut(&Self) -> Vec<String>,
+    ) -> io::Result<(SocketAddr, Link)> {
+        let (dialer, mut next_review) = (self.dialer.clone(), Instant::now() + REVIEW_EVERY);
+        let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
+        let mut places = Vec::from_iter(self.known.iter().map(SocketAddr::to_string).chain(self.seeds.clone()));
         let (mut refusers, mut heard) = (HashSet::new(), false);
-        while let Some((place, answer)) = asking.next().await {
+        loop {
+            let new = places.drain(..).filter(|place| asked.insert(place.clone()));
+            asking.extend(new.map(|place| ask(&dialer, place, None, Duration::ZERO)));
+            let (place, paused, answer) = tokio::select! {
+                answered = asking.next() => answered.ok_or_else(|| io::Error::other("no address of an agent was given"))?,
+                () = sleep_until(next_review) => {
+                    (places, next_review, heard) = (review(self), Instant::now() + REVIEW_EVERY, false);
+                    continue;
+                }
+            };
+            self.empty.retain(|address| address.to_string() != place);
             let link = match answer {
                 Ok((link, Reply::Elsewhere(voters))) => {
                     (heard, self.trouble) = (true, "the registry has no leader: are most of its voters up?".into());
-                    let new = voters.iter().map(SocketAddr::to_string).filter(|voter| asked.insert(voter.clone()));
-                    asking.extend(new.map(|voter| ask(&dialer, voter, None, Duration::ZERO)));
+                    self.empty.extend(link.socket().peer_addr().ok().filter(|_| voters.is_empty()));
+                    places.extend(voters.iter().map(SocketAddr::to_string));
                     self.known.extend(voters);
                     Some(link)
                 }
@@ -161,15 +185,21 @@ impl Search {
                     None
                 }
             };
-            asking.push(ask(&dialer, place, link, PAUSE));
+            let pause = if link.is_some() { PAUSE } else { (paused * 2).clamp(PAUSE, LONGEST_PAUSE) };
+            asking.push(ask(&dialer, place, link, pause));
         }
-        Err(io::Error::other("no address of an agent was given"))
     }
 }
 
-async fn ask(dialer: &Dialer, place: Place, link: Option<Link>, pause: Duration) -> (Place, io::Result<(Link, Reply)>) {
+/// Asks one agent whether it leads, after a random part of `pause`, so that a cluster's machines don't ask in step.
+async fn ask(
+    dialer: &Dialer,
+    place: Place,
+    link: Option<Link>,
+    pause: Duration,
+) -> (Place, Duration, io::Result<(Link, Reply)>) {
     if !pause.is_zero() {
-        sleep(pause).await;
+        sleep(pause.mul_f64(0.5 + f64::from(u8::from_le_bytes(random())) / 512.0)).await;
     }
     let answer = async {
         let mut link = match link {
@@ -187,5 +217,44 @@ async fn ask(dialer: &Dialer, place: Place, link: Option<Link>, pause: Duration)
         Ok((link, reply))
     };
     let answer = answer.await;
-    (place, answer)
+    (place, pause, answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+    use ledgerline_wire::credentials::{Credentials, Role};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_agent_is_dialled_once_although_the_search_outlasts_a_review() {
+        let machine = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
+        let (dialer, listener) = (Dialer::new(&machine).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (address, state) =
+            (listener.local_addr().unwrap(), Arc::new((AtomicUsize::new(0), AtomicBool::new(false))));
+        let shared = state.clone();
+        let answer = move |_, mut link: Link| {
+            let state = shared.clone();
+            async move {
+                state.0.fetch_add(1, SeqCst);
+                loop {
+                    link.recv::<Request>(REPLY_BYTES).await?;
+                    let reply = if state.1.load(SeqCst) { Reply::Leading } else { Reply::Elsewhere };
+                    link.send(&reply(Vec::new())).await?;
+                }
+            }
+        };
+        tokio::spawn(async move { ledgerline_wire::link::serve(listener, &machine, answer).await });
+        let review = |search: &Search| {
+            assert_eq!(search.empty, [address].into());
+            state.1.store(true, SeqCst);
+            vec![address.to_string()]
+        };
+        let (leader, _) = Search::new(dialer, vec![address.to_string()]).leader_with(review).await.unwrap();
+        assert_eq!((leader, state.0.load(SeqCst)), (address, 1));
+    }
 }

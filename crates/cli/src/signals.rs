@@ -2,11 +2,15 @@
 
 use std::future::poll_fn;
 use std::task::Poll;
+use std::time::Duration;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Relaying messages takes few threads, and the nodes need the cores.
 const THREADS: usize = 4;
+/// How long a thread for blocking work may stay unused. They take turns, so with a longer time an agent's few checks of
+/// its disk would keep all that it ever needed alive.
+const IDLE_THREAD: Duration = Duration::from_secs(1);
 
 /// A new runtime.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
@@ -15,7 +19,11 @@ pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
         // SAFETY: restoring a signal's default action touches no memory.
         unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     }
-    tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(THREADS)
+        .thread_keep_alive(IDLE_THREAD)
+        .enable_all()
+        .build()
 }
 
 /// Runs `work`, and returns without waiting for the blocking work that it has abandoned.

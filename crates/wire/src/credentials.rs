@@ -101,7 +101,7 @@ impl fmt::Debug for Credentials {
 impl Credentials {
     /// Makes a new cluster's authority, and returns the admin's credentials, which hold it.
     pub fn new_cluster() -> io::Result<Self> {
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = new_key()?;
         let authority = authority_params().self_signed(&key).map_err(io::Error::other)?;
         sign(Role::Admin, authority.der().clone(), key)
     }
@@ -207,6 +207,12 @@ fn authority_params() -> CertificateParams {
     params
 }
 
+/// P-256 is as strong as the rest of a connection. With the library's default, P-384, a handshake takes many times as
+/// long, and a new leader has one to make with every machine.
+fn new_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
+}
+
 fn sign(role: Role, authority: CertificateDer<'static>, authority_key: KeyPair) -> io::Result<Credentials> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, role.to_string());
@@ -216,7 +222,7 @@ fn sign(role: Role, authority: CertificateDer<'static>, authority_key: KeyPair) 
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         params.subject_alt_names.push(SanType::DnsName(SERVER_NAME.try_into().map_err(invalid)?));
     }
-    let key = KeyPair::generate().map_err(io::Error::other)?;
+    let key = new_key()?;
     let signed = params.signed_by(&key, &Issuer::new(authority_params(), &authority_key)).map_err(io::Error::other)?;
     let authority_key = (role == Role::Admin).then(|| authority_key.serialize_der());
     Ok(Credentials { role, certificate: signed.der().clone(), authority, key: key.serialize_der(), authority_key })

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -217,9 +217,13 @@ where
     }
 }
 
-/// Gives `None` for a connection that has gone to one of the `nodes`.
+/// Gives `None` for a connection that has gone to one of the `nodes`, or whose peer has hung up.
 async fn admit(acceptor: &TlsAcceptor, nodes: &Switchboard, socket: TcpStream) -> io::Result<Option<(Service, Link)>> {
     let Some(socket) = nodes.put_through(socket).await? else { return Ok(None) };
+    // An agent that was paused or cut off finds thousands of dials that were given up meanwhile.
+    if socket.ready(Interest::READABLE).await?.is_read_closed() {
+        return Ok(None);
+    }
     let mut link = Link::new(acceptor.accept(buffered(socket)?).await?.into())?;
     match link.protocol() {
         Some(ALPN) => {}

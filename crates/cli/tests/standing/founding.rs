@@ -49,6 +49,16 @@ fn no_second_cluster_is_founded_while_an_agent_without_a_vote_remembers_the_firs
 }
 
 #[test]
+fn an_agent_whose_voters_are_only_silent_is_not_told_to_empty_its_disk() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
+    wait_for("it to be remembered", || cluster.machines[1].dir.join("cluster").exists().then_some(()));
+    cluster.kill(&[0]);
+    cluster.until_said(1, "Keep the folder");
+    assert!(!cluster.logged().contains("empty every agent's --dir"));
+}
+
+#[test]
 fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 4, "--voters 3 --replace-voter 1");
