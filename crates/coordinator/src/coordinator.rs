@@ -1,6 +1,7 @@
 //! Routes events to the policies, and polls them in order.
 
 use std::cmp::Ordering;
+use std::time::Duration;
 
 use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Report, Status};
@@ -19,6 +20,7 @@ use crate::names::Names;
 use crate::nodes::Phase;
 use crate::outbox::Outbox;
 use crate::partition::Partition;
+use crate::pause::{self, Halt};
 use crate::payback::Way;
 use crate::record::Assignment;
 use crate::recovery::Recovery;
@@ -135,11 +137,9 @@ impl Coordinator {
         match event {
             Event::MachineUp(machine) => self.machine_up(machine),
             Event::MachineLost(machine) => self.machine_lost(machine),
-            Event::MachineDraining(machine) => {
-                self.crowding.take_stock(run, self.saves.seconds());
-                run.hosts.drain(machine);
-                self.relocation.look_again();
-            }
+            Event::MachineDraining(machine) => self.drain(machine, self.saves.patience(&self.run)),
+            // The other half is for a move without that save.
+            Event::MachineOnNotice(machine, left) => self.drain(machine, left / 2),
             Event::MachinesNeeded(machines) => self.machines_needed(machines),
             Event::Room(machine, nodes) => run.hosts.set_room(machine, nodes),
             Event::Spawned(machine, process) => self.spawned(machine, process),
@@ -165,6 +165,7 @@ impl Coordinator {
             Event::Move(node) if run.has_node(node) => relocation::move_on_request(run, node),
             Event::CollectFailed(..) | Event::Move(_) => {}
             Event::Cancel => run.end(Outcome::Cancelled),
+            Event::SaveAndStop => run.halt = Some(Halt::Stop),
         }
         self.pass_on_changes();
     }
@@ -190,7 +191,7 @@ impl Coordinator {
             |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
-            |this| this.relocation.poll(&mut this.run),
+            Self::relocate,
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
             Self::start_nodes,
@@ -206,7 +207,12 @@ impl Coordinator {
             |this| this.deadlock.poll(&mut this.run),
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
-            |this| this.relocation.poll(&mut this.run),
+            |this| {
+                if let Some(layout) = pause::halt_once_saved(&mut this.run) {
+                    this.search.change_layout(&mut this.run, layout);
+                }
+            },
+            Self::relocate,
             |this| leavers::poll(&mut this.run),
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
@@ -310,8 +316,8 @@ impl Coordinator {
                 self.collection.start_timing(now);
                 self.saves.begin(now);
             }
-            Change::Restarted { node, had_run, prefix } => {
-                if had_run {
+            Change::Restarted { node, loses_work, prefix } => {
+                if loses_work {
                     self.recovery.work_lost();
                     self.saves.await_replay(&self.run, node, prefix);
                 }
@@ -361,6 +367,7 @@ impl Coordinator {
                 self.partition.save_committed();
                 self.lossy.save_committed();
                 self.crowding.save_committed();
+                self.relocation.look_again();
                 if let Some(layout) = self.balance.save_committed().filter(|_| self.run.nodes.tally.computed == 0) {
                     self.search.change_layout(&mut self.run, layout);
                 }
@@ -388,13 +395,22 @@ impl Coordinator {
         }
     }
 
+    fn relocate(&mut self) {
+        let patience = self.saves.patience(&self.run);
+        self.relocation.poll(&mut self.run, patience);
+    }
+
     fn rebalance(&mut self) {
         let (run, save) = (&mut self.run, self.saves.seconds());
         // New shares wait for a save, or must be saved themselves.
-        if self.shifts.is_under_way() || !run.is_spread() {
+        if self.shifts.is_under_way() || !run.is_spread() || !run.to_pause.is_empty() || run.halt.is_some() {
             return;
         }
-        match self.crowding.poll(run, save).or_else(|| self.balance.poll(run, &mut self.saves)) {
+        let for_crowding = self.crowding.poll(run, save);
+        // After a loss the others wait for a replay in any case, so a reshard may as well redo that work.
+        let saves_first = for_crowding.is_some() && !self.crowding.follows_loss() && run.can_save_last();
+        match for_crowding.or_else(|| self.balance.poll(run, &mut self.saves)) {
+            Some((layout, Way::Reshard)) if saves_first => run.halt = Some(Halt::Reshard(layout)),
             Some((shares, Way::Shift)) => self.shifts.want(shares),
             Some((layout, Way::Reshard)) => self.search.change_layout(run, layout),
             None => {
@@ -423,6 +439,8 @@ impl Coordinator {
             self.startup.start_nodes(run);
             self.pass_on_changes();
         }
+        self.recovery.repair_backups(&mut self.run, false);
+        self.pass_on_changes();
         self.startup.order_backups(&mut self.run);
     }
 
@@ -474,6 +492,19 @@ impl Coordinator {
             }
         }
         self.run.leavers.give_up(machine.id);
+    }
+
+    /// The machine's nodes move once they have made a last save, or else after `wait`. Meanwhile they get backups that stay.
+    fn drain(&mut self, machine: MachineId, wait: Duration) {
+        let run = &mut self.run;
+        run.hosts.drain(machine, run.now() + wait);
+        if !run.hosts[machine].nodes.is_empty() {
+            // The shares are chosen again after its nodes have moved.
+            run.halt.take_if(|halt| *halt != Halt::Stop);
+            self.crowding.take_stock(run, self.saves.seconds());
+            self.recovery.check_backups();
+        }
+        self.relocation.look_again();
     }
 
     /// Keepers come or go, and every node's backups are chosen again before the next save.

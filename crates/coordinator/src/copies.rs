@@ -1,4 +1,5 @@
-//! The rule for a save's copies: each part is on [`Config::machines`](crate::Config::machines) different machines.
+//! The rule for a save's copies: each part is on [`Config::machines`](crate::Config::machines) different machines,
+//! in as many zones as the run can use.
 //!
 //! A commit deletes the save before it, so the rule is tested before the commit, and not only before a save is called
 //! safe.
@@ -7,15 +8,46 @@ use std::collections::BTreeSet;
 
 use ledgerline_core::NodeId;
 
+use crate::hosts::Host;
 use crate::nodes::Phase;
 use crate::run::Run;
-use crate::{MachineId, SaveEvery};
+use crate::{MachineId, Place, SaveEvery, Spread};
 
 impl Run {
     /// How many machines the run must span.
     pub fn machines_needed(&self) -> usize {
         let machines = usize::from(self.config.machines);
         if self.config.save_every == SaveEvery::Never { machines.min(self.layout().nodes().into()) } else { machines }
+    }
+
+    /// What each part of a save needs. The zones count that hold a keeper which may stay, or that would take one.
+    pub fn spread_needed(&self) -> Spread {
+        self.spread_among(|host| self.keeps_copies(host) || host.accepts_nodes(self.now()))
+    }
+
+    fn spread_among(&self, counts: impl Fn(&Host) -> bool) -> Spread {
+        let usable = self.hosts.connected().filter(|(_, host)| counts(host));
+        Spread::among(self.machines_needed(), usable.map(|(id, _)| self.hosts.place(id)))
+    }
+
+    fn keeps_copies(&self, host: &Host) -> bool {
+        !host.is_closed() && host.nodes.range(..self.keepers()).next().is_some()
+    }
+
+    /// How many more zones the run would need, if it had only these machines.
+    pub fn zones_lacking<'a>(&self, machines: impl IntoIterator<Item = &'a MachineId>) -> usize {
+        self.spread_needed().zones_lacking(machines.into_iter().map(|&machine| self.hosts.place(machine)))
+    }
+
+    /// Whether the keepers would span enough machines and zones after these moves.
+    pub fn would_span_after(&self, moves: &[(NodeId, MachineId)]) -> bool {
+        let mut machines = self.machines_of_keepers(|node| moves.iter().all(|&(moved, _)| moved != node));
+        machines.extend(moves.iter().map(|&(_, machine)| machine));
+        self.spread_needed().is_met_by(machines.iter().map(|&machine| self.hosts.place(machine)))
+    }
+
+    pub fn place_of(&self, node: NodeId) -> Option<Place> {
+        self.machine_of(node).map(|machine| self.hosts.place(machine))
     }
 
     /// How many processes back each other up: the layout's nodes, and at least one for each machine that is needed.
@@ -39,24 +71,39 @@ impl Run {
         [node].into_iter().chain(self.assignment(node).backups.iter().copied())
     }
 
-    /// Whether a node and its backups are on enough different machines that are within reach.
-    fn is_apart(&self, node: NodeId) -> bool {
-        let machines = self.disks_of(node).filter_map(|disk| self.machine_of(disk));
-        let machines = machines.filter(|&machine| self.hosts.is_connected(machine));
-        let is_first = |&(at, machine): &(usize, MachineId)| !machines.clone().take(at).any(|other| other == machine);
-        machines.clone().enumerate().filter(is_first).count() >= self.machines_needed()
+    /// Whether those of a node's disks that are within reach are far enough apart.
+    fn is_apart(&self, node: NodeId, needed: Spread) -> bool {
+        let places = self.disks_of(node).filter_map(|disk| self.place_of(disk));
+        needed.is_met_by(places.filter(|place| self.hosts.is_connected(place.machine)))
     }
 
-    /// Whether a save that is written now would have each part on enough machines.
+    /// Whether a save that is written now would have each part on enough machines, and in enough zones.
     pub fn is_spread(&self) -> bool {
-        (0..self.layout().nodes()).all(|node| self.is_apart(node))
+        self.are_all_apart(self.spread_needed())
+    }
+
+    /// The same, but for zones that the run has yet to reach. This is enough for the last save before a move, which is
+    /// not called saved until its copies have got there.
+    pub fn is_spread_where_it_is(&self) -> bool {
+        self.are_all_apart(self.spread_among(|host| self.keeps_copies(host)))
+    }
+
+    /// Whether a save may be announced, or commit.
+    pub fn may_save(&self) -> bool {
+        if self.wants_last_save() { self.is_spread_where_it_is() } else { self.is_spread() }
+    }
+
+    fn are_all_apart(&self, needed: Spread) -> bool {
+        (0..self.layout().nodes()).all(|node| self.is_apart(node, needed))
     }
 
     /// How many parts of the record's save are not known to be on enough machines.
     pub fn parts_short(&self) -> usize {
         let is_running = |disk: NodeId| self.has_node(disk) && self.nodes[disk].phase == Phase::Running;
-        let is_safe =
-            |node| !self.nodes[node].short_of_copies && self.disks_of(node).all(is_running) && self.is_apart(node);
+        let needed = self.spread_needed();
+        let is_safe = |node| {
+            !self.nodes[node].short_of_copies && self.disks_of(node).all(is_running) && self.is_apart(node, needed)
+        };
         self.nodes.ids().filter(|&node| self.has_part(node) && !is_safe(node)).count()
     }
 

@@ -13,8 +13,7 @@ use crate::MachineId;
 use crate::hosts::Host;
 use crate::nodes::Phase;
 use crate::payback::{Outlook, Way};
-use crate::relocation::move_some;
-use crate::run::{Destination, Run};
+use crate::run::Run;
 
 #[derive(Default)]
 pub(crate) struct Crowding {
@@ -24,6 +23,8 @@ pub(crate) struct Crowding {
     moved: bool,
     /// Whether a save has just committed, so that a node that moves now has little to redo.
     saved: bool,
+    /// Whether a machine has been lost since the last commit.
+    follows_loss: bool,
     /// The machines that parked nodes have been sent to.
     refilled: BTreeSet<MachineId>,
 }
@@ -40,6 +41,7 @@ impl Crowding {
 
     /// A machine that is lost a second time is left alone for a while.
     pub fn machine_lost(&mut self, run: &mut Run, machine: MachineId) {
+        self.follows_loss = true;
         if self.refilled.remove(&machine) {
             run.hosts.avoid(machine, run.now());
         }
@@ -50,7 +52,11 @@ impl Crowding {
     }
 
     pub fn save_committed(&mut self) {
-        self.saved = true;
+        (self.saved, self.follows_loss) = (true, false);
+    }
+
+    pub fn follows_loss(&self) -> bool {
+        self.follows_loss
     }
 
     /// Returns the shares to change to, and how.
@@ -86,17 +92,18 @@ impl Crowding {
         Some((shares, way))
     }
 
-    /// Moves parked nodes to machines with room, if the rest of the run repays that. Says whether any moves.
+    /// Has parked nodes moved to machines with room, if the rest of the run repays that. Says whether any is to move.
     fn send_back(&mut self, run: &mut Run) -> bool {
         // A node that restarts from before its shift would redo its full share.
         let shifted_at = run.layout().shifts().next_back().unwrap_or(0);
         let is_crowded = |node| run.machine_of(node).is_some_and(|machine| run.hosts[machine].is_crowded());
         let is_parked =
             |&node: &NodeId| run.is_parked(node) && run.assignment(node).walked > shifted_at && is_crowded(node);
-        let vacant = run.hosts.iter().filter(|(_, host)| host.accepts_nodes(run.now()));
-        let places = vacant.flat_map(|(machine, host)| (host.nodes.len()..host.capacity()).map(move |_| machine));
+        let places = run.hosts.free_places(run.now());
         let moves: Vec<(NodeId, MachineId)> = (0..run.layout().nodes()).filter(is_parked).zip(places).collect();
-        let Some((outlook, load)) = self.before.filter(|_| !moves.is_empty()) else { return false };
+        // A node may be parked where it is for the sake of the copies.
+        let may_move = !moves.is_empty() && run.would_span_after(&moves);
+        let Some((outlook, load)) = self.before.filter(|_| may_move) else { return false };
         let mut weights = run.layout().shares();
         moves.iter().for_each(|&(node, _)| weights[usize::from(node)] = 1.0);
         let shares = RunLayout::weighted(&weights);
@@ -105,9 +112,8 @@ impl Crowding {
             return false;
         }
         self.refilled.extend(moves.iter().map(|&(_, machine)| machine));
-        let moved = move_some(run, moves.into_iter().map(|(node, machine)| (node, Destination::At(machine))));
-        moved.iter().for_each(|&node| run.log(format!("moving {} to a machine with free cores", run.describe(node))));
-        !moved.is_empty()
+        run.returning = moves;
+        true
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_core::NodeId;
 
-use crate::{Machine, MachineId, Time};
+use crate::{Machine, MachineId, Place, Time};
 
 /// How long a machine that gave trouble is the last choice for nodes.
 const AVOIDED_FOR: Duration = Duration::from_secs(600);
@@ -16,6 +16,7 @@ const FIRST_RETRY: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Host {
     name: String,
+    zone: Option<u64>,
     pub share: u32,
     room: Option<u32>,
     pub spare_workers: u32,
@@ -28,6 +29,8 @@ pub(crate) struct Host {
     /// Whether the driver has named it, as opposed to only the record.
     is_member: bool,
     pub draining: bool,
+    /// If it drains: until when its nodes may wait for a last save.
+    pub saves_until: Time,
     /// Whether the coordinator itself is emptying it. Unlike draining, this outlasts a reconnection.
     pub evacuating: bool,
     avoided_until: Time,
@@ -126,8 +129,13 @@ impl Hosts {
         self.entry(machine).room = Some(nodes);
     }
 
-    pub fn drain(&mut self, machine: MachineId) {
-        self.entry(machine).draining = true;
+    pub fn place(&self, machine: MachineId) -> Place {
+        Place::new(machine, self.hosts.get(&machine).and_then(|host| host.zone))
+    }
+
+    pub fn drain(&mut self, machine: MachineId, saves_until: Time) {
+        let host = self.entry(machine);
+        (host.draining, host.saves_until) = (true, saves_until);
     }
 
     /// Makes a machine the last choice for a while.
@@ -157,7 +165,7 @@ impl Hosts {
         (host.connected, host.met, host.draining) = (true, true, false);
         // A repair doesn't start the run's program.
         (host.has_no_cores, host.is_last_resort) = (machine.has_no_cores && !repairs, machine.has_no_cores);
-        (host.share, host.spare_workers) = (machine.share, machine.spare_workers);
+        (host.zone, host.share, host.spare_workers) = (machine.zone, machine.share, machine.spare_workers);
         arrival
     }
 
@@ -192,13 +200,21 @@ impl Hosts {
         }
     }
 
-    /// The machines to place nodes on, with their shares. Those that are avoided count only if there are no others.
+    /// The machines to place nodes on, with their shares, zone by zone. Those that are avoided count only if there are no others.
     pub fn shares(&self, now: Time) -> Option<Vec<(MachineId, u32)>> {
         let shares = |accepting: bool| -> Vec<(MachineId, u32)> {
             let usable = self.with_cores().filter(|(_, host)| host.accepts_nodes(now) == accepting);
-            usable.map(|(id, host)| (id, host.share)).collect()
+            let mut shares = Vec::from_iter(usable.map(|(id, host)| (id, host.share)));
+            shares.sort_by_cached_key(|&(id, _)| self.place(id));
+            shares
         };
         [shares(true), shares(false)].into_iter().find(|shares| !shares.is_empty())
+    }
+
+    /// Each machine that takes nodes, once for every node that it has free cores for.
+    pub fn free_places(&self, now: Time) -> impl Iterator<Item = MachineId> {
+        let vacant = self.iter().filter(move |(_, host)| host.accepts_nodes(now));
+        vacant.flat_map(|(machine, host)| (host.nodes.len()..host.capacity()).map(move |_| machine))
     }
 
     pub fn add_folder(&mut self, node: NodeId, machine: MachineId) {

@@ -64,6 +64,8 @@ pub struct Machine {
     pub id: MachineId,
     /// Its name, for people.
     pub name: String,
+    /// The identity of its zone, if it names one.
+    pub zone: Option<u64>,
     /// Its share of the nodes: they are first placed in proportion to this. With 0 it only takes over lost nodes.
     pub share: u32,
     /// Whether it offers no cores, and so runs no program. It still holds the copies of a stopped run.
@@ -87,6 +89,8 @@ pub enum Event {
     MachineLost(MachineId),
     /// A machine is to be emptied. It is free once [`View::machines`](crate::View::machines) no longer lists it.
     MachineDraining(MachineId),
+    /// The same, for a machine that will be gone after this long in any case.
+    MachineOnNotice(MachineId, Duration),
     /// The cluster has gained or lost members, and this is now [`Config::machines`](crate::Config::machines).
     MachinesNeeded(u8),
     /// How many of this run's nodes a machine has cores and memory for, beside other runs. Nodes that must move go
@@ -120,6 +124,9 @@ pub enum Event {
     Move(NodeId),
     /// Stop the run.
     Cancel,
+    /// Pause all nodes, save their work, and then stop the run as [`Event::Cancel`] does. A run that can't save stops at
+    /// once, and one whose tasks have all finished completes. It has no time limit, and a new coordinator doesn't know of it.
+    SaveAndStop,
 }
 
 /// Something for the driver to do, in order. An action for a machine that is not connected is dropped.

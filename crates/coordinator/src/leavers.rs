@@ -47,6 +47,11 @@ impl Leavers {
         self.lacks_word |= self.awaited.extract_if(.., |_, (place, _)| *place == machine).count() > 0;
     }
 
+    /// The machines whose word is awaited.
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
+        self.awaited.values().map(|&(machine, _)| machine)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.awaited.is_empty() && !self.lacks_word
     }

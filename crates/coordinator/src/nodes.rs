@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Status;
 
+use crate::pause::Pause;
 use crate::{Instance, Process};
 
 /// Keeping less than this for replay costs too little to be worth a save.
@@ -50,6 +51,7 @@ pub(crate) struct Node {
     pub lacks_part: bool,
     /// The ticket of its last order to make those copies.
     pub ticket: Option<u64>,
+    pub pause: Pause,
 }
 
 impl Node {

@@ -1,14 +1,17 @@
 //! Which machine runs each node, and which nodes back it up.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_core::NodeId;
 
-use crate::MachineId;
+use crate::{MachineId, Place};
 
 /// Machines back each other up in groups of this many. Larger groups spread a recovery's reading over more
 /// machines, but make more pairs of machine failures fatal.
 const GROUP: usize = 3;
+/// A backup is replaced by one that serves as well and has this many wards fewer, as when a small zone has grown.
+const UNEVEN: usize = 4;
 
 /// Gives each machine a run of neighbouring nodes in proportion to its share, since neighbours talk most.
 pub(crate) fn blocks(nodes: NodeId, shares: &[(MachineId, u32)]) -> Vec<MachineId> {
@@ -23,17 +26,28 @@ pub(crate) fn blocks(nodes: NodeId, shares: &[(MachineId, u32)]) -> Vec<MachineI
     homes
 }
 
-fn by_machine(homes: &[MachineId]) -> BTreeMap<MachineId, Vec<NodeId>> {
-    let mut machines: BTreeMap<MachineId, Vec<NodeId>> = BTreeMap::new();
-    for (node, &machine) in (0..).zip(homes) {
-        machines.entry(machine).or_default().push(node);
+/// Where a node runs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Home {
+    pub place: Place,
+    pub drains: bool,
+}
+
+/// The nodes of each machine. Any [`GROUP`] neighbours in the list are in different zones, if no zone is too large for that.
+fn by_machine(homes: &[Home]) -> Vec<Vec<NodeId>> {
+    let mut machines: BTreeMap<Place, Vec<NodeId>> = BTreeMap::new();
+    for (node, home) in (0..).zip(homes) {
+        machines.entry(home.place).or_default().push(node);
     }
-    machines
+    let stride = if machines.keys().any(|place| place.zone.is_named()) { (machines.len() / GROUP).max(1) } else { 1 };
+    let mut machines = Vec::from_iter(machines.into_values().enumerate());
+    machines.sort_by_key(|&(at, _)| (at >= stride * GROUP, at % stride));
+    machines.into_iter().map(|(_, nodes)| nodes).collect()
 }
 
 /// Every node's backups at the start of a run.
-pub(crate) fn first_backups(homes: &[MachineId], copies: usize) -> Vec<Vec<NodeId>> {
-    let machines: Vec<Vec<NodeId>> = by_machine(homes).into_values().collect();
+pub(crate) fn first_backups(homes: &[Home], copies: usize) -> Vec<Vec<NodeId>> {
+    let machines = by_machine(homes);
     let mut backups = vec![Vec::new(); homes.len()];
     let groups = (machines.len() / GROUP).max(1);
     for number in 0..groups {
@@ -55,12 +69,22 @@ pub(crate) fn first_backups(homes: &[MachineId], copies: usize) -> Vec<Vec<NodeI
     backups
 }
 
-/// New backups for the nodes whose copies are on fewer machines than they could be. It keeps those that still
-/// serve, and then prefers machines that already back each other up, which adds no fatal pair.
-pub(crate) fn repair(homes: &[MachineId], backups: &[&[NodeId]]) -> Vec<(NodeId, Vec<NodeId>)> {
+/// What speaks against `backup` as the next of a node's `disks`, which begin with its own, gravest first.
+fn flaws(homes: &[Home], disks: &[NodeId], backup: NodeId) -> [bool; 3] {
     let home = |node: NodeId| homes[usize::from(node)];
-    let pair = |a: NodeId, b: NodeId| (home(a).min(home(b)), home(a).max(home(b)));
-    let machines = by_machine(homes).len();
+    let (mut taken, place) = (disks.iter().map(|&disk| home(disk).place), home(backup).place);
+    [
+        taken.clone().any(|it| it == place),
+        taken.any(|it| it.zone == place.zone),
+        home(disks[0]).drains && home(backup).drains,
+    ]
+}
+
+/// New backups for the nodes whose copies could lie further apart, would all drain at once, or overload a disk. It keeps
+/// those that still serve, and then prefers machines that already back each other up, which adds no fatal pair.
+pub(crate) fn repair(homes: &[Home], backups: &[&[NodeId]]) -> Vec<(NodeId, Vec<NodeId>)> {
+    let machine = |node: NodeId| homes[usize::from(node)].place.machine;
+    let pair = |a: NodeId, b: NodeId| (machine(a).min(machine(b)), machine(a).max(machine(b)));
     let mut wards = vec![0usize; homes.len()];
     let mut pairs = BTreeSet::new();
     for (node, theirs) in (0..).zip(backups) {
@@ -71,25 +95,28 @@ pub(crate) fn repair(homes: &[MachineId], backups: &[&[NodeId]]) -> Vec<(NodeId,
     }
     let mut changes = Vec::new();
     for (node, &old) in (0..).zip(backups) {
-        let mut used = vec![home(node)];
-        let mut clashes = Vec::new();
-        for (at, &backup) in old.iter().enumerate() {
-            if used.contains(&home(backup)) { clashes.push(at) } else { used.push(home(backup)) }
-        }
-        let mut new = old.to_vec();
-        for at in clashes.into_iter().take(machines - used.len()) {
-            let free = (0..homes.len() as NodeId).filter(|&other| !used.contains(&home(other)));
-            let cost =
-                |&other: &NodeId| 2 * wards[usize::from(other)] + 3 * usize::from(!pairs.contains(&pair(node, other)));
-            let Some(chosen) = free.min_by_key(cost) else { break };
-            wards[usize::from(new[at])] -= 1;
+        let (mut disks, mut left) = (vec![node], old.to_vec());
+        while let Some(at) = (0..left.len()).min_by_key(|&at| flaws(homes, &disks, left[at])) {
+            let kept = left.remove(at);
+            let (its_flaws, its_wards) = (flaws(homes, &disks, kept), wards[usize::from(kept)]);
+            let is_better = |&other: &NodeId| match flaws(homes, &disks, other).cmp(&its_flaws) {
+                Ordering::Equal => its_wards >= wards[usize::from(other)] + UNEVEN,
+                order => order.is_lt(),
+            };
+            let cost = |&other: &NodeId| {
+                let load = 2 * wards[usize::from(other)] + 3 * usize::from(!pairs.contains(&pair(node, other)));
+                (flaws(homes, &disks, other), load)
+            };
+            let others = 0..if its_flaws.contains(&true) || its_wards >= UNEVEN { homes.len() as NodeId } else { 0 };
+            let free = others.filter(|other| !disks.contains(other) && !left.contains(other));
+            let chosen = free.filter(is_better).min_by_key(cost).unwrap_or(kept);
+            wards[usize::from(kept)] -= 1;
             wards[usize::from(chosen)] += 1;
             pairs.insert(pair(node, chosen));
-            used.push(home(chosen));
-            new[at] = chosen;
+            disks.push(chosen);
         }
-        if new != old {
-            changes.push((node, new));
+        if old.iter().any(|backup| !disks.contains(backup)) {
+            changes.push((node, disks.split_off(1)));
         }
     }
     changes
@@ -99,14 +126,35 @@ pub(crate) fn repair(homes: &[MachineId], backups: &[&[NodeId]]) -> Vec<(NodeId,
 mod tests {
     use super::*;
 
-    fn even(nodes: NodeId, machines: u64) -> Vec<MachineId> {
-        blocks(nodes, &(0..machines).map(|machine| (machine, 1)).collect::<Vec<_>>())
+    fn even(nodes: NodeId, machines: u64) -> Vec<Home> {
+        let machines = blocks(nodes, &(0..machines).map(|machine| (machine, 1)).collect::<Vec<_>>());
+        machines.into_iter().map(|machine| Home { place: Place::new(machine, None), drains: false }).collect()
     }
 
-    fn assert_spread(homes: &[MachineId], backups: &[Vec<NodeId>], copies: usize) {
+    /// One node on each machine, in zones of these sizes.
+    fn in_zones(sizes: &[usize]) -> Vec<Home> {
+        let zones = (0..).zip(sizes).flat_map(|(zone, &size)| vec![Some(zone); size]);
+        (0..).zip(zones).map(|(machine, zone)| Home { place: Place::new(machine, zone), drains: false }).collect()
+    }
+
+    fn repaired(homes: &[Home], mut backups: Vec<Vec<NodeId>>) -> Vec<Vec<NodeId>> {
+        for (node, new) in repair(homes, &backups.iter().map(Vec::as_slice).collect::<Vec<_>>()) {
+            backups[usize::from(node)] = new;
+        }
+        backups
+    }
+
+    fn most_wards(backups: &[Vec<NodeId>]) -> usize {
+        let wards = |&backup: &NodeId| backups.iter().filter(|theirs| theirs.contains(&backup)).count();
+        backups.iter().flatten().map(wards).max().unwrap()
+    }
+
+    fn assert_spread(homes: &[Home], backups: &[Vec<NodeId>], copies: usize) {
         for (node, theirs) in (0..).zip(backups) {
             let disks: BTreeSet<NodeId> = theirs.iter().copied().chain([node]).collect();
-            let machines: BTreeSet<MachineId> = disks.iter().map(|&disk| homes[usize::from(disk)]).collect();
+            let machines = BTreeSet::from_iter(disks.iter().map(|&disk| homes[usize::from(disk)].place));
+            let zones = BTreeSet::from_iter(homes.iter().map(|home| home.place.zone)).len();
+            assert_eq!(BTreeSet::from_iter(machines.iter().map(|place| place.zone)).len(), copies.min(zones));
             assert_eq!(disks.len(), theirs.len() + 1, "a disk twice in {homes:?}, {backups:?}");
             assert_eq!(machines.len(), copies.min(by_machine(homes).len()), "{homes:?}, {backups:?}");
             assert!(disks.len() >= copies.min(homes.len()));
@@ -132,12 +180,46 @@ mod tests {
         let homes = even(1000, 600);
         let backups = first_backups(&homes, 2);
         let pairs: BTreeSet<_> = (homes.iter().zip(&backups))
-            .map(|(&home, theirs)| (home, homes[usize::from(theirs[0])]))
+            .map(|(home, theirs)| (home.place, homes[usize::from(theirs[0])].place))
             .map(|(a, b)| (a.min(b), a.max(b)))
             .collect();
         assert_eq!(pairs.len(), 600);
         let backups = first_backups(&even(600, 150), 2);
         assert_eq!(backups.iter().flatten().collect::<BTreeSet<_>>().len(), 600);
+    }
+
+    #[test]
+    fn copies_are_in_as_many_zones_as_there_are_however_uneven() {
+        for sizes in (1..6).flat_map(|a| (0..6).flat_map(move |b| (0..4).map(move |c| [a, b, c, c / 3]))) {
+            for (homes, copies) in [(in_zones(&sizes), 2), (in_zones(&sizes), 3)] {
+                assert_spread(&homes, &repaired(&homes, first_backups(&homes, copies)), copies);
+            }
+        }
+    }
+
+    #[test]
+    fn even_zones_share_the_load_of_backups_evenly() {
+        for (sizes, most) in [(&[15; 10][..], 1), (&[20; 3], 1), (&[30; 2], 2)] {
+            let homes = in_zones(sizes);
+            assert_eq!(most_wards(&repaired(&homes, first_backups(&homes, 2))), most);
+        }
+    }
+
+    #[test]
+    fn a_zone_that_grows_relieves_its_first_node() {
+        let (before, after) = (in_zones(&[39, 1]), in_zones(&[20, 20]));
+        let backups = repaired(&before, first_backups(&before, 2));
+        assert_eq!(most_wards(&backups), 39);
+        assert!(most_wards(&repaired(&after, backups)) <= UNEVEN);
+    }
+
+    #[test]
+    fn a_node_that_drains_gets_a_backup_that_stays() {
+        let mut homes = even(6, 6);
+        let backups = first_backups(&homes, 2);
+        homes[..3].iter_mut().for_each(|home| home.drains = true);
+        let after = repaired(&homes, backups.clone());
+        assert!(after.iter().all(|theirs| theirs[0] >= 3) && after[3..] == backups[3..]);
     }
 
     #[test]

@@ -6,8 +6,9 @@ use std::mem::take;
 use ledgerline_core::NodeId;
 
 use crate::nodes::Phase;
+use crate::placement::{self, Home};
 use crate::run::{Change, Destination, Run};
-use crate::{Action, MachineId, placement};
+use crate::{Action, MachineId};
 
 /// The nodes that are spawned together, by machine.
 type Batch = BTreeMap<MachineId, Vec<NodeId>>;
@@ -32,6 +33,10 @@ impl Recovery {
     /// There may be new nodes to place, and backups to choose among other nodes than before.
     pub fn reshaped(&mut self) {
         (self.placed, self.moved) = (false, true);
+    }
+
+    pub fn check_backups(&mut self) {
+        self.moved = true;
     }
 
     pub fn work_lost(&mut self) {
@@ -81,7 +86,10 @@ impl Recovery {
             return;
         }
         let mut batch = Batch::new();
-        for (node, (to, not_before)) in take(&mut run.to_spawn) {
+        // Those that may choose come last, to see where the others are.
+        let mut waiting = Vec::from_iter(take(&mut run.to_spawn));
+        waiting.sort_by_key(|&(_, (to, _))| to == Destination::Elsewhere);
+        for (node, (to, not_before)) in waiting {
             match run.clock.due(not_before).then(|| choose_machine(run, node, to, &batch)).flatten() {
                 Some(machine) => {
                     self.assign(run, node, machine);
@@ -121,11 +129,13 @@ impl Recovery {
         }
     }
 
-    /// Gives new backups to the nodes whose copies share a machine, if any node has moved or `in_any_case`.
+    /// Gives new backups to the nodes whose copies could lie further apart, if any node has moved or `in_any_case`.
     pub fn repair_backups(&mut self, run: &mut Run, in_any_case: bool) {
         self.moved |= in_any_case;
-        let homes: Option<Vec<MachineId>> = run.nodes.ids().map(|node| run.machine_of(node)).collect();
-        let Some(homes) = homes.filter(|_| take(&mut self.moved)) else { return };
+        let home = |node| run.place_of(node).map(|place| Home { place, drains: run.hosts[place.machine].draining });
+        let homes: Option<Vec<Home>> = run.nodes.ids().map(|node| home(node).filter(|_| self.moved)).collect();
+        let Some(homes) = homes else { return };
+        self.moved = false;
         // The keepers back each other up, so that the other processes can end at the next commit.
         let keepers = run.keepers();
         choose_backups(run, &homes[..keepers.into()], 0);
@@ -140,12 +150,17 @@ fn place_new_nodes(run: &mut Run) -> bool {
     let Some(shares) = run.hosts.shares(run.now()) else { return false };
     let homes = placement::blocks(run.layout().nodes(), &shares);
     let has_homes = !run.repairs && run.would_span_enough(&homes);
+    // The keepers beyond the layout look for machines of their own. So do as many nodes as it takes to reach enough zones.
+    let mut homeless = Vec::from_iter(run.layout().nodes()..run.keepers());
+    let zone = |node: NodeId| run.hosts.place(homes[usize::from(node)]).zone;
+    let spare = (1..run.layout().nodes()).rev().filter(|&node| zone(node) == zone(node - 1));
+    homeless.extend(spare.take(run.zones_lacking(&homes).saturating_sub(homeless.len())));
     let (count, new) = (homes.len(), run.nodes.ids().filter(|&node| run.machine_of(node).is_none()));
     for node in new.collect::<Vec<_>>() {
         let (home, mut folders) = (homes[usize::from(node) % count], run.hosts.folders_of(node));
         let has_folder_at_home = folders.clone().any(|machine| machine == home);
         let folder = folders.find(|&machine| !has_folder_at_home && run.hosts.is_connected(machine));
-        let home = (has_homes && !(run.layout().nodes()..run.keepers()).contains(&node)).then_some(home);
+        let home = (has_homes && !homeless.contains(&node)).then_some(home);
         let to = folder.or(home).map_or(Destination::Elsewhere, Destination::At);
         run.to_spawn.insert(node, (to, run.now()));
     }
@@ -172,16 +187,23 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     // Safety comes before room: if the run spans too few machines, some save has two copies on one.
     let shared = run.machines_of_keepers(|other| other != node);
     let too_narrow = shared.len() < run.machines_needed();
+    let lacks_zones = run.zones_lacking(&shared) > 0;
+    let shared_zones = BTreeSet::from_iter(shared.iter().map(|&machine| run.hosts.place(machine).zone));
+    // In its own zone it stays near its neighbours, and apart from its backups.
+    let own_zone = run.place_of(node).map(|place| place.zone).filter(|zone| zone.is_named());
     // Only the program can name the tiles that are out of reach. On a machine without cores it runs no task.
     let has_to_name = run.record.save.is_some() && run.hosts.with_cores().next().is_none();
     let best = run.hosts.connected().filter(|(_, host)| !host.has_no_cores || has_to_name).min_by_key(|&(id, host)| {
+        let zone = run.hosts.place(id).zone;
         (
             !host.accepts_nodes(run.now()),
             Some(id) == home,
             too_narrow && shared.contains(&id),
+            lacks_zones && shared_zones.contains(&zone),
             host.is_last_resort,
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),
+            own_zone.is_some_and(|own| own != zone),
             host.overload(),
             !holders.contains(&id),
             partners.contains(&id),
@@ -190,9 +212,9 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     best.map(|(id, _)| id)
 }
 
-/// Gives the nodes from `first` on the right number of backups, among the nodes that have `homes`, and on as many
-/// machines as there are. It keeps those that still serve.
-fn choose_backups(run: &mut Run, homes: &[MachineId], first: NodeId) {
+/// Gives the nodes from `first` on the right number of backups, among the nodes that have `homes`, and as far
+/// apart as those allow. It keeps those that still serve.
+fn choose_backups(run: &mut Run, homes: &[Home], first: NodeId) {
     let copies = usize::from(run.config.copies.max(2)).min(homes.len());
     let mut all: Vec<Vec<NodeId>> = run.record.nodes[..homes.len()].iter().map(|it| it.backups.clone()).collect();
     all.iter_mut().for_each(|backups| backups.retain(|&backup| usize::from(backup) < homes.len()));

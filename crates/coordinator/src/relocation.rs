@@ -1,14 +1,23 @@
-//! Moving live nodes to other machines: off one that is being emptied, to spread a run that spans too few, or to
-//! their places under another node count.
+//! Moving live nodes to other machines: off one that is being emptied, to spread a run over more machines or
+//! zones, or to their places under another node count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::control::DiskFailure;
 
+use crate::clock::doubled;
+use crate::pause::Pause;
 use crate::run::{Destination, Run};
 use crate::trouble::Trouble;
-use crate::{Time, placement};
+use crate::{MachineId, Time, Zone, placement};
+
+/// The reason for moves that only spread the load of backups, and the least pause after them. It doubles each time.
+const EVENING: &str = "to even out the zones";
+const EVENING_PAUSE: Duration = Duration::from_secs(1);
+
+type Moves = Vec<(NodeId, Destination)>;
 
 #[derive(Default)]
 pub(crate) struct Relocation {
@@ -19,6 +28,11 @@ pub(crate) struct Relocation {
     sent_at: Option<Time>,
     /// Since when all nodes have run, and a look has waited for their copies.
     waits_since: Option<Time>,
+    /// How often the zones have been evened out, and when that may next be done.
+    evenings: u32,
+    evens_from: Time,
+    /// Until when moves between zones wait for a last save.
+    saves_until: Option<Time>,
     /// Copies of the committed save that keep failing.
     trouble: Option<Trouble>,
 }
@@ -57,24 +71,83 @@ impl Relocation {
         false
     }
 
-    /// Empties the machines that are to be left, and then spreads a run that spans too few. A move takes a disk out of
-    /// reach for a while, so it waits until all copies are made.
-    pub fn poll(&mut self, run: &mut Run) {
-        if run.copies_are_made() {
-            self.trouble = None;
-        } else if !self.has_waited_in_vain(run) {
+    /// Empties the machines that are to be left, and then spreads a run that spans too few, or is uneven over its zones. A
+    /// move takes a disk out of reach for a while, so it waits until all copies are made. It also waits for a
+    /// [last save](crate::pause), though for no more than `patience`.
+    pub fn poll(&mut self, run: &mut Run, patience: Duration) {
+        // Zones also come into use as their machines stop being avoided.
+        self.changed |= !run.to_pause.is_empty() || !run.returning.is_empty() || !run.is_spread();
+        let may_move = run.copies_are_made() || self.has_waited_in_vain(run);
+        self.trouble.take_if(|_| run.copies_are_made());
+        self.waits_since.take_if(|_| may_move);
+        if !self.changed {
             return;
         }
-        self.waits_since = None;
-        if run.all_computed() || !std::mem::take(&mut self.changed) {
-            return;
+        self.changed = !may_move || run.all_computed();
+        let (moves, why) = self.moves(run, may_move);
+        let saving = self.saving_first(run, &moves, patience);
+        let moves =
+            moves.into_iter().filter(|(node, _)| !saving.contains(node) || run.nodes[*node].pause == Pause::Saved);
+        let moved = if may_move { move_some(run, Vec::from_iter(moves)) } else { BTreeSet::new() };
+        for &node in &moved {
+            run.log(format!("moving {} {why}", run.describe(node)));
         }
-        let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
-        let leaving = emptied.flat_map(|(_, host)| &host.nodes).copied();
-        let mut leaving = Vec::from_iter(leaving.filter(|&node| run.has_elsewhere(node)));
+        if !moved.is_empty() {
+            run.returning.clear();
+        }
+        if why == EVENING && !moved.is_empty() {
+            (self.evens_from, self.evenings) =
+                (run.now() + doubled(EVENING_PAUSE, self.evenings.min(8)), self.evenings + 1);
+        }
+        if run.halt.is_none() {
+            run.want_paused(&saving - &moved);
+        }
+    }
+
+    /// The most pressing kind of moves, and its reason. A run that is about to halt makes only those that its save needs.
+    fn moves(&mut self, run: &mut Run, may_move: bool) -> (Moves, &'static str) {
+        let goes_on = !run.all_computed() && run.halt.is_none();
+        let mut returning = std::mem::take(&mut run.returning);
+        let off_machines = if goes_on { leaving(run) } else { Vec::new() };
+        if !off_machines.is_empty() {
+            return (off_machines, "to empty that machine");
+        }
+        let is_needed = goes_on || !run.all_computed() && !run.is_spread_where_it_is();
+        let for_copies = if is_needed { self.spreading(run, may_move) } else { Vec::new() };
+        if !for_copies.is_empty() || !goes_on {
+            return (for_copies, "to keep the copies apart");
+        }
+        returning.retain(|&(node, to)| {
+            run.has_node(node) && run.machine_of(node) != Some(to) && run.hosts[to].accepts_nodes(run.now())
+        });
+        if !returning.is_empty() {
+            run.returning.clone_from(&returning);
+            return (to_machines(returning), "to a machine with free cores");
+        }
+        (if run.now() >= self.evens_from { evening(run) } else { Vec::new() }, EVENING)
+    }
+
+    /// Those of the nodes to be moved that are to pause for a last save. One on a machine in trouble doesn't wait for that.
+    fn saving_first(&mut self, run: &mut Run, moves: &Moves, patience: Duration) -> BTreeSet<NodeId> {
+        let due = self.saves_until.take().unwrap_or(run.now() + patience);
+        if moves.is_empty() || !run.can_save_last() || run.nodes.all_running() && !run.is_spread_where_it_is() {
+            return BTreeSet::new();
+        }
+        let waits = |&(node, _): &(NodeId, Destination)| {
+            let host = Some(&run.hosts[run.machine_of(node)?]).filter(|host| !host.evacuating)?;
+            let until = if host.draining { host.saves_until } else { *self.saves_until.insert(due) };
+            (run.is_in_layout(node) && (run.nodes[node].pause == Pause::Saved || !run.clock.due(until))).then_some(node)
+        };
+        moves.iter().filter_map(waits).collect()
+    }
+
+    /// The moves that take a run to more machines or zones, if its copies need those.
+    fn spreading(&mut self, run: &mut Run, may_move: bool) -> Moves {
         let in_use = run.machines_of_keepers(|_| true);
-        if leaving.is_empty() && in_use.len() < run.machines_needed() {
-            let vacant = run.hosts.connected().filter(|(id, host)| !in_use.contains(id) && !host.is_closed());
+        let mut leaving = Vec::new();
+        if in_use.len() < run.machines_needed() {
+            let vacant =
+                run.hosts.connected().filter(|(id, host)| may_move && !in_use.contains(id) && !host.is_closed());
             if vacant.clone().any(|(_, host)| host.accepts_nodes(run.now())) {
                 let keepers = in_use.iter().map(|&machine| run.hosts[machine].nodes.range(..run.keepers()));
                 let fullest = keepers.max_by_key(|nodes| nodes.clone().count());
@@ -84,11 +157,13 @@ impl Relocation {
                 self.changed = true;
                 if run.clock.due(time) {
                     run.hosts.retry(machine);
-                    return self.poll(run);
+                    return self.spreading(run, may_move);
                 }
             }
+        } else if run.zones_lacking(&in_use) > 0 {
+            leaving.extend(keepers_by_zone(run).into_values().max_by_key(Vec::len).and_then(|mut nodes| nodes.pop()));
         }
-        move_some(run, leaving.into_iter().map(|node| (node, Destination::Elsewhere)));
+        leaving.into_iter().map(|node| (node, Destination::Elsewhere)).collect()
     }
 
     /// A copy whose source has rotted is mended only by the next save, which may need the move.
@@ -107,6 +182,40 @@ impl Relocation {
             trouble.copy_failed(run, failure);
         }
     }
+}
+
+/// The moves off machines that are to be emptied.
+fn leaving(run: &Run) -> Moves {
+    let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
+    let nodes = emptied.flat_map(|(_, host)| &host.nodes).copied().filter(|&node| run.has_elsewhere(node));
+    nodes.map(|node| (node, Destination::Elsewhere)).collect()
+}
+
+fn keepers_by_zone(run: &Run) -> BTreeMap<Zone, Vec<NodeId>> {
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    for (node, place) in (0..run.keepers()).filter_map(|node| Some((node, run.place_of(node)?))) {
+        zones.entry(place.zone).or_default().push(node);
+    }
+    zones
+}
+
+/// The moves out of a zone that has so many of the nodes that the others' disks carry over twice their share of backups.
+/// They go only to free cores, and only until the zone has its share.
+fn evening(run: &Run) -> Moves {
+    let (all, zones) = (usize::from(run.keepers()), run.spread_needed().zones);
+    let is_too_large = |(zone, nodes): &(Zone, Vec<NodeId>)| {
+        zone.is_named() && nodes.len() * zones.saturating_sub(1) > 2 * (all - nodes.len())
+    };
+    let large = keepers_by_zone(run).into_iter().find(is_too_large).filter(|_| run.can_save_last() && run.is_spread());
+    let Some((zone, nodes)) = large else { return Vec::new() };
+    let places = run.hosts.free_places(run.now()).filter(|&machine| run.hosts.place(machine).zone != zone);
+    let mut moves = Vec::from_iter(nodes.into_iter().skip(all.div_ceil(zones)).rev().zip(places));
+    while !run.would_span_after(&moves) && moves.pop().is_some() {}
+    to_machines(moves)
+}
+
+fn to_machines(moves: Vec<(NodeId, MachineId)>) -> Moves {
+    moves.into_iter().map(|(node, machine)| (node, Destination::At(machine))).collect()
 }
 
 /// Makes as many of these moves as it can without taking two copies of one save out of reach, and returns those.

@@ -1,6 +1,6 @@
 //! What every policy looks at and acts on: the run's machines, its nodes and its durable record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_core::control::RunLayout;
@@ -14,6 +14,7 @@ use crate::hosts::{Host, Hosts};
 use crate::leavers::Leavers;
 use crate::nodes::{Node, Nodes, Phase};
 use crate::outbox::Outbox;
+use crate::pause::{Halt, Pause};
 use crate::record::{Assignment, add_counters};
 use crate::walks::{Walks, fraction};
 use crate::{Action, Cause, Config, Instance, MachineId, Outcome, Record, Time};
@@ -33,10 +34,10 @@ pub(crate) enum Destination {
 pub(crate) enum Change {
     /// The first tasks may start.
     Began,
-    /// The node's incarnation has been fenced off. If it had run, its work up to `prefix` is lost.
+    /// The node's incarnation has been fenced off. If it `loses_work`, that is lost up to `prefix`.
     Restarted {
         node: NodeId,
-        had_run: bool,
+        loses_work: bool,
         prefix: Position,
     },
     /// A node has been assigned to another machine.
@@ -88,6 +89,11 @@ pub(crate) struct Run {
     pub readout: ledgerline_core::control::Readout,
     /// The nodes to spawn, with where and the earliest time.
     pub to_spawn: BTreeMap<NodeId, (Destination, Time)>,
+    /// The nodes that are to be moved or stopped after a last save.
+    pub to_pause: BTreeSet<NodeId>,
+    pub halt: Option<Halt>,
+    /// The parked nodes that are to move to free cores.
+    pub returning: Vec<(NodeId, MachineId)>,
     /// When this coordinator took the run on, and how long it then took to begin, if it had not.
     taken_on: Time,
     pub start_took: Duration,
@@ -109,6 +115,9 @@ impl Run {
             walks: Walks::default(),
             readout: Default::default(),
             to_spawn: BTreeMap::new(),
+            to_pause: BTreeSet::new(),
+            halt: None,
+            returning: Vec::new(),
             taken_on: now,
             start_took: Duration::ZERO,
             unprobed: 0,
@@ -371,7 +380,8 @@ impl Run {
         let assignment = self.assignment_mut(node);
         assignment.incarnation += 1;
         assignment.counters = Counters::default();
-        self.note(Change::Restarted { node, prefix: old.status.prefix, had_run });
+        let loses_work = had_run && old.pause != Pause::Saved;
+        self.note(Change::Restarted { node, prefix: old.status.prefix, loses_work });
         self.clock.wake_at(now);
     }
 

@@ -13,6 +13,7 @@ use crate::clock::doubled;
 use crate::commit_test::readers_behind;
 use crate::interval::Situation;
 use crate::lull::Lull;
+use crate::pause::Pause;
 use crate::run::{Change, Run};
 use crate::trouble::{Trouble, give_up_new_shares};
 use crate::walks::ADVICE;
@@ -111,6 +112,11 @@ impl Saves {
         self.duration.unwrap_or_default().as_secs_f64()
     }
 
+    /// How long a drain waits for a last save, which may have to follow one that is under way.
+    pub fn patience(&self, run: &Run) -> Duration {
+        (run.config.patience + self.duration.unwrap_or_default()) * 2
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.round.is_some()
     }
@@ -188,16 +194,28 @@ impl Saves {
             self.overruns += 1;
             self.interrupt();
         }
-        let worthwhile = (run.nodes.tally.tasks_done > run.record.floor() || run.is_resharding())
+        // A last save is also for the tasks that are still running, but no save may be without any.
+        let floor = if run.wants_last_save() { 0 } else { run.record.floor() };
+        let worthwhile = (run.nodes.tally.tasks_done > floor || run.is_resharding())
             && (self.behind.is_empty() || run.clock.due(self.behind_until));
+        if !worthwhile && run.wants_last_save() {
+            run.unpause_for_now();
+        }
         // Progress can only put a save off, and finding it takes a look at every node.
-        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) || !run.is_spread() {
+        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) || !run.may_save() {
             return;
         }
-        let may_wait = run.config.save_every == SaveEvery::Auto && !self.hurried && !run.is_resharding();
-        if (!may_wait || self.lull.is_over(&mut run.clock)) && self.settle(run) {
-            self.announce(run);
+        let may_wait = run.config.save_every == SaveEvery::Auto && !self.is_urgent(run);
+        if !may_wait || self.lull.is_over(&mut run.clock) {
+            self.unsettled |= run.pause_nodes();
+            if self.settle(run) {
+                self.announce(run);
+            }
         }
+    }
+
+    fn is_urgent(&self, run: &Run) -> bool {
+        self.hurried || run.is_resharding() || run.wants_last_save()
     }
 
     /// Calls the save's tasks saved once it has all its copies, and every node has answered a probe that came after
@@ -247,7 +265,7 @@ impl Saves {
     }
 
     fn interval(&self, run: &Run, progress: Option<f64>) -> Option<Duration> {
-        if self.hurried || run.is_resharding() {
+        if self.is_urgent(run) {
             return Some(Duration::ZERO);
         }
         let tally = &run.nodes.tally;
@@ -280,6 +298,7 @@ impl Saves {
             run.broadcast(Order::Abandoned { after, before: number });
         }
         run.record.announced = number;
+        run.advance_pauses(Pause::Ordered, Pause::Saving);
         run.note(Change::SaveAnnounced);
         run.outbox.record_changed();
         run.broadcast(Order::Save(number));
@@ -316,12 +335,13 @@ impl Saves {
     fn conclude(&mut self, run: &mut Run, round: &Round) {
         let acks: Vec<&Ack> = round.acks.values().collect();
         self.trouble = None;
-        if !run.is_spread() {
+        if !run.may_save() {
             return self.interrupt();
         }
         if run.config.rules.on(Rule::CommitTest) {
             self.behind = readers_behind(&acks);
             if !self.behind.is_empty() {
+                run.unpause_for_now();
                 self.not_before = run.now() + RETRY_AFTER;
                 self.behind_until = run.now() + run.config.patience.max((run.now() - self.announced_at) * IN_VAIN);
                 // If the reader that is behind is the owner itself, there is no watermark to wait for, so the save is
@@ -351,6 +371,7 @@ impl Saves {
         run.record.saves += 1;
         (run.record.doubt, run.record.first_save_on) = (None, None);
         self.hurried = false;
+        run.advance_pauses(Pause::Saving, Pause::Saved);
         run.note(Change::SaveCommitted);
         run.broadcast(Order::Committed(save));
         run.shrink();
@@ -383,6 +404,7 @@ impl Saves {
             // The round's other failures show which machine is at fault.
             return self.trouble.iter_mut().for_each(|trouble| trouble.note(run, writer, failure));
         }
+        run.unpause_for_now();
         let trouble = self.trouble.get_or_insert_with(|| Trouble::new(run, failure));
         self.not_before = run.now() + doubled(RETRY_AFTER, trouble.failures.min(4));
         trouble.note(run, writer, failure);

@@ -49,7 +49,7 @@ impl Startup {
             |&node: &NodeId| run.assignment(node).backups.iter().any(|backup| new.binary_search(backup).is_ok());
         self.need_backups.extend(run.nodes.ids().filter(has_new_backup));
         if repeat && run.has_begun() {
-            run.broadcast(Order::Go);
+            run.unpause_all();
         }
         run.note(Change::Introduced);
     }

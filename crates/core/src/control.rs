@@ -168,7 +168,7 @@ pub enum Order {
     Peers(Vec<Peer>),
     /// Restore and start to walk. Until then the node only answers requests for saved files.
     Start(Start),
-    /// All nodes are [`Report::Ready`].
+    /// All nodes are [`Report::Ready`]. It also ends an [`Order::Pause`].
     Go,
     /// Later saves go to these nodes' disks. Copy the committed save to them now, and report [`Report::Copied`].
     Backups {
@@ -204,6 +204,8 @@ pub enum Order {
     Vouch(u64),
     /// Of earlier epochs' saves the run needs only these, so disks may delete the others.
     Settled(Vec<SaveId>),
+    /// Start no more tasks until [`Order::Go`], so that the next save has all of your work.
+    Pause,
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.

@@ -300,7 +300,8 @@ impl Runner {
         self.count_machines();
         let has_no_cores = session.profile.size.cores == 0;
         self.sessions.insert(id, session);
-        let machine = coordinator::Machine { id, name, share, has_no_cores, spare_workers, folders, processes };
+        let machine =
+            coordinator::Machine { id, name, zone: None, share, has_no_cores, spare_workers, folders, processes };
         self.handle(Event::MachineUp(machine));
     }
 

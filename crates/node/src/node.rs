@@ -174,7 +174,11 @@ impl<K: Named> Node<K> {
                 peers.into_iter().for_each(|peer| self.learn(peer));
             }
             Order::Start(start) => self.begin(start),
-            Order::Go => self.go = true,
+            Order::Go => {
+                self.go = true;
+                self.engine.unpause();
+            }
+            Order::Pause => self.engine.pause(),
             Order::Backups { backups, ticket } => self.saves.duties.backups(backups, ticket),
             Order::Save(number) if matches!(self.phase, Phase::Resharding(_)) => self.reshard_as(number),
             Order::Save(number) => self.engine.cut(number),

@@ -48,6 +48,12 @@ pub struct Machine {
     /// Until when its link loses packets.
     pub lossy_until: Micros,
     pub draining: bool,
+    /// When it goes, if it is on notice, and when it came back from its last one.
+    pub notice_ends: Option<Micros>,
+    pub drained_until: Micros,
+    /// When its session began, and whether it has ever had a process.
+    pub connected_at: Micros,
+    pub was_used: bool,
     pub last_up: Micros,
     pub last_down: Micros,
 }
@@ -69,12 +75,18 @@ impl World {
         coordinator::Machine {
             id: index as u64,
             name: format!("m{index}"),
+            zone: self.conditions.zones[index],
             share: u32::from(index < self.conditions.machines),
             has_no_cores: !self.has_cores(index),
             spare_workers: 2,
             folders: machine.folders.keys().copied().collect(),
             processes: machine.children.values().map(|child| (child.process.clone(), child.latest.clone())).collect(),
         }
+    }
+
+    /// What fails together with a machine: its zone, or else only itself.
+    pub fn zone(&self, index: usize) -> Result<u64, usize> {
+        self.conditions.zones[index].ok_or(index)
     }
 
     pub fn has_cores(&self, index: usize) -> bool {
@@ -146,6 +158,7 @@ impl World {
         };
         self.tell_leader(index, coordinator::Event::Spawned(index as u64, process.clone()));
         let machine = &mut self.machines[index];
+        machine.was_used = true;
         machine.children.insert(pid, Child { process, latest: LatestReports::default(), last_order: 0 });
         let fs = machine.folders.entry(instance.node).or_default().fs.clone();
         fs.set_full(machine.full_until > self.clock.now);

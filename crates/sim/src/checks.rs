@@ -33,6 +33,11 @@ const REPAIR_TIME: Micros = 30 * SECOND;
 #[derive(Default)]
 pub struct History {
     pub faults: u32,
+    /// How many of those came with enough notice to cost no work, and how many tasks have been started.
+    pub free_faults: u32,
+    pub tasks_started: u64,
+    /// Whether a node has been paused for a last save since the last commit.
+    pub has_paused: bool,
     /// For each node, the last time at which a fault destroyed part of one of its folders, unless that has been mended.
     harmed: BTreeMap<NodeId, Micros>,
     /// When the last fault came, or the run was last seen in no state to make copies.
@@ -306,9 +311,9 @@ impl World {
             return self.violation(format!("save {} committed before every node had sealed it", save.number));
         };
         let verdict = check_save(&program, &manifests, self.conditions.engine.read_fanout);
-        let verdict =
-            verdict.and_then(|()| if committed { self.check_copies(record, save, Record::holders) } else { Ok(()) });
+        let verdict = verdict.and_then(|()| if committed { self.check_copies(record, save, true) } else { Ok(()) });
         verdict.unwrap_or_else(|what| self.violation(format!("save {} {what}", save.number)));
+        self.history.has_paused &= !committed;
     }
 
     /// What is called saved must be durable on each owner's disk and its backups'. Those were settled, and the copies
@@ -319,7 +324,7 @@ impl World {
             return self.violation(format!("no save has the {} tasks that are called saved", record.tasks_saved()));
         };
         self.note_copies(&last, save);
-        let verdict = self.check_copies(&last, save, Record::backups);
+        let verdict = self.check_copies(&last, save, false);
         verdict.unwrap_or_else(|what| self.violation(format!("save {} is called saved, and {what}", save.number)));
     }
 
@@ -372,7 +377,7 @@ impl World {
             }
         }
         self.note_copies(&record, save);
-        let verdict = self.check_copies(&record, save, Record::backups);
+        let verdict = self.check_copies(&record, save, false);
         verdict
             .unwrap_or_else(|what| self.violation(format!("no part counts as short, and save {} {what}", save.number)));
     }
@@ -434,13 +439,9 @@ impl World {
         }
     }
 
-    /// Each node's part of a save must be durable on its own disk and each backup's, on enough different machines.
-    fn check_copies(
-        &mut self,
-        record: &Record,
-        save: SaveId,
-        holders: fn(&Record, NodeId) -> &[NodeId],
-    ) -> Result<(), String> {
+    /// Each node's part of a save must be durable on its own disk and each backup's, on enough different machines
+    /// and in enough zones.
+    fn check_copies(&mut self, record: &Record, save: SaveId, is_commit: bool) -> Result<(), String> {
         let announced = self.history.announced[&(save.epoch, save.number)];
         let nodes = record.saved_layout().nodes();
         // During a reshard, a backup may be a node of the other layout.
@@ -458,16 +459,34 @@ impl World {
         let Config { machines, save_every, .. } = self.conditions.coordinator;
         let machines = if announced <= self.history.two_machines_until { machines.min(2) } else { machines };
         let needed = usize::from(machines).min(if save_every == SaveEvery::Never { nodes.into() } else { usize::MAX });
+        // The leader may avoid a machine that has given trouble, so only those count that it uses or has never tried.
+        // The last save before a move need not wait for that move.
+        let is_last = is_commit && self.history.has_paused;
+        let keepers = Vec::from_iter((0..nodes.max(needed as NodeId)).filter_map(written_on));
+        let is_usable = |&index: &usize| {
+            let machine = &self.machines[index];
+            let is_untried = !machine.was_used && machine.connected && machine.connected_at < announced && !is_last;
+            let stays = self.has_cores(index) && !machine.draining && machine.drained_until < announced;
+            stays && (is_untried || keepers.contains(&(index as u64)))
+        };
+        let zones = BTreeSet::from_iter((0..self.machines.len()).filter(is_usable).map(|index| self.zone(index)));
         let stayed = |node| written_on(node) == record.machine(node);
         for owner in (0..nodes).filter(|&owner| !self.history.done_without.contains(&(save.epoch, save.number, owner)))
         {
-            let holders = holders(record, owner);
+            // A node may also have been given other backups by then.
+            let mut holders = if is_commit { record.holders(owner) } else { record.backups(owner) }.to_vec();
+            let filed = &self.history.manifests[&(save.epoch, save.number, owner)];
+            holders.retain(|holder| !is_commit || filed.disks.contains(holder));
             if holders.is_empty() && nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
             }
             let machines = BTreeSet::from_iter(holders.iter().chain([&owner]).filter_map(|&disk| written_on(disk)));
             if machines.len() < needed {
                 return Err(format!("of node {owner} is only on the machines {machines:?}"));
+            }
+            let its_zones = BTreeSet::from_iter(machines.iter().map(|&machine| self.zone(machine as usize)));
+            if its_zones.len() < needed.min(zones.len()) {
+                return Err(format!("of node {owner} is only in the zones {its_zones:?}, of {zones:?}"));
             }
             for &holder in holders.iter().chain([&owner]).filter(|&&holder| stayed(holder)) {
                 if disks[usize::from(holder)].as_ref().is_some_and(|disk| !hold([disk], owner, save)) {
@@ -484,11 +503,27 @@ impl World {
         if let Some((_, shift)) = SHIFTS.iter().find(|(words, _)| line.contains(words)) {
             self.tally.note(shift);
         }
-        if line.starts_with("all nodes are idle") {
+        if line.contains("even out the zones") {
+            self.tally.note("moves to even out the zones");
+            self.history.faults += 1;
+            self.history.free_faults += 1;
+        } else if line.starts_with("no save is made") || line.starts_with("restarting") && self.is_save_slow() {
+            // No notice is enough for such a run.
+            self.history.faults += 1;
+        } else if line.starts_with("all nodes are idle") {
             self.violation(format!("deadlock: {line}"));
         } else if line.starts_with("searching all folders once more") {
             self.history.destroyed_at_last_search = self.is_destroyed();
         }
+    }
+
+    /// Whether a save has been under way for so long that a move need not wait for it.
+    fn is_save_slow(&self) -> bool {
+        let newest = self.history.announced.iter().max_by_key(|&(_, &at)| at);
+        newest.is_some_and(|(&(epoch, number), &at)| {
+            let patience = self.conditions.coordinator.patience.as_micros() as Micros;
+            self.clock.now > at + patience && !self.history.is_last_commit(Some(SaveId { epoch, number }))
+        })
     }
 
     pub fn check_results(&mut self, pids: &[Pid]) {
@@ -527,6 +562,7 @@ impl World {
             _ => return self.violation(format!("the run ended with {outcome:?}")),
         }
         self.check_roll_backs();
+        self.check_work_done_once();
         if view.tasks_done != self.program.tasks {
             self.violation(format!("{} of {} tasks are said to be done", view.tasks_done, self.program.tasks));
         }

@@ -20,8 +20,8 @@ pub struct Conditions {
     /// How many machines the nodes start on, and how many spares there are.
     pub machines: usize,
     pub spares: usize,
-    /// Whether one more machine is there, which has no cores.
-    pub has_login_host: bool,
+    /// Each machine's zone, if it names one. There may be one more machine, which has no cores.
+    pub zones: Vec<Option<u64>>,
     /// How many nodes a machine can run at full speed.
     pub room: u32,
     pub workers: u32,
@@ -88,10 +88,12 @@ impl Conditions {
             rules,
             ..Config::new(nodes, engine.replay_budget, 0)
         };
+        let (has_login_host, zones) = (dice.one_in(6), dice.pick(&[0, 0, 0, 1, 2, 2, 3, 4]));
+        let zone = |_| (zones > 0 && !dice.one_in(12)).then(|| dice.between(1, zones));
         Self {
+            zones: (0..machines + spares + u16::from(has_login_host)).map(zone).collect(),
             machines: machines.into(),
             spares: spares.into(),
-            has_login_host: dice.one_in(6),
             room: u32::from(nodes.div_ceil(machines)) + dice.pick(&[0, 0, 1]),
             workers,
             write_step_bytes: dice.pick(&[0, 40, 200, AMPLE]),

@@ -224,7 +224,7 @@ impl Driver {
                 (self.seen.start, self.seen.receive_bound) =
                     (Some(start.clone()), largest.max(world.conditions.engine.receive_buffer));
             }
-            Order::Hold => world.moment(Moment::Hold),
+            Order::Hold | Order::Pause => world.moment(Moment::Hold),
             Order::Release(layout)
                 if let Some(start) = &mut self.seen.start
                     && start.role == Role::Compute

@@ -43,21 +43,23 @@ pub enum Cure {
     Kill(Pid),
     PowerOff(usize),
     Space(usize),
+    /// The leader looks at a machine on notice.
+    Notice(usize),
 }
 
 /// A random live process, at which a fault is aimed.
 #[derive(Clone, Copy)]
-struct Target {
-    machine: usize,
+pub struct Target {
+    pub machine: usize,
     pid: Pid,
     node: NodeId,
     /// When the fault ends, if it is one that lasts.
-    until: Micros,
+    pub until: Micros,
 }
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 32] = [
+const FAULTS: [Fault; 36] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -72,7 +74,11 @@ const FAULTS: [Fault; 32] = [
     ("fault: machine paused", World::pause_machine),
     ("fault: power loss", |world, target| world.cut_power(target.machine, target.until)),
     ("fault: power loss everywhere", World::blackout),
-    ("fault: machine destroyed", World::destroy),
+    ("fault: machine destroyed", |world, target| world.destroy_machine(target.machine)),
+    ("fault: zone gone for good", World::destroy_zone),
+    ("fault: zone without power", World::cut_power_of_zone),
+    ("fault: machine on notice", World::give_notice),
+    ("fault: save and stop", World::save_and_stop),
     ("fault: cut off from the registry", |world, target| world.disconnect(target.machine, target.until)),
     ("fault: cut off from all", World::isolate),
     ("fault: slow orders or reports", World::lag),
@@ -105,6 +111,10 @@ pub enum Focus {
     Speeds,
     /// Shares that shift from a position onward, while nodes, leaders and records are lost.
     Shifts,
+    /// Notices and stops. Half of the seeds have no other fault, and must then redo no work.
+    Notices,
+    /// Zones that go, come back or drain, while nodes move.
+    Zones,
 }
 
 impl Focus {
@@ -122,6 +132,8 @@ impl Focus {
             }
             Focus::Speeds => ["slow machine", "slow machine", "lossy link", "destroyed"].map(named).into(),
             Focus::Shifts => ["shifted", "shifted", "shifted", "shifted", "crash", "leader change"].map(named).into(),
+            Focus::Notices => ["notice", "notice", "notice", "and stop"].map(named).into(),
+            Focus::Zones => ["for good", "without power", "without power", "notice", "moved"].map(named).into(),
         }
     }
 }
@@ -133,9 +145,13 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
     let mut count = dice.pick(&[0, 1, 2, 3, 4, 6, 9]);
     if let Some(focus) = focus {
         kinds.truncate(2);
+        if focus == Focus::Notices && dice.one_in(2) {
+            kinds.clear();
+            count = dice.pick(&[0, 0, 1]);
+        }
         kinds.extend(focus.faults());
         // The coordinator needs a quiet stretch to measure in.
-        count = if focus == Focus::Speeds { 2 + count } else { 4 + 2 * count };
+        count = if matches!(focus, Focus::Speeds | Focus::Notices) { 2 + count } else { 4 + 2 * count };
     }
     let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {
@@ -189,6 +205,7 @@ impl World {
         match cure {
             Cure::Kill(pid) => self.kill(self.net.homes[pid], pid),
             Cure::PowerOff(machine) => self.cut_power(machine, self.clock.now + SECOND),
+            Cure::Notice(machine) => self.watch_notice(machine),
             Cure::Space(index) => {
                 let machine = &self.machines[index];
                 machine.folders.values().for_each(|folder| folder.fs.set_full(machine.full_until > self.clock.now));
@@ -303,18 +320,46 @@ impl World {
     }
 
     fn blackout(&mut self, target: Target) {
-        for machine in 0..self.machines.len() {
-            let until = target.until + self.dice.delay(20 * MS);
-            self.cut_power(machine, until);
-        }
-        self.depose(target.until - self.clock.now + 40 * MS);
+        self.black_out(target.until);
     }
 
-    fn destroy(&mut self, target: Target) {
+    pub fn black_out(&mut self, until: Micros) {
+        for machine in 0..self.machines.len() {
+            let until = until + self.dice.delay(20 * MS);
+            self.cut_power(machine, until);
+        }
+        self.depose(until - self.clock.now + 40 * MS);
+    }
+
+    /// The last machine is spared.
+    pub fn destroy_machine(&mut self, machine: usize) {
         if self.machines_left().count() > 1 {
-            self.cut_power(target.machine, Micros::MAX);
-            let folders = std::mem::take(&mut self.machines[target.machine].folders);
+            self.cut_power(machine, Micros::MAX);
+            let folders = std::mem::take(&mut self.machines[machine].folders);
             folders.into_keys().for_each(|node| self.history.harm(node, self.clock.now));
+        }
+    }
+
+    fn zone_of(&self, machine: usize) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&other| self.zone(other) == self.zone(machine)).collect()
+    }
+
+    fn destroy_zone(&mut self, target: Target) {
+        self.zone_of(target.machine).into_iter().for_each(|machine| self.destroy_machine(machine));
+    }
+
+    fn cut_power_of_zone(&mut self, target: Target) {
+        self.zone_of(target.machine).into_iter().for_each(|machine| self.cut_power(machine, target.until));
+    }
+
+    /// In some seeds with zones the spares join late, and may bring a new zone.
+    pub fn hold_back_spares(&mut self) {
+        let spares = self.conditions.machines..self.conditions.machines + self.conditions.spares;
+        if self.conditions.zones[spares.clone()].iter().any(Option::is_some) && self.dice.one_in(4) {
+            self.tally.note("fault: spares join late");
+            self.history.faults += 1;
+            spares
+                .for_each(|spare| self.machines[spare].away_until = self.dice.between(0, 60 * self.conditions.kernel));
         }
     }
 
@@ -432,6 +477,6 @@ impl World {
 
     fn drain(&mut self, target: Target) {
         self.machines[target.machine].draining = true;
-        self.inform(coordinator::Event::MachineDraining(target.machine as u64));
+        self.tell_of_draining(target.machine);
     }
 }

@@ -18,6 +18,7 @@ mod dice;
 mod driver;
 mod faults;
 mod net;
+mod notices;
 mod program;
 mod registry;
 mod tally;

@@ -72,12 +72,12 @@ impl World {
         if machine.away_until > self.clock.now {
             return self.clock.at(machine.away_until, Event::Connect(index));
         }
-        (machine.connected, machine.session) = (true, machine.session + 1);
+        (machine.connected, machine.session, machine.connected_at) = (true, machine.session + 1, self.clock.now);
         let draining = machine.draining;
         self.inform(coordinator::Event::MachineUp(self.introduce(index)));
         self.inform(coordinator::Event::Room(index as u64, self.conditions.room));
         if draining {
-            self.inform(coordinator::Event::MachineDraining(index as u64));
+            self.tell_of_draining(index);
         }
     }
 
@@ -192,6 +192,7 @@ impl World {
             | Action::Kill(machine, _)
             | Action::Discard(machine, _)
             | Action::Order(machine, ..) => {
+                self.history.has_paused |= matches!(action, Action::Order(.., Order::Pause));
                 self.tell_agent(machine as usize, action);
             }
             Action::Broadcast(epoch, ref order) => {
@@ -213,6 +214,7 @@ impl World {
                 self.say(|| format!("LOG {line}"));
                 self.check_log(&line);
             }
+            Action::End(coordinator::Outcome::Cancelled) => self.resume(),
             Action::End(outcome) => self.outcome = Some(outcome),
         }
     }

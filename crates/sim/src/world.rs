@@ -88,7 +88,7 @@ impl World {
         if trace {
             println!("{conditions:?}\n{program}");
         }
-        let machines = conditions.machines + conditions.spares + usize::from(conditions.has_login_host);
+        let machines = conditions.zones.len();
         Self {
             clock: Clock::new(),
             net: Net::new(machines),
@@ -111,6 +111,7 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Tally, String> {
+        self.hold_back_spares();
         self.elect();
         let (mut steps, mut history) = (0, 0);
         while self.outcome.is_none() && self.failure.is_none() {

@@ -141,6 +141,7 @@ fn a_run_of_one_node_leaves_a_draining_machine() {
     let mut stage = on_a_cluster(1, 3, 2);
     stage.save(5);
     stage.happen(Event::MachineDraining(0));
+    stage.acknowledge(5);
     assert_eq!((stage.view().machines, spread(&stage)), (vec![1, 2], 2));
 }
 

@@ -5,6 +5,8 @@ mod doubts;
 mod faults;
 mod inputs;
 mod machines;
+mod notices;
 mod races;
 mod shares;
 mod stage;
+mod zones;

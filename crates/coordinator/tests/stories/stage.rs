@@ -43,11 +43,17 @@ pub struct Stage {
     pub own_parts: Vec<Ack>,
     pub remains: Vec<Ack>,
     pub actions: Vec<Action>,
+    /// The zones of the first machines.
+    pub zones: Vec<u64>,
 }
 
 impl Stage {
     /// Unless `change` says otherwise, a save needs as many machines as it would under `run`.
     pub fn new(nodes: NodeId, machines: u64, change: impl FnOnce(&mut Config)) -> Self {
+        Self::in_zones(nodes, machines, &[], change)
+    }
+
+    pub fn in_zones(nodes: NodeId, machines: u64, zones: &[u64], change: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config::new(nodes, 1000, 1);
         config.save_every = SaveEvery::Fixed(Duration::from_secs(1));
         config.machines = 0;
@@ -72,6 +78,7 @@ impl Stage {
             own_parts,
             remains,
             actions,
+            zones: zones.to_vec(),
         };
         stage.connect(machines);
         stage
@@ -81,7 +88,8 @@ impl Stage {
         for id in 0..machines {
             let here = self.nodes.values().filter(|node| node.machine == id);
             let processes = here.map(|node| (node.process.clone(), node.latest.clone())).collect();
-            let machine = Machine { id, name: format!("m{id}"), share: 1, processes, ..Machine::default() };
+            let zone = self.zones.get(id as usize).copied();
+            let machine = Machine { id, name: format!("m{id}"), zone, share: 1, processes, ..Machine::default() };
             self.run.handle(self.now, Event::MachineUp(machine));
         }
         self.settle();

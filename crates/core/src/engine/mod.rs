@@ -157,6 +157,8 @@ pub struct Engine<K, S> {
     foreign: Option<(NodeId, Name)>,
     /// Set by a fault, after which nothing more starts.
     halted: bool,
+    /// While the engine is paused, its prefix at the start of the pause.
+    paused_at: Option<Position>,
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
@@ -181,6 +183,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             actions: VecDeque::new(),
             foreign: None,
             halted: false,
+            paused_at: None,
             config,
         }
     }
@@ -212,7 +215,19 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// later cut, so their owners can let go of them.
     pub fn prefix(&self) -> Position {
         let own = self.tasks.earliest().map_or(self.reached.position, |task| task.position - 1);
-        own.min(self.reached.position).max(self.cuts.restored.prefix())
+        self.paused_at.unwrap_or(own.min(self.reached.position).max(self.cuts.restored.prefix()))
+    }
+
+    /// Starts no more tasks, and lets owners release nothing more. A restart from a later cut then needs no replay.
+    pub fn pause(&mut self) {
+        self.paused_at = Some(self.prefix());
+    }
+
+    /// Ends a pause, if there is one.
+    pub fn unpause(&mut self) {
+        if self.paused_at.take().is_some() {
+            self.note_progress();
+        }
     }
 
     /// Whether this node has started all the tasks up to `position` that it has taken in.
@@ -230,7 +245,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     pub fn is_idle(&self) -> bool {
         let has_work = self.has_work() || self.has_call_work();
         let working = has_work || !self.schedule.running.is_empty() || self.schedule.side_jobs > 0;
-        !working && self.lent == 0 && self.actions.is_empty() && !self.has_messages()
+        !working && self.paused_at.is_none() && self.lent == 0 && self.actions.is_empty() && !self.has_messages()
     }
 
     /// What the engine knows of the node's status. The node adds its walker's and its links'

@@ -121,6 +121,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     fn has_work_in(&self, lane: Lane) -> bool {
         let schedule = &self.schedule;
         let tasks = match schedule.staged {
+            _ if self.paused_at.is_some() => false,
             Some(task) => schedule.retry_staged && self.tasks[task].kind.lane() == lane,
             None => !schedule.ready[lane as usize].is_empty(),
         };

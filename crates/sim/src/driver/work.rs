@@ -54,6 +54,7 @@ impl Driver {
         if is_task && !self.conduct.has_go {
             world.violation(format!("node {} runs a task before all nodes are ready", self.me.node));
         }
+        world.history.tasks_started += u64::from(is_task);
         let usual = if is_task { world.conditions.kernel } else { world.conditions.disk };
         let needed = world.dice.delay(usual * self.slowdown);
         let takes = (needed as f64 * world.slowness(self.machine)) as Micros;

@@ -1,0 +1,95 @@
+//! Machines on notice, and runs that save and stop.
+
+use std::time::Duration;
+
+use ledgerline_coordinator::{Action, Coordinator, Event, Outcome, SaveEvery};
+use ledgerline_core::control::{Order, Report};
+
+use crate::stage::{Stage, full};
+
+fn notice(stage: &mut Stage, machine: u64) {
+    stage.happen(Event::MachineOnNotice(machine, Duration::from_secs(24)));
+}
+
+fn is_paused(stage: &Stage, node: u16) -> bool {
+    let last = stage.actions.iter().rev().find_map(|action| match action {
+        Action::Order(_, to, order @ (Order::Pause | Order::Go)) if to.node == node => Some(order),
+        Action::Broadcast(_, order @ Order::Go) => Some(order),
+        _ => None,
+    });
+    last == Some(&Order::Pause)
+}
+
+fn saved(nodes: u16) -> Stage {
+    let mut stage = Stage::new(nodes, nodes.into(), |config| config.replay_budget = 0);
+    stage.save(5);
+    stage
+}
+
+#[test]
+fn a_node_pauses_saves_and_moves_with_no_roll_back_even_without_replay() {
+    let mut stage = saved(4);
+    notice(&mut stage, 1);
+    assert_eq!((is_paused(&stage, 1), is_paused(&stage, 0), stage.incarnations()), (true, false, vec![0; 4]));
+    stage.acknowledge(6);
+    let view = stage.view();
+    assert_eq!((stage.incarnations(), view.machines, view.recoveries), (vec![0, 1, 0, 0], vec![0, 2, 3], 0));
+}
+
+#[test]
+fn machines_that_back_each_other_up_get_other_backups_at_once_and_go_together() {
+    let mut stage = saved(6);
+    (0..3).for_each(|machine| notice(&mut stage, machine));
+    assert!(stage.view().nodes.iter().all(|node| node.backups[0] >= 3));
+    stage.acknowledge(6);
+    assert_eq!((stage.view().machines, stage.view().recoveries), (vec![3, 4, 5], 0));
+}
+
+#[test]
+fn a_save_that_takes_half_of_the_notice_is_not_waited_for() {
+    let mut stage = saved(4);
+    notice(&mut stage, 1);
+    stage.wait(11);
+    assert!(stage.view().machines.contains(&1));
+    stage.wait(1);
+    assert_eq!((stage.view().machines, stage.view().recoveries), (vec![0, 2, 3], 1));
+}
+
+#[test]
+fn a_pause_ends_with_a_failed_save_with_the_notice_and_under_a_new_leader() {
+    let endings: [fn(&mut Stage); 3] = [
+        |stage| stage.say(2, Report::SaveFailed(stage.announced().unwrap().number, full(2))),
+        |stage| stage.connect(4),
+        |stage| {
+            stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+            stage.connect(4);
+        },
+    ];
+    for end in endings {
+        let mut stage = saved(4);
+        notice(&mut stage, 1);
+        end(&mut stage);
+        assert!(!is_paused(&stage, 1));
+    }
+}
+
+#[test]
+fn a_run_stops_only_after_a_save_that_began_once_all_had_paused() {
+    let mut stage = saved(3);
+    stage.work(6);
+    stage.wait(1);
+    stage.happen(Event::SaveAndStop);
+    stage.acknowledge(6);
+    assert!((0..3).all(|node| is_paused(&stage, node)));
+    stage.acknowledge(7);
+    assert_eq!((stage.actions.last(), stage.view().tasks_saved), (Some(&Action::End(Outcome::Cancelled)), 21));
+}
+
+#[test]
+fn a_run_that_never_saves_moves_and_stops_at_once() {
+    let mut stage = Stage::new(3, 3, |config| config.save_every = SaveEvery::Never);
+    notice(&mut stage, 1);
+    assert_eq!(stage.view().machines, [0, 2]);
+    stage.happen(Event::SaveAndStop);
+    assert_eq!(stage.actions.last(), Some(&Action::End(Outcome::Cancelled)));
+}
