@@ -1,6 +1,6 @@
 # A drowned bank that goes at once splashes
 
-**Found by** a model testing breaches. It is still open.
+**Found by** a model testing breaches.
 
 **How it shows.** A bank under 2 m of still water is breached at once, and the greatest level is 1.4 m above the lake. It is 0.7 m if the water stands on both sides, just under the crest.
 
@@ -18,4 +18,29 @@ The ground's volume has to come from somewhere, so a fix must make water or take
 
 Either spoils the common case for the rare one. Filling the notch only up to the lower of the two sides' levels would not, but a block's task sees neither foot of a wide bank. It was not built.
 
-**The test** is `test_known_issue_a_drowned_bank_that_is_breached_at_once_splashes`.
+## A fall that eases out is no way round it
+
+The guess was that the splash comes from the abrupt end of a steady fall, so that a fall which is quick at first and then slow would serve both cases. What stood of
+the bank shrank by a factor of e in K times the time that a wave takes to cross it (3 s for the drowned bank, 5 s for the dam).
+
+| K | 0 | 0.5 | 1 | 1.5 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| splash in m, 2 m over the crest | 1.38 | 0.64 | 0.36 | 0.21 | 0.12 | 0.05 |
+| the same in cells of 2 m | 2.48 | 1.04 | 0.50 | 0.29 | 0.19 | 0.11 |
+| water just under the crest | 0.69 | 0.49 | 0.36 | 0.29 | 0.24 | 0.17 |
+| a dam break's peak in m³/s | 416 | 416 | 409 | 389 | 365 | 315 |
+
+No K serves both, so the pace has to depend on the water.
+
+## When it splashes
+
+With 3.9 m of water on one side, and a breach at once, the splash above that level depends on the other side's share of that depth. Three widths and cell sizes gave:
+
+| share | 0 to 0.33 | 0.5 | 0.66 | 0.8 | 1 |
+| --- | --- | --- | --- | --- | --- |
+| splash in m | 0 | 0 to 0.07 | 0.23 to 0.33 | 0.5 to 0.85 | 0.7 to 1.2 |
+
+In six drowned cases a steady fall of 30 crossings left 0.05 to 0.1 m. So a breach is refused if the first water on the shallower side is over half as deep as on the other,
+and it lasts under 30 crossings. The message gives that duration.
+
+**Still open:** a bank that drowns during the run. Its test is `test_known_issue_a_bank_that_drowns_during_the_run_and_is_breached_at_once_splashes`.

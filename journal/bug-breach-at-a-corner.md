@@ -45,8 +45,11 @@ Another model measured breaches on a line that jitters. They pass 5 to 14% more 
 
 **Test.** `test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends`.
 
-## Still open: a gap under two cells across
+## A gap under two cells across is refused
 
-At 20° and 30° the gap's ends are 2.1 and 3.1 m apart, and cells of 2 m make that 4 m. The flow is 1.22 and 1.17 of the law. At 30° the old throat had hidden that.
+At 20° and 30° the gap's ends are 2.1 and 3.1 m apart, and cells of 2 m make that 4 m. The flow was 1.22 and 1.17 of the law. At 30° the old throat had hidden that.
 No notch can mend it, since the weir alone passes more still. The weir's law could count only the line between the gap's ends, but a bent crest that falls only part
-of the way does spill along all its length. The test is `test_known_issue_a_corners_gap_under_two_cells_across_passes_too_much`.
+of the way does spill along all its length.
+
+So it is refused: the ends of the gap, on the line as it was drawn, are under two cells apart, and under 0.57 of the gap's width apart (a corner of under 70°).
+The message gives the cell size that serves. `test_a_corners_gap_under_two_cells_across_is_refused_with_cells_that_serve` takes that advice, and gets the law's flow.

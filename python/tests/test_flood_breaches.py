@@ -1,7 +1,9 @@
 """Breaches through banks that the terrain shows."""
 
 import json
+import re
 import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -108,14 +110,11 @@ def test_a_breach_at_a_banks_corner_passes_what_fits_between_its_ends(degrees, c
 
 
 @pytest.mark.parametrize("degrees", [20, 30])
-def test_a_corners_gap_under_two_cells_across_is_within_a_quarter_of_the_weir_law(degrees):
-    assert 0.75 < share_at_a_corner(degrees) < 1.25
-
-
-@known_issue
-@pytest.mark.parametrize("degrees", [20, 30])
-def test_known_issue_a_corners_gap_under_two_cells_across_passes_too_much(degrees):
-    assert 0.75 < share_at_a_corner(degrees) < 1.1
+def test_a_corners_gap_under_two_cells_across_is_refused_with_cells_that_serve(degrees):
+    with pytest.raises(subprocess.CalledProcessError) as refused:
+        share_at_a_corner(degrees)
+    cell_m = float(re.search(r"Use cells of (\S+) m or less", refused.value.stderr)[1])
+    assert 0.75 < share_at_a_corner(degrees, cell_m) < 1.1
 
 
 def test_levels_in_a_notch_are_those_of_its_water():
@@ -208,11 +207,21 @@ def test_a_lake_stays_one_until_a_breach_lets_a_river_in(edges):
         assert cells(solve("breached", 9000, keys + breach) / "depth.tif")[5, 70] < 0.5
 
 
-@known_issue
-def test_known_issue_a_drowned_bank_that_is_breached_at_once_splashes():
+@pytest.mark.parametrize("level_m", [16, 13.9])
+def test_a_drowned_bank_that_is_breached_at_once_is_refused_with_a_duration_that_makes_no_splash(level_m):
     write_grid(60, 120, 5, bank)
-    out = solve("out", 400, f"{CLOSED}initial_level_m = 16\n{breach(10)}")
-    assert cells(out / "max_level.tif").max() < 16.1
+    lake = f"{CLOSED}initial_level_m = {level_m}\n"
+    duration_s = re.search(r"Give it `duration_s = (\d+)`", attempt("out", 400, lake + breach(10)).stderr)[1]
+    assert cells(solve("out", 400, lake + breach(10, duration_s)) / "max_level.tif").max() < level_m + 0.1
+
+
+@known_issue
+def test_known_issue_a_bank_that_drowns_during_the_run_and_is_breached_at_once_splashes():
+    write_grid(60, 120, 5, bank)
+    seas = ", ".join(f'{{ edge = "{edge}", level_m = [[0, 10], [6000, 16]] }}' for edge in ("west", "east"))
+    keys = f"{CLOSED}level = [{seas}]\n"
+    holds, fails = solve("holds", 6400, keys + LEVEE), solve("fails", 6400, keys + breach(6200))
+    assert cells(fails / "max_level.tif").max() < cells(holds / "max_level.tif").max() + 0.1
 
 
 @pytest.mark.parametrize("dike_m", [0, 4])

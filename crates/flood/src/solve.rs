@@ -172,7 +172,7 @@ impl Solve {
         keeper.finish(flow, &basin, &clock, tables)?;
         let figures = Figures {
             cell_updates: tally.cell_updates,
-            notes: [model.past.notes.clone(), edges::notes::of(&model, &tally)].concat(),
+            notes: [model.past.notes.clone(), model.chains.notes.clone(), edges::notes::of(&model, &tally)].concat(),
             ..clock.figures()
         };
         Ok((figures, maps))

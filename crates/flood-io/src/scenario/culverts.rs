@@ -17,8 +17,10 @@ use crate::{Cell, Error, Result};
 const ACROSS_MAX: f64 = 10_000.0;
 /// How many cells they may run under. Every node has a list of those.
 const CELLS_MAX: f64 = 1_000_000.0;
-/// How far an invert may be below the ground of its cell, which is as far as a survey and a terrain model differ.
-const SUNK_MAX_M: f64 = 0.1;
+/// A survey and a terrain model differ by this much anywhere. A cell that is further above an invert is lowered to it.
+const TOLERANCE_M: f64 = 0.1;
+/// A cell is lowered by at most this, or by its culvert's height if that is more.
+const LOWERED_MAX_M: f64 = 1.0;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -117,7 +119,28 @@ impl Scenario {
             self.require_open_ends(&culvert, [from, to], refuse);
             self.culverts.push(culvert);
         }
+        self.lower_mouths();
         Ok(())
+    }
+
+    /// A cell is the mean of a ditch and its sides, so it is often above the invert of a culvert that opens into it.
+    fn lower_mouths(&mut self) {
+        let inverts = self.culverts.iter().filter_map(|it| Some(it.ends.into_iter().zip(it.invert_m?)));
+        let mut inverts = Vec::from_iter(inverts.flatten());
+        if inverts.is_empty() {
+            return;
+        }
+        inverts.sort_by(|(a, a_m), (b, b_m)| (a.row, a.col).cmp(&(b.row, b.col)).then(a_m.total_cmp(b_m)));
+        self.uncut_terrain = Some(self.terrain.clone());
+        self.terrain = self.terrain.clone().then(move |window, heights| {
+            let first = |row: isize| inverts.partition_point(|(cell, _)| (cell.row as isize) < row);
+            for &(cell, invert_m) in &inverts[first(window.row)..first(window.row_range().end)] {
+                if let Some(at) = window.index_of(cell).filter(|&at| heights[at] > invert_m + TOLERANCE_M) {
+                    heights[at] = invert_m;
+                }
+            }
+            Ok(())
+        });
     }
 
     /// Has [`Scenario::check`] refuse a culvert whose ends the ground would shut.
@@ -125,13 +148,15 @@ impl Scenario {
         let (grid, &Culvert { ends, invert_m, height_m, .. }) = (*self.terrain.grid(), culvert);
         for (end, [x, y]) in line.into_iter().enumerate() {
             let ([dx, dy], (east, north)) = (direction(line[1 - end], line[end]), grid.centre(ends[end]));
-            let beyond = grid.cell_at(east + dx * grid.cell_width, north + dy * grid.cell_height);
-            // The test gets the ground at this end, at the other, and in the next cell away from the culvert.
-            let mut require = |is_shut: Box<dyn Fn([f64; 3]) -> bool + Send + Sync>, fault: String| {
+            let next = |way: f64| grid.cell_at(east + way * dx * grid.cell_width, north + way * dy * grid.cell_height);
+            let next = [1.0, -1.0].map(next);
+            // The test gets the ground at this end, at the other, in the next cell away from the culvert, and in the next
+            // one along it.
+            let mut require = |is_shut: Box<dyn Fn([f64; 4]) -> bool + Send + Sync>, fault: String| {
                 let terrain = self.terrain.clone();
                 let is_met = move || {
-                    let beyond_m = beyond.map_or(Ok(f64::NAN), |cell| terrain.at(cell))?;
-                    Ok(!is_shut([terrain.at(ends[end])?, terrain.at(ends[1 - end])?, beyond_m]))
+                    let [beyond_m, within_m] = next.map(|cell| cell.map_or(Ok(f64::NAN), |cell| terrain.at(cell)));
+                    Ok(!is_shut([terrain.at(ends[end])?, terrain.at(ends[1 - end])?, beyond_m?, within_m?]))
                 };
                 self.requirements.push(Requirement { is_met: Arc::new(is_met), error: refuse(&fault) });
             };
@@ -139,16 +164,30 @@ impl Scenario {
             require(Box::new(|[bed_m, ..]| bed_m.is_nan()), fault.to_owned());
             let fix = "Move that end off the embankment, into the bed";
             match invert_m.map(|invert_m| invert_m[end]) {
-                Some(invert_m) => require(
-                    Box::new(move |[bed_m, ..]| bed_m > invert_m + SUNK_MAX_M),
-                    format!(
-                        "is buried at x = {x}, y = {y}: the ground of that cell is more than {SUNK_MAX_M} m above its \
-                         invert of {invert_m} m. {fix}, or raise `invert_m`, or leave it out to use the ground's height"
-                    ),
-                ),
+                Some(invert_m) => {
+                    let most_m = height_m.max(LOWERED_MAX_M);
+                    require(
+                        Box::new(move |[bed_m, ..]| bed_m > invert_m + most_m),
+                        format!(
+                            "is buried at x = {x}, y = {y}: the ground of that cell is more than {most_m} m above its \
+                             invert of {invert_m} m. {fix}, or raise `invert_m`, or leave it out to use the ground's height"
+                        ),
+                    );
+                    require(
+                        Box::new(move |[bed_m, _, beyond_m, within_m]| {
+                            [invert_m, beyond_m, within_m].iter().all(|low_m| bed_m > low_m + TOLERANCE_M)
+                        }),
+                        format!(
+                            "ends on the top of a bank at x = {x}, y = {y}. Lowering that cell to its invert of \
+                             {invert_m} m would cut through the bank. {fix}"
+                        ),
+                    );
+                }
                 // The higher end is the sill, which all its water has to top.
                 None => require(
-                    Box::new(move |[bed_m, other_m, beyond_m]| bed_m >= other_m && bed_m > beyond_m + 0.5 * height_m),
+                    Box::new(move |[bed_m, other_m, beyond_m, _]| {
+                        bed_m >= other_m && bed_m > beyond_m + 0.5 * height_m
+                    }),
                     format!(
                         "ends on a bank at x = {x}, y = {y}: that cell is more than half the culvert's height above the \
                          next one. {fix}, or give `invert_m` if its floor is that high"

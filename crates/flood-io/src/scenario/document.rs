@@ -129,7 +129,7 @@ pub(super) struct SectionKeys {
 pub(super) struct WeirKeys {
     pub name: Option<String>,
     pub line: Line,
-    pub crest_m: Number,
+    pub crest_m: Spanned<Value>,
     pub breach: Option<Spanned<BreachKeys>>,
 }
 

@@ -70,6 +70,8 @@ pub struct Scenario {
     pub weirs: Vec<Weir>,
     /// Culverts, none of which is wider than a cell.
     pub culverts: Vec<Culvert>,
+    /// The terrain before any cell was lowered to a culvert's invert, if any culvert has inverts.
+    pub uncut_terrain: Option<Raster>,
     /// The time between the gauges' readings; see [`Scenario::gauge_times_s`].
     pub output_every_s: f64,
     /// When to write a map of depth: increasing, and from 0 to the duration.
@@ -219,6 +221,7 @@ impl Scenario {
             sections: Vec::new(),
             weirs: Vec::new(),
             culverts: Vec::new(),
+            uncut_terrain: None,
             output_every_s: 600.0,
             snapshots_s: Vec::new(),
             arrival_depth_m: 0.05,

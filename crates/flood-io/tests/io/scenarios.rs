@@ -199,8 +199,8 @@ fn a_culvert_is_read_or_refused_by_name() {
         ("line = [[105, 215]]\ndiameter_m = 1", "needs a `line` of two points"),
         ("line = [[105, 215], [106, 215]]\ndiameter_m = 1", "has both ends in one cell"),
         ("line = [[105, 215], [115, 205]]\ndiameter_m = 1", "has an end on a nodata cell"),
-        ("line = [[105, 215], [125, 215]]\ndiameter_m = 1\ninvert_m = [1, 2.8]", "is buried at x = 125, y = 215"),
-        ("line = [[115, 215], [105, 205]]\ndiameter_m = 1\ninvert_m = [1, 4]", "is buried at x = 115, y = 215"),
+        ("line = [[105, 215], [125, 215]]\ndiameter_m = 1\ninvert_m = [1, 1.9]", "is buried at x = 125, y = 215"),
+        ("line = [[115, 215], [105, 205]]\ndiameter_m = 1\ninvert_m = [0.9, 4]", "is buried at x = 115, y = 215"),
     ] {
         assert_refused(read(keys), &format!(r#"culvert "road" {words}"#));
     }

@@ -152,6 +152,8 @@ pub struct Chains {
     pub first: Vec<Part>,
     /// The water that was in them at time 0.
     pub initial_m3: f64,
+    /// What the results say of them.
+    pub notes: Vec<String>,
 }
 
 impl Chains {
@@ -171,6 +173,11 @@ impl Chains {
         let walls: HashSet<_> = weirs.map(|face| (face.row, face.col, face.is_south)).collect();
 
         let mut chains = Self::default();
+        if let Some(uncut) = &scenario.uncut_terrain {
+            let heights = readings::cells_of(flow, &model.own("uncut beds"), uncut, &ends)?;
+            let cuts_m = ends.iter().zip(heights).map(|(cell, height_m)| f64::from(height_m) - beds[&key(cell)]);
+            chains.notes.extend(lowered(scenario, cuts_m));
+        }
         for (index, culvert) in scenario.culverts.iter().enumerate() {
             let bed_m = culvert.ends.map(|cell| beds[&key(&cell)]);
             let invert_m = culvert.invert_m.unwrap_or(bed_m);
@@ -217,6 +224,22 @@ impl Chains {
     pub fn mouths(&self) -> impl Iterator<Item = Cell> {
         self.all.iter().flat_map(Chain::mouths)
     }
+}
+
+/// A note on the cells that were lowered to inverts, given how far the cell of each end was.
+fn lowered(scenario: &Scenario, cuts_m: impl Iterator<Item = f64>) -> Option<String> {
+    const LISTED: usize = 5;
+    let mut cuts = Vec::from_iter(cuts_m.enumerate().filter(|(_, cut_m)| *cut_m > 0.0));
+    cuts.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let listed = Vec::from_iter(cuts.iter().take(LISTED).map(|&(end, cut_m)| {
+        let culvert = &scenario.culverts[end / 2];
+        let (x, y) = scenario.terrain.grid().centre(culvert.ends[end % 2]);
+        format!("by {cut_m:.2} m at x = {x}, y = {y} for {:?}", culvert.name)
+    }));
+    let more =
+        if cuts.len() > LISTED { format!("; and by less at {} more ends", cuts.len() - LISTED) } else { String::new() };
+    (!cuts.is_empty())
+        .then(|| format!("the terrain was lowered to the inverts of culverts: {}{more}", listed.join("; ")))
 }
 
 fn key(cell: &Cell) -> (usize, usize) {

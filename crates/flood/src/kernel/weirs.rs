@@ -27,10 +27,22 @@ pub struct Crest {
     floor_m: f64,
     /// The length of weir that it stands for, over the side of a cell.
     length: f64,
+    /// The greatest height of its parts.
     crest_m: f64,
     cell_m: f64,
-    /// The parts of that length, each with the breaches that it is in.
-    parts: Vec<(f64, Vec<Fall>)>,
+    /// The parts of that length, between the crest's steps and the ends of gaps.
+    parts: Vec<Part>,
+    /// The same between the steps alone. They count until a breach begins, so that the flow rounds as if there were none.
+    intact: Vec<Part>,
+}
+
+/// Some of a face, where the crest is level.
+struct Part {
+    /// Its length over the side of a cell.
+    share: f64,
+    crest_m: f64,
+    /// The breaches that it is in.
+    falls: Vec<Fall>,
 }
 
 /// What a breach does to a crest.
@@ -52,7 +64,8 @@ impl Crest {
         });
         let (col, layer) = ((face.col - window.col) as usize, if face.is_south { V } else { U });
         let floor_m = bed_m[0].max(bed_m[1]);
-        let crest = Crest { col, layer, floor_m, length: 0.0, crest_m, cell_m: model.cell_m(), parts: Vec::new() };
+        let (parts, intact) = (Vec::new(), Vec::new());
+        let crest = Crest { col, layer, floor_m, length: 0.0, crest_m, cell_m: model.cell_m(), parts, intact };
         (crest_m > floor_m).then_some(((face.row - window.row) as usize, crest))
     }
 
@@ -77,15 +90,23 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
             end_m += face.length_m;
             let Some((row, mut crest)) = Crest::at(model, block, &bed, face, weir.crest_m) else { continue };
             crest.length = (end_m - start_m) / model.cell_m();
-            let gap_ends_m = gaps.iter().flat_map(|(along_m, _)| [along_m.start, along_m.end]);
-            let mut marks_m = Vec::from_iter(gap_ends_m.filter(|&at_m| start_m < at_m && at_m < end_m));
-            marks_m.extend([start_m, end_m]);
-            marks_m.sort_by(f64::total_cmp);
-            for &[from_m, to_m] in marks_m.array_windows() {
-                let falls = (gaps.iter().filter(|(along_m, _)| along_m.start <= from_m && to_m <= along_m.end))
-                    .map(|(along_m, breach)| crest.fall(breach, along_m.start <= 0.0 && along_m.end >= whole_m));
-                crest.parts.push(((to_m - from_m) / model.cell_m(), falls.collect()));
-            }
+            let steps = &weir.steps[weir.steps.partition_point(|step| step.0 <= start_m).saturating_sub(1)..];
+            let steps = &steps[..steps.partition_point(|step| step.0 < end_m).max(1).min(steps.len())];
+            crest.crest_m = steps.iter().map(|step| step.1).reduce(f64::max).unwrap_or(weir.crest_m);
+            [crest.intact, crest.parts] = [&[], &gaps[..]].map(|gaps| {
+                let gap_ends_m = gaps.iter().flat_map(|(along_m, _)| [along_m.start, along_m.end]);
+                let inner_m = gap_ends_m.chain(steps.iter().map(|step| step.0));
+                let mut marks_m = Vec::from_iter(inner_m.filter(|&at_m| start_m < at_m && at_m < end_m));
+                marks_m.extend([start_m, end_m]);
+                marks_m.sort_by(f64::total_cmp);
+                let part = |&[from_m, to_m]: &[f64; 2]| {
+                    let falls = (gaps.iter().filter(|(along_m, _)| along_m.start <= from_m && to_m <= along_m.end))
+                        .map(|(along_m, breach)| crest.fall(breach, along_m.start <= 0.0 && along_m.end >= whole_m));
+                    let crest_m = steps.iter().rfind(|step| step.0 <= from_m).map_or(weir.crest_m, |step| step.1);
+                    Part { share: (to_m - from_m) / model.cell_m(), crest_m, falls: falls.collect() }
+                };
+                marks_m.array_windows().map(part).collect()
+            });
             crests.push((row, crest));
         }
     }
@@ -107,7 +128,7 @@ impl Crest {
         let bed_m = cells.map(|(row, col)| f64::from(bed[row * sheet.block.stride + col]));
         let ground_m = bed_m[0].max(bed_m[1]);
         let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
-        if self.crest_m <= ground_m || self.parts.iter().all(|(_, falls)| is_cleared(falls)) {
+        if self.crest_m <= ground_m || self.parts.iter().all(|part| is_cleared(&part.falls)) {
             return [f32::INFINITY; 2];
         }
         let level_m = [0, 1].map(|side| bed_m[side] + f64::from(sheet.depth(cells[side].0, cells[side].1)));
@@ -115,12 +136,10 @@ impl Crest {
         let towards_m_s = [behind, -ahead];
         let forward_m2_s = f64::from(sheet.flux[sheet.at(self.layer, row, self.col)] / spread);
         let wait_s = f64::from(spread * steps) * self.cell_m;
-        // Until a breach begins the face is in one piece, so that it rounds as if there were none.
-        let has_begun = self.parts.iter().flat_map(|(_, falls)| falls).any(|fall| time_s >= fall.during_s.start);
-        let whole = [(self.length, Vec::new())];
-        let parts = if has_begun { &self.parts[..] } else { &whole }.iter().map(|(share, falls)| {
-            let crests_m = falls.iter().map(|fall| fall.crest_m(self.crest_m, time_s, wait_s));
-            (*share, crests_m.fold(self.crest_m, f64::min).max(ground_m))
+        let has_begun = self.parts.iter().flat_map(|part| &part.falls).any(|fall| time_s >= fall.during_s.start);
+        let parts = if has_begun { &self.parts } else { &self.intact }.iter().map(|part| {
+            let crests_m = part.falls.iter().map(|fall| fall.crest_m(part.crest_m, time_s, wait_s));
+            (part.share, crests_m.fold(part.crest_m, f64::min).max(ground_m))
         });
         [1, 0].map(|from| {
             let speed_m_s = f64::from(towards_m_s[from].max(0.0));

@@ -54,8 +54,9 @@ fn culverts(scenario: &Scenario) -> Vec<Culvert> {
 }
 
 fn weirs(scenario: &Scenario, end: f64, mut hash: u64) -> u64 {
-    for Weir { faces, crest_m, breach } in &scenario.weirs {
+    for Weir { faces, crest_m, steps, breach } in &scenario.weirs {
         hash = text(&(faces, crest_m, breach.as_ref().filter(|breach| breach.during_s.start < end))).fold(hash);
+        hash = steps.iter().fold(hash, |hash, step| step.fold(hash));
     }
     hash
 }

@@ -379,7 +379,8 @@ fn rain_leaves_by_low_ground_that_the_sea_cannot_get_to() {
     for (turned, is_thin) in Turned::each(40, 60, 10.0).into_iter().zip([false, true, true, false]) {
         let mut scenario = polder(turned, if is_thin { 1.5 } else { 3.0 });
         let faces = turned.faces(&[[210.0, 0.0], [210.0, 600.0]]);
-        scenario.weirs = Vec::from_iter(is_thin.then_some(Weir { faces, crest_m: 3.0, breach: None }));
+        scenario.weirs =
+            Vec::from_iter(is_thin.then_some(Weir { faces, crest_m: 3.0, steps: Vec::new(), breach: None }));
         let run = Run::of(&scenario);
         assert!(turned.map(&run, "max_depth.tif")(275.0, 5.0) < 0.3, "{}", run.notes());
         // The sea itself keeps its sides.

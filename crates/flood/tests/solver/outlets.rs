@@ -51,8 +51,12 @@ fn a_culvert_that_ends_in_an_edge_cell_drains_through_it() {
     for (turned, slope) in Turned::each(20, 12, 10.0).into_iter().flat_map(|it| [(it, 0.002), (it, 0.0)]) {
         let mut scenario = open_ended(turned, 30_000.0, move |x, _| slope * (200.0 - x));
         scenario.inflows = vec![turned.across(0.0, &[(0.0, 1.5)])];
-        scenario.weirs =
-            vec![Weir { faces: turned.faces(&[[190.0, 0.0], [190.0, 120.0]]), crest_m: 6.0, breach: None }];
+        scenario.weirs = vec![Weir {
+            faces: turned.faces(&[[190.0, 0.0], [190.0, 120.0]]),
+            crest_m: 6.0,
+            steps: Vec::new(),
+            breach: None,
+        }];
         scenario.culverts = vec![culverts::culvert([turned.cell(175.0, 55.0), turned.cell(195.0, 55.0)], Some(2.0))];
         let run = Run::of(&scenario);
         let depths = turned.map(&run, "max_depth.tif");

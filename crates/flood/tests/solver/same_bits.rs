@@ -20,7 +20,7 @@ pub fn storm() -> Scenario {
     scenario.gauges = vec![gauge(Cell { row: 32, col: 48 + 16 })];
     let faces = grid.faces_along(&[[150.0, 100.0], [320.0, 380.0], [320.0, 700.0]]);
     let breach = weirs::breach(0, 300.0..345.0, 150.0..250.0);
-    scenario.weirs = vec![Weir { faces, crest_m: 1999.5, breach: Some(breach) }];
+    scenario.weirs = vec![Weir { faces, crest_m: 1999.5, steps: Vec::new(), breach: Some(breach) }];
     scenario.culverts = vec![culverts::culvert([Cell { row: 31, col: 30 }, Cell { row: 48, col: 65 }], None)];
     scenario
 }

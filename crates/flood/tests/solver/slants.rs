@@ -39,7 +39,8 @@ fn a_drowned_weir_at_a_slant_holds_a_river_back_no_more_than_a_square_one() {
             scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (400.0, 480.0)])];
             scenario.levels = vec![turned.level(turned.end, &[(0.0, 3.4)])];
             let faces = run_m.map(|run_m| turned.faces(&[[351.0 - run_m / 2.0, 0.0], [351.0 + run_m / 2.0, 80.0]]));
-            scenario.weirs = Vec::from_iter(faces.map(|faces| Weir { faces, crest_m, breach: None }));
+            scenario.weirs =
+                Vec::from_iter(faces.map(|faces| Weir { faces, crest_m, steps: Vec::new(), breach: None }));
             turned.map(&Run::of(&scenario), "depth.tif")(100.0, 42.0)
         };
         let [plain_m, square_m] = [None, Some(0.0)].map(level_m);

@@ -209,7 +209,7 @@ fn pond(turned: Turned) -> Scenario {
     let mut scenario = turned.scenario(60.0, 0.05, |_, _| 0.0);
     let line = [[320.0, 0.0], [320.0, 40.0]];
     scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 320.0 { 0.4 } else { 0.0 }));
-    scenario.weirs = vec![Weir { faces: turned.faces(&line), crest_m: 0.4, breach: None }];
+    scenario.weirs = vec![Weir { faces: turned.faces(&line), crest_m: 0.4, steps: Vec::new(), breach: None }];
     scenario.gauges = vec![gauge(turned.cell(325.0, 15.0))];
     (scenario.edges, scenario.output_every_s) = (Edges::Closed, SHORT_DT_S / 8.0);
     scenario.solver.max_dt_s = Some(SHORT_DT_S);

@@ -16,7 +16,7 @@ fn pool(turned: Turned, line: [[f64; 2]; 2], m3_s: f64, tail_m: f64) -> Scenario
     scenario.initial = Initial::Depth(turned.raster(move |x, y| if is_above(x, y) { 10.0 } else { tail_m }));
     (scenario.edges, scenario.levels) = (Edges::Closed, vec![turned.level(turned.end, &[(0.0, tail_m)])]);
     scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (600.0, m3_s)])];
-    scenario.weirs = vec![Weir { faces: turned.faces(&line), crest_m: 10.0, breach: None }];
+    scenario.weirs = vec![Weir { faces: turned.faces(&line), crest_m: 10.0, steps: Vec::new(), breach: None }];
     scenario
 }
 
@@ -67,7 +67,8 @@ fn a_ring_levee_lets_no_drop_in_until_it_is_breached() {
     let mut scenario = scenario(grid, 1500.0, noise);
     (scenario.inflows, scenario.output_every_s) = (vec![inflow(3, 3, &[(0.0, 300.0)])], 100.0);
     let breach = breach(0, 100.0..130.0, 1010.0..1010.0);
-    scenario.weirs = vec![Weir { faces: grid.faces_along(&ring), crest_m: 5.0, breach: Some(breach) }];
+    scenario.weirs =
+        vec![Weir { faces: grid.faces_along(&ring), crest_m: 5.0, steps: Vec::new(), breach: Some(breach) }];
     (scenario.sections, scenario.gauges) = (vec![section(&grid, &ring)], vec![gauge(Cell { row: 25, col: 25 })]);
     let run = Run::of(&scenario);
     for (section, gauge) in run.rows("sections.csv").iter().zip(run.readings()) {

@@ -8,7 +8,7 @@ use super::faces::{Face, Pass};
 use super::gaps::{self, Network, Piece};
 use super::notches::Cut;
 use super::plane::Point;
-use crate::{Raster, Result, Window};
+use crate::{Cell, Raster, Result, Window};
 
 /// A bank's foot is within this many metres of its weir, or within three cells.
 const REACH_M: f64 = 60.0;
@@ -131,12 +131,23 @@ impl Survey {
         Ok(self.slopes(pass, f64::NEG_INFINITY)?.map_or([f64::NAN; 2], |slopes| top_and_foot(&slopes)))
     }
 
+    /// The cells at the two feet of a bank where a gap gets lowest, and the height that it gets down to there.
+    pub fn feet(&mut self, gap: &[Piece], floor_m: f64) -> Result<Option<([Cell; 2], f64)>> {
+        let mut feet = Vec::new();
+        for piece in gap {
+            feet.extend(self.slopes(&piece.pass, floor_m)?.map(|slopes| slopes.map(|slope| slope[slope.len() - 1])));
+        }
+        let height_m = |feet: &[(_, f64); 2]| feet[0].1.max(feet[1].1).max(floor_m);
+        let cell = |([col, row], _): ([isize; 2], f64)| Cell { row: row as usize, col: col as usize };
+        Ok(feet.iter().min_by(|a, b| height_m(a).total_cmp(&height_m(b))).map(|feet| (feet.map(cell), height_m(feet))))
+    }
+
     /// Why a breach that is to fall to the ground would not open, if it wouldn't.
-    pub fn doubt(&mut self, gap: &[Piece], crest_m: f64, is_whole: bool) -> Result<Option<String>> {
+    pub fn doubt(&mut self, gap: &[Piece], is_whole: bool) -> Result<Option<String>> {
         let (mut banked, mut buried) = (Tally::default(), Tally::default());
         for piece in gap {
             let [top_m, foot_m] = self.top_and_foot(&piece.pass)?;
-            let is_bank = top_m > foot_m + BANK_M;
+            let (is_bank, crest_m) = (top_m > foot_m + BANK_M, piece.pass.crest_m);
             if is_bank || top_m < crest_m {
                 banked.add(piece, is_bank.then_some([top_m, foot_m]));
             }
@@ -152,12 +163,12 @@ impl Survey {
         })
     }
 
-    /// The notch of a gap that falls from a crest to a floor, after others have cut some cells, or else why it can't
+    /// The notch of a gap that falls to a floor, after others have cut some cells, or else why it can't
     /// fall that far.
     pub fn cut(
         &mut self,
         gap: &[Piece],
-        [crest_m, floor_m]: [f64; 2],
+        floor_m: f64,
         is_whole: bool,
         network: &Network<'_>,
         cells_cut: usize,
@@ -176,7 +187,7 @@ impl Survey {
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
             let to_m = foot_m.max(floor_m);
             let cells = || others.iter().flat_map(|slope| slope.iter().take_while(|(_, height_m)| *height_m > to_m));
-            let from_m = cells().map(|&(_, height_m)| height_m).fold(crest_m, f64::max);
+            let from_m = cells().map(|&(_, height_m)| height_m).fold(piece.pass.crest_m, f64::max);
             for &([col, row], _) in cells() {
                 let cut = cuts.entry([row, col]).or_insert(Cut { cell: [row, col], from_m, to_m });
                 (cut.from_m, cut.to_m) = (cut.from_m.min(from_m), cut.to_m.min(to_m));

@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use super::plane::{Point, direction};
+use super::plane::{Point, ahead, direction, distance};
 use crate::{Cell, Grid};
 
 /// A line that ends on a cell's centre is lengthened by this share of a cell, so that it takes in that cell.
@@ -49,6 +49,19 @@ pub struct Pass {
     pub heading: Point,
     /// The lengths of all the line's faces before it.
     pub start_m: f64,
+    /// The stretch of line that the face stands for, as distances from the line's start, in cells.
+    pub span: [f64; 2],
+    /// The greatest height of the crest there, if the line is a weir.
+    pub crest_m: f64,
+}
+
+impl Pass {
+    /// The share of the face that comes before a distance along its line. It is rounded, so that the nudge leaves no
+    /// sliver.
+    pub fn share_before(&self, along: f64) -> f64 {
+        let [start, end] = self.span;
+        if along < end { ((along - start) / (end - start) * 1e4).round().max(0.0) / 1e4 } else { 1.0 }
+    }
 }
 
 impl Grid {
@@ -88,7 +101,7 @@ impl Grid {
 
     /// The faces of a line that is in cells.
     pub(super) fn passes(&self, line: &[Point]) -> Vec<Pass> {
-        let mut passes = Vec::new();
+        let (mut passes, mut gone) = (Vec::<Pass>::new(), 0.0);
         for &[from, to] in line.array_windows() {
             let [mut corner, last] = [from, to].map(|point| point.map(|at| (at + 0.5).floor() as isize));
             let (heading, step) = (direction(from, to), [0, 1].map(|axis| (last[axis] - corner[axis]).signum()));
@@ -109,9 +122,13 @@ impl Grid {
                     length_m: heading[axis].abs() * self.cell_m(),
                 };
                 let at = [0, 1].map(|other| from[other] + along[axis] * heading[other]);
-                passes.push(Pass { face, at, heading, start_m: 0.0 });
+                let beside = |corner: [isize; 2]| gone + ahead(from, corner.map(|at| at as f64), heading);
+                let start = passes.last().map_or(beside(corner), |last| last.span[1]);
                 corner[axis] += step[axis];
+                let span = [start, beside(corner).max(start)];
+                passes.push(Pass { face, at, heading, start_m: 0.0, span, crest_m: f64::NAN });
             }
+            gone += distance(from, to);
         }
         for _ in 0..2 {
             self.move_end_inside(&mut passes);

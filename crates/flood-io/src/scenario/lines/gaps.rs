@@ -5,14 +5,18 @@ use std::ops::Range;
 
 use super::Laid;
 use super::faces::Pass;
-use super::joints::{MEET, ends};
-use super::plane::{Point, ahead, distance, nearest};
+use super::joints::MEET;
+use super::plane::{Point, ahead, between, distance, foot, nearest};
 use crate::Grid;
 
 /// The share of a gap that a weir beside it may shut.
 const SHUT_MAX: f64 = 0.1;
 /// Lines are side by side if the sine of their angle is no more than this.
 const PARALLEL: f64 = 0.05;
+/// Cells widen the way between the arms of a corner too much if it is under so many cells wide...
+const CORNER_CELLS: f64 = 2.0;
+/// ... and that way limits the flow if it is under this share of the gap's width, as in a corner of under 70°.
+const CORNER_SHARE: f64 = 0.57;
 
 /// Some of one face of a weir.
 #[derive(Clone)]
@@ -22,8 +26,6 @@ pub struct Piece {
     pub pass: Pass,
     /// In shares of the face, the way that the weir runs.
     pub part: Range<f64>,
-    /// Whether its gap runs the other way.
-    pub is_backward: bool,
 }
 
 impl Piece {
@@ -34,9 +36,8 @@ impl Piece {
 
 /// For each piece of a gap, the least and the greatest angle by which any piece is turned from it, clockwise.
 pub fn bends(gap: &[Piece]) -> Vec<[f64; 2]> {
-    let ahead = |piece: &Piece| piece.pass.heading.map(|part| if piece.is_backward { -part } else { part });
     let turns = gap.array_windows().map(|pair| {
-        let [from, to] = pair.each_ref().map(ahead);
+        let [from, to] = pair.each_ref().map(|piece| piece.pass.heading);
         libm::atan2(from[0] * to[1] - from[1] * to[0], from[0] * to[0] + from[1] * to[1])
     });
     let mut angles = vec![0.0];
@@ -56,13 +57,11 @@ pub struct Network<'a> {
     by_face: HashMap<[[isize; 2]; 2], Vec<(usize, Pass)>>,
 }
 
-/// A face on the way along some weirs.
+/// A face on the way along a weir.
 #[derive(Clone, Copy)]
 struct Leg {
-    weir: usize,
     pass: Pass,
-    is_backward: bool,
-    /// Whether the way starts from it.
+    /// Whether it is in the middle one of a ring's three laps.
     is_home: bool,
 }
 
@@ -79,19 +78,66 @@ impl<'a> Network<'a> {
     pub fn bars(&self, mut cells: [[isize; 2]; 2], height_m: f64, heading: Point) -> bool {
         cells.sort_unstable();
         let mut passes = self.by_face.get(&cells).into_iter().flatten();
-        passes.any(|(weir, pass)| self.weirs[*weir].crest_m > height_m && is_at_an_angle(heading, pass.heading))
+        passes.any(|(_, pass)| pass.crest_m > height_m && is_at_an_angle(heading, pass.heading))
     }
 
-    /// All of a weir.
-    pub fn whole(&self, weir: usize) -> Vec<Piece> {
-        self.weirs[weir].passes.iter().map(|&pass| Piece { weir, pass, part: 0.0..1.0, is_backward: false }).collect()
+    /// What a weir has between two distances along its line.
+    pub fn part(&self, weir: usize, along: &Range<f64>) -> Vec<Piece> {
+        let passes = &self.weirs[weir].passes;
+        let passes = &passes[passes.partition_point(|pass| pass.span[1] <= along.start)..];
+        let piece =
+            |&pass: &Pass| Piece { weir, pass, part: pass.share_before(along.start)..pass.share_before(along.end) };
+        let pieces = passes.iter().take_while(|pass| pass.span[0] <= along.end).map(piece);
+        pieces.filter(|piece| !piece.part.is_empty()).collect()
     }
 
-    /// A gap around a point of a weir's line. It goes on round a ring and into weirs that are joined end to end, and
-    /// keeps its width where they stop.
+    /// The point of a weir's line that is nearest to a point, and its distance along that line.
+    pub fn nearest_on(&self, weir: usize, point: Point) -> (Point, f64) {
+        let mut gone = 0.0;
+        let feet = self.weirs[weir].levee.line.array_windows().map(|&[from, to]| {
+            let (foot, start) = (foot([from, to], point), gone);
+            gone += distance(from, to);
+            (foot, start + distance(from, foot))
+        });
+        nearest(feet, point).expect("a line has a length")
+    }
+
+    /// All of a gap's water passes between its two ends. Round a sharp corner they may be too close for the cells.
+    fn refuse_a_narrow_corner(&self, weir: usize, middle: Point, width_m: f64) -> Result<(), String> {
+        let (line, cell_m) = (&self.weirs[weir].levee.line, self.grid.cell_m());
+        let length: f64 = line.array_windows().map(|&[from, to]| distance(from, to)).sum();
+        let (width, is_ring) = (width_m / cell_m, line.first() == line.last());
+        let along = self.nearest_on(weir, middle).1;
+        let along = if is_ring { along } else { along.min(length - 0.5 * width).max(0.5 * width) };
+        let point_at = |along: f64| {
+            let mut left = if is_ring { along.rem_euclid(length) } else { along };
+            for &[from, to] in line.array_windows() {
+                if left <= distance(from, to) {
+                    return between(from, to, left / distance(from, to));
+                }
+                left -= distance(from, to);
+            }
+            line[line.len() - 1]
+        };
+        let across = |share: f64| distance(point_at(along - share * width), point_at(along + share * width));
+        // A gap that goes most of the way round a ring has close ends too, but is wide between them.
+        if across(0.5) < CORNER_CELLS.min(CORNER_SHARE * width) && across(0.25) < CORNER_CELLS && width <= length {
+            let apart_m = across(0.5) * cell_m;
+            return Err(format!(
+                "goes round a corner so sharp that its ends are only {apart_m:.1} m apart. Cells of {cell_m} m would pass \
+                 too much there. Use cells of {:.1} m or less, or move the breach off the corner, or draw the line \
+                 straight between those ends and give `width_m = {apart_m:.1}`",
+                (apart_m / CORNER_CELLS * 10.0).floor().max(1.0) / 10.0
+            ));
+        }
+        Ok(())
+    }
+
+    /// A gap around a point of a weir's line. It goes on round a ring, and keeps its width where the line stops.
     pub fn gap(&self, weir: usize, middle: Point, width_m: f64) -> Result<Vec<Piece>, String> {
         let cell_m = self.grid.cell_m();
-        let legs = self.way(weir, width_m + 4.0 * cell_m);
+        self.refuse_a_narrow_corner(weir, middle, width_m)?;
+        let legs = self.way(weir);
         let mut marks_m = vec![0.0];
         legs.iter().for_each(|leg| marks_m.push(marks_m[marks_m.len() - 1] + leg.pass.face.length_m));
         let whole_m = marks_m[legs.len()];
@@ -114,33 +160,18 @@ impl<'a> Network<'a> {
         let piece = |(leg, &[from_m, to_m]): (&Leg, &[f64; 2])| {
             let share = |at_m: f64| ((at_m - from_m) / (to_m - from_m) * 1e6).round().clamp(0.0, 1e6) / 1e6;
             let part = share(start_m)..share(start_m + width_m);
-            let &Leg { weir, pass, is_backward, .. } = leg;
-            Piece { weir, pass, part: if is_backward { flipped(&part) } else { part }, is_backward }
+            Piece { weir, pass: leg.pass, part }
         };
         Ok(legs.iter().zip(marks_m.array_windows()).map(piece).filter(|piece| !piece.part.is_empty()).collect())
     }
 
-    /// The faces of a weir, and of what it is joined to for some way on, that have its two sides on theirs.
-    fn way(&self, home: usize, reach_m: f64) -> Vec<Leg> {
-        let legs_of = |weir: usize, is_backward: bool, is_home: bool| {
-            let mut legs =
-                Vec::from_iter(self.weirs[weir].passes.iter().map(|&pass| Leg { weir, pass, is_backward, is_home }));
-            if is_backward {
-                legs.reverse();
-            }
-            legs
-        };
-        let [before, after] = [0, 1].map(|side| {
-            let (mut from, mut stretches, mut length_m) = ((home, side), Vec::new(), 0.0);
-            while let Some((weir, end)) = self.joined(from).filter(|_| length_m < reach_m) {
-                stretches.push(legs_of(weir, end == side, false));
-                length_m += self.weirs[weir].passes.iter().map(|pass| pass.face.length_m).sum::<f64>();
-                from = (weir, 1 - end);
-            }
-            stretches
-        });
+    /// The faces of a weir that have its two sides on theirs. A ring's come three times over, so that a gap may be
+    /// anywhere on it.
+    fn way(&self, weir: usize) -> Vec<Leg> {
+        let Laid { levee, passes, .. } = &self.weirs[weir];
+        let laps: &[bool] = if levee.line.first() == levee.line.last() { &[false, true, false] } else { &[true] };
         let mut way: Vec<Leg> = Vec::new();
-        for leg in before.into_iter().rev().chain([legs_of(home, false, true)]).chain(after).flatten() {
+        for leg in laps.iter().flat_map(|&is_home| passes.iter().map(move |&pass| Leg { pass, is_home })) {
             // A corner that pokes between two centres and comes back has both of them on one side.
             if way.pop_if(|last| last.pass.face.between() == leg.pass.face.between()).is_none() {
                 way.push(leg);
@@ -148,14 +179,6 @@ impl<'a> Network<'a> {
         }
         way.retain(|leg| self.grid.surrounds(&leg.pass.face) && leg.pass.face.length_m > 0.0);
         way
-    }
-
-    /// The one other end that is joined to a weir's end.
-    fn joined(&self, (weir, end): (usize, usize)) -> Option<(usize, usize)> {
-        let point = |(weir, end): (usize, usize)| ends(&self.weirs[weir].line)[end];
-        let all = (0..self.weirs.len()).flat_map(|other| [(other, 0), (other, 1)]);
-        let mut met = all.filter(|&other| other != (weir, end) && point(other) == point((weir, end)));
-        met.next().filter(|_| met.next().is_none())
     }
 
     /// What a gap opens of each weir, by the lengths of its faces. Weirs that overlap it or meet in it open too, unless
@@ -169,16 +192,17 @@ impl<'a> Network<'a> {
         let on_face = |pass: &Pass| &self.by_face[&pass.face.between()];
         let (own, mut sills) = (&self.weirs[home], HashSet::new());
         for &(other, _) in on_face(&own.passes[0]).iter().filter(|_| crest_m.is_none()) {
-            let is_under = |pass| on_face(pass).iter().any(|(weir, _)| *weir == other);
-            if self.weirs[other].crest_m < own.crest_m && own.passes.iter().all(is_under) {
+            let is_under =
+                |pass: &Pass| on_face(pass).iter().any(|(weir, its)| *weir == other && its.crest_m < pass.crest_m);
+            if own.passes.iter().all(is_under) {
                 sills.insert(other);
             }
         }
         let (mut stretches, mut shut_m) = (Vec::new(), 0.0);
         for piece in gap {
-            for &(weir, Pass { face, at, heading, start_m }) in on_face(&piece.pass) {
+            for &(weir, Pass { face, at, heading, start_m, crest_m: its_m, .. }) in on_face(&piece.pass) {
                 let sine = heading[0] * piece.pass.heading[1] - heading[1] * piece.pass.heading[0];
-                let stays = sills.contains(&weir) || crest_m.is_some_and(|m| self.weirs[weir].crest_m <= m);
+                let stays = sills.contains(&weir) || crest_m.is_some_and(|m| its_m <= m);
                 if weir == piece.weir || !stays && distance(at, piece.pass.at) <= MEET + sine.abs() {
                     let is_reversed = face.is_rightward != piece.pass.face.is_rightward;
                     let part = if is_reversed { flipped(&piece.part) } else { piece.part.clone() };

@@ -1,9 +1,11 @@
 //! Sections and weirs: lines that are laid on the faces between cells.
 
 mod banks;
+mod drowned;
 mod faces;
 mod gaps;
 mod joints;
+mod levees;
 mod notches;
 pub(super) mod plane;
 mod weirs;
@@ -17,6 +19,7 @@ pub(super) use plane::{direction, distance};
 
 use self::banks::Survey;
 use self::faces::Pass;
+use self::levees::Levee;
 use self::plane::Point;
 use super::document::{Document, Headings, Keys, Line};
 use super::edges::points;
@@ -40,9 +43,12 @@ pub struct Section {
 pub struct Weir {
     /// See [`crate::Grid::faces_along`].
     pub faces: Vec<Face>,
-    /// The height of its crest, on the terrain's datum.
+    /// The greatest height of its crest, on the terrain's datum.
     pub crest_m: f64,
-    /// Where and when it fails.
+    /// Empty if the crest is level. Otherwise its level steps in order: where each starts, by the lengths of the
+    /// faces, and its height.
+    pub steps: Vec<(f64, f64)>,
+    /// Where and when it fails. A levee's further breaches belong to weirs that have no faces.
     pub breach: Option<Breach>,
 }
 
@@ -59,13 +65,12 @@ pub struct Breach {
     pub bank: Vec<Cut>,
 }
 
-/// A weir, in cells.
+/// A levee on the faces.
 struct Laid {
     /// How messages name it.
     what: String,
-    line: Vec<Point>,
+    levee: Levee,
     passes: Vec<Pass>,
-    crest_m: f64,
 }
 
 impl Scenario {
@@ -116,22 +121,16 @@ impl Scenario {
         }
         let fix = "Move it onto cells with a height";
         let error = document.error(line, format_args!("{what} has only nodata cells of the terrain. {fix}"));
-        self.require_along(faces, |beds| beds.iter().any(|bed_m| !bed_m.is_nan()), error);
-        Ok(())
-    }
-
-    /// Has [`Scenario::check`] look for a face whose two cells' heights pass a test, once all breaches are open.
-    fn require_along(&mut self, faces: &[Face], test: impl Fn([f64; 2]) -> bool + Send + Sync + 'static, error: Error) {
-        let (faces, breached) = (faces.to_vec(), self.terrain_at(f64::INFINITY));
-        self.require(error, move |_| {
-            let mut survey = Survey::new(&breached);
+        let faces = faces.to_vec();
+        self.require(error, move |survey| {
             for face in &faces {
-                if test(survey.beside(face)?) {
+                if survey.beside(face)?.iter().any(|bed_m| !bed_m.is_nan()) {
                     return Ok(true);
                 }
             }
             Ok(false)
         });
+        Ok(())
     }
 
     fn require(&mut self, error: Error, is_met: impl Fn(&mut Survey) -> Result<bool> + Send + Sync + 'static) {

@@ -1,76 +1,149 @@
 //! Reading weirs and their breaches, and refusing those that the cells can't show.
 
-use toml::Spanned;
+use std::ops::Range;
+
+use toml::{Spanned, Value};
 
 use super::banks::{BANK_M, Survey, Tally};
-use super::faces::SLANT_FACES_MAX;
+use super::faces::{Pass, SLANT_FACES_MAX};
 use super::gaps::{Network, Piece};
 use super::joints::{self, Slit};
-use super::plane::{distance, foot, nearest};
+use super::levees::{self, Drawn, Levee};
+use super::plane::distance;
 use super::{Breach, Face, Laid, Weir};
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
-use crate::scenario::edges::outside;
+use crate::scenario::edges::{outside, points};
+use crate::scenario::inputs::number;
 use crate::scenario::{Edges, Scenario};
 use crate::table::LEVEL;
 use crate::{Edge, Result, Window};
 
+/// How messages name a table, by its place in the scenario.
+fn name(tables: &[WeirKeys], place: usize) -> String {
+    tables[place].name.as_ref().map_or(format!("weir {}", place + 1), |name| format!("weir {name:?}"))
+}
+
+/// The place of a levee's first table in the scenario.
+fn first_table(levee: &Levee) -> usize {
+    levee.tables.iter().map(|table| table.place).min().expect("a levee has a table")
+}
+
 impl Scenario {
     pub(super) fn read_weirs(&mut self, document: &Document, tables: &[WeirKeys]) -> Result<()> {
-        let (grid, weirs) = (*self.terrain.grid(), self.lay_weirs(document, tables)?);
-        for (laid, keys) in weirs.iter().zip(tables) {
-            let faces = Vec::from_iter(laid.passes.iter().map(|pass| pass.face));
-            self.require_faces(document, &laid.what, &keys.line, &faces)?;
-            self.sides.add(&grid, &laid.what, &laid.line);
-            self.weirs.push(Weir { faces, crest_m: laid.crest_m, breach: None });
+        let (grid, mut weirs) = (*self.terrain.grid(), self.lay_weirs(document, tables)?);
+        for laid in &mut weirs {
+            let (weir, line) = (laid.raise(), &tables[first_table(&laid.levee)].line);
+            self.require_faces(document, &laid.what, line, &weir.faces)?;
+            self.require_inside_edges(document, line, laid);
+            self.sides.add(&grid, &laid.what, &laid.levee.line);
+            self.weirs.push(weir);
         }
         let network = Network::new(&grid, &weirs);
-        for (weir, keys) in tables.iter().enumerate() {
-            self.require_crest_counts(document, &keys.line, &weirs[weir], network.whole(weir));
-            let read = |table| self.read_breach(document, table, (weir, &weirs[weir]), &network);
-            self.weirs[weir].breach = keys.breach.as_ref().map(read).transpose()?;
+        for (weir, laid) in weirs.iter().enumerate() {
+            for table in &laid.levee.tables {
+                let Some(keys) = &tables[table.place].breach else { continue };
+                let what = format!("the breach of {}", name(tables, table.place));
+                let breach = Some(self.read_breach(document, (&what, keys), (weir, &table.along), &network)?);
+                match &mut self.weirs[weir] {
+                    Weir { breach: first @ None, .. } => *first = breach,
+                    &mut Weir { crest_m, .. } => {
+                        self.weirs.push(Weir { faces: Vec::new(), crest_m, steps: Vec::new(), breach });
+                    }
+                }
+            }
         }
+        // Tables whose crests go on from each other are judged together, since one short piece may well be buried.
+        let reaches = weirs.iter().enumerate().flat_map(|(weir, laid)| {
+            laid.levee.tables.chunk_by(|_, next| next.step_m <= BANK_M).map(move |reach| (weir, reach))
+        });
+        let reaches = Vec::from_iter(reaches.map(|(weir, reach)| {
+            let mut pieces = network.part(weir, &(reach[0].along.start..reach[reach.len() - 1].along.end));
+            // The faces at its ends may have some of a higher neighbour too.
+            let top_m = reach.iter().map(|table| table.top_m).fold(f64::NEG_INFINITY, f64::max);
+            pieces.iter_mut().for_each(|piece| piece.pass.crest_m = piece.pass.crest_m.min(top_m));
+            (name(tables, reach[0].place), &tables[reach[0].place].line, pieces)
+        }));
+        reaches.iter().for_each(|(what, line, pieces)| self.require_not_in_a_bank(document, line, what, pieces));
         self.terrain = self.terrain_at(0.0);
-        for (weir, (&Laid { ref what, crest_m, .. }, keys)) in weirs.iter().zip(tables).enumerate() {
+        let breached = self.terrain_at(f64::INFINITY);
+        for (what, line, pieces) in reaches.into_iter().filter(|(.., pieces)| !pieces.is_empty()) {
             let fix = "`crest_m` is a height on the terrain's datum, not a height above the ground";
             let fault = format_args!("{what} is nowhere above the ground on both its sides. {fix}");
-            let (faces, error) = (self.weirs[weir].faces.clone(), document.error(&keys.line, fault));
-            self.require_along(&faces, move |beds| beds.iter().all(|&bed_m| bed_m < crest_m), error);
+            let breached = breached.clone();
+            self.require(document.error(line, fault), move |_| {
+                let mut survey = Survey::new(&breached);
+                for Piece { pass, .. } in &pieces {
+                    if survey.beside(&pass.face)?.iter().all(|&bed_m| bed_m < pass.crest_m) {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            });
         }
         Ok(())
     }
 
-    fn lay_weirs(&self, document: &Document, tables: &[WeirKeys]) -> Result<Vec<Laid>> {
-        let (grid, mut weirs, mut lines) = (self.terrain.grid(), Vec::new(), Vec::new());
-        for (number, WeirKeys { name, line, crest_m, .. }) in (1..).zip(tables) {
-            let what = name.as_ref().map_or(format!("weir {number}"), |name| format!("weir {name:?}"));
-            lines.push(self.lay(document, &what, line)?);
-            let crest_m = document.within(crest_m, "crest_m", *crest_m.get_ref(), LEVEL.range[0]..=LEVEL.range[1])?;
-            weirs.push(Laid { what, line: Vec::new(), passes: Vec::new(), crest_m });
+    /// A table's line, with the heights of its crest.
+    fn draw(&self, document: &Document, what: &str, WeirKeys { line, crest_m, .. }: &WeirKeys) -> Result<Drawn> {
+        let mut flat = line.clone();
+        let mut heights_m = Vec::new();
+        for point in flat.get_mut().as_array_mut().into_iter().flatten().filter_map(Value::as_array_mut) {
+            heights_m.push(if point.len() == 3 { point.pop().as_ref().and_then(number) } else { None });
         }
-        let lines = joints::join(grid, &lines).map_err(|Slit { line, end, other, cells }| {
-            let (what, other, gap_m) = (&weirs[line].what, &weirs[other].what, cells * grid.cell_m());
-            let fault = format!("{what} ends at {}, {gap_m:.1} m short of {other}", grid.place(end));
-            let fix = "Join them. If the gap is real, add a `breach` of its width with `time_s = 0`";
-            document.error(&tables[line].line, format_args!("{fault}, which is a gap narrower than a cell. {fix}"))
-        })?;
-        for (laid, line) in weirs.iter_mut().zip(lines) {
-            (laid.passes, laid.line) = (grid.passes(&line), line);
+        let (grid, mut drawn) = (self.terrain.grid(), Drawn::new());
+        let is_sloping = crest_m.get_ref().as_str() == Some("line");
+        let points = points(document, grid, what, if is_sloping { &flat } else { line })?;
+        for (point @ [x, y], height_m) in points.into_iter().zip(heights_m) {
+            let height_m = match number(crest_m.get_ref()) {
+                Some(crest_m) => crest_m,
+                None if is_sloping => height_m.ok_or_else(|| {
+                    let fix = "Give each point as [x, y, height], or a file with heights, or a number as `crest_m`";
+                    document.error(line, format_args!("{what} has no height at x = {x}, y = {y}. {fix}"))
+                })?,
+                None => {
+                    return Err(document.error(crest_m, r#"`crest_m` is a height, or "line" for those of the line"#));
+                }
+            };
+            let height_m = document.within(crest_m, "crest_m", height_m, LEVEL.range[0]..=LEVEL.range[1])?;
+            drawn.push((grid.laid(&[point])[0], height_m));
         }
-        Ok(weirs)
+        if drawn.iter().all(|(point, _)| *point == drawn[0].0) {
+            return Err(self.too_short(document, what, line));
+        }
+        Ok(drawn)
     }
 
-    /// Has [`Scenario::check`] refuse a weir that a bank of the terrain overrides, or that an edge does.
-    fn require_crest_counts(&mut self, document: &Document, line: &Line, laid: &Laid, pieces: Vec<Piece>) {
-        let &Laid { ref what, crest_m, .. } = laid;
-        let outline = Vec::from_iter(laid.passes.iter().map(|pass| (pass.face, self.is_open_beyond(&pass.face))));
+    fn lay_weirs(&self, document: &Document, tables: &[WeirKeys]) -> Result<Vec<Laid>> {
+        let draw = |(place, keys)| self.draw(document, &name(tables, place), keys);
+        let drawn: Vec<Drawn> = tables.iter().enumerate().map(draw).collect::<Result<_>>()?;
+        let (grid, levees) = (self.terrain.grid(), levees::link(&drawn));
+        let lines = Vec::from_iter(levees.iter().map(|levee| levee.line.clone()));
+        let lines = joints::join(grid, &lines).map_err(|Slit { line, end, other, cells }| {
+            let own = &levees[line].tables;
+            let place = own[if end == lines[line][0] { 0 } else { own.len() - 1 }].place;
+            let (what, other) = (name(tables, place), name(tables, first_table(&levees[other])));
+            let fault = format!("{what} ends at {}, {:.1} m short of {other}", grid.place(end), cells * grid.cell_m());
+            let fix = "Join them. If the gap is real, add a `breach` of its width with `time_s = 0`";
+            document.error(&tables[place].line, format_args!("{fault}, which is a gap narrower than a cell. {fix}"))
+        })?;
+        let lay = |(mut levee, line): (Levee, Vec<_>)| {
+            levee.lengthen(line);
+            Laid { what: name(tables, first_table(&levee)), passes: grid.passes(&levee.line), levee }
+        };
+        Ok(levees.into_iter().zip(lines).map(lay).collect())
+    }
+
+    /// Has [`Scenario::check`] refuse a weir that an open edge overrides.
+    fn require_inside_edges(&mut self, document: &Document, line: &Line, Laid { what, passes, .. }: &Laid) {
+        let outline = Vec::from_iter(passes.iter().map(|pass| (*pass, self.is_open_beyond(&pass.face))));
         let fix = "Move it a cell inside, or close the edge there";
         let fault =
             format_args!("{what} runs along an edge of the terrain that water passes, and can't hold it. {fix}");
         self.require(document.error(line, fault), move |survey| {
             let mut run = 0;
-            for (face, is_open) in &outline {
+            for (Pass { face, crest_m, .. }, is_open) in &outline {
                 let [before_m, after_m] = survey.beside(face)?;
-                let leaks = *is_open && before_m.is_nan() != after_m.is_nan() && before_m.max(after_m) < crest_m;
+                let leaks = *is_open && before_m.is_nan() != after_m.is_nan() && before_m.max(after_m) < *crest_m;
                 run = if leaks { run + 1 } else { 0 };
                 if run > SLANT_FACES_MAX {
                     return Ok(false);
@@ -78,16 +151,20 @@ impl Scenario {
             }
             Ok(true)
         });
+    }
 
+    /// Has [`Scenario::check`] refuse a weir that a bank of the terrain overrides.
+    fn require_not_in_a_bank(&mut self, document: &Document, line: &Line, what: &str, pieces: &[Piece]) {
         let fix = "A weir doesn't lower the ground. For a spillway, give the bank's height as `crest_m`, and a `breach` \
                    with `time_s = 0` and the spillway's `crest_m`";
-        let fault = format_args!("{what} is mostly inside a bank of the terrain that is above its {crest_m} m. {fix}");
+        let fault = format_args!("{what} is mostly inside a bank of the terrain that is above its crest. {fix}");
+        let pieces = pieces.to_vec();
         self.require(document.error(line, fault), move |survey| {
             let mut buried = Tally::default();
-            for piece in &pieces {
-                let is_under = survey.beside(&piece.pass.face)?.iter().any(|&bed_m| bed_m > crest_m + BANK_M);
-                let bank = is_under.then(|| survey.top_and_foot(&piece.pass)).transpose()?;
-                buried.add(piece, bank.filter(|&[_, foot_m]| foot_m < crest_m));
+            for piece @ Piece { pass, .. } in &pieces {
+                let is_under = survey.beside(&pass.face)?.iter().any(|&bed_m| bed_m > pass.crest_m + BANK_M);
+                let bank = is_under.then(|| survey.top_and_foot(pass)).transpose()?;
+                buried.add(piece, bank.filter(|&[_, foot_m]| foot_m < pass.crest_m));
             }
             Ok(buried.most().is_none())
         });
@@ -110,20 +187,19 @@ impl Scenario {
     fn read_breach(
         &self,
         document: &Document,
-        table: &Spanned<BreachKeys>,
-        (weir, laid): (usize, &Laid),
+        (what, table): (&str, &Spanned<BreachKeys>),
+        (weir, along): (usize, &Range<f64>),
         network: &Network<'_>,
     ) -> Result<Breach> {
-        let (grid, keys, what) = (self.terrain.grid(), table.get_ref(), format!("the breach of {}", laid.what));
+        let (grid, keys) = (self.terrain.grid(), table.get_ref());
         let refuse = |fault: String| document.error(table, format_args!("{what} {fault}"));
         let gap = match (keys.x, keys.y, keys.width_m) {
-            (None, None, None) => network.whole(weir),
+            (None, None, None) => network.part(weir, along),
             (Some(x), Some(y), Some(width_m)) => {
                 let width_m = document.within(table, "width_m", width_m, 0.01..=1e6)?;
-                grid.cell_at(x, y).ok_or_else(|| document.error(table, outside(grid, &what, x, y)))?;
+                grid.cell_at(x, y).ok_or_else(|| document.error(table, outside(grid, what, x, y)))?;
                 let point = grid.in_cells([x, y]);
-                let feet = laid.line.array_windows().map(|&segment| (foot(segment, point), ()));
-                let (middle, ()) = nearest(feet, point).expect("a line has a length");
+                let (middle, _) = network.nearest_on(weir, point);
                 if distance(middle, point) > 2.0 {
                     let apart_m = distance(middle, point) * grid.cell_m();
                     let place = format!("{what}, at x = {x}, y = {y}, is {apart_m:.0} m from its line");
@@ -138,17 +214,37 @@ impl Scenario {
         };
         let time_s = document.within(table, "time_s", keys.time_s, 0.0..=1e9)?;
         let lasts_s = document.within(table, "duration_s", keys.duration_s, 0.0..=1e9)?;
-        let crest_m = keys.crest_m.map(|m| document.within(table, "crest_m", m, LEVEL.range[0]..=laid.crest_m));
+        let top_m = gap.iter().map(|piece| piece.pass.crest_m).reduce(f64::max);
+        let top_m = top_m.ok_or_else(|| refuse("parts no two cells. Widen it, or use smaller cells".to_owned()))?;
+        let crest_m = keys.crest_m.map(|m| document.within(table, "crest_m", m, LEVEL.range[0]..=top_m));
         let (crest_m, is_whole, mut survey) =
             (crest_m.transpose()?, keys.width_m.is_none(), Survey::new(&self.terrain));
         let stretches = network.stretches(weir, &gap, crest_m).map_err(refuse)?;
         let bank = match crest_m {
             Some(floor_m) => {
                 let cells_cut = self.breaches().map(|breach| breach.bank.len()).sum();
-                survey.cut(&gap, [laid.crest_m, floor_m], is_whole, network, cells_cut)?
+                survey.cut(&gap, floor_m, is_whole, network, cells_cut)?
             }
-            None => survey.doubt(&gap, laid.crest_m, is_whole)?.map_or(Ok(Vec::new()), Err),
+            None => survey.doubt(&gap, is_whole)?.map_or(Ok(Vec::new()), Err),
         };
-        Ok(Breach { stretches, during_s: time_s..time_s + lasts_s, crest_m, bank: bank.map_err(refuse)? })
+        let breach = Breach { stretches, during_s: time_s..time_s + lasts_s, crest_m, bank: bank.map_err(refuse)? };
+        self.refuse_a_splash(&breach, &gap, &mut survey, refuse)?;
+        Ok(breach)
+    }
+}
+
+impl Laid {
+    /// Gives each of its faces the height of its crest, and returns the weir that the solver sees.
+    fn raise(&mut self) -> Weir {
+        let mut steps = Vec::new();
+        for pass in &mut self.passes {
+            let own = self.levee.steps(pass);
+            pass.crest_m = own.iter().map(|(_, height_m)| *height_m).fold(f64::NEG_INFINITY, f64::max);
+            steps.extend(own.iter().map(|(share, height_m)| (pass.start_m + share * pass.face.length_m, *height_m)));
+        }
+        steps.dedup_by_key(|(_, height_m)| *height_m);
+        let crest_m = self.passes.iter().map(|pass| pass.crest_m).fold(f64::NEG_INFINITY, f64::max);
+        let faces = self.passes.iter().map(|pass| pass.face).collect();
+        Weir { faces, crest_m, steps: if steps.len() > 1 { steps } else { Vec::new() }, breach: None }
     }
 }
