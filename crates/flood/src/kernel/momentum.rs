@@ -13,9 +13,9 @@ use crate::GRAVITY;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 pub const ROUNDING: f32 = 2.4e-7;
-/// A face gives the next at most this many times the momentum that it carries. Otherwise a film that falls into a pool
-/// would give all the pool its speed.
-const MOST_DRAWN: f32 = 16.0;
+/// Water that a face takes from a neighbour is at most this many times as fast as the neighbour's flux would be in the
+/// face's own cells. Any more would make a pond slosh when a stream falls into it.
+const MOST_DRAWN: f32 = 2.0;
 /// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
 /// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
 const AHEAD: f32 = 0.5;
@@ -148,22 +148,28 @@ impl<S: Simd> Faces<S> {
         // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
         // would make every bank that is at an angle to the grid rough.
         let rounded = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
-        let mut gained = [zero; 4];
         let carried = [behind, ahead, at(flux, LAYER, 0, -1), at(flux, LAYER, 0, 1)];
+        // The speed that may be drawn for each unit of those fluxes. To a side, the shallower cell counts.
+        let [first, second] = [water.get(DEPTH, 0, 0), at(water, DEPTH, 1, 0)];
+        let first = all(simd, MOST_DRAWN / spread) / larger::<S>(first, all(simd, FILM_M));
+        let second = all(simd, MOST_DRAWN / spread) / larger::<S>(second, all(simd, FILM_M));
+        let per_flux = [first, second, larger::<S>(first, second), larger::<S>(first, second)];
+        let (mut gained, mut beyond) = ([zero; 4], [zero; 4]);
         for side in 0..4 {
-            // So would the water that clings to it for hours.
-            let clings = carried[side].abs().simd_lt(parallel[side].abs() * (2.0 * FILM_M * spread));
-            let is_shut = parallel[side].simd_eq(0.0) | clings & carried[side].simd_ne(0.0);
-            gained[side] = is_shut.select(rounded, parallel[side]) - own;
+            let (speed, size) = (parallel[side].abs(), carried[side].abs());
+            let drawn = smaller::<S>(speed, larger::<S>(size * per_flux[side], own.abs()));
+            // Water that clings to a bank for hours would make it rough too.
+            let is_shut = speed.simd_eq(0.0) | size.simd_lt(speed * (2.0 * FILM_M * spread)) & size.simd_ne(0.0);
+            gained[side] = is_shut.select(rounded, drawn.copysign(parallel[side])) - own;
+            beyond[side] = speed - drawn;
         }
-        let in_line = |side: usize, flux: S::f32s| {
-            smaller::<S>(entering[side] * gained[side], flux * parallel[side] * MOST_DRAWN)
-        };
-        let forward = entering[2].mul_add_precise(gained[2], in_line(0, behind));
+        // A stream in line still brings all of its own momentum, so a hydraulic jump keeps its balance.
+        let streams = larger::<S>(behind, zero).mul_add_precise(beyond[0], smaller::<S>(ahead, zero) * beyond[1]);
+        let forward = entering[2].mul_add_precise(gained[2], entering[0].mul_add_precise(gained[0], streams + streams));
         let across = (before + after) * 0.25;
         self.sideways = (own.mul_add_precise(own, across * across).sqrt() - own.abs()) * 0.5;
         Advected {
-            brought: forward - entering[3].mul_add_precise(gained[3], in_line(1, ahead)),
+            brought: forward - entering[3].mul_add_precise(gained[3], entering[1] * gained[1]),
             entering: (entering[0] - entering[1]) + (entering[2] - entering[3]),
         }
     }

@@ -13,6 +13,7 @@ mod levees;
 mod levels;
 mod long_reaches;
 mod outlets;
+mod ponds;
 mod releases;
 mod rounding;
 mod same_bits;

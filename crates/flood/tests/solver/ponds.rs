@@ -1,0 +1,56 @@
+//! A stream that falls into a pond passes through it, and does not make it slosh.
+
+use crate::turned::Turned;
+use crate::*;
+
+const RAIN_MM_H: f64 = 60.0;
+
+/// The discharges through a line under steady rain, in a closed terrain of cells of 10 m.
+fn discharges_m3_s(
+    turned: Turned,
+    line: [[f64; 2]; 2],
+    max_dt_s: Option<f64>,
+    bed: impl Fn(f64, f64) -> f64 + Send + Sync + 'static,
+) -> Vec<f64> {
+    let mut scenario = turned.scenario(3000.0, 0.02, bed);
+    scenario.sections = vec![Section { name: "pond".into(), faces: turned.faces(&line) }];
+    (scenario.edges, scenario.rain, scenario.output_every_s) = (Edges::Closed, vec![rain(0.0, RAIN_MM_H)], 1.0);
+    scenario.solver.max_dt_s = max_dt_s;
+    Run::of(&scenario).rows("sections.csv").iter().map(|row| row[1].abs()).collect()
+}
+
+/// A slope of 10% with a pond 0.3 m deep from 200 to 220 m, which spills into a pit at the far end.
+fn slope_with_a_pond(x: f64) -> f64 {
+    match x {
+        ..200.0 => 0.1 * (205.0 - x),
+        ..220.0 => -0.3,
+        ..370.0 => 0.1 * (225.0 - x),
+        _ => -40.0,
+    }
+}
+
+#[test]
+fn a_pond_in_a_gully_passes_the_rain_that_falls_above_it_and_never_more() {
+    for (turned, max_dt_s) in Turned::each(40, 1, 10.0).into_iter().zip([None, Some(0.1), None, None]) {
+        let m3_s = discharges_m3_s(turned, [[210.0, 0.0], [210.0, 10.0]], max_dt_s, |x, _| slope_with_a_pond(x));
+        let rain_m3_s = RAIN_MM_H / 3.6e6 * 210.0 * 10.0;
+        assert_within(greatest(m3_s.iter().copied()), rain_m3_s, 0.01);
+        m3_s[2500..].iter().for_each(|&m3_s| assert_within(m3_s, rain_m3_s, 0.01));
+    }
+}
+
+#[test]
+fn an_uneven_pond_in_a_valley_never_passes_more_than_the_rain_above_it() {
+    for (turned, floor_m) in Turned::each(40, 9, 10.0).into_iter().cycle().zip((13..21).map(|dm| -0.1 * f64::from(dm)))
+    {
+        let bed = move |x: f64, y: f64| match (x, (y - 45.0).abs()) {
+            (200.0..230.0, ..15.0) => {
+                floor_m + 0.5 * noise(Cell { row: x as usize, col: (y - 10.0 * floor_m) as usize })
+            }
+            (..370.0, aside_m) => 0.1 * (225.0 - x + aside_m),
+            _ => -40.0,
+        };
+        let m3_s = discharges_m3_s(turned, [[210.0, 0.0], [210.0, 90.0]], None, bed);
+        assert_within(greatest(m3_s), RAIN_MM_H / 3.6e6 * 210.0 * 90.0, 0.01);
+    }
+}
