@@ -282,6 +282,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
 - [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
 - [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
+- [A stream made its pond slosh](bug-a-stream-made-its-pond-slosh.md)
 - [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
 - [Rain ponded in narrow gullies beside a river's mouth](bug-rain-ponded-in-narrow-gullies.md)
 - [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
