@@ -62,7 +62,8 @@ def kernel(function: Callable[..., None] | None = None, *, pure: bool = False) -
     outputs = {key: place for place, (key, mode) in enumerate(modes.items()) if mode not in (None, Mode.READ)}
     body = _outputs.guard(_by_position(function, signature), outputs)
     watcher = Watcher(body, function, pure)
-    made = _make(name, watcher.run, modes, signature, (number_of(function), pure, watcher.native))
+    run = watcher.for_later if pure else watcher.run
+    made = _make(name, run, modes, signature, (number_of(function), pure, watcher.native))
     functools.update_wrapper(made, function, updated=())
     return made
 

@@ -50,6 +50,8 @@ _DATA: dict[tuple[str, str], tuple[Callable[[Any], object], bool]] = {
     ("scipy", "UnivariateSpline"): (lambda spline: (spline._eval_args, spline.ext), False),
     ("scipy", "cKDTree"): (lambda tree: (tree.data, tree.indices, tree.leafsize, tree.size, tree.boxsize), False),
     ("xarray", "CachingFileManager"): (lambda file: (file._opener, file._args, file._mode, file._kwargs), True),
+    # A lock holds no data, only a random name.
+    ("xarray", "SerializableLock"): (lambda _: None, True),
     ("xarray", "MemoryCachedArray"): (_Lazy().data, False),
 }
 
@@ -69,10 +71,7 @@ def data_of(value: Any, for_saves: bool) -> object:
 
 def data_of_argument(value: Any) -> object:
     """The same for a task's argument. The task gets a copy, so only what differs between processes is left out."""
-    kind = type(value)
-    if not _has_noise(kind):  # type: ignore[arg-type]
-        return None
-    return [] if kind.__name__ == "SerializableLock" else data_of(value, for_saves=False)
+    return data_of(value, for_saves=False) if _has_noise(type(value)) else None  # type: ignore[arg-type]
 
 
 @functools.cache

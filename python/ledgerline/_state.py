@@ -26,6 +26,7 @@ from ._reach import Place
 from ._reads import Reads
 from ._trials import OWN_SHARE, Finding, Gate, Subject, Witness
 from ._variables import END, Outer, Variable
+from ._waiting import AsCalled
 
 if TYPE_CHECKING:
     from ._watcher import Watcher
@@ -34,8 +35,9 @@ if TYPE_CHECKING:
 class Function:
     """A function of the script's that runs as tasks. It may be defined anew for each call."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, reads: Reads) -> None:
         self.name = name
+        self.as_called = AsCalled(name, reads)
         self.calls = self.runs = 0
         # Its runs since a variable that it reads was first changed.
         self.doubtful_runs = 0
@@ -85,7 +87,7 @@ class State:
         """The record of a function. Each has a name of its own, so that what is shown of one clears no other."""
         if code not in self._by_code:
             name = f"{name} (function {len(self.functions) + 1})" if name in self.functions else name
-            self._by_code[code] = self.functions[name] = Function(name)
+            self._by_code[code] = self.functions[name] = Function(name, self.reads)
         return self._by_code[code]
 
     def outer(self, label: str, place: Place, is_library: bool) -> Outer:
@@ -153,6 +155,7 @@ class State:
 
     def _check_last(self) -> None:
         for function in self.functions.values():
+            function.as_called.finish()
             if function.latest:
                 function.latest.finish()
         variables = self.variables.values()

@@ -1,8 +1,9 @@
 """Watches the calls and runs of one function, for the rules in `_state`."""
 
+import functools
 import types
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from ._source import inner, name_of
 from ._state import State, for_the_script, note_changed_arrays, try_changes
 from ._trials import Finding, Subject, Witness, refuse_overwritten
 from ._variables import END, Baseline, Outer
+from ._waiting import Seen, in_this_context
 
 # Arguments up to this size are kept, to run a task again.
 _LARGEST_WITNESS = 64 << 20
@@ -157,23 +159,32 @@ class Watcher:
                 if reads and (outer := state.outer(label, place, _is_librarys(place))) not in read:
                     self._uncalled.setdefault(method.__code__, []).append(outer)
 
-    def run(self, *args: Any) -> Any:
+    def for_later(self) -> Callable[..., Any]:
+        """At a call of a pure kernel: what runs that call's tasks."""
+        if not _process.ON_NODE:
+            return self.run
+        at_call = self._function.as_called.note(self._subject.read)
+        return in_this_context(functools.partial(self.run, at_call=at_call))
+
+    def run(self, *args: Any, at_call: Sequence[Seen] = ()) -> Any:
         """Runs one of this node's tasks."""
         subject = self._subject
         if not (subject.outers or subject.caches or subject.identities):
             return subject.body(*args)
         try:
             if not self._pure:
-                return self._run(args)
+                return self._run(args, at_call)
             with self._state.gate.enter():
-                return self._run(args)
+                return self._run(args, at_call)
         except Finding as finding:
             self._state.refuse(finding)
 
-    def _run(self, args: tuple[Any, ...]) -> Any:
+    def _run(self, args: tuple[Any, ...], at_call: Sequence[Seen]) -> Any:
         function = self._function
         run, function.runs = function.runs, function.runs + 1
         due, changed = self.native.before(run)
+        if at_call:
+            function.as_called.check(at_call, due)
         for slot in changed:
             self._changed_meanwhile(self._outers[slot])
         versions = [(frozen, frozen.versions()) for frozen in self._frozen]
@@ -187,9 +198,11 @@ class Watcher:
         returned = self._run_traced(args, run) if self._uncalled or self._caches else self._subject.body(*args)
         for frozen, count in versions:
             frozen.note_since(count)
-        if due:
-            for slot in Watch.after(due):
-                self._changed_by_a_task(self._outers[slot])
+        changed = Watch.after(due) if due else []
+        if at_call:
+            function.as_called.check(at_call, due)
+        for slot in changed:
+            self._changed_by_a_task(self._outers[slot])
         if self._caches and not self._pure:
             self._look_at_caches(run)
         return returned

@@ -379,33 +379,3 @@ def test_a_line_that_a_killed_node_left_unfinished_is_shown_once_and_whole(scene
     words = [COMMAND, "run", "--nodes", "2", "--out", "out", program(built, DIES_IN_A_LINE)]
     assert subprocess.check_output(words, text=True) == "solving... done\nno newline"
     assert json.loads(Path("out/report.json").read_text())["recoveries"] == 1
-
-
-COUNTS_IN_A_GLOBAL = r"""
-static int calls;
-
-static int count_call(const ll_view *views, size_t count, const void *arg) {
-    calls++;
-    return 0;
-}
-
-static int report(const ll_view *views, size_t count, const void *arg) {
-    *(int *)views[0].data = calls > 0;
-    return 0;
-}
-
-int main(void) {
-    ll_flow *flow = ll_open();
-    ll_tile a = ll_declare(flow, "a", 4, 0, NULL, NULL, 0), b = ll_declare(flow, "b", 4, 1, NULL, NULL, 0);
-    ll_task(flow, "count", count_call, &(ll_access){a, LL_UPDATE}, 1, NULL, 0);
-    ll_task(flow, "report", report, &(ll_access){b, LL_UPDATE}, 1, NULL, 0);
-    ll_export(flow, b, "b.bin", 0);
-    return ll_close(flow);
-}
-"""
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node can see another's global variables")
-def test_known_issue_a_global_that_one_c_kernel_leaves_for_another(scene, built):
-    words = [COMMAND, "run", "--nodes", "2", "--out", "out", program(built, COUNTS_IN_A_GLOBAL)]
-    assert subprocess.run(words).returncode == 1 or Path("out/b.bin").read_bytes() == (1).to_bytes(4, "little")

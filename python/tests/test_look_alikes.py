@@ -170,12 +170,6 @@ def test_each_of_those_may_have_work_space(scene, body, way):
     assert scene.run(*way.split(), with_soils(scene, "i", body))["y"].tolist() == [25 + 25 * n for n in range(6)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a container's first compiled objects are watched")
-def test_known_issue_a_late_compiled_object_in_a_list_is_not_compared(scene):
-    script = with_soils(scene, "np.random.rand() * (i == 29)", "h += soils[i].rate")
-    assert "`soils.k`" in scene.fail("--nodes", 2, script)
-
-
 @both_ways
 def test_it_may_fill_a_table_when_that_is_first_needed(scene, way):
     before = """

@@ -141,21 +141,6 @@ def test_a_cached_draw_is_refused_before_a_save_can_hide_it(scene, draw):
     assert "what `draw` has remembered" in scene.fail("--nodes", 2, program(scene, before, block))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no task is left to try again")
-@pytest.mark.parametrize(
-    ("draw", "value"),
-    [
-        ("np.frombuffer(open('/dev/urandom', 'rb').read(4), 'u4')", "draw()"),
-        ("time.time()", "draw() if h[0] == 11 else 1"),
-        ("0", "os.getpid()"),
-    ],
-)
-def test_known_issue_a_value_that_differs_and_that_only_saved_tasks_used(stopped, draw, value):
-    before = f"@functools.cache\ndef draw(): return {draw}" + kernel(f"h += {value}")
-    stopped.begin(before, "for _ in range(13):\n    step.map(y)\nflow.read(y)")
-    assert subprocess.run([COMMAND, "run", "--nodes", "2", "--out", "out", stopped.script]).returncode
-
-
 @layouts
 @pytest.mark.parametrize("cache", ["cache", "lru_cache"])
 @pytest.mark.parametrize("value", ["n", "np.full(1, n)"])

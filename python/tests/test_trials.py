@@ -96,8 +96,13 @@ RIGHT = {
         EACH_DAY.format("rain.sizes['t']"),
     ),
     "a file that is loaded when first read": (
-        "import xarray\nforcing = xarray.open_dataset('rain.nc')",
+        "import xarray\nforcing = xarray.open_dataset('rain.nc', engine='scipy')",
         "h += forcing.rain.values[t]",
+        EACH_DAY.format("forcing.sizes['t']"),
+    ),
+    "a NetCDF-4 file": (
+        "import xarray\nforcing = xarray.open_dataset('rain4.nc')",
+        "h += forcing.rain[t].values",
         EACH_DAY.format("forcing.sizes['t']"),
     ),
     "a store that is loaded when first read": (
@@ -142,6 +147,7 @@ def test_a_correct_script_completes(scene, case, way):
     if "forcing" in before:
         forcing = xarray.Dataset({"rain": ("t", np.ones(30))})
         forcing.to_netcdf("rain.nc", engine="scipy")
+        forcing.to_netcdf("rain4.nc", engine="netcdf4")
         forcing.to_zarr("rain.zarr", consolidated=False)
     assert (scene.run(*way.split(), program(scene, before + kernel(body), block))["y"] == 30).all()
 

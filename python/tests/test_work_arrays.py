@@ -157,14 +157,3 @@ def test_a_factorization_is_compared(scene, made, seed):
         assert "`solve" in scene.fail("--nodes", 2, script)
     else:
         assert scene.run("--nodes", 2, script)["y"] == pytest.approx(1 / np.random.default_rng(1).random())
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("Python can't see what a handle points to")
-def test_known_issue_data_that_differs_behind_a_c_librarys_handle(scene):
-    before = "import ctypes\nlibc = ctypes.CDLL(None)\nlibc.strdup.restype = ctypes.c_void_p\n"
-    before += "handle = libc.strdup(b'%d' % os.getpid())" + kernel("h += libc.atoi(ctypes.c_void_p(handle))")
-    assert "`handle`" in scene.fail("--nodes", 2, program(scene, before, "step.map(y)"))

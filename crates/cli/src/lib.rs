@@ -15,6 +15,7 @@ mod imports;
 mod job;
 mod kept;
 mod move_node;
+mod nested;
 pub mod options;
 mod plan;
 mod program;
@@ -85,7 +86,11 @@ fn parse(arguments: Vec<OsString>) -> Command {
 
 /// Runs the command that `arguments` give, the program's name first, and returns its exit code.
 pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
-    let result = match parse(Vec::from_iter(arguments)) {
+    let command = parse(Vec::from_iter(arguments));
+    if !matches!(command, Command::Program(_) | Command::CopySaves) {
+        nested::forget_the_outer_run();
+    }
+    let result = match command {
         Command::Run(args) => run::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Status(args) => status::run(args),

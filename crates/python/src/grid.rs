@@ -207,7 +207,7 @@ impl Grid {
         operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(this))?;
         let mut blocks = only.map_or(0..this.tiles.len(), |block| block.index..block.index + 1);
         kernel.pass_call(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
-        let call = Arc::new(kernel.call(operands));
+        let call = Arc::new(kernel.call(operands)?);
         this.walker.patiently(py, |flow| {
             call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow, only));
             this.halos_are_old.fetch_or(!reads, Ordering::Relaxed);

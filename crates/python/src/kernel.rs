@@ -27,6 +27,7 @@ pub struct Kernel {
     fingerprint: u64,
     /// Each parameter's name, and its mode if it is a tile.
     parameters: Vec<(String, Option<Mode>)>,
+    /// A pure Python kernel's function is called at each call, and returns the function that its tasks run.
     body: Body,
     pub code: Foreign,
     /// Turns keywords and defaults into positional arguments.
@@ -66,8 +67,8 @@ impl Kernel {
         self.pass_call(py, &operands, 1)?;
         let fingerprint = describe(&operands, 0, self.fingerprint, &mut accesses);
         let kernel = || {
-            let call = self.call(operands);
-            raw::Kernel::new(self.name, move |views| call.run(0, None, views))
+            let call = self.call(operands).map_err(|error| error.to_string());
+            raw::Kernel::new(self.name, move |views| call.as_ref()?.run(0, None, views))
         };
         walker.add_one(py, |flow| {
             flow.call_foreign(self.code, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel))
@@ -81,7 +82,7 @@ impl Kernel {
         self.parse(args, keywords, 0, true, &mut operands)?;
         let (walker, count) = (self.walker(&operands, None)?.clone(), self.count(&operands, None)?);
         self.pass_call(py, &operands, count)?;
-        let call = Arc::new(self.call(operands));
+        let call = Arc::new(self.call(operands)?);
         let add = |flow: &mut Flow, at| self.add(flow, &call, at);
         for first in (0..count).step_by(TASKS_BETWEEN_SIGNALS) {
             let mut tasks = first..count.min(first + TASKS_BETWEEN_SIGNALS);
@@ -174,8 +175,12 @@ impl Kernel {
         })
     }
 
-    pub fn call(&self, operands: Operands) -> Call {
-        Call { body: self.body.clone(), operands }
+    pub fn call(&self, operands: Operands) -> PyResult<Call> {
+        let body = match &self.body {
+            Body::Python(prepare) if self.code.pure => Body::Python(Arc::new(Python::attach(|py| prepare.call0(py))?)),
+            body => body.clone(),
+        };
+        Ok(Call { body, operands })
     }
 
     #[inline]

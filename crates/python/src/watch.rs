@@ -125,6 +125,16 @@ impl Slot {
         Ok(self.last.load(Relaxed) != self.appearance(py)?.0)
     }
 
+    /// What the last look saw.
+    fn at_last_look(&self) -> u64 {
+        self.last.load(Relaxed)
+    }
+
+    /// What a look would see now, and whether it would find the value large.
+    fn survey(&self, py: Python) -> PyResult<(u64, bool)> {
+        self.appearance(py).map(|(digest, cost)| (digest, cost >= AT_A_TASK))
+    }
+
     /// Whether it is too large to look at around every task.
     fn is_large(&self) -> bool {
         self.cost.load(Relaxed) >= AT_A_TASK

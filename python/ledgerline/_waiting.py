@@ -1,0 +1,91 @@
+"""Has a pure task, which runs later and on another thread, see what it would have seen at its call."""
+
+import contextvars
+from collections.abc import Callable, Container, Iterable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from ._names import assigned_in
+from ._native import Slot
+from ._reads import Reads
+from ._trials import Finding
+from ._variables import Outer, Variable
+
+
+def in_this_context(function: Callable[..., Any]) -> Callable[..., Any]:
+    """The function, under this thread's present context variables and NumPy error state, on any thread."""
+    context = contextvars.copy_context()
+    errors: dict[str, Any] = {**np.geterr(), "call": np.geterrcall()}
+
+    def with_errors(*args: Any) -> Any:
+        # NumPy 1 keeps its error state outside the context.
+        with np.errstate(**errors):
+            return function(*args)
+
+    return lambda *args: context.copy().run(with_errors, *args)
+
+
+class Seen(NamedTuple):
+    """A variable as it was at a call."""
+
+    outer: Outer
+    value: object
+    digest: int
+
+
+class AsCalled:
+    """Refuses a change by the script to a variable that a waiting task of the pure kernel `name` reads."""
+
+    def __init__(self, name: str, reads: Reads) -> None:
+        self._name, self._reads = name, reads
+        # A large value is digested at its first call only, so it must stay the same until the flow ends.
+        self._large: dict[Variable, Seen] = {}
+        self._filled_by_tasks: set[Variable] = set()
+
+    def note(self, outers: Iterable[Outer]) -> list[Seen]:
+        """At a call."""
+        return [self._see(outer) for outer in outers]
+
+    def _see(self, outer: Outer) -> Seen:
+        value = outer.slot.value()
+        if (seen := self._large.get(outer.variable)) and seen.value is value:
+            return seen._replace(outer=outer)
+        digest, is_large = outer.slot.survey()
+        seen = Seen(outer, value, digest)
+        if is_large:
+            self._large[outer.variable] = seen
+        return seen
+
+    def check(self, at_call: Iterable[Seen], just_looked_at: Container[Slot]) -> None:
+        """Before and after a task of that call."""
+        for seen in at_call:
+            slot = seen.outer.slot
+            if slot in just_looked_at:
+                self._compare(seen, slot.at_last_look())
+            elif slot.value() is not seen.value:
+                self._compare(seen, slot.survey()[0])
+
+    def finish(self) -> None:
+        """At the end of the flow."""
+        for seen in self._large.values():
+            if seen.outer.slot.value() is seen.value:
+                self._compare(seen, seen.outer.slot.survey()[0])
+
+    def _compare(self, seen: Seen, digest: int) -> None:
+        if digest != seen.digest and not self._is_by_tasks(seen):
+            raise Finding(
+                f"{seen.outer.variable.shown} changed after a call of {self._name}, which reads it. That kernel is "
+                "pure, so its tasks run later and would see the new value. Pass the value as an argument, or leave "
+                "out `pure=True`"
+            )
+
+    def _is_by_tasks(self, seen: Seen) -> bool:
+        """Whether it is a cache or the like. Tasks overlap with the script, so only their code can tell."""
+        outer = seen.outer
+        if outer.slot.value() is not seen.value:
+            is_assigned = any(outer.place.name in assigned_in(code) for code in list(self._reads.task_code))
+            return is_assigned or outer.place.is_cached_property()
+        if outer.variable not in self._filled_by_tasks and not self._reads.may_fill(outer):
+            self._filled_by_tasks.add(outer.variable)
+        return outer.variable in self._filled_by_tasks

@@ -1,0 +1,86 @@
+"""A pure kernel's tasks run after their call. They see what they would have seen at it, or the run fails."""
+
+from pathlib import Path
+
+import pytest
+from test_program_order import STATE, both_ways, program
+
+# `hold` keeps the next kernel's tasks waiting until the script lets them go.
+HOLD = """
+import threading
+go = threading.Event()
+
+@ll.kernel(pure=True)
+def hold(h: ll.Update):
+    go.wait(100)
+"""
+NODES = "--nodes", 3, "--workers", 2
+
+
+def pure(body):
+    return f"\n@ll.kernel(pure=True)\ndef step(h: ll.Update):\n    {body}\n"
+
+
+CHANGES = {
+    **{name: STATE[name] for name in ("global", "module", "class", "dict with a file", "array", "method")},
+    **{name: STATE[name] for name in ("name in text", "environment")},
+    "large array": ("rates = np.zeros(1 << 20)", "rates[77] = t", "rates[77]"),
+    "new large array": ("", "rates = np.full(1 << 20, t)", "rates[77]"),
+    "object": ("clock = types.SimpleNamespace()", "clock.dt = t", "clock.dt"),
+    "through a function": ("def tick(t):\n    global dt\n    dt = t", "tick(t)", "dt"),
+    "function": ("", "rate = [np.floor, np.sqrt, lambda it: it][t]", "rate(2.5)"),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("calls", ["step.map(y)", "if t == 1: step(y[4])"], ids=["each round", "once"])
+def test_a_change_to_what_a_waiting_task_reads_fails_the_run(scene, change, calls):
+    setup, store, load = CHANGES[change]
+    Path("settings.py").write_text("dt = -1")
+    block = f"hold.map(y)\nfor t in range(3):\n    {store}\n    {calls}\ngo.set()"
+    error = scene.fail(*NODES, program(scene, HOLD + setup + pure(f"h += {load}"), block))
+    assert "changed after a call of step, which reads it" in error
+
+
+@both_ways
+@pytest.mark.parametrize("change", ["global", "array", "object"])
+def test_a_change_after_the_tasks_have_ended_is_fine(scene, change, way):
+    setup, store, load = CHANGES[change]
+    block = f"for t in range(4):\n    {store}\n    step.map(y)\n    flow.read(y)"
+    assert (scene.run(*way.split(), program(scene, setup + pure(f"h += {load}"), block))["y"] == 6).all()
+
+
+@pytest.mark.parametrize(
+    ("setup", "body", "meanwhile"),
+    [
+        ("dt = 2.0", "h += dt", "dt = 1.0 + t / t"),
+        ("known = {}", "h += known.setdefault(h[0], 2)", "pass"),
+        ("table = None", "global table; table = table or [2]; h += table[0]", "pass"),
+        ("rates = np.full(1 << 20, 2.0)", "h += rates[77]", "rates.sum()"),
+    ],
+    ids=["an equal value", "a cache", "a table made at first use", "a large array that is only read"],
+)
+def test_what_changes_no_result_is_fine(scene, setup, body, meanwhile):
+    block = f"hold.map(y)\nfor t in range(1, 4):\n    step.map(y)\n    {meanwhile}\ngo.set()"
+    assert (scene.run(*NODES, program(scene, HOLD + setup + pure(body), block))["y"] == 6).all()
+
+
+@both_ways
+def test_a_task_has_the_error_state_and_the_context_of_its_call(scene, way):
+    before = """
+        @ll.kernel(pure=True)
+        def invert(h: ll.Update):
+            try:
+                h += 1 / np.zeros(1) > 0
+            except FloatingPointError:
+                h += 10 * decimal.getcontext().prec
+    """
+    block = """
+        np.seterr(all="ignore")
+        invert.map(y)
+        with np.errstate(divide="raise"), decimal.localcontext(prec=5):
+            invert.map(y)
+            invert(y[0])
+        invert.map(y)
+    """
+    assert scene.run(*way.split(), program(scene, before, block))["y"].tolist() == [102] + [52] * 5
