@@ -26,6 +26,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [variables-that-differ](variables-that-differ.md) | catching a Python kernel that reads something that differs between nodes |
 | [early-exports](early-exports.md) | results that leave a run while it goes on, and stay out of its saves |
 | [lost-early-exports](lost-early-exports.md) | where their copies go, and computing a lost one again |
+| [pure-kernels-and-their-variables](pure-kernels-and-their-variables.md) | holding a task that runs later to what its call saw |
 
 ## Saves and recovery
 
@@ -389,3 +390,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A continued flood took a record that had stopped as dry weather](bug-continued-run-took-a-stale-record-as-dry.md)
 - [A raster's feet or scale were dropped if only its metadata had them](bug-raster-labels-in-metadata.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)
+- [The judge's test met half a save](bug-the-judges-test-met-half-a-save.md)
