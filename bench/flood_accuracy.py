@@ -129,6 +129,7 @@ def main() -> int:
         for line, holds in pool.map(row, storms):
             print(line, flush=True)
             all_hold &= holds
+    print("\nThe new build is within the limits." if all_hold else "\nThe new build is PAST A LIMIT.")
     return int(not all_hold)
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times floods on this machine with two builds in turn, from the command to verified maps, with no option set.
 
-`taskset` chooses the cores. All runs of one build must give the same maps.
+`taskset` chooses the cores. All runs of one build must give the same maps. It needs numpy and rasterio.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 from statistics import median
 
+import flood_sites
 import floods
 from flood_tables import check_volume
 from harness import figure, header, row, spread
@@ -26,23 +27,25 @@ def measure(command: Path, scenario: Path, out: Path) -> tuple[float, float, tup
     for words in ["run", "--out"], ["verify"]:
         subprocess.run([command.resolve(), *words, out, "flood", scenario], check=True, capture_output=True)
     wall, after = time.monotonic() - began, os.times()
-    check_volume(out)
+    for volume in out.rglob("volume.json"):
+        check_volume(volume.parent)
     processor = after.children_user + after.children_system - before.children_user - before.children_system
-    return wall, processor, tuple(digest(path) for path in sorted(out.glob("*.tif")))
+    return wall, processor, tuple(digest(path) for path in sorted(out.rglob("*.tif")))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path)
     parser.add_argument("new", type=Path)
-    parser.add_argument("floods", nargs="+", help=f"scenario files, or any of {', '.join(floods.FLOODS)}")
+    writers = dict.fromkeys(floods.FLOODS, floods.write) | dict.fromkeys(flood_sites.SITES, flood_sites.write)
+    parser.add_argument("floods", nargs="+", help=f"scenario files, or any of {', '.join(writers)}")
     parser.add_argument("--seed", type=int, default=5)
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
     header("Seconds of `run` and `verify`", "flood", "old", "new", "times as fast", "old, processor", "new, processor")
     with tempfile.TemporaryDirectory() as folder:
         for name in args.floods:
-            scenario = floods.write(name, args.seed, Path(folder)) if name in floods.FLOODS else Path(name)
+            scenario = writers[name](name, args.seed, Path(folder)) if name in writers else Path(name)
             turns = [
                 [measure(command, scenario, Path(folder) / "out") for command in (args.old, args.new)]
                 for _ in range(args.repeats)

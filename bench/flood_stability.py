@@ -2,9 +2,12 @@
 """Prints how fast the flood scheme's worst Fourier mode grows on a uniform flow, in percent a step.
 
 The step is that of crates/flood/README.md, made linear about a depth H and a velocity (U, V). Lengths are in cells,
-times in steps and depths in H, so U and V are Courant numbers. Run it with no arguments. It needs numpy.
+times in steps and depths in H, so U and V are Courant numbers. It fails if a mode grows in the solver's own step.
+With `--others` it also shows the steps that were rejected. It needs numpy.
 """
 
+import argparse
+import sys
 from collections.abc import Callable
 from itertools import product
 
@@ -56,17 +59,23 @@ def growth(froude: float, degrees: float, stopping: float, courant: float, ahead
     return 100 * (float(np.abs(np.linalg.eigvals(np.stack(rows, 1))).max()) - 1)
 
 
-def main() -> None:
+def main() -> int:
     """Prints a table of the worst of all flows, without friction and with it."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--others", action="store_true")
     smooth = list(product(FROUDES, DEGREES, [np.inf]))
     rough = list(product([froude for froude in FROUDES if froude <= ROLL_WAVES], DEGREES, STOPPING_CELLS))
     print("| ahead | signal | Courant number | no friction | friction |\n| --- | --- | --- | --- | --- |")
-    steps = [(0, plain_signal), (0.5, plain_signal), (0.25, signal), (0.5, signal), (1, signal)]
-    for (ahead, limit), courant in product(steps, [0.5, 0.9, 1]):
+    own, others = (0.5, signal), [(0, plain_signal), (0.5, plain_signal), (0.25, signal), (1, signal)]
+    is_stable = True
+    for (ahead, limit), courant in product([own, *others * parser.parse_args().others], [0.5, 0.9, 1]):
         worst = [max((growth(*flow, courant, ahead, limit), flow) for flow in flows) for flows in (smooth, rough)]
         cells = [f"{percent:.3f}% at {flow}" if percent > 1e-5 else "none" for percent, flow in worst]
         print(f"| {ahead} | {limit.__name__} | {courant} | {' | '.join(cells)} |")
+        is_stable &= (ahead, limit) != own or cells == ["none", "none"]
+    print("\nNo mode grows in the solver's step." if is_stable else "\nA MODE GROWS in the solver's step.")
+    return int(not is_stable)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())
