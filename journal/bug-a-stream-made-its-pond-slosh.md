@@ -77,7 +77,10 @@ Merewether's and Malpasset's errors at the marks are the same to three figures, 
 
 Eleven of the 300 showers are still 2 to 4% off. I drew seven of them. One is the tip of a front of runoff, a few steps long. One is a ripple of 2% from faces that wait, in 1.8 mm of rain.
 Five are the crests of waves in a pond, which short steps show too, with nearly the same height and phase. Those waves start when a front arrives or two ponds join, and most die away, but slowly,
-since the equations have only Manning's friction. I have not shown that none of them feeds itself. The basic step is of first order in time: with no waiting at all, one such tip was 2.8% high
+since the equations have only Manning's friction. To see whether any feeds itself, I let 40 mm/h fall for 1.5 to 6 hours on 48 more catchments, with free edges, and measured how far
+their sections wobbled in the last tenth of that. The two worst of 0.5.0 fell from 31% and 15% of the flow to 0.6% and 0.4%. One is 2.9% in both builds, and I did not find why. The rest are within 1.1%.
+
+The basic step is of first order in time: with no waiting at all, one such tip was 2.8% high
 and not 3.1%. The manual states this error.
 
 **The tests** are `ponds` in crates/flood/tests/solver. They hold a pond's discharge to the rain that falls above it.
