@@ -286,13 +286,13 @@ impl Agent {
     }
 
     async fn lead_when_elected(&self, group: &Group<Registry>) -> io::Result<std::convert::Infallible> {
-        let (id, mut status) = (machine_id(&self.profile.name), group.status());
+        let mut status = group.status();
         loop {
             let changed = status.wait_for(|status| status.leading || status.stopped.is_some()).await;
             if let Some(why) = changed.map_err(io::Error::other)?.stopped.clone() {
                 return Err(io::Error::other(why));
             }
-            if let Some(leader) = Leader::take_over(group.clone(), id, self.config.policy, self.dialer.clone()).await {
+            if let Some(leader) = Leader::take_over(group.clone(), &self.profile, self.config.policy, self.dialer.clone()).await {
                 self.leader.send_replace(Some(leader.clone()));
                 let led = tokio::select! {
                     led = leader.lead() => led,

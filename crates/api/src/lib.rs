@@ -1,5 +1,6 @@
 //! What a client asks the registry's leader, and what it answers. Every request is safe to repeat.
 
+mod cgroup;
 pub mod client;
 pub mod options;
 pub mod package;

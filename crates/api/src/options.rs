@@ -82,7 +82,7 @@ impl Size {
     pub fn of_this_machine() -> Self {
         let mut system = System::new();
         system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
-        let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+        let limit = crate::cgroup::memory_limit().unwrap_or(u64::MAX);
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self { cores: cores as u32, memory: Self::for_tiles(system.total_memory().min(limit)) }
     }

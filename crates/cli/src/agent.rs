@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures_util::future::OptionFuture;
 use ledgerline_agent::Config;
 use ledgerline_api::client::resolve;
 use ledgerline_api::options::Size;
@@ -40,9 +41,9 @@ pub struct Args {
     /// This machine's name in the cluster [default: its host name]
     #[arg(long, value_parser = name)]
     name: Option<String>,
-    /// Where to listen. Nodes listen on the same interface
-    #[arg(long, value_name = "HOST[:PORT]", default_value = "0.0.0.0", value_parser = connect::address)]
-    listen: String,
+    /// Where to listen. Nodes listen on the same interface [default: 0.0.0.0, or [::] if it is reached by IPv6]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = connect::address)]
+    listen: Option<String>,
     /// Where other machines reach this one [default: --listen, or this machine's address on the way to --join]
     #[arg(long, value_name = "HOST[:PORT]")]
     advertise: Option<String>,
@@ -52,7 +53,7 @@ pub struct Args {
     /// The cores to offer to runs [default: all]
     #[arg(long, value_name = "N")]
     cores: Option<u32>,
-    /// The memory to offer to runs' tiles [default: 3/4 of the machine's]
+    /// The memory to offer to runs' tiles [default: 3/4 of the machine's, or of its cgroup's limit]
     #[arg(long, value_name = "BYTES", value_parser = positive_bytes)]
     memory: Option<u64>,
     #[command(flatten)]
@@ -119,17 +120,7 @@ async fn configure(args: Args) -> Result<Config> {
         return Err(bad_input("give --join with some of the cluster's agents, or --found to make a new cluster"));
     }
     let host = gethostname::gethostname().to_string_lossy().into_owned();
-    let listen = one_address(&args.listen).await?;
-    let advertise = match &args.advertise {
-        Some(text) => one_address(&connect::with_port(text, listen.port()).map_err(bad_input)?).await?,
-        None if listen.ip().is_unspecified() => {
-            SocketAddr::new(own_ip(listen, &args.join, &host).await?, listen.port())
-        }
-        None => listen,
-    };
-    if advertise.ip().is_unspecified() || advertise.port() == 0 || listen.port() == 0 {
-        return Err(bad_input(format!("nobody could reach an agent at {advertise}: give a fixed address and port")));
-    }
+    let (listen, advertise) = addresses(&args, &host).await?;
     let machine = Size::of_this_machine();
     let Policy { voters, silence, replace_voter, keep_files } = args.policy;
     let (silence, least_silence) = (silence.unwrap_or(SILENCE), silence.unwrap_or(LEAST_SILENCE));
@@ -153,24 +144,49 @@ async fn configure(args: Args) -> Result<Config> {
     })
 }
 
-/// The address of a `host:port`, IPv4 if it has one.
+/// Where the agent listens, and where it is reached.
+async fn addresses(args: &Args, host: &str) -> Result<(SocketAddr, SocketAddr)> {
+    let listen = OptionFuture::from(args.listen.as_deref().map(one_address)).await.transpose()?;
+    let port = listen.map_or(PORT, |listen| listen.port());
+    let advertise = match (&args.advertise, listen) {
+        (Some(text), _) => one_address(&connect::with_port(text, port).map_err(bad_input)?).await?,
+        (None, Some(listen)) if !listen.ip().is_unspecified() => listen,
+        (None, _) => SocketAddr::new(own_ip(&args.join, host).await?, port),
+    };
+    let listen = listen.unwrap_or(SocketAddr::new(any_address_like(advertise), port));
+    if advertise.ip().is_unspecified() || advertise.port() == 0 || listen.port() == 0 {
+        return Err(bad_input(format!("nobody could reach an agent at {advertise}: give a fixed address and port")));
+    } else if listen.is_ipv4() && advertise.is_ipv6() {
+        let fix = format!("give --listen [::]:{port}, or --advertise with an IPv4 address");
+        return Err(bad_input(format!("the agent would listen on IPv4 alone, and be reached at {advertise}: {fix}")));
+    }
+    Ok((listen, advertise))
+}
+
+fn any_address_like(other: SocketAddr) -> IpAddr {
+    if other.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+/// The address from which this machine would reach `target`, if it has a route there.
+fn source_towards(target: SocketAddr) -> Option<IpAddr> {
+    // Connecting a datagram socket only looks up the route: nothing is sent.
+    let socket = UdpSocket::bind((any_address_like(target), 0)).ok()?;
+    socket.connect(target).ok()?;
+    Some(socket.local_addr().ok()?.ip().to_canonical())
+}
+
+/// The address of a `host:port`. Of several, it takes one to which this machine has a route, and IPv4 before IPv6.
 pub async fn one_address(name: &str) -> Result<SocketAddr> {
-    let found = resolve(name).await.map_err(bad_input)?.into_iter().min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| bad_input(format!("{name} has no address")))
+    let found = resolve(name).await.map_err(bad_input)?.into_iter();
+    let best = found.min_by_key(|&address| (source_towards(address).is_none(), address.is_ipv6()));
+    best.ok_or_else(|| bad_input(format!("{name} has no address")))
 }
 
 /// The address from which this machine would reach another agent, or else the one that its host name has.
-pub async fn own_ip(listen: SocketAddr, join: &[String], host: &str) -> Result<IpAddr> {
-    let any: IpAddr = if listen.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    // Connecting a datagram socket only looks up the route: nothing is sent.
-    let source = |target| {
-        let socket = UdpSocket::bind((any, 0)).ok()?;
-        socket.connect(target).ok()?;
-        Some(socket.local_addr().ok()?.ip().to_canonical())
-    };
+pub async fn own_ip(join: &[String], host: &str) -> Result<IpAddr> {
     for name in join.iter().cloned().chain([format!("{host}:{PORT}")]) {
-        let targets = resolve(&name).await.unwrap_or_default();
-        if let Some(ip) = targets.into_iter().filter_map(source).find(|ip| !ip.is_loopback()) {
+        let sources = resolve(&name).await.unwrap_or_default().into_iter().filter_map(source_towards);
+        if let Some(ip) = sources.filter(|ip| !ip.is_loopback()).min_by_key(IpAddr::is_ipv6) {
             return Ok(ip);
         }
     }

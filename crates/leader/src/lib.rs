@@ -30,6 +30,7 @@ mod voters;
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ use ledgerline_api::{Load, RunId};
 use ledgerline_coordinator::MachineId;
 use ledgerline_queue::{Queue, Room};
 use ledgerline_raft::Group;
-use ledgerline_registry::{Change, Edit, Registry};
+use ledgerline_registry::{Change, Edit, Profile, Registry, machine_id};
 use ledgerline_wire::link::Dialer;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -86,6 +87,7 @@ pub fn log(line: impl std::fmt::Display) {
 pub struct Leader {
     group: Group<Registry>,
     id: MachineId,
+    address: SocketAddr,
     fencing_token: u64,
     policy: Policy,
     dialer: Dialer,
@@ -119,12 +121,13 @@ struct Live {
 
 impl Leader {
     /// Takes a fencing token, which shuts out the changes of all earlier leaders, and takes over the runs under way.
-    pub async fn take_over(group: Group<Registry>, id: MachineId, policy: Policy, dialer: Dialer) -> Option<Arc<Self>> {
+    pub async fn take_over(group: Group<Registry>, own: &Profile, policy: Policy, dialer: Dialer) -> Option<Arc<Self>> {
         let fencing_token = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
         let members = group.peek(|registry| registry.members().map(|(id, _)| (id, Member::default())).collect());
         let leader = Arc::new(Self {
             group,
-            id,
+            id: machine_id(&own.name),
+            address: own.address,
             fencing_token,
             policy,
             dialer,

@@ -93,9 +93,16 @@ impl Leader {
         if enrolled.as_ref().is_some_and(|it| it.standing == Standing::Left && it.profile.boot == *boot) {
             return Ok(Verdict::Dismissed);
         }
-        let twin = self.live.lock().session(id).map(|session| session.profile.address).filter(|twin| twin != address);
-        if let Some(twin) = twin {
+        // The leader's own name is taken even before its agent has dialled it.
+        let in_session = self.live.lock().session(id).map(|session| session.profile.address);
+        if let Some(twin) = (id == self.id).then_some(self.address).or(in_session).filter(|twin| twin != address) {
             return Ok(Verdict::Refused(format!("the machine at {twin} is called {name} too: choose another --name")));
+        }
+        // A newcomer gets the name of a member at another address only once that is lost. It may just be dialling again.
+        let is_namesake = hello.cluster.is_none() && enrolled.as_ref().is_some_and(|it| it.profile.address != *address);
+        if is_namesake && id != self.id && self.live.lock().members.get(&id).is_some_and(|it| !it.is_lost()) {
+            tokio::time::sleep(super::TICK).await;
+            return Err(io::ErrorKind::ResourceBusy.into());
         }
         self.check_reach(id, &hello.profile).await?;
         if enrolled.is_none_or(|it| it.profile != hello.profile) {

@@ -220,7 +220,7 @@ async fn allocation() -> Result<BTreeMap<String, IpAddr>> {
         hosts.values().find(|ip| !ip.is_loopback()).map(|&ip| SocketAddr::new(ip, crate::connect::PORT))
     {
         for (name, ip) in hosts.iter_mut().filter(|(_, ip)| ip.is_loopback()) {
-            *ip = agent::own_ip(other, &[other.to_string()], name).await?;
+            *ip = agent::own_ip(&[other.to_string()], name).await?;
         }
     }
     Ok(hosts)

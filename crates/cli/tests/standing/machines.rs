@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::process::Command;
 
 use serde_json::Value;
 
 use crate::faults::Held;
+use crate::network::Network;
 use crate::stand_in::StandIn;
-use crate::support::{List, Run, Scene, is_alive, signal, wait_for};
+use crate::support::{COMMAND, List, Run, Scene, is_alive, signal, wait_for};
 
 #[test]
 fn a_node_is_moved_and_the_leader_drains_and_leaves() {
@@ -127,6 +129,46 @@ fn an_agent_that_is_set_up_wrongly_says_so() {
     agent(&format!("--dir new {join} --node-ports 9-1")).says(2, &["give a range"]);
     agent(&format!("--dir cluster/m1 {join}")).says(1, &["another agent is using"]);
     agent(&format!("--dir new {join} --name m1")).says(1, &["is called m1 too"]);
+}
+
+#[test]
+fn of_agents_with_one_name_the_founder_stays() {
+    for _ in 0..5 {
+        let scene = Scene::new();
+        let mut cluster = StandIn::founding(&scene, 4, "");
+        for machine in (0..4).rev() {
+            let words = &mut cluster.machines[machine].command;
+            let name = words.iter().position(|word| word == "--name").unwrap();
+            words[name + 1] = "clone".into();
+            cluster.restart(machine);
+        }
+        let alive = || Vec::from_iter((0..4).filter(|&it| is_alive(cluster.machines[it].pid)));
+        assert_eq!(wait_for("three refusals", || Some(alive()).filter(|alive| alive.len() == 1)), [0]);
+    }
+}
+
+#[test]
+#[ignore = "needs network namespaces"]
+fn machines_with_only_ipv6_addresses_need_no_option_for_that() {
+    let scene = Scene::new();
+    let network = Network::new(&scene, 2);
+    network.use_only_ipv6();
+    scene.ledgerline("credentials init keys").says(0, &[]);
+    let on = |machine, line: &str| {
+        let [enter, namespace] = network.enter(machine);
+        let mut command = Command::new(enter);
+        command.args([&namespace, COMMAND]).args(line.split(' ')).current_dir(scene.path(""));
+        Run::start(&scene, command)
+    };
+    let agent = |number, options| {
+        let common = "--credentials keys/machine.pem --join fd00::1 --cores 1";
+        on(Some(number), &format!("agent --name m{number} --dir m{number} {common}{options}"))
+    };
+    agent(0, " --listen 0.0.0.0").wait().says(2, &["IPv4 alone", "--listen [::]"]);
+    let _agents = [agent(0, " --found"), agent(1, "")];
+    let list = List::ring(2, 64, 5);
+    let reach = "--cluster fd00::2 --credentials keys/admin.pem --patience 300";
+    on(None, &format!("submit {reach} --nodes 2 --out out {}", scene.tasks(&list))).wait().exact(&list);
 }
 
 #[test]

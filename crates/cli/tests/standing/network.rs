@@ -32,6 +32,15 @@ impl<'a> Network<'a> {
         network
     }
 
+    /// Takes the IPv4 addresses away, and gives the machines `fd00::1` and so on.
+    pub fn use_only_ipv6(&self) {
+        let machines = self.machines.iter().zip(1..).map(|(machine, number)| (machine, "eth", number));
+        for (holder, device, number) in machines.chain([(&self.hub, "hub", 254)]) {
+            ip(holder, &format!("-4 address flush dev {device}"));
+            ip(holder, &format!("address add fd00::{number}/64 dev {device} nodad"));
+        }
+    }
+
     pub fn address(machine: usize) -> SocketAddr {
         ([10, 0, 0, 1 + machine as u8], 7411).into()
     }
