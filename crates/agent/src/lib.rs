@@ -292,7 +292,9 @@ impl Agent {
             if let Some(why) = changed.map_err(io::Error::other)?.stopped.clone() {
                 return Err(io::Error::other(why));
             }
-            if let Some(leader) = Leader::take_over(group.clone(), &self.profile, self.config.policy, self.dialer.clone()).await {
+            if let Some(leader) =
+                Leader::take_over(group.clone(), &self.profile, self.config.policy, self.dialer.clone()).await
+            {
                 self.leader.send_replace(Some(leader.clone()));
                 let led = tokio::select! {
                     led = leader.lead() => led,

@@ -43,6 +43,9 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, format!("{text}\n"))).unwrap();
         }
         let groups = ["0::/job/step", "0::/service", "0::/docker/unseen", "5:cpu:/\n4:memory:/job/step", "4:memory:/"];
-        assert_eq!(groups.map(|it| lowest_limit(root.path(), it)), [Some(5000), Some(3000), Some(9000), Some(2000), None]);
+        assert_eq!(
+            groups.map(|it| lowest_limit(root.path(), it)),
+            [Some(5000), Some(3000), Some(9000), Some(2000), None]
+        );
     }
 }

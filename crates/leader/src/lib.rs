@@ -7,6 +7,7 @@
 mod collection;
 mod copying;
 mod deletion;
+mod drain;
 mod early;
 mod files;
 mod gate;
@@ -108,6 +109,8 @@ pub struct Leader {
 struct Live {
     members: HashMap<MachineId, Member>,
     doubts: HashMap<MachineId, Doubt>,
+    /// The machines whose drains wait for runs, and when each drain was last asked for.
+    drains: HashMap<MachineId, Instant>,
     runs: HashMap<RunId, Active>,
     /// What the runs take of each machine. It is a cache, cleared on every change.
     used: OnceCell<Room>,

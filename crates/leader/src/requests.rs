@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use ledgerline_api::{Location, Reply, Request, RunId, RunView, Standing};
-use ledgerline_coordinator::{MachineId, Outcome, SaveEvery};
+use ledgerline_api::{Location, Reply, Request, RunId, RunView};
+use ledgerline_coordinator::{MachineId, Outcome};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_registry::session::{Answer, Ask, Down};
-use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage, machine_id};
+use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage};
 use ledgerline_wire::credentials::Role;
 
-use super::files::COPIES;
 use super::runner::Input;
 use super::{Leader, Live, deletion};
 
@@ -236,57 +235,6 @@ impl Leader {
         self.commit(Edit::Revoke(name, revoked)).await;
         self.with(|live, registry| live.sessions().for_each(|it| it.send(Down::Revoked(registry.revoked.clone()))));
         Ok(Reply::Done)
-    }
-
-    async fn set_standing(self: &Arc<Self>, role: &Role, name: &str, standing: Standing) -> Verdict {
-        if *role != Role::Admin {
-            return Err(format!("only the admin may drain or remove a machine, and these credentials are for {role}"));
-        }
-        let (id, _alone) = (machine_id(name), self.changing_standing.lock().await);
-        let (now, others) = self.with(|live, registry| {
-            (registry.machines.get(&id).map(|it| it.standing), live.working(registry).filter(|it| it.id != id).count())
-        });
-        // Whether a machine may be forgotten depends on whether it was lost when it was told to leave.
-        let is_undecided =
-            |live: &Live| live.session(id).is_none() && live.members.get(&id).is_some_and(|it| !it.is_lost());
-        if standing == Standing::Leaving && is_undecided(&self.live.lock()) {
-            return Ok(Reply::Later(format!("{name} is not connected, and not yet known to be lost")));
-        }
-        let needed_by = self.with(|live, registry| live.stopped_run_that_keeps(registry, id));
-        if let (Some(run), Standing::Draining | Standing::Leaving) = (needed_by, standing) {
-            return Err(format!(
-                "{name} holds the last copy of saves of run {run}, which can't be moved: resume or rm it"
-            ));
-        }
-        // A machine that is down holds no copy either way. A run's saves are with its processes, which need cores.
-        let wider_run = self.with(|live, registry| {
-            let with_cores =
-                Vec::from_iter(live.working(registry).filter(|it| it.profile.size.cores > 0).map(|it| it.id));
-            let is_short = |run: &Run| {
-                let saves_here = run.spec.options.save_every != SaveEvery::Never && with_cores.contains(&id);
-                run.copies() > if saves_here { with_cores.len() - 1 } else { others }
-            };
-            let is_wider = |run: &Run| run.ending().is_none() && is_short(run) && live.works(registry, id);
-            registry.runs.iter().find(|(_, run)| is_wider(run)).map(|(&id, run)| (id, run.copies()))
-        });
-        match (now, standing) {
-            (None, _) => Err(format!("there is no machine {name:?}: `ledgerline cluster status` lists them")),
-            (_, Standing::Left) => Err("a machine must be leaving before it has left".into()),
-            (Some(Standing::Left), Standing::Leaving) => Ok(Reply::Done),
-            (Some(Standing::Left), _) => Err(format!("{name} has left: start its agent to bring it back")),
-            (Some(Standing::Active), Standing::Draining | Standing::Leaving) if others < COPIES => Ok(Reply::Later(
-                format!("without {name}, fewer than two machines would hold the cluster's data: add one first"),
-            )),
-            _ => {
-                if let Some((run, copies)) = wider_run.filter(|_| standing != Standing::Active) {
-                    return Ok(Reply::Later(format!(
-                        "without {name}, run {run} could not have its {copies} copies: add a machine, or let it end"
-                    )));
-                }
-                self.stand(id, standing).await;
-                Ok(Reply::Done)
-            }
-        }
     }
 }
 

@@ -14,7 +14,7 @@ use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
 
 use super::requests::may_change;
-use super::{Leader, Live, schedule, sizes};
+use super::{Leader, Live, drain, schedule, sizes};
 
 impl Leader {
     /// Fails the runs that an upgrade has cut off for good, before any node touches their saves.
@@ -41,6 +41,7 @@ impl Leader {
                 )),
                 Some(_) => {
                     run.check_resumable()?;
+                    live.check_drains(registry, &run.spec.options)?;
                     live.size_on_resume(registry, id, run, nodes).map(Some)
                 }
                 None if nodes.is_some_and(|nodes| nodes != before) => Err(format!(
@@ -85,7 +86,8 @@ impl Live {
         }
         options.check()?;
         let size = sizes::with_less_memory(registry, id, run, spec).unwrap_or(size);
-        sizes::check_fits(registry, &sizes::resized(schedule::demand(id, run), &size), "--nodes")?;
+        sizes::check_fits(registry, &sizes::resized(schedule::demand(id, run), &size), "--nodes")
+            .map_err(|why| why + &drain::note_on_drained(registry))?;
         Ok(size)
     }
 }

@@ -13,7 +13,7 @@ use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 use super::copying::Uncopied;
 use super::files::{AT_ONCE, COPIES, machines_with_cores};
 use super::token::Job;
-use super::{Leader, Live, schedule, sizes};
+use super::{Leader, Live, drain, schedule, sizes};
 
 const TEXT_BYTES: usize = 200;
 /// The most runs that one owner may have in the queue. The registry holds them all in memory.
@@ -114,6 +114,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
     if copies > machines.max(COPIES) {
         return Err(format!("--copies {copies} needs as many machines with cores, and the cluster has {machines}"));
     }
+    live.check_drains(registry, &options)?;
     let (options, settings) = live.settle(registry, 0, owner, options);
     let spec = Arc::new(Spec { options, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
@@ -130,6 +131,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         unsaved_parts: Default::default(),
         last_view: None,
     };
-    sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")?;
+    sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")
+        .map_err(|why| why + &drain::note_on_drained(registry))?;
     Ok(run)
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use ledgerline_api::client::Client;
+use ledgerline_api::client::{Client, Error};
 use ledgerline_api::{ClusterView, MachineView, Reply, Request, Standing};
 
 use crate::connect::{Connect, call, unexpected};
+use crate::exit::bad_input;
 use crate::signals::block_on;
 use crate::text::{count, say, table};
 
@@ -83,9 +84,30 @@ async fn look(client: &mut Client) -> Result<ClusterView> {
     }
 }
 
+/// Asks until the cluster agrees or the patience is up, and says meanwhile what it waits for.
+async fn ask_to_stand(connect: &Connect, name: &str, standing: Standing) -> Result<()> {
+    let (began, mut told) = (tokio::time::Instant::now(), String::new());
+    loop {
+        let patience = connect.patience.saturating_sub(began.elapsed()).clamp(QUIET_FOR / 5, QUIET_FOR);
+        let mut client = Connect { patience, ..connect.clone() }.client()?;
+        match client.call(&Request::Stand(name.into(), standing)).await {
+            Ok(_) => return Ok(()),
+            Err(Error::Refused(why)) => return Err(bad_input(why)),
+            Err(Error::Unanswered { why, .. }) if began.elapsed() >= connect.patience => {
+                anyhow::bail!("gave up after {:?}: {why}", connect.patience);
+            }
+            Err(Error::Unanswered { why, .. }) if why != told => {
+                eprintln!("waiting: {why}");
+                told = why;
+            }
+            Err(Error::Unanswered { .. }) => {}
+        }
+    }
+}
+
 async fn stand(Target { machine: name, connect }: Target, standing: Standing, done: &str) -> Result<()> {
+    ask_to_stand(&connect, &name, standing).await?;
     let mut client = connect.client()?;
-    call(&mut client, &Request::Stand(name.clone(), standing)).await?;
     let (began, mut told) = (tokio::time::Instant::now(), None);
     loop {
         let view = look(&mut client).await?;

@@ -87,6 +87,24 @@ fn a_part_that_loses_a_copy_while_another_gets_its_own_has_two_when_the_run_is_c
 }
 
 #[test]
+fn a_drain_says_which_run_it_waits_for_and_no_more_such_runs_are_taken() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 1000));
+    let cluster = StandIn::up(&scene, "--machines 3 --cores 1");
+    scene.model("held", &list, 0, "");
+    let submit = "submit --nodes 3 --copies 3 ./held";
+    assert_eq!(cluster.json("ana", submit), 1);
+    let mut drain = crate::support::Run::start(&scene, cluster.command("admin", "cluster drain m2"));
+    wait_for("its reason", || drain.output().contains("run 1 could not have its 3 copies").then_some(()));
+    cluster.ask("ana", submit).says(2, &["draining m2", "--copies 2"]);
+    fs::remove_dir(scene.path("held.d/brake")).unwrap();
+    drain.wait().says(0, &["is empty"]);
+    cluster.ask("ana", submit).says(2, &["draining m2", "--copies 2"]);
+    cluster.ask("ana", "submit --nodes 3 ./held").says(2, &["m2, which is drained for now"]);
+    cluster.ask("admin", "cluster undrain m2").says(0, &[]);
+    assert_eq!(cluster.json("ana", submit), 2);
+}
+
+#[test]
 fn with_three_copies_nothing_is_confirmed_until_a_third_machine_has_it() {
     let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
     let mut cluster = StandIn::up(&scene, "--machines 3");
