@@ -108,6 +108,12 @@ impl Grid {
         Some(Cell { row, col: index_at((x - self.west) / self.cell_width, self.cols)? })
     }
 
+    /// The cell under the centre of a cell of another grid, which this one covers.
+    pub(crate) fn cell_under(&self, other: &Grid, cell: Cell) -> Cell {
+        let (x, y) = other.centre(cell);
+        self.cell_at(x, y).expect("the raster covers the terrain")
+    }
+
     /// The outline, for messages.
     pub(crate) fn extent(&self) -> String {
         format!("x {:.2} to {:.2}, y {:.2} to {:.2}", self.west, self.east(), self.south(), self.north)

@@ -6,6 +6,7 @@
 mod basin;
 mod datums;
 mod error;
+mod files;
 mod grid;
 mod markers;
 mod output;
@@ -18,6 +19,7 @@ mod units;
 mod words;
 
 pub use error::{Error, Result};
+pub use files::read as read_input;
 pub use grid::{Cell, Edge, Grid, Window};
 pub use output::{
     ByEdge, Convert, Glances, Map, Plane, Readings, Rounding, Volume, snapshot_file, write_map_sets, write_maps,

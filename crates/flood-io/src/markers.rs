@@ -36,6 +36,12 @@ pub(crate) fn is_like_a_marker(value: f64) -> bool {
     NINES.iter().chain(&ENDS).any(|marker| *marker as f32 == value.abs() as f32)
 }
 
+/// Makes 0 of a value that is below it by less than `noise`. Packing, differencing and interpolating leave such values
+/// where a quantity is 0.
+pub(crate) fn without_noise(value: f64, noise: f64) -> f64 {
+    if -noise < value && value < 0.0 { 0.0 } else { value }
+}
+
 /// Makes NaN of the numbers that stand for missing ones: those that look like it, and stand out from the rest. Both
 /// are judged on the numbers as the file has them, since a marker is the same in any unit.
 pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit) {

@@ -1,9 +1,8 @@
 //! Text files as strings whose lines end in `\n`.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
+use crate::files::Bytes;
 use crate::{Error, Result};
 
 /// Every node reads these files whole. A series of a million points fits.
@@ -11,12 +10,12 @@ const BYTES_MAX: u64 = 32 << 20;
 
 /// For files in which only numbers and ASCII words matter: a byte that is not UTF-8 becomes U+FFFD.
 pub(crate) fn read_lossy(path: &Path) -> Result<String> {
-    let mut bytes = Vec::new();
-    let read = File::open(path).and_then(|file| file.take(BYTES_MAX + 1).read_to_end(&mut bytes));
-    if read.map_err(|error| Error::unreadable(path, error))? as u64 > BYTES_MAX {
+    let file = Bytes::open(path)?;
+    if file.len() > BYTES_MAX {
         let limit = BYTES_MAX >> 20;
         return Err(Error::in_file(path, format_args!("it is over {limit} MiB, the limit for any text but a grid")));
     }
+    let bytes = file.start(usize::MAX).map_err(|error| Error::unreadable(path, error))?;
     let (text, _, _) = encoding_rs::UTF_8.decode(&bytes);
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }

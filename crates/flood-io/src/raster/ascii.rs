@@ -2,9 +2,7 @@
 //! window costs only its own text.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -12,17 +10,18 @@ use super::crs::Crs;
 use super::format::{Format, Header, Reader, is_nodata};
 use super::notes::Notes;
 use super::source::Source;
+use crate::files::Bytes;
 use crate::{Error, Grid, Result, Window};
 
 /// The index notes every so many values, whatever the lines are: rows may be wrapped or run together.
 const INDEX_STEP: usize = 128;
-const HEADER_BYTES_MAX: u64 = 4096;
+const HEADER_BYTES_MAX: usize = 4096;
 const KEYS: [&str; 10] =
     ["ncols", "nrows", "xllcorner", "yllcorner", "xllcenter", "yllcenter", "cellsize", "dx", "dy", "nodata_value"];
 
 struct AsciiGrid {
     path: PathBuf,
-    file: File,
+    file: Bytes,
     grid: Grid,
     /// The header's marker, which may be a word such as `null`.
     nodata: Option<Vec<u8>>,
@@ -41,10 +40,8 @@ struct Scan {
     has_both_marks: bool,
 }
 
-pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
-    let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
-    let mut start = Vec::new();
-    (&file).take(HEADER_BYTES_MAX).read_to_end(&mut start).map_err(|error| Error::unreadable(path, error))?;
+pub(super) fn open(path: &Path, file: Bytes) -> Result<(Header, Box<dyn Reader>)> {
+    let start = file.start(HEADER_BYTES_MAX).map_err(|error| Error::unreadable(path, error))?;
     let (keys, header_bytes) = parse_header(&start);
     if keys.is_empty() {
         let what = "this is neither a GeoTIFF nor an ESRI ASCII grid (plain text that starts with `ncols`)";
@@ -173,8 +170,7 @@ impl AsciiGrid {
     }
 
     fn scan(&self) -> io::Result<Scan> {
-        let mut reader = BufReader::with_capacity(1 << 18, &self.file);
-        io::Seek::seek(&mut reader, io::SeekFrom::Start(self.header_bytes))?;
+        let mut reader = BufReader::with_capacity(1 << 18, self.file.stream_from(self.header_bytes));
         let (mut index, mut count, mut position, mut in_gap) = (Vec::new(), 0, self.header_bytes, true);
         let (mut longest, mut lines, mut counted, mut marks) = (0, 0, 0, [false; 2]);
         let mut end_line = |count: usize| {

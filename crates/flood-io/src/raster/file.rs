@@ -1,7 +1,5 @@
 //! Rasters in files: telling the formats apart, turning stored numbers into values, and keeping few files open.
 
-use std::fs::File;
-use std::io::Read;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +13,7 @@ use super::format::{Header, Reader, apply_mask, is_nodata};
 use super::notes::Notes;
 use super::source::Source;
 use super::{ascii, geotiff, sidecar};
+use crate::files::Bytes;
 use crate::{Error, Grid, Result, Window};
 
 /// An open raster file, with the mask that is beside it.
@@ -71,21 +70,21 @@ fn unpack(values: &mut [f64], nodata: Option<f64>, scale: f64, offset: f64) {
 }
 
 fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
-    let mut start = Vec::new();
-    let file = File::open(path).map_err(|error| Error::unreadable(path, error))?;
-    file.take(4).read_to_end(&mut start).map_err(|error| Error::unreadable(path, error))?;
+    let file = Bytes::open(path)?;
+    let start = file.start(4).map_err(|error| Error::unreadable(path, error))?;
     let (mut header, cells) = match start[..] {
         [] => Err(Error::in_file(path, "the file is empty. Export the raster again")),
         [b'P', b'K', 3, 4] | [0x1f, 0x8b, ..] => Err(Error::in_file(path, "it is an archive. Unpack it")),
-        [b'I', b'I', 42 | 43, 0] | [b'M', b'M', 0, 42 | 43] => geotiff::open(path),
-        _ => ascii::open(path),
+        [b'I', b'I', 42 | 43, 0] | [b'M', b'M', 0, 42 | 43] => geotiff::open(path, file),
+        _ => ascii::open(path, file),
     }?;
     let (mut source, rivals) = sidecar::apply(path, &mut header)?;
     source.has_bytes = cells.has_bytes() || source.notes.copied_gaps == Some(true);
+    source.is_in_rows = cells.is_in_rows();
     let (grid, flips) = place(&header, &source)?;
     source.is_flipped = flips != (false, false);
     rivals.check(&source, &grid)?;
-    let open_mask = |path: &Path| match geotiff::open(path)? {
+    let open_mask = |path: &Path| match geotiff::open(path, Bytes::open(path)?)? {
         (mask, cells) if (mask.rows, mask.cols) == (header.rows, header.cols) => Ok(cells),
         _ => Err(Error::in_file(
             path,

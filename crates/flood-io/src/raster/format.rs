@@ -28,6 +28,11 @@ pub(super) trait Reader: Send + Sync {
     /// The stored numbers of a window that lies inside the grid, with NaN for those that the format itself blanks.
     fn read(&self, window: Window) -> Result<Vec<f64>>;
 
+    /// Whether it is stored row by row, and not in tiles.
+    fn is_in_rows(&self) -> bool {
+        true
+    }
+
     /// Whether the numbers are stored as bytes, from 0 to 255.
     fn has_bytes(&self) -> bool {
         false

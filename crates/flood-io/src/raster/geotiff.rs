@@ -1,10 +1,12 @@
 //! Reading GeoTIFF. The library decodes; this file adds what GDAL means by the tags, masks and sparse blocks.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use geotiff_core::geokeys::{self, GeoKeyDirectory};
 use geotiff_core::{GeoTransform, RasterType, tags as geo};
 use tiff_reader::constants::{TAG_NEW_SUBFILE_TYPE, TAG_PLANAR_CONFIGURATION};
+use tiff_reader::source::TiffSource;
 use tiff_reader::{ByteOrder, ExtraSample, Ifd, OpenOptions, RasterLayout, TiffError, TiffFile};
 
 use super::blocks::{Blocks, LZW};
@@ -12,9 +14,11 @@ use super::crs::{self, Crs};
 use super::format::{Format, Header, Reader, apply_mask};
 use super::notes::{self, Notes};
 use super::source::Source;
+use crate::files::Bytes;
 use crate::{Error, Result, Window};
 
 pub(crate) const TAG_GDAL_METADATA: u16 = 42112;
+const TAG_IMAGE_DESCRIPTION: u16 = 270;
 const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
 const LERC: u16 = 34_887;
@@ -47,9 +51,19 @@ struct Mask {
     band: usize,
 }
 
-pub(super) fn open(path: &Path) -> Result<(Header, Box<dyn Reader>)> {
+impl TiffSource for Bytes {
+    fn len(&self) -> u64 {
+        self.len()
+    }
+
+    fn read_exact_at(&self, offset: u64, len: usize) -> Result<Vec<u8>, TiffError> {
+        self.range(offset, len).map_err(|error| TiffError::Io(error, format!("{len} bytes from byte {offset}")))
+    }
+}
+
+pub(super) fn open(path: &Path, bytes: Bytes) -> Result<(Header, Box<dyn Reader>)> {
     let options = OpenOptions { block_cache_bytes: CACHE_BYTES, block_cache_slots: 4096, ..OpenOptions::default() };
-    let file = TiffFile::open_with_options(path, options).map_err(|error| damaged(path, error))?;
+    let file = TiffFile::from_source_with_options(Arc::new(bytes), options).map_err(|error| damaged(path, error))?;
     let image = file.ifd(0).map_err(|error| damaged(path, error))?;
     let mut header = header(image).map_err(|what| damaged(path, what))?;
     let source = Source { crs: header.crs.clone().into(), notes: header.notes.clone(), ..Source::of(path) };
@@ -112,6 +126,7 @@ fn header(image: &Ifd) -> Result<Header, String> {
     let keys = keys.ok_or("its coordinate system can't be read")?;
     let crs = Crs::from_keys(&keys, image.tags());
     let mut notes = text(TAG_GDAL_METADATA).map(notes::read).transpose()?.map_or(Notes::default(), |(notes, _)| notes);
+    notes.hints.extend(text(TAG_IMAGE_DESCRIPTION).into_iter().flat_map(notes::units_in));
     let nodata = text(geo::TAG_GDAL_NODATA).map(|text| text.trim().replace(',', ".")).filter(|text| !text.is_empty());
     notes.nodata =
         nodata.map(|text| text.parse().map_err(|_| format!("its nodata value is `{text:.40}`"))).transpose()?;
@@ -183,6 +198,10 @@ fn mask(source: &Source, file: &TiffFile, image: &Ifd, layout: &RasterLayout) ->
 impl Reader for GeoTiff {
     fn read(&self, window: Window) -> Result<Vec<f64>> {
         self.values(window).map_err(|error| damaged(&self.path, error))
+    }
+
+    fn is_in_rows(&self) -> bool {
+        self.block.1 >= self.layout.width
     }
 
     fn has_bytes(&self) -> bool {

@@ -6,6 +6,8 @@ use super::source::Source;
 use crate::units::{Dimension, Label, Unit, time_s};
 use crate::words::{is_among, words};
 
+const LOGARITHMS: &str = "log log10 ln logarithm dbz dbr";
+
 /// What a raster's values measure.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Measure {
@@ -26,6 +28,8 @@ pub(crate) enum Doubt {
     Mentioned(String),
     /// The description, which has a factor or a logarithm, or names another unit than the file's.
     Described(String),
+    /// An item of metadata that has a unit, which may be that of the values.
+    Hinted(String),
     /// An item of metadata that tells of a scale or an offset, which the band lacks.
     Packed(String),
 }
@@ -38,6 +42,7 @@ impl Display for Doubt {
             }
             Doubt::Disagree([a, b]) => write!(out, "its file has both the unit `{a:.40}` and `{b:.40}`"),
             Doubt::Mentioned(text) => write!(out, "its file has no unit, and its band is described as `{text:.60}`"),
+            Doubt::Hinted(item) => write!(out, "its band has no unit, and its metadata has `{item:.60}`"),
             Doubt::Packed(item) => write!(
                 out,
                 "its metadata has `{item:.60}`, and its band has no such number. If the values are still packed, set \
@@ -125,6 +130,21 @@ impl Measure {
         }
         let Some((first, size)) = labels.first() else {
             let is_other = |unit: &Unit| !Measure::agree(unit.size, usual);
+            // Such an item may be about anything, as `hydrologic_unit=0205` is, so it counts only if it has a unit.
+            let is_in_doubt = |(text, _): &&(String, String)| match self.size(text) {
+                Some(size) => !Measure::agree(size, usual),
+                None => {
+                    self.dimension().is_some() && {
+                        let label = Label::read(text);
+                        label.units.iter().any(is_other)
+                            || (!label.units.is_empty() && label.has_factor())
+                            || label.has(LOGARITHMS)
+                    }
+                }
+            };
+            if let Some((_, item)) = source.notes.hints.iter().find(is_in_doubt) {
+                return Err(Doubt::Hinted(item.clone()));
+            }
             let mentions = |text: &&str| self.dimension().is_some() && Label::read(text).units.iter().any(is_other);
             return source
                 .descriptions()
@@ -154,10 +174,23 @@ fn without_sizes(description: &str) -> Label {
             && !is_among(word(at.wrapping_sub(1)), "x per")
             && word(at + 2) != "per"
     };
-    // With no unit or sign of multiplying near it, as in `dem_10`, a whole number is part of a name.
-    let whole = Label::read(description);
-    let has_sign = description.contains('^') || whole.has("x per times by factor scale unit units multiply");
-    let is_name = |at: usize| !has_sign && whole.units.is_empty() && words[at].parse::<u32>().is_ok();
+    // A number is a factor only beside a unit or a sign of multiplying. Any other is part of a name, as in
+    // `dem_10` or `n45_e015_1arc`: many programs name a band after its file.
+    let is_name = |at: usize| {
+        let word = |at: usize| words.get(at).map_or("", String::as_str);
+        let is_number = |word: &str| word.starts_with(|c: char| c.is_ascii_digit()) && word.parse::<f64>().is_ok();
+        let is_unit = |word: &str| !Label::read(word).units.is_empty();
+        let (this, before, after) = (word(at), word(at.wrapping_sub(1)), word(at + 1));
+        // These are the numbers of a tile, or its size: `x10_y20` and `1000 x 1000`.
+        let is_a_pair = after.starts_with('y') || (before == "x" && is_number(word(at.wrapping_sub(2))));
+        let is_marked = this.strip_prefix('x').or(this.strip_suffix('x')).is_some_and(is_number)
+            || is_among(before, "x per times by factor scale unit units multiply")
+            || description.contains('^');
+        let is_an_amount = (is_number(this) && (is_unit(before) || is_unit(after) || time_s(before).is_some()))
+            || (this.starts_with("0.") && this.contains("mm"));
+        let is_a_word = !this.contains(|c: char| c.is_ascii_digit()) || is_unit(this) || is_among(this, LOGARITHMS);
+        !(is_a_word || is_an_amount || (is_marked && !is_a_pair))
+    };
     // `K` is the usual letter for conductivity, and 0 the top of the soil.
     let is_kept =
         |&at: &usize| !is_size(at) && !is_size(at.wrapping_sub(1)) && !is_name(at) && !is_among(&words[at], "k 0");
@@ -167,7 +200,10 @@ fn without_sizes(description: &str) -> Label {
 /// Whether a description says that the numbers are multiplied, divided or logarithms.
 fn is_scaled(description: &str) -> bool {
     let label = without_sizes(description);
-    label.has_factor()
-        || label.has("scaled multiplied divided logarithm dbz dbr")
+    // With no unit to scale, a word such as `thousand` or `mille` is that of a place.
+    let has_number = label.words.iter().any(|word| word.contains(|c: char| c.is_ascii_digit()));
+    (label.has_factor() && (has_number || !label.units.is_empty()))
+        || label.has("scaled multiplied divided tenths hundredths")
+        || label.has(LOGARITHMS)
         || (label.units.len() == 1 && label.unit().is_none())
 }

@@ -3,6 +3,7 @@
 mod ascii;
 mod blocks;
 mod cells;
+mod checks;
 mod crs;
 mod file;
 mod format;
@@ -14,6 +15,7 @@ mod sidecar;
 mod source;
 
 pub use cells::{Field, Raster};
+pub(crate) use checks::{Check, Footprint, read_all};
 pub(crate) use crs::{Crs, Distortion, Remedy};
 pub(crate) use geotiff::TAG_GDAL_METADATA;
 pub(crate) use measure::Measure;

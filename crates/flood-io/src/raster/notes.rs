@@ -2,10 +2,14 @@
 
 use roxmltree::{Document, Node};
 
-use crate::words::is_among;
+use crate::words::{is_among, words};
 
 /// What an item of metadata may have beside `unit` or `units` in its name, if that is the unit of the values.
 const UNIT_OWNERS: &str = "dem dtm dsm z vertical vert elevation elev height depth value data band grib";
+/// Words for what has a unit of its own: the grid's axes, its cells and its time.
+const OTHER_OWNERS: &str = "x y xy lon lat longitude latitude rlon rlat easting northing xc yc time reftime step \
+                            leadtime horizontal linear angular map planar crs projection ref resolution cell pixel \
+                            bnds bounds accuracy rmse";
 /// The items in which an advised copy keeps what it would lose.
 pub(super) const GAPS_ITEM: &str = "undeclared_gaps";
 pub(super) const DESCRIPTION_ITEM: &str = "band_description";
@@ -21,6 +25,8 @@ pub(crate) struct Notes {
     pub unit: Option<String>,
     /// The items of metadata that are named for a unit.
     pub unit_items: Vec<String>,
+    /// What else in the metadata may name the unit of the values, each with the text that it stands in.
+    pub hints: Vec<(String, String)>,
     /// The band's description.
     pub description: Option<String>,
     /// netCDF's description, which a copy keeps as an item of metadata.
@@ -66,6 +72,7 @@ impl Notes {
             *ours = theirs.or(*ours);
         }
         self.unit_items.extend(other.unit_items.into_iter().chain(self.unit.take_if(|_| other.unit.is_some())));
+        self.hints.extend(other.hints);
         self.unit = other.unit.or(self.unit.take());
         self.description = other.description.or(self.description.take());
         self.long_name = other.long_name.or(self.long_name.take());
@@ -80,11 +87,44 @@ pub(super) fn is_always_nodata(value: f64) -> bool {
     value.is_nan() || value.abs() > 1e30
 }
 
-fn names_the_unit(item: &str) -> bool {
-    let item = item.replace(['_', '-', ' ', '#'], "");
-    let names = ["unitofmeasure", "unittype", "units", "unit", "uom"];
+/// What an item's name has beside a word for a unit, if it has one: `dem` for `DEM_UNITS`.
+fn owner_of_unit(item: &str) -> Option<String> {
+    let item = Vec::from_iter(item.split(['_', '-', ' ', '#', '/', '.', ':'])).join(" ");
+    let names = ["unit of measure", "unitofmeasure", "unit type", "unittype", "units", "unit", "uom"];
     let owner = names.into_iter().find_map(|name| item.strip_suffix(name).or(item.strip_prefix(name)));
-    owner.is_some_and(|owner| owner.is_empty() || is_among(owner, UNIT_OWNERS))
+    owner.map(|owner| owner.trim().to_owned())
+}
+
+/// Whether a name ends in a word for something else than the values, as `NC_GLOBAL#geospatial_lat` does.
+fn is_of_another(owner: &str) -> bool {
+    words(owner).last().is_some_and(|word| is_among(word, OTHER_OWNERS))
+}
+
+/// The units that a free text names as in `Unit=0.1(mm/hr)`, as [`Notes::hints`].
+pub(super) fn units_in(text: &str) -> Vec<(String, String)> {
+    let hint = |(at, _)| {
+        let (before, after) = (text[..at].trim_end().to_lowercase(), text[at + 1..].trim_start());
+        owner_of_unit(&before).filter(|owner| !is_of_another(owner))?;
+        let unit = after.split([',', ';', '\n', '=', ':']).next()?;
+        Some((unit.to_owned(), format!("units: {unit}")))
+    };
+    text.match_indices(['=', ':']).filter_map(hint).collect()
+}
+
+/// The name of an item of metadata.
+fn name_of(node: Node) -> String {
+    node.attribute("key").or(node.attribute("name")).unwrap_or_default().to_lowercase()
+}
+
+/// The netCDF variable that a raster was copied from. GDAL keeps the attributes of that, and of its coordinates, in
+/// items such as `pr#units`.
+fn variable(document: &Document) -> Option<String> {
+    if let Some(node) = document.descendants().find(|node| name_of(*node) == "netcdf_varname") {
+        return node.text().map(|name| name.trim().to_lowercase());
+    }
+    let names = document.descendants().filter_map(|node| Some(name_of(node).strip_suffix("#units")?.to_owned()));
+    let mut names = names.filter(|name| !is_of_another(name));
+    names.next().filter(|_| names.next().is_none())
 }
 
 /// Reads `<GDALMetadata>` or `<PAMDataset>`, as far as they concern the first band.
@@ -95,12 +135,14 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
             || node.attribute("sample").is_some_and(|band| band != "0")
     };
     let (mut notes, mut placing) = (Notes::default(), Placing::default());
+    let own = variable(&document).map(|name| name + "#");
     for node in document.descendants().filter(|node| !node.ancestors().any(is_of_another_band)) {
         let text = node.text().filter(|_| node.is_element()).unwrap_or_default().trim();
         let has_items = node.first_element_child().is_some();
         let number = |text: &str| text.trim().parse::<f64>().map_err(|_| format!("`{text:.40}` is not a number"));
         let parent = node.parent_element().map_or("", |parent| parent.tag_name().name());
-        let item = node.attribute("key").or(node.attribute("name")).unwrap_or_default().to_lowercase();
+        let name = name_of(node);
+        let item = own.as_ref().and_then(|own| name.strip_prefix(own)).unwrap_or(&name);
         match (parent, &*node.attribute("role").unwrap_or(node.tag_name().name()).to_lowercase()) {
             (_, "gcplist") => placing.has_control_points |= has_items,
             (_, "sourcegcps" | "coeffx") => placing.is_moved_by_arcgis |= has_items,
@@ -117,7 +159,11 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
                 let numbers: Vec<f64> = text.split(',').map(number).collect::<Result<_, _>>()?;
                 placing.transform = Some(numbers.try_into().map_err(|_| "a GeoTransform has six numbers")?);
             }
-            _ if names_the_unit(&item) => notes.unit_items.push(text.to_owned()),
+            _ if let Some(owner) = owner_of_unit(item) => match owner.replace(' ', "") {
+                whole if whole.is_empty() || is_among(&whole, UNIT_OWNERS) => notes.unit_items.push(text.to_owned()),
+                _ if is_of_another(&owner) => {}
+                _ => notes.hints.push((text.to_owned(), format!("{name}={text}"))),
+            },
             _ if item == LONG_NAME_ITEM => notes.long_name = Some(text.to_owned()),
             _ if (item == "scale_factor" && number(text) != Ok(1.0))
                 || (item == "add_offset" && number(text) != Ok(0.0)) =>
@@ -128,6 +174,7 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
             _ if item == DESCRIPTION_ITEM => _ = notes.description.get_or_insert(text.to_owned()),
             // A copy of a netCDF file has such as `z#positive`.
             _ if item.rsplit('#').next() == Some("positive") => notes.is_down |= text.eq_ignore_ascii_case("down"),
+            _ if !item.is_empty() => notes.hints.extend(units_in(text)),
             _ => {}
         }
     }

@@ -34,10 +34,8 @@ impl Raster {
 
     /// Reads one row at a time, as the window of a much finer raster could be too large to hold.
     fn sample(&self, target: &Grid, window: Window) -> Result<Vec<f64>> {
-        let under = |row: isize, col: isize| {
-            let (x, y) = target.centre(Cell { row: row as usize, col: col as usize });
-            self.grid.cell_at(x, y).expect("the raster covers the terrain")
-        };
+        let under =
+            |row: isize, col: isize| self.grid.cell_under(target, Cell { row: row as usize, col: col as usize });
         let cols: Vec<usize> = window.col_range().map(|col| under(window.row, col).col).collect();
         let rows: Vec<usize> = window.row_range().map(|row| under(row, window.col).row).collect();
         let mut values = Vec::with_capacity(window.cells());

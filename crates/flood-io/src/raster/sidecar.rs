@@ -7,7 +7,7 @@ use super::format::{Format, Header};
 use super::measure::Measure;
 use super::notes::{self, Notes, Placing};
 use super::source::Source;
-use crate::{Error, Grid, Result, text};
+use crate::{Error, Grid, Result, files, text};
 
 /// What the files beside a raster contradict, in it or in each other. Only a placed grid can show that two systems differ.
 #[derive(Default)]
@@ -89,7 +89,7 @@ pub(super) fn has_foreign(path: &Path) -> bool {
 /// The first of some files that exists, with its ending in either case.
 fn beside(paths: &[PathBuf]) -> Option<PathBuf> {
     let in_capitals = |path: &PathBuf| path.with_extension(path.extension().unwrap_or_default().to_ascii_uppercase());
-    paths.iter().flat_map(|path| [path.clone(), in_capitals(path)]).find(|path| path.is_file())
+    paths.iter().flat_map(|path| [path.clone(), in_capitals(path)]).find(|path| files::is_file(path))
 }
 
 fn read_aux(path: &Path) -> Result<(Notes, Placing)> {

@@ -23,6 +23,8 @@ pub(crate) struct Source {
     pub crs: Arc<Crs>,
     /// It has a nodata value or a mask.
     pub declares_gaps: bool,
+    /// It is stored row by row, and not in tiles.
+    pub is_in_rows: bool,
     pub(super) has_bytes: bool,
     /// Its rows or its columns run the other way.
     pub(super) is_flipped: bool,

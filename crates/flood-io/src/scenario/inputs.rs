@@ -1,6 +1,8 @@
 //! A scenario's files, and the keys that are series.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
@@ -8,9 +10,18 @@ use toml::{Spanned, Value};
 use super::Requirement;
 use super::document::{Document, RasterKeys};
 use crate::datums::VerticalDatum;
-use crate::raster::Source;
+use crate::raster::{Check, Footprint, Source};
 use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Values};
-use crate::{Raster, Result, Series, Times};
+use crate::{Grid, Raster, Result, Series, Times};
+
+/// What the members of an ensemble need to find out only once.
+#[derive(Default)]
+pub(super) struct Shared {
+    /// The layers that have a check, by their keys and values.
+    checked: HashSet<String>,
+    /// That of the last coarse layer, with its grid, which the next frame of rain is likely to have too.
+    pub footprint: Option<(Grid, Arc<Footprint>)>,
+}
 
 /// Opens a scenario's files, and remembers them.
 pub(super) struct Inputs<'a> {
@@ -23,13 +34,22 @@ pub(super) struct Inputs<'a> {
     /// The datum of heights: the terrain's, or else the first that a file of levels names.
     pub datum: Option<VerticalDatum>,
     pub paths: Vec<PathBuf>,
+    /// The same, to tell quickly whether one is new.
+    known: HashSet<PathBuf>,
     pub requirements: Vec<Requirement>,
+    pub checks: Vec<Check>,
+    pub shared: &'a mut Shared,
     /// `start`, as it is written.
     pub start: Option<String>,
 }
 
 impl<'a> Inputs<'a> {
-    pub fn new(document: &'a Document, start: Option<&Spanned<Value>>, duration_s: f64) -> Result<Inputs<'a>> {
+    pub fn new(
+        document: &'a Document,
+        shared: &'a mut Shared,
+        start: Option<&Spanned<Value>>,
+        duration_s: f64,
+    ) -> Result<Inputs<'a>> {
         let read = |value: &Spanned<Value>| {
             let start = date(value.get_ref()).and_then(|text| Start::read(&text));
             start.ok_or_else(|| document.error(value, "`start` is a date and time, such as 2024-05-01T00:00:00Z"))
@@ -42,7 +62,10 @@ impl<'a> Inputs<'a> {
             is_in_metres: true,
             datum: None,
             paths: vec![document.path().to_owned()],
+            known: HashSet::from([document.path().to_owned()]),
             requirements: Vec::new(),
+            checks: Vec::new(),
+            shared,
             start: start.and_then(|start| date(start.get_ref())),
         })
     }
@@ -79,11 +102,11 @@ impl<'a> Inputs<'a> {
     fn points(&mut self, value: &Spanned<Value>, quantity: &Quantity) -> Result<Vec<Point>> {
         let (key, line) = (quantity.key, self.document.line(value));
         let pairs = match value.get_ref() {
-            Value::Array(pairs) if !pairs.is_empty() => self.pairs(value, pairs, key)?,
+            Value::Array(pairs) if !pairs.is_empty() => self.pairs(value, pairs, quantity)?,
             constant => vec![(0.0, constant)],
         };
         let point = |(time_s, given): (f64, &Value)| match number(given) {
-            Some(value) => Ok(Point { line, time_s, value }),
+            Some(value) => Ok(Point { line, time_s, value: quantity.without_noise(value) }),
             None => Err(self.not_a_series(value, key, given)),
         };
         let points: Vec<Point> = pairs.into_iter().map(point).collect::<Result<_>>()?;
@@ -96,9 +119,9 @@ impl<'a> Inputs<'a> {
         &mut self,
         at: &Spanned<Value>,
         pairs: &'v [Value],
-        key: &'static str,
+        quantity: &Quantity,
     ) -> Result<Vec<(f64, &'v Value)>> {
-        let is_dated = are_dated(pairs);
+        let (key, is_dated, are_all_dated) = (quantity.key, pairs.iter().any(has_a_date), are_dated(pairs));
         let pair = |pair: &'v Value| match pair.as_array().map(Vec::as_slice) {
             Some([time, value]) if let Some(time_s) = number(time) => Ok((time_s, value)),
             Some([Value::Datetime(time), value]) => {
@@ -110,10 +133,14 @@ impl<'a> Inputs<'a> {
         };
         let pairs: Vec<(f64, &Value)> = pairs.iter().map(pair).collect::<Result<_>>()?;
         let line = self.document.line(at);
-        let point = |&(time_s, value): &(f64, &Value)| Point { line, time_s, value: number(value).unwrap_or(f64::NAN) };
+        let point = |&(time_s, value): &(f64, &Value)| Point {
+            line,
+            time_s,
+            value: number(value).map_or(f64::NAN, |value| quantity.without_noise(value)),
+        };
         let points: Vec<Point> = pairs.iter().map(point).collect();
         // A continued flood lists what came before it too, and its storm may be over.
-        if is_dated
+        if are_all_dated
             && !points.is_empty()
             && points.is_sorted_by_key(|point| point.time_s)
             && !table::meets(&points, 0.0, &self.run)
@@ -125,12 +152,9 @@ impl<'a> Inputs<'a> {
             return Err(self.document.error(at, what));
         }
         table::check_times(&points, key, &self.run).map_err(|fault| fault.in_file(self.document.path()))?;
-        // Typed pairs may pause. But a radar's frames may be missing, and so may the rows of a record that was pasted in.
-        let record = Record { is_dated, is_rain: key == table::RAIN.key, values: Values::Rates, max_gap_s: 0.0 };
-        let is_unknown = |from: &Point| from.value.is_nan() || (is_dated && from.value != 0.0);
-        if let Some((_, fault)) = record.holes(&points, &self.run).find(|(from, _)| is_unknown(from)) {
-            return Err(fault.in_file(self.document.path()));
-        }
+        let values = if key == table::LEVEL.key { Values::Levels } else { Values::Rates };
+        let record = Record { is_dated, is_typed: true, is_rain: quantity.is_rain(), values, max_gap_s: 0.0 };
+        record.check(&points, &self.run).map_err(|fault| fault.of_key(key).in_file(self.document.path()))?;
         Ok(pairs)
     }
 
@@ -167,8 +191,15 @@ impl<'a> Inputs<'a> {
         self.document.file(at, key, written).inspect(|path| self.remember(path))
     }
 
+    /// Has a layer checked before the run, unless an earlier member or frame has it too.
+    pub fn check(&mut self, key: &str, written: &Value, check: Check) {
+        if self.shared.checked.insert(format!("{key} {written}")) {
+            self.checks.push(check);
+        }
+    }
+
     fn remember(&mut self, path: &Path) {
-        if !self.paths.iter().any(|known| known == path) {
+        if self.known.insert(path.to_owned()) {
             self.paths.push(path.to_owned());
         }
     }
@@ -180,7 +211,11 @@ pub(super) fn number(value: &Value) -> Option<f64> {
 
 /// Whether all the times of some pairs are dates.
 pub(super) fn are_dated(pairs: &[Value]) -> bool {
-    pairs.iter().all(|pair| pair.get(0).is_some_and(Value::is_datetime))
+    pairs.iter().all(has_a_date)
+}
+
+fn has_a_date(pair: &Value) -> bool {
+    pair.get(0).is_some_and(Value::is_datetime)
 }
 
 /// The text of a date, with or without quotes.

@@ -8,7 +8,7 @@ use toml::Spanned;
 use super::document::beside;
 use super::inputs::Inputs;
 use crate::table::Start;
-use crate::{Error, Initial, Raster, Result, Scenario, text};
+use crate::{Error, Initial, Raster, Result, Scenario, files, text};
 
 /// Version 1 has no `start`, and version 2 no `initial`.
 const VERSION: u32 = 3;
@@ -119,8 +119,7 @@ impl KeptState {
 
     /// One of its files.
     pub fn bytes(&self, file: &str) -> Result<Vec<u8>> {
-        let path = self.folder.join(file);
-        std::fs::read(&path).map_err(|error| Error::unreadable(&path, error))
+        files::read(&self.folder.join(file))
     }
 
     /// One of its maps, which must be on the terrain's grid.
@@ -130,7 +129,7 @@ impl KeptState {
 
     /// Whether the results still have [`Self::MAX_LEVEL`].
     pub fn has_max_level(&self) -> bool {
-        self.folder.with_file_name(Self::MAX_LEVEL).is_file()
+        files::is_file(&self.folder.with_file_name(Self::MAX_LEVEL))
     }
 
     /// That map.
@@ -181,7 +180,7 @@ impl KeptState {
 /// The folder of a member in an ensemble's results, if it has a state.
 pub(super) fn of_member(scenario: &Path, results: &str, name: &str) -> Option<String> {
     let folder = format!("{}/{name}", results.replace('\\', "/"));
-    beside(scenario, &folder).join(KeptState::result_name(INDEX)).is_file().then_some(folder)
+    files::is_file(&beside(scenario, &folder).join(KeptState::result_name(INDEX))).then_some(folder)
 }
 
 impl Inputs<'_> {

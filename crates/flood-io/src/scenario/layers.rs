@@ -9,13 +9,15 @@ use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, are_dated, number, with_unit};
 use super::suspects::{Markers, are_levels};
 use super::{Rain, Requirement, Soil, SoilLaw};
-use crate::markers::is_like_a_marker;
-use crate::raster::{Measure, Source};
+use crate::markers::{is_like_a_marker, without_noise};
+use crate::raster::{Check, Footprint, Measure, Source};
 use crate::table::RAIN;
-use crate::{Field, Raster, Result, Times, Window};
+use crate::{Cell, Field, Raster, Result, Times, Window};
 
 /// Metres a second in one millimetre an hour.
 const MM_H: f64 = 1.0 / 3_600_000.0;
+/// A layer is checked on its own pixels if each is over this many of the terrain's cells.
+const COARSE: f64 = 64.0;
 const IF_CLASSES: &str =
     r#"If it holds land-cover classes, write manning = { classes = "cover.tif", n = { 1 = 0.03, 2 = 0.12 } }"#;
 
@@ -30,16 +32,19 @@ struct Layer {
     to_si: f64,
     /// What nodata means. Without a meaning it is refused wherever there is terrain.
     nodata: Option<f64>,
+    /// How far below 0 rounding may leave a value that is meant as 0.
+    noise: f64,
 }
 
 impl Layer {
     const fn new(key: &'static str, measure: Measure, units: &'static str, range: [f64; 2], to_si: f64) -> Layer {
-        Layer { key, measure, units, range, to_si, nodata: None }
+        Layer { key, measure, units, range, to_si, nodata: None, noise: 0.001 }
     }
 }
 
 const MANNING: Layer = Layer::new("manning", Measure::Roughness, r#""s/m^(1/3)""#, [0.001, 10.0], 1.0);
-const RAIN_RATE: Layer = Layer::new(RAIN.key, Measure::Speed, r#""mm/h" or "mm/5min""#, RAIN.range, MM_H);
+const RAIN_RATE: Layer =
+    Layer { noise: RAIN.noise, ..Layer::new(RAIN.key, Measure::Speed, r#""mm/h" or "mm/5min""#, RAIN.range, MM_H) };
 const DEPTH: Layer =
     Layer { nodata: Some(0.0), ..Layer::new("initial_depth", Measure::Height, r#""m" or "ft""#, [0.0, 12_000.0], 1.0) };
 
@@ -90,7 +95,7 @@ impl Inputs<'_> {
             Err(_) => Err(self.document.error(at, format_args!("the class `{class:.40}` is not a whole number"))),
         };
         let table: HashMap<i64, f64> = n.into_iter().map(entry).collect::<Result<_>>()?;
-        let (raster, source, _) = self.raster(at, &Value::String(classes), MANNING.key)?;
+        let (pixels, source, _) = self.raster(at, &Value::String(classes), MANNING.key)?;
         let cells = Cells { source: source.clone(), terrain: terrain.clone(), key: MANNING.key };
         let unclassified = source.notes.nodata.unwrap_or(f64::NAN);
         let n_of = move |class: f64| {
@@ -98,8 +103,8 @@ impl Inputs<'_> {
             table.get(&(class as i64)).copied().filter(|_| class.fract() == 0.0)
         };
         let rule = "Each cell of the terrain needs a class that `n` lists";
-        let raster = raster.on_grid_of(&source, terrain, self.ground.as_ref())?;
-        Ok(raster.then(move |window, values| cells.convert(window, values, &n_of, rule)))
+        let raster = pixels.clone().on_grid_of(&source, terrain, self.ground.as_ref())?;
+        Ok(self.converted(at.get_ref(), (raster, pixels), cells, n_of, rule.to_owned()))
     }
 
     pub fn initial_depth(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Raster> {
@@ -120,7 +125,7 @@ impl Inputs<'_> {
             let series = self.series(value, &RAIN)?;
             return Ok((series.points().iter().map(spell).collect(), series.times().clone()));
         };
-        let spells = self.pairs(value, pairs, RAIN.key)?.into_iter();
+        let spells = self.pairs(value, pairs, &RAIN)?.into_iter();
         let spell = |(from_s, rate)| Ok(Rain { from_s, m_s: self.field(value, rate, &RAIN_RATE, terrain)? });
         Ok((spells.map(spell).collect::<Result<_>>()?, Times { are_dated: are_dated(pairs), ..Times::default() }))
     }
@@ -137,12 +142,12 @@ impl Inputs<'_> {
     }
 
     fn within(&self, at: &Spanned<Value>, layer: &Layer, number: f64) -> Result<f64> {
-        self.document.within(at, layer.key, number, layer.range[0]..=layer.range[1])
+        self.document.within(at, layer.key, without_noise(number, layer.noise), layer.range[0]..=layer.range[1])
     }
 
     fn layer(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Raster> {
-        let (raster, source, given) = self.raster(at, value, layer.key)?;
-        let raster = raster.on_grid_of(&source, terrain, self.ground.as_ref())?;
+        let (pixels, source, given) = self.raster(at, value, layer.key)?;
+        let raster = pixels.clone().on_grid_of(&source, terrain, self.ground.as_ref())?;
         let size = self.unit_size(layer, &source, given).map_err(|doubt| {
             let (key, fix, units) = (layer.key, with_unit(value), layer.units);
             self.document.error(at, format_args!("`{key}`: {doubt}. Write {fix}, with a unit such as {units}"))
@@ -154,11 +159,42 @@ impl Inputs<'_> {
         let rule = format!("It must be from {min} to {max} on all the terrain. {fix}");
         let markers = Markers::new(&raster, &source);
         let convert = move |value: f64| {
-            let converted = if value.is_nan() { layer.nodata? } else { value * factor };
+            let converted = if value.is_nan() { layer.nodata? } else { without_noise(value * factor, layer.noise) };
             let is_marker = markers.is_one(value) || (converted >= 600.0 && is_like_a_marker(source.stored(value)));
             ((min..=max).contains(&converted) && !is_marker).then_some(converted * layer.to_si)
         };
-        Ok(raster.then(move |window, values| cells.convert(window, values, &convert, &rule)))
+        Ok(self.converted(value, (raster, pixels), cells, convert, rule))
+    }
+
+    /// A layer that converts its values as [`Cells::convert`] does, and that is checked before the run. `raster` is its
+    /// `pixels` on the terrain's grid.
+    fn converted(
+        &mut self,
+        written: &Value,
+        (raster, pixels): (Raster, Raster),
+        cells: Cells,
+        convert: impl Fn(f64) -> Option<f64> + Send + Sync + 'static,
+        rule: String,
+    ) -> Raster {
+        let (key, source, terrain) = (cells.key, cells.source.clone(), cells.terrain.clone());
+        let (convert, grid, target) = (Arc::new(convert), *pixels.grid(), *terrain.grid());
+        let judge = Arc::clone(&convert);
+        let layer = raster.then(move |window, values| cells.convert(window, values, &*convert, &rule));
+        if grid.cell_width * grid.cell_height < COARSE * target.cell_width * target.cell_height {
+            self.check(key, written, Check::of_cells(&layer, &source));
+            return layer;
+        }
+        let footprint =
+            self.shared.footprint.take().filter(|(known, _)| *known == grid).map(|(_, footprint)| footprint);
+        let footprint = footprint.unwrap_or_else(|| {
+            let under = move |cell| grid.cell_under(&target, cell);
+            let corners = [Cell { row: 0, col: 0 }, Cell { row: target.rows - 1, col: target.cols - 1 }];
+            let pixels = Window::around(corners.map(under));
+            Footprint::new(&terrain, pixels, move |window| Ok(window.each_cell().map(under).collect()))
+        });
+        self.shared.footprint = Some((grid, Arc::clone(&footprint)));
+        self.check(key, written, Check::of_pixels((&layer, pixels), footprint, move |value| judge(value).is_some()));
+        layer
     }
 
     /// The size of a raster's unit: the scenario's, or else the file's, or else its key's. Otherwise, what is in doubt.

@@ -1,22 +1,22 @@
 //! From a scenario file to a [`Scenario`]: defaults, limits, and points resolved to cells.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use toml::Spanned;
 use toml::de::DeTable;
 
 use super::document::{Document, Headings, Keys, Number};
-use super::inputs::Inputs;
+use super::inputs::{Inputs, Shared};
 use super::{Gauge, Inflow, Initial, Member, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
+use crate::raster::read_all;
 use crate::table::{DISCHARGE, LEVEL};
-use crate::{Cell, Error, Field, Result, Window};
+use crate::{Cell, Error, Field, Result};
 
 const VERSION: u32 = 1;
 const DURATION_MAX_S: f64 = 1e9;
 const READINGS_MAX: f64 = 1e7;
 const SNAPSHOTS_MAX: f64 = 10_000.0;
-/// How many cells [`Scenario::check`] reads: few enough not to delay a run.
-const CHECKED_CELLS_MAX: usize = 4 << 20;
 
 impl Scenario {
     /// Reads a scenario file, its series and its rasters' headers. It reads no cell, so every node can afford it.
@@ -27,18 +27,18 @@ impl Scenario {
         let mut table = document.table()?;
         match table.get_mut().remove("member") {
             Some(members) => Scenario::of_ensemble(&document, &table, &members),
-            None => Scenario::read(&document, table),
+            None => Scenario::read(&document, table, &mut Shared::default()),
         }
     }
 
-    pub(super) fn read(document: &Document, table: Spanned<DeTable>) -> Result<Scenario> {
+    pub(super) fn read(document: &Document, table: Spanned<DeTable>, shared: &mut Shared) -> Result<Scenario> {
         let mut keys = document.keys(table)?;
         if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
             return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
         }
         let duration_s =
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
-        let mut inputs = Inputs::new(document, keys.start.as_ref(), duration_s)?;
+        let mut inputs = Inputs::new(document, shared, keys.start.as_ref(), duration_s)?;
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
         scenario.keep_state = keys.keep_state;
@@ -56,11 +56,13 @@ impl Scenario {
         }
         scenario.start = inputs.start;
         scenario.inputs = inputs.paths;
+        let (checks, error) = (inputs.checks, Error::in_file(document.path(), "a raster has a faulty cell"));
+        scenario.requirements.push(Requirement { is_met: Arc::new(move || read_all(&checks).map(|()| true)), error });
         Ok(scenario)
     }
 
-    /// Reads the cells of the gauges and inflows, and small rasters whole, so that a fault in them refuses a run before
-    /// it starts. For the launcher to call once.
+    /// Reads every cell of its rasters and of its members', so that a fault in one refuses a run before it starts. For
+    /// the launcher to call once.
     pub fn check(&self) -> Result<()> {
         if !self.members.is_empty() {
             let check = |member: &Member| member.scenario.check().map_err(|error| error.in_member(&member.name));
@@ -71,29 +73,8 @@ impl Scenario {
                 return Err(error.clone());
             }
         }
-        if self.inputs.len() <= 1 {
-            // The terrain is generated, and there is no other raster.
-            return Ok(());
-        }
-        for cell in
-            self.inflows.iter().map(|inflow| inflow.cells[0].0).chain(self.gauges.iter().map(|gauge| gauge.cell))
-        {
-            self.terrain.at(cell)?;
-        }
-        let fields = [&self.manning]
-            .into_iter()
-            .chain(self.soil.iter().flat_map(|soil| &soil.parameters))
-            .chain(self.rain.iter().map(|spell| &spell.m_s));
-        let fields = fields.filter_map(|field| if let Field::Raster(raster) = field { Some(raster) } else { None });
-        let initial = if let Initial::Depth(raster) = &self.initial { Some(raster) } else { None };
-        let whole = self.terrain.grid().window();
-        for raster in [&self.terrain].into_iter().chain(initial).chain(fields).take(CHECKED_CELLS_MAX / whole.cells()) {
-            for row in (0..whole.rows).step_by(64) {
-                // The bands overlap, as a cliff may run between two.
-                raster.read(Window::new(row, 0, 65, whole.cols))?;
-            }
-        }
-        Ok(())
+        let mut cells = self.inflows.iter().map(|it| it.cells[0].0).chain(self.gauges.iter().map(|gauge| gauge.cell));
+        cells.try_for_each(|cell| self.terrain.at(cell).map(drop))
     }
 
     /// The keys that apply to every cell.

@@ -6,6 +6,7 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use super::document::Document;
+use super::inputs::Shared;
 use super::{Scenario, kept};
 use crate::Result;
 
@@ -33,7 +34,7 @@ impl Scenario {
             || document.error(tables, format_args!("give 1 to {MEMBERS_MAX} members, each under [[member]]"));
         let tables =
             tables.get_ref().as_array().filter(|all| (1..=MEMBERS_MAX).contains(&all.len())).ok_or_else(malformed)?;
-        let (mut members, mut taken) = (Vec::new(), HashSet::new());
+        let (mut members, mut taken, mut shared) = (Vec::new(), HashSet::new(), Shared::default());
         for table in tables {
             let mut own = table.get_ref().as_table().ok_or_else(malformed)?.clone();
             let name =
@@ -58,7 +59,7 @@ impl Scenario {
                 *results = folder.into();
             }
             members.push(Member {
-                scenario: Scenario::read(document, keys).map_err(|error| error.in_member(&name))?,
+                scenario: Scenario::read(document, keys, &mut shared).map_err(|error| error.in_member(&name))?,
                 name,
             });
         }

@@ -75,57 +75,18 @@ pub(super) fn filler(terrain: &Raster, source: &Source, to_m: f64) -> Result<Opt
         }
         lowest[0] < NO_SHORE_M && most > 255.0
     })?;
-    if others == 0 {
+    if others == 0 || leads_to_both {
         return Ok(None);
     }
     // A test bed may be a level floor with a few blocks or walls on it, or a slope in steps.
     let grid = terrain.grid();
     let corners = [0, grid.rows - 1].map(|row| [0, grid.cols - 1].map(|col| terrain.at(crate::Cell { row, col })));
     let corners = corners.into_iter().flatten().collect::<Result<Vec<f64>>>()?;
-    let blank_corners = corners.iter().filter(|height| height.is_nan() || source.stored(*height / to_m) == 0.0).count();
-    let is_a_collar = blank_corners == 4;
-    if blank_corners > 0
-        && source.stored(0.0) == 0.0
-        && is_cut_off(terrain, is_a_collar, |it| source.stored(it / to_m))?
-    {
-        return Ok(Some(0.0));
-    }
-    if leads_to_both {
-        return Ok(None);
-    }
+    let is_a_collar = corners.iter().all(|height| height.is_nan() || source.stored(*height / to_m) == 0.0);
     let [least, next] = lowest;
     let stands_apart = least >= NO_SHORE_M && if next.is_finite() { least > 3.0 * (next - least) } else { is_a_collar };
     let has_zeros = zeros > 0 && 2 * others >= zeros && stands_apart && source.stored(0.0) == 0.0;
     Ok(has_zeros.then_some(0.0).or((has_255 && most < 200.0).then_some(255.0)))
-}
-
-/// Whether land of any height is cut off at a terrain's zeros, where a shore would slope down to them. The land must
-/// be a third of the terrain, in few pieces. Outside a collar it must be uneven, unlike a step in a test bed.
-fn is_cut_off(terrain: &Raster, has_blank_corners: bool, stored: impl Fn(f64) -> f64) -> Result<bool> {
-    let (mut zeros, mut land, mut ends, mut cuts, mut is_uneven) = (0, 0, [0; 2], 0, false);
-    for part in terrain.parts(SURVEYED_CELLS_MAX) {
-        let heights = terrain.read(with_rim(part))?;
-        for at in inside_rim(part) {
-            let height = heights[at];
-            zeros += usize::from(height == 0.0);
-            if height == 0.0 || height.is_nan() {
-                continue;
-            }
-            land += 1;
-            let sides = [1, part.cols + 2].map(|step| [heights[at - step], heights[at + step]]);
-            for (axis, beyond, inland) in (0..).zip(sides).flat_map(|(axis, [a, b])| [(axis, a, b), (axis, b, a)]) {
-                let rise = (inland - height).abs();
-                // In whole numbers, every shore ends with a step of 1.
-                let is_cut = height.abs() > SHORE_M.max(3.0 * rise) && (stored(height).abs() - 1.0).abs() > 1e-6;
-                ends[axis] += usize::from(beyond == 0.0);
-                cuts += usize::from(beyond == 0.0 && is_cut && !rise.is_nan());
-                is_uneven |= beyond == 0.0 && inland != 0.0 && rise > 0.0;
-            }
-        }
-    }
-    let (is_a_collar, ends) = (has_blank_corners && !ends.contains(&0), ends[0] + ends[1]);
-    let is_whole = ends <= 4 * (terrain.grid().rows + terrain.grid().cols);
-    Ok(2 * cuts > ends && 2 * land >= zeros && is_whole && (is_a_collar || is_uneven))
 }
 
 /// A window and one more cell on each side.

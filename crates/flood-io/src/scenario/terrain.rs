@@ -10,7 +10,7 @@ use super::document::BasinKeys;
 use super::inputs::{Inputs, with_unit};
 use super::{Requirement, suspects};
 use crate::markers::is_like_a_marker;
-use crate::raster::{Distortion, Measure, Remedy, Source};
+use crate::raster::{Check, Distortion, Measure, Remedy, Source};
 use crate::{Error, Raster, Result, Window};
 
 const SIDE_MAX: f64 = 1_000_000.0;
@@ -38,6 +38,7 @@ impl Inputs<'_> {
         self.datum = source.crs.vertical.datum;
         let heights = Heights { to_m, cell_m: raster.grid().cell_m(), source: source.clone() };
         let terrain = raster.then(move |window, values| heights.convert(window, values));
+        self.check("terrain", value.get_ref(), Check::of_cells(&terrain, &source));
         self.requirements.push(Requirement::of_any_cell(&terrain, |height| !height.is_nan(), empty.clone()));
         if !source.declares_gaps {
             let (terrain, source) = (terrain.clone(), source.clone());

@@ -16,6 +16,9 @@ const JITTER: f64 = 0.25;
 pub(crate) struct Record {
     /// It was measured or forecast. One in elapsed times may be designed, with a lone row far out at either end.
     pub is_dated: bool,
+    /// It is pairs in the scenario, of which a raster's value is NaN. Numbers in elapsed times are then a design and
+    /// no record, and a 0 says that nothing comes until the next pair.
+    pub is_typed: bool,
     /// Each value holds until the next time.
     pub is_rain: bool,
     pub values: Values,
@@ -47,7 +50,27 @@ fn rhythm(steps: &[[Point; 2]]) -> (f64, usize) {
 
 fn gap(usual_s: f64, from_s: f64, to: &Point) -> Fault {
     let what = format!("the rows are {usual_s} s apart, but there is none from {from_s} s to {} s", to.time_s);
-    Fault::new(to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
+    Fault::asking("max_gap_s", to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
+}
+
+/// Unpacking leaves such as 1.7e-18 for 0.
+fn is_nothing(point: &Point) -> bool {
+    point.value.abs() < 1e-12
+}
+
+/// Refuses a regular record of rain that stops in the run while it rains. Its last rate would hold to the run's end,
+/// though it may be meant for one period like the others.
+fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> {
+    let [_, .., before, last] = points else { return Ok(()) };
+    let period_s = last.time_s - before.time_s;
+    let is_regular = points.array_windows().all(|[a, b]| (b.time_s - a.time_s - period_s).abs() < 0.01 * period_s);
+    let end_s = last.time_s + period_s;
+    if is_regular && !is_nothing(last) && end_s < run.duration_s {
+        let what = format!("the record ends at {} s while it rains, and the run at {} s", last.time_s, run.duration_s);
+        let fix = format!("Add a row with 0 at {end_s} s, or one with the same rate at the run's end");
+        return Err(Fault::new(last.line, format_args!("{what}. {fix}")));
+    }
+    Ok(())
 }
 
 /// Whether any part of the time from `from_s` to the run's end lies among some points, which are in order.
@@ -59,8 +82,25 @@ pub(crate) fn meets(points: &[Point], from_s: f64, run: &Run) -> bool {
 }
 
 impl Record {
+    /// Refuses a record that leaves out a part of the run. It is the one rule for tables, pairs and frames of rain.
+    pub fn check(self, points: &[Point], run: &Run) -> Result<(), Fault> {
+        let is_measured =
+            |point: &Point| !self.is_typed || point.value.is_nan() || (self.is_dated && !is_nothing(point));
+        if let Some((_, fault)) = self.holes(points, run).find(|(from, _)| is_measured(from)) {
+            return Err(fault);
+        }
+        let Some(last) = points.last() else { return Ok(()) };
+        if self.is_dated {
+            self.check_cover(points, run)?;
+        }
+        if self.is_rain && self.values == Values::Rates && is_measured(last) {
+            check_rain_ends(points, run)?;
+        }
+        Ok(())
+    }
+
     /// The holes in the run: steps that are far longer than the regular ones on either side.
-    pub fn holes(self, points: &[Point], run: &Run) -> impl Iterator<Item = (Point, Fault)> {
+    fn holes(self, points: &[Point], run: &Run) -> impl Iterator<Item = (Point, Fault)> {
         let steps = Vec::from_iter(points.array_windows().copied().filter(|[a, b]| b.time_s > a.time_s));
         let shortest_s = steps.iter().map(|[a, b]| b.time_s - a.time_s).fold(f64::INFINITY, f64::min);
         // A designed series leaves out the time between its storms. A logger writes its rows then too.
@@ -100,7 +140,7 @@ impl Record {
     }
 
     /// Refuses a part of the run before or after a dated record, or between dates that are months apart.
-    pub(super) fn check_cover(self, points: &[Point], run: &Run) -> Result<(), Fault> {
+    fn check_cover(self, points: &[Point], run: &Run) -> Result<(), Fault> {
         let steps = Vec::from_iter(points.array_windows().copied());
         let (usual_s, regular) = rhythm(&steps);
         let is_regular = steps.len() >= NEAR && 10 * regular >= 8 * steps.len() && usual_s > 0.0;
@@ -116,7 +156,7 @@ impl Record {
         let most_s = if is_regular { 4.0 * usual_s } else { longest_s };
         // A few rows of rain are a storm. It is dry before them, and after them unless their last rate holds.
         let is_a_storm = self.is_rain && !is_regular;
-        let is_dry = |end: &Point| end.value == 0.0 && self.values != Values::Levels;
+        let is_dry = |end: &Point| is_nothing(end) && self.values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
         // A gauge's record from long before the run says nothing of the weather after its last row. A storm that
         // began with the first run does, so a continued run judges from time 0, as one longer run would.

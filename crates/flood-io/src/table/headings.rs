@@ -5,6 +5,7 @@
 use super::sheet::Sheet;
 use super::{Request, dates};
 use crate::datums::LAND_DATUMS;
+use crate::markers::without_noise;
 use crate::units::{self, Dimension, Label, Unit};
 use crate::words::{FOOT_MARKS, INCH_MARKS, is_among, words};
 
@@ -15,6 +16,8 @@ pub(crate) struct Quantity {
     pub unit: Unit,
     /// The least and the greatest value that can be meant.
     pub range: [f64; 2],
+    /// How far below 0 rounding may leave a value that is meant as 0.
+    pub noise: f64,
     /// Some of its units, for messages.
     pub units: &'static str,
     pub(super) names: &'static str,
@@ -24,6 +27,7 @@ pub(crate) const DISCHARGE: Quantity = Quantity {
     key: "m3_s",
     unit: Unit::M3_S,
     range: [0.0, 1e8],
+    noise: 1e-6,
     units: r#""m3/s", "ft3/s", "l/s" or "Ml/d""#,
     names: "q flow flows flowrate inflow discharge streamflow abfluss durchfluss débit debit caudal",
 };
@@ -31,6 +35,7 @@ pub(crate) const LEVEL: Quantity = Quantity {
     key: "level_m",
     unit: Unit::M,
     range: [-9000.0, 9000.0],
+    noise: 0.0,
     units: r#""m", "cm" or "ft""#,
     names: "level levels waterlevel h wl wse wsel ws stage tide elevation elev wasserstand",
 };
@@ -38,6 +43,7 @@ pub(crate) const RAIN: Quantity = Quantity {
     key: "rain_mm_h",
     unit: Unit::MM_H,
     range: [0.0, 100_000.0],
+    noise: 0.01,
     units: r#""mm/h", "in/h", "mm/day" or, for totals, "mm""#,
     names: "rain rainfall precip precipitation prcp pr p intensity depth niederschlag cumulative cum accumulated",
 };
@@ -102,6 +108,10 @@ pub(super) fn names_another(heading: &str, quantity: &Quantity) -> bool {
 }
 
 impl Quantity {
+    pub fn without_noise(&self, value: f64) -> f64 {
+        without_noise(value, self.noise)
+    }
+
     pub(super) fn label(&self, heading: &str) -> Label {
         // The USGS heads a discharge with its parameter code among other codes, as in `69928_00060_00003`.
         let parts = || heading.split(['_', ' ']);
@@ -121,7 +131,7 @@ impl Quantity {
         label
     }
 
-    pub(super) fn is_rain(&self) -> bool {
+    pub fn is_rain(&self) -> bool {
         self.unit.dimension == Dimension::Speed
     }
 

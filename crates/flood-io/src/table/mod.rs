@@ -115,6 +115,10 @@ impl Fault {
         Fault { asks: Some(key), ..Fault::doubt(line, what) }
     }
 
+    pub fn of_key(self, key: &str) -> Fault {
+        Fault { what: format!("`{key}`: {}", self.what), ..self }
+    }
+
     pub fn in_file(self, path: &Path) -> Error {
         Error::on_line(path, self.line, self.what)
     }

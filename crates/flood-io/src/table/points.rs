@@ -82,21 +82,6 @@ pub(super) fn drop_missing_past(points: &mut Vec<Point>, run: &Run) -> Vec<Range
     unknown_s
 }
 
-/// Refuses a regular record of rain that stops in the run while it rains. Its last rate would hold to the run's end,
-/// though it may be meant for one period like the others.
-pub(super) fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> {
-    let [_, .., before, last] = points else { return Ok(()) };
-    let period_s = last.time_s - before.time_s;
-    let is_regular = points.array_windows().all(|[a, b]| (b.time_s - a.time_s - period_s).abs() < 0.01 * period_s);
-    let end_s = last.time_s + period_s;
-    if is_regular && last.value > 0.0 && end_s < run.duration_s {
-        let what = format!("the record ends at {} s while it rains, and the run at {} s", last.time_s, run.duration_s);
-        let fix = format!("Add a row with 0 at {end_s} s, or one with the same rate at the run's end");
-        return Err(Fault::new(last.line, format_args!("{what}. {fix}")));
-    }
-    Ok(())
-}
-
 /// Turns amounts into amounts a second, each of which holds until the next time. The last is 0.
 ///
 /// The period at an open end is as long as the one beside it. But elapsed times that begin after 0 tell of nothing before.

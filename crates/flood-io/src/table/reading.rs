@@ -127,6 +127,11 @@ impl Reading<'_> {
             true => Values::Rates,
             false => Values::Totals,
         };
+        if values == Values::Rates {
+            let is_noise =
+                |point: &&mut Point| quantity.without_noise(point.value * unit.size / quantity.unit.size) == 0.0;
+            points.iter_mut().filter(is_noise).for_each(|point| point.value = 0.0);
+        }
         // Most totals tell of the time before their row.
         let looks_back = values == Values::Totals && !matches!(request.totals, Some(Totals::Starting));
         let is_over = looks_back && points[points.len() - 1].time_s <= run.from_s;
@@ -144,25 +149,14 @@ impl Reading<'_> {
         }
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
-        self.check_gaps(&points, is_dated, values).map_err(|Fault { line, what, .. }| {
-            Fault::asking("max_gap_s", line, what + ". If it is meant, give its length in seconds as `max_gap_s`")
+        let max_gap_s = request.max_gap_s.unwrap_or(0.0);
+        let record = Record { is_dated, is_typed: false, is_rain: quantity.is_rain(), values, max_gap_s };
+        record.check(&points, run).map_err(|mut fault| {
+            fault.what += fault.asks.map_or("", |_| ". If it is meant, give its length in seconds as `max_gap_s`");
+            fault
         })?;
         let (points, unknown_s) = self.convert(points, column, unit, is_dated)?;
         Ok(Table { points, times: crate::Times { are_dated: is_dated, unknown_s }, datum })
-    }
-
-    fn check_gaps(&self, points: &[Point], is_dated: bool, values: Values) -> Result<(), Fault> {
-        let record = Record {
-            is_dated,
-            is_rain: self.quantity.is_rain(),
-            values,
-            max_gap_s: self.request.max_gap_s.unwrap_or(0.0),
-        };
-        match record.holes(points, self.run).next() {
-            Some((_, fault)) => Err(fault),
-            None if is_dated => record.check_cover(points, self.run),
-            None => Ok(()),
-        }
     }
 
     /// The times, and the values with NaN for each that is no number. A file's numbers share one decimal mark.
@@ -225,14 +219,13 @@ impl Reading<'_> {
             Some(_) => {
                 return Err(Fault::new(sheet.line, r#"only rain has totals, and their unit is one such as "mm""#));
             }
-            None if quantity.is_rain() => points::check_rain_ends(&points, run)?,
             None => {}
         }
         if request.offset_m.is_some() && quantity.unit.dimension != Dimension::Length {
             return Err(Fault::new(sheet.line, "only a level takes an `offset_m`"));
         }
         let (factor, offset) = (unit.size / quantity.unit.size, request.offset_m.unwrap_or(0.0));
-        let convert = |point: &Point| Point { value: point.value * factor + offset, ..*point };
+        let convert = |point: &Point| Point { value: quantity.without_noise(point.value * factor + offset), ..*point };
         let (needed, later) = points::needed(&points, run);
         let mut points: Vec<Point> = needed.iter().map(convert).collect();
         let unknown_s = points::drop_missing_past(&mut points, run);

@@ -8,6 +8,21 @@ use crate::{Folder, assert_near, assert_refused, extent};
 
 const IN_DEGREES: &str = "-a_srs EPSG:4326 -a_ullr -105.6 40.04 -105.56 40";
 
+/// Many programs name a band after its file.
+const FILE_NAMES: [&str; 11] = [
+    "Copernicus_DSM_COG_10_N45_00_E015_00_DEM",
+    "n45_e015_1arc_v3",
+    "gebco_2024_n46.0_s45.0_w15.0_e16.0",
+    "dtm_0.5m",
+    "DTM 0.25m (m)",
+    "dem_0.1",
+    "USGS_1M_10_x45y512",
+    "tile_x10_y20",
+    "dem 1000 x 1000",
+    "mille_lacs_dem",
+    "swissalti3d_2019_2600-1200_0.5_2056_5728",
+];
+
 /// An ASCII grid of cells of 10 m, with no nodata value.
 fn grid(rows: usize, cols: usize, value: impl Fn(usize, usize) -> f64) -> String {
     let head = format!("ncols {cols}\nnrows {rows}\nxllcorner 500000\nyllcorner 4000000\ncellsize 10\n");
@@ -60,15 +75,14 @@ fn fillers_that_no_height_leads_up_to_are_refused_and_can_be_kept() {
 }
 
 #[test]
-fn zeros_at_which_low_land_is_cut_off_are_refused() {
-    assert_mends(&collared(3.0, 0.0, ""), "f.tif", "", 90_000.0, 3.0);
-    assert_mends(&collared(-2.0, 0.0, ""), "f.tif", "", 90_000.0, -2.0);
+fn a_sea_of_zeros_is_ground_whatever_its_shore_is_like() {
     let on = |value: &dyn Fn(f64, f64) -> f64| {
         Folder::new().with("t.asc", grid(40, 40, |row, col| value(row as f64 - 19.5, col as f64 - 19.5))).scenario("")
     };
-    // A catchment that falls to the sea, and a mosaic that lacks a tile.
-    assert_refused(on(&|y, x| if x.hypot(y) < 18.0 { 1.8 + 0.1 * x } else { 0.0 }), "cells of 0");
-    assert_refused(on(&|y, x| if x > 0.0 && y > 0.0 { 0.0 } else { 2.0 + 0.01 * (x + y) }), "cells of 0");
+    // A dune, a quay around an island, and a polder's dike.
+    on(&|y, x| if x + 3.0 * (y / 6.0).sin() > 0.0 { 1.5 + 0.1 * x.abs() } else { 0.0 }).unwrap();
+    on(&|y, x| if x.hypot(y) < 18.0 { 3.0 + 0.01 * x } else { 0.0 }).unwrap();
+    on(&|y, x| if x > 0.0 && y > 0.0 { 0.0 } else { 2.0 + 0.01 * (x + y) }).unwrap();
     // An island, the same in whole metres, a beach, a town on a floor, a step and a sill in a flume, and a channel through a plain.
     on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0)).unwrap();
     on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0).round()).unwrap();
@@ -142,9 +156,15 @@ fn a_factor_in_a_description_is_not_dropped() {
         let folder = Folder::new().with_flat("t.tif", 0.0, "").with_flat("r.tif", 120.0, "");
         folder.with("r.tif.aux.xml", band(&format!("<Description>{text}</Description>")))
     };
-    for text in
-        ["Rain (0.1 mm/h)", "Rain (mm/h*10)", "Rain x10 (mm/h)", "Rain in tenths", "rain log10(mm/hr)", "Radar (dBZ)"]
-    {
+    for text in [
+        "Rain (0.1 mm/h)",
+        "Rain (mm/h*10)",
+        "Rain x10 (mm/h)",
+        "Rain in tenths",
+        "rain_0.1mm",
+        "rain log10(mm/hr)",
+        "Radar (dBZ)",
+    ] {
         assert_refused(rain_mm_h(&described(text), "'r.tif'"), "its band is described as");
         let given = rain_mm_h(&described(text), "{ file = 'r.tif', unit = '0.1 mm/h' }").unwrap();
         assert_near(&[given], &[12.0], 1e-9, text);
@@ -155,10 +175,13 @@ fn a_factor_in_a_description_is_not_dropped() {
     let height = |text, keys| described(text).scenario_on("r.tif", keys).map(|it| extent(&it.terrain)[1]);
     assert_refused(height("Elevation (0.1 m)", ""), "may start with a factor");
     assert_eq!(height("Elevation (0.1 m)", "vertical_unit = '0.1 m'").unwrap(), 12.0);
-    for name in ["Elevation, 10 m", "dem_10", "DTM 100", "srtm_1000_2019", "Band 10", "dem_10 (m)"] {
+    for name in ["Elevation, 10 m", "dem_10", "DTM 100", "srtm_1000_2019", "Band 10", "dem_10 (m)"]
+        .into_iter()
+        .chain(FILE_NAMES)
+    {
         assert_eq!(height(name, "").expect(name), 120.0);
     }
-    for text in ["dem_x10", "dem x 10", "dem*100", "dem/10", "dem times 10", "dem 10^2", "dem_0.1", "dem (m) 100"] {
+    for text in ["dem_x10", "dem x 10", "dem*100", "dem/10", "dem times 10", "dem 10^2", "dem (m) 100"] {
         assert_refused(height(text, ""), "may start with a factor");
     }
     let stale = with_unit(Folder::new(), "f.tif", 1.0, "m", "");

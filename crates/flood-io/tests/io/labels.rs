@@ -140,6 +140,35 @@ fn depths_and_rain_follow_their_labels() {
 }
 
 #[test]
+fn a_unit_anywhere_in_the_metadata_counts_or_refuses() {
+    let mm_h = |options: &str| {
+        let folder = Folder::new().with_flat("t.tif", 0.0, "").with_flat("r.tif", 2.0, options);
+        let scenario = folder.scenario_on("t.tif", "rain_mm_h = [[0, 'r.tif']]")?;
+        Ok(scenario.rain[0].m_s.read(Window::new(0, 0, 1, 1))?[0] * 3.6e6)
+    };
+    for (options, right) in [
+        ("-mo 'pr#units=kg m-2 s-1' -mo lat#units=degrees_north -mo 'time#units=hours since 2024-01-01'", 7200.0),
+        ("-mo RAINRATE#units=mm/s -mo snow#units=m -mo NETCDF_VARNAME=RAINRATE", 7200.0),
+        ("-mo 'tp#long_name=rain (in/h)' -mo NETCDF_VARNAME=tp", 50.8),
+        ("-mo precip_units=mm/hr -mo hydrologic_unit=0205 -mo NC_GLOBAL#geospatial_lat_units=m -mo XY_UNITS=m", 2.0),
+        ("-mo units=mm/h -mo snow_units=cm -mo 'comment=horizontal units: feet'", 2.0),
+    ] {
+        assert_near(&[mm_h(options).expect(options)], &[right], 1e-9, options);
+    }
+    for (options, words) in [
+        ("-mo refl#units=dBZ", "`dBZ`"),
+        ("-mo pr#units=mm/h -mo pr#scale_factor=0.1", "scale_factor=0.1"),
+        ("-mo pr#units=mm/day -mo snow#units=mm/h", "pr#units=mm/day"),
+        ("-mo Grid_precipitation_Units=mm/day", "units=mm/day"),
+        ("-mo rain_unit=mm", "rain_unit=mm"),
+        ("-mo 'comment=Source: radar; units: in/h'", "units: in/h"),
+        ("-mo 'TIFFTAG_IMAGEDESCRIPTION=DOI=none Unit=0.1(mm/hr) ScaleFactor=10'", "units: 0.1(mm/hr)"),
+    ] {
+        assert_refused(mm_h(options), words);
+    }
+}
+
+#[test]
 fn a_depth_map_of_version_0_1_is_in_metres_whatever_its_terrain_was_in() {
     let keys = format!("initial_depth = {:?}", fixture("depth_of_0.1.0.tif"));
     let scenario =

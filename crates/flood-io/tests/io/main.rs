@@ -2,6 +2,7 @@
 
 mod advice;
 mod basin;
+mod checks;
 mod dates;
 mod gaps_and_systems;
 mod labels;

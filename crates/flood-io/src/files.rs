@@ -1,0 +1,73 @@
+//! The one way to a flood's input files. No reader opens, maps or looks for a file by itself, so that what stands
+//! behind this module decides where all bytes come from.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::{Error, Result};
+
+/// An open input file. Many threads may read it at once.
+pub(crate) struct Bytes {
+    file: File,
+    len: u64,
+}
+
+impl Bytes {
+    pub fn open(path: &Path) -> Result<Bytes> {
+        let open = || File::open(path).and_then(|file| Ok(Bytes { len: file.metadata()?.len(), file }));
+        open().map_err(|error| Error::unreadable(path, error))
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    /// Fills a buffer with the bytes from an offset on.
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    /// So many bytes from an offset on. A length that reaches past the file's end takes no memory.
+    pub fn range(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        if offset.checked_add(len as u64).is_none_or(|end| end > self.len) {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too early"));
+        }
+        let mut bytes = vec![0; len];
+        self.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
+    /// Its first bytes, up to a count.
+    pub fn start(&self, most: usize) -> io::Result<Vec<u8>> {
+        self.range(0, self.len.min(most as u64) as usize)
+    }
+
+    /// Its bytes from an offset on, in order.
+    pub fn stream_from(&self, offset: u64) -> impl Read {
+        Stream { bytes: self, offset }
+    }
+}
+
+struct Stream<'a> {
+    bytes: &'a Bytes,
+    offset: u64,
+}
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.bytes.len.saturating_sub(self.offset).min(buffer.len() as u64) as usize;
+        self.bytes.read_exact_at(&mut buffer[..count], self.offset)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}
+
+/// A whole input file.
+pub fn read(path: &Path) -> Result<Vec<u8>> {
+    Bytes::open(path)?.start(usize::MAX).map_err(|error| Error::unreadable(path, error))
+}
+
+pub(crate) fn is_file(path: &Path) -> bool {
+    path.is_file()
+}
