@@ -65,7 +65,7 @@ class Launches:
 
     def launch(self, job: Json) -> bool:
         """Says whether the run came to an end of its own."""
-        words = ["run", f"--state={self.state}", f"--out={self.out}", *jobs.options(job), *self.program]
+        words = ["run", "--resume", f"--state={self.state}", f"--out={self.out}", *jobs.options(job), *self.program]
         with (self.folder / "printed").open("w") as printed, (self.folder / "said.log").open("a") as said:
             print("launching run", self.run, *words, file=said, flush=True)
             command = [*self.prefix, self.build.command, *words]

@@ -11,17 +11,23 @@ from numpy.typing import NDArray
 
 from ._native import DEFAULT_OUT, OUT_ENV, Error
 
+_PENDING = (".ledgerline-pending-report", ".ledgerline-pending-tiles")
+
 
 class Results(Mapping[str, NDArray[Any]]):
     """The arrays that a complete run exported, by name. They are mapped read-only, so they may exceed memory."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        report, tiles = "report.json", "tiles.jsonl"
+        # Only the command completes a sequential run. Until then its own programs may load their latest flow's results.
+        if "LEDGERLINE_START" in os.environ and (folder / _PENDING[1]).exists():
+            report, tiles = _PENDING
         try:
-            self.report: dict[str, Any] = json.loads((folder / "report.json").read_bytes())
+            self.report: dict[str, Any] = json.loads((folder / report).read_bytes())
         except FileNotFoundError:
             raise Error(f"{folder} holds no results; give the folder of `run --out` or of `fetch`") from None
-        if self.report["status"] != "complete" or not (folder / "tiles.jsonl").exists():
+        if self.report["status"] != "complete" or not (folder / tiles).exists():
             raise Error(f"the run in {folder} is not complete: {self.report.get('error') or 'it has no tiles.jsonl'}")
         # The folder may hold the user's files too. Only the reports of release 0.1.0 don't list the run's.
         listed = self.report.get("checksums") or [str(path.relative_to(folder)) for path in folder.rglob("*.npy")]

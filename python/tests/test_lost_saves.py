@@ -22,7 +22,7 @@ SCRIPT = """
         for tile in tiles * (80_000 // {count}):
             step(tile)
 """
-RUN = ["run", "--out", "out", "--state", "state", "--nodes", 2, "--machines", 2, "--stall-timeout", 1]
+RUN = ["run", "--resume", "--out", "out", "--state", "state", "--nodes", 2, "--machines", 2, "--stall-timeout", 1]
 ALL = {"probe", *(f"main{n}" for n in range(8))}
 
 

@@ -22,8 +22,7 @@ class Stopped:
 
     def begin(self, before, first, nodes=2, last=""):
         brake = kernel(f"time.sleep(0.05 * os.path.exists({str(self.brake)!r}))\nh += 1", "slow")
-        # The command would watch a path that the script spells out.
-        before = f"value = int(open({str(self.value)[::-1]!r}[::-1]).read())\n{before}{brake}"
+        before = f"value = int(open({str(self.value)!r}).read())\n{before}{brake}"
         self.script = program(self.scene, before, f"{first}\nfor _ in range({STEPS}):\n    slow.map(y)\n{last}")
         self.brake.touch()
         words = ["run", "--nodes", nodes, "--workers", 1, "--save-every", 0.1, "--out", "out", self.script]
@@ -42,20 +41,17 @@ class Stopped:
         return asked.returncode == 0 and json.loads(asked.stdout)["tasks_saved"] > 100
 
     def refusal(self, nodes):
-        return self.scene.fail("--nodes", nodes, self.script)
+        return self.scene.fail("--resume", "--nodes", nodes, self.script)
 
     def result(self, nodes):
-        results = self.scene.run("--nodes", nodes, self.script)
+        results = self.scene.run("--resume", "--nodes", nodes, self.script)
         assert results.report["tasks_executed"] < 6 * STEPS
         return results["y"] - STEPS
 
 
 @pytest.fixture
 def stopped(scene, tmp_path_factory):
-    # The command notes every file that is read, except in a Python environment.
-    hidden = tmp_path_factory.mktemp("elsewhere") / "site-packages"
-    hidden.mkdir()
-    return Stopped(scene, hidden)
+    return Stopped(scene, tmp_path_factory.mktemp("elsewhere"))
 
 
 @layouts

@@ -2,7 +2,7 @@
 //!
 //! They are read as nodes read them, through the page cache, so the bytes that are hashed are those that nodes got.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use ledgerline_api::package::{Input, Package};
@@ -12,21 +12,13 @@ use ledgerline_host::{Reread, Unready};
 
 /// Checks the `pins`, and those of them and `program` that are copies of the package's files under `root`. It blocks.
 pub fn reread(package: &Package, root: &Path, pins: &[Pin], program: &Path, machine: &str) -> Reread {
-    let used =
-        HashMap::<_, _>::from_iter([(program, None)].into_iter().chain(pins.iter().map(|it| (it.path(), Some(it)))));
+    let used = HashSet::<_>::from_iter(pins.iter().map(Pin::path).chain([program]));
     let copy = |file: &Input| {
         let place = Package::mirror(root, &file.path);
-        let pin = used.get(&*place).filter(|_| !place.is_symlink())?.cloned();
-        Some(((place, file.blob), pin))
+        (used.contains(&*place) && !place.is_symlink()).then_some((place, file.blob))
     };
     let (copies, machine) = (Vec::from_iter(package.files.iter().filter_map(copy)), machine.to_owned());
-    ledgerline_host::reread(pins, move || {
-        copies.iter().try_for_each(|(copy, pin)| {
-            // The program may begin to write while the file is being read.
-            let is_output = || pin.as_ref().is_some_and(Pin::is_no_input);
-            if is_output() { Ok(()) } else { check(copy, &machine).or_else(|why| is_output().then_some(()).ok_or(why)) }
-        })
-    })
+    ledgerline_host::reread(pins, move || copies.iter().try_for_each(|copy| check(copy, &machine)))
 }
 
 /// Wrong bytes fail the run, since what was computed from them may have reached any of its nodes.

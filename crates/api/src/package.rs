@@ -7,11 +7,10 @@ use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
-use ledgerline_files::{Pin, about, create_private, remove_tree};
+use ledgerline_files::{Pin, Tree, about, create_private, remove_tree};
 use ledgerline_host::{Code, Exec, Unready, is_python, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
@@ -43,6 +42,20 @@ pub struct Package {
     /// How the submitter's command described it, for the report.
     #[serde(default)]
     pub provenance: Provenance,
+    /// Its folders, where the files alone don't tell them.
+    #[serde(default)]
+    pub folders: Folders,
+}
+
+/// The folders of a [`Package`], with paths as [`normalized`] gives them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folders {
+    /// Those that are inputs as a whole, so that nothing may be added to them.
+    pub inputs: Vec<PathBuf>,
+    /// The files and folders inside those that the program may write all the same.
+    pub outputs: Vec<PathBuf>,
+    /// Those that must be there although they hold no file: empty inputs, and the places of outputs.
+    pub empty: Vec<PathBuf>,
 }
 
 /// One of a package's files.
@@ -105,7 +118,12 @@ impl Package {
         let mut folders: HashSet<&Path> = self.folder.ancestors().collect();
         folders.extend(self.files.iter().flat_map(|file| file.path.ancestors().skip(1)));
         let mut seen = HashSet::new();
-        check_path(&self.folder)?;
+        let Folders { inputs, outputs, empty } = &self.folders;
+        if inputs.len() + outputs.len() + empty.len() > MAX_FILES {
+            return Err(format!("a run has at most {MAX_FILES} folders that are empty or that its command names"));
+        }
+        inputs.iter().chain(outputs).chain(empty).chain([&self.folder]).try_for_each(|path| check_path(path))?;
+        folders.extend(inputs.iter().chain(empty).flat_map(|folder| folder.ancestors()));
         for Input { path, .. } in &self.files {
             check_path(path)?;
             if folders.contains(path.as_path()) || !seen.insert(path) {
@@ -163,8 +181,7 @@ impl Package {
         let mirror = |path: &Path| Self::mirror(root, path);
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
-        let (mut pins, mut outputs) = (Vec::new(), Vec::new());
-        let mut program = None;
+        let (mut pins, mut program) = (Vec::new(), None);
         for (index, file) in self.files.iter().enumerate() {
             let place = mirror(&file.path);
             place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
@@ -183,12 +200,7 @@ impl Package {
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
-                if self.may_be_output(&file.path) {
-                    fs::set_permissions(&place, fs::Permissions::from_mode(0o755)).map_err(about(&place))?;
-                    outputs.push(Pin::copy_or_output(&place)?);
-                } else {
-                    pins.push(Pin::copy(&place)?);
-                }
+                pins.push(Pin::copy(&place)?);
             }
         }
         let argument = |arg: &Arg| match arg {
@@ -207,13 +219,17 @@ impl Package {
         for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
             command.env_remove(name);
         }
-        pins.extend(outputs.into_iter().chain(program));
+        pins.extend(program.into_iter().chain(self.lay_out_folders(root)?));
         Ok((Exec::of(&command), pins))
     }
 
-    /// Whether an argument such as `--log=FILE` names it. Nothing but the program writes to a machine's own copy.
-    fn may_be_output(&self, file: &Path) -> bool {
-        self.args.iter().any(|arg| matches!(arg, Arg::Path(_, path) if self.folder.join(path) == file))
+    /// Makes the folders that no file has brought, and pins the names in those that are inputs.
+    fn lay_out_folders(&self, root: &Path) -> io::Result<Vec<Pin>> {
+        let mirrored = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| Self::mirror(root, path)));
+        let [inputs, outputs, empty] =
+            [&self.folders.inputs, &self.folders.outputs, &self.folders.empty].map(|it| mirrored(it));
+        inputs.iter().chain(&empty).try_for_each(|folder| fs::create_dir_all(folder).map_err(about(folder)))?;
+        inputs.iter().map(|folder| Pin::names(&Tree::list(folder, &outputs)?)).collect()
     }
 
     /// This machine's variables that the source in `files` mentions, and that were not set for the submitter.
@@ -229,9 +245,8 @@ impl Package {
 impl Input {
     fn pin_shared(&self) -> Result<Pin, String> {
         let unreadable = |error| format!("{error}. Every machine must be able to read a shared input at that path");
-        let pin = fs::File::open(&self.path).map_err(about(&self.path)).and_then(|_| Pin::input(&self.path));
-        let pin = pin.map_err(unreadable)?;
-        if Blob::of_pinned(&pin).map_err(|error| error.to_string())? != self.blob {
+        let pin = Pin::input(&self.path, |path| Ok(Blob::of_file(path)?.hash)).map_err(unreadable)?;
+        if pin.hash() != Some(self.blob.hash) {
             return Err(format!("{} has changed since the run was submitted: submit it again", self.path.display()));
         }
         Ok(pin)

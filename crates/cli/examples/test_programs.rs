@@ -28,6 +28,10 @@ fn main() -> ExitCode {
             sleep(Duration::from_millis(20));
         }
     }
+    if words == ["fails-after-its-flow"] {
+        ledgerline::main(sum);
+        return ExitCode::FAILURE;
+    }
     if words == ["two-flows"] {
         ledgerline::main(sum);
         return ledgerline::main(sum);

@@ -1,19 +1,16 @@
-//! The environment variables that may steer a user's program. Its nodes must get them on any machine, and its saves
-//! hold only for the values that they were made with.
+//! The environment variables that `submit` sends to a program's nodes.
 //!
 //! No name is judged to be a secret or a setting. What a program mentions, the user must send or hold back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::env;
 use std::path::PathBuf;
-use std::{env, fs};
 
 use anyhow::Result;
 use ledgerline_api::package::HELD_BACK;
 use ledgerline_host::{Code, set_variables, settled_environment};
 
 use crate::exit::bad_input;
-use crate::job::Job;
-use crate::system;
 
 /// Each machine has its own of these, and nearly every executable holds their names, whatever its author wrote.
 const MACHINES_OWN: [&str; 15] = [
@@ -33,22 +30,6 @@ const MACHINES_OWN: [&str; 15] = [
     "TMPDIR",
     "USER",
 ];
-
-/// These describe a login, a terminal, a batch job or where software lies. Libraries ask for them, and they differ from one
-/// shell to the next. One that ends with `_` is the start of many.
-const SESSIONS_OWN: &str = "ATUIN_ EDITOR GHOSTTY_ GITHUB_ JPY_ MOTD_SHOWN P9K_ PAGER STARSHIP_ TERMINATOR_ TILIX_ WEZTERM_ ZELLIJ_ \
-    ALACRITTY_ BASH_ CLICOLOR COLORTERM COLUMNS CONDA_ CUDA_VISIBLE_DEVICES DBUS_ DESKTOP_SESSION DISPLAY \
-    GNOME_ GPG_ INVOCATION_ID ITERM_ JOURNAL_STREAM KDE_ KITTY_ KONSOLE_ KRB5CCNAME LANGUAGE LC_ LD_ LEDGERLINE_ LINES LSB_ \
-    LS_COLORS NO_COLOR PBS_ PMIX_ PMI_ PS1 PYTEST_ PYTHONDONTWRITEBYTECODE PYTHONPATH RUST_ SESSION_MANAGER SGE_ SHLVL SLURMD_ \
-    SLURM_ SSH_ STY SUDO_ SYSTEMD_ TEMP TERMCAP TERMINFO TERM_ TMP TMUX TMUX_ VIRTUAL_ENV VSCODE_ VTE_ WAYLAND_ WINDOW WINDOWID \
-    WSL_ WT_SESSION XAUTHORITY XDG_ _";
-
-/// Whether a variable counts for a resume though the program doesn't mention it, if it may have asked for it.
-pub fn may_be_a_setting(name: &str) -> bool {
-    let is_settled = settled_environment().iter().any(|(settled, _)| settled == name);
-    let is_it = |own: &str| own == name || own.len() > 1 && own.ends_with('_') && name.starts_with(own);
-    !is_settled && !SESSIONS_OWN.split_whitespace().any(is_it) && !MACHINES_OWN.contains(&name)
-}
 
 /// What the user has said about variables.
 #[derive(clap::Args, Clone)]
@@ -92,33 +73,6 @@ impl Mentioned {
         }
         Ok(found)
     }
-}
-
-/// The values that the saves of a user's program depend on.
-pub fn of_a_run(job: &Job) -> Result<BTreeMap<String, Vec<u8>>> {
-    let files = files_of(job);
-    let Mentioned { mut settings, held, .. } = Mentioned::in_files(&files)?;
-    // A program that walks `environ` is never heard to ask. Shells and interpreters name a session's variables for themselves.
-    let is_the_users = |file: &PathBuf| !system::has(file) && !system::is_of_an_environment(file);
-    let own = Code::of(files.iter().flat_map(fs::canonicalize).filter(is_the_users)).map_err(bad_input)?;
-    settings.extend(held.into_iter().filter(|name| may_be_a_setting(name) || own.executable_names(name)));
-    if Code::source_of(&files).map_err(bad_input)?.computes_a_name() {
-        settings.extend(set_variables().filter(|name| may_be_a_setting(name)));
-    }
-    let value = |name: String| env::var_os(&name).map(|value| (name, value.into_encoded_bytes()));
-    let settled = settled_environment().into_iter().map(|(name, value)| (name, value.into_bytes()));
-    Ok(settings.into_iter().chain(job.variables.clone()).filter_map(value).chain(settled).collect())
-}
-
-/// Whether a variable that the program was heard to ask for counts. A session's does if the program's own executable names it.
-pub fn counts_if_asked_for(name: &str, job: &Job) -> bool {
-    let is_ours_or_the_machines = name.starts_with("LEDGERLINE_") || MACHINES_OWN.contains(&name);
-    may_be_a_setting(name)
-        || !is_ours_or_the_machines && Code::of(files_of(job)).is_ok_and(|it| it.executable_holds(name))
-}
-
-fn files_of(job: &Job) -> Vec<PathBuf> {
-    job.inputs.iter().chain([&job.program]).cloned().collect()
 }
 
 impl Named {

@@ -1,13 +1,14 @@
 //! Finds the modules that a Python script imports from its own folder. They are inputs like any other.
 //!
-//! The script is not run, and needs no Python on this machine. So imports are found by their text: one in a branch that
-//! is never taken counts, and one whose name is computed does not.
+//! The script is parsed and not run, so `submit` needs no Python. An import in a branch that is never taken counts, and
+//! one whose name is computed does not.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use ledgerline_host::is_python;
+use tree_sitter::{Node, Parser};
 use walkdir::WalkDir;
 
 /// The files in the script's folder that it imports, directly or through each other.
@@ -36,27 +37,25 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
 
 /// The dotted names in a file's imports, relative ones with their leading dots. `from a import b` gives `a.b`, since `b` may be a module.
 fn imports(text: &str) -> Vec<String> {
-    let text = text.trim_start_matches('\u{feff}').replace("\\\r\n", " ").replace("\\\n", " ");
-    let code = text.lines().flat_map(|line| line.split('#').take(1));
-    let mut statements = code.flat_map(|code| code.split([';', ':']));
-    let mut names = Vec::new();
-    while let Some(statement) = statements.next() {
-        let Some((before, list)) = statement.split_once("import ") else { continue };
-        let prefix = match before.split_whitespace().collect::<Vec<_>>()[..] {
-            [] => String::new(),
-            ["from", dots] if dots.ends_with('.') => dots.into(),
-            ["from", package] => format!("{package}."),
-            _ => continue,
-        };
-        let mut list = list.trim().to_owned();
-        if !prefix.is_empty() && list.starts_with('(') {
-            while !list.contains(')') {
-                list += statements.next().unwrap_or(")");
-            }
+    let mut parser = Parser::new();
+    parser.set_language(&tree_sitter_python::LANGUAGE.into()).expect("the grammar is built for this parser");
+    let tree = parser.parse(text, None).expect("it has a language and no time limit");
+    // A name may have spaces and line breaks around its dots.
+    let dotted = |node: Node| text[node.byte_range()].replace(|it: char| it.is_whitespace() || it == '\\', "");
+    let (mut names, mut unseen) = (Vec::new(), vec![tree.root_node()]);
+    while let Some(node) = unseen.pop() {
+        let mut cursor = node.walk();
+        if !matches!(node.kind(), "import_statement" | "import_from_statement") {
+            unseen.extend(node.named_children(&mut cursor));
+            continue;
         }
-        let first_word =
-            |item: &str| item.split([' ', '\t', '(', ')']).find(|word| !word.is_empty()).unwrap_or("").to_owned();
-        names.extend(list.split(',').map(|item| format!("{prefix}{}", first_word(item))));
+        let package = node.child_by_field_name("module_name").map(dotted);
+        let prefix = package.map_or(String::new(), |it| if it.ends_with('.') { it } else { it + "." });
+        for item in node.children_by_field_name("name", &mut cursor) {
+            // `a as b` has its own field for `a`.
+            names.push(prefix.clone() + &dotted(item.child_by_field_name("name").unwrap_or(item)));
+        }
+        names.extend((!prefix.is_empty()).then_some(prefix));
     }
     names
 }
@@ -85,7 +84,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let script = "\u{feff}import numpy as np, \\\r\n soil as unused\r\n# import unused\nfrom maps import (\n a)\n\
                       if True: from loose import one as x; import ledgerline\n\
-                      from loose import (  # Both.\n\tthree as y,\n    four,\n)\nprint('import unused')";
+                      from loose import (  # Both.\n\tthree as y,\n    four,\n)\nprint('import unused')\n\
+                      '''\nimport unused\n'''\nmark = '#'; import\tsnow\nfrom tide import*";
         let wanted = [
             ("loose/four.py", ""),
             ("loose/near.py", "from . import sibling"),
@@ -94,7 +94,9 @@ mod tests {
             ("loose/three.py", ""),
             ("maps/__init__.py", "from . import a"),
             ("maps/a.py", "def f():\n    import units"),
+            ("snow.py", ""),
             ("soil.py", "import model, soil"),
+            ("tide.py", ""),
             ("units.py", ""),
         ];
         let others = [("model.py", script), ("unused.py", ""), ("loose/two.py", ""), ("ledgerline/check.py", "")];

@@ -1,6 +1,5 @@
 //! What to run: `tasks FILE`, `flood SCENARIO` or a user's own program, checked and made into one command line.
 
-use std::collections::BTreeSet;
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::PermissionsExt;
@@ -9,15 +8,12 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use ledgerline_api::sizing::JobSize;
-use ledgerline_blobs::Blob;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
-use ledgerline_host::{Code, Exec, is_python};
-use ledgerline_results::{Provenance, RELEASE, Source, Start, path_in};
+use ledgerline_host::{Exec, is_python};
 use ledgerline_tasks::List;
 
 use crate::exit::{self, bad_input};
-use crate::imports::own_modules;
 use crate::program::BuiltIn;
 
 /// The help of the argument that [`prepare`] takes.
@@ -30,12 +26,10 @@ pub struct Job {
     pub program: PathBuf,
     /// Its arguments.
     pub args: Vec<OsString>,
-    /// The files that it reads. For a user's program, these are the arguments that name files, and a script's own modules.
+    /// The files and folders that it reads. Those of a user's program are known after [`Job::declare`].
     pub inputs: Vec<PathBuf>,
-    /// The files that its arguments name after a `=`. The program may read them, or else write them.
-    pub option_files: Vec<PathBuf>,
-    /// The environment variables that the user says it reads, beyond those that it mentions.
-    pub variables: Vec<String>,
+    /// What it writes, which is left out of the folders that it reads.
+    pub outputs: Vec<PathBuf>,
     /// Which of the command's own programs it is, if any.
     pub built_in: Option<BuiltIn>,
 }
@@ -88,56 +82,6 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
         }
     }
 
-    /// Refuses an option of the subcommand `A` that has been put after a program which has no word of it.
-    pub fn check_options<A: clap::Args>(&self) -> Result<()> {
-        let ours = A::augment_args(clap::Command::new("ledgerline"));
-        let words = Vec::from_iter(env::args_os());
-        let before = &words[..words.len().saturating_sub(self.args.len() + 1)];
-        // A user who has set our option, or has ended our options, knows whose the rest are.
-        let is_ours = |name: &&str| {
-            ours.get_arguments().any(|option| option.get_long() == Some(name))
-                && !option_names(before).any(|given| given == *name)
-        };
-        let given = Vec::from_iter(option_names(&self.args).filter(is_ours));
-        if given.is_empty() || before.last().is_some_and(|word| word == "--") {
-            return Ok(());
-        }
-        let files = Vec::from_iter([&self.program].into_iter().chain(&self.inputs).cloned());
-        let code = Code::with_wrapped(&files).map_err(bad_input)?;
-        match given.into_iter().find(|name| !code.may_take_option(name)) {
-            None => Ok(()),
-            Some(name) => Err(bad_input(format!(
-                "--{name} goes before the program's name, since all that follows that is the program's own. \
-                 If the program does take --{name}, put -- before its name"
-            ))),
-        }
-    }
-
-    /// Describes the job that `words` named to its output folder. `hashes` are of its program and all its inputs.
-    pub fn start(&self, words: &[OsString], hashes: &[(PathBuf, [u8; 32])]) -> Result<Start> {
-        let mut hashes = hashes.to_vec();
-        if self.built_in == Some(BuiltIn::Tasks) {
-            // The user knows the list by its text, unless that came through a pipe.
-            hashes.retain(|(path, _)| *path != self.inputs[0]);
-            if let Some(list) = words.last().map(Path::new).filter(|list| list.is_file()) {
-                hashes.insert(0, (list.into(), Blob::of_file(list)?.hash));
-            }
-        }
-        let command = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
-        let mut provenance = Provenance { release: RELEASE.into(), command, ..Provenance::default() };
-        let mut inputs = Vec::new();
-        for (path, hash) in hashes {
-            let absolute = std::path::absolute(&path)?;
-            let source = Source { path: absolute.display().to_string(), blake3: blake3::Hash::from(hash).to_string() };
-            match path == self.program {
-                true => provenance.program = Some(source),
-                false => provenance.inputs.push(source),
-            }
-            inputs.push(absolute.into());
-        }
-        Ok(Start { provenance, inputs, reads_others: self.built_in.is_none(), ..Start::default() })
-    }
-
     /// Runs a [`Job::command`] to its end. If it fails, the error begins with `upshot`.
     pub fn run_alone(&self, command: &mut Command, upshot: &str) -> Result<()> {
         let status = command.status().with_context(|| format!("can't start {}", self.program.display()))?;
@@ -146,10 +90,6 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
         }
         Ok(())
     }
-}
-
-fn option_names(words: &[OsString]) -> impl Iterator<Item = &str> {
-    words.iter().filter_map(|word| word.to_str()?.strip_prefix("--")?.split('=').next())
 }
 
 /// Checks the input that `words` name, before anything starts. A task list is compiled into the folder `scratch`,
@@ -165,14 +105,7 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
         }
         (None, _) => {
             let program = std::path::absolute(find(first)?)?;
-            let (mut inputs, mut option_files) = (Vec::new(), Vec::new());
-            for (before, file) in rest.iter().filter_map(|arg| path_in(arg)).filter(|(_, path)| path.is_file()) {
-                if before.is_empty() { &mut inputs } else { &mut option_files }.push(file.to_owned());
-            }
-            let scripts = [&program].into_iter().chain(&inputs).chain(&option_files).filter(|file| is_python(file));
-            let modules: Result<Vec<_>> = scripts.map(|script| own_modules(&std::path::absolute(script)?)).collect();
-            inputs.extend(BTreeSet::from_iter(modules.map_err(bad_input)?.into_iter().flatten()));
-            Ok(Job { program, args: rest.to_vec(), inputs, option_files, variables: Vec::new(), built_in: None })
+            Ok(Job { program, args: rest.to_vec(), inputs: Vec::new(), outputs: Vec::new(), built_in: None })
         }
     }
 }
@@ -198,7 +131,7 @@ fn flood(path: &Path) -> Result<Job> {
 fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
     let program = env::current_exe().context("can't find the ledgerline command's own file")?;
     let args = vec!["program".into(), which.name().into(), "--".into(), input.into()];
-    Ok(Job { program, args, inputs, option_files: Vec::new(), variables: Vec::new(), built_in: Some(which) })
+    Ok(Job { program, args, inputs, outputs: Vec::new(), built_in: Some(which) })
 }
 
 /// Finds a program as given, or else on the `PATH`.

@@ -12,6 +12,7 @@ mod environment;
 mod exit;
 mod fetched;
 mod imports;
+mod inputs;
 mod job;
 mod kept;
 mod move_node;
@@ -24,13 +25,12 @@ mod run;
 mod scratch;
 mod signals;
 mod status;
-mod system;
 mod text;
+mod usage;
 mod verify;
 
 use std::ffi::OsString;
 
-use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Parser, Subcommand};
 
 /// Runs one sequential list of tasks across many machines.
@@ -69,24 +69,12 @@ enum Command {
     CopySaves,
 }
 
-/// Exits on bad usage. An `--out` after the program is the program's own, which "--out is required" doesn't explain.
-fn parse(arguments: Vec<OsString>) -> Command {
-    let mut error = match Cli::try_parse_from(&arguments) {
-        Ok(cli) => return cli.command,
-        Err(error) => error,
-    };
-    let is_out = |word: &OsString| word.as_encoded_bytes().starts_with(b"--out");
-    let lacks_out = error.get(ContextKind::InvalidArg).is_some_and(|names| names.to_string().contains("--out"));
-    if error.kind() == ErrorKind::MissingRequiredArgument && lacks_out && arguments.iter().any(is_out) {
-        let tip = "put options before the program: all that follows it is the program's own";
-        error.insert(ContextKind::Suggested, ContextValue::StyledStrs(vec![tip.into()]));
-    }
-    error.exit()
-}
-
 /// Runs the command that `arguments` give, the program's name first, and returns its exit code.
 pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
-    let command = parse(Vec::from_iter(arguments));
+    let command = match usage::parse::<Cli>(&Vec::from_iter(arguments)) {
+        Ok(cli) => cli.command,
+        Err(error) => return exit::code(Err(error)),
+    };
     if !matches!(command, Command::Program(_) | Command::CopySaves) {
         nested::forget_the_outer_run();
     }

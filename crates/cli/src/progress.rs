@@ -110,10 +110,17 @@ pub fn summary(report: &Report) -> String {
     )
 }
 
-/// For a command that has failed, and may have left `out` without the results that the user last saw there.
-pub fn say_where_earlier_results_are(out: &Path) {
-    let earlier = out.join(EARLIER_FOLDER);
-    if earlier.exists() {
-        Progress::default().log(&format!("the last complete run's results are in {}", earlier.display()));
+/// Ends the `error` of a command that may have left `out` without the results that the user last saw there.
+pub fn with_place_of_earlier_results(error: anyhow::Error, out: &Path) -> anyhow::Error {
+    let (earlier, said) = (out.join(EARLIER_FOLDER), format!("{error:#}"));
+    let place = format!("the last complete run's results are in {}", earlier.display());
+    if !earlier.exists() {
+        return error;
     }
+    // A program that has printed its own error leaves this one empty.
+    if said.is_empty() {
+        Progress::default().log(&place);
+        return error;
+    }
+    crate::exit::with_code(crate::exit::code_of(&error), format!("{said}\n{place}"))
 }

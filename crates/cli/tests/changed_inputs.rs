@@ -29,7 +29,7 @@ fn number(scene: &Scene, file: &str) -> u64 {
 fn put_back_and_repeat(scene: &Scene, options: &str) -> Ended {
     fs::write(scene.path("rain.txt"), "1").unwrap();
     ["signs/spoil-4", "signs/brake-4"].iter().for_each(|sign| fs::remove_dir(scene.path(sign)).unwrap());
-    let ended = scene.run(options, MODEL).complete();
+    let ended = scene.run(&format!("--resume {options}"), MODEL).complete();
     assert_eq!(number(scene, "out/sum.bin"), (1..=STEPS).sum::<u64>());
     ended
 }
@@ -121,10 +121,4 @@ fn with_writes_through_an_old_mapping(folder: &str, bytes: &[u8]) -> Ended {
     }
     scene.release();
     run.wait()
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_input_in_memory_can_be_changed_and_changed_back_through_a_mapping() {
-    assert_eq!(with_writes_through_an_old_mapping("/dev/shm", &[2, 1]).code, Some(1), "known issue");
 }

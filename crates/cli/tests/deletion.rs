@@ -6,7 +6,7 @@ use std::fs;
 
 use support::{List, MIB, Run, Scene, SmallDisks, example, signal, wait_for};
 
-const OPTIONS: &str = "--nodes 2 --save-every 0.1";
+const OPTIONS: &str = "--nodes 2 --save-every 0.1 --resume";
 const FREE: u64 = 100;
 
 fn ring() -> List {
@@ -130,29 +130,12 @@ fn a_program_that_fails_alone_finds_its_earlier_results_before_it_opens_its_flow
 }
 
 #[test]
-fn an_earlier_result_that_a_failed_program_has_read_stays_for_its_next_start() {
-    let scene = Scene::new();
-    scene.run(OPTIONS, "./program random 7").complete();
-    scene.script("model", "cat out/tiles.bin >/dev/null\nexec ./program bad-task error");
-    scene.run(OPTIONS, "./model").failed(1, &[]);
-    assert!(scene.path("out/tiles.bin").exists());
-    scene.ledgerline("verify --recompute out/ledgerline-previous ./program random 7").says(0, &[]);
-    scene.script("model", "ls -l out\nexec ./program bad-task error");
-    scene.run(OPTIONS, "./model").failed(1, &[]);
-    assert!(!scene.path("out/tiles.bin").exists());
-}
-
-#[test]
 fn an_earlier_result_that_stayed_and_that_the_user_has_removed_does_not_come_back() {
-    // The second run's file stays since it was read, and the third's since that is killed.
+    // The second run's file stays since it is an input, and the third's since that is killed.
     for is_killed in [false, true] {
         let scene = Scene::new();
         scene.run(OPTIONS, "./program random 7").complete();
-        scene.script(
-            "model",
-            &format!("{}\nexec ./program bad-task error", if is_killed { "" } else { "cksum out/tiles.bin" }),
-        );
-        scene.run(OPTIONS, "./model").failed(1, &[]);
+        scene.run(if is_killed { "" } else { "--input out/tiles.bin" }, "./program bad-task error").failed(1, &[]);
         is_killed.then(|| interrupt(&scene, &scene.braked(&ring(), FREE)));
         fs::remove_file(scene.path("out/tiles.bin")).unwrap();
         scene.script("model", "test -e out/tiles.bin && mkdir -p found\nexec ./program \"$@\"");
@@ -207,7 +190,7 @@ fn saves_that_were_half_deleted_stall_no_run() {
     scene.release();
     run.wait().right(&ring());
     assert!(scene.files("out").keys().any(|name| name.ends_with(".manifest")));
-    scene.ledgerline(&format!("run --out out {OPTIONS} --stall-timeout 2 --resume {what}")).right(&ring());
+    scene.ledgerline(&format!("run --out out {OPTIONS} --stall-timeout 2 {what}")).right(&ring());
     assert!(!scene.path("out/.ledgerline-state").exists());
 }
 
@@ -223,31 +206,26 @@ fn a_sequential_run_holds_its_folder_while_its_program_loads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_program_that_runs_alone_after_a_failed_command_finds_no_earlier_results_before_its_flow() {
-    let scene = Scene::new();
-    scene.run(OPTIONS, "./program random 7").complete();
-    scene.run(OPTIONS, "./program bad-task error").failed(1, &[]);
-    scene.script("model", "if test -e out/tiles.bin; then mkdir found; fi\nexec ./program sum");
-    let mut alone = std::process::Command::new("sh");
-    assert!(alone.arg("model").current_dir(scene.path("")).env(ledgerline::OUT_ENV, "out").status().unwrap().success());
-    assert!(scene.path("found").exists(), "known issue: the earlier results were still aside");
-}
-
-#[test]
 fn earlier_results_outlast_a_sequential_run_that_fails_after_its_first_flows() {
     let spin_up = "./program notes first.txt; ./program notes second.txt; cat out/second.txt";
-    for end in ["./program bad-task error", "touch stuck; sleep 1000"] {
+    let ends = [
+        "./program bad-task error",
+        "./program bad-task error | cat",
+        "./program bad-task segfault | cat; ./program notes third.txt",
+        "./program fails-after-its-flow | cat",
+        "exit 1",
+        "touch stuck; sleep 1000",
+    ];
+    for end in ends {
         let scene = Scene::new();
         scene.run("--sequential", "./program notes old.txt").complete();
         scene.script("model", &format!("{spin_up}; {end}"));
         let run = scene.start("--sequential", "./model");
         if end.contains("stuck") {
-            // The last flow is cut short, as by a power cut.
             wait_for("the flows", || scene.path("stuck").exists().then_some(()));
             signal(run.pid(), libc::SIGKILL);
-            fs::remove_file(scene.path("out/tiles.jsonl")).unwrap();
-            run.wait();
+            let killed = run.wait();
+            assert!(killed.tiles.is_none() && killed.report.is_null());
             scene.run("--sequential", "./program bad-task error").failed(1, &[]);
         } else {
             run.wait().failed(1, &[]);
@@ -270,4 +248,20 @@ fn a_users_file_comes_back_if_the_flow_after_the_one_that_replaced_it_fails() {
     scene.run("--sequential", "./model").failed(1, &[]);
     assert_eq!(Vec::from_iter(scene.files("out").into_keys()), ["report.json", "state.txt"]);
     assert_eq!(fs::read(scene.path("out/state.txt")).unwrap(), b"mine");
+}
+
+#[test]
+fn a_sequential_run_that_is_stopped_after_a_flow_is_not_complete() {
+    let scene = Scene::new();
+    scene.script("model", "./program notes first.txt; sleep 1000");
+    scene.run("--sequential --time-limit 2", "./model").failed(1, &["--time-limit"]);
+    assert_eq!(scene.names("out"), ["report.json"]);
+}
+
+#[test]
+fn a_flows_file_that_has_been_edited_outlasts_the_next_flow() {
+    let scene = Scene::new();
+    scene.script("model", "./program notes a.txt b.txt; echo mine >out/a.txt; ./program notes c.txt");
+    scene.run("--sequential", "./model").complete();
+    assert_eq!(scene.names("out"), ["a.txt", "c.txt", "report.json", "tiles.jsonl"]);
 }

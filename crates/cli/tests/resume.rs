@@ -2,12 +2,11 @@
 
 mod support;
 
-use std::fs;
 use std::process::Command;
 
 use support::{List, Run, Scene, signal};
 
-const OPTIONS: &str = "--nodes 3 --save-every 0.1";
+const OPTIONS: &str = "--nodes 3 --save-every 0.1 --resume";
 const FREE: u64 = 300;
 
 fn ring() -> List {
@@ -69,29 +68,4 @@ fn fresh_starts_anew() {
     scene.release();
     scene.run("--nodes 2 --fresh", &what).exact(&list);
     assert!(!scene.path("out/.ledgerline-state").exists());
-}
-
-#[test]
-fn saves_are_not_mixed_with_a_file_or_variable_that_the_program_read_without_declaring_it() {
-    let (scene, list) = (Scene::new(), ring());
-    fs::create_dir(scene.path("data")).unwrap();
-    fs::write(scene.path("data/rain.csv"), "1\n").unwrap();
-    fs::write(scene.path("unread.txt"), "1").unwrap();
-    let body = "read rain <data/rain.csv\necho $STORM >>log\nread line <log";
-    scene.script("model", &format!("{body}\nexec {}", scene.braked(&list, FREE)));
-    let command = |options: &str, storm| {
-        let mut command = run_command(&scene, &format!("{options} ./model"));
-        command.env("STORM", storm).env("SOME_TERMINAL", options);
-        command
-    };
-    interrupt(&scene, command("", "a"), libc::SIGKILL);
-    fs::write(scene.path("unread.txt"), "22").unwrap();
-    interrupt(&scene, command("--audit 0", "a"), libc::SIGKILL);
-    scene.release();
-
-    Run::start(&scene, command("", "b")).wait().says(2, &["variable STORM has changed", "--fresh"]);
-    fs::write(scene.path("data/rain.csv"), "2\n").unwrap();
-    Run::start(&scene, command("", "a")).wait().says(2, &["data/rain.csv has changed", "--resume"]);
-    let ended = Run::start(&scene, command("--resume", "a")).wait().right(&list);
-    assert!(ended.count("tasks_executed") <= list.tasks() - FREE);
 }

@@ -126,34 +126,15 @@ fn a_flood_that_was_stopped_while_it_continued_in_place_goes_on_under_another_bu
 }
 
 #[test]
-fn an_option_of_ours_after_a_script_that_does_not_know_it_is_refused() {
-    let scene = Scene::new();
-    fs::write(scene.path("model.py"), "raise SystemExit('it started')").unwrap();
-    for options in ["--copies 3", "--save-every=5", "--fresh"] {
-        scene.run("--sequential", &format!("model.py {options}")).says(2, &["goes before"]);
-    }
-    fs::write(scene.path("model.py"), "raise SystemExit('it takes save_every')").unwrap();
-    scene.run("--sequential", "model.py --save-every=5").says(1, &["it takes save_every"]);
-}
-
-#[test]
-fn an_option_of_ours_after_any_other_program_that_does_not_know_it_is_refused() {
+fn an_option_of_ours_after_the_program_is_refused_unless_two_dashes_end_ours() {
     let scene = Scene::new();
     scene.script("model", "exec ./program sum");
-    scene.script("wrapper", "exec ./model \"$@\"");
-    for what in ["./model --copies 3", "./program sum --copies=3", "./program sum --fresh", "./wrapper --nodes 3"] {
-        scene.run("--sequential", what).says(2, &["goes before"]);
+    for what in ["./model --copies 3", "./program sum --nodes=3", "./model --fresh", "--copies 2 ./model --copies 3"] {
+        scene.run("--sequential", what).says(2, &["goes before", "put -- before"]);
     }
-    scene.run("--sequential", "-- ./model --copies 3").complete();
-    scene.run("--sequential --copies 2", "./model --copies 3").complete();
-    scene.script("model", "test $1 = --nodes\nexec ./program sum");
-    scene.run("--sequential", "./wrapper --nodes 3").complete();
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_option_of_ours_is_ignored_after_an_executable_that_holds_its_word() {
-    assert_eq!(Scene::new().run("--sequential", "./program sum --nodes 3").code, Some(2), "known issue");
+    scene.run("--sequential", "-- ./model --copies 3 --recompute").complete();
+    scene.ledgerline("verify out ./model --copies 3 --recompute").says(2, &["--recompute goes before"]);
+    scene.ledgerline("verify out -- ./model --copies 3 --recompute").says(0, &[]);
 }
 
 #[test]

@@ -46,6 +46,35 @@ fn a_floods_old_saves_are_refused_for_what_they_are_and_left_whole() {
 }
 
 #[test]
+fn a_programs_old_saves_go_on_only_if_they_cover_all_that_its_command_declares() {
+    let scene = Scene::with_files_of("0.5.0");
+    let mut tar = std::process::Command::new("tar");
+    assert!(tar.args(["xzf", "own-program.tar.gz"]).current_dir(scene.path("")).status().unwrap().success());
+    let run = |out: &str, options: &str, last: &str| {
+        let mut command = scene.command(&format!("run --nodes 3 --out {out} {options} ./model list.compiled {last}"));
+        command.env("TEST_COMMAND", support::COMMAND);
+        support::Run::start(&scene, command).wait()
+    };
+    let refusals = [
+        ("plain", "", "rain", "Give --resume"),
+        ("plain", "--resume --env STORM", "rain", "the value of STORM"),
+        ("folder", "--resume", "soils", "the contents of soils"),
+        ("option", "--resume", "--rates=rates", "the contents of rates"),
+    ];
+    for (out, options, last, why) in refusals {
+        let before = scene.files(out);
+        run(out, options, last).says(2, &[why, "--fresh"]);
+        assert!(scene.files(out) == before);
+    }
+    for (out, options, last) in [("plain", "--resume", "rain"), ("option", "--resume --output rates", "--rates=rates")]
+    {
+        run(out, options, last).says(0, &["going on from the saves"]);
+        scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
+    }
+    assert!(!run("folder", "--fresh", "soils").says(0, &[]).output.contains("saves of"));
+}
+
+#[test]
 fn old_results_are_verified_as_far_as_they_can_be() {
     for (release, scene) in each_release() {
         let [tasks, flood] = ["tasks-results tasks list.jsonl", "flood-results flood short.toml"];

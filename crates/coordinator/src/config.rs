@@ -46,8 +46,6 @@ pub struct Config {
     pub patience: Duration,
     /// How many times one node may fail, while no task gets further, before the run fails.
     pub restart_limit: u32,
-    /// Whether the user vouches that a change of software since the last save leaves the result as it is.
-    pub any_software: bool,
     /// Whether each machine has its own copies of the inputs, which it checks when a node ends.
     pub copies_inputs: bool,
     /// Whether those include data that can change what a node sends, and not its walk. The loss of a machine is then a roll-back.
@@ -74,7 +72,6 @@ impl Config {
             time_limit: None,
             patience: Duration::from_secs(5),
             restart_limit: 9,
-            any_software: false,
             copies_inputs: false,
             has_inputs: false,
             seed,

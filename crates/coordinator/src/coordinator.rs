@@ -70,9 +70,6 @@ impl Coordinator {
         let inherited = record.is_some();
         let mut record = record.unwrap_or_else(|| Record::new(config.nodes));
         record.began_since_0_5 |= !record.may_have_saves();
-        if config.any_software {
-            record.software.clear();
-        }
         let ran_for = record.ran_for.unwrap_or_default();
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();

@@ -22,7 +22,7 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
 pub(crate) fn check_folder(run: &mut Run, node: NodeId) {
     let Some((process, machine)) = run.nodes[node].process.clone().zip(run.machine_of(node)) else { return };
     let (now, then) = (&process.software, &process.software_of_folder);
-    if !only_copies(run, machine) && !run.config.any_software && !now.is_empty() && !then.is_empty() && now != then {
+    if !only_copies(run, machine) && !now.is_empty() && !then.is_empty() && now != then {
         refuse(run, machine, now, then);
     }
 }

@@ -3,10 +3,12 @@
 //! A file's bytes survive a power loss only after [`sync`], and its name only after [`sync_parent`].
 
 mod framing;
+mod lock;
 mod moves;
 mod parallel;
 mod pin;
-mod uses;
+mod seen;
+mod tree;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -16,12 +18,25 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
+pub use lock::Lock;
 pub use parallel::in_parallel;
-pub use pin::Pin;
+pub use pin::{Pin, hash_file};
+pub use tree::{Tree, resolved};
 
 /// Puts `path` in front of an error's message, and keeps its kind.
 pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// Refuses a URL such as `s3://bucket/run`, which the system would take for a local folder named `s3:`.
+pub fn refuse_url(path: &Path) -> io::Result<()> {
+    let is_scheme =
+        |text: &str| !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || "+.-".contains(it));
+    if path.to_string_lossy().split_once("://").is_some_and(|(scheme, _)| is_scheme(scheme)) {
+        let why = "it is a URL, and only a path on this machine works here. Give a local or mounted one, and copy the files yourself";
+        return Err(io::Error::new(ErrorKind::InvalidInput, why));
+    }
+    Ok(())
 }
 
 /// Turns the error for a file that is not there into `None`.

@@ -14,10 +14,10 @@ use crate::disk::blocking;
 /// Reads a run's files through, and says what follows if they are not as they should be.
 pub type Reread = Arc<dyn Fn() -> BoxFuture<'static, Result<(), Unready>> + Send + Sync>;
 
-/// Checks the bytes of those `pins` that need it, and then calls `also`, which may block.
+/// Checks the `pins` fully, but for programs and copies, and then calls `also`, which may block.
 pub fn reread(pins: &[Pin], also: impl Fn() -> Result<(), Unready> + Send + Sync + 'static) -> Reread {
-    let pins = Vec::from_iter(pins.iter().filter(|pin| pin.is_in_memory()).cloned());
-    let pass = move || pins.iter().try_for_each(Pin::check_bytes).map_err(Unready::Run).and_then(|()| also());
+    let pins = Vec::from_iter(pins.iter().filter(|pin| !pin.is_program() && !pin.is_copy()).cloned());
+    let pass = move || pins.iter().try_for_each(Pin::check_fully).map_err(Unready::Run).and_then(|()| also());
     let (pass, passed) = (Arc::new(pass), Arc::new(Mutex::new(None)));
     Arc::new(move || {
         let (asked, pass, passed) = (Instant::now(), pass.clone(), passed.clone());

@@ -41,9 +41,7 @@ impl Software {
         if let Some((_, lines)) = latest.as_ref().filter(|(at, _)| *at >= began) {
             return Ok(lines.clone());
         }
-        let mut exec = crate::Exec { args: vec!["-c".into(), PROBE.into()], ..setup.exec.clone() };
-        // What it reads must not be taken for the program's reads.
-        exec.env.retain(|(name, _)| name != "LD_PRELOAD");
+        let exec = crate::Exec { args: vec!["-c".into(), PROBE.into()], ..setup.exec.clone() };
         let mut command = tokio::process::Command::from(exec.command());
         command.args(scripts).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let said = machine.spawn(command).await?.wait_with_output().await?;

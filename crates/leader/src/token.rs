@@ -87,6 +87,7 @@ mod tests {
             folder: "/home".into(),
             env: vec![("RATE".into(), rate.into()), (HELD_BACK.into(), release.into())],
             python: None,
+            folders: Default::default(),
             provenance: Provenance { release: release.into(), command: vec!["tasks".into()], ..Provenance::default() },
         };
         let options = RunOptions {

@@ -56,7 +56,7 @@ pub use kernel::{DEFAULT_AUDIT, Outcome};
 pub use ledgerline_core::walk::Group;
 use ledgerline_node_io::kernel;
 #[doc(hidden)]
-pub use only_flow::unfinished_mark;
+pub use only_flow::{forget_flows, unfinished_flow};
 pub use placement::Placement;
 pub use reduce::Reduction;
 pub use screen::Screen;

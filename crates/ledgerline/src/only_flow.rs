@@ -1,10 +1,13 @@
+//! How a flow ends. A program that exits with an error after its flow fails the run, on nodes and sequentially.
+//!
 //! A run on nodes has one flow. So that a second is noticed, a node delivers its results only when its program exits.
-//! A program that then exits with an error fails the run.
+//! A sequential run may have several. Each leaves a [`Mark`] for the command until it has ended well.
 
 use std::ffi::{c_int, c_void};
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{env, fs, process};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::{env, fs, io, process};
 
 use anyhow::{Context, anyhow};
 use ledgerline_core::control::NODE_ENV;
@@ -18,6 +21,11 @@ static CLOSED: Mutex<Option<Flow>> = Mutex::new(None);
 /// The process that has closed it. A forked child has the same handler.
 static CLOSER: AtomicU32 = AtomicU32::new(0);
 
+/// Whether the program's exit decides how its sequential flows have ended.
+static EXIT_DECIDES: AtomicBool = AtomicBool::new(false);
+/// The marks that wait for that exit, each with the process that made it.
+static WAITING: Mutex<Vec<(u32, Mark)>> = Mutex::new(Vec::new());
+
 /// Delivers its results, if there is one, and then never returns.
 fn end_closed(outcome: Result<()>) {
     let closed = CLOSED.lock().take();
@@ -28,31 +36,68 @@ fn end_closed(outcome: Result<()>) {
     }
 }
 
-/// The file that a sequential program has beside its `start` file, from its flow's end until it exits with 0.
-pub fn unfinished_mark(start: &Path) -> PathBuf {
+/// A file that says why a sequential run is not complete. It lies beside the command's `start` file, from a flow's
+/// opening until that has ended well. So no crash can pass unseen, even where a pipe hides the exit code.
+pub(crate) struct Mark(PathBuf);
+
+fn marks_beside(start: &Path) -> PathBuf {
     start.with_extension("unfinished")
 }
 
-fn own_mark() -> Option<PathBuf> {
-    env::var_os(START_ENV).map(|start| unfinished_mark(start.as_ref()))
+/// Readies the file `start` for another sequential run.
+pub fn forget_flows(start: &Path) -> io::Result<()> {
+    let marks = marks_beside(start);
+    if marks.exists() {
+        fs::remove_dir_all(&marks)?
+    }
+    fs::create_dir(marks)
 }
 
-/// The mark goes first, so that no results are ever published without it.
-fn mark_unfinished() -> Result<()> {
-    let Some(mark) = own_mark() else { return Ok(()) };
-    watch_exit();
-    fs::write(&mark, "").with_context(|| format!("can't make {}", mark.display()))
+/// Says why a flow of the sequential run that was given the file `start` has not ended well, if one has not.
+pub fn unfinished_flow(start: &Path) -> io::Result<Option<String>> {
+    fs::read_dir(marks_beside(start))?.next().map(|mark| fs::read_to_string(mark?.path())).transpose()
+}
+
+impl Mark {
+    /// Marks a flow that opens, if a command has started this program.
+    pub fn open() -> Result<Option<Self>> {
+        let Some(start) = env::var_os(START_ENV) else { return Ok(None) };
+        let folder = marks_beside(start.as_ref());
+        let mark = folder.join(format!("{:016x}", RandomState::new().hash_one(process::id())));
+        let made = fs::write(&mark, "a flow of the program did not end");
+        made.map(|()| Some(Self(mark))).with_context(|| format!("can't make a file in {}", folder.display()))
+    }
+
+    pub fn say(&self, why: &str) {
+        _ = fs::write(&self.0, why);
+    }
+
+    /// The flow has delivered its results.
+    pub fn close(self) {
+        if EXIT_DECIDES.load(Relaxed) {
+            self.say("the program died after its flow had ended");
+            WAITING.lock().push((process::id(), self));
+        } else {
+            _ = fs::remove_file(self.0);
+        }
+    }
 }
 
 extern "C" fn at_exit(status: c_int, _: *mut c_void) {
-    match status & 0xFF {
-        _ if CLOSER.load(Relaxed) != process::id() => {}
-        0 => {
-            _ = own_mark().map(fs::remove_file);
-            end_closed(Ok(()));
-        }
-        code => end_closed(Err(anyhow!("the program exited with code {code} after its flow had ended"))),
+    if CLOSER.load(Relaxed) != process::id() {
+        return;
     }
+    let outcome = match status & 0xFF {
+        0 => Ok(()),
+        code => Err(anyhow!("the program exited with code {code} after its flow had ended")),
+    };
+    for (_, mark) in WAITING.lock().drain(..).filter(|(maker, _)| *maker == process::id()) {
+        match &outcome {
+            Ok(()) => _ = fs::remove_file(mark.0),
+            Err(error) => mark.say(&error.to_string()),
+        }
+    }
+    end_closed(outcome);
 }
 
 /// Keeps this code in memory, if it is in a shared library that the program may close before it exits.
@@ -104,6 +149,7 @@ impl Flow {
             *CLOSED.lock() = Some(self);
             return Ok(());
         }
-        self.deliver(mark_unfinished())
+        EXIT_DECIDES.store(env::var_os(START_ENV).is_some() && watch_exit(), Relaxed);
+        self.deliver(Ok(()))
     }
 }

@@ -20,6 +20,7 @@ use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
 use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
+use crate::only_flow::Mark;
 use crate::spool::Spool;
 use crate::{Error, Result};
 
@@ -56,6 +57,8 @@ pub(crate) struct Sequential {
     unused: Batch<()>,
     opened: Instant,
     first_task: Option<Instant>,
+    /// For the command that has started the program, if one has.
+    mark: Result<Option<Mark>>,
 }
 
 enum Values {
@@ -79,6 +82,7 @@ impl Sequential {
             unused: Batch::default(),
             opened: Instant::now(),
             first_task: None,
+            mark: Ok(None),
         }
     }
 
@@ -102,11 +106,14 @@ impl Sequential {
         let opened = elapsed.and_then(|elapsed| Instant::now().checked_sub(elapsed)).unwrap_or_else(Instant::now);
         // An earlier run's results there must not pass for this one's, however this one ends.
         let out = out.or_else(|| Path::new(DEFAULT_OUT).is_dir().then(|| DEFAULT_OUT.into()));
-        Self { out, keep_files: true, dump, values, opened, ..Self::new(None) }
+        Self { out, keep_files: true, dump, values, opened, mark: Mark::open(), ..Self::new(None) }
     }
 
     /// Takes hold of the output folder, if there is one, which clears it of earlier results.
     pub fn claim(&mut self) -> Result<()> {
+        if let Err(error) = &self.mark {
+            bail!("{error:#}");
+        }
         if self.folder.is_none() {
             let folder = self.out.as_deref().map(ledgerline_results::prepare).transpose()?;
             let is_dry = matches!(self.values, Values::Dry { .. });
@@ -125,6 +132,10 @@ impl Sequential {
         let create = || PartWriter::create(&folder.staging().join(PART), 0, Some(folder.staging())).map(Arc::new);
         let part = self.part.take().map_or_else(create, Ok)?;
         Ok(Some(Staged { folder, part: self.part.insert(part).clone() }))
+    }
+
+    fn close_mark(&mut self) {
+        self.mark.iter_mut().filter_map(Option::take).for_each(Mark::close);
     }
 
     fn summary(&self, walk: &Walk) -> Report {
@@ -254,7 +265,10 @@ impl Backend for Sequential {
 
     fn finish(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         let summary = self.summary(walk);
-        let Some(Staged { folder, part }) = self.staged(exports.has_files())? else { return Ok(()) };
+        let Some(Staged { folder, part }) = self.staged(exports.has_files())? else {
+            self.close_mark();
+            return Ok(());
+        };
         let path = folder.staging().join(PART);
         for (tile, label) in (0..).zip(&self.names) {
             let name = walk.current(tile);
@@ -272,10 +286,12 @@ impl Backend for Sequential {
         self.reads.take().map_or(Ok(()), |mut log| log.deliver(log.all(), &part, READS_FILE, 0))?;
         part.finish()?;
         folder.assemble(&[path], &Report { total_seconds: self.opened.elapsed().as_secs_f64(), ..summary })?;
+        self.close_mark();
         Ok(())
     }
 
     fn fail(&mut self, walk: &Walk, error: &Error) {
+        self.mark.iter().flatten().for_each(|mark| mark.say(&format!("{error:#}")));
         let total_seconds = self.opened.elapsed().as_secs_f64();
         let report = Report { error: Some(format!("{error:#}")), total_seconds, ..self.summary(walk) };
         if let Some(Err(also)) = self.folder.as_ref().map(|folder| folder.fail(&report)) {

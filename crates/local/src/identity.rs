@@ -1,6 +1,6 @@
 //! What makes two commands the same run, so that one may go on from the other's saves.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 type Hash = [u8; 32];
 
 /// All that decides a run's result, and the node count that its saves are laid out for.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub(super) nodes: NodeId,
     program: Hash,
@@ -20,8 +20,14 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// An argument that names an input counts by the input's place, so a file may be renamed but not changed.
-    pub fn of(nodes: NodeId, exec: &Exec, program: Hash, inputs: &[(PathBuf, Hash)]) -> Self {
+    /// That of a user's program: its `words` as they were typed, and the hashes of its inputs and variables.
+    pub fn of_program(nodes: NodeId, words: &[OsString], program: Hash, inputs: Vec<Hash>) -> Self {
+        Self { nodes, program, args: words.iter().map(|word| word.as_bytes().to_vec()).collect(), inputs }
+    }
+
+    /// That of a flood or a task list, and of any run up to release 0.5. An argument that names an input counts by
+    /// that input's contents, so the file may be renamed.
+    pub fn by_contents(nodes: NodeId, exec: &Exec, program: Hash, inputs: &[(PathBuf, Hash)]) -> Self {
         let argument = |arg: &OsStr| match inputs.iter().position(|(path, _)| path == arg) {
             Some(index) => format!("\0{index}").into_bytes(),
             None => arg.as_bytes().to_vec(),
@@ -45,7 +51,7 @@ impl Identity {
         let differences = [
             (self.build() != earlier.build(), "a run of another program, or another build of it"),
             (self.args != earlier.args, "a run with other arguments"),
-            (self.inputs != earlier.inputs, "a run with another input"),
+            (self.inputs != earlier.inputs, "a run with another input, or another value of an --env"),
         ];
         differences.into_iter().find_map(|(differs, what)| differs.then_some(what))
     }

@@ -54,8 +54,6 @@ pub struct Request {
     pub machines: u16,
     /// How long a node may stay stopped before it is replaced.
     pub silence: Duration,
-    /// Whether it may go on from saves that another Python environment made.
-    pub any_software: bool,
     /// When the command began.
     pub began: std::time::Instant,
 }
@@ -134,16 +132,12 @@ impl Launcher {
         let resumed = load_record(&record, &notify).map(Record::resumed);
         let began = Instant::from_std(request.began);
         let machines = request.machines.min(options.copies.into()) as u8;
-        let config = coordinator::Config { machines, any_software: request.any_software, ..options.config(&settings) };
+        let config = coordinator::Config { machines, ..options.config(&settings) };
         let mut coordinator = Coordinator::new(config, resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
-            reread: request
-                .pins
-                .iter()
-                .any(Pin::is_in_memory)
-                .then(|| ledgerline_host::reread(&request.pins, || Ok(()))),
+            reread: Some(ledgerline_host::reread(&request.pins, || Ok(()))),
             exec: request.exec,
             pins: request.pins,
             logs: state.logs(),

@@ -17,7 +17,7 @@ const IDENTITY: &str = "identity";
 const RECORD: &str = "record";
 /// Names the release that began the run. The first release left none.
 const BEGUN_BY: &str = "release";
-/// For the launcher's notes on what else the program has read.
+/// Releases up to 0.5 noted here what else the program had read. It is deleted with their saves.
 const READS: &str = "reads";
 /// Followed by a hash of the run's identity, so that disks are never mistaken for another run's, even if every
 /// other file is lost.
@@ -46,9 +46,10 @@ impl Saves {
         self.all_disks().next().is_some()
     }
 
-    /// A file in which the launcher may note what else the saves depend on. It is deleted with them.
-    pub fn reads(&self) -> PathBuf {
-        self.0.join(READS)
+    /// The release that began them, if it is not this one.
+    pub fn other_release(&self) -> Option<String> {
+        let release = fs::read_to_string(self.0.join(BEGUN_BY)).unwrap_or_else(|_| FIRST_RELEASE.into());
+        (release != RELEASE).then_some(release)
     }
 
     pub(super) fn record(&self) -> PathBuf {
@@ -67,14 +68,12 @@ impl Saves {
             let other = "the state of a run of another program, input or node count. Repeat that command to resume it";
             return self.all_disks().any(|found| found != disks).then(|| other.into());
         };
-        let release = fs::read_to_string(self.0.join(BEGUN_BY)).unwrap_or_else(|_| FIRST_RELEASE.into());
-        Some(match identity.difference(&earlier) {
-            Some(_) if earlier.is_built_in("flood") && release != RELEASE => format!(
+        Some(match (identity.difference(&earlier)?, self.other_release()) {
+            (_, Some(release)) if earlier.is_built_in("flood") => format!(
                 "a flood that release {release} saved. Release {RELEASE} has another solver, so it can neither \
                  continue those saves nor recompute their result. The files are untouched: finish that run with {release}"
             ),
-            Some(other) => format!("the state of {other}. Repeat that command to resume it"),
-            None => return None,
+            (other, _) => format!("the state of {other}. Repeat that command to resume it"),
         })
     }
 
@@ -108,7 +107,7 @@ impl Saves {
         }
         let _ = (fs::remove_file(self.record()), sync(&self.0));
         entries(&self.0, DELETED_PREFIX).chain(self.all_disks()).for_each(remove);
-        let _ = fs::remove_file(self.reads());
+        let _ = fs::remove_file(self.0.join(READS));
     }
 
     /// Deletes the saves, and frees the folder for any run.

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use ledgerline_coordinator::View;
-use ledgerline_files::{Made, about};
-use ledgerline_host::disk;
+use ledgerline_files::{Lock, Made, about, create_private};
 use tokio::net::UnixListener;
+use tokio::time::{Instant, sleep};
 
 use super::Identity;
 use super::saves::{Saves, entries};
@@ -33,7 +33,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// A state folder that this process holds. Dropped before [`State::begin`], it leaves the folder as it was.
 pub struct State {
     dir: PathBuf,
-    lock: File,
+    opened: File,
+    _lock: Lock,
     named: bool,
     /// The run's saves, and the folder of its disks.
     run: Option<(Saves, PathBuf)>,
@@ -45,12 +46,13 @@ impl State {
     pub async fn open(parent: &Path, named: bool) -> anyhow::Result<Self> {
         let dir = &parent.join(if named { NAMED } else { DEFAULT });
         let made = Made::durably(dir).map_err(about(dir))?;
-        let Some(lock) = disk::lock(dir, PATIENCE).await? else {
+        let Some(_lock) = lock(dir).await? else {
             made.keep();
             bail!("another run is using {}: wait for it, or choose another --state", parent.display());
         };
         ledgerline_host::end_strays(dir).await.map_err(about(dir))?;
-        let state = Self { dir: dir.canonicalize().map_err(about(dir))?, lock, named, run: None, _made: made };
+        let opened = File::open(dir).map_err(about(dir))?;
+        let state = Self { dir: dir.canonicalize().map_err(about(dir))?, opened, _lock, named, run: None, _made: made };
         fs::create_dir_all(state.scratch()).map_err(about(dir))?;
         Ok(state)
     }
@@ -63,12 +65,6 @@ impl State {
     /// How many runs other than that of `own` have saves here. Only their own commands delete those.
     pub fn other_runs(&self, own: Option<&Saves>) -> usize {
         self.runs().filter(|run| own.is_none_or(|own| own.0 != run.0) && run.exist()).count()
-    }
-
-    /// The files that may have the [notes](Saves::reads) of stopped runs, in the state that [`State::open`] would take.
-    pub fn all_reads(parent: &Path, named: bool) -> Vec<PathBuf> {
-        let runs = if named { vec![parent.join(NAMED)] } else { entries(&parent.join(DEFAULT), RUN_PREFIX).collect() };
-        runs.into_iter().map(|run| Saves(run).reads()).collect()
     }
 
     fn runs(&self) -> impl Iterator<Item = Saves> {
@@ -111,7 +107,7 @@ impl State {
 
     pub(super) fn listen(&self) -> io::Result<UnixListener> {
         let _ = fs::remove_file(self.dir.join(SOCKET));
-        UnixListener::bind(socket_path(&self.lock)).map_err(about(&self.dir.join(SOCKET)))
+        UnixListener::bind(socket_path(&self.opened)).map_err(about(&self.dir.join(SOCKET)))
     }
 
     /// Leaves the run's last status for [`status`].
@@ -141,6 +137,18 @@ impl State {
 impl Drop for State {
     fn drop(&mut self) {
         let _ = fs::remove_dir_all(self.scratch());
+    }
+}
+
+/// Makes `dir` private, and locks it. `None` means that another run holds it.
+async fn lock(dir: &Path) -> io::Result<Option<Lock>> {
+    create_private(dir).map_err(about(dir))?;
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match Lock::try_take(dir).map_err(about(dir))? {
+            None if Instant::now() < deadline => sleep(Duration::from_millis(2)).await,
+            lock => return Ok(lock),
+        }
     }
 }
 

@@ -15,14 +15,14 @@ use ledgerline_core::Digest;
 use ledgerline_files::{if_present, in_parallel};
 
 use crate::error::At;
-use crate::names::{FILE_LIST, check_piece_name, folders_of, sidecars};
+use crate::names::{FILE_LIST, PENDING_REPORT, PENDING_TILES, check_piece_name, folders_of, sidecars};
 use crate::{
     Checksum, EARLIER_FOLDER, Error, PARTIAL_FOLDER, REPLACED_FOLDER, REPORT_FILE, Report, Result, Status, TILES_FILE,
     sync,
 };
 
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
-/// Has the results of an earlier command, while those that are aside are of an earlier flow of this one.
+/// Where release 0.5 kept the last complete results while a sequential run was in its second flow. A kill left them there.
 const SHELTER: &str = ".ledgerline-sheltered";
 /// Lists the user's files that have made way for results which may yet be taken back. A line has a name, a tab and its new name.
 const DISPLACED: &str = ".ledgerline-displaced";
@@ -61,21 +61,11 @@ impl Earlier {
         Self { out: out.into(), aside: out.join(EARLIER_FOLDER) }
     }
 
-    /// The results that [`Earlier::shelter`] has moved.
     fn sheltered(&self) -> Self {
         Self { out: self.out.clone(), aside: self.out.join(SHELTER) }
     }
 
-    /// Keeps the results that are aside from being replaced by those of a command that has not ended yet.
-    pub fn shelter(&self) -> Result<()> {
-        let shelter = self.sheltered().aside;
-        if !shelter.exists() {
-            fs::create_dir_all(&self.aside).and_then(|()| fs::rename(&self.aside, shelter)).at(&self.aside)?;
-        }
-        sync(&self.out)
-    }
-
-    /// Undoes that if the command's last flow has left no results, and deletes those of its other flows.
+    /// Brings the results in [`SHELTER`] back, unless that run was complete, and deletes those of its flows.
     pub fn unshelter(&self) -> Result<()> {
         let shelter = self.sheltered().aside;
         if !shelter.exists() || self.out.join(TILES_FILE).exists() {
@@ -183,25 +173,50 @@ impl Earlier {
         Ok(())
     }
 
-    /// Undoes a publication that was cut short. The files that are still in `staging` were never published.
+    /// Undoes a publication that was cut short, or that no command has completed, and puts the earlier results back.
     pub fn undo_publication(&self, staging: &Path) -> Result<()> {
+        let has = |name| self.out.join(name).exists();
         let is_newer = staging.join(TILES_FILE).exists() || self.aside.join(FILE_LIST).exists();
-        if self.out.join(TILES_FILE).exists() || !self.out.join(FILE_LIST).exists() || !is_newer {
+        if has(PENDING_REPORT) || has(PENDING_TILES) {
+            self.remove_pending()?;
+        } else if has(FILE_LIST) && !has(TILES_FILE) && is_newer {
+            // The files that are still in `staging` were never published.
+            let mut files = published_files(&self.out)?;
+            files.retain(|file| !staging.join(file).exists());
+            self.unpublish(&files, &[REPORT_FILE, FILE_LIST])?;
+        } else {
             return Ok(());
         }
-        self.unpublish(staging)
+        self.arrange(|_| true)
     }
 
-    /// Removes the results that are in place, which have lost their tiles or never had them, and puts the earlier ones back.
-    pub fn unpublish(&self, staging: &Path) -> Result<()> {
-        let mut files = published_files(&self.out)?;
-        files.retain(|file| !staging.join(file).exists());
-        for name in files.iter().map(String::as_str).chain([REPORT_FILE, FILE_LIST]) {
+    /// Removes what a sequential run's latest flow has published, apart from the files that have been edited since.
+    pub fn remove_pending(&self) -> Result<()> {
+        let [report, tiles] = [PENDING_REPORT, PENDING_TILES].map(|name| self.out.join(name));
+        if !report.exists() {
+            if !tiles.exists() {
+                return Ok(());
+            }
+            // The command was killed between its two renames.
+            if_present(fs::rename(self.out.join(REPORT_FILE), &report)).at(&report)?;
+        }
+        let recorded = Report::read_file(&report).map(|report| report.checksums).unwrap_or_default();
+        let names = Vec::from_iter(recorded.keys().map(String::as_str).filter(|name| check_piece_name(name).is_ok()));
+        let found = names.iter().zip(Checksum::of_files(&self.out, &names));
+        let unedited = found.filter(|(name, found)| found.as_ref().is_ok_and(|found| *found == recorded[**name]));
+        let files = Vec::from_iter(unedited.map(|(name, _)| name.to_string()));
+        self.unpublish(&files, &[FILE_LIST, PENDING_TILES, PENDING_REPORT])
+    }
+
+    /// Removes the published `files`, and then the `records` of them.
+    fn unpublish(&self, files: &[String], records: &[&str]) -> Result<()> {
+        for name in files.iter().map(String::as_str).chain(records.iter().copied()) {
             if_present(fs::remove_file(self.out.join(name))).at(&self.out.join(name))?;
         }
+        // This fails, rightly, for a folder that still has files.
+        folders_of(files).into_iter().rev().for_each(|folder| _ = fs::remove_dir(self.out.join(folder)));
         self.bring_displaced_back()?;
-        sync(&self.out)?;
-        self.arrange(|_| true)
+        sync(&self.out)
     }
 
     /// Deletes the results that are aside. A file that is not as its run wrote it is the user's, and goes back.

@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Instant;
 
-use ledgerline_files::{Made, if_present, in_parallel};
+use ledgerline_files::{Lock, Made, if_present, in_parallel, refuse_url};
 use parking_lot::Mutex;
 
 use crate::checksum::Summed;
 use crate::earlier::{Earlier, file_list};
 use crate::error::At;
 use crate::gather::{Gathered, Intake, Part, Piece, checksum};
-use crate::names::{FILE_LIST, TRACE_FILE, TRACE_SHARES, folders_of, sidecars};
+use crate::names::{FILE_LIST, PENDING_REPORT, PENDING_TILES, TRACE_FILE, TRACE_SHARES, folders_of, sidecars};
 use crate::{
     Checksum, Error, FIRST_RELEASE, Provenance, REPORT_FILE, Report, Result, START_ENV, Start, Status, TILES_FILE, sync,
 };
@@ -29,14 +29,23 @@ pub struct Folder {
     out: PathBuf,
     staging: PathBuf,
     earlier: Earlier,
-    made: Mutex<Made>,
     begun: OnceLock<Begun>,
     /// The earlier results that [`Folder::put_back`] has moved.
     put_back: OnceLock<BTreeSet<String>>,
-    /// The files here that the program has been seen to read.
-    read: Mutex<BTreeSet<String>>,
-    _lock: File,
+    /// It is dropped before `made`, since its file is in the folder.
+    hold: Hold,
+    made: Mutex<Made>,
     is_durable: bool,
+}
+
+/// What keeps others out of the folder.
+#[derive(Debug)]
+enum Hold {
+    Folder(Lock),
+    /// A sequential run's command holds the folder. This lock, on that command's file, keeps its own flows apart.
+    Turn {
+        _lock: File,
+    },
 }
 
 #[derive(Debug)]
@@ -54,11 +63,12 @@ impl Begun {
 
 /// Holds the folder `out` for a sequential run in this process, and begins that run.
 pub fn prepare(out: &Path) -> Result<Folder> {
-    let start = Start::of_this_process()?;
-    let is_held = start.held.as_ref().is_some_and(|held| out.canonicalize().is_ok_and(|out| out == *held));
-    // The command keeps other commands out, and the lock on its file keeps its own processes apart.
-    let lock = std::env::var_os(START_ENV).filter(|_| is_held).map(PathBuf::from);
-    let folder = Folder::hold_by(out, lock.as_deref())?;
+    let mut start = Start::of_this_process()?;
+    start.held.take_if(|held| !out.canonicalize().is_ok_and(|out| out == *held));
+    let folder = match std::env::var_os(START_ENV).filter(|_| start.held.is_some()) {
+        Some(file) => Folder::take_turn(out, file.as_ref())?,
+        None => Folder::hold(out)?,
+    };
     folder.begin(start)?;
     Ok(folder)
 }
@@ -66,24 +76,31 @@ pub fn prepare(out: &Path) -> Result<Folder> {
 impl Folder {
     /// Makes the folder `out` if need be, and locks it against other runs.
     pub fn hold(out: &Path) -> Result<Self> {
-        Self::hold_by(out, None)
-    }
-
-    fn hold_by(out: &Path, lock: Option<&Path>) -> Result<Self> {
         // The saves are deleted once the results are published, so a power loss must not unlink the folder itself.
-        let made = Made::durably(out).at(out)?;
+        let made = refuse_url(out).and_then(|()| Made::durably(out)).at(out)?;
         let out = out.canonicalize().at(out)?;
-        let lock = File::open(lock.unwrap_or(&out)).at(&out)?;
-        // Some network file systems can't lock a folder, which is no reason to refuse them.
-        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+        let Some(lock) = Lock::try_take(&out).at(&out)? else {
             made.keep();
             return Err(Error::Busy(out));
+        };
+        let folder = Self::new(out, Hold::Folder(lock), made);
+        folder.earlier.undo_publication(&folder.staging)?;
+        folder.earlier.unshelter()?;
+        Ok(folder)
+    }
+
+    /// For a flow whose command holds the folder, and has handed it the file `start`.
+    fn take_turn(out: &Path, start: &Path) -> Result<Self> {
+        let (out, _lock) = (out.canonicalize().at(out)?, File::open(start).at(start)?);
+        match _lock.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(Error::Busy(out)),
+            _ => Ok(Self::new(out, Hold::Turn { _lock }, Made::default())),
         }
-        let (staging, earlier) = (out.join(STAGING), Earlier::of(&out));
-        earlier.undo_publication(&staging)?;
-        earlier.unshelter()?;
-        let (begun, put_back, read) = Default::default();
-        Ok(Self { out, staging, earlier, made: made.into(), begun, put_back, read, _lock: lock, is_durable: true })
+    }
+
+    fn new(out: PathBuf, hold: Hold, made: Made) -> Self {
+        let (staging, earlier, (begun, put_back)) = (out.join(STAGING), Earlier::of(&out), Default::default());
+        Self { out, staging, earlier, begun, put_back, hold, made: made.into(), is_durable: true }
     }
 
     /// Puts the earlier results that a failed run has set aside where a program would find them, so that they can be
@@ -96,8 +113,16 @@ impl Folder {
         self.earlier.put_back().map(|files| _ = self.put_back.set(files))
     }
 
-    /// Sets aside again what [`Folder::put_back`] has moved, unless a run has begun. Dropping the folder does so too.
-    pub fn undo_put_back(&self) {
+    /// Leaves the folder as dropping it does, for a command that exits while another thread still has it.
+    pub fn let_go(&self) {
+        self.undo_put_back();
+        if let Hold::Folder(lock) = &self.hold {
+            lock.remove();
+        }
+    }
+
+    /// Sets aside again what [`Folder::put_back`] has moved, unless a run has begun.
+    fn undo_put_back(&self) {
         if let (Some(put_back), None) = (self.put_back.get(), self.begun.get()) {
             let _ = self.earlier.arrange(|file| !put_back.contains(file));
         }
@@ -118,23 +143,17 @@ impl Folder {
     pub fn begin(&self, start: Start) -> Result<()> {
         let begun = Begun { inputs: self.earlier.inputs_among(&start.inputs)?, start };
         self.clear_staging()?;
-        match (self.out.join(TILES_FILE).exists(), &begun.start.held) {
-            // A sequential run's command began by setting the earlier results aside, so these are of its own last flow.
-            (true, Some(_)) => self.earlier.shelter()?,
-            (true, None) => self.earlier.settle()?,
-            (false, _) => {}
+        // The command that holds the folder for a sequential run has done this already.
+        if begun.start.held.is_none() {
+            if self.out.join(TILES_FILE).exists() {
+                self.earlier.settle()?;
+            }
+            self.earlier.set_aside()?;
+            self.earlier.arrange(|file| begun.start.reads_others || begun.reads(file))?;
         }
-        self.earlier.set_aside()?;
-        self.earlier.arrange(|file| begun.start.reads_others || begun.reads(file))?;
         std::mem::take(&mut *self.made.lock()).keep();
         self.begun.set(begun).expect("a folder is held for one run");
         self.delete_own_partial()
-    }
-
-    /// Says that the program reads the file at `path`, which has no links. An earlier result then outlasts a failure in
-    /// its place, as an input does.
-    pub fn note_read(&self, path: &Path) {
-        self.read.lock().extend(path.strip_prefix(&self.out).ok().and_then(Path::to_str).map(String::from));
     }
 
     pub(crate) fn start(&self) -> &Start {
@@ -190,6 +209,8 @@ impl Folder {
     /// Checks that the parts are one for each of the report's nodes, and publishes the program's files, the report
     /// and, last, the tiles. Returns the report as written: complete, with the program's fields, and with the time
     /// that this call took added to `total_seconds`.
+    ///
+    /// A flow under a sequential run's command leaves the report and the tiles for [`Folder::complete_pending`].
     pub fn complete(&self, intake: &Intake, parts: Vec<Part>, report: &Report) -> Result<Report> {
         let began = Instant::now();
         self.begun().start.check_pins()?;
@@ -212,44 +233,54 @@ impl Folder {
         in_parallel(&Vec::from_iter(checksums.keys()), |file| self.sync_path(&self.staging.join(file)))?;
 
         let provenance =
-            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.start().settled_provenance() };
+            Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.start().provenance.clone() };
         let mut report = Report { status: Status::Complete, error: None, provenance, checksums, ..report.clone() };
         report.extra.extend(fields);
+        let is_pending = self.start().held.is_some();
+        if is_pending {
+            self.earlier.remove_pending()?;
+        }
         let published = self.publish_files(&files).and_then(|()| {
             report.total_seconds += began.elapsed().as_secs_f64();
-            self.publish_text(REPORT_FILE, &report.to_json())?;
-            self.publish(TILES_FILE)?;
+            self.publish_text(if is_pending { PENDING_REPORT } else { REPORT_FILE }, &report.to_json())?;
+            self.publish_as(TILES_FILE, if is_pending { PENDING_TILES } else { TILES_FILE })?;
             self.sync()
         });
         if let Err(error) = published {
             return self.earlier.undo_publication(&self.staging).and(Err(error));
         }
-        // A program may yet fail, and then its command needs the earlier results.
-        if self.start().held.is_none() {
+        if !is_pending {
             self.confirm();
         }
         Ok(report)
     }
 
-    /// Deletes what the published results replace. What can't be deleted now is deleted by the next run.
-    pub fn confirm(&self) {
-        let _ = (self.earlier.delete(), self.earlier.settle(), self.delete_own_partial());
+    /// Completes a sequential run with the results of its last flow, and returns its report. `None` means that no flow
+    /// has left any.
+    pub fn complete_pending(&self) -> Result<Option<Report>> {
+        if !self.out.join(PENDING_TILES).exists() {
+            return Ok(None);
+        }
+        for (pending, name) in [(PENDING_REPORT, REPORT_FILE), (PENDING_TILES, TILES_FILE)] {
+            fs::rename(self.out.join(pending), self.out.join(name)).at(&self.out.join(name))?;
+            self.sync()?;
+        }
+        self.confirm();
+        Report::read(&self.out).map(Some)
     }
 
-    /// Takes back the results that a sequential run's own process has published.
-    pub fn withdraw(&self) -> Result<()> {
-        fs::remove_file(self.out.join(TILES_FILE)).at(&self.out)?;
-        self.earlier.unpublish(&self.staging)
+    /// Deletes what the published results replace. What can't be deleted now is deleted by the next run.
+    fn confirm(&self) {
+        let _ = (self.earlier.delete(), self.earlier.settle(), self.delete_own_partial());
     }
 
     /// Publishes the report of a run that failed. Of the earlier results, only those stay in place that are its inputs,
     /// or that a program which runs alone may open before its flow when it is started again.
     pub fn fail(&self, report: &Report) -> Result<()> {
-        // A sequential run's own process may have been killed as it published.
+        // A sequential run's flows may have published files.
         self.earlier.undo_publication(&self.staging)?;
         // A full disk may be why the run failed, and the report needs a little room.
         let _ = fs::remove_dir_all(&self.staging);
-        self.earlier.unshelter()?;
         let begun = self.begun();
         let report = Report { status: Status::Failed, provenance: begun.start.provenance.clone(), ..report.clone() };
         self.earlier.set_aside()?;
@@ -257,7 +288,7 @@ impl Folder {
         let staging = fs::create_dir_all(&self.staging).at(&self.staging);
         let reported = staging.and_then(|()| self.publish_text(REPORT_FILE, &report.to_json()));
         let others = self.set_others_partial_aside();
-        let stays = |file: &str| begun.start.is_alone || begun.reads(file) || self.read.lock().contains(file);
+        let stays = |file: &str| begun.start.is_alone || begun.reads(file);
         self.earlier.arrange(stays)?;
         self.earlier.link_stayers(stays).and(reported).and(others)
     }
@@ -309,8 +340,12 @@ impl Folder {
     }
 
     fn publish(&self, name: &str) -> Result<()> {
+        self.publish_as(name, name)
+    }
+
+    fn publish_as(&self, staged: &str, name: &str) -> Result<()> {
         let path = self.out.join(name);
-        fs::rename(self.staging.join(name), &path).at(&path)
+        fs::rename(self.staging.join(staged), &path).at(&path)
     }
 
     fn sync(&self) -> Result<()> {

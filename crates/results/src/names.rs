@@ -26,6 +26,10 @@ pub(crate) const PARTIAL_OWNER: &str = ".ledgerline-partial-of";
 pub const REPLACED_FOLDER: &str = "ledgerline-replaced";
 /// Lists the files that a run published, a name a line, so that the next run replaces those and no others.
 pub(crate) const FILE_LIST: &str = ".ledgerline-files";
+/// The report of a sequential run's latest flow, until its command completes the run.
+pub(crate) const PENDING_REPORT: &str = ".ledgerline-pending-report";
+/// The same for the tiles.
+pub(crate) const PENDING_TILES: &str = ".ledgerline-pending-tiles";
 /// Begins the names of the folder's own bookkeeping.
 const PRIVATE_PREFIX: &str = ".ledgerline";
 

@@ -27,23 +27,31 @@ pub struct Provenance {
     pub command: Vec<String>,
     /// The executable or script.
     pub program: Option<Source>,
-    /// The files that it reads.
+    /// The files and folders that it reads.
     pub inputs: Vec<Source>,
+    /// What lies inside those folders and is no input, such as the results.
+    pub outputs: Vec<String>,
 }
 
 /// What is known of a run that recorded nothing.
 impl Default for Provenance {
     fn default() -> Self {
-        Self { release: FIRST_RELEASE.into(), command: Vec::new(), program: None, inputs: Vec::new() }
+        Self {
+            release: FIRST_RELEASE.into(),
+            command: Vec::new(),
+            program: None,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+        }
     }
 }
 
-/// A file as it was when a run began.
+/// A file or folder as it was when a run began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// Its absolute path.
     pub path: String,
-    /// Its BLAKE3 hash, as `b3sum` prints it.
+    /// Its BLAKE3 hash, as `b3sum` prints it. A folder's covers the names and the hashes of its files.
     pub blake3: String,
 }
 
@@ -56,9 +64,9 @@ pub struct Start {
     pub inputs: Vec<OsString>,
     /// Whether it may read others, as a user's program may. All earlier results then stay in place while it runs.
     pub reads_others: bool,
-    /// The files that must be unchanged when the results are published. Where there are nodes, their host checks that.
+    /// The inputs that must be unchanged when the results are published. Where there are nodes, their host checks that.
     pub pinned: Vec<Pin>,
-    /// The output folder, if the command that starts a sequential run holds it for that run.
+    /// The output folder, if the command that starts a sequential run holds it for that run. Only that command completes it.
     pub held: Option<OsString>,
     /// Whether no command has started it, so that nothing puts earlier results back before the program's next start.
     pub is_alone: bool,
@@ -66,16 +74,7 @@ pub struct Start {
 
 impl Start {
     pub(crate) fn check_pins(&self) -> Result<()> {
-        self.pinned.iter().try_for_each(Pin::check_bytes).map_err(Error::Changed)
-    }
-
-    /// The provenance, without the options' files that have proved to be outputs.
-    pub(crate) fn settled_provenance(&self) -> Provenance {
-        let outputs = self.pinned.iter().filter(|pin| pin.is_output());
-        let outputs = Vec::from_iter(outputs.map(|pin| pin.absolute().display().to_string()));
-        let mut provenance = self.provenance.clone();
-        provenance.inputs.retain(|input| !outputs.contains(&input.path));
-        provenance
+        self.pinned.iter().try_for_each(Pin::check_fully).map_err(Error::Changed)
     }
 
     /// Writes the file for [`START_ENV`].

@@ -85,11 +85,14 @@ struct Versioned<T> {
 impl Report {
     /// Reads the report in the output folder `out`.
     pub fn read(out: &Path) -> Result<Self> {
-        let path = out.join(REPORT_FILE);
+        Self::read_file(&out.join(REPORT_FILE))
+    }
+
+    pub(crate) fn read_file(path: &Path) -> Result<Self> {
         let Versioned { format, report } =
-            serde_json::from_slice(&fs::read(&path).at(&path)?).map_err(|why| Error::damaged(&path, why))?;
+            serde_json::from_slice(&fs::read(path).at(path)?).map_err(|why| Error::damaged(path, why))?;
         if format != FORMAT {
-            return Err(Error::damaged(&path, format!("it has format {format}, and this Ledgerline reads {FORMAT}")));
+            return Err(Error::damaged(path, format!("it has format {format}, and this Ledgerline reads {FORMAT}")));
         }
         Ok(report)
     }

@@ -242,7 +242,7 @@ fn results_may_have_the_names_of_each_others_sidecars() {
     // The sidecar is a result of its own, so it doesn't follow its raster back.
     let folder = Folder::hold(&run.out).unwrap();
     folder.begin(Start { inputs: vec![run.out.join("0.png").into()], ..Start::default() }).unwrap();
-    assert_eq!(run.listing(), [".ledgerline-staging", "0.png", EARLIER_FOLDER]);
+    assert_eq!(run.listing(), [".ledgerline-lock", ".ledgerline-staging", "0.png", EARLIER_FOLDER]);
     drop(folder);
     (0..5).for_each(|_| _ = run.publish(&pieces).unwrap());
 }

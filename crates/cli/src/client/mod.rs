@@ -17,7 +17,7 @@ use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, RunView};
 
 use crate::connect::{call, unexpected};
-use crate::progress::say_where_earlier_results_are;
+use crate::progress::with_place_of_earlier_results;
 use crate::signals::block_on;
 
 pub(crate) use fetch::{begin_with, fetch};
@@ -65,7 +65,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             Command::Rm(args) => end::remove(args).await,
         }
     });
-    result.inspect_err(|_| out.iter().for_each(|out| say_where_earlier_results_are(out)))
+    result.map_err(|error| out.iter().fold(error, |error, out| with_place_of_earlier_results(error, out)))
 }
 
 /// Makes a request that is answered with one run.

@@ -6,17 +6,17 @@ use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::Result;
-use ledgerline_api::package::{Arg, Input, MAX_FILES, Package, normalized};
+use ledgerline_api::package::{Arg, Folders, Input, MAX_FILES, Package, normalized};
 use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
-use ledgerline_files::in_parallel;
+use ledgerline_files::{Tree, in_parallel};
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Start, path_in};
-use walkdir::WalkDir;
 
 use crate::environment::Named;
 use crate::exit::bad_input;
-use crate::job;
+use crate::inputs::{Declared, Hashed};
+use crate::job::{self, Job};
 use crate::program::BuiltIn;
 
 /// Where a package says that files made for the submission are, so that repeating it gives the same package.
@@ -31,105 +31,123 @@ pub(super) struct Packed {
     pub size: JobSize,
 }
 
-/// Checks and hashes what `words` name, with the further files and folders `inputs` and `shared`. It blocks.
-pub(super) fn pack(
-    words: &[OsString],
-    inputs: &[PathBuf],
-    shared: &[PathBuf],
-    python: Option<&Path>,
-    variables: &Named,
-    scratch: &Path,
-) -> Result<Packed> {
-    let job = job::prepare(words, scratch)?;
-    job.check_options::<super::submit::Args>()?;
-    let folder = std::env::current_dir()?;
-    let shared = [files_in(shared)?, opened_by_absolute_path(words, &folder)?].concat();
-    let added = files_in(inputs)?;
-    let shipped = [std::slice::from_ref(&job.program), &job.inputs, &job.option_files, &added].concat();
-    let place = |path: &Path| match path.strip_prefix(scratch) {
-        Ok(made) => Ok(Path::new(MADE_FILES).join(made)),
-        Err(_) => normalized(path),
-    };
-
-    let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
-    let paths = [&shipped[..], &shared].concat();
-    let blobs = in_parallel(&paths, |path| Blob::of_file(path)).map_err(bad_input)?;
-    let mut described = HashSet::new();
-    let hashes = paths.iter().cloned().zip(blobs.iter().map(|blob| blob.hash));
-    let hashes = Vec::from_iter(hashes.filter(|(path, _)| described.insert(normalized(path).ok())));
-    let start = Start { reads_others: false, ..job.start(words, &hashes)? };
-    for (index, (path, blob)) in paths.iter().zip(blobs).enumerate() {
-        let input = Input { path: place(path)?, blob, shared: index >= shipped.len() };
-        local.insert(input.blob, path.clone());
-        match numbers.entry(input.path.clone()) {
-            Entry::Vacant(number) => {
-                number.insert(files.len());
-                files.push(input);
-            }
-            Entry::Occupied(number) if files[*number.get()].blob == input.blob => files[*number.get()] = input,
-            Entry::Occupied(_) => {
-                let why = "has changed just now, or a `..` after a symbolic link gives two files this one path";
-                return Err(bad_input(format!("{} {why}", input.path.display())));
-            }
-        }
-    }
-    let argument = |text| argument(text, inputs, &added, |path| numbers.get(&place(path).ok()?).copied());
-    let args = job.args.iter().map(argument).collect::<Result<_>>()?;
-    let env = variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
-    // Its links are not followed: an environment's Python is a link to the system's.
-    let python = python.map(normalized).transpose()?;
-    let provenance = start.provenance.clone();
-    let package = Package { files, args, folder, env, python, provenance };
-    package.check().map_err(bad_input)?;
-    Ok(Packed { package, files: local, start, size: job.size()? })
+/// What the user has given to `submit`.
+pub(super) struct Parcel {
+    pub words: Vec<OsString>,
+    pub declared: Declared,
+    pub shared: Vec<PathBuf>,
+    pub python: Option<PathBuf>,
+    pub variables: Named,
+    pub out: Option<PathBuf>,
 }
 
-/// An argument that names an input is rewritten on each machine, unless it stays inside the working folder. `inputs` are
-/// those of `--input`, and `added` their files.
-fn argument(
-    text: &OsString,
-    inputs: &[PathBuf],
-    added: &[PathBuf],
-    number_of: impl Fn(&Path) -> Option<usize>,
-) -> Result<Arg> {
+/// The program or an input, with its files.
+struct Item {
+    path: PathBuf,
+    tree: Option<Tree>,
+    files: Vec<PathBuf>,
+    is_shared: bool,
+}
+
+impl Parcel {
+    /// Checks and hashes it. It blocks.
+    pub fn pack(&self, scratch: &Path) -> Result<Packed> {
+        let mut job = job::prepare(&self.words, scratch)?;
+        job.declare(&self.declared, self.out.as_slice())?;
+        let (folder, items) = (std::env::current_dir()?, self.items(&job)?);
+        let place = |path: &Path| match path.strip_prefix(scratch) {
+            Ok(made) => Ok(Path::new(MADE_FILES).join(made)),
+            Err(_) => normalized(path),
+        };
+
+        let paths = Vec::from_iter(items.iter().flat_map(|item| item.files.clone()));
+        let distinct = Vec::from_iter(HashSet::<_>::from_iter(&paths));
+        let blobs = in_parallel(&distinct, |path| Blob::of_file(path)).map_err(bad_input)?;
+        let blobs = HashMap::<_, _>::from_iter(distinct.into_iter().zip(blobs));
+        let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
+        for (path, shared) in items.iter().flat_map(|item| item.files.iter().map(|path| (path, item.is_shared))) {
+            let input = Input { path: place(path)?, blob: blobs[path], shared };
+            local.insert(input.blob, path.clone());
+            match numbers.entry(input.path.clone()) {
+                Entry::Vacant(number) => {
+                    number.insert(files.len());
+                    files.push(input);
+                }
+                Entry::Occupied(number) if files[*number.get()].blob == input.blob => files[*number.get()] = input,
+                Entry::Occupied(_) => {
+                    let why = "has changed just now, or a `..` after a symbolic link gives two files this one path";
+                    return Err(bad_input(format!("{} {why}", input.path.display())));
+                }
+            }
+        }
+        let mut described = HashSet::new();
+        let hashed = items.iter().filter(|item| described.insert(normalized(&item.path).ok())).map(|item| {
+            let hashes = item.files.iter().map(|file| blobs[file].hash);
+            let hash = item.tree.as_ref().map_or_else(|| blobs[&item.path].hash, |tree| tree.hash(hashes));
+            Hashed { path: item.path.clone(), hash, tree: item.tree.clone() }
+        });
+        let start = Start { reads_others: false, ..job.start(&self.words, &Vec::from_iter(hashed))? };
+
+        let folders = folders(&items, &self.declared.output)?;
+        let argument = |text| argument(text, &folders, |path| numbers.get(&place(path).ok()?).copied());
+        let args = job.args.iter().map(argument).collect::<Result<_>>()?;
+        let env = self.variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
+        // Its links are not followed: an environment's Python is a link to the system's.
+        let python = self.python.as_deref().map(normalized).transpose()?;
+        let package = Package { files, args, folder, env, python, provenance: start.provenance.clone(), folders };
+        package.check().map_err(bad_input)?;
+        Ok(Packed { package, files: local, start, size: job.size()? })
+    }
+
+    /// The program comes first, and the shared inputs last.
+    fn items(&self, job: &Job) -> Result<Vec<Item>> {
+        let shared = [self.shared.clone(), opened_by_absolute_path(&self.words, &std::env::current_dir()?)?].concat();
+        let shipped = [&job.program].into_iter().chain(&job.inputs).map(|path| (path, false));
+        let item = |(path, is_shared): (&PathBuf, bool)| {
+            let tree = job.list(path)?;
+            let files = tree.as_ref().map_or_else(|| vec![path.clone()], |tree| tree.paths().collect());
+            if files.len() >= MAX_FILES {
+                let (path, most) = (path.display(), MAX_FILES - 1);
+                return Err(bad_input(format!(
+                    "{path}: a run has at most {most} files as inputs. Name fewer, or pack them. \
+                     If the program only writes there, give --output {path}"
+                )));
+            }
+            Ok(Item { path: path.clone(), tree, files, is_shared })
+        };
+        shipped.chain(shared.iter().map(|path| (path, true))).map(item).collect()
+    }
+}
+
+fn folders(items: &[Item], outputs: &[PathBuf]) -> Result<Folders> {
+    let mut folders = Folders::default();
+    for tree in items.iter().filter_map(|item| item.tree.as_ref()) {
+        let root = normalized(&tree.root)?;
+        let filled = HashSet::<_>::from_iter(tree.files.iter().chain(&tree.folders).filter_map(|it| it.parent()));
+        folders.empty.extend(tree.folders.iter().skip(1).filter(|it| !filled.contains(&***it)).map(|it| root.join(it)));
+        folders.outputs.extend(tree.left_out.iter().map(|path| root.join(path)));
+        folders.inputs.push(root);
+    }
+    for output in outputs {
+        let place = normalized(output)?;
+        folders.empty.extend(place.ancestors().find(|folder| folder.is_dir()).map(Into::into));
+    }
+    Ok(folders)
+}
+
+/// An argument that names an input is rewritten on each machine, unless it stays inside the working folder.
+fn argument(text: &OsString, folders: &Folders, number_of: impl Fn(&Path) -> Option<usize>) -> Result<Arg> {
     let Some((before, path)) = path_in(text) else { return Ok(Arg::Text(text.clone())) };
-    let (place, leaves) =
-        (normalized(path)?, path.components().any(|step| matches!(step, Component::RootDir | Component::ParentDir)));
-    let holds =
-        |folder: &Path, path: &Path| Ok::<_, std::io::Error>(normalized(path)?.starts_with(normalized(folder)?));
+    let place = normalized(path)?;
+    let leaves = path.components().any(|step| matches!(step, Component::RootDir | Component::ParentDir));
     Ok(match number_of(path) {
         Some(_) if !before.is_empty() => Arg::Path(before.into(), if leaves { place } else { path.into() }),
         Some(number) if leaves => Arg::File(number as u32),
-        _ if path.is_relative() || !path.is_dir() => Arg::Text(text.clone()),
-        _ if inputs.iter().any(|input| holds(input, path).unwrap_or(false)) => {
+        None if path.is_absolute() && folders.inputs.contains(&place) => {
             Arg::Path(before.into(), if text.as_encoded_bytes().ends_with(b"/") { place.join("") } else { place })
-        }
-        _ if added.iter().any(|file| holds(path, file).unwrap_or(false)) => {
-            let why = "would be read in place, and not the copies of the files in it that --input names";
-            return Err(bad_input(format!(
-                "{} {why}. Give the whole folder to --input, or its files to --shared",
-                path.display()
-            )));
         }
         _ => Arg::Text(text.clone()),
     })
-}
-
-/// The files among `paths`, and those inside the folders among them.
-fn files_in(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in paths.iter().flat_map(|path| WalkDir::new(path).follow_links(true).sort_by_file_name()) {
-        let entry = entry.map_err(|error| bad_input(error.to_string()))?;
-        if files.len() == MAX_FILES && entry.file_type().is_file() {
-            let path = entry.path().display();
-            return Err(bad_input(format!("{path}: a run has at most {MAX_FILES} files. Name fewer, or pack them")));
-        } else if entry.file_type().is_file() {
-            files.push(entry.into_path());
-        } else if !entry.file_type().is_dir() {
-            return Err(bad_input(format!("{} is neither a plain file nor a folder", entry.path().display())));
-        }
-    }
-    Ok(files)
 }
 
 /// The files that a scenario names by absolute path. Every node opens those at that path, so a copy would be unused.
@@ -152,7 +170,9 @@ mod tests {
     fn packed(args: &[String], inputs: &[PathBuf]) -> Result<Package> {
         let words =
             Vec::from_iter(["/bin/true"].into_iter().chain(args.iter().map(String::as_str)).map(OsString::from));
-        pack(&words, inputs, &[], None, &Named::holding_back_all(), Path::new("/absent")).map(|packed| packed.package)
+        let (declared, variables) = (Declared { input: inputs.into(), output: Vec::new() }, Named::holding_back_all());
+        let parcel = Parcel { words, declared, shared: Vec::new(), python: None, variables, out: None };
+        parcel.pack(Path::new("/absent")).map(|packed| packed.package)
     }
 
     #[test]
@@ -164,12 +184,9 @@ mod tests {
             .and_then(|()| fs::write(&rates, "2"))
             .unwrap();
         let args = [format!("{}/", data.display()), format!("--rates={}", rates.display())];
-        let package = packed(&args, std::slice::from_ref(&data)).unwrap();
+        let package = packed(&args, &[]).unwrap();
         assert_eq!(package.args, [Arg::Path("".into(), data.clone()), Arg::Path("--rates=".into(), rates.clone())]);
-        assert!(package.files.iter().any(|file| file.path == rates));
-
-        let error = packed(&args, &[data.join("day")]).unwrap_err();
-        assert!(error.to_string().contains("would be read in place"), "{error}");
+        assert_eq!(Vec::from_iter(package.files[1..].iter().map(|file| &file.path)), [&data.join("day"), &rates]);
     }
 
     #[test]

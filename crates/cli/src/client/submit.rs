@@ -17,10 +17,11 @@ use ledgerline_results::Folder;
 use ledgerline_wire::link::Dialer;
 use serde_json::json;
 
-use super::pack::{Packed, pack};
+use super::pack::{Packed, Parcel};
 use super::wait;
 use crate::connect::{Connect, call, unexpected};
 use crate::environment::Named;
+use crate::inputs::Declared;
 use crate::options::Options;
 use crate::program::BuiltIn;
 use crate::scratch::Scratch;
@@ -36,9 +37,8 @@ pub(crate) struct Args {
     /// What to call the run in lists [default: the file name of the program, list or scenario]
     #[arg(long)]
     name: Option<String>,
-    /// A file or folder that your program reads, other than the files among its arguments
-    #[arg(long, value_name = "PATH")]
-    input: Vec<PathBuf>,
+    #[command(flatten)]
+    declared: Declared,
     /// An input file or folder that every machine can read at the same path. It is pinned by hash, and not shipped
     #[arg(long, value_name = "PATH")]
     shared: Vec<PathBuf>,
@@ -98,10 +98,16 @@ pub(super) async fn run(args: Args) -> Result<()> {
 }
 
 async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
-    let (words, inputs, shared, scratch) =
-        (args.words.clone(), args.input.clone(), args.shared.clone(), scratch.to_owned());
-    let (python, variables) = (args.python.clone(), args.variables.clone());
-    tokio::task::spawn_blocking(move || pack(&words, &inputs, &shared, python.as_deref(), &variables, &scratch)).await?
+    let parcel = Parcel {
+        words: args.words.clone(),
+        declared: args.declared.clone(),
+        shared: args.shared.clone(),
+        python: args.python.clone(),
+        variables: args.variables.clone(),
+        out: args.then.out.clone(),
+    };
+    let scratch = scratch.to_owned();
+    tokio::task::spawn_blocking(move || parcel.pack(&scratch)).await?
 }
 
 fn default_name(words: &[OsString]) -> String {

@@ -1,29 +1,25 @@
-//! All that can refuse a run. Nothing here changes the output folder's results, or any saves that are still wanted.
+//! All that can refuse a command. Nothing here changes the output folder's results, or any saves.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::local_nodes;
-use ledgerline_blobs::Blob;
 use ledgerline_files::{Pin, in_parallel};
-use ledgerline_host::Exec;
-use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::{Folder, Start};
 
-use super::{Args, notes};
+use super::Args;
 use crate::exit::bad_input;
+use crate::inputs::{Hashed, hash_of, not_an_input};
 use crate::job::{self, Job};
-use crate::program::BuiltIn;
 
 /// A job whose files have been checked, pinned and hashed.
 pub(super) struct Checked {
     pub job: Job,
-    /// The files among its arguments that its own stopped run has made.
-    pub outputs: Vec<PathBuf>,
     pub options: RunOptions,
     pub pins: Vec<Pin>,
-    pub identity: Identity,
+    /// The inputs, and last the program.
+    pub hashed: Vec<Hashed>,
     pub start: Start,
 }
 
@@ -31,66 +27,30 @@ pub(super) struct Checked {
 pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Checked> {
     let mut job = job::prepare(&args.words, scratch)?;
     job.check_syntax()?;
-    job.check_options::<Args>()?;
-    let earlier_notes = State::all_reads(args.state.as_ref().unwrap_or(&args.out), args.state.is_some());
-    let outputs = notes::outputs_among_arguments(&earlier_notes, &job, folder.out(), args.resume);
-    job.inputs.retain(|input| !outputs.contains(input));
-    job.inputs.extend(args.input.iter().cloned());
-    job.variables.clone_from(&args.env);
-    let inputs = job.inputs.iter().filter(|input| **input != job.program).map(|input| Pin::input(input));
-    let verdict = |number| scratch.join(format!("option-{number}"));
-    let options = job.option_files.iter().zip(0..).map(|(file, number)| Pin::input_or_output(file, &verdict(number)));
-    let pins: Vec<Pin> =
-        inputs.chain(options).chain([Pin::program(&job.program)]).collect::<Result<_, _>>().map_err(bad_input)?;
-    let hashes = in_parallel(&pins, |pin| Blob::of_pinned(pin).map(|blob| (pin.path().to_owned(), blob.hash)))
-        .map_err(bad_input)?;
-    let mut start = job.start(&args.words, &hashes)?;
+    let own = Vec::from_iter([args.out.clone()].into_iter().chain(args.state.clone()));
+    job.declare(&args.declared, &own)?;
+    let paths = Vec::from_iter(job.inputs.iter().chain([&job.program]));
+    let (pins, hashed): (Vec<_>, Vec<_>) = in_parallel(&paths, |path| pin(&job, path))?.into_iter().unzip();
+    let mut start = job.start(&args.words, &hashed)?;
     folder.admits(&start).map_err(bad_input)?;
 
     let fewest = args.machines.max(args.options.copies.into());
     let by_default = || local_nodes(Size::of_this_machine().cores, job.is_single_threaded(), fewest);
     let nodes = args.options.nodes.unwrap_or_else(by_default);
-    let ((_, program), inputs) = hashes.split_last().expect("the program is pinned");
-    start.pinned =
-        Vec::from_iter(pins.iter().filter(|it| !it.is_program() && (args.sequential || it.may_be_output())).cloned());
-    if !args.sequential {
-        ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?;
+    match args.sequential {
+        true => start.pinned = Vec::from_iter(pins.iter().filter(|pin| !pin.is_program()).cloned()),
+        false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
     }
-    // An option's file may be an output, which is no part of the run's identity. The notes have it if it is read.
-    let inputs = &inputs[..inputs.len() - job.option_files.len()];
-    let solver = blake3::hash(env!("FLOOD_SOLVER").as_bytes()).into();
-    let program = if job.built_in == Some(BuiltIn::Flood) { solver } else { *program };
-    let identity = Identity::of(nodes, &Exec::of(&job.command()), program, inputs);
-    Ok(Checked { job, outputs, options: RunOptions { nodes, ..args.options.resolved() }, pins, identity, start })
+    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, hashed, start })
 }
 
-/// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it can't use.
-pub(super) fn choose_saves(
-    args: &Args,
-    state: &State,
-    out: &Path,
-    Checked { job, identity, .. }: &Checked,
-) -> Result<Saves> {
-    let saves = state.saves(identity);
-    let conflict = saves.conflict(identity);
-    let doubt = if args.resume || job.built_in.is_some() { None } else { notes::doubt(&saves.reads(), job, out) };
-    let place = args.state.as_ref().unwrap_or(&args.out).display();
-    match (conflict, doubt) {
-        _ if args.fresh => saves.forget(),
-        (Some(what), _) if saves.exist() || args.state.is_some() && saves.has_disks() => {
-            let option = if args.state.is_some() { "--state" } else { "--out" };
-            let or = format!("or choose another {option}, or give --fresh to delete it and start anew");
-            return Err(bad_input(format!("{place} holds {what}, {or}")));
-        }
-        (_, Some(what)) if saves.exist() => {
-            return Err(bad_input(format!(
-                "{place} holds this command's saves, but {what}. \
-                 Give --fresh to start anew, or --resume if the result does not depend on it"
-            )));
-        }
-        (None, None) if saves.exist() => {}
-        // With no save the run starts from the top, and must not inherit an earlier try's early exports.
-        _ => saves.forget(),
-    }
-    Ok(saves)
+fn pin(job: &Job, path: &PathBuf) -> Result<(Pin, Hashed)> {
+    let tree = job.list(path)?;
+    let pin = match &tree {
+        Some(tree) => Pin::folder(tree, hash_of).map_err(|error| not_an_input(path, &error))?,
+        None if *path == job.program => Pin::program(path, hash_of).map_err(bad_input)?,
+        None => Pin::input(path, hash_of).map_err(bad_input)?,
+    };
+    let hash = pin.hash().expect("each of these pins has one");
+    Ok((pin, Hashed { path: path.clone(), hash, tree }))
 }

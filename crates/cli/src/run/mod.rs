@@ -1,11 +1,7 @@
 //! `ledgerline run`: one run on this machine.
 
 mod admit;
-mod asked;
-mod notes;
-mod preload;
-mod reads;
-mod watched;
+mod resume;
 
 use std::ffi::OsString;
 use std::panic::AssertUnwindSafe;
@@ -18,13 +14,14 @@ use bytesize::ByteSize;
 use futures_util::FutureExt;
 use ledgerline_api::options::Size;
 use ledgerline_coordinator::{Cause, Outcome, SaveEvery};
+use ledgerline_files::{Pin, resolved};
 use ledgerline_host::drive::until;
 use ledgerline_host::{Exec, Machine, Supervised};
-use ledgerline_local::{Notice, Request, Saves, State};
-use ledgerline_results::{Folder, Report, START_ENV, Start, TILES_FILE};
+use ledgerline_local::{Identity, Notice, Request, Saves, State};
+use ledgerline_results::{Folder, Report, START_ENV, Start};
 
 use self::admit::Checked;
-use self::reads::Watch;
+use crate::inputs::Declared;
 use crate::options::{self, Options};
 use crate::progress::{self, Progress};
 use crate::signals::Stop;
@@ -43,21 +40,20 @@ pub struct Args {
     /// Spread the nodes over this many stand-in machines. An owner and its backup never share one
     #[arg(long, value_name = "M", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1000))]
     machines: u16,
-    /// Where nodes keep their disks, from which the same command resumes an interrupted run [default: a folder
-    /// inside --out, removed once a run is complete]
+    /// Where nodes keep their disks, from which an interrupted run is resumed [default: a folder inside --out, removed
+    /// once a run is complete]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
     /// Delete the saves of an interrupted run, and start from the beginning
     #[arg(long)]
     fresh: bool,
-    /// Go on from the saves even if an undeclared file, a variable or a Python package that the program may have used has
-    /// changed
+    /// Let your own program go on from its saves, if it has any. You vouch that whatever else it reads, beyond its
+    /// inputs and --env, is unchanged
     #[arg(long, conflicts_with = "fresh")]
     resume: bool,
-    /// A file that your program reads, other than those among its arguments. It must not change during the run
-    #[arg(long, value_name = "FILE")]
-    input: Vec<PathBuf>,
-    /// An environment variable that your program reads without mentioning it. It must be unchanged for a resume
+    #[command(flatten)]
+    declared: Declared,
+    /// An environment variable that your program reads. Saves are used only under the value that they were made with
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = environment::name)]
     env: Vec<String>,
     /// How long a node may stay paused before it is replaced
@@ -81,8 +77,8 @@ struct Launch {
     began: Instant,
     stop: Stop,
     state: State,
-    /// A sequential run has none.
-    saves: Option<Saves>,
+    /// Its saves, and the identity that they go by. A sequential run has none.
+    saves: Option<(Saves, Identity)>,
     folder: Arc<Folder>,
     report: Report,
 }
@@ -95,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
         let result = result.unwrap_or_else(|_| Err(anyhow!("the launcher crashed, which is a bug in Ledgerline")));
         launch.finish(result)
     });
-    result.inspect_err(|_| progress::say_where_earlier_results_are(&out))
+    result.map_err(|error| progress::with_place_of_earlier_results(error, &out))
 }
 
 impl Launch {
@@ -111,12 +107,11 @@ impl Launch {
             checked = tokio::task::spawn_blocking(move || admit::check(&check.0, &check.1, &check.2)) => checked??,
             signal = stop.heard() => {
                 // The abandoned check keeps the folder from being dropped.
-                folder.undo_put_back();
+                folder.let_go();
                 bail!("stopped by {signal}, before the run started")
             }
         };
-        let saves =
-            (!args.sequential).then(|| admit::choose_saves(&args, &state, folder.out(), &checked)).transpose()?;
+        let saves = (!args.sequential).then(|| resume::choose_saves(&args, &state, &checked)).transpose()?;
         folder.begin(checked.start.clone())?;
         let report =
             Report { nodes: if args.sequential { 1 } else { checked.options.nodes.into() }, ..Report::default() };
@@ -124,30 +119,18 @@ impl Launch {
     }
 
     async fn attempt(&mut self) -> Result<()> {
-        if let others @ 1.. = self.state.other_runs(self.saves.as_ref()) {
+        if let others @ 1.. = self.state.other_runs(self.saves.as_ref().map(|(saves, _)| saves)) {
             let (others, dir) = (count(others as u64, "other command"), self.state.dir().display());
             Progress::default().log(&format!("the saves of {others} stay in {dir}, until you delete that folder"));
         }
         match self.saves.clone() {
-            Some(saves) => self.on_nodes(&saves).await,
+            Some((saves, identity)) => self.on_nodes(&saves, &identity).await,
             None => self.sequentially().await,
         }
     }
 
-    fn watch(&self, saves: Option<&Saves>) -> Option<Watch> {
-        let Checked { job, .. } = &self.checked;
-        if job.built_in.is_some() || saves.is_none() && job.option_files.is_empty() {
-            return None;
-        }
-        let watch =
-            Watch::start(&self.checked, saves.map(Saves::reads).as_deref(), &self.folder, &self.state.scratch());
-        watch
-            .inspect_err(|error| Progress::default().log(&format!("can't watch what the program reads: {error:#}")))
-            .ok()
-    }
-
-    async fn on_nodes(&mut self, saves: &Saves) -> Result<()> {
-        let Checked { job, options, pins, identity, .. } = &self.checked;
+    async fn on_nodes(&mut self, saves: &Saves, identity: &Identity) -> Result<()> {
+        let Checked { job, options, pins, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
         if saves.exist() {
             log("going on from the saves of an interrupted run. --fresh would start anew");
@@ -156,17 +139,12 @@ impl Launch {
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
-        let (watch, mut exec) = (self.watch(Some(saves)), Exec::of(&job.command()));
-        if let Some(preload) = watch.as_ref().and_then(Watch::preload) {
-            preload.add_to(&mut exec);
-        }
         let request = Request {
-            exec,
+            exec: Exec::of(&job.command()),
             pins: pins.clone(),
             machines: self.args.machines.min(options.nodes),
             options: options.clone(),
             silence: self.args.silence,
-            any_software: self.args.resume,
             began: self.began,
         };
         // Printing has its own thread, so that a slow reader can't hold up a recovery.
@@ -179,10 +157,6 @@ impl Launch {
             ledgerline_local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await })
                 .await;
         let _ = printer.join();
-        drop(watch);
-        if saves.exist() && !matches!(outcome, Outcome::Complete) {
-            notes::hash_arrivals(&saves.reads(), self.folder.out());
-        }
         self.report = report;
         let error = match &outcome {
             Outcome::Complete => return Ok(()),
@@ -195,13 +169,19 @@ impl Launch {
             Outcome::Failed { cause: Cause::BadInput | Cause::MissingExports | Cause::NotDeterministic, .. } => {
                 "\nnote: the saves are kept, and --fresh starts the run anew"
             }
+            _ if job.built_in.is_none() => {
+                "\nnote: the same command resumes the run if it has --resume, and --fresh starts it anew"
+            }
             _ => "\nnote: the same command resumes the run, and --fresh starts it anew",
         };
         Err(exit::with_code(outcome.exit_code(), format!("{error}{note}")))
     }
 
+    /// The run is complete if nothing has stopped it, every flow has ended well, and the program has exited with 0.
     async fn sequentially(&mut self) -> Result<()> {
         let (job, start) = (&self.checked.job, self.state.scratch().join("start"));
+        // A command that was killed has left its flows' marks.
+        ledgerline::forget_flows(&start)?;
         Start { held: Some(self.folder.out().into()), ..self.checked.start.clone() }.write(&start)?;
         let (out, options) = (&self.args.out, &self.args.options);
         let mut command = job.command();
@@ -209,8 +189,7 @@ impl Launch {
         command.env(ledgerline::AUDIT_ENV, options.audit.to_string());
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
-        let (machine, _watch) = (Machine::on_loopback()?, self.watch(None));
-        let name = job.program.display();
+        let (machine, name) = (Machine::on_loopback()?, job.program.display());
         let child = Supervised::start(&machine, Exec::of(&command)).await;
         let mut child = child.with_context(|| format!("can't start {name}"))?;
         let signal = tokio::select! {
@@ -220,30 +199,33 @@ impl Launch {
         };
         child.kill();
         let status = child.wait().await?;
-        if out.join(TILES_FILE).exists() {
-            self.report = Report::read(out)?;
-            if !status.success() && ledgerline::unfinished_mark(&start).exists() {
-                self.folder.withdraw()?;
-                match signal {
-                    Some(signal) => bail!("stopped by {signal}"),
-                    None => bail!("{name} ended with {status} after its flow had ended"),
-                }
-            }
-            self.folder.confirm();
-            return Ok(());
+        if let Some(signal) = signal {
+            bail!("stopped by {signal}");
         }
-        match (signal, Report::read(out)) {
-            (Some(signal), _) => bail!("stopped by {signal}"),
+        let unfinished = ledgerline::unfinished_flow(&start)?;
+        if let Some(report) = Report::read(out).ok().filter(|report| unfinished.is_some() && report.error.is_some()) {
             // The program has printed its own error.
-            (_, Ok(report)) => {
-                self.report = report;
-                Err(exit::like_program(status, ""))
-            }
-            _ if status.success() => {
-                Err(exit::bad_input(format!("{name} ended without results: is it a Ledgerline program?")))
-            }
-            _ => Err(exit::like_program(status, format!("{name} ended with {status}"))),
+            self.report = report;
+            return Err(exit::like_program(status, ""));
         }
+        match (unfinished, status.success()) {
+            (None, true) => {}
+            (None, false) => return Err(exit::like_program(status, format!("{name} ended with {status}"))),
+            (Some(why), true) => bail!("{why}"),
+            (Some(why), false) => bail!("{name} ended with {status}: {why}"),
+        }
+        // Each flow has checked the inputs as it ended. Since then, results may have replaced those in this folder.
+        let is_outside = |pin: &&Pin| !resolved(pin.absolute()).starts_with(self.folder.out());
+        self.checked
+            .start
+            .pinned
+            .iter()
+            .filter(is_outside)
+            .try_for_each(Pin::check_fully)
+            .map_err(|why| anyhow!(why))?;
+        let no_results = || exit::bad_input(format!("{name} ended without results: is it a Ledgerline program?"));
+        self.report = self.folder.complete_pending()?.ok_or_else(no_results)?;
+        Ok(())
     }
 
     fn finish(mut self, result: Result<()>) -> Result<()> {

@@ -2,16 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
-use std::ffi::OsString;
+use std::ffi::OsStr;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::Result;
-use ledgerline_blobs::Blob;
-use ledgerline_files::in_parallel;
+use ledgerline_files::{Pin, Tree, in_parallel};
 use ledgerline_host::is_python;
-use ledgerline_results::{RELEASE, Report, Source, path_in};
+use ledgerline_results::{Report, Source, path_in};
 
 use super::Findings;
+use crate::inputs::hash_of;
 use crate::job::Job;
 use crate::program::BuiltIn;
 
@@ -31,22 +31,29 @@ pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> 
     };
     let mut pairs = Vec::new();
     if job.built_in.is_none() {
-        pairs = pair_arguments(report, &job.args, &mut findings);
+        pairs = pair_arguments(report, job, &mut findings);
         pairs.push((job.program.clone(), vec![program]));
     }
-    let is_argument = |file: &PathBuf| job.built_in.is_none() && job.args.iter().any(|arg| arg == file.as_os_str());
+    let arguments = HashSet::<_>::from_iter(job.args.iter().filter_map(|arg| Some(path_in(arg)?.1)));
+    let is_argument = |file: &PathBuf| job.built_in.is_none() && arguments.contains(&**file);
     pairs.extend(job.inputs.iter().filter(|file| !is_argument(file)).map(|it| (it.clone(), namesakes(report, it))));
     // The rest were given with `--input` or `--shared`.
     let paired: HashSet<&str> = pairs.iter().flat_map(|(_, sources)| sources).map(|it| it.path.as_str()).collect();
     for source in recorded.inputs.iter().filter(|source| !paired.contains(source.path.as_str())) {
         let moved = moved_with(source.path.as_ref(), program.path.as_ref(), &job.program);
-        match moved.into_iter().chain([source.path.clone().into()]).find(|file| file.is_file()) {
+        match moved.into_iter().chain([source.path.clone().into()]).find(|file| file.exists()) {
             Some(file) => pairs.push((file, vec![source])),
             None => findings.lacks(format!("the input {}: it is not there", source.path)),
         }
     }
 
-    let hashes = in_parallel(&pairs, |(file, _)| Blob::of_file(file).map(|blob| blob.to_string()))?;
+    findings.pins = in_parallel(&pairs, |(path, sources)| match path {
+        _ if *path == job.program => Pin::program(path, hash_of),
+        _ if path.is_dir() => Pin::folder(&Tree::list(path, &left_out(report, job, path, sources))?, hash_of),
+        _ => Pin::input(path, hash_of),
+    })?;
+    let hashes = Vec::from_iter(findings.pins.iter().flat_map(Pin::hash).map(|it| blake3::Hash::from(it).to_string()));
+    findings.pins.retain(|pin| !pin.is_program());
     let dir = dir.canonicalize()?;
     for ((file, sources), _) in
         pairs.iter().zip(hashes).filter(|((_, all), hash)| all.iter().all(|it| it.blake3 != *hash))
@@ -55,7 +62,8 @@ pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> 
         let in_dir = file.canonicalize().ok().and_then(|file| Some(file.strip_prefix(&dir).ok()?.to_str()?.to_owned()));
         let is_scenario = job.built_in.is_some() && job.args.last().is_some_and(|scenario| scenario == file);
         let was_input = |name: &String| sources.iter().any(|input| Path::new(&input.path).ends_with(name));
-        if in_dir.is_some_and(|name| report.checksums.contains_key(&name) && was_input(&name)) {
+        let is_a_result = |name: &String| report.checksums.keys().any(|result| Path::new(result).starts_with(name));
+        if in_dir.is_some_and(|name| is_a_result(&name) && was_input(&name)) {
             findings.replaced_input = Some(name.to_string());
         } else if *file == job.program || is_python(file) || is_scenario {
             findings.lacks(format!("whether the changes to {name} since the run alter its kernels"));
@@ -67,9 +75,22 @@ pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> 
     Ok(findings)
 }
 
-/// Compares the arguments that are words, and pairs those that are files.
-fn pair_arguments<'a>(report: &'a Report, args: &[OsString], findings: &mut Findings) -> Vec<Pair<'a>> {
-    let (recorded, mut pairs) = (&report.provenance, Vec::new());
+/// What is no part of `folder`: the outputs of today, and those that the run had in its `sources`.
+fn left_out(report: &Report, job: &Job, folder: &Path, sources: &[&Source]) -> Vec<PathBuf> {
+    let outputs = report.provenance.outputs.iter().map(Path::new);
+    let inside = outputs.flat_map(|output| sources.iter().flat_map(|source| output.strip_prefix(&source.path)));
+    inside.map(|output| folder.join(output)).chain(job.outputs.clone()).collect()
+}
+
+/// Whether a release recorded such an argument: files after a `=` since 0.5, and folders since 0.6.
+fn has_recorded(release: &str, before: &OsStr, path: &Path) -> bool {
+    let version = Vec::from_iter(release.split('.').map_while(|number| number.parse::<u32>().ok()));
+    version >= vec![0, if path.is_dir() { 6 } else { 5 }] || before.is_empty() && !path.is_dir()
+}
+
+/// Compares the arguments that are words, and pairs those that are files or folders.
+fn pair_arguments<'a>(report: &'a Report, job: &Job, findings: &mut Findings) -> Vec<Pair<'a>> {
+    let (recorded, args, mut pairs) = (&report.provenance, &job.args, Vec::new());
     let words = recorded.command.get(1..).unwrap_or_default();
     findings.note(format_args!("the number of arguments of `{}`", recorded.command.join(" ")), words.len(), args.len());
     // The report has the plain arguments' files first and in order, so the first that is left is the one that a word
@@ -82,7 +103,9 @@ fn pair_arguments<'a>(report: &'a Report, args: &[OsString], findings: &mut Find
         (!before.is_empty()).then(|| Reverse(then.len().saturating_sub(before.len())))
     });
     for (then, now, (before, path)) in both {
-        let named = then.strip_prefix(&*before.to_string_lossy()).filter(|_| path.is_file());
+        let (is_input, is_known) =
+            (job.inputs.iter().any(|it| it == path), has_recorded(&recorded.release, before, path));
+        let named = then.strip_prefix(&*before.to_string_lossy()).filter(|_| is_input && (is_known || path.is_file()));
         let source = named.and_then(|named| {
             *taken.entry(named).or_insert_with(|| {
                 let named = PathBuf::from_iter(Path::new(named).components().filter(|it| *it != Component::CurDir));
@@ -93,12 +116,10 @@ fn pair_arguments<'a>(report: &'a Report, args: &[OsString], findings: &mut Find
         });
         match source {
             Some(source) => pairs.push((path.into(), vec![source])),
-            None if *then != now.to_string_lossy() && path.is_dir() => {
-                findings.lacks(format!("whether the folder {} has what {then} had", path.display()));
-            }
-            None if path.is_file() && !before.is_empty() && recorded.release != RELEASE => {
-                findings.lacks(format!("{then}: release {} recorded no file of such an argument", recorded.release));
-            }
+            None if is_input && !is_known => findings.lacks(format!(
+                "{then}: release {} recorded no hash of such an argument. If the program writes it, give --output",
+                recorded.release
+            )),
             // A file that was no input then is one that the program itself writes.
             None => findings.note("one of the run's arguments", then.as_str(), &now.to_string_lossy()),
         }

@@ -9,11 +9,13 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_blobs::Blob;
+use ledgerline_files::Pin;
 use ledgerline_results::{RELEASE, Report, Status, TILES_FILE, TileLine, check_file_name, published_files, read_tiles};
 
 use crate::exit::bad_input;
+use crate::inputs::Declared;
 use crate::job::{self, Job};
 use crate::program::BuiltIn;
 use crate::scratch::Scratch;
@@ -28,10 +30,21 @@ pub struct Args {
     /// Also run the kernels sequentially, and compare every tile's digest and every result file.
     #[arg(long)]
     recompute: bool,
+    /// A file or folder that the program writes. It is not compared with the run's inputs
+    #[arg(long, value_name = "PATH")]
+    output: Vec<PathBuf>,
     /// The run's output folder.
     dir: PathBuf,
     #[arg(help = job::HELP, value_name = "WHAT", required = true, trailing_var_arg = true)]
     words: Vec<OsString>,
+}
+
+impl Args {
+    fn job(&self, scratch: &Path) -> Result<Job> {
+        let mut job = job::prepare(&self.words, scratch)?;
+        job.declare(&Declared { input: Vec::new(), output: self.output.clone() }, std::slice::from_ref(&self.dir))?;
+        Ok(job)
+    }
 }
 
 /// Verifies the run.
@@ -45,7 +58,7 @@ pub fn run(args: Args) -> Result<()> {
         let of_files = scope.spawn(|| found.as_ref().ok().map(|found| files::check_results(dir, found)));
         let of_list = match &found {
             Ok(found) if is_old_flood => old_flood(&args, &found.report, scratch.path()),
-            _ => match (job::prepare(&args.words, scratch.path()), &found) {
+            _ => match (args.job(scratch.path()), &found) {
                 (Ok(job), Ok(found)) => check_job(&args, &job, found, &scratch.path().join("out")),
                 (Err(error), Ok(found)) if is_flood && inputs::lie_in(dir, &found.report) => in_place(&args, &error),
                 (job, _) => job.map(|_| Findings::default()),
@@ -109,7 +122,7 @@ fn old_flood(args: &Args, report: &Report, scratch: &Path) -> Result<Findings> {
         return Err(bad_input(format!("{why}, so it can't recompute it: verify it with {release}")));
     }
     // This release may refuse a scenario that the other one took.
-    let mut findings = match job::prepare(&args.words, scratch) {
+    let mut findings = match args.job(scratch) {
         Ok(job) => inputs::check(&args.dir, report, &job)?,
         Err(error) => Findings { unchecked: vec![format!("its inputs: {error:#}")], ..Findings::default() },
     };
@@ -121,11 +134,13 @@ fn old_flood(args: &Args, report: &Report, scratch: &Path) -> Result<Findings> {
 fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let mut findings = inputs::check(&args.dir, &found.report, job)?;
     let Some(input) = findings.replaced_input.take() else {
+        let pins = std::mem::take(&mut findings.pins);
         if args.recompute {
             // Inputs that were saved again in another form are as good as the run's, if they give its bytes.
             findings = Findings::default();
         }
         findings.extend(check_list(args, job, found, reference)?);
+        pins.iter().try_for_each(Pin::check_fully).map_err(|why| anyhow!("nothing is verified: {why}"))?;
         return Ok(findings);
     };
     let why = format!("the run read {input}, and replaced it with its own result");
@@ -201,6 +216,8 @@ struct Findings {
     is_partial: bool,
     /// An input that is gone, as the run wrote a result of the same name.
     replaced_input: Option<String>,
+    /// The inputs that were compared, which must stay as they are while the program runs.
+    pins: Vec<Pin>,
 }
 
 impl Findings {

@@ -252,7 +252,8 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
         let args = ["program", name, "--", "list.compiled"].map(|word| Arg::Text(word.into())).into();
         // A package that the first release stored has no provenance.
         let (folder, env, provenance) = (scene.path(""), Vec::new(), Default::default());
-        let package = Package { files: files.clone(), args, folder, env, python: None, provenance };
+        let package =
+            Package { files: files.clone(), args, folder, env, python: None, provenance, folders: Default::default() };
         let submission = Submission {
             token: name.into(),
             name: name.into(),

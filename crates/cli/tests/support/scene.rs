@@ -121,9 +121,11 @@ impl Scene {
         Run::start(self, self.command(line)).wait()
     }
 
-    /// Starts `ledgerline run` with a state folder, so that it can be watched and resumed.
+    /// Starts `ledgerline run` with a state folder, so that it can be watched. It goes on from any saves there, unless
+    /// `options` has `--fresh`.
     pub fn start(&self, options: &str, what: &str) -> Run<'_> {
-        Run::start(self, self.command(&format!("run --out out --state state {options} {what}")))
+        let resume = if options.contains("--fresh") || options.contains("--resume") { "" } else { "--resume" };
+        Run::start(self, self.command(&format!("run --out out --state state {resume} {options} {what}")))
     }
 
     /// Runs `ledgerline run` to its end.

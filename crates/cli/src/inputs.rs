@@ -1,0 +1,123 @@
+//! Which files and folders are a job's inputs. `run`, `submit` and `verify` all go by this one rule.
+
+use std::collections::{BTreeSet, HashSet};
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::path::{Path, PathBuf, absolute};
+
+use anyhow::Result;
+use ledgerline_blobs::Blob;
+use ledgerline_files::{Tree, resolved};
+use ledgerline_host::is_python;
+use ledgerline_results::{Provenance, RELEASE, Source, Start, path_in};
+
+use crate::exit::bad_input;
+use crate::imports::own_modules;
+use crate::job::Job;
+use crate::program::BuiltIn;
+
+/// What the user says about the program's files.
+#[derive(clap::Args, Clone)]
+pub struct Declared {
+    /// A file or folder that your program reads, other than those among its arguments. It must not change during the run
+    #[arg(long, value_name = "PATH")]
+    pub input: Vec<PathBuf>,
+    /// A file or folder that your program writes. Without this, one that an argument names is an input
+    #[arg(long, value_name = "PATH")]
+    pub output: Vec<PathBuf>,
+}
+
+/// The program or an input, as it was when the run began.
+#[derive(Clone)]
+pub struct Hashed {
+    pub path: PathBuf,
+    pub hash: [u8; 32],
+    /// What it holds, if it is a folder.
+    pub tree: Option<Tree>,
+}
+
+pub fn hash_of(file: &Path) -> io::Result<[u8; 32]> {
+    Blob::of_file(file).map(|blob| blob.hash)
+}
+
+impl Job {
+    /// Settles its inputs and outputs. `own` has the command's own folders, such as that of `--out`.
+    ///
+    /// The inputs come in this order, on which `verify` relies: the plain arguments, a script's modules, those of
+    /// `--input`, and the arguments that follow a `=`.
+    pub fn declare(&mut self, declared: &Declared, own: &[PathBuf]) -> Result<()> {
+        let written = Vec::from_iter(declared.output.iter().map(|path| resolved(path)));
+        // The command's own output may be sent to a file inside an input folder.
+        let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].iter().flat_map(std::fs::canonicalize);
+        self.outputs = own.iter().map(|path| resolved(path)).chain(printed).chain(written.clone()).collect();
+        if let Some(both) = declared.input.iter().find(|path| self.outputs.contains(&resolved(path))) {
+            let why =
+                "is given to --input, and is also written. Name only the files and folders that the program reads";
+            return Err(bad_input(format!("{} {why}", both.display())));
+        }
+        let is_input = |(_, path): &(&OsStr, &Path)| {
+            let real = resolved(path);
+            let is_output = self.outputs.contains(&real) || written.iter().any(|output| real.starts_with(output));
+            self.built_in.is_none() && (path.is_file() || path.is_dir()) && !is_output
+        };
+        let (mut plain, mut after_a_sign) = (Vec::new(), Vec::new());
+        for (before, path) in self.args.iter().filter_map(|arg| path_in(arg)).filter(is_input) {
+            if before.is_empty() { &mut plain } else { &mut after_a_sign }.push(path.to_owned());
+        }
+        let mut modules = BTreeSet::new();
+        for script in [&self.program].into_iter().chain(&plain).chain(&after_a_sign) {
+            if is_python(script) && script.is_file() {
+                modules.extend(own_modules(&absolute(script)?).map_err(bad_input)?);
+            }
+        }
+        self.inputs.extend(plain.into_iter().chain(modules).chain(declared.input.clone()).chain(after_a_sign));
+        let mut folders = HashSet::new();
+        self.inputs.retain(|path| *path != self.program && (!path.is_dir() || folders.insert(absolute(path).ok())));
+        Ok(())
+    }
+
+    /// What an input holds, if it is a folder.
+    pub fn list(&self, input: &Path) -> Result<Option<Tree>> {
+        let tree = input.is_dir().then(|| Tree::list(input, &self.outputs));
+        tree.transpose().map_err(|error| not_an_input(input, &error))
+    }
+
+    /// Describes the job that `words` named to its output folder. `hashed` has its program and all its inputs.
+    pub fn start(&self, words: &[OsString], hashed: &[Hashed]) -> Result<Start> {
+        let mut hashed = Vec::from_iter(hashed);
+        let mut list = None;
+        if self.built_in == Some(BuiltIn::Tasks) {
+            // The user knows the list by its text, unless that came through a pipe.
+            hashed.retain(|it| it.path != self.inputs[0]);
+            if let Some(path) = words.last().map(Path::new).filter(|list| list.is_file()) {
+                list = Some(Hashed { path: path.into(), hash: hash_of(path)?, tree: None });
+            }
+        }
+        let command = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
+        let mut provenance = Provenance { release: RELEASE.into(), command, ..Provenance::default() };
+        let mut inputs = Vec::new();
+        for Hashed { path, hash, tree } in list.iter().chain(hashed) {
+            let place = absolute(path)?;
+            let source = Source { path: place.display().to_string(), blake3: blake3::Hash::from(*hash).to_string() };
+            match *path == self.program {
+                true => provenance.program = Some(source),
+                false => provenance.inputs.push(source),
+            }
+            if let Some(tree) = tree {
+                provenance.outputs.extend(tree.left_out.iter().map(|it| place.join(it).display().to_string()));
+                inputs.extend(tree.files.iter().map(|file| place.join(file).into()));
+            }
+            inputs.push(place.into());
+        }
+        Ok(Start { provenance, inputs, reads_others: self.built_in.is_none(), ..Start::default() })
+    }
+}
+
+/// The refusal of a folder that can't be read through.
+pub fn not_an_input(folder: &Path, error: &io::Error) -> anyhow::Error {
+    let folder = folder.display();
+    bad_input(format!(
+        "the folder {folder} is an input, and can't be hashed: {error}. \
+         If the program only writes there, give --output {folder}"
+    ))
+}

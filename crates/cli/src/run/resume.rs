@@ -1,0 +1,111 @@
+//! Whether a command goes on from saves. It may only if it has their identity, and a user's program must be told to.
+
+use std::env;
+
+use anyhow::Result;
+use ledgerline_host::Exec;
+use ledgerline_local::{Identity, Saves, State};
+use ledgerline_results::path_in;
+
+use super::Args;
+use super::admit::Checked;
+use crate::exit::bad_input;
+use crate::inputs::Hashed;
+use crate::program::BuiltIn;
+
+/// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it may not use.
+pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Result<(Saves, Identity)> {
+    let place = args.state.as_ref().unwrap_or(&args.out).display();
+    let mut identity = identity(args, checked);
+    if let Some(old) = OldSaves::find(args, state, checked) {
+        match old.unrecorded {
+            _ if args.fresh => state.saves(&old.identity).forget(),
+            None => identity = old.identity,
+            Some(what) => {
+                let release = old.release;
+                return Err(bad_input(format!(
+                    "{place} holds saves of release {release}, which don't record {what}, so they may be another \
+                     run's. Finish that run with {release}, or give --fresh to delete them and start anew"
+                )));
+            }
+        }
+    }
+    let saves = state.saves(&identity);
+    match saves.conflict(&identity) {
+        _ if args.fresh => saves.forget(),
+        Some(what) if saves.exist() || args.state.is_some() && saves.has_disks() => {
+            let option = if args.state.is_some() { "--state" } else { "--out" };
+            let or = format!("or choose another {option}, or give --fresh to delete it and start anew");
+            return Err(bad_input(format!("{place} holds {what}, {or}")));
+        }
+        None if saves.exist() && (args.resume || checked.job.built_in.is_some()) => {}
+        None if saves.exist() => {
+            return Err(bad_input(format!(
+                "{place} holds this command's saves. Its program, arguments and inputs are the same, but Ledgerline \
+                 can't know what else the program reads. Give --resume to go on if all of that is unchanged, \
+                 or --fresh to start anew"
+            )));
+        }
+        // With no save the run starts from the top, and must not inherit an earlier try's early exports.
+        _ => saves.forget(),
+    }
+    Ok((saves, identity))
+}
+
+fn identity(args: &Args, checked: &Checked) -> Identity {
+    let (program, inputs) = checked.hashed.split_last().expect("the program is hashed");
+    match checked.job.built_in {
+        Some(BuiltIn::Flood) => by_contents(checked, blake3::hash(env!("FLOOD_SOLVER").as_bytes()).into(), inputs),
+        Some(BuiltIn::Tasks) => by_contents(checked, program.hash, inputs),
+        None => {
+            let mut variables = Vec::from_iter(args.env.iter().map(|name| variable_hash(name)));
+            variables.sort();
+            variables.dedup();
+            let hashes = inputs.iter().map(|input| input.hash).chain(variables).collect();
+            Identity::of_program(checked.options.nodes, &args.words, program.hash, hashes)
+        }
+    }
+}
+
+fn by_contents(checked: &Checked, program: [u8; 32], inputs: &[Hashed]) -> Identity {
+    let inputs = Vec::from_iter(inputs.iter().map(|input| (input.path.clone(), input.hash)));
+    Identity::by_contents(checked.options.nodes, &Exec::of(&checked.job.command()), program, &inputs)
+}
+
+/// A variable that is not set differs from one that is empty.
+fn variable_hash(name: &str) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(name.as_bytes());
+    if let Some(value) = env::var_os(name) {
+        hasher.update(b"=").update(value.as_encoded_bytes());
+    }
+    hasher.finalize().into()
+}
+
+/// Saves of a user's program from a release up to 0.5, whose identity covered less.
+struct OldSaves {
+    release: String,
+    identity: Identity,
+    /// Something that this command declares, and that they don't cover.
+    unrecorded: Option<String>,
+}
+
+impl OldSaves {
+    fn find(args: &Args, state: &State, checked: &Checked) -> Option<Self> {
+        let (program, inputs) = checked.hashed.split_last().filter(|_| checked.job.built_in.is_none())?;
+        let named = checked.job.args.iter().filter_map(|arg| path_in(arg));
+        let is_an_option = |(before, path): &(&std::ffi::OsStr, &std::path::Path)| {
+            !before.is_empty() && inputs.iter().any(|input| input.path == *path && input.tree.is_none())
+        };
+        let files = Vec::from_iter(inputs.iter().filter(|input| input.tree.is_none()).cloned());
+        // The files that follow a `=` are last.
+        let (recorded, options) = files.split_at(files.len().saturating_sub(named.filter(is_an_option).count()));
+        let identity = by_contents(checked, program.hash, recorded);
+        let saves = state.saves(&identity);
+        let release = saves.other_release().filter(|_| saves.exist() && saves.conflict(&identity).is_none())?;
+        let inputs = inputs.iter().filter(|input| input.tree.is_some()).chain(options);
+        let inputs = inputs.map(|input| format!("the contents of {}", input.path.display()));
+        let unrecorded = inputs.chain(args.env.iter().map(|name| format!("the value of {name}"))).next();
+        Some(Self { release, identity, unrecorded })
+    }
+}
