@@ -14,7 +14,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_core::{NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::options::RunOptions;
+use crate::options::{Priority, RunOptions};
 use crate::package::Package;
 pub use crate::views::{ClusterView, Line, Load, MachineView, RunView, Standing, unix_seconds};
 
@@ -69,6 +69,8 @@ pub enum Request {
     Names(RunId, Vec<(NodeId, TileId)>),
     /// Sets whether the modeler of this name is shut out. For an admin. Answered by [`Reply::Done`].
     Revoke(String, bool),
+    /// Sets whether the modeler of this name may use [`Priority::High`]. For an admin. Answered by [`Reply::Done`].
+    AllowHigh(String, bool),
 }
 
 /// An agent's reply.
@@ -135,6 +137,8 @@ pub struct Submission {
     pub token: String,
     /// What to call it in lists.
     pub name: String,
+    /// Which runs it goes before.
+    pub priority: Priority,
     /// How to run it.
     pub options: RunOptions,
     /// What to run.

@@ -58,6 +58,19 @@ pub struct RunOptions {
     pub trace: bool,
 }
 
+/// Which runs a run goes before, and takes cores from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    /// It gets the cores that no other run wants.
+    Low,
+    /// It goes before the low runs.
+    #[default]
+    Normal,
+    /// It goes before all others. It is for the admin, and for the modelers whom the admin names.
+    High,
+}
+
 /// Cores, and memory for tiles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Size {

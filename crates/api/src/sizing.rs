@@ -62,14 +62,14 @@ impl JobSize {
     /// Fits the job to `machines`, of whose cores it has this `share`.
     /// `workers` is the user's choice. With `copies` machines or more, that many get a node.
     pub fn fit(self, machines: &[Size], share: u32, copies: u8, workers: Option<u32>) -> Shape {
-        let usable = |size: &Size| size.cores - size.cores / SPARE_ONE_IN;
-        let slots = |workers: u32| machines.iter().map(move |size| usable(size).max(workers.min(size.cores)) / workers);
+        let slots =
+            |workers: u32| machines.iter().map(move |&size| usable(size).max(workers.min(size.cores)) / workers);
         let all = workers.map_or(slots(1).sum(), |workers| slots(workers).sum::<u32>() * workers);
         let wanted = self.wants(share, memory_per_core(machines)).min(all).max(1);
         let fewest = slots(1).filter(|&slots| slots > 0).count().clamp(1, copies.into()) as u32;
         let suits = |&workers: &u32| {
             slots(workers).filter(|&slots| slots > 0).count() as u32 >= fewest
-                && machines.iter().any(|size| usable(size) >= workers)
+                && machines.iter().any(|&size| usable(size) >= workers)
                 && f64::from(slots(workers).sum::<u32>() * workers) >= LEAST_FIT * f64::from(wanted)
         };
         let most = if self.single_threaded { 1 } else { MOST_WORKERS };
@@ -88,6 +88,11 @@ impl JobSize {
         (self.divisible && is_heavy && is_sparse && shape.workers >= workers)
             .then(|| Shape { nodes: shape.nodes * 2, workers: shape.workers.div_ceil(2) })
     }
+}
+
+/// The cores of a machine that a run gets by default.
+pub fn usable(size: Size) -> u32 {
+    size.cores - size.cores / SPARE_ONE_IN
 }
 
 /// How many nodes share the `cores` of this machine. There are at least `fewest`, so that each copy of a save has one.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::RunId;
-use crate::options::Size;
+use crate::options::{Priority, Size};
 
 /// A run as people see it. The times are by the leader's clock, and are only for show.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,17 +21,19 @@ pub struct RunView {
     pub name: String,
     /// Who submitted it.
     pub owner: String,
+    /// Which runs it goes before.
+    pub priority: Priority,
     /// How many nodes it has.
     pub nodes: NodeId,
     /// What each of them takes.
     pub node_size: Size,
     /// When it was confirmed, or last resumed.
     pub submitted: SystemTime,
-    /// When it left the queue.
+    /// When it first left the queue. A run that gives way or changes size is back there for a while.
     pub started: Option<SystemTime>,
     /// When it ended.
     pub ended: Option<SystemTime>,
-    /// Why it is still in the queue.
+    /// Why it is in the queue.
     pub waiting: Option<String>,
     /// How it ended.
     pub outcome: Option<Outcome>,
@@ -56,12 +58,17 @@ pub struct RunView {
 }
 
 impl RunView {
+    /// Whether it is out of the queue, and has not ended.
+    pub fn is_under_way(&self) -> bool {
+        self.started.is_some() && self.waiting.is_none() && self.ended.is_none()
+    }
+
     /// `queued`, `cancelled`, `lost`, or one of the states that `status` gives.
     pub fn state(&self) -> String {
-        match (&self.outcome, self.started) {
+        match &self.outcome {
             _ if self.results_lost => "lost".into(),
-            (Some(Outcome::Cancelled), _) => "cancelled".into(),
-            (None, None) => "queued".into(),
+            Some(Outcome::Cancelled) => "cancelled".into(),
+            None if !self.is_under_way() => "queued".into(),
             _ => format!("{:?}", self.view.state).to_lowercase(),
         }
     }
@@ -73,6 +80,7 @@ impl RunView {
             ("run", json!(self.id)),
             ("name", json!(self.name)),
             ("owner", json!(self.owner)),
+            ("priority", json!(self.priority)),
             ("state", json!(self.state())),
             ("node_count", json!(self.nodes)),
             ("waiting", json!(self.waiting)),
@@ -147,6 +155,8 @@ pub struct ClusterView {
     pub short_of_copies: u64,
     /// The modelers who are shut out.
     pub revoked: Vec<String>,
+    /// The modelers who may use the high priority.
+    pub high_priority: Vec<String>,
     /// How many leaders the registry has had.
     #[serde(rename = "reign")]
     pub leaders: u64,

@@ -46,6 +46,10 @@ enum Action {
     Revoke(Modeler),
     /// Have it accept them again
     Reinstate(Modeler),
+    /// Let a modeler submit runs with --priority high
+    AllowHigh(Modeler),
+    /// Take that back. Their high runs go on as normal ones
+    DenyHigh(Modeler),
 }
 
 #[derive(clap::Args)]
@@ -74,6 +78,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
         Action::Revoke(modeler) => block_on(revoke(modeler)),
         Action::Reinstate(modeler) => block_on(reinstate(modeler)),
+        Action::AllowHigh(modeler) => block_on(allow_high(modeler, true)),
+        Action::DenyHigh(modeler) => block_on(allow_high(modeler, false)),
     }
 }
 
@@ -99,6 +105,12 @@ async fn revoke(Modeler { name, connect }: Modeler) -> Result<()> {
 async fn reinstate(Modeler { name, connect }: Modeler) -> Result<()> {
     call(&mut connect.client()?, &Request::Revoke(name.clone(), false)).await?;
     eprintln!("all credentials in the name {name} are accepted");
+    Ok(())
+}
+
+async fn allow_high(Modeler { name, connect }: Modeler, is_allowed: bool) -> Result<()> {
+    call(&mut connect.client()?, &Request::AllowHigh(name.clone(), is_allowed)).await?;
+    eprintln!("{name} may {}use --priority high", if is_allowed { "" } else { "not " });
     Ok(())
 }
 

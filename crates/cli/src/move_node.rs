@@ -43,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn look(client: &mut Client, run: RunId) -> Result<View> {
     match call(client, &Request::Run(run)).await? {
-        Reply::Run(view) if view.outcome.is_none() && view.started.is_some() => Ok(view.view),
+        Reply::Run(view) if view.is_under_way() => Ok(view.view),
         Reply::Run(view) => Err(bad_input(format!("run {run} is {}, so it has no node to move", view.state()))),
         other => Err(unexpected(&other)),
     }

@@ -126,7 +126,7 @@ impl Balance {
             (self.window, self.streak) = (None, None);
             return None;
         }
-        if !run.config.may_rebalance() || !computing || run.is_resharding() || self.decided.is_some() {
+        if !run.config.may_rebalance() || !computing || run.is_rearranging() || self.decided.is_some() {
             return None;
         }
         let now = run.now();

@@ -62,7 +62,7 @@ impl Crowding {
     /// Returns the shares to change to, and how.
     pub fn poll(&mut self, run: &mut Run, save: f64) -> Option<(RunLayout, Way)> {
         let saved = take(&mut self.saved);
-        if !run.config.may_rebalance() || !run.nodes.all_running() || run.is_resharding() || run.all_computed() {
+        if !run.config.may_rebalance() || !run.nodes.all_running() || run.is_rearranging() || run.all_computed() {
             return None;
         }
         if !take(&mut self.moved) {

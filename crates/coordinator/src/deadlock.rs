@@ -39,7 +39,7 @@ impl Deadlock {
     pub fn poll(&mut self, run: &mut Run) {
         let tally = run.nodes.tally;
         let quiet = run.nodes.all_running() && run.is_all(tally.idle) && tally.in_flight == 0;
-        if !quiet || run.all_computed() || !run.has_begun() || run.is_resharding() {
+        if !quiet || run.all_computed() || !run.has_begun() || run.is_rearranging() {
             return self.disturb();
         }
         let (next, probes) = *self.watch.get_or_insert((run.now() + QUIET_FOR, 0));

@@ -41,7 +41,7 @@ impl Run {
     pub fn can_save_last(&self) -> bool {
         let saves = self.config.save_every != SaveEvery::Never && !self.repairs;
         let all_compute = !(0..self.layout().nodes()).any(|node| self.lacks_cores(node));
-        saves && all_compute && self.has_begun() && !self.is_resharding() && self.lack_of_machines().is_none()
+        saves && all_compute && self.has_begun() && !self.is_rearranging() && self.lack_of_machines().is_none()
     }
 
     /// Whether some node waits for its last save.

@@ -83,6 +83,9 @@ pub struct Record {
     /// The folders that nodes have moved out of since the last commit, which deletes them.
     #[serde(default)]
     pub(crate) left_folders: BTreeSet<(NodeId, MachineId)>,
+    /// See [`Record::moving`].
+    #[serde(default)]
+    pub(crate) is_moving: bool,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -147,6 +150,18 @@ impl Record {
             suspect_tasks: Vec::new(),
             ..self.with_layouts()
         }
+    }
+
+    /// The record of a stopped run that goes on. If it `moves`, its nodes restart in their folders, and go to the
+    /// machines that have [shares](crate::Machine::share) before they run a task, as they do under another node count.
+    #[must_use]
+    pub fn moving(self, moves: bool) -> Self {
+        Self { is_moving: moves, ..self }
+    }
+
+    /// Whether they have yet to get there.
+    pub fn is_moving(&self) -> bool {
+        self.is_moving
     }
 
     /// Whether any disk may have a save of the run.

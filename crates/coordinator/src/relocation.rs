@@ -42,13 +42,27 @@ impl Relocation {
         self.changed = true;
     }
 
-    /// Before the first save with another node count, spreads the new layout's nodes over the machines as a new run's
-    /// would be. Says whether the save may go ahead.
+    /// Before the first save with another node count or on other machines, spreads the nodes over the machines as a new
+    /// run's would be. Says whether the save may go ahead.
     pub fn prepare_reshard(&mut self, run: &mut Run) -> bool {
-        if run.record.saved_layout.nodes() == run.layout().nodes() {
+        let keeps_count = run.record.saved_layout.nodes() == run.layout().nodes();
+        if keeps_count && !run.record.is_moving {
             (self.sent, self.sent_at) = (BTreeSet::new(), None);
             return true;
         }
+        let have_arrived = self.send_to_places(run);
+        if have_arrived && run.record.is_moving {
+            // Until now the nodes have only kept and copied the save.
+            if !run.is_resharding() {
+                run.restart_all();
+            }
+            run.record.is_moving = false;
+            run.outbox.record_changed();
+        }
+        have_arrived
+    }
+
+    fn send_to_places(&mut self, run: &mut Run) -> bool {
         let Some(shares) = run.hosts.shares(run.now()).filter(|_| run.nodes.all_running()) else { return false };
         let is_due = |&(node, home): &(NodeId, _)| {
             run.machine_of(node) != Some(home) && !self.sent.contains(&node) && run.has_elsewhere(node)

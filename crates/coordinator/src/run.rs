@@ -163,6 +163,11 @@ impl Run {
         self.record.ran_for.is_some()
     }
 
+    /// Whether its nodes run no task for now, since they reshard its save or carry it to other machines.
+    pub fn is_rearranging(&self) -> bool {
+        self.is_resharding() || self.record.is_moving
+    }
+
     /// How far the program says that it has got. It reports the progress of its walk, which is ahead of its tasks.
     pub fn progress(&self) -> Option<f64> {
         let of = |status: &Status| {
@@ -364,7 +369,7 @@ impl Run {
         if self.nodes[node].phase == Phase::Unplaced {
             return;
         }
-        let had_run = self.nodes[node].may_have_run() && self.is_in_layout(node) && !self.is_resharding();
+        let had_run = self.nodes[node].may_have_run() && self.is_in_layout(node) && !self.is_rearranging();
         if let Some(machine) = self.machine_of(node) {
             self.outbox.push(Action::Kill(machine, self.instance(node)));
             let has_process = self.nodes[node].process.is_some() && self.hosts.is_connected(machine);

@@ -134,6 +134,8 @@ fn role(run: &Run, node: NodeId) -> Role {
     } else if run.is_resharding() {
         let sources = run.nodes.ids().filter(|&source| run.assignment(source).tasks > 0).collect();
         Role::Reshard { to: run.layout().clone(), sources }
+    } else if run.record.is_moving {
+        Role::Serve
     } else {
         Role::Compute
     }

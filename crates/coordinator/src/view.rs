@@ -189,7 +189,7 @@ fn state(run: &Run, saves: &Saves, stalled: Option<String>) -> (State, Option<St
         (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),
         (None, Some(why)) => (State::Stalled, Some(why)),
         (None, None) if !run.has_begun() => (State::Starting, None),
-        (None, None) if run.nodes.all_running() && !run.is_resharding() => (State::Running, trouble),
+        (None, None) if run.nodes.all_running() && !run.is_rearranging() => (State::Running, trouble),
         (None, None) => (State::Recovering, trouble),
     }
 }
@@ -200,7 +200,7 @@ fn node_view(run: &Run, saves: &Saves, stall: &Stall, node: NodeId, waited_for_b
         _ if stall.lacks(node) => State::Stalled,
         Phase::Running if current.computed => State::Complete,
         _ if !run.has_begun() => State::Starting,
-        Phase::Running if !run.is_resharding() => State::Running,
+        Phase::Running if !run.is_rearranging() => State::Running,
         _ => State::Recovering,
     };
     NodeView {

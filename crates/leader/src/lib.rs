@@ -11,6 +11,7 @@ mod drain;
 mod early;
 mod files;
 mod gate;
+mod legs;
 mod losses;
 mod machines;
 mod names;
@@ -38,7 +39,7 @@ use std::time::Duration;
 use ledgerline_api::options::random;
 use ledgerline_api::{Load, RunId};
 use ledgerline_coordinator::MachineId;
-use ledgerline_queue::{Queue, Room};
+use ledgerline_queue::{Intent, Room};
 use ledgerline_raft::Group;
 use ledgerline_registry::{Change, Edit, Profile, Registry, machine_id};
 use ledgerline_wire::link::Dialer;
@@ -46,6 +47,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::deletion::Spared;
 use self::files::Files;
@@ -118,7 +120,8 @@ struct Live {
     repairs: Repairs,
     proofs: HashMap<RunId, Proof>,
     spared: Spared,
-    queue: Queue,
+    /// What the queue's last decision has set cores aside for.
+    intent: Intent,
     load: Load,
 }
 
@@ -151,10 +154,16 @@ impl Leader {
     pub async fn lead(self: &Arc<Self>) -> std::io::Result<()> {
         let _ends = self.over.drop_guard_ref();
         let mut status = self.group.status();
+        // These take the locks for longest, and this task also accepts the agent's connections and sends its heartbeats.
+        let (queue, files) = (self.clone(), self.clone());
+        let queue = AbortOnDropHandle::new(tokio::spawn(async move { queue.tend_queue().await }));
+        let files = AbortOnDropHandle::new(tokio::spawn(async move { files.tend_files().await }));
         let deserted = tokio::select! {
+            Err(crash) = queue => return Err(crash.into()),
+            Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_queue(), self.tend_files()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");

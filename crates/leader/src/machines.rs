@@ -307,6 +307,7 @@ impl Leader {
                 machines,
                 short_of_copies: live.short_of_copies(registry).len() as u64 + saves_short,
                 revoked: registry.revoked.0.iter().cloned().collect(),
+                high_priority: registry.high_priority.iter().cloned().collect(),
                 leaders: self.fencing_token,
                 load,
             }

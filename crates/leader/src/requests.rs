@@ -8,7 +8,7 @@ use ledgerline_api::{Location, Reply, Request, RunId, RunView};
 use ledgerline_coordinator::{MachineId, Outcome};
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_registry::session::{Answer, Ask, Down};
-use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Stage};
+use ledgerline_registry::{ADMIN, Edit, Ending, Log, Registry, Run, Stage};
 use ledgerline_wire::credentials::Role;
 
 use super::runner::Input;
@@ -16,6 +16,9 @@ use super::{Leader, Live, deletion};
 
 /// How long an answer to [`Request::Wait`] is held back.
 const WAIT: Duration = Duration::from_secs(1);
+
+/// How many runs are listed each time that the locks are taken.
+const LISTED_AT_ONCE: usize = 256;
 
 /// A reply, or the reason for a refusal.
 type Verdict = Result<Reply, String>;
@@ -48,9 +51,7 @@ impl Leader {
             Request::Cluster => Ok(Reply::Cluster(self.cluster_view().into())),
             Request::Locate(blobs) => self.locate(&blobs),
             Request::Submit(submission) => self.submit(owner_name(role)?, *submission).await,
-            Request::Runs => Ok(Reply::Runs(self.with(|live, registry| {
-                registry.runs.iter().map(|(&id, run)| live.run_view(registry, id, run, false)).collect()
-            }))),
+            Request::Runs => Ok(Reply::Runs(self.runs().await)),
             Request::Run(id) => self.run(id).await,
             Request::Wait(id) => {
                 let _ = tokio::time::timeout(WAIT, self.ended_or_delivered(id)).await;
@@ -66,6 +67,7 @@ impl Leader {
             Request::Remove(id) => self.remove(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
+            Request::AllowHigh(name, is_allowed) => self.allow_high(role, name, is_allowed).await,
             Request::Revoke(name, revoked) => self.revoke(role, name, revoked).await,
         }
     }
@@ -102,6 +104,24 @@ impl Leader {
             };
             Ok(Reply::Located(blobs.iter().map(locate).collect()))
         })
+    }
+
+    /// It takes a few at a time, so that a long list holds nothing else up.
+    async fn runs(&self) -> Vec<RunView> {
+        let (reasons, mut views) = (self.with(|live, registry| live.reasons(registry)), Vec::<RunView>::new());
+        loop {
+            let more = self.with(|live, registry| {
+                let next = registry.runs.range(views.last().map_or(0, |last| last.id + 1)..).take(LISTED_AT_ONCE);
+                Vec::from_iter(
+                    next.map(|(&id, run)| live.view_with(registry, id, run, false, || reasons.of(registry, id, run))),
+                )
+            });
+            if more.is_empty() {
+                return views;
+            }
+            views.extend(more);
+            tokio::task::yield_now().await;
+        }
     }
 
     async fn run(self: &Arc<Self>, id: RunId) -> Verdict {
@@ -172,18 +192,24 @@ impl Leader {
     }
 
     async fn cancel(self: &Arc<Self>, role: &Role, id: RunId) -> Verdict {
-        let queued = self.with_run(id, |live, _, run| {
-            may_change(role, id, run)?;
-            let is_idle = live.under_way(id).map(|active| active.tell(Input::Cancel)).is_none();
-            Ok((is_idle && run.ending().is_none()).then(|| run.last_view.clone().unwrap_or_default()))
-        })?;
-        if let Some(view) = queued {
-            let ending = Ending::new(Outcome::Cancelled, *view, Vec::new());
-            self.commit(Edit::End(id, ending.into(), Log::default())).await;
-            self.retire(id);
+        // A run that was giving way may be back in the queue before it hears of this.
+        let mut changes = self.endings.subscribe();
+        loop {
+            let (has_ended, queued) = self.with_run(id, |live, _, run| {
+                may_change(role, id, run)?;
+                let is_idle = live.under_way(id).map(|active| active.tell(Input::Cancel)).is_none();
+                Ok((run.ending().is_some(), is_idle.then(|| run.last_view.clone().unwrap_or_default())))
+            })?;
+            if has_ended {
+                return self.run(id).await;
+            } else if let Some(view) = queued {
+                let ending = Ending::new(Outcome::Cancelled, *view, Vec::new());
+                self.commit(Edit::End(id, ending.into(), Log::default())).await;
+                self.retire(id);
+                return self.run(id).await;
+            }
+            let _ = changes.changed().await;
         }
-        self.ended(id).await;
-        self.run(id).await
     }
 
     async fn remove(&self, role: &Role, id: RunId) -> Verdict {
@@ -227,6 +253,18 @@ impl Leader {
         })
     }
 
+    async fn allow_high(&self, role: &Role, name: String, is_allowed: bool) -> Verdict {
+        if *role != Role::Admin {
+            return Err(format!(
+                "only the admin says who may use --priority high, and these credentials are for {role}"
+            ));
+        }
+        Role::Modeler(name.clone()).check().map_err(|error| error.to_string())?;
+        self.commit(Edit::AllowHigh(name, is_allowed)).await;
+        self.requeue.notify_one();
+        Ok(Reply::Done)
+    }
+
     async fn revoke(&self, role: &Role, name: String, revoked: bool) -> Verdict {
         if *role != Role::Admin {
             return Err(format!("only the admin may revoke or reinstate, and these credentials are for {role}"));
@@ -240,8 +278,21 @@ impl Leader {
 
 impl Live {
     pub(super) fn run_view(&self, registry: &Registry, id: RunId, run: &Run, whole: bool) -> RunView {
+        self.view_with(registry, id, run, whole, || self.reasons(registry).of(registry, id, run))
+    }
+
+    /// `why` says why it waits, if it does.
+    fn view_with(
+        &self,
+        registry: &Registry,
+        id: RunId,
+        run: &Run,
+        whole: bool,
+        why: impl FnOnce() -> String,
+    ) -> RunView {
         let ending = run.ending();
         let view = ending.map(|ending| &ending.view).or(self.under_way(id).map(|active| &active.view));
+        let view = view.or(run.last_view.as_deref().filter(|_| run.started.is_some()));
         let mut view = view.cloned().unwrap_or_default();
         if let Some(record) = run.record().filter(|_| self.under_way(id).is_none()) {
             view.tasks_saved = view.tasks_saved.max(record.tasks_saved());
@@ -256,12 +307,13 @@ impl Live {
             id,
             name: run.name.clone(),
             owner: run.owner.clone(),
+            priority: registry.priority_of(run),
             nodes: run.spec.options.nodes,
             node_size: run.spec.node_size(),
             submitted: run.submitted,
             started: run.started,
             ended: ending.map(|ending| ending.at),
-            waiting: matches!(run.stage, Stage::Queued).then(|| self.why_waiting(registry, id, run)),
+            waiting: matches!(run.stage, Stage::Queued).then(why),
             resumable: ending.is_some_and(|ending| ending.resumable) && run.check_resumable().is_ok(),
             provenance: whole.then(|| run.spec.package.provenance.clone().into()),
             outcome: ending.map(|ending| ending.outcome.clone()),
@@ -289,7 +341,7 @@ impl Live {
 fn owner_name(role: &Role) -> Result<&str, String> {
     match role {
         Role::Modeler(name) => Ok(name),
-        Role::Admin => Ok("admin"),
+        Role::Admin => Ok(ADMIN),
         Role::Machine => Err("a machine's credentials can't own or change a run: use a modeler's".into()),
     }
 }

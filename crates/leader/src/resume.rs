@@ -8,7 +8,6 @@ use ledgerline_api::{Line, Reply, RunId, RunView};
 use ledgerline_coordinator::{Cause, Outcome, Record, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
-use ledgerline_queue::Allotment;
 use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Spec};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
@@ -63,7 +62,10 @@ impl Leader {
         self.with_run(id, |live, registry, run| {
             let view = live.run_view(registry, id, run, true);
             // The queue has yet to look at the run, so only its size can be known to hold it up.
-            let waiting = view.waiting.as_ref().and_then(|_| live.why_too_large(registry, id, run));
+            let waiting = view.waiting.as_ref().and_then(|_| {
+                let machines = live.machines(registry);
+                machines.why_too_large(&machines.demand(registry, id, run))
+            });
             Ok(Reply::Run(RunView { waiting, ..view }.into()))
         })
     }
@@ -80,13 +82,15 @@ impl Live {
     ) -> Result<(RunOptions, Settings), String> {
         let given = nodes.map(|nodes| run.spec.with_nodes(nodes));
         let spec @ Spec { options, settings, .. } = given.as_ref().unwrap_or(&run.spec);
-        let size = (options.clone(), settings.clone());
+        let (size, machines) = ((options.clone(), settings.clone()), self.machines(registry));
+        let demand = sizes::resized(schedule::demand(id, run), &size);
         if options.fit_to.is_some() {
-            return Ok(self.refit(registry, id, run).unwrap_or(size));
+            return Ok(machines.refit(&demand, spec).unwrap_or(size));
         }
         options.check()?;
-        let size = sizes::with_less_memory(registry, id, run, spec).unwrap_or(size);
-        sizes::check_fits(registry, &sizes::resized(schedule::demand(id, run), &size), "--nodes")
+        let size = machines.refit(&demand, spec).unwrap_or(size);
+        machines
+            .check_fits(&sizes::resized(demand, &size), "--nodes")
             .map_err(|why| why + &drain::note_on_drained(registry))?;
         Ok(size)
     }
@@ -95,14 +99,4 @@ impl Live {
 /// Whether the run has yet to commit a save with the node count that it has been given.
 pub(super) fn changes_count(record: &Record, options: &RunOptions) -> bool {
     record.saved_layout().nodes() != options.nodes
-}
-
-/// Where a stopped run's nodes have their folders, and so will restart. Under another node count they go anywhere.
-pub(super) fn saved_on(run: &Run) -> Allotment {
-    let (options, mut machines) = (&run.spec.options, Allotment::new());
-    if let Some(record) = run.kept.as_deref().filter(|record| !changes_count(record, options)) {
-        (0..options.nodes).flat_map(|node| record.machine(node)).for_each(|id| *machines.entry(id).or_default() += 1);
-    }
-    // A run that was stopped before all of its nodes had a machine is placed anew.
-    if machines.values().sum::<u32>() == u32::from(options.nodes) { machines } else { Allotment::new() }
 }

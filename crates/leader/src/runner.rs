@@ -28,6 +28,7 @@ use super::collection::{Collected, Collection};
 use super::early::EarlyParts;
 use super::files::{COPIES, Pinned, attainable, machines_with_cores};
 use super::gate::Gate;
+use super::legs::Leg;
 use super::sessions::Session;
 use super::{Leader, Live, TICK, resume, schedule};
 
@@ -36,7 +37,7 @@ const TICKS_A_SECOND: u32 = 4;
 /// While the registry's disks are full, the runs share [`Log::BYTES`] of output. Then each commits this much at a time.
 const OUTPUT_ON_FULL_DISKS: usize = 1 << 10;
 /// Tiles of up to a node's memory divided by this fit in the memory that an agent doesn't offer to runs.
-const SLIGHT_MEMORY: u64 = 16;
+pub const SLIGHT_MEMORY: u64 = 16;
 
 /// The leader's handle on a run under way.
 pub struct Active {
@@ -44,6 +45,7 @@ pub struct Active {
     /// Where its nodes are, or are going.
     pub placed: Allotment,
     pub view: View,
+    pub leg: Leg,
     /// Whether the run is stopped or queued, and its nodes only copy its save.
     pub repairs: bool,
     /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
@@ -61,6 +63,10 @@ pub enum Input {
     Move(NodeId, Incarnation),
     Names(Vec<(NodeId, TileId)>, oneshot::Sender<Vec<(TileId, String)>>),
     Cancel,
+    /// Save, stop and join the queue again. The text is for the run's log.
+    GiveWay(String),
+    /// Stop without the save that [`Input::GiveWay`] waits for.
+    GiveWayUnsaved,
 }
 
 impl Active {
@@ -112,7 +118,8 @@ pub fn launch(
     once.note_save(saved);
     run.log.fingerprints(saved).for_each(|(line, is_unsaved)| once.was_shown(line, is_unsaved));
     let changes_count = record.is_some_and(|record| resume::changes_count(record, &spec.options));
-    let places_nodes = record.is_none() || changes_count || repairs;
+    let is_moving = changes_count || record.is_some_and(Record::is_moving);
+    let places_nodes = record.is_none() || is_moving || repairs;
     let collection = Arc::new(Collection::new(leader.clone(), id, run));
     let mut runner = Runner {
         leader: leader.clone(),
@@ -124,7 +131,9 @@ pub fn launch(
         coordinator,
         allotment: allotment.clone(),
         repairs,
-        changes_count,
+        is_moving,
+        gives_way: false,
+        is_cancelled: false,
         awaited: if places_nodes { allotment.keys().copied().collect() } else { HashSet::new() },
         sessions: HashMap::new(),
         opened: HashSet::new(),
@@ -150,6 +159,7 @@ pub fn launch(
         demand: schedule::demand(id, run),
         placed: allotment.clone(),
         view,
+        leg: Leg::new(record, changes_count),
         repairs,
         made_way: repairs,
         delivered: None,
@@ -170,8 +180,11 @@ struct Runner {
     coordinator: Coordinator,
     allotment: Allotment,
     repairs: bool,
-    /// Whether its nodes may still be on their way to the machines that were allotted for another node count.
-    changes_count: bool,
+    /// Whether its nodes may still be on their way to the machines that were allotted when it went on from a save.
+    is_moving: bool,
+    /// Whether it joins the queue again once it has stopped, unless its user has cancelled it.
+    gives_way: bool,
+    is_cancelled: bool,
     /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
     awaited: HashSet<MachineId>,
     /// The session in which the coordinator last heard each machine's inventory.
@@ -276,6 +289,17 @@ impl Runner {
             }
             Input::Names(tiles, answer) => _ = answer.send(self.coordinator.tile_names(&tiles)),
             Input::Cancel => {
+                self.is_cancelled = true;
+                self.awaited.clear();
+                self.handle(Event::Cancel);
+            }
+            Input::GiveWay(why) => {
+                self.gives_way = true;
+                self.note(why);
+                self.handle(Event::SaveAndStop);
+            }
+            Input::GiveWayUnsaved => {
+                self.note("its save is taking too long, so it will go on from the one before".into());
                 self.awaited.clear();
                 self.handle(Event::Cancel);
             }
@@ -350,7 +374,7 @@ impl Runner {
                     if self.once.note_save(record.saved_by_node_0()) {
                         self.log.note_save(record.saved_by_node_0());
                     }
-                    self.changes_count = resume::changes_count(&record, &self.spec.options);
+                    self.is_moving = resume::changes_count(&record, &self.spec.options) || record.is_moving();
                     let redone = OptionFuture::from(self.early.redone_by(&record).map(|edit| self.commit(edit)));
                     let persist = self.commit(Edit::Record(self.id, record));
                     self.persisting = Some(redone.then(|_| persist).boxed());
@@ -443,7 +467,7 @@ impl Runner {
                 placed
             });
         }
-        if let Some(placed) = placed.as_mut().filter(|_| self.changes_count) {
+        if let Some(placed) = placed.as_mut().filter(|_| self.is_moving) {
             for (&machine, &nodes) in &self.allotment {
                 placed.entry(machine).and_modify(|here| *here = nodes.max(*here)).or_insert(nodes);
             }
@@ -451,6 +475,7 @@ impl Runner {
         self.leader.with(|live, _| {
             self.note_copies(live, &view);
             live.update(self.id, |active| {
+                active.leg.note(&view);
                 active.view = view;
                 placed.is_some_and(|placed| replace(&mut active.placed, placed) != active.placed)
             });
@@ -503,9 +528,15 @@ impl Runner {
             self.note(format!("{}: {}", Line::FAILURE, error.lines().next().unwrap_or_default()));
         }
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
+        let (requeues, log) = (outcome == Outcome::Cancelled && self.gives_way && !self.is_cancelled, self.take_log());
         let ending = Ending { contents, ..Ending::new(outcome, view, pinned.iter().map(|part| part.blob).collect()) };
-        let log = self.take_log();
-        self.leader.commit(Edit::End(self.id, ending.into(), log)).await;
+        self.leader
+            .commit(if requeues {
+                Edit::Requeue(self.id, ending.view.into(), log)
+            } else {
+                Edit::End(self.id, ending.into(), log)
+            })
+            .await;
         drop(pinned);
         if let Some(collecting) = self.collecting.take() {
             collecting.abort();

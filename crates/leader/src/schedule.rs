@@ -1,40 +1,92 @@
-//! Putting the queue's decisions into effect.
+//! Showing the queue the cluster, and putting its decisions into effect.
+//!
+//! Thousands of runs may wait. So the locks are held only to copy what the queue needs, and it decides without them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use ledgerline_api::RunId;
-use ledgerline_api::options::{LONGEST, Size};
-use ledgerline_coordinator::{MachineId, Record, View};
-use ledgerline_queue::{Allotment, Demand, Pace, Room, Situation};
+use ledgerline_api::options::Size;
+use ledgerline_coordinator::{MachineId, Record, SaveEvery};
+use ledgerline_queue::{Allotment, Decision, Demand, Queue, Room, Running, Situation, Waits};
 use ledgerline_registry::session::Down;
-use ledgerline_registry::{Edit, Registry, Run, Stage};
-use tokio::time::Instant;
+use ledgerline_registry::{Edit, Registry, Run, Spec, Stage};
+use tokio::task::JoinError;
+use tokio::time::{Instant, sleep};
 
 use super::files::{COPIES, machines_with_cores};
-use super::{Leader, Live, deletion, resume, runner, sizes};
+use super::sizes::{self, Machines};
+use super::{Leader, Live, deletion, runner};
 
 /// How often the queue is looked at though nothing has announced a change, as when nodes have moved.
 const RECONSIDER: Duration = Duration::from_secs(1);
+/// After a decision the queue rests for this many times as long as it took, so that a deep one takes little of a core.
+const REST: u32 = 8;
 
+/// What a run asks for at the size that it has.
 pub fn demand(id: RunId, run: &Run) -> Demand {
-    let (options, node_size) = (&run.spec.options, run.spec.node_size());
+    let options = &run.spec.options;
     Demand {
         run: id,
         owner: run.owner.clone(),
+        priority: run.priority,
         nodes: options.nodes.into(),
-        node_size,
+        node_size: run.spec.node_size(),
         spread: options.copies.into(),
-        home: Allotment::new(),
+        never_saves: options.save_every == SaveEvery::Never,
+        ..Demand::default()
     }
 }
 
-fn pace(view: &View) -> Option<Pace> {
-    // A run that has barely begun can look endless.
-    let span = |seconds| Duration::try_from_secs_f64(seconds).ok().filter(|&span| span <= LONGEST);
-    Some(Pace { ran: span(view.run_seconds)?, left: span(view.seconds_left()?)? })
+/// Explains why runs wait.
+pub struct Reasons {
+    machines: Machines,
+    waits: Waits,
+}
+
+impl Reasons {
+    pub fn of(&self, registry: &Registry, id: RunId, run: &Run) -> String {
+        let demand = self.machines.demand(registry, id, run);
+        self.machines.why_too_large(&demand).unwrap_or_else(|| self.waits.explain(&demand))
+    }
+}
+
+/// All that one decision goes by.
+struct Snapshot {
+    machines: Machines,
+    situation: Situation,
+    /// The waiting runs' specs. A decision about a run counts only if its spec is still this one.
+    specs: HashMap<RunId, Arc<Spec>>,
+}
+
+/// A decision, and what must be committed before its runs start.
+struct Plan {
+    decision: Decision,
+    refits: Vec<(RunId, Edit)>,
+    specs: HashMap<RunId, Arc<Spec>>,
+}
+
+impl Snapshot {
+    fn decide(self, queue: &mut Queue) -> Plan {
+        let Self { machines, mut situation, specs } = self;
+        let edit = |run, size| (run, Edit::Refit(run, Box::new(size)));
+        let mut refits = Vec::new();
+        // A run that the machines no longer suit is fitted anew, and is weighed at the next decision.
+        situation.waiting.retain(|demand| {
+            let size = demand.open.is_none().then(|| machines.refit(demand, &specs[&demand.run])).flatten();
+            size.map(|size| refits.push(edit(demand.run, size))).is_none()
+        });
+        let decision = queue.decide(situation);
+        for (demand, _) in &decision.starts {
+            let spec = &specs[&demand.run];
+            if (demand.nodes, demand.node_size) != (spec.options.nodes.into(), spec.node_size()) {
+                refits.push(edit(demand.run, sizes::size_of(demand, &spec.options)));
+            }
+        }
+        Plan { decision, refits, specs }
+    }
 }
 
 impl Live {
@@ -47,6 +99,38 @@ impl Live {
         } else {
             room
         }
+    }
+
+    fn running(&self, registry: &Registry, machines: &Machines) -> Vec<Running> {
+        let running = |active: &runner::Active| {
+            let id = active.demand.run;
+            let demand = registry.runs.get(&id).map_or(active.demand.clone(), |run| machines.demand(registry, id, run));
+            let demand = Demand {
+                open: demand.open.filter(|open| open.is_elastic),
+                memory_at_home: sizes::memory_at_home(&active.view, demand.node_size),
+                ..demand
+            };
+            let leeway = active.leg.leeway(&demand, &active.view, machines.is_settled);
+            Running { demand, allotment: active.placed.clone(), pace: active.leg.pace(&active.view), leeway }
+        };
+        self.occupants().map(running).collect()
+    }
+
+    fn snapshot(&self, registry: &Registry, now: Duration) -> Snapshot {
+        let machines = self.machines(registry);
+        let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
+        let queued = queued.filter(|&(&id, _)| self.under_way(id).is_none());
+        let (waiting, specs) =
+            queued.map(|(&id, run)| (machines.demand(registry, id, run), (id, run.spec.clone()))).unzip();
+        let (capacity, running) = (machines.up.clone(), self.running(registry, &machines));
+        let situation = Situation { capacity, running, waiting, last_served: registry.last_served.clone(), now };
+        Snapshot { machines, situation, specs }
+    }
+
+    pub(super) fn reasons(&self, registry: &Registry) -> Reasons {
+        let machines = self.machines(registry);
+        let waits = Waits::new(&machines.up, &self.running(registry, &machines), self.intent.clone());
+        Reasons { machines, waits }
     }
 
     /// The handle of a run that has a coordinator, other than for a repair.
@@ -95,72 +179,61 @@ impl Live {
         };
         self.sessions().map(|session| (session.id, slots(session.id, session.profile.size))).collect()
     }
-
-    /// Why a queued run has not started.
-    pub fn why_waiting(&self, registry: &Registry, id: RunId, run: &Run) -> String {
-        if let Some(why) = self.why_too_large(registry, id, run) {
-            return why;
-        }
-        match self.queue.kept_for() {
-            Some(head) if head == id => "cores are being kept free for it".into(),
-            Some(head) => format!("cores are being kept free for run {head}"),
-            None if !resume::saved_on(run).is_empty() => "the machines that hold its saves are busy".into(),
-            None => "too few cores, or too little memory, are free".into(),
-        }
-    }
 }
 
 impl Leader {
     pub(super) async fn tend_queue(self: &Arc<Self>) {
-        let mut last_change = Instant::now();
+        let mut queue = Queue::default();
         loop {
             let _ = tokio::time::timeout(RECONSIDER, self.requeue.notified()).await;
-            for edit in self.with(|live, registry| live.refits(registry)) {
-                self.commit(edit).await;
-            }
-            self.with(|live, registry| self.tend_repairs(live, registry));
-            let mut refits = Vec::new();
-            let starts = self.with(|live, registry| {
+            let began = Instant::now();
+            let snapshot = self.with(|live, registry| {
+                self.tend_repairs(live, registry);
+                live.hurry_slow_savers();
                 // The first machines to dial a new leader would get all the runs.
-                if self.began.elapsed() < RECONSIDER && !live.is_settled() {
-                    return Vec::new();
-                }
-                let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
-                let queued = queued.filter(|&(&id, _)| live.under_way(id).is_none());
-                let capacity = live.capacity(registry);
-                let mut sizes = live.sizes_now(registry, last_change.elapsed());
-                let demand = |(&id, run)| match sizes.get(&id) {
-                    Some(size) => sizes::resized(demand(id, run), size),
-                    None => demand(id, run).at(resume::saved_on(run), &capacity),
-                };
-                let situation = Situation {
-                    waiting: queued.map(demand).collect(),
-                    capacity,
-                    running: live.occupants().map(|run| (run.demand.clone(), run.placed.clone())).collect(),
-                    paces: live.occupants().filter_map(|run| Some((run.demand.run, pace(&run.view)?))).collect(),
-                    last_served: registry.last_served.clone(),
-                    now: self.began.elapsed(),
-                };
-                let starts = live.queue.decide(&situation);
-                if situation.waiting.is_empty() || !starts.is_empty() {
-                    last_change = Instant::now();
-                }
-                for &(id, _) in &starts {
-                    let spec = &registry.runs[&id].spec;
-                    let size = sizes.remove(&id).filter(|it| (&it.0, &it.1) != (&spec.options, &spec.settings));
-                    refits.extend(size.map(|size| Edit::Refit(id, size.into())));
-                }
-                starts
+                let now = self.began.elapsed();
+                (now >= RECONSIDER || live.is_settled()).then(|| live.snapshot(registry, now))
             });
-            if !starts.is_empty() {
-                join_all(starts.iter().map(|&(id, _)| self.stop_repair(id))).await;
-                join_all(refits.into_iter().map(|refit| self.commit(refit))).await;
-                self.commit(Edit::Start(starts, SystemTime::now())).await;
-                self.launch_started();
-                // Another run may take a shape that fits what is left.
-                self.requeue.notify_one();
-            }
+            let Some(snapshot) = snapshot else { continue };
+            let decide = move || (snapshot.decide(&mut queue), queue);
+            let decided = match tokio::task::spawn_blocking(decide).await.map_err(JoinError::try_into_panic) {
+                Ok(decided) => decided,
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                // The agent is stopping.
+                Err(Err(_)) => return,
+            };
+            let rest = sleep((began.elapsed() * REST).min(RECONSIDER));
+            queue = decided.1;
+            self.carry_out(decided.0).await;
+            rest.await;
         }
+    }
+
+    async fn carry_out(self: &Arc<Self>, Plan { decision, mut refits, specs }: Plan) {
+        let Decision { mut starts, stops, intent } = decision;
+        join_all(starts.iter().map(|(demand, _)| self.stop_repair(demand.run))).await;
+        self.with(|live, registry| {
+            live.intent = intent;
+            stops.into_iter().for_each(|(run, why)| live.ask_to_stop(run, why));
+            let is_unchanged = |id: &RunId| {
+                registry
+                    .runs
+                    .get(id)
+                    .is_some_and(|it| matches!(it.stage, Stage::Queued) && Arc::ptr_eq(&it.spec, &specs[id]))
+            };
+            starts.retain(|(demand, _)| is_unchanged(&demand.run));
+            refits.retain(|(run, _)| is_unchanged(run));
+        });
+        if starts.is_empty() && refits.is_empty() {
+            return;
+        }
+        join_all(refits.into_iter().map(|(_, refit)| self.commit(refit))).await;
+        if !starts.is_empty() {
+            let starts = starts.into_iter().map(|(demand, allotment)| (demand.run, allotment)).collect();
+            self.commit(Edit::Start(starts, SystemTime::now())).await;
+            self.launch_started();
+        }
+        self.requeue.notify_one();
     }
 
     /// Gives a coordinator to every run that has started and has none.

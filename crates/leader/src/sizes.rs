@@ -1,47 +1,130 @@
-//! Settling the nodes, workers and memory that a submission leaves open.
+//! The nodes, workers and memory that a submission leaves open, and runs that the machines can't hold.
 
-use std::collections::HashMap;
-use std::time::Duration;
+use std::collections::HashSet;
 
 use bytesize::ByteSize;
 use ledgerline_api::RunId;
 use ledgerline_api::options::{RunOptions, Size};
-use ledgerline_api::sizing::{JobSize, Shape, memory_per_core};
-use ledgerline_core::NodeId;
+use ledgerline_api::sizing::{Shape, memory_per_core};
+use ledgerline_coordinator::{SaveEvery, View};
 use ledgerline_core::control::Settings;
-use ledgerline_queue::{Claim, Demand, Room, Shares};
-use ledgerline_registry::{Edit, Registry, Run, Spec, Stage};
+use ledgerline_queue::{Demand, Open, Room};
+use ledgerline_registry::{Registry, Run, Spec};
 
-use super::files::COPIES;
 use super::{Live, schedule};
 
-/// The machines that take work whenever they are up.
-fn enrolled(registry: &Registry) -> Room {
-    let machines = registry.members().filter(|&(id, _)| registry.is_active(id));
-    machines.map(|(id, machine)| (id, machine.profile.size)).collect()
+/// Tiles of up to a node's memory divided by this fit beside those of another node, in the memory that an agent doesn't
+/// offer to runs.
+const SPARE_MEMORY: u64 = 4;
+
+/// The cluster's machines at one moment. Making this takes a look at each, so it is made once for any number of runs.
+pub struct Machines {
+    /// Those that are up and take work.
+    pub up: Room,
+    /// Those that take work whenever they are up.
+    enrolled: Room,
+    memory_per_core: u64,
+    /// Whether each is known to be up or lost.
+    pub is_settled: bool,
 }
 
-/// Refuses a run that could not start even on an empty cluster, and names the `options` that could make it fit.
-pub fn check_fits(registry: &Registry, demand: &Demand, options: &str) -> Result<(), String> {
-    let room = enrolled(registry);
-    match demand.place(&room) {
-        Some(_) => Ok(()),
-        None => {
-            Err(format!("the run could never start. {}: lower {options}", compare(demand, "the cluster has", &room)))
+impl Live {
+    pub(super) fn machines(&self, registry: &Registry) -> Machines {
+        let enrolled = registry.members().filter(|&(id, _)| registry.is_active(id));
+        let enrolled = Room::from_iter(enrolled.map(|(id, machine)| (id, machine.profile.size)));
+        let memory_per_core = memory_per_core(&Vec::from_iter(enrolled.values().copied()));
+        Machines { up: self.capacity(registry), enrolled, memory_per_core, is_settled: self.is_settled() }
+    }
+
+    /// How many modelers would have a run under way, if one of `owner`'s started.
+    pub(super) fn owners_with(&self, owner: &str) -> u32 {
+        HashSet::<&str>::from_iter(self.runs.values().map(|run| &*run.demand.owner).chain([owner])).len() as u32
+    }
+}
+
+impl Machines {
+    /// The options with a node count, and the nodes' settings. The queue settles them again when the run starts.
+    pub fn settle(&self, options: RunOptions, owners: u32) -> (RunOptions, Settings) {
+        let room = if self.up.is_empty() || !self.is_settled { &self.enrolled } else { &self.up };
+        let machines = Vec::from_iter(room.values().copied());
+        let share = machines.iter().copied().fold(Size::default(), Size::plus).cores / owners;
+        let shape = match options.fit_to {
+            Some(job) => job.fit(&machines, share, options.copies, options.workers),
+            None => Shape { nodes: options.nodes, workers: options.workers.unwrap_or(1) },
+        };
+        self.shaped(options, shape)
+    }
+
+    fn shaped(&self, options: RunOptions, Shape { nodes, workers }: Shape) -> (RunOptions, Settings) {
+        let options = RunOptions { nodes, ..options };
+        let memory = self.memory_per_core.saturating_mul(workers.into());
+        let settings = options.settings(Size { cores: workers, memory });
+        (options, settings)
+    }
+
+    /// Only floods and task lists change size unasked. They alone tell their work, and a user's program may depend on
+    /// its node count in ways that nothing would notice.
+    fn open(&self, options: &RunOptions) -> Option<Open> {
+        let RunOptions { fit_to, workers, memory, save_every, .. } = *options;
+        let is_elastic = fit_to?.core_seconds > 0 && save_every != SaveEvery::Never;
+        Some(Open { job: fit_to?, workers, memory, memory_per_core: self.memory_per_core, is_elastic })
+    }
+
+    /// What a run asks of the queue.
+    pub fn demand(&self, registry: &Registry, id: RunId, run: &Run) -> Demand {
+        // A size that will never change must not be chosen while some machines have yet to answer.
+        let open = self.open(&run.spec.options).filter(|it| it.is_elastic || run.kept.is_none() && self.is_settled);
+        let memory_at_home = run.last_view.as_ref().map_or(0, |view| memory_at_home(view, run.spec.node_size()));
+        let priority = registry.priority_of(run);
+        Demand { priority, open, home: run.saved_on(), memory_at_home, ..schedule::demand(id, run) }
+    }
+
+    /// Refuses a run that could not start even on an empty cluster, and names the `options` that could make it fit.
+    pub fn check_fits(&self, demand: &Demand, options: &str) -> Result<(), String> {
+        if could_start(demand, &self.enrolled) {
+            return Ok(());
         }
+        Err(format!(
+            "the run could never start. {}: lower {options}",
+            compare(demand, "the cluster has", &self.enrolled)
+        ))
+    }
+
+    /// Another size for a run that no longer fits the machines, as far as the cluster chose its size.
+    pub fn refit(&self, demand: &Demand, Spec { options, .. }: &Spec) -> Option<(RunOptions, Settings)> {
+        let Some(open) = self.open(options) else {
+            let size = (options.memory.is_none() && !demand.fits(&self.enrolled))
+                .then(|| self.shaped(options.clone(), demand.shape()));
+            return size.filter(|size| resized(demand.clone(), size).fits(&self.enrolled));
+        };
+        if !self.is_settled || demand.fits(&self.up) {
+            return None;
+        }
+        let fitted = Demand { open: Some(open), ..demand.clone() }.fitted(&self.up, demand.cores())?;
+        Some(size_of(&fitted, options))
+    }
+
+    /// If a run could not start even with all machines that are up idle: why, and what would help.
+    pub fn why_too_large(&self, demand: &Demand) -> Option<String> {
+        if could_start(demand, &self.up) {
+            return None;
+        }
+        let id = demand.run;
+        let fewer = format!("`ledgerline cancel {id}` and `ledgerline resume {id} --nodes N` with fewer");
+        Some(if self.up.is_empty() {
+            "too few machines are up for it".into()
+        } else if could_start(demand, &self.enrolled) {
+            let sizes = compare(demand, "there are", &self.up);
+            format!("too few machines are up for it. {sizes}: bring the others back, or {fewer}")
+        } else {
+            let sizes = compare(demand, "the cluster now has", &self.enrolled);
+            format!("it can never start on this cluster. {sizes}: add machines, or {fewer}")
+        })
     }
 }
 
-/// The size of `spec` with the memory that the cluster would give its nodes today, if the cluster chose their memory,
-/// and they fit its machines only so.
-pub fn with_less_memory(registry: &Registry, id: RunId, run: &Run, spec: &Spec) -> Option<(RunOptions, Settings)> {
-    let room = enrolled(registry);
-    let fits = |size: &_| resized(schedule::demand(id, run), size).place(&room).is_some();
-    if spec.options.memory.is_some() || fits(&(spec.options.clone(), spec.settings.clone())) {
-        return None;
-    }
-    let shape = Shape { nodes: spec.options.nodes, workers: spec.settings.workers };
-    Some(shaped(spec.options.clone(), shape, memory_per_core(&Vec::from_iter(room.values().copied())))).filter(fits)
+fn could_start(demand: &Demand, room: &Room) -> bool {
+    demand.fits(room) || demand.fitted(room, 1).is_some()
 }
 
 /// What a run needs, beside the `room` that `there_are`.
@@ -58,137 +141,16 @@ fn compare(demand: &Demand, there_are: &str, room: &Room) -> String {
     )
 }
 
-impl Live {
-    /// The options with the node count, and the nodes' settings. The queue settles them again when the run starts.
-    pub(super) fn settle(
-        &self,
-        registry: &Registry,
-        id: RunId,
-        owner: &str,
-        options: RunOptions,
-    ) -> (RunOptions, Settings) {
-        let enrolled = enrolled(registry);
-        let up = Some(self.capacity(registry)).filter(|up| !up.is_empty() && self.is_settled());
-        let machines = Vec::from_iter(up.as_ref().unwrap_or(&enrolled).values().copied());
-        let shape = match options.fit_to {
-            Some(job) => {
-                let own = Claim { owner, core_seconds: job.core_seconds as f64 };
-                let others = self.claims(registry).filter(|&(other, _)| other != id);
-                let shares = Shares::new(cores(&machines), others.map(|(_, claim)| claim).chain([own]));
-                job.fit(&machines, shares.of(job.core_seconds), options.copies, options.workers)
-            }
-            None => Shape { nodes: options.nodes, workers: options.workers.unwrap_or(1) },
-        };
-        shaped(options, shape, memory_per_core(&Vec::from_iter(enrolled.into_values())))
-    }
-
-    /// The runs that are queued or under way, with their claims.
-    fn claims<'a>(&self, registry: &'a Registry) -> impl Iterator<Item = (RunId, Claim<'a>)> {
-        registry.runs.iter().filter(|(_, run)| run.ending().is_none()).map(|(&id, run)| {
-            let done = self.under_way(id).and_then(|active| active.view.fraction()).unwrap_or(0.0);
-            let all = run.spec.options.fit_to.map_or(0, |job| job.core_seconds);
-            (id, Claim { owner: &run.owner, core_seconds: all as f64 * (1.0 - done).max(0.0) })
-        })
-    }
-
-    /// The sizes that the runs which have never started would get now, where the cluster chooses them.
-    ///
-    /// A run that doesn't fit the free cores is shaped to them, once nothing has started for as long as that would cost
-    /// it. So it loses at most twice what it would by the better choice. It never gives up a copy of its saves for that.
-    pub(super) fn sizes_now(
-        &self,
-        registry: &Registry,
-        standstill: Duration,
-    ) -> HashMap<RunId, (RunOptions, Settings)> {
-        let capacity = self.capacity(registry);
-        if capacity.is_empty() || !self.is_settled() {
-            return HashMap::new();
-        }
-        let free = Room::from_iter(capacity.iter().map(|(&id, size)| (id, size.minus(self.used_of(id)))));
-        let rooms = [&capacity, &free].map(|room| Vec::from_iter(room.values().copied()));
-        let shares = Shares::new(cores(&rooms[0]), self.claims(registry).map(|(_, claim)| claim));
-        let memory = memory_per_core(&Vec::from_iter(enrolled(registry).into_values()));
-        // Thousands of runs may wait, and few of them differ.
-        let mut shapes = HashMap::new();
-        let size = |(&id, run): (&RunId, &Run)| {
-            let (options, is_new) = (&run.spec.options, matches!(run.stage, Stage::Queued) && run.kept.is_none());
-            let job = options.fit_to.filter(|_| is_new)?;
-            let cores = job.wants(shares.of(job.core_seconds), memory);
-            let key = (cores, job.single_threaded, options.copies, options.workers, options.memory);
-            let [whole, left] = *shapes.entry(key).or_insert_with(|| {
-                let (job, demand) = (JobSize { cores, memory: 0, ..job }, schedule::demand(id, run));
-                let fits = |shape, room| resized(demand.clone(), &shaped(options.clone(), shape, memory)).place(room);
-                let [whole, left] = rooms.each_ref().map(|room| job.fit(room, cores, options.copies, options.workers));
-                let is_needed = fits(whole, &free).is_none();
-                [fits(whole, &capacity).map(|_| whole), fits(left, &free).filter(|_| is_needed).map(|_| left)]
-            });
-            let (whole, seconds) = (whole?, |shape: Shape| job.core_seconds as f64 / f64::from(shape.cores()));
-            // The pairs also take the cores that are otherwise left spare, so a run never waits for them.
-            let pairs = job.paired(whole, capacity.len()).filter(|_| options.workers.is_none());
-            let pairs = pairs.map(|shape| shaped(options.clone(), shape, memory));
-            if let Some(size) = pairs.filter(|size| resized(schedule::demand(id, run), size).place(&free).is_some()) {
-                return Some((id, size));
-            }
-            let is_worth_it = |&left: &Shape| {
-                job.core_seconds > 0
-                    && left.nodes >= whole.nodes.min(options.copies.into())
-                    && left.cores() >= job.wants(0, memory)
-                    && seconds(left) - seconds(whole) <= standstill.as_secs_f64()
-            };
-            Some((id, shaped(options.clone(), left.filter(is_worth_it).unwrap_or(whole), memory)))
-        };
-        registry.runs.iter().filter_map(size).collect()
-    }
-
-    /// A size for the machines that are up, if the cluster chose the run's size and has shrunk too far for it since.
-    pub(super) fn refit(&self, registry: &Registry, id: RunId, run: &Run) -> Option<(RunOptions, Settings)> {
-        if run.spec.options.fit_to.is_none() {
-            return with_less_memory(registry, id, run, &run.spec);
-        }
-        let (capacity, demand) = (self.capacity(registry), schedule::demand(id, run));
-        if capacity.is_empty() || !self.is_settled() || demand.place(&capacity).is_some() {
-            return None;
-        }
-        let size = self.settle(registry, id, &run.owner, run.spec.options.clone());
-        // The user's --memory may leave room for fewer nodes than the cores do.
-        let (demand, (options, settings)) = (resized(demand, &size), size);
-        let fits = |&nodes: &NodeId| Demand { nodes: nodes.into(), ..demand.clone() }.place(&capacity).is_some();
-        let nodes = (options.nodes.min(COPIES as NodeId)..=options.nodes).rev().find(fits)?;
-        Some((RunOptions { nodes, ..options }, settings))
-    }
-
-    /// The new sizes of the queued runs that need one.
-    pub(super) fn refits(&self, registry: &Registry) -> Vec<Edit> {
-        let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
-        queued.filter_map(|(&id, run)| Some(Edit::Refit(id, self.refit(registry, id, run)?.into()))).collect()
-    }
-
-    /// If a run could not start even with all machines that are up idle: why, and what would help.
-    pub(super) fn why_too_large(&self, registry: &Registry, id: RunId, run: &Run) -> Option<String> {
-        let (demand, capacity, enrolled) = (schedule::demand(id, run), self.capacity(registry), enrolled(registry));
-        if demand.place(&capacity).is_some() {
-            return None;
-        }
-        let fewer = format!("`ledgerline cancel {id}` and `ledgerline resume {id} --nodes N` with fewer");
-        Some(if capacity.is_empty() {
-            "too few machines are up for it".into()
-        } else if demand.place(&enrolled).is_some() {
-            let sizes = compare(&demand, "there are", &capacity);
-            format!("too few machines are up for it. {sizes}: bring the others back, or {fewer}")
-        } else {
-            let sizes = compare(&demand, "the cluster now has", &enrolled);
-            format!("it can never start on this cluster. {sizes}: add machines, or {fewer}")
-        })
-    }
+/// See [`Demand::memory_at_home`].
+pub fn memory_at_home(view: &View, node: Size) -> u64 {
+    let peak = view.counters.peak_memory_bytes.min(node.memory);
+    if peak > node.memory / SPARE_MEMORY { peak } else { 0 }
 }
 
-fn cores(machines: &[Size]) -> u32 {
-    machines.iter().map(|size| size.cores).fold(0, u32::saturating_add)
-}
-
-fn shaped(options: RunOptions, Shape { nodes, workers }: Shape, memory_per_core: u64) -> (RunOptions, Settings) {
-    let options = RunOptions { nodes, ..options };
-    let settings = options.settings(Size { cores: workers, memory: memory_per_core.saturating_mul(workers.into()) });
+/// The options and settings that give a run the size of `demand`.
+pub fn size_of(demand: &Demand, options: &RunOptions) -> (RunOptions, Settings) {
+    let options = RunOptions { nodes: demand.shape().nodes, ..options.clone() };
+    let settings = options.settings(demand.node_size);
     (options, settings)
 }
 

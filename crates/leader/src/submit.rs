@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytesize::ByteSize;
 use futures_util::StreamExt;
-use ledgerline_api::options::random;
+use ledgerline_api::options::{Priority, random};
 use ledgerline_api::{Reply, Submission};
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
@@ -13,7 +13,7 @@ use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 use super::copying::Uncopied;
 use super::files::{AT_ONCE, COPIES, machines_with_cores};
 use super::token::Job;
-use super::{Leader, Live, drain, schedule, sizes};
+use super::{Leader, Live, drain};
 
 const TEXT_BYTES: usize = 200;
 /// The most runs that one owner may have in the queue. The registry holds them all in memory.
@@ -104,9 +104,14 @@ fn check(submission: &Submission) -> Result<(), String> {
 
 /// Settles what the submission leaves open, and refuses a run that could never start.
 fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) -> Result<Run, String> {
-    let Submission { name, options, package, .. } = submission;
+    let Submission { name, priority, options, package, .. } = submission;
+    if priority == Priority::High && !registry.may_hurry(owner) {
+        return Err(format!(
+            "{owner} may not use --priority high: ask the cluster's admin for `ledgerline credentials allow-high {owner}`"
+        ));
+    }
     let queued = registry.runs.values().filter(|run| run.owner == owner && matches!(run.stage, Stage::Queued));
-    if queued.count() >= QUEUED {
+    if registry.runs.len() >= QUEUED && queued.count() >= QUEUED {
         return Err(format!("{owner} has {QUEUED} runs in the queue, which is the limit: wait for some to start"));
     }
     let (copies, saves) = (usize::from(options.copies), options.save_every != SaveEvery::Never);
@@ -115,12 +120,14 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         return Err(format!("--copies {copies} needs as many machines with cores, and the cluster has {machines}"));
     }
     live.check_drains(registry, &options)?;
-    let (options, settings) = live.settle(registry, 0, owner, options);
+    let machines = live.machines(registry);
+    let (options, settings) = machines.settle(options, live.owners_with(owner));
     let spec = Arc::new(Spec { options, settings, package, secret: random() });
     let (submitted, stage, log) = (SystemTime::now(), Stage::Queued, Log::default());
     let run = Run {
         owner: owner.into(),
         name,
+        priority,
         spec,
         submitted,
         started: None,
@@ -131,7 +138,8 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         unsaved_parts: Default::default(),
         last_view: None,
     };
-    sizes::check_fits(registry, &schedule::demand(0, &run), "--nodes, --workers or --memory")
+    machines
+        .check_fits(&machines.demand(registry, 0, &run), "--nodes, --workers or --memory")
         .map_err(|why| why + &drain::note_on_drained(registry))?;
     Ok(run)
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use ledgerline_api::RunId;
 
-use super::{Demand, Round, Situation, cores};
+use crate::demand::cores;
+use crate::round::Round;
+use crate::{Leeway, Running, Situation};
 
 /// The horizon, or how far the queue looks ahead, is the median length of the runs under way divided by this.
 const HORIZON_PARTS: u32 = 8;
@@ -26,7 +28,7 @@ pub struct Pace {
 
 /// The runs that are about to end.
 #[derive(Default)]
-pub(super) struct Forecast {
+pub(crate) struct Forecast {
     horizon: Duration,
     /// With the time that each has left, and its place in [`Situation::running`]. The soonest is first.
     ending: Vec<(Duration, usize)>,
@@ -35,21 +37,22 @@ pub(super) struct Forecast {
 
 /// A wider run that is worth waiting for.
 #[derive(Clone, Copy)]
-pub(super) struct Prospect {
+pub(crate) struct Prospect {
     pub run: RunId,
     /// Waiting for it is better than starting a run now that has fewer cores than this.
     pub beats_cores: f64,
 }
 
 impl Forecast {
-    pub fn update(&mut self, Situation { running, paces, now, .. }: &Situation) {
-        let mut lengths: Vec<_> = paces.values().map(|pace| pace.ran + pace.left).collect();
+    pub fn update(&mut self, Situation { running, now, .. }: &Situation) {
+        let mut lengths: Vec<_> = running.iter().filter_map(|run| run.pace).map(|pace| pace.ran + pace.left).collect();
         lengths.sort_unstable();
         self.horizon = lengths.get(lengths.len() / 2).copied().unwrap_or_default() / HORIZON_PARTS;
         let before = std::mem::take(&mut self.trusted_until);
         self.ending.clear();
-        for (index, (Demand { run, .. }, _)) in running.iter().enumerate() {
-            let left = paces.get(run).map(|pace| pace.left).filter(|&left| left < self.horizon);
+        for (index, Running { demand, pace, leeway, .. }) in running.iter().enumerate() {
+            let (run, pace) = (&demand.run, pace.filter(|_| *leeway != Leeway::Stopping));
+            let left = pace.map(|pace| pace.left).filter(|&left| left < self.horizon);
             let until = before.get(run).copied().or(left.map(|_| *now + self.horizon * TRUSTED_HORIZONS));
             self.trusted_until.extend(until.map(|until| (*run, until)));
             self.ending.extend(left.filter(|_| until > Some(*now)).map(|left| (left, index)));
@@ -59,14 +62,14 @@ impl Forecast {
 
     /// The best run to wait for. For each extra core that it has, one core may stay idle for one horizon.
     pub fn prospect(&self, round: &Round) -> Option<Prospect> {
-        let (mut free, mut time, mut idle) = (round.free.clone(), Duration::ZERO, 0.0);
+        let (mut free, mut time, mut idle) = (round.ledger.free.clone(), Duration::ZERO, 0.0);
         let prospects = self.ending.iter().filter_map(|&(left, index)| {
             idle += cores(&free) as f64 * (left - time).div_duration_f64(self.horizon);
             time = left;
-            let (demand, allotment) = &round.situation.running[index];
+            let Running { demand, allotment, .. } = &round.situation.running[index];
             demand.vacate(allotment, &mut free);
             let wider = round.widest_within(cores(&free))?;
-            let gains = wider.place(&free).is_some() && wider.place(&round.free).is_none();
+            let gains = wider.fits(&free) && !wider.fits(&round.ledger.free);
             gains.then(|| Prospect { run: wider.run, beats_cores: wider.cores() as f64 - idle })
         });
         prospects.max_by(|a, b| a.beats_cores.total_cmp(&b.beats_cores))

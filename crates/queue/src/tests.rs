@@ -2,7 +2,13 @@
 
 use ledgerline_core::stamp::scramble;
 
+use ledgerline_api::options::Size;
+
+use super::order::PATIENCE;
 use super::*;
+
+mod changes;
+mod world;
 
 /// A run that arrives at one tick, and takes some ticks once started.
 #[derive(Clone)]
@@ -21,7 +27,7 @@ fn demand(run: usize, job: &Job) -> Demand {
         nodes: job.nodes,
         node_size,
         spread: 2,
-        home: Allotment::new(),
+        ..Demand::default()
     }
 }
 
@@ -53,30 +59,29 @@ fn simulate_paced(capacity: &Room, jobs: &[Job], left: impl Fn(&Job, u64) -> Opt
 /// It checks that no machine is ever overfull.
 fn play(capacity: &Room, jobs: &[Job], left: impl Fn(&Job, u64) -> Option<u64>) -> Vec<u64> {
     let (mut queue, mut starts) = (Queue::default(), vec![None; jobs.len()]);
-    let (running, paces, waiting, last_served, now) = Default::default();
-    let mut world = Situation { capacity: capacity.clone(), running, paces, waiting, last_served, now };
+    let mut world = Situation { capacity: capacity.clone(), ..Situation::default() };
     let mut served = 0;
     for tick in 0.. {
         let ends = |run: RunId| starts[run as usize].unwrap_or(0) + jobs[run as usize].takes;
-        world.running.retain(|(demand, _)| ends(demand.run) > tick);
-        let pace = |(Demand { run, .. }, _): &(Demand, Allotment)| {
-            let ran = tick - starts[*run as usize].unwrap_or(0);
-            let left = Duration::from_secs(left(&jobs[*run as usize], ran)?);
-            Some((*run, Pace { ran: Duration::from_secs(ran), left }))
-        };
-        (world.paces, world.now) = (world.running.iter().filter_map(pace).collect(), Duration::from_secs(tick));
+        world.running.retain(|it| ends(it.demand.run) > tick);
+        for Running { demand, pace, .. } in &mut world.running {
+            let ran = tick - starts[demand.run as usize].unwrap_or(0);
+            let left = left(&jobs[demand.run as usize], ran).map(Duration::from_secs);
+            *pace = left.map(|left| Pace { ran: Duration::from_secs(ran), left });
+        }
+        world.now = Duration::from_secs(tick);
         let arrivals = jobs.iter().enumerate().filter(|(_, job)| job.arrives == tick);
         world.waiting.extend(arrivals.map(|(run, job)| demand(run, job)));
-        for (run, allotment) in queue.decide(&world) {
-            assert_eq!(starts[run as usize].replace(tick), None);
-            assert_eq!(allotment.values().sum::<u32>(), jobs[run as usize].nodes);
-            let demand = world.waiting.remove(world.waiting.iter().position(|demand| demand.run == run).unwrap());
+        for (demand, allotment) in queue.decide(world.clone()).starts {
+            assert_eq!(starts[demand.run as usize].replace(tick), None);
+            assert_eq!(allotment.values().sum::<u32>(), jobs[demand.run as usize].nodes);
+            world.waiting.retain(|other| other.run != demand.run);
             served += 1;
             world.last_served.insert(demand.owner.clone(), served);
-            world.running.push((demand, allotment));
+            world.running.push(Running { demand, allotment, pace: None, leeway: Leeway::Stops });
         }
         for (id, size) in capacity {
-            assert!(world.running.iter().filter_map(|(_, allotment)| allotment.get(id)).sum::<u32>() <= size.cores);
+            assert!(world.running.iter().filter_map(|it| it.allotment.get(id)).sum::<u32>() <= size.cores);
         }
         if starts.iter().all(Option::is_some) {
             break;
@@ -176,9 +181,8 @@ fn a_backlog_of_narrow_runs_does_not_starve_a_wide_one() {
 fn a_run_that_no_longer_fits_the_cluster_blocks_nobody() {
     let jobs = [17, 16].map(|nodes| Job { owner: 0, nodes, arrives: 0, takes: 1 });
     let waiting = vec![demand(0, &jobs[0]), demand(1, &jobs[1])];
-    let (running, paces, last_served) = Default::default();
-    let world = Situation { capacity: machines(4, 4), running, paces, waiting, last_served, now: PATIENCE };
-    assert_eq!(Queue::default().decide(&world).iter().map(|(run, _)| *run).collect::<Vec<_>>(), [1]);
+    let world = Situation { capacity: machines(4, 4), waiting, now: PATIENCE, ..Situation::default() };
+    assert_eq!(Vec::from_iter(Queue::default().decide(world).starts.iter().map(|(demand, _)| demand.run)), [1]);
 }
 
 #[test]

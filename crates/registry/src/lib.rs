@@ -14,10 +14,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ledgerline_api::options::{RunOptions, Size};
+use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{MachineId, Record};
+use ledgerline_coordinator::{MachineId, Record, State, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
@@ -32,6 +32,9 @@ use crate::session::Keep;
 /// How far removals fill [`Registry::removed_parts`] while some machine is off. Its copies of further parts go once it is
 /// back, like any file that no run needs.
 const MOST_REMOVED_PARTS: usize = 1 << 16;
+
+/// The owner of the admin's runs.
+pub const ADMIN: &str = "admin";
 
 /// The state that the voters replicate.
 #[derive(Default, Serialize, Deserialize)]
@@ -59,6 +62,9 @@ pub struct Registry {
     /// The parts of removed runs' results, until every machine has been seen without them.
     #[serde(default)]
     pub removed_parts: BTreeSet<Blob>,
+    /// The modelers who may use [`Priority::High`].
+    #[serde(default)]
+    pub high_priority: BTreeSet<String>,
 }
 
 /// The modelers whose credentials are no longer accepted.
@@ -155,6 +161,11 @@ pub enum Edit {
     RemoveUnknown(RunId),
     /// These of the [`Registry::removed_parts`] are on no disk, or belong to another run.
     Swept(BTreeSet<Blob>),
+    /// Puts a run that has saved and stopped back in the queue, with its last view and the last lines of its log. Its
+    /// counters and its clock go on from where they are.
+    Requeue(RunId, Box<View>, Log),
+    /// Whether this modeler may use [`Priority::High`].
+    AllowHigh(String, bool),
 }
 
 impl Registry {
@@ -182,6 +193,16 @@ impl Registry {
             None if self.is_removed(id) => Keep::Nothing,
             None => Keep::Saves,
         }
+    }
+
+    /// Whether this owner may use [`Priority::High`].
+    pub fn may_hurry(&self, owner: &str) -> bool {
+        owner == ADMIN || self.high_priority.contains(owner)
+    }
+
+    /// A run is high only for as long as its owner may use that.
+    pub fn priority_of(&self, run: &Run) -> Priority {
+        if run.priority == Priority::High && !self.may_hurry(&run.owner) { Priority::Normal } else { run.priority }
     }
 
     /// The machines that have not left.
@@ -219,7 +240,9 @@ impl Registry {
             Edit::Start(runs, at) => {
                 for (id, allotment) in runs {
                     if let Some(run) = self.runs.get_mut(&id).filter(|run| matches!(run.stage, Stage::Queued)) {
-                        (run.stage, run.started) = (Stage::Started(allotment, run.kept.take()), Some(at));
+                        let moves = run.saved_on() != allotment;
+                        let record = run.kept.take().map(|record| record.moving(moves).into());
+                        (run.stage, run.started) = (Stage::Started(allotment, record), run.started.or(Some(at)));
                         run.last_view = None;
                         self.starts += 1;
                         self.last_served.insert(run.owner.clone(), self.starts);
@@ -230,7 +253,9 @@ impl Registry {
                 self.runs.get_mut(&id).filter(|run| run.is_under_way())?.set_record(new);
             }
             Edit::Repair(id, new) => {
-                self.runs.get_mut(&id).filter(|run| run.kept.is_some())?.set_record(new.resumed().into());
+                let run = self.runs.get_mut(&id).filter(|run| run.kept.is_some())?;
+                let has_given_way = matches!(run.stage, Stage::Queued) && run.started.is_some();
+                run.set_record(if has_given_way { new } else { new.resumed().into() });
             }
             Edit::Log(id, more) => self.append(id, more)?,
             Edit::End(id, ending, more) => {
@@ -242,6 +267,14 @@ impl Registry {
                 if !resumable {
                     run.log.gone = Vec::new();
                 }
+            }
+            Edit::Requeue(id, view, more) => {
+                self.append(id, more)?;
+                let run = self.runs.get_mut(&id).filter(|run| run.is_under_way())?;
+                if let Stage::Started(_, record) = std::mem::replace(&mut run.stage, Stage::Queued) {
+                    run.kept = record;
+                }
+                run.last_view = Some(View { state: State::Recovering, error: None, ..*view }.into());
             }
             Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
@@ -281,6 +314,8 @@ impl Registry {
                 parts.iter().for_each(|part| early.forget(part));
             }
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
+            Edit::AllowHigh(name, true) => _ = self.high_priority.insert(name),
+            Edit::AllowHigh(name, false) => _ = self.high_priority.remove(&name),
             Edit::Revoke(name, true) => _ = self.revoked.0.insert(name),
             Edit::Revoke(name, false) => _ = self.revoked.0.remove(&name),
         }

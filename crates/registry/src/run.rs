@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ledgerline_api::options::{RunOptions, Size};
+use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::package::Package;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Outcome, Record, View};
@@ -61,17 +61,20 @@ pub struct Run {
     pub owner: String,
     /// What listings call it.
     pub name: String,
+    /// What was asked for. See [`Registry::priority_of`](crate::Registry::priority_of).
+    #[serde(default)]
+    pub priority: Priority,
     /// What it runs.
     pub spec: Arc<Spec>,
-    /// When it last joined the queue.
+    /// When it was submitted, or last resumed.
     pub submitted: SystemTime,
-    /// When it last left the queue.
+    /// When it first left the queue after that. It stays so while the run is back there, having given way.
     pub started: Option<SystemTime>,
     /// How far it has got.
     pub stage: Stage,
     /// What has happened to it, and what it has printed.
     pub log: Log,
-    /// Its coordinator's last record, from when it failed or was cancelled until it starts again.
+    /// Its coordinator's last record, from when it failed, was cancelled or gave way until it starts again.
     #[serde(default)]
     pub kept: Option<Box<Record>>,
     /// What its nodes have exported while it went on. Its saves don't hold that.
@@ -80,7 +83,7 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
-    /// How it was shown when it last ended, from when it is resumed until it starts again.
+    /// How it was shown when it last stopped, while it is back in the queue.
     #[serde(default)]
     pub last_view: Option<Box<View>>,
 }
@@ -175,6 +178,16 @@ impl Run {
             Stage::Started(_, record) => record.as_deref(),
             _ => self.kept.as_deref(),
         }
+    }
+
+    /// Where a stopped run's nodes have their folders. It is empty if some had no machine yet.
+    pub fn saved_on(&self) -> Allotment {
+        let Some(record) = &self.kept else { return Allotment::new() };
+        let add = |mut machines: Allotment, node| {
+            *machines.entry(record.machine(node)?).or_default() += 1;
+            Some(machines)
+        };
+        (0..record.saved_layout().nodes()).try_fold(Allotment::new(), add).unwrap_or_default()
     }
 
     /// Replaces that record. If the new one names another save, that may have the tasks of every early part so far.

@@ -71,7 +71,7 @@ pub fn text(cluster: &ClusterView, runs: &[RunView]) -> String {
     let states = STATES.iter().zip(&counts).map(|(&state, count)| (vec![("state", state.into())], count));
     add(&mut registry, &[("runs", "Runs in each state", |&count| Some(count as f64))], &Vec::from_iter(states));
 
-    let under_way = runs.iter().filter(|run| run.started.is_some() && run.ended.is_none());
+    let under_way = runs.iter().filter(|run| run.is_under_way());
     let labels =
         |run: &RunView| vec![("run", run.id.to_string()), ("owner", run.owner.clone()), ("name", run.name.clone())];
     add(&mut registry, OF_A_RUN, &Vec::from_iter(under_way.map(|run| (labels(run), run))));

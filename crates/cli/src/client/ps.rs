@@ -43,8 +43,9 @@ pub(super) async fn run(args: Args) -> Result<()> {
 }
 
 fn describe(run: RunView) -> String {
-    let details = run.started.map(|_| format!("\n\n{}", printable_lines(&status::describe(&run.view))));
-    // A resumed run has its saves before it leaves the queue.
+    let details = run.started.filter(|_| run.waiting.is_none());
+    let details = details.map(|_| format!("\n\n{}", printable_lines(&status::describe(&run.view))));
+    // A run that was resumed or has given way has saves while it is in the queue.
     let saved = (run.view.tasks_saved > 0).then(|| format!("\n\n{} saved", text::count(run.view.tasks_saved, "task")));
     table(&[run]) + &details.or(saved).unwrap_or_default()
 }
@@ -52,13 +53,22 @@ fn describe(run: RunView) -> String {
 fn table(runs: &[RunView]) -> String {
     let rows = runs.iter().map(|run| {
         let done = run.view.fraction().map_or("-".into(), |done| format!("{:.0}%", (done * 100.0).floor()));
-        // A queued run shows how long it has waited, and any other how long it has run.
+        // A run that has yet to start shows how long it has waited, and any other the time since its start.
         let time = run.ended.unwrap_or_else(SystemTime::now).duration_since(run.started.unwrap_or(run.submitted));
         let time = FormattedDuration(time.unwrap_or_default()).to_string();
         let note = run.inputs_lost.as_ref().or(run.waiting.as_ref());
         let note = note.or(run.view.error.as_ref().filter(|_| run.results_lost));
         let name = printable(&note.map_or(run.name.clone(), |note| format!("{} ({note})", run.name)));
-        vec![run.id.to_string(), run.owner.clone(), run.state(), run.nodes.to_string(), done, time, name]
+        vec![
+            run.id.to_string(),
+            run.owner.clone(),
+            format!("{:?}", run.priority).to_lowercase(),
+            run.state(),
+            run.nodes.to_string(),
+            done,
+            time,
+            name,
+        ]
     });
-    text::table(&["run", "owner", "state", "nodes", "done", "time", "name"], rows)
+    text::table(&["run", "owner", "priority", "state", "nodes", "done", "time", "name"], rows)
 }

@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
-use ledgerline_api::options::{RunOptions, random};
+use ledgerline_api::options::{Priority, RunOptions, random};
 use ledgerline_api::{Reply, Request, RunId, Submission};
 use ledgerline_blobs::Blob;
 use ledgerline_results::Folder;
@@ -37,6 +38,9 @@ pub(crate) struct Args {
     /// What to call the run in lists [default: the file name of the program, list or scenario]
     #[arg(long)]
     name: Option<String>,
+    /// A run takes cores from runs of a lower priority, which save first. `high` needs the admin's permission
+    #[arg(long, default_value = "normal", value_parser = priority())]
+    priority: Priority,
     #[command(flatten)]
     declared: Declared,
     /// An input file or folder that every machine can read at the same path. It is pinned by hash, and not shipped
@@ -62,6 +66,10 @@ pub(crate) struct Args {
     words: Vec<OsString>,
     #[command(flatten)]
     connect: Connect,
+}
+
+fn priority() -> impl TypedValueParser<Value = Priority> {
+    PossibleValuesParser::new(["low", "normal", "high"]).try_map(|name| serde_json::from_value(json!(name)))
 }
 
 pub(super) async fn run(args: Args) -> Result<()> {
@@ -125,6 +133,7 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
     let mut submission = Submission {
         token: token.into(),
         name: args.name.clone().unwrap_or_else(|| default_name(&args.words)),
+        priority: args.priority,
         options,
         package: packed.package.clone(),
         sources: Vec::new(),

@@ -1,9 +1,10 @@
-//! `ledgerline wait`: follows a run to its end.
+//! `ledgerline wait`: follows runs to their ends.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ledgerline_api::client::Client;
+use ledgerline_api::client::{Client, Error};
 use ledgerline_api::{Line, Request, RunId, RunView};
 use ledgerline_results::Folder;
 
@@ -11,17 +12,23 @@ use super::download::Download;
 use super::logs::Tail;
 use super::{fetch, run_view};
 use crate::connect::Connect;
+use crate::exit;
 use crate::progress::Progress;
 use crate::text::{printable, printable_entry};
 
+/// On a busy cluster the reason for a wait changes all the time. It is shown at most this often.
+const REASON_EVERY: Duration = Duration::from_secs(30);
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The run's number
-    run: RunId,
-    /// Then fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
+    /// The runs' numbers. With several, the exit code is that of the first that is not complete
+    #[arg(required = true, value_name = "RUN")]
+    runs: Vec<RunId>,
+    /// Then fetch the results into this folder, or with several runs into DIR/RUN. An earlier run's results there are
+    /// replaced if the run is complete
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
-    /// Print the run as a JSON object when it has ended
+    /// Print each run as a JSON object when it has ended
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -47,9 +54,30 @@ impl Then {
 
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
-    let run = run_view(&mut client, Request::Run(args.run)).await?;
-    let folder = args.out.as_deref().map(|out| fetch::begin(Folder::hold(out)?, &run)).transpose()?;
-    finish(&mut client, args.run, folder, &args.connect, args.json).await
+    // A wrong number is refused before any time is spent on the other runs.
+    let mut runs = Vec::<RunView>::new();
+    for &id in &args.runs {
+        if runs.iter().all(|run| run.id != id) {
+            runs.push(run_view(&mut client, Request::Run(id)).await?);
+        }
+    }
+    let (is_one, mut failed) = (args.runs.len() == 1, Vec::new());
+    for run in &runs {
+        let out = args.out.as_ref().map(|out| if is_one { out.clone() } else { out.join(run.id.to_string()) });
+        let folder = out.map(|out| fetch::begin(Folder::hold(&out)?, run)).transpose()?;
+        if is_one {
+            return finish(&mut client, run.id, folder, &args.connect, args.json).await;
+        }
+        eprintln!("run {}: {}", run.id, printable(&run.name));
+        match finish(&mut client, run.id, folder, &args.connect, args.json).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Unanswered { .. })) => return Err(error),
+            Err(error) => failed.push((run.id.to_string(), exit::code(Err(error)))),
+            Ok(()) => {}
+        }
+    }
+    let Some(&(_, code)) = failed.first() else { return Ok(()) };
+    let ids = Vec::from_iter(failed.into_iter().map(|(id, _)| id));
+    Err(exit::with_code(code, format!("{} of {} runs did not end well: {}", ids.len(), runs.len(), ids.join(", "))))
 }
 
 /// Shows the run until it ends, fetches it if there is a folder, and gives its outcome as the command's.
@@ -79,14 +107,18 @@ async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Downlo
         }
         if run.outcome.is_some() {
             return Ok(run);
-        } else if run.started.is_some() {
+        } else if run.waiting.is_none() {
             progress.view(&run.view);
             if let Some(download) = &mut download {
                 download.begin(client, &run).await;
             }
-        } else if let Some(why) = run.waiting.filter(|why| waiting.as_ref() != Some(why)) {
+        } else if let Some(why) = run.waiting
+            && waiting
+                .as_ref()
+                .is_none_or(|(shown, at): &(String, Instant)| *shown != why && at.elapsed() >= REASON_EVERY)
+        {
             progress.log(&format!("queued: {}", printable(&why)));
-            waiting = Some(why);
+            waiting = Some((why, Instant::now()));
         }
     }
 }

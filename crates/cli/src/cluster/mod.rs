@@ -162,6 +162,9 @@ fn describe(view: &ClusterView) -> String {
     if view.short_of_copies > 0 {
         let _ = writeln!(text, "short of a copy: {}", count(view.short_of_copies, "file"));
     }
+    if !view.high_priority.is_empty() {
+        let _ = writeln!(text, "may use --priority high: {}", view.high_priority.join(", "));
+    }
     if !view.revoked.is_empty() {
         let _ = writeln!(text, "revoked: {}", view.revoked.join(", "));
     }

@@ -240,7 +240,17 @@ fn submission(files: Vec<Input>, folder: &str) -> Request {
     let (args, env, python, provenance) = Default::default();
     let package = Package { files, args, folder: folder.into(), env, python, provenance, folders: Default::default() };
     let (token, name) = ("token".into(), "name".into());
-    Request::Submit(Submission { token, name, options: default_options(), package, sources: Vec::new() }.into())
+    Request::Submit(
+        Submission {
+            token,
+            name,
+            priority: Default::default(),
+            options: default_options(),
+            package,
+            sources: Vec::new(),
+        }
+        .into(),
+    )
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ mod no_room;
 mod own_folder;
 mod ports;
 mod printed;
+mod priorities;
 mod privacy;
 mod proof;
 mod recount;

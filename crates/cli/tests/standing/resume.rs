@@ -200,15 +200,11 @@ fn a_stopped_runs_saves_outlast_the_queue_and_a_drain_and_go_with_rm() {
     cluster.ask("ana", "cancel 1").says(0, &[]);
     let [first, second] = [0, 1].map(|node| status.nodes[node].machine.clone().unwrap());
 
-    // Two machines are free, but its nodes restart where their saves are, and the next run has taken those.
-    assert_eq!(cluster.json("ana", "submit --nodes 2 --input list.jsonl ./model"), 2);
-    let other = until(&cluster, 2, |now| now.state == "running");
-    assert!(other.nodes.iter().any(|node| node.machine.as_ref() == Some(&first)));
+    assert_eq!(cluster.json("ana", "submit --nodes 4 --input list.jsonl ./model"), 2);
+    until(&cluster, 2, |now| now.state == "running");
     cluster.ask("ana", "resume 1").says(0, &["queued"]);
-    assert_eq!(cluster.json("ana", "submit --nodes 2 --input list.jsonl ./model"), 3);
-    until(&cluster, 3, |now| now.state == "running");
-    cluster.ask("ana", "cancel 1 2 3").says(0, &[]);
-    cluster.ask("ana", "rm 2 3").says(0, &[]);
+    cluster.ask("ana", "cancel 1 2").says(0, &[]);
+    cluster.ask("ana", "rm 2").says(0, &[]);
 
     cluster.ask("admin", &format!("cluster drain {first}")).says(0, &[]);
     cluster.ask("admin", &format!("cluster drain {second}")).says(0, &[]);
@@ -255,6 +251,7 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
         let package =
             Package { files: files.clone(), args, folder, env, python: None, provenance, folders: Default::default() };
         let submission = Submission {
+            priority: Default::default(),
             token: name.into(),
             name: name.into(),
             options: default_options(),

@@ -32,28 +32,24 @@ fn a_run_gets_the_machines_that_it_can_use_and_is_fitted_again_when_one_is_lost(
     cluster.kill(&[3]);
     wait_for("the loss to be seen", || (cluster.count_machines("up") == 3).then_some(()));
     cluster.ask("ana", "cancel 3").says(0, &[]);
-    // Ana's had been fitted to all four machines. Now each modeler has half of the cores.
-    for run in [4, 5] {
-        cluster.ask("ana", &format!("wait {run}")).says(0, &[]);
-        cluster.ask("ana", &format!("fetch {run} --out out")).exact(&wide);
-        assert_eq!(reported("out"), 2, "run {run}");
-    }
+    // The first to start has half of the cores that are left. The other may have them all, if it waits for that.
+    let mut sizes = [4, 5].map(|run| cluster.ask("ana", &format!("wait {run} --out out")).exact(&wide).count("nodes"));
+    sizes.sort_unstable();
+    assert!(sizes.contains(&2) && sizes[1] <= 3, "{sizes:?}");
 }
 
 #[test]
-fn a_run_waits_for_a_second_machine_rather_than_start_without_a_backup() {
-    let (scene, mut pair) = (Scene::new(), List::default());
-    for tile in pair.tiles(8, 0..2) {
-        pair.task(Task::update(tile, &[]).sleeping(1_000_000));
-    }
+fn a_run_starts_on_the_only_idle_machine_and_has_its_backup_on_another() {
+    let (scene, list) = (Scene::new(), List::ring(8, 16384, 1000));
     let cluster = StandIn::up(&scene, "--machines 3 --cores 2");
     cluster.json("ana", &format!("submit --nodes 2 --workers 2 {}", scene.tasks(&endless())));
     until(&cluster, 1, |now| now.state == "running");
-    cluster.json("ana", &format!("submit {}", scene.tasks(&pair)));
-    // The third machine's cores would do for it, and the queue has weighed that once a later run has had them.
-    cluster.ask("ana", &format!("submit --nodes 1 --wait {}", scene.tasks(&pair))).says(0, &[]);
-    cluster.ask("ana", "cancel 1").says(0, &[]);
-    assert_eq!(cluster.ask("ana", "wait 2 --out out").right(&pair).count("nodes"), 2);
+    scene.model("model", &list, 10, "");
+    cluster.json("ben", "submit --save-every 0.2 ./model");
+    let now = until(&cluster, 2, |now| now.tasks_saved >= 10 && now.short_of_copies == 0);
+    assert!(now.nodes.len() == 2 && now.nodes[0].machine != now.nodes[1].machine);
+    std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    assert_eq!(cluster.ask("ben", "wait 2 --out out").right(&list).count("nodes"), 1);
 }
 
 #[test]

@@ -17,7 +17,14 @@ pub fn submission(scene: &Scene, files: &[&str]) -> Submission {
     let (files, folder, (args, env, python, provenance)) =
         (files.iter().map(input).collect(), scene.path(""), Default::default());
     let package = Package { files, args, folder, env, python, provenance, folders: Default::default() };
-    Submission { token: "token".into(), name: "job".into(), options: default_options(), package, sources: Vec::new() }
+    Submission {
+        token: "token".into(),
+        name: "job".into(),
+        priority: Default::default(),
+        options: default_options(),
+        package,
+        sources: Vec::new(),
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{DiskFailure, Obstacle, Report};
+use ledgerline_core::control::{DiskFailure, Obstacle, Order, Report, Role};
 
 use crate::stage::{Stage, full};
 
@@ -130,4 +130,27 @@ fn a_node_gets_past_any_number_of_full_disks_to_one_with_room() {
     stage.happen(Event::MachineLost(1));
     stage.wait(60);
     assert_eq!((stage.view().state, homes(&stage)), (State::Running, vec![0, 40]));
+}
+
+#[test]
+fn a_stopped_run_that_is_given_other_machines_runs_no_task_until_it_is_there() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(10);
+    let record = stage.record.clone().map(|record| record.moving(true));
+    stage.run = Coordinator::new(stage.config.clone(), record, stage.now);
+    stage.nodes.clear();
+    stage.actions.clear();
+    for id in 0..6 {
+        let (share, folders) = if id < 3 { (0, vec![id as NodeId]) } else { (1, Vec::new()) };
+        stage.run.handle(stage.now, Event::MachineUp(Machine { id, share, folders, ..Machine::default() }));
+    }
+    stage.wait(1);
+    let computes_on = stage.actions.iter().filter_map(|action| match action {
+        Action::Order(machine, _, Order::Start(start)) if start.role == Role::Compute => Some(*machine),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(computes_on), [3, 4, 5]);
+    assert!(!stage.record.as_ref().unwrap().is_moving());
+    stage.save(20);
+    assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 60));
 }

@@ -1,0 +1,102 @@
+//! A run's time from one start to the next stop. The queue may have it save and stop, and start it again later.
+
+use std::time::Duration;
+
+use ledgerline_api::RunId;
+use ledgerline_api::options::LONGEST;
+use ledgerline_coordinator::{Record, State, View};
+use ledgerline_queue::{Demand, Leeway, Pace, Why};
+use tokio::time::Instant;
+
+use super::Live;
+use super::runner::{Input, SLIGHT_MEMORY};
+
+/// What a change of size costs besides its saves and starts: the commits, and stopping the nodes.
+const OVERHEAD: Duration = Duration::from_secs(1);
+/// If a run that gives way to a higher priority has not saved by then, the other starts beside it, memory permitting.
+const SHARES_CORES_AFTER: Duration = Duration::from_secs(2);
+/// If it has not saved by then, or after this many times as long as its last save took, it stops with the save before.
+const SAVE_LIMIT: (Duration, u32) = (Duration::from_secs(60), 4);
+
+/// What this leader has seen of a run since it last started.
+pub struct Leg {
+    launched: Instant,
+    /// The tasks that were saved by then.
+    saved: u64,
+    /// Whether it began with another node count, so that its start was a whole change of size.
+    was_resized: bool,
+    /// When it first got beyond those tasks, and how far through its work that was.
+    began: Option<(Instant, f64)>,
+    stopping: Option<(Instant, Why)>,
+}
+
+impl Leg {
+    pub fn new(record: Option<&Record>, was_resized: bool) -> Self {
+        let saved = record.map_or(0, Record::floor);
+        Self { launched: Instant::now(), saved, was_resized, began: None, stopping: None }
+    }
+
+    pub fn note(&mut self, view: &View) {
+        if self.began.is_none() && view.state == State::Running && view.tasks_done > self.saved {
+            self.began = view.fraction().map(|fraction| (Instant::now(), fraction));
+        }
+    }
+
+    /// The run's pace at its present size.
+    pub fn pace(&self, view: &View) -> Option<Pace> {
+        let ((since, from), done) = (self.began?, view.fraction().filter(|_| view.state == State::Running)?);
+        let ran = since.elapsed();
+        // A run that has barely begun can look endless.
+        let left = Duration::try_from_secs_f64(ran.as_secs_f64() * (1.0 - done).max(0.0) / (done - from)).ok();
+        Some(Pace { ran, left: left.filter(|&left| left <= LONGEST)? })
+    }
+
+    /// No run is resized until all machines are known to be up or lost.
+    pub fn leeway(&self, demand: &Demand, view: &View, is_settled: bool) -> Leeway {
+        let is_running = view.state == State::Running;
+        if self.stopping.is_some() {
+            return Leeway::Stopping;
+        } else if demand.never_saves || is_running && view.error.is_some() {
+            return Leeway::None;
+        }
+        match self.began.filter(|_| is_running && is_settled && view.tasks_saved > 0) {
+            Some((began, _)) => {
+                let (start, save) = (began - self.launched, save_time(view));
+                Leeway::Resizes(OVERHEAD + save + if self.was_resized { start } else { start * 2 + save })
+            }
+            None => Leeway::Stops,
+        }
+    }
+}
+
+fn save_time(view: &View) -> Duration {
+    Duration::from_secs_f64(view.save_seconds.unwrap_or(0.0))
+}
+
+impl Live {
+    /// Has a run save, stop and join the queue again.
+    pub(super) fn ask_to_stop(&mut self, run: RunId, why: Why) {
+        let Some(active) = self.runs.get_mut(&run).filter(|active| !active.repairs) else { return };
+        active.leg.stopping = Some((Instant::now(), why));
+        active.tell(Input::GiveWay(match why {
+            Why::Priority(other) => format!("saving, to give way to run {other}, which has a higher priority"),
+            Why::Share(other) => format!("saving, to leave run {other} its share of the cores"),
+            Why::Growth => "saving, to go on with more cores".into(),
+        }));
+    }
+
+    /// Keeps a slow save from holding up a run of higher priority.
+    pub(super) fn hurry_slow_savers(&mut self) {
+        for active in self.runs.values_mut() {
+            let Some((since, Why::Priority(_))) = active.leg.stopping else { continue };
+            let is_slight = active.view.counters.peak_memory_bytes <= active.demand.node_size.memory / SLIGHT_MEMORY;
+            if since.elapsed() >= SHARES_CORES_AFTER && is_slight && !active.made_way {
+                active.made_way = true;
+                self.used.take();
+            }
+            if since.elapsed() >= SAVE_LIMIT.0.max(save_time(&active.view) * SAVE_LIMIT.1) {
+                active.tell(Input::GiveWayUnsaved);
+            }
+        }
+    }
+}
