@@ -248,7 +248,7 @@ fn rot_that_nobody_finds_reaches_no_early_export() {
 fn rot_is_found_in_a_file_that_is_named_after_an_equals_sign_and_the_program_may_write_another() {
     let scene = Scene::new();
     fs::write(scene.path("log"), "old").unwrap();
-    let (cluster, machine) = run_with(&scene, "echo new > ${2#*=}", "./model --rain=rain --log=log");
+    let (cluster, machine) = run_with(&scene, "echo new > ${2#*=}", "--output log ./model --rain=rain --log=log");
     spoil_rain_and_go_on(&scene, &cluster, machine);
     fs::remove_dir(scene.path("signs/brake-3")).unwrap();
     cluster.ask("ana", "wait 1").says(1, &["rain has changed or been damaged"]);
