@@ -71,7 +71,7 @@ impl Output {
         let Newest { mut lines, bytes } = std::mem::take(&mut self.held);
         self.allowance -= bytes as f64;
         if let count @ 1.. = std::mem::take(&mut self.left_out) {
-            lines.push_front((source, format!("[{count} lines came too fast, and are left out]").into()));
+            lines.push_front((source, format!("[{count} lines came too fast, and are left out]\n").into()));
         }
         lines.iter().for_each(|line| _ = self.sent.push(line.clone(), Log::BYTES / 2));
         lines.into_iter().map(|(source, line)| Event::Output(source, line)).collect()

@@ -188,7 +188,6 @@ struct FolderUse {
 struct Alive {
     instance: Instance,
     orders: mpsc::UnboundedSender<Frame>,
-    /// A message kills it too, and says that it will have no successor.
     kill: oneshot::Sender<()>,
 }
 

@@ -22,6 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::log::NodeLog;
+use super::once::LINE_BYTES;
 use super::process::Machine;
 use super::questions::{is_question, vouch};
 use super::silence::Liveness;
@@ -32,8 +33,6 @@ use crate::disk;
 
 /// A report can name every tile of a node.
 const REPORT_BYTES: usize = 1 << 30;
-/// A longer line of output is passed on in pieces.
-const LINE_BYTES: usize = 64 << 10;
 /// How far the program may get ahead of a slow reader of its output, and how often it then looks again.
 const UNSHOWN_BYTES: usize = 16 << 20;
 const UNSHOWN_POLL: Duration = Duration::from_millis(10);
@@ -65,7 +64,7 @@ struct Started {
 }
 
 impl Node {
-    /// Runs the node until it dies, or until `killed` ends. That has a message if no successor will come.
+    /// Runs the node until it dies, or until `killed` ends.
     pub async fn live(self, orders: mpsc::UnboundedReceiver<Frame>, killed: oneshot::Receiver<()>) {
         if !self.pins_hold(true) {
             return;
@@ -142,13 +141,9 @@ impl Node {
             question => (self.sink)(Event::Report(self.instance, question)),
         };
         let printed = async { tokio::join!(record(output, log), self.relay_stdout(shown, log, &dead)).1 }.shared();
-        let mut is_last = false;
         let verdict = tokio::select! {
             _ = process.wait() => None,
-            message = killed => {
-                is_last = message.is_ok();
-                None
-            }
+            _ = killed => None,
             _ = self.relay_orders(writer, launch, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
             () = vouch(questions, || self.inputs_hold(), pass).then(|_| std::future::pending()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
@@ -161,9 +156,7 @@ impl Node {
         // A node's last reports say why it ended, so they are relayed before its exit.
         let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed.clone()) }).await;
         let signalled = status.as_ref().is_ok_and(|status| status.signal().is_some());
-        // The successor of a killed node prints the whole line.
-        let is_cut_short = signalled && !is_last && reports.peek() != Some(&true);
-        if let Some(unfinished) = printed.peek().filter(|line| !line.is_empty() && !is_cut_short) {
+        if let Some(unfinished) = printed.peek().filter(|line| !line.is_empty()) {
             (self.sink)(Event::Output(self.instance, unfinished.clone()));
         }
         let mut how = match (verdict, status) {

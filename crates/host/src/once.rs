@@ -7,8 +7,11 @@
 use std::collections::{HashMap, HashSet};
 
 use ledgerline_coordinator::Instance;
-use ledgerline_core::Digest;
 use ledgerline_core::control::TASKS_GO_ON;
+use ledgerline_core::{Digest, Incarnation};
+
+/// A longer line of output is passed on in pieces of this size.
+pub(crate) const LINE_BYTES: usize = 64 << 10;
 
 /// What a line is known by. The registry stores these.
 pub fn fingerprint(line: &[u8]) -> u64 {
@@ -27,6 +30,9 @@ pub struct Once {
     unsaved: HashMap<u64, u64>,
     /// The processes that have gone past lines which will never be heard from them, each with those that it will repeat.
     ahead: HashMap<Instance, HashMap<u64, u64>>,
+    /// The latest process that has printed, and the line that it left unfinished if it has ended in one.
+    latest: Incarnation,
+    unfinished: Option<(Instance, Vec<u8>)>,
 }
 
 impl Once {
@@ -48,6 +54,24 @@ impl Once {
             self.unsaved.clear();
         }
         is_new
+    }
+
+    /// Whether `line` is held back, since its process has ended in the middle of it. However the process ended, it may have a
+    /// successor, which prints the whole line. Call this for every line as it came, with its newline.
+    pub fn holds_back(&mut self, source: Instance, line: &[u8]) -> bool {
+        if source.incarnation > self.latest {
+            (self.latest, self.unfinished) = (source.incarnation, None);
+        }
+        let is_unfinished = !line.ends_with(b"\n") && line.len() < LINE_BYTES && line != TASKS_GO_ON.as_bytes();
+        if is_unfinished && source.incarnation == self.latest {
+            self.unfinished = Some((source, line.into()));
+        }
+        is_unfinished
+    }
+
+    /// The line that is still held back when the run ends, if it is yet to be shown.
+    pub fn last_line(&mut self) -> Option<Vec<u8>> {
+        self.unfinished.take().filter(|(source, line)| self.is_new(*source, line)).map(|(_, line)| line)
     }
 
     /// Of the output that a machine has kept, and may have sent before, the lines that are yet to be shown.
@@ -120,6 +144,21 @@ mod tests {
         };
         assert_eq!(shown(1, &["step", "in a kernel", "step"]), ["step", "in a kernel", "step"]);
         assert_eq!(shown(2, &["step", "step", "step", "done"]), ["step", "done"]);
+    }
+
+    #[test]
+    fn an_unfinished_line_is_shown_only_if_no_successor_prints_and_even_if_it_arrives_late() {
+        let last_line = |lines: &[(u32, &str)]| {
+            let mut once = Once::default();
+            for &(incarnation, line) in lines {
+                let is_held = once.holds_back(Instance { epoch: 1, node: 0, incarnation }, line.as_bytes());
+                assert_eq!(is_held, !line.ends_with('\n'));
+            }
+            once.last_line()
+        };
+        assert_eq!(last_line(&[(1, "day 1 ..."), (2, "day 1 ... done\n")]), None);
+        assert_eq!(last_line(&[(2, "day 1 ... done\n"), (1, "day 1 ...")]), None);
+        assert_eq!(last_line(&[(1, "day 1 ..."), (2, "day 2 ...")]), Some("day 2 ...".into()));
     }
 
     #[test]

@@ -306,11 +306,12 @@ impl Runner {
         }
     }
 
-    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, output, .. }: Presence) {
+    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, mut output, .. }: Presence) {
         let (id, name) = (session.id, session.profile.name.clone());
         if !processes.is_empty() {
             self.with_processes.insert(id);
         }
+        output.retain(|(source, line)| !self.once.holds_back(*source, line));
         if !output.is_empty() {
             let lacks_start = output.iter().map(|(_, line)| Log::size_of(line)).sum::<usize>() > Log::BYTES / 4;
             let missed = self.once.catch_up(output.iter().map(|(source, line)| (*source, text_of(line))), lacks_start);
@@ -343,7 +344,7 @@ impl Runner {
 
     fn printed(&mut self, source: Instance, line: &[u8]) {
         let text = text_of(line);
-        if self.once.is_new(source, text.as_bytes()) {
+        if !self.once.holds_back(source, line) && self.once.is_new(source, text.as_bytes()) {
             self.show(text);
         }
     }
@@ -523,6 +524,9 @@ impl Runner {
         }
         if outcome == Outcome::Complete && !self.superfluous.is_empty() {
             self.leader.commit(Edit::Superfluous(self.id, std::mem::take(&mut self.superfluous))).await;
+        }
+        if let Some(line) = self.once.last_line() {
+            self.show(text_of(&line));
         }
         if let Outcome::Failed { error, .. } = &outcome {
             self.note(format!("{}: {}", Line::FAILURE, error.lines().next().unwrap_or_default()));

@@ -201,6 +201,9 @@ impl Launcher {
                 self.show(source, line);
             }
         }
+        if let Some(line) = self.once.last_line() {
+            (self.notify)(Notice::Output(Printed::new(line, self.unshown.clone())));
+        }
         self.early.settle().await;
         let (parts, out) = (self.early.all(), self.out.clone());
         if outcome != Outcome::Complete && !parts.is_empty() {
@@ -318,7 +321,7 @@ impl Launcher {
     }
 
     fn show(&mut self, source: Instance, line: Vec<u8>) {
-        if self.once.is_new(source, &line) {
+        if !self.once.holds_back(source, &line) && self.once.is_new(source, &line) {
             (self.notify)(Notice::Output(Printed::new(line, self.unshown.clone())));
         }
     }

@@ -50,6 +50,19 @@ fn equal_lines_of_kernels_are_all_shown_after_a_resume() {
     assert!(printed(&cluster, "no convergence").len() >= 1000, "lines are dropped");
 }
 
+#[test]
+fn a_line_in_which_a_node_exits_is_shown_once_and_whole() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 5));
+    let cluster = StandIn::up(&scene, "--machines 3");
+    // Only the process whose output is shown has two different pipes.
+    let is_shown = "test $(readlink /proc/$$/fd/1) != $(readlink /proc/$$/fd/2)";
+    let exits_once = format!("if {is_shown} && mkdir '{}' 2>/dev/null; then exit 1; fi", scene.path("once").display());
+    scene.model("model", &list, 100, &format!("printf 'day 1 ...'\n{exits_once}\necho ' done'"));
+    cluster.ask("ana", "submit --nodes 1 --out out ./model").right(&list);
+    assert!(scene.path("once").exists());
+    assert_eq!(printed(&cluster, "| day"), [" 1 ... done"]);
+}
+
 /// The mark that a restarted node puts in its output is for the host alone.
 #[test]
 fn a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file() {
