@@ -15,6 +15,7 @@ mod room;
 mod runs;
 mod scrub;
 mod seeds;
+mod stopwatch;
 mod thin;
 mod turns;
 mod uplink;

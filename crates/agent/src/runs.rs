@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use super::output::{self, Output};
 use super::room::{self, Workplace};
+use super::stopwatch::Stopwatch;
 use super::thin::Thinner;
 use super::turns::Turns;
 use super::{Agent, copies, executable, log, packing, parts};
@@ -91,6 +92,7 @@ struct Hosted {
     /// Whether the timer that releases held output is set.
     releasing_output: bool,
     thinner: Thinner,
+    stopwatch: Stopwatch,
     /// The parts that can be read, and have yet to be adopted.
     offers: HashMap<Blob, Offer>,
 }
@@ -130,6 +132,7 @@ impl Runs {
         for (&run, hosted) in &state.hosted {
             let presence = inventory.entry(run).or_default();
             presence.processes = hosted.processes.values().cloned().collect();
+            presence.clock = Some(hosted.stopwatch.read());
             presence.output = hosted.output.latest();
         }
         let _ = uplink.send(Up::Inventory(inventory.into_iter().collect(), files));
@@ -141,7 +144,7 @@ impl Runs {
         self.state.lock().uplink = None;
     }
 
-    pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, repairs, sources, hold }: Opening) {
+    pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, repairs, sources, hold, age }: Opening) {
         // This machine was cut off while the run was stopped or resumed.
         let differs = |Hosted { spec: old, work, .. }: &Hosted| {
             (&old.options, &old.settings, old.secret, *work == Work::Repair)
@@ -151,6 +154,7 @@ impl Runs {
             self.close(run, Keep::Saves);
         }
         let state = &mut *self.state.lock();
+        state.hosted.entry(run).and_modify(|hosted| hosted.stopwatch.set(age));
         if state.closed.contains(&run) || state.hosted.contains_key(&run) {
             return;
         }
@@ -181,6 +185,7 @@ impl Runs {
                 output,
                 releasing_output: false,
                 thinner,
+                stopwatch: Stopwatch::new(age),
                 offers: HashMap::new(),
             },
         );
@@ -518,6 +523,7 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
 impl Hosted {
     /// Keeps what a new leader will need to know, and returns what to tell the present one.
     fn note(&mut self, event: Event) -> Vec<Event> {
+        self.stopwatch.note(&event);
         let current = |processes: &HashMap<NodeId, (Process, LatestReports)>, instance: &Instance| {
             processes.get(&instance.node).is_some_and(|(process, _)| process.instance == *instance)
         };

@@ -101,10 +101,10 @@ impl RunView {
         object
     }
 
-    /// Its `report.json`, once it has ended. The total time runs from its submission to its end.
+    /// Its `report.json`, once it has ended. The total time runs from its submission to its end, but not while it was stopped.
     pub fn report(&self) -> Option<ledgerline_results::Report> {
         let mut report = ledgerline_host::drive::report(&self.view, self.nodes.into(), self.outcome.as_ref()?);
-        report.total_seconds = self.ended?.duration_since(self.submitted).unwrap_or_default().as_secs_f64();
+        report.total_seconds += self.ended?.duration_since(self.submitted).unwrap_or_default().as_secs_f64();
         report.extra.extend((!self.notes.is_empty()).then(|| ("notes".into(), json!(self.notes))));
         Some(report)
     }

@@ -36,9 +36,11 @@ impl Collection {
         self.list.filter(|_| run.outcome() == Some(&Outcome::Complete))
     }
 
-    /// Brings the record's time up to date.
+    /// Brings the record's time up to date. A repair's time is not the run's.
     pub fn record_time(&mut self, run: &mut Run) {
-        run.record.ran_for = self.ran_for(run, run.now());
+        if !run.repairs {
+            run.record.ran_for = self.ran_for(run, run.now());
+        }
         self.timed_until = run.now();
     }
 

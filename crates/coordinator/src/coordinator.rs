@@ -30,6 +30,7 @@ use crate::saves::Saves;
 use crate::shifts::Shifts;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
+use crate::timing::{Age, Timer};
 use crate::values::Comparisons;
 use crate::vouching::Vouching;
 use crate::walks::Walks;
@@ -40,8 +41,7 @@ pub struct Coordinator {
     run: Run,
     /// When it gives up on the record's machines that it has not heard of.
     patient_until: Time,
-    /// When the time limit is up.
-    out_of_time: Option<Time>,
+    timer: Timer,
     recovery: Recovery,
     startup: Startup,
     relocation: Relocation,
@@ -70,13 +70,12 @@ impl Coordinator {
         let inherited = record.is_some();
         let mut record = record.unwrap_or_else(|| Record::new(config.nodes));
         record.began_since_0_5 |= !record.may_have_saves();
-        let ran_for = record.ran_for.unwrap_or_default();
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();
         collection.start_timing(now);
         let mut this = Self {
             patient_until: now + run.config.patience * 2,
-            out_of_time: run.config.time_limit.map(|limit| now + limit.saturating_sub(ran_for)),
+            timer: Timer::new(&mut run),
             recovery: Recovery::new(&run),
             startup: Startup::default(),
             relocation: Relocation::default(),
@@ -139,6 +138,11 @@ impl Coordinator {
             Event::MachineOnNotice(machine, left) => self.drain(machine, left / 2),
             Event::MachinesNeeded(machines) => self.machines_needed(machines),
             Event::Room(machine, nodes) => run.hosts.set_room(machine, nodes),
+            Event::Clock(_) if run.repairs => {}
+            Event::Clock(reading) => {
+                self.collection.record_time(run);
+                self.timer.hear(run, &reading);
+            }
             Event::Spawned(machine, process) => self.spawned(machine, process),
             Event::Exited { instance, signalled, how, crash } => {
                 match run.is_current(instance) {
@@ -170,10 +174,8 @@ impl Coordinator {
     /// Decides what follows from the events so far and from the time, and returns what to do.
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
         self.run.clock.begin_poll(now);
-        // A program may go on after its last task, and delivers when it exits. Then the results may still be gathered.
-        if self.out_of_time.is_some_and(|time| self.run.clock.due(time)) && !self.run.all_delivered() {
-            let seconds = self.run.config.time_limit.unwrap_or_default().as_secs_f64();
-            self.run.fail(format!("the run has reached its --time-limit of {seconds} s"));
+        if !self.run.repairs {
+            self.timer.poll(&mut self.run, self.partition.is_stalled());
         }
         if !self.run.hosts.unheard().is_empty() && self.run.clock.due(self.patient_until) {
             self.run.hosts.unheard().clone().into_iter().for_each(|machine| self.machine_lost(machine));
@@ -259,12 +261,18 @@ impl Coordinator {
         self.run.clock.deadline().filter(|_| self.run.outcome().is_none())
     }
 
+    /// How old the run is since it was last resumed. Give that to its machines, which keep it running for the next leader.
+    pub fn age(&self, now: Time) -> Age {
+        self.timer.age(&self.run, now)
+    }
+
     /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
     pub fn view(&self, now: Time) -> View {
         let Self { run, stall, saves, partition, .. } = self;
         let stalled = stall.reason(run, &self.search, partition);
         let mut view = view::of(run, saves, stall, &self.collection, stalled);
-        view.run_seconds = self.collection.ran_for(run, now).unwrap_or_default().as_secs_f64();
+        let ran_for = self.collection.ran_for(run, now).unwrap_or_default();
+        view.run_seconds = (run.record.times.earlier_run + ran_for).as_secs_f64();
         if run.outcome() != Some(&Outcome::Complete) {
             view.missing_tiles = stall.missing_tiles(partition);
             view.missing_tiles.extend(self.search.vigil.tiles().cloned());
@@ -311,6 +319,7 @@ impl Coordinator {
         match change {
             Change::Began => {
                 self.collection.start_timing(now);
+                self.timer.begin(now);
                 self.saves.begin(now);
             }
             Change::Restarted { node, loses_work, prefix } => {

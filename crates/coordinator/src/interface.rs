@@ -96,6 +96,8 @@ pub enum Event {
     /// How many of this run's nodes a machine has cores and memory for, beside other runs. Nodes that must move go
     /// where there is room, if they can. Without this a machine has room for its share.
     Room(MachineId, u32),
+    /// What a machine's clock says, if it has been given the run's [age](crate::Coordinator::age).
+    Clock(crate::Reading),
     /// The answer to [`Action::Spawn`]. It comes before the process's reports.
     Spawned(MachineId, Process),
     /// A process ended, could not be spawned, or was killed by its agent for a long silence.

@@ -8,7 +8,8 @@ use ledgerline_core::control::RunLayout;
 use ledgerline_core::{Incarnation, NodeId, Position, SaveId};
 use serde::{Deserialize, Serialize};
 
-use crate::MachineId;
+use crate::timing::Times;
+use crate::{MachineId, View};
 
 /// A run's durable state: a few dozen bytes a node. The driver stores it without looking inside.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,11 +30,13 @@ pub struct Record {
     pub(crate) saves: u64,
     pub(crate) recoveries: u64,
     pub(crate) roll_backs: u64,
-    /// How long the run has computed, if it has begun.
+    /// How long the run has computed since it was last resumed, if it has begun.
     pub(crate) ran_for: Option<Duration>,
     /// The tasks that were saved already when that time began.
     #[serde(default)]
     pub(crate) tasks_resumed: u64,
+    #[serde(default)]
+    pub(crate) times: Times,
     /// What replaced incarnations last reported.
     pub(crate) retired: Counters,
     /// The tasks whose kernels have failed once.
@@ -124,7 +127,7 @@ impl Record {
         self
     }
 
-    /// The record for a new command that resumes the run: its counters and its clock start from zero.
+    /// The record for a new command that resumes the run: its time, saves and traffic add up, and its other counts start from zero.
     #[must_use]
     pub fn resumed(self) -> Self {
         self.resumed_with(false)
@@ -133,20 +136,21 @@ impl Record {
     /// Like [`Record::resumed`]. A run that `has_exports` is held to its software and first reads even if it has no save.
     #[must_use]
     pub fn resumed_with(mut self, has_exports: bool) -> Self {
-        self.nodes.iter_mut().for_each(|assignment| assignment.counters = Counters::default());
+        let mut sums = self.retired;
+        self.nodes.iter_mut().for_each(|it| add_counters(&mut sums, &std::mem::take(&mut it.counters)));
         if !self.may_have_saves() && !has_exports {
             (self.software, self.first_reads) = Default::default();
             self.nodes.iter_mut().for_each(|assignment| assignment.late_tiles.clear());
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {
-            saves: 0,
+            times: self.times.resumed(self.ran_for.unwrap_or_default()),
             recoveries: 0,
             roll_backs: 0,
             reshards: 0,
             ran_for,
             tasks_resumed: self.floor(),
-            retired: Counters::default(),
+            retired: traffic(sums),
             suspect_tasks: Vec::new(),
             ..self.with_layouts()
         }
@@ -155,13 +159,23 @@ impl Record {
     /// The record of a stopped run that goes on. If it `moves`, its nodes restart in their folders, and go to the
     /// machines that have [shares](crate::Machine::share) before they run a task, as they do under another node count.
     #[must_use]
-    pub fn moving(self, moves: bool) -> Self {
+    pub fn moving(mut self, moves: bool) -> Self {
+        // A machine that missed the stop has counted the time in the queue too.
+        self.times.age.leg += 1;
         Self { is_moving: moves, ..self }
     }
 
     /// Whether they have yet to get there.
     pub fn is_moving(&self) -> bool {
         self.is_moving
+    }
+
+    /// Takes a resumed record's totals from the `view` with which the run ended, which is newer than any record.
+    #[must_use]
+    pub fn with_totals_of(mut self, view: &View) -> Self {
+        let time = |seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        (self.times.earlier_run, self.times.earlier_total) = (time(view.run_seconds), time(view.earlier_seconds));
+        Self { saves: view.saves.max(self.saves), retired: traffic(view.counters), ..self }
     }
 
     /// Whether any disk may have a save of the run.
@@ -257,6 +271,11 @@ impl Record {
     pub(crate) fn tasks_in_save(&self) -> u64 {
         self.nodes.iter().map(|assignment| assignment.tasks).sum()
     }
+}
+
+/// The counters that outlast a resume.
+fn traffic(Counters { transfers, transfer_bytes, backup_bytes, .. }: Counters) -> Counters {
+    Counters { transfers, transfer_bytes, backup_bytes, ..Counters::default() }
 }
 
 /// Adds one incarnation's counters to a run's.

@@ -64,7 +64,7 @@ pub struct View {
     pub roll_backs: u64,
     /// How many nodes' parts of the committed save are not known to be on enough machines.
     pub short_of_copies: u32,
-    /// From the moment that all nodes were ready until the last task ended, or until now.
+    /// From the moment that all nodes were ready until the last task ended, or until now. It adds up over resumes.
     pub run_seconds: f64,
     /// The node that most others wait for, directly or through others.
     pub straggler: Option<NodeId>,
@@ -81,9 +81,15 @@ pub struct View {
     /// What the program has shown.
     #[serde(default)]
     pub readout: Readout,
-    /// Tasks that were saved already when the run was last resumed. `run_seconds` leaves their time out.
+    /// Tasks that were saved already when the run was last resumed.
     #[serde(default)]
     pub tasks_resumed: u64,
+    /// The time in all that the run took before it was last resumed.
+    #[serde(default)]
+    pub earlier_seconds: f64,
+    /// Its mean pace since then, with stalls, recoveries and redone work left out.
+    #[serde(default)]
+    pub seconds_a_task: Option<f64>,
 }
 
 impl View {
@@ -92,11 +98,11 @@ impl View {
         fraction(self.walk, self.tasks_done, self.progress)
     }
 
-    /// How long the rest would take at the run's average pace since it was last resumed, while it is running and has a pace.
+    /// How long the rest would take at the run's pace, while it is running and has a pace.
     pub fn seconds_left(&self) -> Option<f64> {
         let done = self.fraction().filter(|_| self.state == State::Running)?;
-        let gained = done * (1.0 - self.tasks_resumed as f64 / self.tasks_done.max(1) as f64);
-        (gained > 0.0).then(|| self.run_seconds * (1.0 - done).max(0.0) / gained)
+        let tasks_left = (done > 0.0).then(|| self.tasks_done as f64 * (1.0 - done).max(0.0) / done)?;
+        Some(tasks_left * self.seconds_a_task?)
     }
 }
 
@@ -176,6 +182,8 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
         shifts: run.layout().shifts().len() as u64,
         readout: run.readout.clone(),
         tasks_resumed: run.record.tasks_resumed,
+        earlier_seconds: run.record.times.earlier_total.as_secs_f64(),
+        seconds_a_task: run.record.times.seconds_a_task(),
         nodes,
     }
 }

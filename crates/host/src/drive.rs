@@ -62,7 +62,7 @@ pub fn last_view(mut view: View, outcome: &Outcome) -> View {
     view
 }
 
-/// The report of a run that has ended, or is being collected. The caller adds the total time.
+/// The report of a run that has ended, or is being collected. The caller adds the time since the run was last resumed to `total_seconds`.
 pub fn report(view: &View, nodes: u32, outcome: &Outcome) -> Report {
     let (status, error, missing_tiles) = match outcome {
         Outcome::Complete => (Status::Complete, None, Vec::new()),
@@ -87,6 +87,7 @@ pub fn report(view: &View, nodes: u32, outcome: &Outcome) -> Report {
         saves: view.saves,
         recoveries: view.recoveries,
         run_seconds: view.run_seconds,
+        total_seconds: view.earlier_seconds,
         ..Report::default()
     }
 }

@@ -306,7 +306,7 @@ impl Runner {
         }
     }
 
-    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, mut output, .. }: Presence) {
+    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, mut output, clock, .. }: Presence) {
         let (id, name) = (session.id, session.profile.name.clone());
         if !processes.is_empty() {
             self.with_processes.insert(id);
@@ -327,6 +327,7 @@ impl Runner {
         self.sessions.insert(id, session);
         let machine =
             coordinator::Machine { id, name, zone: None, share, has_no_cores, spare_workers, folders, processes };
+        clock.into_iter().for_each(|reading| self.handle(Event::Clock(reading)));
         self.handle(Event::MachineUp(machine));
     }
 
@@ -418,8 +419,8 @@ impl Runner {
             let live = self.leader.live.lock();
             let sources = self.spec.package.shipped().map(|blob| live.sources(blob)).collect();
             let hold = hold_among(live.sessions().map(|it| it.profile.size.cores).fold(0, u32::saturating_add));
-            session
-                .send(Down::Open(self.id, Opening { spec: self.spec.clone(), repairs: self.repairs, sources, hold }));
+            let (spec, age) = (self.spec.clone(), self.coordinator.age(self.leader.began.elapsed()));
+            session.send(Down::Open(self.id, Opening { spec, repairs: self.repairs, sources, hold, age }));
         }
         session.send(Down::Command(self.id, command));
     }

@@ -293,7 +293,7 @@ impl Launcher {
         };
         let paths: Arc<[PathBuf]> = parts.iter().map(path).collect();
         let mut report = drive::report(&self.coordinator.view(self.began.elapsed()), self.nodes, &Outcome::Complete);
-        report.total_seconds = self.began.elapsed().as_secs_f64();
+        report.total_seconds += self.began.elapsed().as_secs_f64();
         let (out, early, shared) = (self.out.clone(), self.early.all(), paths.clone());
         let error = match blocking(move || out.assemble_with(&early, &shared, &report)).await {
             Ok(report) => {

@@ -278,9 +278,13 @@ impl Registry {
             }
             Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
-                run.last_view = run.ending().map(|ending| ending.view.clone().into());
+                let Ending { at, view, .. } = run.ending()?;
+                let took = at.duration_since(run.submitted).unwrap_or_default().as_secs_f64();
+                let view = View { earlier_seconds: view.earlier_seconds + took, ..view.clone() };
                 (run.stage, run.submitted, run.started) = (Stage::Queued, line.at, None);
-                run.kept = run.kept.take().map(|record| record.resumed_with(!run.early_parts.is_empty()).into());
+                let has_exports = !run.early_parts.is_empty();
+                run.kept = run.kept.take().map(|record| record.resumed_with(has_exports).with_totals_of(&view).into());
+                run.last_view = Some(view.into());
                 if nodes != run.spec.options.nodes {
                     run.spec = run.spec.with_nodes(nodes).into();
                 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_api::RunId;
 use ledgerline_blobs::{Blob, Disk};
-use ledgerline_coordinator::{Instance, LatestReports, Process};
+use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
 use ledgerline_core::NodeId;
 use ledgerline_wire::frame;
 use ledgerline_wire::link::Link;
@@ -65,6 +65,8 @@ pub struct Presence {
     pub processes: Vec<(Process, LatestReports)>,
     /// The latest lines of the program's output, if node 0 runs here.
     pub output: Vec<(Instance, Vec<u8>)>,
+    /// The run's age by this machine's clock, if it hosts the run.
+    pub clock: Option<Reading>,
     /// In an inventory, the [receipts](Spec::receipt) for early parts that are kept here, sorted.
     pub receipts: Vec<u64>,
     /// In an inventory, its claims on this machine's files, each with the file's hash.
@@ -151,6 +153,8 @@ pub struct Opening {
     pub sources: Vec<Vec<SocketAddr>>,
     /// How long the agent may hold back the reports that can wait.
     pub hold: Option<Duration>,
+    /// The run's age, which the machine keeps running for the next leader.
+    pub age: Age,
 }
 
 /// A request from the leader that the agent answers.

@@ -82,6 +82,26 @@ fn the_time_left_after_a_resume_follows_the_pace_since_then() {
     assert!(left_s > least_s / 2.0, "{left_s} s are said to be left, of at least {least_s} s");
 }
 
+#[test]
+fn the_time_of_a_run_that_makes_no_save_goes_on_through_an_election_and_a_resume() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 5, "--cores 1");
+    scene.model("model", &List::ring(1, 64, 1000), 0, "");
+    cluster.json("ana", "submit --nodes 2 --save-every never ./model");
+    let figure = |name: &str| cluster.json("ana", "ps 1 --json")[name].as_f64().unwrap();
+    let before = wait_for("some time", || Some(figure("run_seconds")).filter(|&seconds| seconds > 8.0));
+    let began = std::time::Instant::now();
+    cluster.kill(&[cluster.leader()]);
+    until(&cluster, 1, |now| now.state == "running" && now.nodes.iter().all(|node| node.pid.is_some()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let after = figure("run_seconds");
+    assert!(after > before, "{before} s, and {after} s after {:?} more", began.elapsed());
+    std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    let report = cluster.ask("ana", "resume 1 --out out").complete().report;
+    let [run, total] = ["run_seconds", "total_seconds"].map(|name| report[name].as_f64().unwrap());
+    assert!(after < run && run < total, "{report}");
+}
+
 /// Cancels run 1, resumes it behind another, and cancels it again. Returns it as it was after the first time.
 fn cancel_twice(scene: &Scene, cluster: &StandIn) -> Value {
     let (list, _) = start(scene, cluster, "--nodes 4");

@@ -9,4 +9,5 @@ mod notices;
 mod races;
 mod shares;
 mod stage;
+mod times;
 mod zones;
