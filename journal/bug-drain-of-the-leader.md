@@ -9,9 +9,10 @@ some machine would show its other folder. And a draining leader leaves the moves
 
 **Tests.** `a_folder_that_the_record_knows_to_be_left_restarts_nobody_unless_a_machine_is_out_of_sight` and `a_drain_of_the_leader_restarts_only_its_own_node`. 130,000 seeds with `--focus registry` pass.
 
-**What stays.** If a machine is out of reach, an election between a move and the next save still restarts all nodes. It costs their unsaved work, and nothing saved.
-`known_issue_an_election_after_a_move_restarts_no_other_node_while_a_machine_is_down` shows it. The new leader sees just what it would see with an old record whose successor had sent the node back to that folder, and the other nodes to
-the missing machine. To go on could then put the run behind what it had called saved. A sound fix has agents report which saves each folder holds, and not only that it exists. None was built.
+**With a machine out of reach,** an election between a move and the next save still restarted all nodes. The new leader saw just what it would see with an old record whose successor had sent the node back to that folder, and the other nodes to
+the missing machine. We first thought that agents would have to report which saves each folder holds. Less is enough: an agent remembers the last process that it started in each folder. Under a later record, the node would have come back as a later
+incarnation. So a left folder whose last process is earlier than the record's says nothing against the record. After the agent's own restart the older rule applies.
+The test is `an_election_after_a_move_restarts_no_other_node_while_a_machine_is_down`, and 20,000 seeds with `--focus registry` pass.
 
 A save that commits within those 10 s ends the doubt with no restart. By our reading, the record could be old in that case too, and the run would then redo the later saves' work. We did not
 hold saves back, since that would make the restart certain in the far commoner case of a true record.

@@ -86,6 +86,7 @@ struct Hosted {
     /// The processes that have yet to come up.
     starting: HashSet<Instance>,
     processes: HashMap<NodeId, (Process, LatestReports)>,
+    last_starts: HashMap<NodeId, Instance>,
     turns: Turns,
     workplace: Option<Workplace>,
     output: Output,
@@ -133,6 +134,7 @@ impl Runs {
             let presence = inventory.entry(run).or_default();
             presence.processes = hosted.processes.values().cloned().collect();
             presence.clock = Some(hosted.stopwatch.read());
+            presence.last_starts = hosted.last_starts.values().copied().collect();
             presence.output = hosted.output.latest();
         }
         let _ = uplink.send(Up::Inventory(inventory.into_iter().collect(), files));
@@ -180,6 +182,7 @@ impl Runs {
                 has_started: false,
                 starting: HashSet::new(),
                 processes,
+                last_starts: HashMap::new(),
                 turns,
                 workplace: None,
                 output,
@@ -195,7 +198,8 @@ impl Runs {
         let _hosting = self.hosting.enter();
         match (self.state.lock().hosted.get_mut(&run), command) {
             (Some(hosted), _) => {
-                if matches!(command, Command::Spawn { .. }) {
+                if let &Command::Spawn { instance, .. } = command {
+                    hosted.last_starts.insert(instance.node, instance);
                     hosted.nodes.prepare_again_if_failed(|| {
                         self.prepare(run, hosted.spec.clone(), hosted.work, Vec::new(), hosted.turns.clone())
                     });

@@ -465,7 +465,8 @@ impl Coordinator {
         }
         for node in machine.folders.into_iter().filter(|&node| usize::from(node) < MAX_NODES) {
             self.run.hosts.add_folder(node, machine.id);
-            self.search.folder_seen(&mut self.run, node, machine.id, arrival.first_meeting);
+            let last_start = machine.last_starts.iter().copied().find(|it| it.node == node);
+            self.search.folder_seen(&mut self.run, (node, machine.id), last_start, arrival.first_meeting);
         }
         if arrival.was_away {
             self.stall.retry_now();

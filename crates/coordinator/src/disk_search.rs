@@ -15,7 +15,7 @@ use crate::commit_test::readers_behind;
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
 use crate::vigil::{Fragment, Vigil};
-use crate::{MachineId, SaveEvery, Time};
+use crate::{Instance, MachineId, SaveEvery, Time};
 
 #[derive(Default)]
 pub(crate) struct DiskSearch {
@@ -54,8 +54,9 @@ pub(crate) struct DiskSearch {
     reviewed: bool,
     /// Whether running nodes can't vouch for the record, so that they must restart for a search.
     must_search: bool,
-    /// The folders that the inherited record's nodes had left, and whether one that an agent lists has yet to be judged.
-    left_folders: BTreeSet<(NodeId, MachineId)>,
+    /// The folders that the inherited record's nodes had left, each with the process that the record has for that node.
+    left_folders: BTreeMap<(NodeId, MachineId), Instance>,
+    /// Whether an agent lists one of those that may have been used since, and which has yet to be judged.
     has_met_left_folder: bool,
     /// When every machine that is up has been heard from.
     all_heard_at: Time,
@@ -72,7 +73,8 @@ impl DiskSearch {
         let mut search = Self { inherited: run.record.announced, unchecked: true, ..Self::default() };
         if inherited {
             search.homes = Some(run.nodes.ids().map(|node| run.machine_of(node)).collect());
-            search.left_folders.clone_from(&run.record.left_folders);
+            let left = run.record.left_folders.iter().filter(|(node, _)| run.has_node(*node));
+            search.left_folders = left.map(|&folder| (folder, run.instance(folder.0))).collect();
             search.all_heard_at = run.now() + run.config.patience * 2;
         } else {
             search.draw_epoch(run);
@@ -124,8 +126,15 @@ impl DiskSearch {
         self.unusable.clear();
     }
 
-    /// An agent lists a folder. At its `first_meeting` with this coordinator, that is an earlier one's.
-    pub fn folder_seen(&mut self, run: &mut Run, node: NodeId, machine: MachineId, first_meeting: bool) {
+    /// An agent lists a folder. At its `first_meeting` with this coordinator, that is an earlier one's. The agent may
+    /// remember the `last_start` of a process there.
+    pub fn folder_seen(
+        &mut self,
+        run: &mut Run,
+        (node, machine): (NodeId, MachineId),
+        last_start: Option<Instance>,
+        first_meeting: bool,
+    ) {
         if self.sure || self.manifests.contains_key(&(node, machine)) {
             return;
         }
@@ -137,9 +146,13 @@ impl DiskSearch {
             self.homes.as_ref().is_some_and(|homes| homes.get(usize::from(node)) == Some(&Some(machine)));
         // The node may have gone on there after this record, whose own nodes were given up and know nothing of that.
         if !is_on_record && run.config.save_every != SaveEvery::Never {
-            let was_left = self.left_folders.contains(&(node, machine));
-            self.has_met_left_folder |= was_left;
-            self.must_search |= !was_left;
+            // Under a later record, the node would have come back as a later incarnation.
+            let is_earlier =
+                |last: Instance, moved: &Instance| last.epoch == moved.epoch && last.incarnation < moved.incarnation;
+            match self.left_folders.get(&(node, machine)) {
+                Some(moved) => self.has_met_left_folder |= !last_start.is_some_and(|last| is_earlier(last, moved)),
+                None => self.must_search = true,
+            }
         }
         if !self.new_folders.contains(&(node, machine)) {
             self.old_folders.insert((node, machine));

@@ -74,6 +74,8 @@ pub struct Machine {
     pub spare_workers: u32,
     /// The nodes of this run that have a folder here.
     pub folders: Vec<NodeId>,
+    /// The last process that was started in each of those folders, as far as the agent remembers.
+    pub last_starts: Vec<Instance>,
     /// This run's live processes here, of any epoch or incarnation.
     pub processes: Vec<(Process, LatestReports)>,
 }

@@ -306,7 +306,11 @@ impl Runner {
         }
     }
 
-    fn machine_up(&mut self, session: Arc<Session>, Presence { folders, processes, mut output, clock, .. }: Presence) {
+    fn machine_up(
+        &mut self,
+        session: Arc<Session>,
+        Presence { folders, last_starts, processes, mut output, clock, .. }: Presence,
+    ) {
         let (id, name) = (session.id, session.profile.name.clone());
         if !processes.is_empty() {
             self.with_processes.insert(id);
@@ -325,8 +329,17 @@ impl Runner {
         self.count_machines();
         let has_no_cores = session.profile.size.cores == 0;
         self.sessions.insert(id, session);
-        let machine =
-            coordinator::Machine { id, name, zone: None, share, has_no_cores, spare_workers, folders, processes };
+        let machine = coordinator::Machine {
+            id,
+            name,
+            zone: None,
+            share,
+            has_no_cores,
+            spare_workers,
+            folders,
+            last_starts,
+            processes,
+        };
         clock.into_iter().for_each(|reading| self.handle(Event::Clock(reading)));
         self.handle(Event::MachineUp(machine));
     }

@@ -61,6 +61,8 @@ pub enum Verdict {
 pub struct Presence {
     /// The nodes that have a folder here.
     pub folders: Vec<NodeId>,
+    /// The last process that this start of the agent has been told to start in each.
+    pub last_starts: Vec<Instance>,
     /// The nodes that run here, each with the reports that a new coordinator must hear again.
     pub processes: Vec<(Process, LatestReports)>,
     /// The latest lines of the program's output, if node 0 runs here.

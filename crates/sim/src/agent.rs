@@ -33,6 +33,7 @@ pub struct Child {
 pub struct Machine {
     pub folders: BTreeMap<NodeId, Folder>,
     pub children: BTreeMap<Pid, Child>,
+    pub last_starts: BTreeMap<NodeId, Instance>,
     /// The number of its connection to the leader, or of its last one.
     pub session: u64,
     pub connected: bool,
@@ -80,6 +81,7 @@ impl World {
             has_no_cores: !self.has_cores(index),
             spare_workers: 2,
             folders: machine.folders.keys().copied().collect(),
+            last_starts: machine.last_starts.values().copied().collect(),
             processes: machine.children.values().map(|child| (child.process.clone(), child.latest.clone())).collect(),
         }
     }
@@ -114,7 +116,10 @@ impl World {
             return;
         }
         match action {
-            Action::Spawn { instance, borrowed_workers, .. } => self.spawn(index, instance, borrowed_workers),
+            Action::Spawn { instance, borrowed_workers, .. } => {
+                self.machines[index].last_starts.insert(instance.node, instance);
+                self.spawn(index, instance, borrowed_workers);
+            }
             Action::Kill(_, instance) => machine.find(instance).into_iter().for_each(|pid| self.kill(index, pid)),
             Action::Discard(_, node) => {
                 self.tally.note("folders discarded");

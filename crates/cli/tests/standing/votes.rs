@@ -101,8 +101,7 @@ fn a_drain_of_the_leader_restarts_only_its_own_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_election_after_a_move_restarts_no_other_node_while_a_machine_is_down() {
+fn an_election_after_a_move_restarts_no_other_node_while_a_machine_is_down() {
     let scene = Scene::new();
     let cluster = StandIn::founded(&scene, 5, "--cores 1");
     cluster.kill(&[(cluster.leader() + 1) % 5]);
@@ -114,7 +113,7 @@ fn known_issue_an_election_after_a_move_restarts_no_other_node_while_a_machine_i
     // The new leader gives the missing machine 10 s.
     let long_after = Instant::now() + Duration::from_secs(120);
     wait_for("its verdict", || {
-        assert!(!cluster.ask("ana", "logs 1").output.contains("record may be out of date"), "known issue");
+        assert!(!cluster.ask("ana", "logs 1").output.contains("record may be out of date"));
         (Instant::now() > long_after).then_some(())
     });
 }

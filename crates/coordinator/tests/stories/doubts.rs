@@ -329,3 +329,22 @@ fn a_folder_that_the_record_knows_to_be_left_restarts_nobody_unless_a_machine_is
         assert_eq!(stage.incarnations()[0] > 0, members == 5);
     }
 }
+
+#[test]
+fn with_a_machine_out_of_sight_a_left_folder_restarts_nobody_if_no_later_process_was_started_there() {
+    for (later_by, restarts) in [(0, false), (2, true)] {
+        let mut stage = Stage::new(3, 4, |_| {});
+        stage.save(5);
+        let (id, first) = (stage.nodes[&1].machine, stage.nodes[&1].process.instance);
+        stage.happen(Event::Move(1));
+        stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+        (0..5).for_each(|id| stage.run.name_machine(id, &format!("m{id}")));
+        let last_starts = vec![Instance { incarnation: first.incarnation + later_by, ..first }];
+        stage
+            .run
+            .handle(stage.now, Event::MachineUp(Machine { id, folders: vec![1], last_starts, ..Machine::default() }));
+        stage.connect(4);
+        stage.wait(30);
+        assert_eq!(stage.incarnations()[0] > 0, restarts);
+    }
+}
