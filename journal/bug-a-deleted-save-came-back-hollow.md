@@ -15,6 +15,6 @@ same folder listed no save, and a little later listed that one again.
 
 **Test.** `an_abandoned_save_keeps_its_bytes_until_its_deletion_is_durable` failed before, and the seed no longer stops for that tile.
 
-**What is left.** A node that dies between the removal and a good sync leaves its successor no trace of the manifest:
-`known_issue_a_half_deleted_save_keeps_its_bytes_when_its_node_restarts`. Syncing the folder whenever a store opens would narrow that, at the price of a flush
-before each recovery, and was not tried. It takes a death, a power cut within seconds and a lost record, and loses nothing that was called saved.
+**After a restart.** A node that dies between the removal and a good sync leaves its successor no trace of the manifest. Syncing the folder whenever a store opens would cost a flush
+before each recovery. So the successor syncs it once for each inherited file of tiles, just before it first writes or trims there, which a restore never does.
+The test is `a_half_deleted_save_keeps_its_bytes_when_its_node_restarts`.

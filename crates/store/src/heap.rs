@@ -66,12 +66,28 @@ pub(crate) struct Heap {
     pub fs: Arc<dyn Fs>,
     pub name: String,
     space: Mutex<Space>,
+    /// Whether an earlier process may have deleted a manifest that a power loss could still bring back. Its room looks free.
+    has_doubtful_room: AtomicBool,
 }
 
 impl Heap {
     /// A heap in which everything is free.
     pub fn new(fs: Arc<dyn Fs>, name: String) -> Arc<Self> {
-        Arc::new(Self { fs, name, space: Mutex::default() })
+        Arc::new(Self { fs, name, space: Mutex::default(), has_doubtful_room: AtomicBool::new(false) })
+    }
+
+    /// Takes note that an earlier process has used the file.
+    pub fn inherit(&self) {
+        self.has_doubtful_room.store(true, Ordering::SeqCst);
+    }
+
+    /// Makes that process's deletions durable, before any free room is first changed.
+    pub fn settle_room(&self) -> io::Result<()> {
+        if self.has_doubtful_room.load(Ordering::SeqCst) {
+            self.fs.sync_folder()?;
+            self.has_doubtful_room.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Room for the bytes of `key`.
@@ -89,6 +105,9 @@ impl Heap {
 
     /// Gives free room back to the file system, except for `spare` bytes that the next writes will reuse.
     pub fn trim(&self, spare: u64) {
+        if self.settle_room().is_err() {
+            return;
+        }
         // The lock is held throughout, so that nothing is written to a run before it is discarded.
         let space = self.space.lock();
         for (offset, len) in space.surplus(spare) {

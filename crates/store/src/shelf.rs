@@ -67,6 +67,7 @@ impl Shelf {
     pub fn adopt(&self, files: Vec<String>) -> io::Result<()> {
         let mut filing = self.filing.lock();
         let mut records = Vec::new();
+        self.heap.inherit();
         for name in files {
             match self.heap.fs.read(&name).map_or(Err(Unreadable::Damaged), |file| ManifestFile::decode(&file)) {
                 Ok(found) if record::manifest_name(found.manifest.node, found.manifest.save) == name => {

@@ -43,6 +43,7 @@ impl Writer {
 
     /// Writes part of a blob, now or by the next flush.
     pub fn write(&mut self, blob: &Blob, start: usize, bytes: &[u8]) -> io::Result<()> {
+        self.heap.settle_room().inspect_err(|_| self.failed = true)?;
         for (offset, part) in blob.runs(start, bytes.len()) {
             if self.cold || part.len() < GATHER_BELOW {
                 self.gather(offset, &bytes[part])?;
