@@ -48,6 +48,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [shifting-shares](shifting-shares.md) | spreading a lost machine's work from a position onward, with no restart |
 | [shifting-lists](shifting-lists.md) | moving single tiles of a task list, with no restart |
 | [short-recoveries](short-recoveries.md) | two nodes a machine, and the other changes that halved a late loss |
+| [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |
 
 ## The standing cluster
 
@@ -393,3 +394,5 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A raster's feet or scale were dropped if only its metadata had them](bug-raster-labels-in-metadata.md)
 - [A stated zone lost with no word](bug-zones-that-contradict.md)
 - [The judge's test met half a save](bug-the-judges-test-met-half-a-save.md)
+- [Half a line was shown after a full disk](bug-half-a-line-after-a-full-disk.md)
+- [A drain waited in silence, while new runs prolonged the wait](bug-a-drain-waited-in-silence.md)

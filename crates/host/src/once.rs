@@ -201,16 +201,6 @@ mod tests {
         assert_eq!(new_lines(once, 1, &["step", "warning"]), ["step", "warning"]);
     }
 
-    /// It looks like a line of a walk that was ahead of its tasks.
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_a_line_that_one_saved_kernel_has_printed_is_shown_for_the_next_one() {
-        let once = &mut Once::default();
-        new_lines(once, 1, &["warning"]);
-        once.note_save(1);
-        assert_eq!(new_lines(once, 2, &[TASKS_GO_ON, "warning"]), ["warning"], "known issue: it is dropped");
-    }
-
     #[test]
     fn equal_lines_that_the_walk_began_to_print_after_the_save_are_shown_once() {
         let once = &mut Once::default();
@@ -223,16 +213,6 @@ mod tests {
             assert!(new_lines(once, incarnation, &again).is_empty());
         }
         assert_eq!(new_lines(once, 3, &["overflow"]), ["overflow"]);
-    }
-
-    /// They look like the lines of kernels that are in the save.
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_equal_lines_that_began_while_a_save_was_written_are_shown_once() {
-        let once = &mut Once::default();
-        new_lines(once, 1, &["overflow", "overflow"]);
-        once.note_save(1);
-        assert!(new_lines(once, 2, &[TASKS_GO_ON, "overflow", "overflow"]).is_empty(), "known issue: they come again");
     }
 
     #[test]

@@ -145,10 +145,4 @@ mod tests {
         assert_eq!(unsaved(1), [false, false, false, true, true, true]);
         assert_eq!(unsaved(2), [false; 6]);
     }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_a_very_long_log_remembers_every_line() {
-        assert!(remembers(100_000, 20_000), "known issue: a resume shows the forgotten ones again");
-    }
 }

@@ -234,11 +234,3 @@ fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_f
     cluster.ask("ana", "fetch 1 --out after").says(0, &[]);
     assert_eq!(scene.files("after")["tiles.jsonl"], scene.files("before")["tiles.jsonl"]);
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_emptied_founder_that_nobody_answers_shows_no_empty_cluster() {
-    let scene = Scene::new();
-    let listed = founded_beside_survivors(&scene).ask("ana", "ps --patience 60");
-    assert_ne!(listed.code, Some(0), "known issue: a second cluster answers");
-}

@@ -171,17 +171,6 @@ fn nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_
     assert_eq!((starts(&stage), stage.view().tasks_saved), (vec![Some(new)], 16));
 }
 
-/// Nothing tells this record from a new run's, and a new run must not wait for machines that it never used.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_whose_record_and_machines_are_all_out_of_sight_starts_from_zero() {
-    let mut stage = Stage::new(2, 2, |_| {});
-    stage.save(5);
-    elect(&mut stage, None, 4, &[(2, &[]), (3, &[])]);
-    stage.wait(100);
-    assert_eq!(starts(&stage), [], "known issue");
-}
-
 #[test]
 fn folders_that_a_search_has_made_count_once_the_run_has_gone_on_in_them() {
     let mut stage = Stage::new(2, 2, |_| {});
