@@ -21,7 +21,8 @@ KINDS = {
         [f"rain_mm_h = [[0, {20 + 4 * number}], [1800, 0]]\n" for number in range(MEMBERS)],
     ),
     "river": (
-        "terrain = { seed = 7, rows = 960, cols = 500, cell_m = 10 }\nduration_s = 3600\nmanning = 0.04\n",
+        "terrain = { seed = 7, rows = 960, cols = 500, cell_m = 10 }\nduration_s = 3600\nmanning = 0.04\n"
+        'edges = "closed"\nboundary = [{ edge = "east", kind = "free" }]\n',
         [f"inflow = [{{ x = 5, y = 4800, m3_s = {400 + 80 * number} }}]\n" for number in range(MEMBERS)],
     ),
 }

@@ -30,6 +30,13 @@ def solve(name, duration_s, keys):
     return Path(name)
 
 
+def mended(keys: str) -> str:
+    """A scenario that doesn't say where water may leave, with the lines that its refusal proposes."""
+    why, edges, *tables, _ = attempt("refused", 60, keys).stderr.split("\n\n")
+    assert "must say where water may leave" in why
+    return "\n".join([edges, keys, *tables])
+
+
 def cells(file):
     with rasterio.open(file) as raster:
         return raster.read(1)

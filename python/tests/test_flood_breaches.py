@@ -163,6 +163,7 @@ def test_a_state_whose_notch_was_cut_before_its_time_is_continued():
 def test_a_sea_fills_the_polder_behind_its_breached_dike():
     write_grid(60, 40, 10, lambda x, y: np.where(abs(y - 160) < 20, 4, np.where(y < 160, -2, 0.005 * (y - 160))))
     keys = """terrain = "dem.asc"
+        edges = "closed"
         level = [{ edge = "south", level_m = 1.5 }]
         gauge = [{ name = "polder", x = 105, y = 225 }]
         [[weir]]
@@ -170,41 +171,6 @@ def test_a_sea_fills_the_polder_behind_its_breached_dike():
         crest_m = 4
         breach = { time_s = 600, x = 200, y = 160, width_m = 40, crest_m = 0.3 }"""
     assert column(solve("out", 10800, keys) / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.02)
-
-
-def lake_behind_a_levee():
-    def ground(x, y):
-        return np.where(abs(x - 200) < 20, 16, 10 - 0.002 * x + 0.001 * abs(y - 50) - (x < 200) * 0.01 * (100 - y))
-
-    write_grid(10, 80, 10, ground)
-    write_grid(10, 80, 10, lambda x, y: np.maximum(9.5 - ground(x, y), 0) * (x > 200), "lake.asc")
-    return """terrain = "dem.asc"
-        initial_depth = "lake.asc"
-        inflow = [{ x = 5, y = 55, m3_s = 20 }]
-        boundary = [{ edge = "south", kind = "free", from = 100, to = 180 }]
-        [[weir]]
-        line = [[200, 0], [200, 100]]
-        crest_m = 16.1\n"""
-
-
-def test_level_water_that_a_breach_will_let_a_river_into_is_in_doubt():
-    keys = lake_behind_a_levee()
-    whole = attempt("whole", 60, keys)
-    assert whole.returncode == 0, whole.stderr
-    breached = attempt("breached", 60, keys + "breach = { time_s = 30, x = 200, y = 50, width_m = 40, crest_m = 9.7 }")
-    assert "may be a lake or a river's outlet" in breached.stderr
-
-
-@pytest.mark.parametrize("edges", ["", 'edges = "free"\n'])
-def test_a_lake_stays_one_until_a_breach_lets_a_river_in(edges):
-    keys = f"{edges}rain_mm_h = 30\n{lake_behind_a_levee()}"
-    breach = "breach = { time_s = 3700, x = 200, y = 50, width_m = 40, crest_m = 9.7 }"
-    later = solve("later", 3600, keys + breach)
-    assert (cells(later / "depth.tif") + cells("dem.asc"))[5, 70] == pytest.approx(9.5, abs=0.02)
-    assert_same(later, solve("plain", 3600, keys))
-    if edges:
-        # By then the river has drawn it down to its own depth.
-        assert cells(solve("breached", 9000, keys + breach) / "depth.tif")[5, 70] < 0.5
 
 
 @pytest.mark.parametrize("level_m", [16, 13.9])
@@ -222,60 +188,3 @@ def test_known_issue_a_bank_that_drowns_during_the_run_and_is_breached_at_once_s
     keys = f"{CLOSED}level = [{seas}]\n"
     holds, fails = solve("holds", 6400, keys + LEVEE), solve("fails", 6400, keys + breach(6200))
     assert cells(fails / "max_level.tif").max() < cells(holds / "max_level.tif").max() + 0.1
-
-
-@pytest.mark.parametrize("dike_m", [0, 4])
-def test_a_polder_drains_until_its_dike_is_breached(dike_m):
-    def ground(x, y):
-        return np.where(y < 140, -2, np.maximum(1 - 0.002 * x + 0.003 * abs(y - 160), dike_m * (y < 180)))
-
-    write_grid(50, 40, 10, ground)
-    keys = """terrain = "dem.asc"
-        rain_mm_h = 60
-        snapshots_s = [3600]
-        level = [{ edge = "south", level_m = 1.5 }]
-        gauge = [{ name = "polder", x = 385, y = 205 }]
-        [[weir]]
-        line = [[0, 160], [400, 160]]
-        crest_m = 4.1\n"""
-    holds = column(solve("holds", 3600, keys) / "gauges.csv", "polder")
-    fails = solve("fails", 10800, keys + "breach = { time_s = 3600, x = 200, y = 160, width_m = 40, crest_m = 0.7 }")
-    assert max(holds) < 0.2
-    assert column(fails / "gauges.csv", "polder")[: len(holds)] == holds
-    assert column(fails / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.03)
-
-
-@pytest.mark.parametrize("time_s", [0, 900])
-def test_rain_that_ponds_where_a_breach_lets_only_a_high_tide_stops_the_run(time_s):
-    def ground(x, y):
-        valley = np.minimum(0.012 * abs(y - 395), 2.5) + 1.8 - 0.001 * x
-        return np.where(y < 150, -2, np.where((abs(x - 705) < 40) & (y < 400), np.minimum(valley, 1.9), valley))
-
-    write_grid(80, 80, 10, ground)
-    keys = f"""terrain = "dem.asc"
-        rain_mm_h = 30
-        level = [{{ edge = "south", level_m = [[0, 0], [10000, 0], [10800, 2.2]] }}]
-        [[weir]]
-        line = [[0, 160], [800, 160]]
-        crest_m = 4
-        breach = {{ time_s = {time_s}, x = 700, y = 160, width_m = 40 }}"""
-    stopped = attempt("stopped", 10800, keys)
-    assert "only when it is high" in stopped.stderr
-    stated = solve("stated", 9000, keys + stopped.stderr[stopped.stderr.index("\n\n[[boundary]]") :])
-    assert cells(stated / "depth.tif")[40, 76] < 0.45
-
-
-def test_a_breach_walls_no_other_polder_behind_the_same_weir():
-    def ground(x, y):
-        return np.where(y < 150, -2, 0.003 * (y - 150) + 0.8 - 0.001 * x + 3 * np.exp(-(((x - 255) / 40) ** 2)))
-
-    def pond_m(name, ends):
-        keys = 'terrain = "dem.asc"\nrain_mm_h = 30\nlevel = [{ edge = "south", level_m = 1.5 }]\n'
-        keys += "".join(f"[[weir]]\nline = [[{west}, 160], [{east}, 160]]\ncrest_m = 4\n" for west, east in ends)
-        keys += "breach = { time_s = 600, x = 100, y = 160, width_m = 40 }"
-        return cells(solve(name, 10800, keys) / "depth.tif")[62, 72]
-
-    write_grid(80, 80, 10, ground)
-    assert pond_m("one", [(0, 800)]) == pytest.approx(pond_m("two", [(255, 800), (0, 255)]), abs=0.05)
-    assert cells("one/depth.tif")[62, 72] < 0.25
-    assert (cells("one/depth.tif") + cells("dem.asc"))[60, 5] == pytest.approx(1.5, abs=0.03)

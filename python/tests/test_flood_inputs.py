@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import rasterio
-from floods import CLOSED, attempt, solve, write_grid
+from floods import CLOSED, attempt, mended, solve, write_grid
 
 DATED = CLOSED + "start = 2024-05-01T00:00:00Z\n"
 INFLOW = "[[inflow]]\nx = 150\ny = 150\nm3_s = "
@@ -20,10 +20,6 @@ def write_series(heading, rows):
 
 def volume(results):
     return json.loads((results / "volume.json").read_text())
-
-
-def bay(x, y):
-    return np.round(100 - 6 * np.exp(-(((x - 625) / 250) ** 2) - ((y - 200) / 120) ** 2), 3)
 
 
 def test_minutes_beside_hours_that_repeat_are_not_dropped():
@@ -64,27 +60,6 @@ def test_depths_near_their_beds_height_are_not_taken_for_levels():
     assert attempt("out", 60, WET + 'edges = "closed"').returncode == 0
 
 
-def test_rain_does_not_drain_a_lake_at_an_edge_if_there_is_a_level_elsewhere():
-    write_grid(40, 60, 10, lambda x, y: bay(x, y) - np.maximum(100 - x, 0) / 10)
-    write_grid(40, 60, 10, lambda x, y: np.maximum(98 - bay(x, y), 0), "h.asc")
-    got = volume(solve("out", 14400, WET + 'rain_mm_h = [[0, 8], [3600, 0]]\n[[level]]\nedge = "west"\nlevel_m = 91'))
-    assert got["outflow_by_edge_m3"]["east"] < 0.3 * got["initial_m3"]
-
-
-def test_a_lake_whose_depths_are_in_centimetres_stays_at_an_edge():
-    write_grid(40, 60, 10, bay)
-    write_grid(40, 60, 10, lambda x, y: np.round(np.maximum(98 - bay(x, y), 0), 2), "h.asc")
-    got = volume(solve("out", 14400, WET))
-    assert got["stored_m3"] > 0.9 * got["initial_m3"]
-
-
-def test_a_lowland_river_that_starts_wet_is_not_held_as_a_lake():
-    write_grid(30, 300, 1, lambda x, y: 7 - 1e-4 * x + 0.15 * abs(y - 15))
-    write_grid(30, 300, 1, lambda x, y: np.maximum(2 - 0.15 * abs(y - 15), 0), "h.asc")
-    got = volume(solve("out", 3600, WET + "manning = 0.03\nrain_mm_h = 10"))
-    assert got["outflow_m3"] > 0.5 * got["initial_m3"]
-
-
 def hollow(middle_m):
     def bed(x, y):
         return 10 + 2e-5 * ((x - 400) ** 2 + (y - middle_m) ** 2) + 0.03 * np.sin(x / 17) * np.cos(y / 23)
@@ -97,18 +72,8 @@ def hollow(middle_m):
 def test_a_shallow_lake_whose_depths_are_coarsely_rounded_stays(depth_m, step_m):
     bed = hollow(40)
     write_grid(60, 80, 10, lambda x, y: step_m * np.round(np.maximum(10 + depth_m - bed(x, y), 0) / step_m), "h.asc")
-    got = volume(solve("out", 7200, WET))
+    got = volume(solve("out", 7200, mended(WET)))
     assert got["stored_m3"] > 0.97 * got["initial_m3"]
-
-
-def test_a_fed_lake_is_in_doubt_though_it_is_shallow_at_the_edge():
-    bed = hollow(190)
-    write_grid(60, 80, 10, lambda x, y: np.maximum(11.1 - bed(x, y), 0), "h.asc")
-    keys = WET + "[[inflow]]\nx = 405\ny = 595\nm3_s = 0.5\n"
-    why, lake = attempt("out", 7200, keys).stderr.split("\n\n")[:2]
-    assert "may be a lake or a river's outlet" in why
-    got = volume(solve("out", 7200, keys + lake))
-    assert got["stored_m3"] == pytest.approx(got["initial_m3"], rel=0.02)
 
 
 @pytest.mark.parametrize("name", ["terrain", "manning"])
@@ -259,7 +224,8 @@ def test_a_steep_river_that_starts_from_its_own_depths_is_no_lake():
         return 50 - 0.01 * (x - 5) - 2 * np.exp(-((across / 35) ** 4)) + 0.025 * np.maximum(abs(y - 295) - 105, 0)
 
     write_grid(60, 80, 10, bed)
-    keys = 'terrain = "dem.asc"\nmanning = 0.035\ninflow = [{ line = [[5, 180], [5, 420]], m3_s = 316 }]\n'
+    keys = CLOSED + 'manning = 0.035\nboundary = [{ edge = "east", kind = "free" }]\n'
+    keys += "inflow = [{ line = [[5, 180], [5, 420]], m3_s = 316 }]\n"
     cold = volume(solve("cold", 1800, keys))
     hot = volume(solve("hot", 600, keys + 'initial_depth = "cold/depth.tif"'))
     assert hot["stored_m3"] == pytest.approx(cold["stored_m3"], rel=0.01)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, solve, write_grid
+from floods import CLOSED, attempt, cells, mended, solve, write_grid
 
 DRAINS_EAST = CLOSED + 'boundary = [{ edge = "east", kind = "free" }]\n'
 WAVE = "inflow = [{ x = 100, y = 50, m3_s = [[0, 0], [900, 50], [1800, 5]] }]\n"
@@ -201,11 +201,12 @@ def test_a_burst_that_only_just_wets_soaking_ground_peaks_as_in_short_steps(slop
 
 
 @pytest.mark.parametrize("noise_m", [0, 0.03])
-def test_a_dip_in_a_clipped_valleys_side_is_not_taken_for_another_valley(noise_m):
+def test_the_lines_for_a_winding_river_in_a_ragged_clip_let_it_out_at_its_end_alone(noise_m):
     def bed(x, y):
         across, noise = abs(y - 450 - 100 * np.sin(x / 250)), noise_m * np.sin(x * y)
         return np.where(across > 250 + 100 * np.sin(x / 70), -9999, 10 - 0.003 * x + 0.012 * across + noise)
 
     write_grid(90, 120, 10, bed)
-    out = solve("out", 600, 'terrain = "dem.asc"\ninflow = [{ x = 15, y = 445, m3_s = 300 }]')
-    assert json.loads((out / "volume.json").read_text())["outflow_by_edge_m3"]["west"] == 0
+    out = solve("out", 1800, mended('terrain = "dem.asc"\ninflow = [{ x = 15, y = 445, m3_s = 300 }]'))
+    volume = json.loads((out / "volume.json").read_text())
+    assert volume["outflow_by_edge_m3"]["east"] == volume["outflow_m3"] > 0.3 * volume["inflow_m3"]

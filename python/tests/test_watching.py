@@ -29,6 +29,8 @@ with ll.Flow() as flow:
 ENDLESS_RIVER = """
 terrain = { seed = 1, rows = 256, cols = 512, cell_m = 10 }
 duration_s = 360000
+edges = "closed"
+boundary = [{ edge = "east", kind = "free" }]
 inflow = [{ x = 5, y = 1280, m3_s = 500 }]
 gauge = [{ name = "inlet", x = 50, y = 1280 }]
 """

@@ -10,13 +10,14 @@ use support::Scene;
 const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
                      infiltration_mm_h = { model = 'horton', initial_mm_h = 9, final_mm_h = 2, decay_per_h = 3 }\n\
                      snapshots_s = [1000]\n\
+                     edges = \"closed\"\nboundary = [{ edge = \"east\", kind = \"free\" }]\n\
                      [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n\
                      [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n\
                      [[section]]\nname = \"reach\"\nline = [[900, 0], [4000, 6000]]\n\
                      [[culvert]]\nline = [[1300, 3000], [9000, 2500]]\nwidth_m = 30\nheight_m = 3\n\
                      [[weir]]\nline = [[1500, 0], [1400, 6000]]\ncrest_m = 134\n\
                      breach = { time_s = 1200, duration_s = 600, x = 1450, y = 3000, width_m = 150 }\n";
-const FILES: [&str; 13] = [
+const FILES: [&str; 14] = [
     "depth.tif",
     "depth_001000s.tif",
     "max_depth.tif",
@@ -30,6 +31,7 @@ const FILES: [&str; 13] = [
     "sections.csv",
     "culverts.csv",
     "volume.json",
+    "boundaries.geojson",
 ];
 
 fn files(scene: &Scene, names: &[&str]) -> Vec<Vec<u8>> {

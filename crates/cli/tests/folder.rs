@@ -73,7 +73,7 @@ fn failed_and_killed_runs_set_the_earlier_results_aside_until_one_is_complete() 
 fn a_flood_may_start_from_the_depths_that_it_replaces_through_a_loss_and_a_stop() {
     let scene = scene_with_a_flood();
     fs::copy(scene.path("out/depth.tif"), scene.path("copy.tif")).unwrap();
-    let longer = BASIN.replace("= 300", "= 5000");
+    let longer = BASIN.replace("= 300", "= 5000") + "edges = \"closed\"\n";
     fs::write(scene.path("copy.toml"), format!("{longer}initial_depth = \"copy.tif\"")).unwrap();
     fs::write(scene.path("next.toml"), format!("{longer}initial_depth = \"out/depth.tif\"")).unwrap();
     scene.ledgerline("run --sequential --out right flood copy.toml").says(0, &[]);

@@ -115,8 +115,17 @@ fn old_results_are_kept_by_a_failed_run_and_replaced_by_a_complete_one() {
 
 /// `example.toml` is the release's `examples/basin.toml`.
 #[test]
-fn each_releases_example_scenario_still_runs() {
+fn each_releases_example_scenario_runs_with_the_lines_that_its_refusal_proposes() {
     for (_, scene) in each_release() {
+        // That of 0.1.0 has closed edges.
+        let old = std::fs::read_to_string(scene.path("example.toml")).unwrap();
+        if !old.contains("\nedges = ") {
+            let refused = scene.ledgerline("run --sequential --out out flood example.toml");
+            let refusal = refused.says(2, &["must say where water may leave"]).output.clone();
+            let parts = Vec::from_iter(refusal.split("\n\n"));
+            let tables = parts[2..parts.len() - 1].join("\n");
+            std::fs::write(scene.path("example.toml"), format!("{}\n{old}{tables}", parts[1])).unwrap();
+        }
         scene.run("--nodes 2 --workers 2", "flood example.toml").complete();
         let gauges = std::fs::read_to_string(scene.path("out/gauges.csv")).unwrap();
         assert!(gauges.contains("bridge") && gauges.contains("5400"), "{gauges}");

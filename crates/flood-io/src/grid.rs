@@ -22,7 +22,7 @@ pub struct Grid {
 }
 
 /// One cell of a grid.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Cell {
     /// Counted from the north.
     pub row: usize,
@@ -44,7 +44,7 @@ pub struct Window {
 }
 
 /// One of the four sides of a grid.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Edge {
     /// Row 0.

@@ -22,11 +22,12 @@ pub use error::{Error, Result};
 pub use files::read as read_input;
 pub use grid::{Cell, Edge, Grid, Window};
 pub use output::{
-    ByEdge, Convert, Glances, Map, Plane, Readings, Rounding, Volume, snapshot_file, write_map_sets, write_maps,
+    ByEdge, Convert, Glances, Map, OpenStretch, Plane, Readings, Rounding, Volume, snapshot_file, write_map_sets,
+    write_maps,
 };
 pub use raster::{Field, Raster};
 pub use scenario::{
-    Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Member, Placement, Rain,
-    Scenario, Section, Settings, Soil, SoilLaw, Weir,
+    Beyond, Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Member,
+    Placement, Rain, Scenario, Section, Settings, Soil, SoilLaw, Stretch, Weir,
 };
 pub use series::{Series, Times};

@@ -12,9 +12,11 @@ use ledgerline_flood_io::{Field, Initial, Window};
 use crate::clock::Batch;
 use crate::culverts::Culverts;
 use crate::dealer::Dealer;
+use crate::edges::Owner;
 use crate::ground::{self, Ground};
 use crate::kernel::culverts::{Part, PartTiles};
 use crate::kernel::{self, Tiles, records, sections};
+use crate::passed::{Depths, Passed};
 use crate::survey::{self, Pending, Survey, Tree};
 use crate::tally::Tally;
 use crate::{Model, restart_copy, stock};
@@ -52,6 +54,7 @@ pub struct Basin {
     /// The tallies of the blocks that are awake, in the order in which they woke.
     tallies: Vec<(Tile<Tally>, Group)>,
     culverts: Culverts,
+    passed: Passed,
     /// Chooses the blocks' nodes.
     pub dealer: Dealer,
     tree: Tree,
@@ -74,6 +77,7 @@ impl Basin {
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
             culverts: Culverts::new(model),
+            passed: Passed::new(&model.edges, layout),
             dealer: Dealer::new(model),
             tree: Tree::new("survey"),
             spell: None,
@@ -124,13 +128,19 @@ impl Basin {
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
                 let (near, own) = self.culverts.accesses(block);
-                ((inputs, near), tiles.records.update(), (readings, own), tiles.tally.update())
+                (
+                    (inputs, near),
+                    tiles.records.update(),
+                    (readings, own, self.passed.tile(block).map(Tile::update)),
+                    tiles.tally.update(),
+                )
             };
             self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
-                let (((ground, rain), near), records, ((readings, discharges), own), tally) = others;
+                let (((ground, rain), near), records, ((readings, discharges), own, passed), tally) = others;
                 let culverts = PartTiles { near, own: own.unwrap_or_default() };
                 let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
-                let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, tally };
+                let passed = passed.unwrap_or_default();
+                let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, passed, tally };
                 kernel::advance(&model, block, tiles, batch, steps)
             });
             self.culverts.swept();
@@ -157,6 +167,7 @@ impl Basin {
             });
         }
         self.culverts.keep(flow);
+        self.passed.keep(flow, &self.model.own("kept passed"));
         self.kept_s = self.time_s;
     }
 
@@ -183,6 +194,7 @@ impl Basin {
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
         self.culverts.restore(flow);
+        self.passed.restore(flow);
         (self.time_s, self.spell) = (self.kept_s, None);
     }
 
@@ -206,6 +218,11 @@ impl Basin {
     /// Waits for the parts of the culverts. No two calls have the same `name`.
     pub fn culverts(&self, flow: &mut Flow, name: &str) -> Result<Vec<Part>> {
         self.culverts.parts(flow, name)
+    }
+
+    /// Waits for the water that has passed each open stretch in this run. No two calls have the same `name`.
+    pub fn passed(&self, flow: &mut Flow, name: &str) -> Result<BTreeMap<Owner, Depths>> {
+        self.passed.sums(flow, &self.model.own(name))
     }
 
     /// The blocks that are awake, with their tallies.
@@ -273,6 +290,7 @@ impl Basin {
         };
         self.companions[index] = Some(tiles);
         self.culverts.wake(flow, &block, group);
+        self.passed.wake(flow, &name("passed"), &block, group);
         self.tallies.push((tiles.tally, group));
     }
 

@@ -5,17 +5,14 @@
 
 use std::collections::HashSet;
 
-use ledgerline::Result;
 use ledgerline::grid::Block;
-use ledgerline_flood_io::Cell;
+use ledgerline_flood_io::{Cell, Edge};
 
-use crate::Model;
-use crate::edges::faces::{Face, Judge, Law, Opening};
-use crate::edges::notes::Reason;
-use crate::edges::{self, Inlet};
+use crate::edges::{self, Face, Inlet, Law, Owner};
 use crate::ground::{self, Ground, OUTSIDE};
-use crate::kernel::{FILM_M, culverts, sections, weirs};
+use crate::kernel::{culverts, sections, weirs};
 use crate::tally::Tally;
+use crate::{FILM_M, Model, passed};
 
 /// Things of one kind, by row.
 pub struct ByRow<T> {
@@ -77,6 +74,30 @@ pub struct Held {
     pub level: usize,
     /// The readings that its water counts in. See [`sections::of_outer_faces`].
     pub counted: Vec<(usize, f64)>,
+    /// The side of the terrain that its water counts for.
+    pub side: Edge,
+    /// Its stretch's place in the block's tile of [`passed`] water, unless the cell is in the halo.
+    pub passed: Option<usize>,
+}
+
+/// A face of the outline that is neither a plain wall nor a level's.
+pub struct Opening {
+    /// Its cell's column.
+    pub col: usize,
+    /// Which of the cell's faces it is.
+    pub facing: Edge,
+    /// What flows.
+    pub law: Law,
+    /// The cell's roughness.
+    pub manning: f32,
+    /// Whether the terrain has the next cell inward.
+    pub has_inner: bool,
+    /// Whether it has the cell before its own along the edge, and the one after.
+    pub has_flanks: [bool; 2],
+    /// As for [`Held`].
+    pub side: Edge,
+    /// Likewise. An inlet has none.
+    pub passed: Option<usize>,
 }
 
 /// One of the block's own cells whose depth is read.
@@ -85,14 +106,6 @@ pub struct Gauged {
     pub col: usize,
     /// Its place among the block's gauges, in the scenario's order.
     pub place: usize,
-}
-
-/// One of the block's own cells at a wall that the scenario has free.
-pub struct Closed {
-    /// Its column.
-    pub col: usize,
-    /// See [`edges::notes::Reason::bit`].
-    pub bit: u64,
 }
 
 /// All that a block's tile has of them.
@@ -107,14 +120,11 @@ pub struct Boundary {
     pub sections: ByRow<sections::Metered>,
     pub weirs: ByRow<weirs::Crest>,
     pub openings: ByRow<Opening>,
-    pub closed: ByRow<Closed>,
-    /// The rows and columns of those that are in [gaps](edges::gaps), each with its gap's bit.
-    gaps: Vec<(usize, usize, u64)>,
 }
 
 impl Boundary {
     /// Finds a block's.
-    pub fn of(model: &Model, block: &Block, ground: Ground<'_>) -> Result<Self> {
+    pub fn of(model: &Model, block: &Block, ground: Ground<'_>) -> Self {
         let in_tile = |cell: Cell| {
             let at = ground::window(block).index_of(cell).filter(|&at| ground.bed[at] < OUTSIDE)?;
             Some((at / block.stride, at % block.stride))
@@ -124,28 +134,20 @@ impl Boundary {
                 .iter()
                 .filter_map(move |&inlet| in_tile(inlet.cell()).map(|(row, col)| (row, Fed { col, inflow, inlet })))
         });
-        // A corner that two levels share is the first one's.
-        let mut taken = HashSet::new();
-        let levels = model.edges.levels.iter().enumerate().flat_map(|(level, cells)| {
-            cells.iter().filter_map(move |&(row, col)| Some((in_tile(Cell { row, col })?, Cell { row, col }, level)))
-        });
-        let counted = sections::of_outer_faces(&model.scenario, block);
-        let levels = levels.filter(|&(at, ..)| taken.insert(at)).map(|((row, col), cell, level)| {
-            (row, Held { col, level, counted: counted(cell, model.scenario.levels[level].edge) })
-        });
+        let (levels, openings) = outline(model, block, ground);
         let gauges =
             model.scenario.gauges.iter().filter(|gauge| ground::own_window(block).index_of(gauge.cell).is_some());
         let gauges = gauges
             .enumerate()
             .filter_map(|(place, gauge)| in_tile(gauge.cell).map(|(row, col)| (row, Gauged { col, place })));
-        let (inflows, levels): (ByRow<Fed>, ByRow<Held>) = (inflows.collect(), levels.collect());
+        let inflows: ByRow<Fed> = inflows.collect();
         let culverts = culverts::Sites::of(model, block);
         let fed = inflows
             .all()
             .map(|(row, fed)| (row, (fed.col, false)))
             .chain(culverts.mouths().map(|(row, col)| (row, (col, false))))
             .chain(levels.all().map(|(row, held)| (row, (held.col, true))));
-        let mut boundary = Self {
+        Self {
             fed: fed.collect(),
             inflows,
             levels,
@@ -153,93 +155,45 @@ impl Boundary {
             gauges: gauges.collect(),
             sections: sections::faces(&model.scenario, block),
             weirs: weirs::faces(model, block, ground),
-            openings: ByRow::from_iter([]),
-            closed: ByRow::from_iter([]),
-            gaps: Vec::new(),
-        };
-        boundary.judge_outline(model, block, ground)?;
-        Ok(boundary)
+            openings,
+        }
     }
 
     /// Notes the ways out among a block's own cells that have had water enough to flow, given their greatest depths.
     pub fn note_ways_out(&self, model: &Model, block: &Block, depth: impl Fn(usize, usize) -> f32, tally: &mut Tally) {
-        let open = self.openings.all().filter(|(_, face)| !matches!(face.law, Law::Inlet(_)));
-        let held = self.levels.all().map(|(row, held)| (row, held.col, model.scenario.levels[held.level].edge));
+        let open = self.openings.all().map(|(row, face)| (row, face.col, face.side, face.passed));
+        let held = self.levels.all().map(|(row, held)| (row, held.col, held.side, held.passed));
         let window = ground::window(block);
-        for (row, col, side) in open.map(|(row, face)| (row, face.col, face.edge)).chain(held) {
-            if ground::owns(block, row, col) && depth(row, col) > FILM_M {
+        for (row, col, side, passed) in open.chain(held) {
+            if passed.is_some() && depth(row, col) > FILM_M {
                 let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
-                edges::notes::mark(model.scenario.terrain.grid(), side, cell, &mut tally.left);
+                edges::report::mark(model.scenario.terrain.grid(), side, cell, &mut tally.left);
             }
         }
-    }
-
-    /// Notes the gaps in which water has gathered, likewise.
-    pub fn note_gaps(&self, depth: impl Fn(usize, usize) -> f32, tally: &mut Tally) {
-        let gathered = self.gaps.iter().filter(|&&(row, col, _)| depth(row, col) >= edges::gaps::GATHERED_M);
-        gathered.for_each(|(.., bit)| tally.walls |= bit);
-    }
-
-    fn judge_outline(&mut self, model: &Model, block: &Block, ground: Ground<'_>) -> Result<()> {
-        let window = ground::window(block);
-        let outline = outline(block, ground);
-        if outline.is_empty() || self.inflows.is_empty() && !edges::has_free(&model.scenario) {
-            return Ok(());
-        }
-        let mut judge = Judge::new(&model.scenario, &model.edges, &model.verdicts);
-        let (mut openings, mut closed) = (Vec::new(), Vec::new());
-        for (row, col, facing) in outline {
-            if self.fed.row(row).contains(&(col, true)) {
-                continue;
-            }
-            let cell = Cell { row: row.wrapping_add_signed(window.row), col: col.wrapping_add_signed(window.col) };
-            let edge = judge.side(cell, facing)?;
-            let bite = judge.bite(cell, facing).filter(|_| ground::owns(block, row, col)).map(|bit| (row, col, bit));
-            match judge.face(cell, facing, edge, self.inflows.row(row).iter().any(|fed| fed.col == col))? {
-                Face::Open(law, gap) => {
-                    let manning = ground.n2.get(row * block.stride + col).copied().unwrap_or(model.uniform_n2()).sqrt();
-                    let (at, along) = (row * block.stride + col, if edges::is_row(facing) { 1 } else { block.stride });
-                    let has_flanks = [at - along, at + along].map(|at| ground.bed[at] < OUTSIDE);
-                    let (pool, until_s) = (judge.pool(cell, facing)?, judge.until_s(cell, edge)?);
-                    if until_s < model.scenario.duration_s && ground::owns(block, row, col) {
-                        closed.push((row, Closed { col, bit: Reason::Sea.bit(edge) }));
-                        self.gaps.extend(gap.map(|bit| (row, col, bit)));
-                    }
-                    self.gaps.extend(bite.filter(|_| pool.is_none()));
-                    openings.push((row, Opening { col, facing, edge, manning, law, pool, until_s, has_flanks }));
-                }
-                Face::Wall(Some(reason)) if ground::owns(block, row, col) => {
-                    closed.push((row, Closed { col, bit: reason.bit(edge) }));
-                    self.gaps.extend(bite.filter(|_| reason == Reason::Hole));
-                }
-                Face::Gap(reason, bit) if ground::owns(block, row, col) => {
-                    closed.push((row, Closed { col, bit: reason.bit(edge) }));
-                    self.gaps.push((row, col, bit));
-                }
-                Face::Wall(_) | Face::Gap(..) => {}
-            }
-        }
-        (self.openings, self.closed) = (openings.into_iter().collect(), closed.into_iter().collect());
-        Ok(())
     }
 }
 
-/// Each face between the terrain and the outside, as its cell's row and column and the way that it faces.
-fn outline(block: &Block, ground: Ground<'_>) -> Vec<(usize, usize, ledgerline_flood_io::Edge)> {
-    let (rows, cols) = (block.rows + 2 * block.halo, block.cols + 2 * block.halo);
-    let mut faces = Vec::new();
-    for row in 1..rows - 1 {
-        let near = (row - 1..=row + 1).map(|row| &ground.bed[row * block.stride..][..cols]);
-        if !near.into_iter().any(|beds| beds.contains(&OUTSIDE)) {
-            continue;
-        }
-        for col in (1..cols - 1).filter(|col| ground.bed[row * block.stride + col] < OUTSIDE) {
-            let is_outline = |&facing: &_| {
-                let (down, right) = edges::outward(facing);
-                ground.bed[row.wrapping_add_signed(down) * block.stride + col.wrapping_add_signed(right)] >= OUTSIDE
-            };
-            faces.extend(edges::ALL.into_iter().filter(is_outline).map(|facing| (row, col, facing)));
+/// The cells of a tile that levels hold, and its open faces.
+fn outline(model: &Model, block: &Block, ground: Ground<'_>) -> (ByRow<Held>, ByRow<Opening>) {
+    let (window, own) = (ground::window(block), ground::own_window(block));
+    let (owners, counted) = (passed::owners(model.edges.within(own)), sections::of_outer_faces(&model.scenario, block));
+    let (mut levels, mut openings, mut taken) = (Vec::new(), Vec::new(), HashSet::new());
+    for &Face { cell, facing, side, owner, law } in model.edges.within(own.grown(block.halo)) {
+        let at = window.index_of(cell).expect("the cell is in the tile");
+        let (row, col) = (at / block.stride, at % block.stride);
+        let passed = owners.binary_search(&owner).ok().filter(|_| law.is_way_out() && ground::owns(block, row, col));
+        if let Owner::Level(level) = owner {
+            levels.extend(
+                taken.insert(at).then(|| (row, Held { col, level, counted: counted(cell, facing), side, passed })),
+            );
+        } else if own.grown(block.halo - 1).index_of(cell).is_some() {
+            let ((down, right), stride) = (edges::outward(facing), block.stride as isize);
+            let has = |offset: isize| ground.bed[at.wrapping_add_signed(offset)] < OUTSIDE;
+            let along = if edges::is_row(facing) { 1 } else { stride };
+            let (has_inner, has_flanks) = (has(-down * stride - right), [has(-along), has(along)]);
+            let manning = ground.n2.get(at).copied().unwrap_or(model.uniform_n2()).sqrt();
+            openings.push((row, Opening { col, facing, law, manning, has_inner, has_flanks, side, passed }));
         }
     }
-    faces
+    (levels.into_iter().collect(), openings.into_iter().collect())
 }

@@ -13,6 +13,8 @@ mod ensemble;
 mod ground;
 mod kernel;
 mod line;
+mod once;
+mod passed;
 mod readings;
 mod recorder;
 mod restart_copy;
@@ -24,6 +26,7 @@ mod survey;
 mod tally;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::OnceLock;
 
@@ -35,17 +38,19 @@ use ledgerline_flood_io::{Field, Scenario};
 
 use boundary::Boundary;
 use culverts::chains::Chains;
-use edges::Edges;
+use edges::{Edges, Owner};
 pub use effort::Effort;
 use ground::Ground;
 use settings::Settings;
 use solve::Opening;
-use state::Resumed;
+use state::{Resumed, Totals};
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
-pub const SCHEME: u32 = 5;
+pub const SCHEME: u32 = 6;
 /// The acceleration of gravity in m/s².
 const GRAVITY: f64 = 9.81;
+/// Water no deeper than this over a face does not flow.
+const FILM_M: f32 = 1e-3;
 /// Water deeper than any sea means that the flow has turned unstable.
 const MOST_DEPTH_M: f64 = 12_000.0;
 /// So does water faster than a fall from any mountain makes it.
@@ -117,7 +122,6 @@ pub struct Model {
     chains: Chains,
     /// Each block's, once this process has needed it.
     boundaries: Vec<OnceLock<Box<Boundary>>>,
-    verdicts: edges::nodata::Verdicts,
 }
 
 /// Which member of an ensemble a model is.
@@ -144,6 +148,7 @@ impl Model {
             Field::Uniform(m_s) => (spell.from_s, m_s).fold(hash),
             Field::Raster(_) => spell.from_s.fold(hash),
         });
+        let fingerprint = state::forcing::outline(&scenario).fold(fingerprint);
         let settings = Settings::of(&scenario)?;
         let open = |state| Resumed::open(state, &scenario, settings.layout).map_err(bad_input);
         let resumed = scenario.continue_from.as_ref().map(open).transpose()?;
@@ -160,7 +165,6 @@ impl Model {
             edges: Edges::default(),
             chains: Chains::default(),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
-            verdicts: Default::default(),
             level: Level::new(),
             scenario,
             settings,
@@ -173,13 +177,8 @@ impl Model {
         Self { level, members: self.members.into_iter().map(|member| member.with_level(level)).collect(), ..self }
     }
 
-    fn boundary(&self, block: &Block, ground: Ground<'_>) -> Result<&Boundary> {
-        let known = &self.boundaries[block.index];
-        if let Some(boundary) = known.get() {
-            return Ok(boundary);
-        }
-        let boundary = Box::new(Boundary::of(self, block, ground)?);
-        Ok(known.get_or_init(|| boundary))
+    fn boundary(&self, block: &Block, ground: Ground<'_>) -> &Boundary {
+        self.boundaries[block.index].get_or_init(|| Box::new(Boundary::of(self, block, ground)))
     }
 
     /// Its name as a member.
@@ -194,6 +193,12 @@ impl Model {
 
     fn start_s(&self) -> f64 {
         self.resumed.as_ref().map_or(0.0, |resumed| resumed.clock.now_s)
+    }
+
+    /// The water that has passed each open stretch in all runs so far, given this run's sums.
+    fn totals(&self, sums: &BTreeMap<Owner, passed::Depths>) -> Totals {
+        let none = Totals::default();
+        self.resumed.as_ref().map_or(&none, |resumed| &resumed.passed).with(&self.scenario, self.start_s(), sums)
     }
 
     /// The ground at the end, from which the greatest depths are measured.

@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ledgerline::{Flow, Result};
-use ledgerline_flood_io::Map;
+use ledgerline::{Flow, Result, bad_input};
+use ledgerline_flood_io::{Map, OpenStretch};
 
 use crate::basin::Basin;
 use crate::clock::{Clock, Verdict};
 use crate::culverts::chains::Chains;
-use crate::edges::{self, Edges};
+use crate::edges::{self, Edges, Refusal};
 use crate::recorder::Recorder;
 use crate::state::{Keeper, past};
 use crate::survey::{Pending, Survey};
-use crate::{Model, readings};
+use crate::{Model, once, passed, readings};
 
 /// What `report.json` says of one flood, or of several together.
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub struct Figures {
     pub courant: f64,
     /// The cells computed, summed over the steps.
     pub cell_updates: u64,
-    /// Where water left, and the walls that were made for the user.
+    /// Where water left, and whatever else the user should check.
     pub notes: Vec<String>,
 }
 
@@ -69,9 +69,7 @@ pub struct Opening {
 impl Opening {
     /// Adds the tasks that read the ground and put the first water in.
     pub fn new(flow: &mut Flow, model: Model) -> Result<Self> {
-        let model = past::settle(flow, model, |flow, model| {
-            Ok(Model { edges: Edges::find(flow, &model.scenario, model.fingerprint)?, ..model })
-        })?;
+        let model = past::settle(flow, model, |flow, model| Ok(Model { edges: find_edges(flow, &model)?, ..model }))?;
         let model = Arc::new(Model { chains: Chains::lay(flow, &model)?, ..model });
         let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
         recorder.record(flow, &basin, model.start_s())?;
@@ -132,7 +130,7 @@ impl Solve {
 
     /// Acts on the survey that is due. If its batch is broken, any later survey is dropped.
     pub fn judge(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Verdict> {
-        let Self { model, basin, clock, surveys, .. } = self;
+        let Self { basin, clock, surveys, .. } = self;
         surveys.pop_front();
         if clock.judge(survey)? == Verdict::Broken {
             surveys.clear();
@@ -143,7 +141,6 @@ impl Solve {
             }
             return Ok(Verdict::Broken);
         }
-        edges::gaps::check(model, &survey.tally, survey.time_s)?;
         basin.follow(flow, survey);
         self.close_batch(flow).map(|()| Verdict::Sound)
     }
@@ -170,13 +167,32 @@ impl Solve {
         let tables = readings::gather(flow, &model, &basin)?;
         let maps = recorder.finish(flow, &basin, &tally, &tables)?;
         keeper.finish(flow, &basin, &clock, tables)?;
+        write_stretches(flow, &model, &basin)?;
+        let left = edges::report::notes(model.scenario.terrain.grid(), tally.outflow_m3, &tally.left);
         let figures = Figures {
             cell_updates: tally.cell_updates,
-            notes: [model.past.notes.clone(), model.chains.notes.clone(), edges::notes::of(&model, &tally)].concat(),
+            notes: [model.past.notes.clone(), model.chains.notes.clone(), left, model.edges.notes.clone()].concat(),
             ..clock.figures()
         };
         Ok((figures, maps))
     }
+}
+
+/// Has one task read the terrain along its outline, and waits for what it finds.
+fn find_edges(flow: &mut Flow, model: &Model) -> Result<Edges> {
+    let scenario = model.scenario.clone();
+    let find = move || Edges::of(&scenario).map(Ok).or_else(|error| error.downcast::<Refusal>().map(Err));
+    flow.with_scratch_tiles(|flow| once::value(flow, ("find edges", model.fingerprint), find))?.map_err(bad_input)
+}
+
+fn write_stretches(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<()> {
+    let totals = model.totals(&basin.passed(flow, "last passed")?);
+    let stretches = edges::report::stretches(&model.scenario, &model.edges, |owner| {
+        let total = totals.of(&model.scenario, owner).expect("each open stretch has a sum");
+        (total.from_s, passed::m3(total.depths, model.cell_m2()))
+    });
+    flow.write_file(&model.own("boundaries.geojson"), OpenStretch::to_geojson(&stretches, &model.scenario.terrain));
+    Ok(())
 }
 
 fn move_restart_point(flow: &mut Flow, clock: &mut Clock, basin: &mut Basin) {

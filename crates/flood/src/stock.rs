@@ -55,7 +55,7 @@ pub fn open(
         deepest_m = deepest_m.max(depths.iter().copied().fold(0.0, f32::max).into());
     }
     // A level boundary's depth is there from the first step, which has to be short enough for it.
-    for (row, held) in model.boundary(block, ground)?.levels.all() {
+    for (row, held) in model.boundary(block, ground).levels.all() {
         let level_m = model.scenario.levels[held.level].level_m.at(0.0);
         deepest_m = deepest_m.max(level_m - f64::from(ground.bed[row * block.stride + held.col]));
     }
@@ -65,24 +65,11 @@ pub fn open(
     model.resumed.as_ref().map_or(Ok(()), |resumed| resumed.recall(&model.scenario, block, tile, tally))
 }
 
-/// Notes the water that a block holds, and the walls and ways out that it has reached.
-pub fn measure(
-    model: &Model,
-    block: &Block,
-    ground: Ground<'_>,
-    water: &[f32],
-    tile: &[f32],
-    tally: &mut Tally,
-) -> Result<()> {
+/// Notes the water that a block holds, and the ways out that it has reached.
+pub fn measure(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], tile: &[f32], tally: &mut Tally) {
     tally.stored_m3 = volume_m3(model, block, water, tile);
-    let boundary = model.boundary(block, ground)?;
+    let boundary = model.boundary(block, ground);
     boundary.note_ways_out(model, block, |row, col| tile[records::at(block, records::DEPTH, row, col)], tally);
-    for (row, closed) in boundary.closed.all() {
-        if tile[records::at(block, records::ARRIVAL, row, closed.col)].is_finite() {
-            tally.walls |= closed.bit;
-        }
-    }
-    Ok(())
 }
 
 /// The water in a block's own cells.

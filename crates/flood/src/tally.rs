@@ -24,10 +24,8 @@ pub struct Tally {
     pub signal_m_s: f64,
     /// The greatest depth at the batch's end.
     pub deepest_m: f64,
-    /// The walls that water has reached, of those that the scenario has free, as of the last time that it was measured.
-    pub walls: u64,
-    /// The ways out that it has reached, likewise.
-    pub left: crate::edges::notes::Parts,
+    /// The ways out that water has reached, as of the last time that it was measured.
+    pub left: crate::edges::report::Parts,
     pub cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
@@ -75,7 +73,6 @@ impl Tally {
         self.stored_m3 += other.stored_m3;
         self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
         self.deepest_m = self.deepest_m.max(other.deepest_m);
-        self.walls |= other.walls;
         self.left
             .as_flattened_mut()
             .iter_mut()

@@ -172,6 +172,7 @@ fn a_flood_outlasts_a_machine_that_is_destroyed() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 4");
     let river = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
+                 edges = \"closed\"\nboundary = [{ edge = \"east\", kind = \"free\" }]\n\
                  [[inflow]]\nx = 10\ny = 3000\nm3_s = [[0, 0], [300, 3000], [1500, 300]]\n";
     fs::write(scene.path("river.toml"), river).unwrap();
     let maps = || ["depth.tif", "max_depth.tif"].map(|map| fs::read(scene.path("out").join(map)).unwrap());
@@ -196,6 +197,7 @@ fn a_flood_shows_its_time_ledger_gauges_and_map_through_the_loss_of_its_leader()
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 4");
     let river = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 10000\n\
+                 edges = \"closed\"\nboundary = [{ edge = \"east\", kind = \"free\" }]\n\
                  [[inflow]]\nx = 10\ny = 3000\nm3_s = 500\n\
                  [[gauge]]\nname = \"inlet\"\nx = 50\ny = 3000\n[[gauge]]\nname = \"hill\"\nx = 17000\ny = 100\n";
     fs::write(scene.path("river.toml"), river).and_then(|()| fs::create_dir(scene.path("brake"))).unwrap();

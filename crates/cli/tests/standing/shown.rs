@@ -10,6 +10,7 @@ use crate::stand_in::StandIn;
 use crate::support::{List, Scene, signal, wait_for};
 
 const RIVER: &str = "terrain = { seed = 1, rows = 32, cols = 64, cell_m = 20 }\nduration_s = 600\n\
+                     edges = \"closed\"\nboundary = [{ edge = \"east\", kind = \"free\" }]\n\
                      inflow = [{ x = 10, y = 320, m3_s = 50 }]\ngauge = [{ name = \"inlet\", x = 10, y = 320 }]\n";
 
 /// Solves the river with these further lines, and returns what the complete run shows.

@@ -9,9 +9,11 @@ mod maps;
 mod picture;
 mod render;
 mod rounding;
+mod stretches;
 mod tables;
 
 pub use glance::Glances;
 pub use maps::{Convert, Map, Plane, snapshot_file, write_map_sets, write_maps};
 pub use rounding::Rounding;
+pub use stretches::OpenStretch;
 pub use tables::{ByEdge, Readings, Volume};

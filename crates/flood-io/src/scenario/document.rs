@@ -235,7 +235,7 @@ impl Document {
     /// The file that a key names. A path written on Windows works too.
     pub fn file<T>(&self, at: &Spanned<T>, key: &str, written: &str) -> Result<PathBuf> {
         let path = beside(&self.path, written);
-        if path.is_file() {
+        if crate::files::is_file(&path) {
             return Ok(path);
         }
         let fix = match written {

@@ -38,9 +38,9 @@ pub struct Scenario {
     pub rain_times: Times,
     /// Manning's n.
     pub manning: Field,
-    /// What water does at the edges of the grid and of nodata.
+    /// What water does at the parts of the outline that no table names.
     pub edges: Edges,
-    /// Whether that was chosen, and is not just the default, which is refused where it leaves doubt.
+    /// Whether that was chosen. The default does only for rain alone.
     pub edges_are_stated: bool,
     /// Stretches of edge that override `edges`. No two of one edge overlap.
     pub boundaries: Vec<Boundary>,

@@ -10,6 +10,7 @@ mod headings;
 mod numbers;
 mod origins;
 mod points;
+pub(crate) mod rating;
 mod reading;
 mod sheet;
 mod time_columns;

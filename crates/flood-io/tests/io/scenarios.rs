@@ -1,4 +1,4 @@
-use ledgerline_flood_io::{Cell, Edge, Edges, Initial, Placement, Scenario, Window};
+use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Initial, Placement, Scenario, Stretch, Window};
 
 use crate::{Folder, TERRAIN, assert_refused, fixture, known};
 
@@ -48,8 +48,9 @@ fn every_key_reaches_the_solver_in_metres_and_seconds() {
     assert_eq!((scenario.inflows[0].cells[0].0, scenario.inflows[0].m3_s.at(300.0)), (Cell { row: 1, col: 2 }, 50.0));
     assert_eq!((&*scenario.gauges[0].name, scenario.gauges[0].cell), ("Brücke", Cell { row: 0, col: 1 }));
     let levels: Vec<_> =
-        scenario.levels.iter().map(|level| (level.edge, level.cells, level.level_m.at(1800.0))).collect();
-    assert_eq!(levels, [(Edge::North, Window::new(0, 1, 1, 2), 0.5), (Edge::East, Window::new(0, 2, 2, 1), 7.0)]);
+        scenario.levels.iter().map(|level| (level.stretch.clone(), level.level_m.at(1800.0))).collect();
+    let east = Stretch::Edge { edge: Edge::East, cells: Window::new(0, 2, 2, 1), is_whole: true };
+    assert_eq!(levels, [(Stretch::of_cells(Edge::North, Window::new(0, 1, 1, 2)), 0.5), (east, 7.0)]);
     assert_eq!((scenario.edges, scenario.solver.block), (Edges::Closed, Some(64)));
     assert_eq!(scenario.solver.placement, Some(Placement::Scattered));
     let inputs = ["s.toml", "t.asc", "t.prj", "land/n.asc", "radar.asc", "h.asc", "tide.csv"];
@@ -64,7 +65,10 @@ fn lines_and_stretches_become_cells() {
     let cells: Vec<_> = scenario.inflows[0].cells.iter().map(|&(cell, m)| (cell.row, cell.col, m as f32)).collect();
     assert_eq!(cells, [(0, 0, 6.0), (0, 1, 10.0), (0, 2, 5.0), (1, 2, 10.0)]);
     let boundary = &scenario.boundaries[0];
-    assert_eq!((boundary.edge, boundary.cells, boundary.kind), (Edge::South, Window::new(1, 1, 1, 2), Edges::Closed));
+    assert_eq!(
+        (&boundary.stretch, &boundary.kind),
+        (&Stretch::of_cells(Edge::South, Window::new(1, 1, 1, 2)), &Beyond::Closed)
+    );
 }
 
 #[test]

@@ -1,189 +1,163 @@
-//! The outline as a whole: what a sea covers, and what the scenario has to say itself.
+//! The terrain's outline: every face between the terrain and the outside.
+//!
+//! The outside is all beyond the raster's border, and the nodata that joins it. Each piece of terrain in it has a *ring*
+//! of faces. Holes have none, so they are walls.
 
-use std::collections::HashSet;
-use std::ops::Range;
+use std::collections::{HashMap, VecDeque};
+use std::ops::{Index, Range};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Cell, Edge, Edges, Initial, LevelBoundary, Scenario};
+use ledgerline_flood_io::{Cell, Edge, Grid};
 
-use super::mouths::{Doubt, NEAR_CELLS, Walls};
-use super::profile::{self, Foot, extents};
-use super::ring::{Post, Tracer};
-use super::{ALL, LEVEL_M, REACH_M, is_held, notes, opposite, place, shores, stated};
+use super::cells::Cells;
+use super::compass::{ALL, Point, clockwise, direction, dot, heading, opposite, step};
 
-/// The terrain as it is seen from all four edges.
-pub struct Outline<'a> {
-    scenario: &'a Scenario,
-    feet: Vec<Vec<Option<Foot>>>,
-    /// The faces of the cells that each level holds.
-    shores: Vec<Vec<Post>>,
+/// So many faces before a face, and so many after it, give the direction of a staircase.
+const SMOOTHED: isize = 4;
+/// A [run](Outline::run_around) goes on over so many faces that fail its test.
+const MOST_SKIPPED: usize = 6;
+
+/// A face of the outline.
+#[derive(Clone, Copy)]
+pub struct Post {
+    pub cell: Cell,
+    /// Which of that cell's faces it is.
+    pub facing: Edge,
+    /// The way that the outline faces there, if its steps are smoothed out.
+    pub normal: Point,
+    /// The side of the terrain that is nearest to that.
+    pub side: Edge,
+    /// Whether it is on the raster's border.
+    pub is_on_border: bool,
+    pub bed_m: f64,
+    /// The number of its ring.
+    pub ring: usize,
 }
 
-/// What water has to pass over at a foot.
-pub fn crest_m(foot: &Foot) -> f64 {
-    foot.bed_m.max(foot.floor_m)
+/// All faces, ring after ring, each ring clockwise. A face is known by its index.
+#[derive(Default)]
+pub struct Outline {
+    pub posts: Vec<Post>,
+    rings: Vec<Range<usize>>,
+    indices: HashMap<(Cell, Edge), usize>,
 }
 
-impl<'a> Outline<'a> {
-    /// Reads the terrain.
-    pub fn of(scenario: &'a Scenario) -> Result<Self> {
-        let feet = ALL.map(|edge| profile::feet(&scenario.terrain, edge, 0..extents(scenario.terrain.grid(), edge).0));
-        let feet: Vec<_> = feet.into_iter().collect::<Result<_>>()?;
-        let shores = scenario.levels.iter().map(|level| shores::of(scenario, level, &feet[level.edge as usize]));
-        Ok(Self { scenario, shores: shores.collect::<Result<_>>()?, feet })
-    }
+impl Index<usize> for Outline {
+    type Output = Post;
 
-    /// The faces of the cells that a level holds, given its place in the scenario.
-    pub fn shore(&self, level: usize) -> &[Post] {
-        &self.shores[level]
+    fn index(&self, index: usize) -> &Post {
+        &self.posts[index]
     }
+}
 
-    /// What is seen from one edge, at each of its places.
-    pub fn feet(&self, edge: Edge) -> &[Option<Foot>] {
-        &self.feet[edge as usize]
-    }
-
-    /// Whether a cell is the first that is seen from an edge.
-    pub fn is_foot_of(&self, edge: Edge, cell: Cell) -> bool {
-        self.feet(edge)[place(edge, cell)].is_some_and(|foot| foot.cell == cell)
-    }
-
-    /// Whether it is so from an edge that the scenario does not close there.
-    pub fn may_leave(&self, cell: Cell) -> bool {
-        let is_free = |edge| stated(self.scenario, edge, cell).unwrap_or(self.scenario.edges) == Edges::Free;
-        ALL.into_iter().any(|edge| self.is_foot_of(edge, cell) && (is_free(edge) || is_held(self.scenario, edge, cell)))
-    }
-
-    /// Every face of the outline, seen or not.
-    pub fn posts(&self, beds: &mut Tracer<'_>) -> Result<Vec<Post>> {
-        let (mut posts, mut traced) = (Vec::new(), HashSet::new());
-        for (edge, foot) in self.all() {
-            if !traced.contains(&(foot.cell.row, foot.cell.col, edge as usize)) {
-                let ring = beds.ring((foot.cell, edge))?;
-                traced.extend(ring.iter().map(|post| (post.cell.row, post.cell.col, post.facing as usize)));
-                posts.extend(ring);
+impl Outline {
+    /// Reads the outside, and the terrain along it.
+    pub fn trace(grid: &Grid, beds: &mut Cells<'_>) -> Result<Self> {
+        // Each row enters the outside at the west border, and wherever it leaves a ring.
+        let (mut outline, mut entries) =
+            (Self::default(), VecDeque::from_iter((0..grid.rows).map(|row| Cell { row, col: 0 })));
+        while let Some(entry) = entries.pop_front() {
+            if let Some(cell) = beds.first_from(entry)?.filter(|&cell| outline.find(cell, Edge::West).is_none()) {
+                let ring = outline.add_ring(grid, beds, cell)?;
+                let exits = outline.posts[ring].iter().filter(|post| post.facing == Edge::East);
+                entries.extend(exits.map(|post| step(post.cell, Edge::East, 1)));
             }
         }
-        Ok(posts)
+        Ok(outline)
     }
 
-    /// Whether a level is a sea, or has the series of one, and so is more of its shore.
-    pub fn is_sea(&self, level: usize) -> bool {
-        let levels = &self.scenario.levels;
-        (0..levels.len()).any(|other| levels[other].level_m == levels[level].level_m && self.is_low_end(other))
-    }
-
-    /// Whether the terrain rises from a level, and none of the outline is lower.
-    fn is_low_end(&self, level: usize) -> bool {
-        let far_m = self.lowest(opposite(self.scenario.levels[level].edge)).map_or(f64::INFINITY, crest_m);
-        let floor_m = self.floor_m(level);
-        far_m > floor_m + LEVEL_M && self.all().all(|(_, foot)| foot.bed_m >= floor_m - LEVEL_M)
-    }
-
-    /// Why the scenario can't run until it says more about its edges, with the lines to add.
-    pub fn refusal(&self, walls: &Walls, doubts: &[(usize, Doubt)]) -> Option<String> {
-        let scenario = self.scenario;
-        let unsaid = || self.all().filter(|(edge, foot)| !self.is_spoken_for(*edge, foot));
-        let open =
-            || unsaid().filter(|(edge, foot)| !walls.contains_key(&(foot.cell.row, foot.cell.col, *edge as usize)));
-        let is_lake = |foot: &Foot| matches!(scenario.initial, Initial::Level(level_m) if foot.bed_m < level_m);
-        let is_fed = scenario.inflows.iter().any(|inflow| inflow.m3_s.peak() > 0.0) || scenario.has_rain();
-        let floor_m = (0..scenario.levels.len()).map(|level| self.floor_m(level)).reduce(f64::min);
-        let is_river = |foot: &Foot| floor_m.is_some_and(|floor_m| foot.bed_m < floor_m - LEVEL_M);
-        if open().any(|(_, foot)| is_lake(foot) && (is_fed && !self.has_way_out() || is_river(foot))) {
-            return Some(format!(
-                "part of the edge is under initial_level_m, and may be the side of a lake or a river's outlet. For a \
-                 lake that fills, write edges = \"closed\". For a sea, add a [[level]] too. For a river, {}",
-                self.proposal(walls, None)
-            ));
+    /// Follows the outline from a cell's west face until it comes back.
+    fn add_ring(&mut self, grid: &Grid, beds: &mut Cells<'_>, first: Cell) -> Result<Range<usize>> {
+        let (start, ring, mut cell, mut facing) = (self.posts.len(), self.rings.len(), first, Edge::West);
+        while self.find(cell, facing).is_none() {
+            let is_on_border = grid.window().index_of(step(cell, facing, 1)).is_none();
+            let (normal, bed_m) = (heading(facing), beds.at(cell)?);
+            self.indices.insert((cell, facing), self.posts.len());
+            self.posts.push(Post { cell, facing, normal, side: facing, is_on_border, bed_m, ring });
+            let (ahead, next) = (clockwise(facing), step(cell, clockwise(facing), 1));
+            (cell, facing) = if beds.at(next)?.is_nan() {
+                (cell, ahead)
+            } else if beds.at(step(next, facing, 1))?.is_nan() {
+                (next, facing)
+            } else {
+                (step(next, facing, 1), opposite(ahead))
+            };
         }
-        if scenario.edges_are_stated || unsaid().next().is_none() {
-            return None;
+        self.rings.push(start..self.posts.len());
+        (start..self.posts.len()).for_each(|index| self.smooth(index));
+        Ok(start..self.posts.len())
+    }
+
+    fn smooth(&mut self, index: usize) {
+        let Post { facing, is_on_border, .. } = self[index];
+        let near = (-SMOOTHED..=SMOOTHED).map(|by| self[self.moved(index, by)]).filter(|post| !post.is_on_border);
+        if let Some(normal) = direction(near.map(|post| heading(post.facing))).filter(|_| !is_on_border) {
+            let weight = |side: Edge| dot(heading(side), normal) + if side == facing { 1e-9 } else { 0.0 };
+            let side = ALL.into_iter().max_by(|&a, &b| weight(a).total_cmp(&weight(b))).unwrap_or(facing);
+            self.posts[index] = Post { normal, side, ..self[index] };
         }
-        let mut is_drained = self.has_way_out() && !doubts.is_empty();
-        let (why, divide) = match doubts.first() {
-            Some((index, Doubt::Inside)) => {
-                let what = format!("is not where a river crosses an edge, nor within {NEAR_CELLS} cells of that");
-                (format!("[[inflow]] number {} {what}, so its water may run back out upstream", index + 1), None)
+    }
+
+    /// Every face's index.
+    pub fn all(&self) -> Range<usize> {
+        0..self.posts.len()
+    }
+
+    /// One of a cell's faces, if it is on the outline.
+    pub fn find(&self, cell: Cell, facing: Edge) -> Option<usize> {
+        self.indices.get(&(cell, facing)).copied()
+    }
+
+    /// Those of a cell's faces that are on the outline.
+    pub fn faces_of(&self, cell: Cell) -> impl Iterator<Item = usize> {
+        ALL.into_iter().filter_map(move |facing| self.find(cell, facing))
+    }
+
+    /// The face that is some places further round a face's ring.
+    pub fn moved(&self, index: usize, by: isize) -> usize {
+        let ring = &self.rings[self[index].ring];
+        ring.start + ((index - ring.start) as isize + by).rem_euclid(ring.len() as isize) as usize
+    }
+
+    /// The first of some faces that has the lowest bed.
+    pub fn lowest(&self, faces: impl IntoIterator<Item = usize>) -> Option<usize> {
+        faces.into_iter().min_by(|&a, &b| self[a].bed_m.total_cmp(&self[b].bed_m))
+    }
+
+    /// The way that some faces face as a whole.
+    pub fn normal(&self, faces: &[usize]) -> Point {
+        direction(faces.iter().map(|&index| heading(self[index].facing))).unwrap_or(self[faces[0]].normal)
+    }
+
+    /// The faces to both sides of one, clockwise, as far as they pass a test. A few in between may fail it.
+    pub fn run_around(&self, seed: usize, passes: impl Fn(usize) -> bool) -> Vec<usize> {
+        let reach = |way: isize, most: usize| {
+            let (mut last, mut count) = (0, 1);
+            while count <= most.min(last + MOST_SKIPPED + 1) {
+                last = if passes(self.moved(seed, way * count as isize)) { count } else { last };
+                count += 1;
             }
-            Some((index, Doubt::AtTheOutlet(divide))) => {
-                (format!("[[inflow]] number {} is beside the terrain's lowest way out", index + 1), *divide)
-            }
-            None => {
-                let covers = |level: &LevelBoundary| {
-                    let top_m = level.level_m.peak();
-                    open().any(|(edge, foot)| edge != level.edge && foot.bed_m < top_m && !is_lake(foot))
-                };
-                let index = (0..scenario.levels.len()).find(|&at| !self.is_sea(at) && covers(&scenario.levels[at]))?;
-                is_drained = (0..scenario.levels.len()).any(|at| self.floor_m(at) < self.floor_m(index) - LEVEL_M);
-                let what = "stands above other parts of the edge, which may be the sides of a sea or a river's outlet";
-                (format!("[[level]] number {} {what}", index + 1), None)
-            }
+            last
         };
-        let or_else = "Or write edges = \"free\" to let it leave wherever the ground doesn't rise outward";
-        Some(format!(
-            "{why}. Say where water may leave. {}",
-            match (is_drained, doubts.is_empty()) {
-                (true, _) => format!("For the stretches that the scenario names, write edges = \"closed\". {or_else}"),
-                (_, true) =>
-                    format!("For a sea, write edges = \"closed\". For a river, {}", self.proposal(walls, divide)),
-                _ => format!("For the lowest way out, {}\n\n{or_else}", self.proposal(walls, divide)),
+        let others = self.rings[self[seed].ring].len() - 1;
+        let after = reach(1, others);
+        (-(reach(-1, others - after) as isize)..=after as isize).map(|by| self.moved(seed, by)).collect()
+    }
+
+    /// Splits some faces into unbroken runs, each clockwise.
+    pub fn runs(&self, faces: impl IntoIterator<Item = usize>) -> Vec<Vec<usize>> {
+        let mut faces = Vec::from_iter(faces);
+        faces.sort_unstable();
+        faces.dedup();
+        let mut all = Vec::new();
+        for ring in faces.chunk_by(|&a, &b| self[a].ring == self[b].ring) {
+            let mut runs = Vec::from_iter(ring.chunk_by(|a, b| a + 1 == *b).map(<[_]>::to_vec));
+            if runs.len() > 1 && self.moved(ring[ring.len() - 1], 1) == ring[0] {
+                let first = runs.remove(0);
+                runs.last_mut().expect("there was more than one").extend(first);
             }
-        ))
-    }
-
-    /// The lines that open the lowest way out, as far as a divide, and close the rest.
-    fn proposal(&self, walls: &Walls, divide: Option<Post>) -> String {
-        let is_open = |edge: Edge, foot: &Foot| {
-            !self.is_spoken_for(edge, foot)
-                && !walls.contains_key(&(foot.cell.row, foot.cell.col, edge as usize))
-                && divide.is_none_or(|divide| divide.cell != foot.cell)
-        };
-        // A corner, or a slanting outline, is seen from two edges. Water leaves by the one that the ground falls to.
-        let open = || self.all().filter(|(edge, foot)| is_open(*edge, foot));
-        let least_m = open().map(|(_, foot)| crest_m(foot)).fold(f64::INFINITY, f64::min);
-        let low = |edge: Edge| open().filter(move |(side, foot)| *side == edge && crest_m(foot) < least_m + LEVEL_M);
-        let fall = |edge: Edge| self.lowest(opposite(edge)).map_or(0.0, crest_m);
-        let edge =
-            ALL.into_iter().filter(|&edge| low(edge).next().is_some()).max_by(|&a, &b| fall(a).total_cmp(&fall(b)));
-        let lowest = edge.and_then(|edge| low(edge).min_by(|a, b| crest_m(a.1).total_cmp(&crest_m(b.1))));
-        let Some((edge, foot)) = lowest else { return "add a [[boundary]] with kind = \"free\"".to_owned() };
-        let places = self.around(edge, foot, |other| is_open(edge, other) && other.bed_m < foot.bed_m + REACH_M);
-        let (_, [from, to]) = notes::coordinates(self.scenario.terrain.grid(), edge, &places);
-        format!(
-            "put the first of these lines at the top of the scenario, and the others at its end:\n\nedges = \"closed\"\n\n\
-             [[boundary]]\nedge = \"{}\"\nkind = \"free\"\nfrom = {from:.2}\nto = {to:.2}",
-            notes::name(edge)
-        )
-    }
-
-    fn has_way_out(&self) -> bool {
-        !self.scenario.levels.is_empty() || self.scenario.boundaries.iter().any(|stretch| stretch.kind == Edges::Free)
-    }
-
-    fn is_spoken_for(&self, edge: Edge, foot: &Foot) -> bool {
-        stated(self.scenario, edge, foot.cell).is_some() || is_held(self.scenario, edge, foot.cell)
-    }
-
-    /// The lowest bed that a level holds.
-    pub fn floor_m(&self, level: usize) -> f64 {
-        self.shores[level].iter().map(|post| post.bed_m).fold(f64::INFINITY, f64::min)
-    }
-
-    /// Every foot, with the edge that it is seen from.
-    pub fn all(&self) -> impl Iterator<Item = (Edge, &Foot)> {
-        ALL.into_iter().flat_map(|edge| self.feet[edge as usize].iter().flatten().map(move |foot| (edge, foot)))
-    }
-
-    /// The foot of an edge that water passes first.
-    pub fn lowest(&self, edge: Edge) -> Option<&Foot> {
-        self.feet[edge as usize].iter().flatten().min_by(|a, b| crest_m(a).total_cmp(&crest_m(b)))
-    }
-
-    /// The unbroken run of places around a foot that pass a test.
-    pub fn around(&self, edge: Edge, foot: &Foot, passes: impl Fn(&Foot) -> bool) -> Range<usize> {
-        let (feet, start) = (&self.feet[edge as usize], place(edge, foot.cell));
-        let fails = |&place: &usize| !feet[place].as_ref().is_some_and(&passes);
-        (0..start).rfind(fails).map_or(0, |end| end + 1)..(start + 1..feet.len()).find(fails).unwrap_or(feet.len())
+            all.extend(runs);
+        }
+        all
     }
 }

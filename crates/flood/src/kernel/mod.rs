@@ -10,6 +10,7 @@ mod faces;
 mod gauges;
 mod mass;
 mod momentum;
+mod openings;
 mod pace;
 mod prefetch;
 pub mod records;
@@ -30,9 +31,11 @@ use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Field;
 
+pub(crate) use crate::FILM_M;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
 use crate::ground::{self, Ground};
+use crate::passed::Depths;
 use crate::tally::{Fault, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model};
 pub use effort::locate;
@@ -51,8 +54,6 @@ pub const V: usize = 1;
 pub const DEPTH: usize = 2;
 /// How many layers a water tile has.
 pub const LAYERS: usize = 3;
-/// Water no deeper than this over a face does not flow.
-pub const FILM_M: f32 = 1e-3;
 /// A step drains a cell no lower than this by any face. It is just under the film, so that the face does shut.
 const DRAINED_M: f32 = 0.999 * FILM_M;
 
@@ -145,6 +146,8 @@ pub struct Tiles<'a> {
     pub discharges: Option<&'a mut [i64]>,
     /// The parts of the culverts that are near it.
     pub culverts: culverts::PartTiles<'a>,
+    /// What has passed its stretches of the outline. See [`crate::passed`].
+    pub passed: &'a mut [Depths],
     /// Its figures.
     pub tally: &'a mut Tally,
 }
@@ -152,7 +155,7 @@ pub struct Tiles<'a> {
 /// Takes a block through some of a batch's steps. They start with a cycle, and end with one or with the batch.
 pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
     assert!(steps.start.is_multiple_of(CYCLE), "a task starts with a cycle of steps");
-    let boundary = model.boundary(block, tiles.ground)?;
+    let boundary = model.boundary(block, tiles.ground);
     let bed = tiles.ground.bed_at(&model.scenario, block, batch.end_s);
     if steps.start == 0 && matches!(bed, Cow::Owned(_)) {
         let before = tiles.ground.bed_at(&model.scenario, block, batch.start_s);
@@ -188,7 +191,6 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     if let Some(readings) = &mut tiles.readings {
         traces.finish(model, water, readings);
     }
-    boundary.note_gaps(|row, col| tiles.records[records::at(block, records::DEPTH, row, col)], tiles.tally);
     // Water past either limit has a signal past this one.
     if work.steps.end == batch.steps && tiles.tally.signal_m_s > MOST_SPEED_M_S {
         tiles.tally.fault =

@@ -7,6 +7,7 @@ use super::{DEPTH, Work, sections};
 use crate::Model;
 use crate::edges::Spread;
 use crate::ground;
+use crate::passed::{self, Depths};
 use crate::tally::Tally;
 
 /// One task's sources. Rows and columns are the tile's, and steps are the batch's.
@@ -52,9 +53,9 @@ impl<'a> Sources<'a> {
         row: usize,
         (bed, rain): (&[f32], impl Fn(usize) -> f32),
         (sheet, added): (&mut Sheet<'_>, &mut [f32]),
-        (tally, readings): (&mut Tally, &mut [i64]),
+        (tally, passed, readings): (&mut Tally, &mut [Depths], &mut [i64]),
     ) {
-        let Work { block, boundary, batch, .. } = self.work;
+        let Work { boundary, batch, .. } = self.work;
         for held in boundary.levels.row(row) {
             let (level, col) = (&self.model.scenario.levels[held.level], held.col);
             let imposed = (level.level_m.at(batch.time_s(step + 1)) - f64::from(bed[col])).max(0.0) as f32;
@@ -66,9 +67,10 @@ impl<'a> Sources<'a> {
             for &(place, sign) in &held.counted {
                 sections::add_one(self.model, self.work, step, place, sign * added_m3 / batch.dt_s(), readings);
             }
-            if ground::owns(block, row, col) {
+            if let Some(place) = held.passed {
+                passed::count(&mut passed[place], unheld - f64::from(imposed));
                 tally.inflow_m3 += added_m3.max(0.0);
-                tally.outflow_m3[level.edge as usize] -= added_m3.min(0.0);
+                tally.outflow_m3[held.side as usize] -= added_m3.min(0.0);
             }
         }
     }

@@ -18,9 +18,8 @@ use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
 use super::sheet::{Sheet, TIMER};
 use super::sources::Sources;
 use super::vector::{CHUNK, Lanes, apart, load, vectors};
-use super::{Constants, DEPTH, DRAINED_M, FILM_M, LAYERS, Tiles, U, V, Work, effort, sections};
-use crate::edges::faces::Beside;
-use crate::{GRAVITY, Model, ground};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, Work, effort, openings, sections};
+use crate::{GRAVITY, Model, ground, passed};
 
 /// A step computes this many rows before the next one takes its turn.
 const BAND: usize = 8;
@@ -213,14 +212,15 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
 
     /// Finds what the sources of some rows add in a step.
     fn pour(&mut self, step: usize, rows: Range<usize>) {
-        let (stride, Tiles { ground, rain, tally, discharges, .. }) = (self.work.block.stride, &mut *self.tiles);
+        let (stride, Tiles { ground, rain, tally, discharges, passed, .. }) =
+            (self.work.block.stride, &mut *self.tiles);
         self.poured.clear();
         self.poured.resize(rows.len() * stride, 0.0);
         for (row, added) in rows.zip(self.poured.chunks_mut(stride)) {
             self.sources.pour(step, row, added, tally);
             self.barrels.iter_mut().for_each(|barrels| barrels.pour(row, added));
             let rain = |col| rain.map_or(self.constants.rain, |rates| rates[row * stride + col] * self.constants.dt);
-            let counts = (&mut **tally, discharges.as_deref_mut().unwrap_or_default());
+            let counts = (&mut **tally, &mut **passed, discharges.as_deref_mut().unwrap_or_default());
             self.sources.hold(step, row, (&ground.bed[row * stride..], rain), (&mut self.sheet, added), counts);
         }
     }
@@ -237,10 +237,10 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             if let Some(readings) = self.tiles.discharges.as_mut().filter(|_| !boundary.sections.row(row).is_empty()) {
                 sections::add(self.model, self.work, steps.start + taken - 1, row, sheet, readings);
             }
-            for opening in boundary.openings.row(row).iter().filter(|face| ground::owns(block, row, face.col)) {
-                let (its_row, col) = opening.face(row);
-                let flux = sheet.flux[sheet.at(opening.layer(), its_row, col)];
-                self.tiles.tally.outflow_m3[opening.edge as usize] += f64::from(flux.abs()) * self.model.cell_m2();
+            for (opening, place) in boundary.openings.row(row).iter().filter_map(|face| Some((face, face.passed?))) {
+                let left_m = openings::leaving_m(sheet, opening, row);
+                self.tiles.tally.outflow_m3[opening.side as usize] += left_m * self.model.cell_m2();
+                passed::count(&mut self.tiles.passed[place], left_m);
             }
         }
     }
@@ -287,33 +287,12 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
 
     /// Sets the flows through those open faces of some rows that are due.
     fn open(&mut self, beat: Beat, rows: Range<usize>) {
-        let sheet = &mut self.sheet;
         for row in rows {
             for opening in self.work.boundary.openings.row(row) {
-                let depth = sheet.depth(row, opening.col);
-                let is_shut = self.work.batch.start_s >= opening.until_s;
-                if is_shut || depth <= FILM_M || !self.schedule.has(beat.level, row, opening.col) {
-                    continue;
+                if self.schedule.has(beat.level, row, opening.col) {
+                    let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(row, opening.col));
+                    openings::open(self.model, &mut self.sheet, opening, row, self.constants.spread, piped_m3_s);
                 }
-                let at = |(row, col)| sheet.at(opening.layer(), row, col);
-                let (face, inner_face, inner) =
-                    (at(opening.face(row)), at(opening.inner_face(row)), opening.inner(row));
-                let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(row, opening.col));
-                let beside = Beside {
-                    depth,
-                    inner_depth: sheet.depth(inner.0, inner.1),
-                    inner_velocity: sheet.water[inner_face],
-                    passing_m_s: opening
-                        .flanks(row)
-                        .map(|(layer, row, col)| sheet.water[sheet.at(layer, row, col)].abs())
-                        .fold(0.0, f32::max),
-                    piped_m2_s: (piped_m3_s / self.model.cell_m()) as f32,
-                    freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
-                };
-                let (velocity, discharge) = opening.flow(beside, self.work.batch.start_s);
-                let most = depth - DRAINED_M;
-                (sheet.water[face], sheet.flux[face]) =
-                    (velocity, (discharge.abs() * self.constants.spread).min(most).copysign(discharge));
             }
         }
     }

@@ -1,7 +1,7 @@
-//! The water that the first run of all began with. A lake's walls and pools come of it, so every later run inherits it.
+//! The water that the first run of all began with. The rules of the edges go by it, so every later run inherits it.
 
 use ledgerline::{Flow, Result, bad_input};
-use ledgerline_flood_io::{Convert, Edges, Initial, KeptState, Map, Plane, Scenario, Window, write_maps};
+use ledgerline_flood_io::{Beyond, Convert, Edges, Initial, KeptState, Map, Plane, Scenario, Window, write_maps};
 
 use super::Resumed;
 use super::digests::{FIRST_GROUP, pieces};
@@ -12,11 +12,11 @@ pub fn inherited(state: &KeptState, resumed: &Resumed, scenario: &Scenario) -> R
     if let Some(initial) = state.initial(&scenario.terrain).map_err(bad_input)? {
         return Ok(initial);
     }
-    let is_open = scenario.edges == Edges::Free || scenario.boundaries.iter().any(|it| it.kind == Edges::Free);
+    let is_open = scenario.edges == Edges::Free || scenario.boundaries.iter().any(|it| it.kind == Beyond::Free);
     match &scenario.initial {
         _ if !resumed.began_wet() => Ok(Initial::Dry),
         Initial::Dry if is_open => Err(bad_input(state.error(
-            "an earlier release kept it, and did not record its first water, which holds a lake at a free edge. Repeat \
+            "an earlier release kept it, and did not record its first water, which may be a lake at a free edge. Repeat \
              the first run's `initial_level_m` or `initial_depth`, which adds no water",
         ))),
         given => Ok(given.clone()),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ledgerline::{Arg, Result};
-use ledgerline_flood_io::{Culvert, Field, Scenario, Series, Weir};
+use ledgerline_flood_io::{Boundary, Culvert, Field, Scenario, Series, Stretch, Weir};
 
 /// A hash of a value as it is printed.
 pub fn text(value: &dyn std::fmt::Debug) -> u64 {
@@ -14,9 +14,16 @@ pub fn text(value: &dyn std::fmt::Debug) -> u64 {
 /// settings, given those of the first three's fields.
 pub fn parts(scenario: &Scenario, [terrain, manning, soil]: [u64; 3], end_s: f64) -> [u64; 7] {
     let law = text(&(scenario.soil.as_ref().map(|soil| soil.law), scenario.infiltration_m_s));
-    let boundaries = text(&(scenario.edges, &scenario.boundaries));
     let settings = text(&(scenario.solver.alpha, scenario.solver.max_dt_s));
-    [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), text(&culverts(scenario)), boundaries, settings]
+    [
+        terrain,
+        manning,
+        law.fold(soil),
+        weirs(scenario, end_s, 0),
+        text(&culverts(scenario)),
+        boundaries(scenario),
+        settings,
+    ]
 }
 
 /// A hash of all that moves the water from one time up to another. Nothing outside the period counts. It only
@@ -29,7 +36,7 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
     let series = |series: &Series| (series.at(start), series.integral(start, end));
 
     let mut hash = (scenario.terrain.sample_hash()?, field(&scenario.manning)?, scenario.infiltration_m_s).fold(0);
-    hash = text(&(scenario.edges, &scenario.boundaries, culverts(scenario))).fold(hash);
+    hash = (boundaries(scenario), text(&culverts(scenario))).fold(hash);
     if let Some(soil) = &scenario.soil {
         hash = (text(&soil.law), field(&soil.parameters[0])?, field(&soil.parameters[1])?, field(&soil.parameters[2])?)
             .fold(hash);
@@ -43,9 +50,35 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
         hash = (text(&inflow.cells), series(&inflow.m3_s)).fold(hash);
     }
     for level in &scenario.levels {
-        hash = (text(&level.cells), series(&level.level_m)).fold(hash);
+        hash = (place(&level.stretch), series(&level.level_m)).fold(hash);
     }
     Ok(weirs(scenario, end, hash))
+}
+
+/// A hash of all that the scenario says of the outline, some of which may come from files beside its own.
+pub fn outline(scenario: &Scenario) -> u64 {
+    scenario.levels.iter().fold(boundaries(scenario), |hash, level| place(&level.stretch).fold(hash))
+}
+
+/// A hash of where a level is. Kept states have it, so that of an `edge` must not change.
+pub fn place(stretch: &Stretch) -> u64 {
+    match stretch {
+        Stretch::Edge { cells, .. } => text(cells),
+        Stretch::Line(line) => text(line),
+    }
+}
+
+/// Likewise of `edges` and the `[[boundary]]` tables.
+fn boundaries(scenario: &Scenario) -> u64 {
+    let table = |Boundary { stretch, kind }: &Boundary| match stretch {
+        Stretch::Edge { edge, cells, .. } => format!("Boundary {{ edge: {edge:?}, cells: {cells:?}, kind: {kind:?} }}"),
+        Stretch::Line(line) => format!("Boundary {{ line: {line:?}, kind: {kind:?} }}"),
+    };
+    text(&format_args!(
+        "({:?}, [{}])",
+        scenario.edges,
+        Vec::from_iter(scenario.boundaries.iter().map(table)).join(", ")
+    ))
 }
 
 /// Their names move no water.

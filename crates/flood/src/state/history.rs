@@ -26,15 +26,19 @@ pub struct History {
 impl History {
     /// A scenario's own. `rain` has a number for each spell, which is the same for the same rates.
     pub fn of(scenario: &Scenario, rain: &[f64]) -> Self {
-        let placed = |place: &dyn std::fmt::Debug, series: &Series| (forcing::text(place), series.points().to_vec());
+        let placed = |place: u64, series: &Series| (place, series.points().to_vec());
         let mut steps = Points::new();
         for (spell, &value) in scenario.rain.iter().zip(rain) {
             steps.extend(steps.last().map(|before| (spell.from_s, before.1)));
             steps.push((spell.from_s, value));
         }
         Self {
-            inflows: scenario.inflows.iter().map(|inflow| placed(&inflow.cells, &inflow.m3_s)).collect(),
-            levels: scenario.levels.iter().map(|level| placed(&level.cells, &level.level_m)).collect(),
+            inflows: scenario.inflows.iter().map(|inflow| placed(forcing::text(&inflow.cells), &inflow.m3_s)).collect(),
+            levels: scenario
+                .levels
+                .iter()
+                .map(|level| placed(forcing::place(&level.stretch), &level.level_m))
+                .collect(),
             rain: steps,
         }
     }

@@ -7,7 +7,7 @@ use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{KeptState, Map, Readings, write_maps};
 
 use super::culverts::{self, Transit};
-use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
+use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing, passed};
 use crate::basin::Basin;
 use crate::clock::{Clock, Memory};
 use crate::{Model, SCHEME, recorder};
@@ -82,6 +82,8 @@ impl Keeper {
             flow.write_file(&model.own(&self.name(format!("{moment}/{}", culverts::FILE))), bytes);
         }
         self.transit.push(transit);
+        let totals = model.totals(&basin.passed(flow, &format!("{moment} passed"))?);
+        flow.write_file(&model.own(&self.name(format!("{moment}/{}", passed::FILE))), postcard::to_stdvec(&totals)?);
         let mut maps = Vec::new();
         for (file, unit, layer) in WATER {
             maps.push(Map {

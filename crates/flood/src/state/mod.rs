@@ -9,9 +9,10 @@
 mod culverts;
 mod digests;
 pub mod first_water;
-mod forcing;
+pub mod forcing;
 mod history;
 mod keeper;
+mod passed;
 pub mod past;
 pub mod regraded;
 mod resumed;
@@ -25,6 +26,7 @@ use crate::clock::{Memory, MemoryOfScheme2};
 use crate::kernel::{DEPTH, U, V, records, soil};
 use culverts::Transit;
 pub use keeper::Keeper;
+pub use passed::Totals;
 pub use resumed::Resumed;
 
 /// The moments' folders.

@@ -129,7 +129,7 @@ pub fn settle(
     past.edges = digest(&model.edges)?;
     if let Some(state) = state.filter(|_| kept_edges.is_some_and(|kept| kept != past.edges)) {
         past.notes.push(format!(
-            "the inflows' cells or the edges' walls were found from other peaks or ground before {} s, so the results \
+            "the inflows' cells or the outlets' slopes were found from other peaks or ground before {} s, so the results \
              may differ from those of one run",
             state.time_s()
         ));

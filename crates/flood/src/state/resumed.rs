@@ -7,6 +7,7 @@ use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 
 use super::culverts::{self, KeptCulverts};
+use super::passed::{self, Totals};
 use super::regraded::Regraded;
 use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
 use crate::clock::{Memory, MemoryOfScheme2};
@@ -26,6 +27,8 @@ pub struct Resumed {
     pub is_of_this_scheme: bool,
     /// The water in the culverts.
     pub culverts: KeptCulverts,
+    /// What has passed the outline.
+    pub passed: Totals,
     /// What it takes to go on, if the terrain may have changed.
     pub regraded: Option<Regraded>,
     /// Some blocks' shares of the volume ledger.
@@ -110,6 +113,7 @@ impl Resumed {
             clock,
             awake,
             culverts,
+            passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
             ledgers,
             water,

@@ -9,7 +9,7 @@ use crate::*;
 fn uniform_flow_has_its_discharge_at_any_angle_and_its_level_and_hazard() {
     for turned in Turned::each(100, 40, 5.0) {
         let mut scenario = turned.scenario(4000.0, 0.03, |x, _| 100.0 - 0.001 * x);
-        (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
+        (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Beyond::Free)]);
         scenario.initial = Initial::Depth(turned.raster(|_, _| 0.5));
         scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0), (1500.0, 200.0)])];
         scenario.gauges = vec![gauge(turned.cell(252.5, 100.0))];

@@ -1,6 +1,6 @@
 //! A run that continues from a kept state has the bits of one longer run.
 
-use ledgerline_flood::io::{Boundary, Edge, Initial, KeptState, Window};
+use ledgerline_flood::io::{Edge, Initial, KeptState};
 
 use crate::same_bits::{assert_same, metered, river, storm, surprise};
 use crate::*;
@@ -325,17 +325,17 @@ fn lake_bed(cell: Cell) -> f64 {
     13.0 - 0.05 * cell.col as f64
 }
 
-/// Rain on a lake that reaches three free edges. The stated way out is at the fourth.
+/// Rain on a lake that reaches three closed edges. The fourth is free.
 fn lake(duration_s: f64, initial: Initial) -> Scenario {
     let mut lake = scenario(Grid::new(30, 50, 10.0), duration_s, lake_bed);
-    (lake.edges, lake.edges_are_stated, lake.initial) = (Edges::Free, true, initial);
-    lake.boundaries = vec![Boundary { edge: Edge::West, cells: Window::new(0, 0, 30, 1), kind: Edges::Free }];
+    lake.initial = initial;
+    open_only(&mut lake, Edge::West);
     (lake.rain, lake.gauges) = (vec![rain(0.0, 20.0)], vec![gauge(Cell { row: 15, col: 45 })]);
     metered(lake)
 }
 
 #[test]
-fn a_lake_at_a_free_edge_stays_whatever_the_next_run_says_of_its_first_water() {
+fn a_lake_stays_whatever_the_next_run_says_of_its_first_water() {
     let depths = Raster::from_fn(Grid::new(30, 50, 10.0), |cell| (12.0 - lake_bed(cell)).max(0.0));
     for initial in [Initial::Level(12.0), Initial::Depth(depths)] {
         let mut lake = lake(900.0, initial);

@@ -77,8 +77,7 @@ fn lakes(cell_m: f64, (down, along): (usize, usize), [first_m, second_m]: [f64; 
     let mut scenario = scenario(grid, duration_s, move |cell| if is_dam(cell) { 20.0 } else { 0.0 });
     let depth_m = move |cell: Cell| if is_dam(cell) { 0.0 } else { [first_m, second_m][usize::from(cell.col > 10)] };
     let held = |edge, col, m| LevelBoundary {
-        edge,
-        cells: Window::new(0, col, grid.rows, 1),
+        stretch: Stretch::of_cells(edge, Window::new(0, col, grid.rows, 1)),
         level_m: Series::new(vec![(0.0, m)]),
     };
     scenario.levels = vec![held(Edge::West, 0, first_m), held(Edge::East, grid.cols - 1, second_m)];
@@ -161,7 +160,8 @@ fn a_wider_box_never_holds_back_more_water() {
                 _ => (if row == 2 { 0.0 } else { bank_m }) - 0.005 * col as f64,
             };
             let mut scenario = scenario(Grid::new(5, 60, 5.0), 7200.0, bed);
-            (scenario.edges, scenario.gauges) = (Edges::Free, vec![gauge(Cell { row: 2, col: 27 })]);
+            scenario.gauges = vec![gauge(Cell { row: 2, col: 27 })];
+            open_only(&mut scenario, Edge::East);
             scenario.inflows = vec![inflow(2, 0, &[(0.0, 0.0), (1800.0, 12.0)])];
             let ends = [29, 31].map(|col| Cell { row: 2, col });
             scenario.culverts = vec![Culvert { height_m: 1.5, length_m: 10.0, ..culvert(ends, Some(width_m)) }];

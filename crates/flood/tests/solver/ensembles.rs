@@ -3,7 +3,7 @@
 use crate::*;
 
 const BASE: &str = "terrain = { seed = 1, rows = 270, cols = 300, cell_m = 20 }\n";
-const INFLOW: &str = "inflow = [{ x = 10, y = 2700, m3_s = 400 }]\ngauge = [{ name = 'g', x = 300, y = 2700 }]\n";
+const INFLOW: &str = "edges = 'closed'\nboundary = [{ edge = 'east', kind = 'free' }]\ninflow = [{ x = 10, y = 2700, m3_s = 400 }]\ngauge = [{ name = 'g', x = 300, y = 2700 }]\n";
 
 fn run(text: &str) -> Result<Run> {
     let (run, folder) = (Run(tempfile::tempdir()?), tempfile::tempdir()?);
@@ -25,7 +25,9 @@ fn members_are_their_own_runs_and_the_envelope_covers_them() {
     let all = run(&format!("{BASE}{INFLOW}manning = 0.04\n{}", members.iter().map(table).collect::<String>())).unwrap();
     let alone = members.map(|(_, keys)| run(&format!("{BASE}{INFLOW}{keys}")).unwrap());
     for ((name, _), alone) in members.iter().zip(&alone) {
-        for file in MAPS.iter().chain(&["gauges.csv", "levels.csv", "volume.json", "max_depth.png"]) {
+        for file in
+            MAPS.iter().chain(&["gauges.csv", "levels.csv", "volume.json", "boundaries.geojson", "max_depth.png"])
+        {
             assert!(all.bytes(&format!("{name}/{file}")) == alone.bytes(file), "{name}/{file}");
         }
     }
@@ -37,11 +39,8 @@ fn members_are_their_own_runs_and_the_envelope_covers_them() {
         alone.iter().map(|run| run.number("report.json", "steps")).sum::<f64>()
     );
     let report = String::from_utf8(all.bytes("report.json")).unwrap();
-    assert_eq!(report.matches("an inflow enters").count(), 1, "{report}");
-    assert!(
-        report.contains("every member: an inflow enters") && report.contains(r#"member \"storm 1.5\": "#),
-        "{report}"
-    );
+    assert_eq!(report.matches("has no `slope`").count(), 1, "{report}");
+    assert!(report.contains("every member: the outlet at") && report.contains(r#"member \"storm 1.5\": "#), "{report}");
 
     let (depths, shares) = (alone.map(|run| run.map("max_depth.tif")), all.map("flooded_share.tif"));
     for (at, (most_m, share)) in all.map("max_depth.tif").into_iter().zip(&shares).enumerate() {

@@ -48,7 +48,7 @@ impl Channel {
         let mut scenario = self.scenario(slope, 0.03, duration_s);
         let sources = (0..3).map(|across| self.cell(0, across));
         scenario.inflows = sources.map(|cell| inflow(cell.row, cell.col, &[(0.0, self.cell_m)])).collect();
-        scenario.edges = Edges::Free;
+        open_all(&mut scenario);
         scenario
     }
 
@@ -67,8 +67,10 @@ fn hunters_wave_crosses_a_flat_bed() {
         let mut scenario = channel.scenario(0.0, n, end_s);
         let (first, last) = (channel.cell(0, 0), channel.cell(0, 2));
         scenario.levels.push(LevelBoundary {
-            edge: channel.from,
-            cells: Window::new(first.row, first.col, last.row - first.row + 1, last.col - first.col + 1),
+            stretch: Stretch::of_cells(
+                channel.from,
+                Window::new(first.row, first.col, last.row - first.row + 1, last.col - first.col + 1),
+            ),
             level_m: Series::new((0..=3600).map(f64::from).map(|t| (t, exact(0.0, t))).collect()),
         });
         let run = Run::of(&scenario);
@@ -149,7 +151,8 @@ fn fast_flow_across_the_grids_axes_settles_at_normal_depth() {
     let (cells, cell_m, slope) = (120, 1.0, 0.05);
     let bed = move |cell: Cell| -slope * cell_m * (cell.row + cell.col) as f64 / f64::sqrt(2.0);
     let mut scenario = scenario(Grid::new(cells, cells, cell_m), 200.0, bed);
-    (scenario.edges, scenario.manning) = (Edges::Free, Field::Uniform(0.03));
+    scenario.manning = Field::Uniform(0.03);
+    open_all(&mut scenario);
     let share = [(0.0, cell_m / f64::sqrt(2.0))];
     scenario.inflows = (0..cells).flat_map(|along| [inflow(0, along, &share), inflow(along, 0, &share)]).collect();
     let depth = Run::of(&scenario).map("depth.tif")[70 * cells + 70];

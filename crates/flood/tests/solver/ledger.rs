@@ -62,13 +62,6 @@ fn water_leaves_over_the_edges_of_nodata_only_if_they_are_free() {
 }
 
 #[test]
-fn a_river_that_starts_near_a_free_edge_loses_nothing_upstream() {
-    let mut scenario = scenario(Grid::new(3, 200, 10.0), 600.0, |cell| 9.0 - 0.01 * cell.col as f64);
-    (scenario.edges, scenario.inflows) = (Edges::Free, (0..3).map(|row| inflow(row, 2, &[(0.0, 10.0)])).collect());
-    assert_eq!(Run::of(&scenario).m3("outflow"), 0.0);
-}
-
-#[test]
 fn a_run_with_no_water_computes_nothing() {
     let run = Run::of(&scenario(Grid::new(70, 90, 10.0), 600.0, valley));
     assert_eq!((run.m3("stored"), run.number("report.json", "cell_updates")), (0.0, 0.0));

@@ -25,7 +25,7 @@ fn a_long_river_that_starts_wet_keeps_its_normal_depth() {
     for (direction, (cell_m, m2_s, slope)) in rivers.into_iter().enumerate() {
         let (turned, depth_m) = (Turned::each(600, 8, cell_m)[direction], normal_m(m2_s, slope));
         let mut scenario = turned.scenario(2400.0 * cell_m, MANNING, move |x, y| grain(x, y) - slope * x);
-        (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
+        (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Beyond::Free)]);
         scenario.initial = Initial::Depth(turned.raster(move |x, y| depth_m - grain(x, y)));
         (scenario.inflows, scenario.solver.block) = (vec![turned.across(0.0, &[(0.0, 8.0 * cell_m * m2_s)])], None);
         let run = Run::of(&scenario);
@@ -57,7 +57,7 @@ fn a_long_river_at_a_small_angle_to_the_grid_keeps_its_normal_depth() {
         let held = east.chain((0..cols - 1).map(|col| (io::Edge::South, Cell { row: rows - 1, col })));
         let level = |(edge, cell)| {
             let level_m = Series::new(vec![(0.0, bed(cell) + normal_m(1.0, slope))]);
-            io::LevelBoundary { edge, cells: io::Window::around([cell]), level_m }
+            io::LevelBoundary { stretch: Stretch::of_cells(edge, io::Window::around([cell])), level_m }
         };
         scenario.levels = held.map(level).collect();
         let depths = Run::of(&scenario).map("depth.tif");

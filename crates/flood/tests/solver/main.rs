@@ -1,11 +1,11 @@
 //! The solver, run sequentially and judged by the files that it leaves.
 
 mod calibration;
+mod clipped;
 mod continuing;
 mod culverts;
 mod edges;
 mod ensembles;
-mod guessed_walls;
 mod held_sections;
 mod known_answers;
 mod ledger;
@@ -29,7 +29,10 @@ mod weirs;
 use std::path::PathBuf;
 
 use ledgerline::{Flow, Result};
-use ledgerline_flood::io::{Cell, Edges, Field, Gauge, Grid, Inflow, Rain, Raster, Scenario, Section, Series};
+use ledgerline_flood::io::{
+    Beyond, Boundary, Cell, Edge, Edges, Field, Gauge, Grid, Inflow, Rain, Raster, Scenario, Section, Series, Stretch,
+    Window,
+};
 use ledgerline_flood::{Model, solve};
 use tempfile::TempDir;
 
@@ -73,7 +76,7 @@ impl Run {
         serde_json::from_slice(&self.bytes(file)).unwrap()
     }
 
-    /// What the summary says was closed for the user.
+    /// The summary's notes.
     fn notes(&self) -> String {
         self.json("report.json")["notes"].to_string()
     }
@@ -110,6 +113,32 @@ fn scenario(grid: Grid, duration_s: f64, bed: impl Fn(Cell) -> f64 + Send + Sync
     scenario.edges = Edges::Closed;
     scenario.solver.block = Some(16);
     scenario
+}
+
+/// A `[[boundary]]` along the whole of each of some edges.
+fn along(scenario: &Scenario, edges: &[Edge], kind: Beyond) -> Vec<Boundary> {
+    let boundary = |&edge: &Edge| Boundary { stretch: whole(scenario.terrain.grid(), edge), kind: kind.clone() };
+    edges.iter().map(boundary).collect()
+}
+
+/// Opens all edges with a table each, so that sources may touch them.
+fn open_all(scenario: &mut Scenario) {
+    scenario.boundaries = along(scenario, &[Edge::North, Edge::South, Edge::West, Edge::East], Beyond::Free);
+}
+
+/// Closes all edges but one.
+fn open_only(scenario: &mut Scenario, edge: Edge) {
+    (scenario.edges, scenario.boundaries) = (Edges::Closed, along(scenario, &[edge], Beyond::Free));
+}
+
+fn whole(&Grid { rows, cols, .. }: &Grid, edge: Edge) -> Stretch {
+    let cells = match edge {
+        Edge::North => Window::new(0, 0, 1, cols),
+        Edge::South => Window::new(rows - 1, 0, 1, cols),
+        Edge::West => Window::new(0, 0, rows, 1),
+        Edge::East => Window::new(0, cols - 1, rows, 1),
+    };
+    Stretch::of_cells(edge, cells)
 }
 
 /// From 0 to 1, with no pattern.

@@ -1,4 +1,4 @@
-//! A free edge lets water out however gently it comes, and holds a lake that stands against it.
+//! A free edge lets water out however gently it comes.
 
 use ledgerline_flood::io::{Initial, Weir};
 
@@ -8,7 +8,7 @@ use crate::*;
 /// With only the far end free.
 fn open_ended(turned: Turned, duration_s: f64, bed: impl Fn(f64, f64) -> f64 + Send + Sync + 'static) -> Scenario {
     let mut scenario = turned.scenario(duration_s, 0.035, bed);
-    (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
+    (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Beyond::Free)]);
     scenario
 }
 
@@ -67,76 +67,12 @@ fn a_culvert_that_ends_in_an_edge_cell_drains_through_it() {
 }
 
 #[test]
-fn a_lake_against_a_free_edge_keeps_its_level_after_rain() {
-    let bed = |x: f64, y: f64| 3000.0 + 0.005 * (600.0 - x) + 0.001 * y + grain(x, y);
-    for (turned, is_stated) in Turned::each(60, 20, 10.0).into_iter().zip([true, false, false, true]) {
-        let mut scenario = open_ended(turned, 7200.0, bed);
-        scenario.initial = Initial::Level(3002.0);
-        if !is_stated {
-            (scenario.edges, scenario.boundaries) = (Edges::Free, Vec::new());
-            scenario.initial = Initial::Depth(turned.raster(move |x, y| (3002.0 - bed(x, y)).max(0.0)));
-        }
-        assert_eq!(Run::of(&scenario).m3("outflow"), 0.0);
-        for mm_h in [10.0, 100.0] {
-            scenario.rain = vec![rain(0.0, mm_h), rain(1800.0, 0.0)];
-            let run = Run::of(&scenario);
-            let level_m = turned.map(&run, "depth.tif")(505.0, 105.0) + bed(505.0, 105.0);
-            assert!((level_m - 3002.0).abs() < 0.003, "{level_m} m");
-            run.assert_balanced();
-        }
-    }
-}
-
-/// A lake at 98 m in a bay on the far edge, and behind a ridge a ditch that runs out by both sides.
-fn bay(x: f64, y: f64) -> f64 {
-    let hollow_m = 6.0 * (-((x - 625.0) / 250.0).powi(2) - ((y - 200.0) / 120.0).powi(2)).exp();
-    100.0 - hollow_m - 0.1 * (100.0 - x).max(0.0) + grain(x, y) - 0.002 * y * f64::from(x < 100.0)
-}
-
-fn lake(turned: Turned, rounding_m: f64) -> Scenario {
-    let mut scenario = turned.scenario(7200.0, 0.035, bay);
-    let depth_m = move |x, y| (f64::from(x > 100.0) * (98.0 - bay(x, y)).max(0.0) / rounding_m).round() * rounding_m;
-    (scenario.initial, scenario.edges_are_stated) = (Initial::Depth(turned.raster(depth_m)), false);
-    scenario
-}
-
-fn lake_level_m(turned: Turned, scenario: &Scenario) -> f64 {
-    turned.map(&Run::of(scenario), "depth.tif")(555.0, 205.0) + bay(555.0, 205.0)
-}
-
-#[test]
-fn a_lake_keeps_its_level_however_its_depths_are_rounded() {
-    for (turned, rounding_m) in Turned::each(60, 40, 10.0).into_iter().zip([0.005, 0.01, 0.03048, 0.1]) {
-        let mut scenario = lake(turned, rounding_m);
-        scenario.rain = vec![rain(0.0, 20.0), rain(1800.0, 0.0)];
-        let level_m = lake_level_m(turned, &scenario);
-        assert!((level_m - 98.0).abs() < 0.003 + 0.2 * rounding_m, "{level_m} m, rounded to {rounding_m} m");
-    }
-}
-
-#[test]
-fn a_lake_keeps_its_level_under_rain_whatever_sources_never_meet_it() {
-    for (index, turned) in Turned::each(60, 40, 10.0).into_iter().enumerate() {
-        let mut scenario = lake(turned, 1e-6);
-        scenario.rain = vec![rain(0.0, 30.0), rain(1800.0, 0.0)];
-        if index % 2 == 0 {
-            scenario.levels = vec![turned.level(turned.start, &[(0.0, [91.0, 99.0][index / 2])])];
-            scenario.edges = Edges::Closed;
-            scenario.boundaries = vec![turned.boundary(turned.end, Edges::Free)];
-        } else {
-            (scenario.inflows, scenario.edges_are_stated) = (vec![turned.point(55.0, 105.0, 5.0)], true);
-        }
-        let level_m = lake_level_m(turned, &scenario);
-        assert!((level_m - 98.0).abs() < 0.003, "{level_m} m in case {index}");
-    }
-}
-
-#[test]
-fn a_lowland_river_that_starts_wet_is_no_lake_though_its_numbers_are_rounded() {
+fn a_lowland_river_that_starts_wet_leaves_though_its_numbers_are_rounded() {
     for (turned, rounding_m) in Turned::each(300, 15, 2.0).into_iter().zip([1e-6, 0.01, 0.001, 0.01]) {
         let round = move |m: f64| (m / rounding_m).round() * rounding_m;
         let bank_m = |y: f64| 0.153 * (y - 15.0).abs();
-        let mut scenario = turned.scenario(3600.0, 0.03, move |x, y| round(7.0 - 5e-5 * x + bank_m(y)));
+        let mut scenario = open_ended(turned, 3600.0, move |x, y| round(7.0 - 5e-5 * x + bank_m(y)));
+        (scenario.manning, scenario.boundaries[0].kind) = (Field::Uniform(0.03), Beyond::Slope(5e-5));
         scenario.initial = Initial::Depth(turned.raster(move |_, y| round((2.0 - bank_m(y)).max(0.0))));
         let run = Run::of(&scenario);
         assert!(run.m3("outflow") > 0.5 * run.m3("initial"), "{} m³, rounded to {rounding_m} m", run.m3("outflow"));
@@ -159,6 +95,11 @@ fn a_current_along_a_free_edge_stays_inside() {
         let mut scenario = turned.scenario(4000.0, 0.03, |x, y| 0.5 * grain(x, y) - 0.001 * x);
         scenario.initial = Initial::Depth(turned.raster(|x, y| 0.96889 - 0.5 * grain(x, y)));
         scenario.inflows = vec![turned.across(0.0, &[(0.0, 30.0)])];
+        open_all(&mut scenario);
+        // Until it runs, nothing tells it from a lake that would spill over the sides.
+        let refusal = Run::try_model(Model::new(scenario.clone()).unwrap()).unwrap_err().to_string();
+        assert!(refusal.contains("If a river runs along it"), "{refusal}");
+        (scenario.terrain, scenario.initial) = (turned.raster(|x, _| -0.001 * x), Initial::Dry);
         assert_within(turned.map(&Run::of(&scenario), "depth.tif")(1400.0, 12.0), 0.96889, 0.002);
     }
 }
@@ -173,7 +114,13 @@ fn ragged_shore(slope: f64, has_river: bool) -> Scenario {
     let bed = move |cell: Cell| if is_out(cell) { f64::NAN } else { -slope * (10 * cell.col + 3 * cell.row) as f64 };
     let grid = Grid::new(rows, cols, 10.0);
     let mut scenario = scenario(grid, 900.0, bed);
-    let depth_m = move |cell: Cell| if cell.row > 20 { (0.3 - 400.0 * slope - bed(cell)).max(0.0) } else { 0.0 };
+    let depth_m = move |cell: Cell| {
+        if (20..40).contains(&cell.row) && (12..44).contains(&cell.col) {
+            (0.3 - 400.0 * slope - bed(cell)).max(0.0)
+        } else {
+            0.0
+        }
+    };
     scenario.initial = Initial::Depth(Raster::from_fn(grid, depth_m));
     (scenario.edges, scenario.rain, scenario.output_every_s) = (Edges::Free, vec![rain(0.0, 200.0)], 50.0);
     let to_the_shore = |row: usize| {
@@ -181,6 +128,7 @@ fn ragged_shore(slope: f64, has_river: bool) -> Scenario {
         culverts::culvert([Cell { row: 25, col: 20 + row }, Cell { row, col }], None)
     };
     scenario.culverts = (15..25).map(to_the_shore).collect();
+    scenario.boundaries = along(&scenario, &[Edge::South], Beyond::Slope(0.002));
     if has_river {
         scenario.inflows = vec![inflow(30, 30, &[(0.0, 0.0), (600.0, 40.0)])];
     }

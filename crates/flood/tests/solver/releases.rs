@@ -32,6 +32,7 @@ fn a_dam_break_follows_ritters_solution_and_leaves_by_a_free_edge() {
     for (turned, end_s) in Turned::each(400, 3, 5.0).into_iter().flat_map(|turned| [(turned, 60.0), (turned, 130.0)]) {
         let mut scenario = turned.scenario(end_s, 0.001, |_, _| 0.0);
         scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 1000.0 { 5.0 } else { 0.0 }));
+        open_only(&mut scenario, turned.end);
         let depths = turned.map(&Run::of(&scenario), "depth.tif");
         let exact = |x: f64| ((2.0 * wave - (x - 1000.0) / end_s) / 3.0).clamp(0.0, wave).powi(2) / GRAVITY;
         let error = rmse((0..400).map(|along| 2.5 + 5.0 * f64::from(along)).map(|x| depths(x, 7.5) - exact(x)));
@@ -45,6 +46,7 @@ fn a_bore_has_stokers_height_and_speed() {
     for turned in Turned::each(400, 3, 5.0) {
         let mut scenario = turned.scenario(100.0, 0.001, |_, _| 0.0);
         scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 1000.0 { 5.0 } else { 1.0 }));
+        scenario.edges = Edges::Closed;
         let depths = turned.map(&Run::of(&scenario), "depth.tif");
         assert_within(depths(1300.0, 7.5), 2.539, 0.01);
         assert!(depths(1650.0, 7.5) > 2.3 && depths(1680.0, 7.5) < 1.1);
@@ -84,7 +86,7 @@ fn a_column_on_a_slope_gains_no_more_speed_than_its_fall_gives() {
         let columns = [(3.0, Edges::Closed), (10.0, Edges::Closed), (10.0, Edges::Free)];
         for ((column_m, edges), manning) in columns.into_iter().flat_map(|it| [0.001, 0.012, 0.03].map(|n| (it, n))) {
             let mut scenario = column(column_m, cell_m, slope, manning);
-            scenario.edges = edges;
+            (scenario.edges, scenario.boundaries) = (edges, along(&scenario, &[Edge::West], Beyond::Closed));
             let speed = greatest(Run::of(&scenario).map("max_speed.tif"));
             let most = front_m_s(column_m, slope * cell_m * 80.0);
             assert!(
@@ -99,7 +101,8 @@ fn a_column_on_a_slope_gains_no_more_speed_than_its_fall_gives() {
 fn a_level_that_starts_high_above_dry_ground_is_a_release_too() {
     let mut scenario = plane(5.0, 0.0, 0.03);
     let level_m = Series::new(vec![(0.0, 10.0)]);
-    scenario.levels = vec![LevelBoundary { edge: Edge::West, cells: Window::new(15, 0, 30, 1), level_m }];
+    scenario.levels =
+        vec![LevelBoundary { stretch: Stretch::of_cells(Edge::West, Window::new(15, 0, 30, 1)), level_m }];
     let run = Run::of(&scenario);
     assert!(greatest(run.map("max_speed.tif")) < front_m_s(10.0, 0.0));
     run.assert_balanced();

@@ -15,8 +15,11 @@ pub fn storm() -> Scenario {
     scenario.initial = Initial::Depth(Raster::from_fn(grid, |cell| if cell.row > 60 { 0.5 } else { 0.0 }));
     scenario.inflows = vec![inflow(32, 15, &[(0.0, 0.0), (100.0, 80.0)]), inflow(31, 32, &[(0.0, 20.0)])];
     let level_m = Series::new(vec![(0.0, 1995.0), (300.0, 1993.0)]);
-    scenario.levels = vec![LevelBoundary { edge: Edge::East, cells: Window::new(25, 89, 12, 1), level_m }];
+    scenario.levels =
+        vec![LevelBoundary { stretch: Stretch::of_cells(Edge::East, Window::new(25, 89, 12, 1)), level_m }];
     (scenario.edges, scenario.infiltration_m_s, scenario.output_every_s) = (Edges::Free, 1e-5, 70.0);
+    scenario.boundaries = along(&scenario, &[Edge::East], Beyond::Free);
+    scenario.boundaries.extend(along(&scenario, &[Edge::South, Edge::West], Beyond::Slope(0.001)));
     scenario.gauges = vec![gauge(Cell { row: 32, col: 48 + 16 })];
     let faces = grid.faces_along(&[[150.0, 100.0], [320.0, 380.0], [320.0, 700.0]]);
     let breach = weirs::breach(0, 300.0..345.0, 150.0..250.0);
@@ -31,6 +34,7 @@ pub fn river() -> Scenario {
         |cell: Cell| 0.3 * (cell.row as f64 - 0.5 * cell.col as f64 - 20.0).abs() - 0.2 * cell.col as f64 + noise(cell);
     let mut scenario = scenario(Grid::new(330, 250, 10.0), 1500.0, bed);
     (scenario.edges, scenario.inflows) = (Edges::Free, vec![inflow(22, 3, &[(0.0, 300.0)])]);
+    scenario.boundaries = along(&scenario, &[Edge::West], Beyond::Closed);
     scenario.soil = Some(Soil { law: SoilLaw::Horton, parameters: [2e-5, 3e-6, 1e-3].map(Field::Uniform) });
     scenario
 }
@@ -42,6 +46,7 @@ fn release() -> Scenario {
     scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), pool));
     (scenario.edges, scenario.manning) = (Edges::Free, Field::Uniform(0.02));
     scenario.inflows = vec![inflow(0, 48, &[(0.0, 100.0)]), inflow(31, 0, &[(0.0, 100.0)])];
+    scenario.boundaries = along(&scenario, &[Edge::North, Edge::West], Beyond::Closed);
     scenario
 }
 

@@ -17,15 +17,18 @@ fn a_river_that_leaves_at_a_slant_is_as_deep_as_where_the_terrain_goes_on() {
             let grain = 1e-3 * noise(Cell { row: x as usize, col: y as usize });
             section((y - start_m) * cos - x * sin) - 0.002 * (x * cos + (y - start_m) * sin) + grain
         };
-        let [cut, long] = [70, 180].map(|cells| {
+        let [cut, stated, long] = [(70, None), (70, Some(0.002)), (180, None)].map(|(cells, slope)| {
             let turned = Turned::each(cells, 240, 5.0)[direction];
             let mut scenario = turned.scenario(3000.0, 0.03, bed);
             scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
+            scenario.edges = Edges::Closed;
+            scenario.boundaries = vec![turned.boundary(turned.end, slope.map_or(Beyond::Free, Beyond::Slope))];
             turned.map(&Run::of(&scenario), "depth.tif")
         });
         for x in [252.0, 342.0] {
             let y = start_m + x * sin / cos;
             assert_within(cut(x, y), long(x, y), 0.07);
+            assert_within(stated(x, y), long(x, y), 0.07);
         }
     }
 }
@@ -63,6 +66,7 @@ fn a_river_that_leaves_at_a_slant_is_as_deep_though_another_outlet_is_lower() {
         };
         let mut scenario = turned.scenario(2000.0, 0.03, bed);
         scenario.inflows = vec![turned.point(0.0, 120.0, 100.0)];
+        open_only(&mut scenario, turned.end);
         turned.map(&Run::of(&scenario), "depth.tif")(342.0, 120.0 + 342.0 * sin / cos)
     });
     assert_within(second_m, lowest_m, 0.01);

@@ -44,7 +44,7 @@ fn green_and_ampts_front_takes_its_time_under_a_pond_and_under_rain() {
 #[test]
 fn each_cell_of_a_raster_takes_its_own_rate() {
     let grid = Grid::new(20, 40, 10.0);
-    let mut scenario = scenario(grid, 3600.0, |cell| if cell.col == 20 { f64::NAN } else { 0.0 });
+    let mut scenario = scenario(grid, 3600.0, |cell| if (19..22).contains(&cell.col) { f64::NAN } else { 0.0 });
     let rates = Field::Raster(Raster::from_fn(grid, |cell| MM_H * if cell.col < 20 { 10.0 } else { 70.0 }));
     scenario.soil = Some(Soil { law: SoilLaw::Rate, parameters: [rates, Field::Uniform(0.0), Field::Uniform(0.0)] });
     scenario.rain = vec![rain(0.0, 50.0)];

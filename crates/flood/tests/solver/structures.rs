@@ -38,6 +38,7 @@ fn the_head_over_a_levee_is_that_of_a_broad_crested_weir() {
             let mut scenario = turned.scenario(3600.0, 0.035, bed);
             scenario.initial = Initial::Depth(turned.raster(move |x, _| if x < 31.0 * cell_m { 3.0 } else { 0.0 }));
             scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (600.0, 3.0 * cell_m * m2_s)])];
+            open_only(&mut scenario, turned.end);
             let head_m = turned.map(&Run::of(&scenario), "depth.tif")(28.5 * cell_m, cell_m) - 3.0;
             assert_within(head_m, f64::powf(m2_s / 1.705, 2.0 / 3.0), 0.04);
         }
@@ -50,7 +51,7 @@ fn a_narrow_opening_backs_water_up_to_its_critical_head() {
     for turned in Turned::each(80, 20, 10.0) {
         let is_pier = |x: f64, y: f64| (x - 400.0).abs() < 10.0 && (y - 100.0).abs() > 20.0;
         let mut scenario = turned.scenario(5000.0, 0.035, move |x, y| if is_pier(x, y) { 10.0 } else { -0.001 * x });
-        (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Edges::Free)]);
+        (scenario.edges, scenario.boundaries) = (Edges::Closed, vec![turned.boundary(turned.end, Beyond::Free)]);
         scenario.inflows = vec![turned.across(0.0, &[(0.0, 100.0)])];
         let depth_m = turned.map(&Run::of(&scenario), "depth.tif")(305.0, 105.0);
         assert!((1.25..1.6).contains(&depth_m), "{depth_m} m");
@@ -64,6 +65,7 @@ fn momentum_carries_a_wave_over_a_hump_that_its_volume_alone_would_not_top() {
         let mut scenario = turned.scenario(900.0, 0.01, move |x, _| ground.at(x));
         // The first pond holds 9.4 m² to its brim.
         scenario.inflows = vec![turned.across(0.0, &[(5.0, 0.0), (15.0, 6.9), (25.0, 6.9), (35.0, 0.0)])];
+        scenario.edges = Edges::Closed;
         let depth_m = turned.map(&Run::of(&scenario), "depth.tif")(249.0, 7.0);
         assert!(depth_m > 0.01, "{depth_m} m");
     }

@@ -71,6 +71,7 @@ fn cliff(at_m: f64, drop_m: f64, duration_s: f64, m3_s: &[(f64, f64)]) -> Scenar
     let turned = Turned::each((at_m / 5.0) as usize + 40, 4, 5.0)[0];
     let mut scenario = turned.scenario(duration_s, 0.02, move |x, _| -0.01 * x - if x > at_m { drop_m } else { 0.0 });
     scenario.inflows = vec![turned.across(0.0, m3_s)];
+    open_only(&mut scenario, turned.end);
     scenario
 }
 
@@ -177,6 +178,7 @@ fn an_inflow_or_a_level_that_starts_late_is_foreseen() {
     for turned in Turned::each(60, 30, 5.0) {
         let mut scenario = turned.scenario(3200.0, 0.02, |x, _| -0.001 * x);
         let cell = turned.cell(100.0, 75.0);
+        open_all(&mut scenario);
         scenario.inflows = vec![inflow(cell.row, cell.col, &[(3000.0, 0.0), (3000.0, 500.0)])];
         assert_eq!(Run::of(&scenario).number("report.json", "steps_redone"), 0.0);
         scenario.inflows.clear();

@@ -1,6 +1,6 @@
 //! A terrain that is described once, and solved with its x running from each of the four edges.
 
-use ledgerline_flood::io::{Boundary, Edge, Face, LevelBoundary, Window};
+use ledgerline_flood::io::{Boundary, Edge, Face, LevelBoundary};
 
 use crate::*;
 
@@ -22,6 +22,11 @@ impl Turned {
         use Edge::*;
         [(West, East, North), (East, West, North), (North, South, West), (South, North, West)]
             .map(|(start, end, side)| Turned { start, end, side, cells: (along, across), cell_m })
+    }
+
+    /// The edge opposite `side`.
+    pub fn far_side(self) -> Edge {
+        if self.side == Edge::West { Edge::East } else { Edge::South }
     }
 
     fn grid(self) -> Grid {
@@ -76,22 +81,12 @@ impl Turned {
         inflow(cell.row, cell.col, &[(0.0, m3_s)])
     }
 
-    fn whole(self, edge: Edge) -> Window {
-        let Grid { rows, cols, .. } = self.grid();
-        match edge {
-            Edge::North => Window::new(0, 0, 1, cols),
-            Edge::South => Window::new(rows - 1, 0, 1, cols),
-            Edge::West => Window::new(0, 0, rows, 1),
-            Edge::East => Window::new(0, cols - 1, rows, 1),
-        }
-    }
-
     pub fn level(self, edge: Edge, level_m: &[(f64, f64)]) -> LevelBoundary {
-        LevelBoundary { edge, cells: self.whole(edge), level_m: Series::new(level_m.to_vec()) }
+        LevelBoundary { stretch: whole(&self.grid(), edge), level_m: Series::new(level_m.to_vec()) }
     }
 
-    pub fn boundary(self, edge: Edge, kind: Edges) -> Boundary {
-        Boundary { edge, cells: self.whole(edge), kind }
+    pub fn boundary(self, edge: Edge, kind: Beyond) -> Boundary {
+        Boundary { stretch: whole(&self.grid(), edge), kind }
     }
 
     /// A map, as a function of x and y.

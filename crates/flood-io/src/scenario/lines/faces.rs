@@ -94,7 +94,7 @@ impl Grid {
     }
 
     /// Whether a face has cells of the grid on both sides.
-    pub(super) fn surrounds(&self, face: &Face) -> bool {
+    pub(in crate::scenario) fn surrounds(&self, face: &Face) -> bool {
         let [[col, row], [last_col, last_row]] = face.between();
         col >= 0 && row >= 0 && last_col < self.cols as isize && last_row < self.rows as isize
     }

@@ -10,13 +10,13 @@ use super::gaps::{Network, Piece};
 use super::joints::{self, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::distance;
-use super::{Breach, Face, Laid, Weir};
+use super::{Breach, Laid, Weir};
+use crate::Result;
+use crate::scenario::Scenario;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
 use crate::scenario::edges::{outside, points};
 use crate::scenario::inputs::number;
-use crate::scenario::{Edges, Scenario};
 use crate::table::LEVEL;
-use crate::{Edge, Result, Window};
 
 /// How messages name a table, by its place in the scenario.
 fn name(tables: &[WeirKeys], place: usize) -> String {
@@ -168,20 +168,6 @@ impl Scenario {
             }
             Ok(buried.most().is_none())
         });
-    }
-
-    /// Whether water could pass a face if it were on the outline of the terrain.
-    fn is_open_beyond(&self, face: &Face) -> bool {
-        let (grid, &Face { row, col, .. }) = (self.terrain.grid(), face);
-        let edge = match face.is_south {
-            _ if grid.surrounds(face) => None,
-            true => Some(if row < 0 { Edge::North } else { Edge::South }),
-            false => Some(if col < 0 { Edge::West } else { Edge::East }),
-        };
-        let covers = |its: Edge, cells: Window| Some(its) == edge && cells.index_of(face.cell()).is_some();
-        let stretch = self.boundaries.iter().find(|boundary| covers(boundary.edge, boundary.cells));
-        self.levels.iter().any(|level| covers(level.edge, level.cells))
-            || stretch.map_or(self.edges, |boundary| boundary.kind) == Edges::Free
     }
 
     fn read_breach(

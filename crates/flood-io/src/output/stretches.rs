@@ -1,0 +1,44 @@
+//! `boundaries.geojson`: where water could come in and leave, and how much did.
+
+use serde_json::{Value, json};
+
+use crate::Raster;
+
+/// An open stretch of the terrain's outline.
+pub struct OpenStretch {
+    /// The table that opens it, or else its side.
+    pub name: String,
+    /// `"free"`, `"rating"` or `"level"`.
+    pub kind: &'static str,
+    /// Its faces, in map coordinates.
+    pub lines: Vec<Vec<[f64; 2]>>,
+    /// The time from which its volumes count.
+    pub from_s: f64,
+    /// The water that came in by it.
+    pub inflow_m3: f64,
+    /// The water that left by it.
+    pub outflow_m3: f64,
+}
+
+impl OpenStretch {
+    /// The bytes of a file with a feature for each, in the terrain's coordinate system.
+    pub fn to_geojson(all: &[OpenStretch], terrain: &Raster) -> Vec<u8> {
+        let features = Vec::from_iter(all.iter().map(|stretch| stretch.feature().to_string()));
+        let crs = terrain.crs().epsg.map_or(String::new(), |code| {
+            format!(
+                "\"crs\":{},",
+                json!({ "type": "name", "properties": { "name": format!("urn:ogc:def:crs:EPSG::{code}") } })
+            )
+        });
+        format!("{{\"type\":\"FeatureCollection\",{crs}\"features\":[\n{}\n]}}\n", features.join(",\n")).into_bytes()
+    }
+
+    fn feature(&self) -> Value {
+        let Self { name, kind, lines, from_s, inflow_m3, outflow_m3 } = self;
+        json!({
+            "type": "Feature",
+            "properties": { "name": name, "kind": kind, "from_s": from_s, "inflow_m3": inflow_m3, "outflow_m3": outflow_m3 },
+            "geometry": { "type": "MultiLineString", "coordinates": lines },
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! The lines that a refusal offers. They are a proposal for the user to check: no flood is ever solved by them unasked.
+
+use std::collections::HashSet;
+
+use ledgerline::Result;
+
+use super::compass::{centre, distance, dot};
+use super::inlets::Inlet;
+use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
+use super::slopes::{FLAT, Reach};
+use super::words;
+
+/// A stretch that is proposed goes on while the outline faces its way, by at least this cosine.
+const FACES: f64 = 0.5;
+/// More walls than this are too many to print.
+const MOST_WALLS: usize = 8;
+/// The slope to propose if the terrain shows none.
+const LOWLAND: f64 = 1e-4;
+
+/// What to add to a scenario so that it says where water may leave. Its sources touch some faces that no table names.
+pub fn edges(site: &Site<'_>, touched: &[usize]) -> Result<String> {
+    let (outlet, table) = outlet(site)?.unzip();
+    let walls = site.scenario.has_rain().then(|| walls(site, touched, &outlet.unwrap_or_default())).flatten();
+    let (kind, others) = match walls {
+        Some(_) => ("free", "Rain then runs off the rest of the outline"),
+        None => ("closed", "Add a free [[boundary]] for any other way out, and a [[level]] for a sea or a lake"),
+    };
+    let tables = String::from_iter(walls.into_iter().flatten().chain(table));
+    let what = match tables.is_empty() {
+        true => "Put this line at the top of the scenario, in place of any `edges`",
+        false => {
+            "Put the first of these lines at the top of the scenario, in place of any `edges`, and the others at its end"
+        }
+    };
+    Ok(format!("{what}:\n\nedges = \"{kind}\"{tables}\n\nCheck that against the real ground. {others}"))
+}
+
+/// The faces around a valley's lowest that pass a test and face its way.
+fn mouth(site: &Site<'_>, foot: usize, passes: impl Fn(usize) -> bool) -> Vec<usize> {
+    let (outline, floor) = (&site.outline, site.valley(foot, LEVEL_M, &passes));
+    let way = outline.normal(&floor);
+    let faces_it = |index: usize| dot(outline[index].normal, way) > FACES;
+    let seed = outline.lowest(floor.into_iter().filter(|&index| faces_it(index))).unwrap_or(foot);
+    let is_low = |index: usize| outline[index].bed_m < outline[foot].bed_m + HIGHEST_RIVER_M;
+    outline.run_around(seed, |index| passes(index) && faces_it(index) && is_low(index))
+}
+
+/// The `slope` to write for a reach that ends at a face: its own, or else that from the highest inflow.
+pub fn slope(site: &Site<'_>, foot: usize, reach: &Reach) -> String {
+    let (post, cell_m) = (site.outline[foot], site.grid().cell_m());
+    let from = |it: Inlet| (it.bed_m - post.bed_m) / (cell_m * distance(centre(it.cell()), centre(post.cell)).max(1.0));
+    let slopes = [Some(reach.slope), highest_inflow(site).map(from)];
+    words::slope(slopes.into_iter().flatten().find(|&slope| slope > FLAT).unwrap_or(LOWLAND))
+}
+
+/// The lowest cell of the inflow that enters highest.
+fn highest_inflow(site: &Site<'_>) -> Option<Inlet> {
+    let by_bed = |a: &&Inlet, b: &&Inlet| a.bed_m.total_cmp(&b.bed_m);
+    site.inflows.iter().filter_map(|inlets| inlets.iter().min_by(by_bed)).max_by(by_bed).copied()
+}
+
+/// The faces and the table of the lowest way out, unless the scenario has one as low, or no water would run to it.
+fn outlet(site: &Site<'_>) -> Result<Option<(Vec<usize>, String)>> {
+    let (outline, inflow) = (&site.outline, highest_inflow(site));
+    let entry: HashSet<usize> = site.touched_by(inflow.iter().map(Inlet::cell)).into_iter().collect();
+    let fed: HashSet<usize> = site.inflows.iter().flatten().flat_map(|inlet| outline.faces_of(inlet.cell())).collect();
+    let is_spare = |index: usize| site.is_rest(index) && !entry.contains(&index);
+    // Of equally low faces, the furthest from the inflow.
+    let rank = |&index: &usize| {
+        (outline[index].bed_m, -inflow.map_or(0.0, |inlet| distance(centre(inlet.cell()), centre(outline[index].cell))))
+    };
+    let spare = outline.all().filter(|&index| is_spare(index) && !fed.contains(&index));
+    let Some(foot) = spare.min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("beds are numbers")) else {
+        return Ok(None);
+    };
+    let (floor_m, is_still) = (outline[foot].bed_m, site.is_still(foot)?);
+    let is_fed = match inflow {
+        Some(inlet) => floor_m < inlet.bed_m + LEVEL_M,
+        None => !is_still || !site.scenario.levels.is_empty(),
+    };
+    if !is_fed || site.lowest_open_m(|index| !site.is_rest(index)) <= floor_m + LEVEL_M {
+        return Ok(None);
+    }
+    let faces = mouth(site, foot, is_spare);
+    let own: HashSet<usize> = faces.iter().copied().collect();
+    let foot = outline.lowest(faces.iter().copied()).unwrap_or(foot);
+    let reach = site.reach(foot, |index| own.contains(&index))?;
+    let mut table = format!("\n\n[[boundary]]\n{}\nkind = \"free\"", words::stretch(site.grid(), outline, &faces));
+    if reach.slope > FLAT || reach.doubt.is_some() || is_still {
+        table += &format!("\n{}", slope(site, foot, &reach));
+    }
+    Ok(Some((faces, table)))
+}
+
+/// The tables that close the touched faces, and the low ground on their sides of the terrain, unless they are too many.
+fn walls(site: &Site<'_>, touched: &[usize], outlet: &[usize]) -> Option<Vec<String>> {
+    let (outline, outlet): (_, HashSet<_>) = (&site.outline, outlet.iter().collect());
+    let is_spare = |index: usize| site.is_rest(index) && !outlet.contains(&index);
+    let runs = outline.runs(touched.iter().copied().filter(|&index| is_spare(index)));
+    let mut faces = runs.concat();
+    for foot in runs.iter().take(MOST_WALLS).filter_map(|run| outline.lowest(run.iter().copied())) {
+        faces.extend(
+            site.valley(foot, HIGHEST_RIVER_M, |index| is_spare(index) && outline[index].side == outline[foot].side),
+        );
+    }
+    // A printed line may miss a face at its end.
+    let padded = faces.into_iter().flat_map(|index| (-2..=2).map(move |by| outline.moved(index, by)));
+    let runs = outline.runs(padded.filter(|&index| is_spare(index)));
+    let on_one_border = |a: &usize, b: &usize| {
+        let [a, b] = [a, b].map(|&index| outline[index].is_on_border.then_some(outline[index].facing));
+        a == b || a.is_none() || b.is_none()
+    };
+    let runs = Vec::from_iter(runs.iter().flat_map(|run| run.chunk_by(on_one_border)));
+    let table =
+        |run: &&[usize]| format!("\n\n[[boundary]]\n{}\nkind = \"closed\"", words::stretch(site.grid(), outline, run));
+    (runs.len() <= MOST_WALLS).then(|| runs.iter().map(table).collect())
+}

@@ -1,0 +1,125 @@
+//! Which of the scenario's tables each face of the outline belongs to.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use ledgerline::Result;
+use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Scenario, Stretch, Window};
+use serde::{Deserialize, Serialize};
+
+use super::cells::Cells;
+use super::compass::{ALL, centre, dot, heading, place};
+use super::lines::{Finder, REACH};
+use super::outline::Outline;
+use super::refusal::refusal;
+use super::words;
+
+/// Two lines that meet end to end may name so many faces in common. Those are the earlier table's.
+const MOST_SHARED: usize = 4;
+
+/// What says how water passes a face.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Owner {
+    /// The `[[level]]` that has this place in the scenario.
+    Level(usize),
+    /// Likewise a `[[boundary]]`.
+    Boundary(usize),
+    /// `edges`, on the side that has this number.
+    Rest(usize),
+}
+
+impl Owner {
+    /// What lies beyond its faces, unless it is a level.
+    pub fn beyond(self, scenario: &Scenario) -> Option<&Beyond> {
+        match self {
+            Owner::Level(_) => None,
+            Owner::Boundary(index) => Some(&scenario.boundaries[index].kind),
+            Owner::Rest(_) => Some(if scenario.edges == Edges::Free { &Beyond::Free } else { &Beyond::Closed }),
+        }
+    }
+
+    /// Where its table says that it is.
+    pub fn stretch(self, scenario: &Scenario) -> Option<&Stretch> {
+        match self {
+            Owner::Level(index) => Some(&scenario.levels[index].stretch),
+            Owner::Boundary(index) => Some(&scenario.boundaries[index].stretch),
+            Owner::Rest(_) => None,
+        }
+    }
+}
+
+impl Display for Owner {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Owner::Level(index) => write!(out, "[[level]] number {}", index + 1),
+            Owner::Boundary(index) => write!(out, "[[boundary]] number {}", index + 1),
+            Owner::Rest(side) => write!(out, "the {} edge", super::compass::name(ALL[*side])),
+        }
+    }
+}
+
+/// Each face's owner. Levels come before boundaries, and those before `edges`.
+pub fn owners(scenario: &Scenario, outline: &Outline, beds: &mut Cells<'_>) -> Result<Vec<Owner>> {
+    let mut owners = Vec::from_iter(outline.posts.iter().map(|post| Owner::Rest(post.side as usize)));
+    let (grid, mut finder) = (scenario.terrain.grid(), None);
+    let tables =
+        (0..scenario.levels.len()).map(Owner::Level).chain((0..scenario.boundaries.len()).map(Owner::Boundary));
+    for (owner, stretch) in tables.filter_map(|owner| Some((owner, owner.stretch(scenario)?))) {
+        let faces = match *stretch {
+            Stretch::Edge { edge, cells, .. } if matches!(owner, Owner::Level(_)) => first_seen(outline, edge, cells),
+            Stretch::Edge { edge, cells, .. } => outline
+                .all()
+                .filter(|&at| outline[at].side == edge && is_abreast(edge, cells, outline[at].cell))
+                .collect(),
+            Stretch::Line(ref line) => {
+                finder.get_or_insert_with(|| Finder::new(outline)).faces(line, beds)?.map_err(|stray| {
+                    refusal(format!(
+                        "{owner}: its `line` is over {REACH} cells from the terrain's outline at {}. Draw it along the \
+                         outline, or clip the terrain to it",
+                        words::point(grid, stray)
+                    ))
+                })?
+            }
+        };
+        if faces.is_empty() {
+            match stretch {
+                Stretch::Edge { .. } if owner.beyond(scenario) == Some(&Beyond::Closed) => {}
+                Stretch::Edge { .. } => {
+                    let fix = "Move it onto cells with a height";
+                    return Err(refusal(format!("{owner} has only nodata cells of the terrain. {fix}")));
+                }
+                Stretch::Line(_) => {
+                    let fix = format!("Draw it along the outline, within {REACH} cells of it");
+                    return Err(refusal(format!(
+                        "{owner}: its `line` follows no part of the terrain's outline. {fix}"
+                    )));
+                }
+            }
+        }
+        let is_rival = |other: Owner| std::mem::discriminant(&other) == std::mem::discriminant(&owner);
+        if let Some(&shared) = faces.iter().filter(|&&index| is_rival(owners[index])).nth(MOST_SHARED) {
+            let (other, place) = (owners[shared], words::cell(grid, outline[shared].cell));
+            return Err(refusal(format!("{owner} overlaps {other} at {place}. Shorten one of them")));
+        }
+        for index in faces {
+            owners[index] = if matches!(owners[index], Owner::Rest(_)) { owner } else { owners[index] };
+        }
+    }
+    Ok(owners)
+}
+
+/// Whether a cell is in the rows or the columns of some cells on an edge.
+fn is_abreast(edge: Edge, cells: Window, cell: Cell) -> bool {
+    let first = place(edge, Cell { row: cells.row as usize, col: cells.col as usize });
+    (first..first + cells.cells()).contains(&place(edge, cell))
+}
+
+/// The first face that is seen from each of some cells on an edge.
+fn first_seen(outline: &Outline, edge: Edge, cells: Window) -> Vec<usize> {
+    let (mut firsts, outward) = (BTreeMap::new(), |index: usize| dot(centre(outline[index].cell), heading(edge)));
+    for index in outline.all().filter(|&at| outline[at].facing == edge && is_abreast(edge, cells, outline[at].cell)) {
+        let first = firsts.entry(place(edge, outline[index].cell)).or_insert(index);
+        *first = if outward(index) > outward(*first) { index } else { *first };
+    }
+    firsts.into_values().collect()
+}

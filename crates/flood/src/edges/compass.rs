@@ -1,0 +1,90 @@
+//! Directions on the grid, and what a scenario calls them.
+
+use ledgerline_flood_io::{Cell, Edge};
+
+/// The four edges, in the order of their numbers.
+pub const ALL: [Edge; 4] = [Edge::North, Edge::South, Edge::West, Edge::East];
+
+/// Cells east and south of the grid's north-west corner, or a step of so many.
+pub type Point = [f64; 2];
+
+/// The step in rows and columns that leads out through an edge.
+pub fn outward(edge: Edge) -> (isize, isize) {
+    match edge {
+        Edge::North => (-1, 0),
+        Edge::South => (1, 0),
+        Edge::West => (0, -1),
+        Edge::East => (0, 1),
+    }
+}
+
+/// That step as a [`Point`].
+pub fn heading(edge: Edge) -> Point {
+    let (down, right) = outward(edge);
+    [right as f64, down as f64]
+}
+
+/// Whether an edge runs along a row.
+pub fn is_row(edge: Edge) -> bool {
+    outward(edge).1 == 0
+}
+
+pub fn opposite(edge: Edge) -> Edge {
+    ALL[edge as usize ^ 1]
+}
+
+pub fn clockwise(edge: Edge) -> Edge {
+    [Edge::East, Edge::West, Edge::North, Edge::South][edge as usize]
+}
+
+/// An edge as a scenario names it.
+pub fn name(edge: Edge) -> &'static str {
+    ["north", "south", "west", "east"][edge as usize]
+}
+
+/// A cell's place along an edge: its column or its row.
+pub fn place(edge: Edge, cell: Cell) -> usize {
+    if is_row(edge) { cell.col } else { cell.row }
+}
+
+/// The cell some steps from another towards an edge. Past the north or the west edge it wraps, and is on no grid.
+pub fn step(cell: Cell, edge: Edge, steps: isize) -> Cell {
+    let (down, right) = outward(edge);
+    Cell { row: cell.row.wrapping_add_signed(down * steps), col: cell.col.wrapping_add_signed(right * steps) }
+}
+
+pub fn centre(cell: Cell) -> Point {
+    [cell.col as f64 + 0.5, cell.row as f64 + 0.5]
+}
+
+/// The ends of one of a cell's faces, clockwise.
+pub fn ends(cell: Cell, facing: Edge) -> [Point; 2] {
+    let middle = along(centre(cell), heading(facing), 0.5);
+    [-0.5, 0.5].map(|half| along(middle, heading(clockwise(facing)), half))
+}
+
+/// A point, moved some times by a step.
+pub fn along(point: Point, step: Point, times: f64) -> Point {
+    [point[0] + times * step[0], point[1] + times * step[1]]
+}
+
+pub fn dot(one: Point, other: Point) -> f64 {
+    one[0] * other[0] + one[1] * other[1]
+}
+
+pub fn distance(one: Point, other: Point) -> f64 {
+    let between = along(other, one, -1.0);
+    dot(between, between).sqrt()
+}
+
+/// The direction of the sum of some steps, with a length of 1, unless they cancel.
+pub fn direction(steps: impl IntoIterator<Item = Point>) -> Option<Point> {
+    let sum = steps.into_iter().fold([0.0; 2], |sum, step| along(sum, step, 1.0));
+    let length = dot(sum, sum).sqrt();
+    (length > 0.0).then(|| sum.map(|part| part / length))
+}
+
+/// A direction, turned by a right angle.
+pub fn across([east, south]: Point) -> Point {
+    [-south, east]
+}

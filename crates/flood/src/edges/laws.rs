@@ -1,0 +1,151 @@
+//! How fast water leaves by an open face. Each law is a pure function of the water beside that face.
+
+use serde::{Deserialize, Serialize};
+
+use super::rating::Rating;
+use crate::{FILM_M, GRAVITY};
+
+/// Water that arrives more slowly than this is no current, and draws nothing after it.
+const STILL_M_S: f32 = 1e-3;
+/// The greatest Froude number of water that leaves with no current behind it. No step can then empty a corner's cell.
+const UNCARRIED: f32 = 0.25;
+/// Water leaves a flat bed at least this many times as fast as it arrives. At 1 it would pond without limit.
+const FLAT_GAIN: f32 = 1.1;
+
+/// What happens at a face that is no plain wall.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Law {
+    /// A level sets the depth of its cell, and nothing crosses the face.
+    Held,
+    /// Nothing crosses it, but an inflow's water comes with the speed of uniform flow down this slope, not from rest.
+    Inlet(f32),
+    /// It is free, and the bed falls towards it with this slope.
+    Falling(f32),
+    /// It is free, and the bed does not fall towards it.
+    Flat {
+        /// The fall from the next cell inward to the face's own.
+        fall_m: f32,
+        /// The height over the bed that water has to top.
+        sill_m: f32,
+    },
+    /// The water in its cell has this friction slope.
+    Uniform(f32),
+    /// It takes its share of a rating.
+    Rated {
+        /// The rating's place among all.
+        rating: usize,
+        /// The face's bed, over the lowest of the stretch.
+        bed_m: f32,
+    },
+}
+
+/// The water beside an open face, and its ground.
+#[derive(Clone, Copy)]
+pub struct Beside {
+    /// The depth of its cell.
+    pub depth: f32,
+    /// That of the next cell inward.
+    pub inner_depth: f32,
+    /// The velocity between those two, positive outward.
+    pub arriving_m_s: f32,
+    /// The speed of the current along the edge.
+    pub passing_m_s: f32,
+    /// What culverts bring into the cell, for each metre of its side.
+    pub piped_m2_s: f32,
+    /// The share of Manning's speed that it has, which is less than all just over the film.
+    pub freed: f32,
+    /// The cell's roughness.
+    pub manning: f32,
+    /// The cell's side.
+    pub cell_m: f32,
+}
+
+impl Law {
+    /// Whether water can leave by its face or its cell.
+    pub fn is_way_out(self) -> bool {
+        !matches!(self, Law::Inlet(_))
+    }
+
+    /// The face's velocity and its discharge for each metre, both positive outward.
+    ///
+    /// The next row reads the velocity, where a halo's last row knows nothing of the one before it. So the velocity goes
+    /// by the water in line with the face alone.
+    pub fn flow(self, water: Beside, ratings: &[Rating]) -> (f32, f32) {
+        // Water that clings to the film follows the same law, with all its speeds less by one share.
+        let Beside { freed, depth, .. } = water;
+        let water =
+            Beside { arriving_m_s: water.arriving_m_s / freed, passing_m_s: water.passing_m_s / freed, ..water };
+        let (in_line, leaving) = match self {
+            Law::Held => (0.0, 0.0),
+            Law::Inlet(slope) => (-water.uniform(slope).min(-water.arriving_m_s).max(0.0), 0.0),
+            Law::Rated { rating, bed_m } => {
+                let m_s = ratings[rating].m2_s(bed_m.into(), depth.into()) as f32 / depth;
+                [m_s.min(critical(depth).max(water.arriving_m_s)); 2].into()
+            }
+            // Supercritical flow knows nothing of what lies ahead.
+            Law::Falling(_) | Law::Uniform(_) | Law::Flat { sill_m: 0.0, .. } if water.is_supercritical() => {
+                (water.arriving_m_s, water.arriving_m_s)
+            }
+            Law::Uniform(slope) => (uniform(Beside { passing_m_s: 0.0, ..water }, slope), uniform(water, slope)),
+            Law::Falling(slope) => (falling(water.in_line(), slope), falling(water, slope)),
+            Law::Flat { fall_m, sill_m } => (flat(water.in_line(), fall_m, sill_m), flat(water, fall_m, sill_m)),
+        };
+        (freed * in_line, freed * leaving * depth)
+    }
+}
+
+impl Beside {
+    fn in_line(self) -> Self {
+        Self { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..self }
+    }
+
+    fn is_supercritical(self) -> bool {
+        self.arriving_m_s >= critical(self.depth)
+    }
+
+    /// Manning's speed.
+    fn uniform(self, slope: f32) -> f32 {
+        libm::cbrtf(self.depth * self.depth) * slope.max(0.0).sqrt() / self.manning
+    }
+
+    /// The speed at which it would leave if the cell kept its depth.
+    fn fed_m_s(self) -> f32 {
+        self.arriving_m_s + self.piped_m2_s / self.depth
+    }
+
+    /// A free face lets out at most twice what arrives, so that a current along it stays inside. But behind a shut face,
+    /// water arrives only as fast as one cell fills. So if it `is_due`, some leaves without a current.
+    fn drawn_m_s(self, free_m_s: f32, is_due: bool) -> f32 {
+        let carried = if self.fed_m_s() < STILL_M_S { 0.0 } else { free_m_s.min(2.0 * self.fed_m_s()) };
+        carried.max(if is_due { free_m_s.min(UNCARRIED * critical(self.depth)) } else { 0.0 })
+    }
+}
+
+fn critical(depth: f32) -> f32 {
+    (GRAVITY as f32 * depth).sqrt()
+}
+
+/// The cell's water has Manning's speed, and what it doesn't have along the edge crosses it. So the faces of a
+/// staircase, or of an edge that a river meets at a slant, pass what the true width would.
+fn uniform(water: Beside, slope: f32) -> f32 {
+    let speed = water.uniform(slope).min(critical(water.depth));
+    (speed * speed - water.passing_m_s * water.passing_m_s).max(0.0).sqrt()
+}
+
+/// Uniform flow down the bed.
+fn falling(water: Beside, slope: f32) -> f32 {
+    // Nothing can arrive in a ditch behind a bank or a weir.
+    let is_ditch = water.arriving_m_s == 0.0 && (water.inner_depth - water.depth).abs() > FILM_M;
+    // A film that has only just begun to move is not still, and may be about to run past.
+    let is_still = water.passing_m_s < STILL_M_S && water.depth >= 2.0 * FILM_M;
+    let is_due = water.fed_m_s() > water.passing_m_s || is_ditch || is_still;
+    water.drawn_m_s(water.uniform(slope).min(critical(water.depth)), is_due)
+}
+
+/// Flow down the water's own slope, a little faster than it arrives, and at most critical over the sill.
+fn flat(water: Beside, fall_m: f32, sill_m: f32) -> f32 {
+    let (fed_m_s, over) = (water.fed_m_s(), (water.depth - sill_m).max(0.0));
+    let sloping = water.uniform((fall_m + (water.inner_depth - water.depth)) / water.cell_m);
+    let free_m_s = if fed_m_s < STILL_M_S { fed_m_s } else { sloping.max(FLAT_GAIN * fed_m_s) };
+    water.drawn_m_s(free_m_s.min(critical(over) * (over / water.depth)), fed_m_s > water.passing_m_s)
+}

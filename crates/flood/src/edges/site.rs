@@ -1,0 +1,176 @@
+//! A scenario laid onto its terrain's outline: what the rules, the advice and the faces' laws all go by.
+
+use std::cell::RefCell;
+use std::collections::HashSet;
+
+use ledgerline::Result;
+use ledgerline_flood_io::{Beyond, Cell, Edge, Grid, Initial, Scenario};
+
+use super::cells::Cells;
+use super::claims::{self, Owner};
+use super::compass::{opposite, step};
+use super::inlets::{self, Inlet};
+use super::outline::Outline;
+use super::slopes::Reach;
+
+/// Places on the outline that differ by less than this are equally low.
+pub const LEVEL_M: f64 = 0.5;
+/// No river stands higher over its bed than this.
+pub const HIGHEST_RIVER_M: f64 = 30.0;
+/// A source touches the faces that have at most so many cells between them and it.
+const TOUCHING_CELLS: isize = 3;
+/// First water from a raster is a puddle up to this depth.
+const PUDDLE_M: f64 = 0.1;
+/// Its surface is followed for so many cells inward, over which any rounding of its depths evens out.
+const STILL_CELLS: usize = 256;
+
+pub struct Site<'a> {
+    pub scenario: &'a Scenario,
+    pub outline: Outline,
+    /// Each face's.
+    pub owners: Vec<Owner>,
+    /// Each inflow's cells.
+    pub inflows: Vec<Vec<Inlet>>,
+    beds: RefCell<Cells<'a>>,
+    depths: Option<RefCell<Cells<'a>>>,
+}
+
+impl<'a> Site<'a> {
+    /// Reads the terrain along its outline and under the inflows.
+    pub fn of(scenario: &'a Scenario) -> Result<Self> {
+        let mut beds = Cells::new(&scenario.terrain);
+        let inflows = inlets::all(scenario)?;
+        let outline = Outline::trace(scenario.terrain.grid(), &mut beds)?;
+        let owners = claims::owners(scenario, &outline, &mut beds)?;
+        let depths =
+            if let Initial::Depth(raster) = &scenario.initial { Some(Cells::new(raster).into()) } else { None };
+        Ok(Self { scenario, outline, owners, inflows, beds: beds.into(), depths })
+    }
+
+    pub fn grid(&self) -> &Grid {
+        self.scenario.terrain.grid()
+    }
+
+    /// Whether water comes from anything but rain.
+    pub fn has_sources(&self) -> bool {
+        !self.inflows.is_empty() || !self.scenario.levels.is_empty() || !matches!(self.scenario.initial, Initial::Dry)
+    }
+
+    /// The faces that a table names.
+    pub fn faces(&self, owner: Owner) -> impl Iterator<Item = usize> + Clone {
+        self.outline.all().filter(move |&index| self.owners[index] == owner)
+    }
+
+    /// Whether no table names a face.
+    pub fn is_rest(&self, index: usize) -> bool {
+        matches!(self.owners[index], Owner::Rest(_))
+    }
+
+    /// The lowest bed by which the scenario lets water out, of the faces that pass a test.
+    pub fn lowest_open_m(&self, counts: impl Fn(usize) -> bool) -> f64 {
+        let is_open =
+            |&index: &usize| self.owners[index].beyond(self.scenario) != Some(&Beyond::Closed) && counts(index);
+        self.outline.lowest(self.outline.all().filter(is_open)).map_or(f64::INFINITY, |index| self.outline[index].bed_m)
+    }
+
+    /// The faces that some cells touch.
+    pub fn touched_by(&self, cells: impl Iterator<Item = Cell>) -> Vec<usize> {
+        let steps = || -TOUCHING_CELLS..=TOUCHING_CELLS;
+        let around = |cell: Cell| {
+            let shifted = move |down, right| Cell {
+                row: cell.row.wrapping_add_signed(down),
+                col: cell.col.wrapping_add_signed(right),
+            };
+            steps().flat_map(move |down| steps().map(move |right| shifted(down, right)))
+        };
+        let near: HashSet<Cell> = cells.flat_map(around).collect();
+        let mut faces = Vec::from_iter(near.into_iter().flat_map(|cell| self.outline.faces_of(cell)));
+        faces.sort_unstable();
+        faces
+    }
+
+    /// At most so many beds from a face inward.
+    pub fn beds_inward(&self, cell: Cell, facing: Edge, most: usize) -> Result<Vec<f64>> {
+        self.beds.borrow_mut().inward(cell, facing, most)
+    }
+
+    pub fn bed_m(&self, cell: Cell) -> Result<f64> {
+        self.beds.borrow_mut().at(cell)
+    }
+
+    /// The depth of a cell's first water, or 0 for a puddle.
+    pub fn first_depth_m(&self, cell: Cell) -> Result<f64> {
+        Ok(match (&self.scenario.initial, &self.depths) {
+            (Initial::Level(level_m), _) => (level_m - self.bed_m(cell)?).max(0.0),
+            (_, Some(depths)) => {
+                Some(depths.borrow_mut().at(cell)?).filter(|&depth_m| depth_m > PUDDLE_M).unwrap_or(0.0)
+            }
+            (_, None) => 0.0,
+        })
+    }
+
+    /// Those of some faces that first water stands against.
+    pub fn wet(&self, faces: impl Iterator<Item = usize>) -> Result<Vec<usize>> {
+        let wet = faces.map(|index| Ok((self.first_depth_m(self.outline[index].cell)? > 0.0).then_some(index)));
+        wet.filter_map(Result::transpose).collect()
+    }
+
+    /// Whether first water stands against a face with a surface that varies less than half as much as its bed does.
+    pub fn is_still(&self, index: usize) -> Result<bool> {
+        let (post, mut beds_m, mut levels_m) = (self.outline[index], Vec::new(), Vec::new());
+        for (steps, bed_m) in (0..).zip(self.beds_inward(post.cell, post.facing, STILL_CELLS)?) {
+            let depth_m = self.first_depth_m(step(post.cell, opposite(post.facing), steps))?;
+            if depth_m == 0.0 {
+                break;
+            }
+            beds_m.push(bed_m);
+            levels_m.push(bed_m + depth_m);
+        }
+        Ok(!beds_m.is_empty() && scatter(&levels_m) <= 0.5 * scatter(&beds_m) + 1e-3)
+    }
+
+    /// The faces around a valley's lowest that pass a test, up to a height over it.
+    pub fn valley(&self, foot: usize, height_m: f64, passes: impl Fn(usize) -> bool) -> Vec<usize> {
+        let is_in = |index: usize| passes(index) && self.outline[index].bed_m < self.outline[foot].bed_m + height_m;
+        Vec::from_iter(self.outline.run_around(foot, is_in).into_iter().filter(|&index| is_in(index)))
+    }
+
+    /// Each such valley among the faces that pass a test, the lowest first: its lowest face, and those that are in no
+    /// earlier one.
+    pub fn valleys(&self, height_m: f64, passes: impl Fn(usize) -> bool) -> impl Iterator<Item = (usize, Vec<usize>)> {
+        let (outline, mut taken) = (&self.outline, HashSet::new());
+        let is_under = |index: usize, other: usize| !passes(other) || outline[index].bed_m <= outline[other].bed_m;
+        let is_foot = |&at: &usize| passes(at) && [-1, 1].into_iter().all(|by| is_under(at, outline.moved(at, by)));
+        let mut feet = Vec::from_iter(outline.all().filter(is_foot));
+        feet.sort_by(|&a, &b| outline[a].bed_m.total_cmp(&outline[b].bed_m));
+        feet.into_iter().filter_map(move |foot| {
+            let valley = (!taken.contains(&foot))
+                .then(|| self.valley(foot, height_m, |at| passes(at) && !taken.contains(&at)))?;
+            taken.extend(valley.iter().copied());
+            Some((foot, valley))
+        })
+    }
+
+    /// Whether the faces of a valley only fall from one end to the other, and faster than the ground falls towards them.
+    /// A river would then run along them, and not through.
+    pub fn is_flank(&self, valley: &[usize], slope: f64) -> bool {
+        let (bed_m, last) = (|at: usize| self.outline[valley[at]].bed_m, valley.len() - 1);
+        let floor_m = (0..=last).map(bed_m).fold(f64::INFINITY, f64::min);
+        let (low, quarter, high) =
+            if bed_m(0) < bed_m(last) { (0, last / 4, last) } else { (last, last - last / 4, 0) };
+        let has_one_bank = 4.0 * (bed_m(low) - floor_m) < bed_m(high) - floor_m;
+        has_one_bank && bed_m(quarter) - bed_m(low) > slope * self.grid().cell_m() * (last / 4) as f64
+    }
+
+    /// How a valley runs to the outline.
+    pub fn reach(&self, foot: usize, passes: impl Fn(usize) -> bool) -> Result<Reach> {
+        let outward = self.outline.normal(&self.valley(foot, 4.0 * LEVEL_M, passes));
+        Reach::measure(&mut self.beds.borrow_mut(), self.grid().cell_m(), self.outline[foot].cell, outward)
+    }
+}
+
+/// The standard deviation.
+fn scatter(values: &[f64]) -> f64 {
+    let mean = values.iter().sum::<f64>() / values.len() as f64;
+    (values.iter().map(|value| (value - mean) * (value - mean)).sum::<f64>() / values.len() as f64).sqrt()
+}

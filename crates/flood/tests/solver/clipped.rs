@@ -1,0 +1,424 @@
+//! Scenario files on a rectangle of terrain that is turned on its grid, and so clipped: stretches, and what is refused.
+
+use std::fmt::Write;
+
+use serde_json::Value;
+
+use crate::*;
+
+/// Square to the grid, at a slant, and on its diagonal.
+const DEGREES: [f64; 6] = [0.0, 30.0, 90.0, 135.0, 200.0, 287.0];
+const CLOSED: &str = "edges = 'closed'\n";
+/// A [`river`] is 3 m deep with this discharge.
+const RIVER_M3_S: f64 = 272.0;
+
+/// A folder with a terrain of 10 m cells. Places in the rectangle are given along it and across it.
+struct Site {
+    folder: TempDir,
+    grid: Grid,
+    origin: [f64; 2],
+    turn: (f64, f64),
+    size_m: [f64; 2],
+}
+
+impl Site {
+    /// The rectangle is turned anticlockwise from the east.
+    fn new(degrees: f64, size_m @ [length_m, width_m]: [f64; 2], bed: impl Fn(f64, f64) -> f64) -> Site {
+        let (sin, cos) = degrees.to_radians().sin_cos();
+        let [sin, cos] = [sin, cos].map(|ratio| (ratio * 1e12).round() / 1e12);
+        let sides = [[length_m * cos, -width_m * sin], [length_m * sin, width_m * cos]];
+        let origin = sides.map(|[a, b]| -a.min(0.0) - b.min(0.0));
+        let [cols, rows] = sides.map(|[a, b]| ((a.abs() + b.abs()) / 10.0).ceil() as usize);
+        let site = Site {
+            folder: tempfile::tempdir().unwrap(),
+            grid: Grid::new(rows, cols, 10.0),
+            origin,
+            turn: (sin, cos),
+            size_m,
+        };
+        site.write("bed.asc", bed);
+        site
+    }
+
+    /// Each cell's place, if it is in the rectangle.
+    fn places(&self) -> impl Iterator<Item = Option<[f64; 2]>> {
+        (0..self.grid.rows * self.grid.cols).map(|at| {
+            let (x, y) = self.grid.centre(Cell { row: at / self.grid.cols, col: at % self.grid.cols });
+            let (x, y, (sin, cos)) = (x - self.origin[0], y - self.origin[1], self.turn);
+            let place = [x * cos + y * sin, y * cos - x * sin];
+            (0..2).all(|axis| (0.0..self.size_m[axis]).contains(&place[axis])).then_some(place)
+        })
+    }
+
+    fn write(&self, file: &str, value: impl Fn(f64, f64) -> f64) {
+        let Grid { rows, cols, .. } = self.grid;
+        let mut text =
+            format!("ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize 10\nNODATA_value -9999\n");
+        for value in self.places().map(|place| place.map_or(f64::NAN, |[along, across]| value(along, across))) {
+            write!(text, "{:.5} ", if value.is_nan() { -9999.0 } else { value }).unwrap();
+        }
+        std::fs::write(self.folder.path().join(file), text).unwrap();
+    }
+
+    /// The key of a line across the rectangle.
+    fn line(&self, along: f64, across: [f64; 2]) -> String {
+        let (sin, cos) = self.turn;
+        let at =
+            |across: f64| [self.origin[0] + along * cos - across * sin, self.origin[1] + along * sin + across * cos];
+        format!("line = {:?}\n", across.map(at))
+    }
+
+    fn attempt(&self, text: &str) -> Result<Run> {
+        let path = self.folder.path().join("scenario.toml");
+        std::fs::write(&path, format!("terrain = 'bed.asc'\nmanning = 0.035\n{text}"))?;
+        Run::try_model(Model::new(Scenario::open(&path)?)?)
+    }
+
+    #[track_caller]
+    fn run(&self, text: &str) -> Run {
+        self.attempt(text).unwrap()
+    }
+
+    #[track_caller]
+    fn refusal(&self, text: &str, why: &str) -> String {
+        let refusal = format!("{:#}", self.attempt(text).unwrap_err());
+        assert!(refusal.contains(why), "{refusal}");
+        refusal
+    }
+
+    /// Runs a scenario that has no `edges` with the lines that its refusal proposes.
+    #[track_caller]
+    fn mended(&self, text: &str) -> Run {
+        let refusal = self.refusal(text, "must say where water may leave");
+        let parts = Vec::from_iter(refusal.split("\n\n"));
+        self.run(&format!("{}\n{text}{}", parts[1], parts[2..parts.len() - 1].join("\n")))
+    }
+
+    /// A map's values in the cells that pass a test, each with its place.
+    fn cells(&self, run: &Run, file: &str, is_in: impl Fn(f64, f64) -> bool) -> Vec<(f64, [f64; 2])> {
+        let cells = run.map(file).into_iter().zip(self.places()).filter_map(|(value, place)| Some((value, place?)));
+        cells.filter(|(_, [along, across])| is_in(*along, *across)).collect()
+    }
+
+    /// The mean level of the water in some cells.
+    fn level_m(&self, run: &Run, bed: impl Fn(f64, f64) -> f64, is_in: impl Fn(f64, f64) -> bool) -> f64 {
+        let cells = self.cells(run, "depth.tif", is_in);
+        cells.iter().map(|&(depth_m, [along, across])| depth_m + bed(along, across)).sum::<f64>() / cells.len() as f64
+    }
+}
+
+fn features(run: &Run) -> Vec<Value> {
+    run.json("boundaries.geojson")["features"].as_array().unwrap().clone()
+}
+
+fn m3(feature: &Value, way: &str) -> f64 {
+    feature["properties"][format!("{way}_m3")].as_f64().unwrap()
+}
+
+/// A parabolic channel 120 m wide, with a polder behind its left dike.
+fn banks_m(across: f64) -> f64 {
+    if across < 210.0 { (3.0 * ((across - 100.0) / 60.0).powi(2)).min(6.0) } else { 1.0 }
+}
+
+/// That channel, falling by 0.0005 from 20 m, and the keys of two hours of its flood.
+fn river(degrees: f64) -> (Site, String) {
+    let site = Site::new(degrees, [1200.0, 320.0], |along, across| 20.0 - 0.0005 * along + banks_m(across));
+    let inflow = format!("[[inflow]]\n{}m3_s = [[0, 0], [900, {RIVER_M3_S}]]\n", site.line(25.0, [40.0, 160.0]));
+    (site, format!("duration_s = 7200\n{inflow}"))
+}
+
+#[track_caller]
+fn assert_at_normal_depth(site: &Site, run: &Run) {
+    let is_near_the_end = |along: f64, across: f64| (along - 1100.0).abs() < 10.0 && (across - 100.0).abs() < 45.0;
+    assert_within(site.level_m(run, |_, across| banks_m(across), is_near_the_end), 3.0, 0.04);
+    run.assert_balanced();
+}
+
+#[test]
+fn a_slope_goes_by_the_true_width_of_a_line() {
+    for (degrees, along) in DEGREES.into_iter().zip([1200.0, 1200.0, 1170.0, 1190.0, 1240.0, 1200.0]) {
+        let (site, flood) = river(degrees);
+        let outlet = format!("[[boundary]]\n{}kind = 'free'\n", site.line(along, [10.0, 190.0]));
+        for slope in ["slope = 0.0005", ""] {
+            let run = site.run(&format!("{CLOSED}{flood}{outlet}{slope}"));
+            assert_at_normal_depth(&site, &run);
+            assert_eq!(run.notes().contains("has no `slope`"), slope.is_empty());
+            assert!(site.cells(&run, "max_depth.tif", |_, across| across > 210.0).iter().all(|cell| cell.0 == 0.0));
+        }
+    }
+}
+
+#[test]
+fn the_lines_of_a_refusal_give_the_right_flood() {
+    for degrees in DEGREES {
+        let (site, flood) = river(degrees);
+        assert_at_normal_depth(&site, &site.mended(&flood));
+        assert_at_normal_depth(&site, &site.mended(&format!("rain_mm_h = 1\n{flood}")));
+        site.refusal(
+            &format!("edges = 'free'\n{flood}"),
+            "[[inflow]] number 1 touches a free part of the outline at x",
+        );
+    }
+}
+
+#[test]
+fn rain_still_runs_off_beside_a_river_with_the_lines_of_a_refusal() {
+    let site = Site::new(0.0, [600.0, 400.0], |along, across| match across {
+        ..200.0 => 20.0 - 0.001 * along + banks_m(across),
+        _ => 90.0 - 0.1 * across,
+    });
+    let run = site.mended(&format!(
+        "duration_s = 3600\nrain_mm_h = 50\n[[inflow]]\n{}m3_s = 50\n",
+        site.line(5.0, [40.0, 160.0])
+    ));
+    let left_m3 = |side: &str| run.json("volume.json")["outflow_by_edge_m3"][side].as_f64().unwrap();
+    assert!(left_m3("west") == 0.0 && left_m3("north") > 0.4 * run.m3("rain"), "{}", run.notes());
+}
+
+#[test]
+fn a_rating_sets_the_level_of_its_whole_stretch() {
+    for degrees in DEGREES {
+        let (site, flood) = river(degrees);
+        std::fs::write(
+            site.folder.path().join("rating.csv"),
+            "Mill bridge\nm3_s;level_m\n10;19,9\n200;22,5\n344;23,5\n",
+        )
+        .unwrap();
+        // The second has to be carried on past its end.
+        for rating in ["'rating.csv'", "[[19.4, 0], [22, 128], [22.5, 200]]"] {
+            let outlet =
+                format!("[[boundary]]\n{}kind = 'rating'\nrating = {rating}\n", site.line(1200.0, [10.0, 190.0]));
+            let run = site.run(&format!("{CLOSED}{flood}{outlet}"));
+            let bed = |along: f64, across| 20.0 - 0.0005 * along + banks_m(across);
+            let level_m = site.level_m(&run, bed, |along, across| along > 1192.0 && (across - 100.0).abs() < 55.0);
+            assert!((level_m - 23.0).abs() < 0.04, "{level_m} m at {degrees}°");
+            assert_eq!(features(&run)[0]["properties"]["kind"], "rating");
+            run.assert_balanced();
+        }
+    }
+}
+
+#[test]
+fn a_bad_stretch_is_refused_with_its_key_and_its_place() {
+    let (site, flood) = river(30.0);
+    let (end, free) = (site.line(1200.0, [10.0, 190.0]), "kind = 'free'\n");
+    let rated = |rows: &str| format!("{end}kind = 'rating'\nrating = {rows}");
+    std::fs::write(site.folder.path().join("bare.csv"), "stage,flow\n20,0\n22,100\n").unwrap();
+    for (table, why) in [
+        (
+            format!("{}{free}", site.line(600.0, [0.0, 320.0])),
+            "number 1: its `line` is over 10 cells from the terrain's outline at x",
+        ),
+        (format!("{}{free}", site.line(600.0, [0.0, 60.0])), "its `line` follows no part"),
+        (format!("{}{free}", site.line(1500.0, [0.0, 60.0])), "its `line` follows no part"),
+        (format!("line = [[0, 0], [1e12, 0]]\n{free}"), "cells long"),
+        (format!("{end}{free}[[boundary]]\n{end}{free}"), "number 2 overlaps [[boundary]] number 1 at x"),
+        (format!("{end}edge = 'east'\n{free}"), "needs either a `line`, or an `edge`"),
+        (free.to_owned(), "needs either a `line`, or an `edge`"),
+        (format!("{end}{free}slope = 0"), "`slope` is 0"),
+        (format!("{end}kind = 'closed'\nslope = 0.001"), "a `slope` goes only with"),
+        (format!("{end}kind = 'rating'"), "which needs one"),
+        (rated("[[20, 0]]"), "two or more rows"),
+        (rated("[[20, 0], [21, 50], [22, 40]]"), "must not fall"),
+        (rated("[[0, 0], [3, 300]]"), "add that zero's height"),
+        (rated("[[22, 0], [22.01, 300]]"), "gains more than a stretch of this width can"),
+        (rated("'bare.csv'"), "Head them `level_m,m3_s`"),
+    ] {
+        site.refusal(&format!("{CLOSED}{flood}[[boundary]]\n{table}"), why);
+    }
+}
+
+/// The level 1 km before the end of a river with bed forms, over its mean bed.
+fn over_bed_forms(length_m: f64, slope: &str) -> Result<f64> {
+    let forms = |along: f64, _| 0.1 * (along / 40.0).sin();
+    let site = Site::new(0.0, [length_m, 30.0], |along, across| 20.0 - 0.0002 * along + forms(along, across));
+    let inflow = format!("[[inflow]]\n{}m3_s = 60\n", site.line(5.0, [0.0, 30.0]));
+    let run = site
+        .attempt(&format!("{CLOSED}duration_s = 30000\n{inflow}[[boundary]]\nedge = 'east'\nkind = 'free'\n{slope}"))?;
+    Ok(site.level_m(&run, forms, |along, _| (along - length_m + 995.0).abs() < 1.0))
+}
+
+#[test]
+fn a_rivers_depth_does_not_depend_on_where_its_bed_is_clipped() {
+    for (length_m, slope) in
+        [2890.0, 3000.0, 3020.0, 3090.0].into_iter().flat_map(|it| [(it, ""), (it, "slope = 0.0002")])
+    {
+        assert_within(over_bed_forms(length_m, slope).unwrap(), 2.61, 0.05);
+    }
+}
+
+#[test]
+fn a_reach_that_is_too_short_to_show_its_slope_is_refused() {
+    let refusal = format!("{:#}", over_bed_forms(370.0, "").unwrap_err());
+    assert!(refusal.contains("is in doubt") && refusal.contains("\n\nslope = 0.000"), "{refusal}");
+}
+
+#[test]
+fn a_stated_slope_counts_and_not_the_beds() {
+    let site = Site::new(90.0, [300.0, 40.0], |_, _| 10.0);
+    for slope in [1e-3_f64, 1e-4] {
+        let inflow = format!("[[inflow]]\n{}m3_s = [[0, 0], [900, 40]]\n", site.line(5.0, [0.0, 40.0]));
+        let run = site.run(&format!(
+            "{CLOSED}duration_s = 9000\n{inflow}[[boundary]]\nedge = 'north'\nkind = 'free'\nslope = {slope}"
+        ));
+        assert_within(
+            site.level_m(&run, |_, _| 0.0, |along, _| along > 290.0),
+            (0.035 / slope.sqrt()).powf(0.6),
+            0.005,
+        );
+    }
+}
+
+/// A bay that rises from its shore, beside a diked polder that is under the sea's level and reaches two other sides.
+fn coast(along: f64, across: f64) -> f64 {
+    match (along, across) {
+        (100.0.., 290.0..) => -3.0,
+        (60.0.., 250.0..) => 3.0,
+        _ => 0.008 * along - 2.0,
+    }
+}
+
+#[track_caller]
+fn assert_only_the_bay_fills(site: &Site, run: &Run) {
+    let bay = site.cells(run, "depth.tif", |along, across| coast(along, across) > -3.0);
+    let full_m3: f64 = bay.iter().map(|&(_, [along, across])| 100.0 * (1.0 - coast(along, across)).max(0.0)).sum();
+    assert_within(run.m3("stored"), full_m3, 0.01);
+    assert_within(m3(&features(run)[0], "inflow") - m3(&features(run)[0], "outflow"), run.m3("stored"), 1e-5);
+}
+
+#[test]
+fn a_level_on_a_clipped_terrain_holds_its_line_and_no_polder() {
+    let tide = "duration_s = 7200\n[[level]]\nlevel_m = [[0, -2], [3600, 1]]\n";
+    for degrees in DEGREES {
+        let site = Site::new(degrees, [600.0, 500.0], coast);
+        // The line runs on past the terrain.
+        assert_only_the_bay_fills(&site, &site.run(&format!("{CLOSED}{tide}{}", site.line(-5.0, [-300.0, 900.0]))));
+    }
+    for (degrees, edge) in [(30.0, "west"), (200.0, "east"), (287.0, "north")] {
+        let site = Site::new(degrees, [600.0, 500.0], coast);
+        let refusal = site.refusal(&format!("{CLOSED}{tide}edge = '{edge}'"), "of a terrain that is clipped");
+        assert_only_the_bay_fills(
+            &site,
+            &site.run(&format!("{CLOSED}{tide}{}", refusal.split("\n\n").last().unwrap())),
+        );
+    }
+}
+
+#[test]
+fn a_line_gives_the_tide_to_a_shore_behind_an_island() {
+    let bed = |along: f64, across: f64| match along {
+        300.0.. => 0.0,
+        100.0..150.0 if (50.0..150.0).contains(&across) => 0.0,
+        _ => f64::NAN,
+    };
+    let site = Site::new(0.0, [500.0, 200.0], bed);
+    let run = site.run(&format!(
+        "{CLOSED}duration_s = 7200\n[[level]]\nlevel_m = [[0, 0], [3600, 1]]\n{}",
+        site.line(300.0, [0.0, 200.0])
+    ));
+    assert_within(run.m3("stored"), 200.0 * 200.0, 0.01);
+}
+
+#[test]
+fn a_sea_or_a_lake_against_a_free_edge_is_refused_and_then_stays() {
+    let site = Site::new(0.0, [600.0, 200.0], |along, _| 0.008 * along - 2.0);
+    let (lake, sea) = ("duration_s = 1800\ninitial_level_m = 0\n", "[[level]]\nedge = 'west'\nlevel_m = 0\n");
+    site.write("depth.asc", |along, _| (2.0 - 0.008 * along).max(0.0));
+    let rounded = "duration_s = 1800\ninitial_depth = 'depth.asc'\n";
+    for text in [lake.to_owned(), rounded.to_owned(), format!("{lake}{sea}")] {
+        site.refusal(&format!("edges = 'free'\n{text}"), "touches a free part of the outline");
+        assert_within(site.mended(&text).m3("stored"), 50_000.0, 1e-4);
+    }
+    for text in [lake, rounded].map(|text| format!("{CLOSED}{text}[[boundary]]\nedge = 'west'\nkind = 'free'\n")) {
+        let refusal = site.refusal(&text, "still water stands against it");
+        let parts = Vec::from_iter(refusal.split("\n\n"));
+        assert!(site.run(&format!("{text}{}", parts[1])).m3("stored") < 1000.0);
+        assert_within(site.run(&format!("{text}{}", parts[3])).m3("stored"), 50_000.0, 1e-3);
+    }
+}
+
+#[test]
+fn free_edges_will_do_if_they_are_stated_and_no_source_touches_them() {
+    let site = Site::new(0.0, [600.0, 200.0], |along, across| 0.02 * (across - 100.0).abs() - 0.005 * along);
+    site.write("depth.asc", |along, across| f64::from(along > 100.0 && along < 200.0 && (across - 100.0).abs() < 50.0));
+    for water in ["initial_depth = 'depth.asc'", "[[inflow]]\nx = 155\ny = 105\nm3_s = 10"] {
+        let run = site.run(&format!("edges = 'free'\nduration_s = 3600\n{water}"));
+        assert!(run.m3("stored") < 0.25 * run.m3("outflow"));
+        assert_within(site.mended(&format!("duration_s = 3600\n{water}\n")).m3("outflow"), run.m3("outflow"), 0.01);
+    }
+}
+
+#[test]
+fn each_stretch_has_its_own_volumes_in_any_blocks_and_through_a_continued_run() {
+    let site = Site::new(0.0, [400.0, 510.0], |along, across| {
+        10.0 - 0.001 * along + 5.0 * f64::from((across - 255.0).abs() < 15.0)
+    });
+    let tables = format!(
+        "[[boundary]]\nedge = 'east'\nto = 240\nkind = 'free'\nslope = 0.001\n[[level]]\n{}level_m = 10.6\n\
+         [[inflow]]\n{}m3_s = 60\n[[inflow]]\n{}m3_s = [[0, 0], [2000, 0], [2000, 900]]\n",
+        site.line(400.0, [270.0, 510.0]),
+        site.line(5.0, [0.0, 240.0]),
+        site.line(5.0, [270.0, 510.0])
+    );
+    let solve = |keys: &str, block: usize| site.run(&format!("{CLOSED}{keys}\n{tables}[solver]\nblock = {block}"));
+    let run = solve("duration_s = 3600", 400);
+    let [level, free] = &features(&run)[..] else { panic!("there are two stretches") };
+    for (feature, entered_m3, is_north) in [(free, 60.0 * 3600.0, false), (level, 900.0 * 1600.0, true)] {
+        let held_m3: f64 =
+            site.cells(&run, "depth.tif", |_, across| (across > 255.0) == is_north).iter().map(|it| 100.0 * it.0).sum();
+        assert_within(m3(feature, "outflow") - m3(feature, "inflow"), entered_m3 - held_m3, 1e-5);
+    }
+    assert_eq!(free["geometry"]["coordinates"], serde_json::json!([[[400.0, 240.0], [400.0, 0.0]]]));
+    assert!(m3(level, "inflow") > 0.0 && level["properties"]["kind"] == "level");
+
+    let first = solve("duration_s = 1500\nkeep_state = true", 16);
+    let continued = solve(&format!("duration_s = 3600\ncontinue_from = {:?}", first.0.path()), 32);
+    for other in [solve("duration_s = 3600", 16), continued] {
+        assert_eq!(features(&other), features(&run));
+    }
+}
+
+#[test]
+fn every_law_has_the_same_bits_in_any_blocks_on_a_staircase() {
+    let (site, flood) = river(30.0);
+    let tables = format!(
+        "[[boundary]]\n{}kind = 'free'\nslope = 0.0005\n[[boundary]]\n{}kind = 'rating'\nrating = [[19.4, 0], [23, 150]]\n\
+         [[level]]\n{}level_m = 22.5\n[[boundary]]\n{}kind = 'free'\n",
+        site.line(1200.0, [0.0, 100.0]),
+        site.line(1200.0, [100.0, 190.0]),
+        site.line(0.0, [220.0, 320.0]),
+        site.line(1200.0, [220.0, 320.0])
+    );
+    let solve = |solver: &str| {
+        site.run(&format!("{CLOSED}rain_mm_h = 60\n{}{tables}[solver]\n{solver}", flood.replace("7200", "1800")))
+    };
+    let whole = solve("block = 400");
+    assert!(features(&whole).iter().all(|feature| m3(feature, "inflow") + m3(feature, "outflow") > 100.0));
+    for run in ["block = 16", "block = 23\nsteps_per_task = 16"].map(solve) {
+        assert!(MAPS.iter().chain(&["boundaries.geojson"]).all(|file| run.bytes(file) == whole.bytes(file)));
+    }
+}
+
+#[test]
+fn a_sliver_that_cuts_through_the_terrain_is_refused_with_its_place() {
+    let attempt = |degrees: f64, is_out: &dyn Fn(f64, f64) -> bool| {
+        let site = Site::new(
+            degrees,
+            [600.0, 500.0],
+            |along, across| if is_out(along, across) { f64::NAN } else { -0.01 * along },
+        );
+        site.attempt("duration_s = 60\nrain_mm_h = 10").map_err(|error| format!("{error:#}"))
+    };
+    for degrees in DEGREES {
+        assert!(
+            attempt(degrees, &|along, _| (300.0..314.0).contains(&along)).unwrap_err().contains("a sliver of nodata")
+        );
+        attempt(degrees, &|along, _| (300.0..340.0).contains(&along)).unwrap();
+        attempt(degrees, &|along, across| (300.0..314.0).contains(&along) && across < 100.0).unwrap();
+    }
+    let refusal = attempt(0.0, &|along, _| along == 375.0).unwrap_err();
+    assert!(refusal.contains("from x = 375.0, y = 495.0 to x = 375.0, y = 5.0"), "{refusal}");
+    // One that stops short, and one whose cells touch only at their corners.
+    attempt(0.0, &|along, across| across == 255.0 && along < 400.0).unwrap_err();
+    attempt(0.0, &|along, across| along == across + 50.0).unwrap_err();
+}

@@ -1,0 +1,52 @@
+# Boundaries are stated
+
+## The problem
+
+Up to 0.5.0 the solver guessed, from the terrain, where a river entered, which level was a sea, which water was a lake, which low ground was a polder and which nodata was a
+building. It made walls of those. Three releases refined the guesses, and each was beaten by new terrain. They had grown to 3,400 lines, and five known wrong floods came of them.
+Two more showed up after 0.5.0. A seam of nodata took a whole river. And moving a clip by 90 m changed a river's depth, 1 km upstream, from 2.0 to 2.7 m, because each
+face took its slope from the last 16 cells of a bed with forms 0.1 m high.
+
+No terrain shows what lies beyond it. So the scenario now says, and the terrain is used only to propose lines in a refusal.
+
+## The shape
+
+One task traces the outline and turns the scenario into a list of faces, each with a law. Blocks only look their faces up. Before, each block read the terrain again and
+judged its own faces, with a search for whether its nodata joined the border. A list lets a line name faces, lets a rating know its whole stretch, and leaves the kernel
+free to change its schedule.
+
+## The true width
+
+A staircase at 30° has faces that add up to 1.37 times its width.
+
+| option | verdict |
+| --- | --- |
+| Weigh each face by the line's normal | Right only if the river is square to the line. At 45° it passes 1.41 times too much, so the river is 19% too shallow (by Manning's law; not built) |
+| Weigh it by the valley's direction | That is a guess from the terrain again. It is kept only for outlets with no `slope`, where it keeps the results of 0.5.0 on a plain bed |
+| Give the cell Manning's speed, and let out √(V² − t²), where t is the current along the face | Chosen. It needs no geometry, and uniform flow in any direction solves it exactly. A river 3 m deep that leaves at 30° is 3.035 m deep 100 m before the outlet |
+
+## A rating without a sum
+
+The discharge of a whole stretch seems to need its mean level at every step, which would be a reduction across blocks inside a task. But the share of each face at a given
+level is known beforehand. So each face reads the rating at its own level and takes its share. A face that stands higher lets out more, which levels the water. On an uneven bed
+it gave 20.50 and 21.25 m for 20.5 and 21.25. The law is explicit, so a rating that is much steeper than waves are fast would chatter, and is refused.
+
+## An outlet with no slope
+
+Refusing them all would break every old scenario that was right. So the slope is measured over a long reach, and refused only if two reaches disagree. The median of the
+slopes between pairs of points ignores sills, pits and embankments, with no rule for any of them.
+
+A first version stopped following the floor after a rise of 5 m, and called slopes different at a factor of 1.5. It refused the Clark Fork at Missoula, whose heights are whole
+metres with several metres of noise: 0.0022 against 0.0108, over only 28 cells. With 20 m and a factor of 2 it finds 0.0016.
+
+It also refused a plane whose four sides were all free, since a side shares the lowest corner with the outlet. One sure slope among the lowest ways out now does.
+
+## Ground that rises to a free edge
+
+0.5.0 made it a wall, and needed a search of the whole outline to except the outlets with a pool before them. With no wall at all, a pond would spill out of the upper end of a valley
+as soon as it got there. The first try was a sill as high as the fitted rise over 16 cells. A pool 0.6 m deep before an outlet then held back over half of a storm.
+The sill is now the height of the face over the *highest* ground from 16 to 31 cells inward. That is the same on a steady rise, and nothing behind a pool.
+
+## What is not linear in the outline
+
+An island may lie anywhere in the nodata outside, so the task reads all of that nodata once, as 0.5.0 did. It keeps one flag for each empty square, and at most 64 MB of heights.
