@@ -33,11 +33,13 @@ For the same reason `--resume` no longer accepts changed Python packages.
 
 **Folders.** A folder is one pin and one hash, so a store of 100,000 chunks is one line of the report. Its entries are checked in the pass that all of a machine's nodes share, off the
 threads that relay messages. The folders of `--out` and `--state` are left out, or `./model .` could never run. So is `__pycache__`, which Python writes unasked.
+A folder of 100,000 files of 1 kB took a trivial run on 8 nodes from 0.3 s to 7.6 s, with 18 s of CPU time and 92 MB (one run of a development build, on a busy machine).
 
 **The time of change.** 0.5.0 failed a run when a backup linked its terrain. Hashing again whenever the ctime moves would pass a file that was changed, read and changed back with its old times.
 So a moved ctime is excused only if the link count, mode or owner moved too, and the hash holds. A link that is made and removed between two checks still fails the run.
 
 **Saves of 0.5.0.** They are found by the old identity. They go on if the command declares nothing that this left out: a folder, a file after `=`, or an `--env`. Otherwise they are refused and kept.
+So are a Python script's, on a cluster too: 0.5.0's pure kernels could give other values than today's, and nothing in a save says whether they did.
 
 **What stayed.** `submit` still asks about the variables that a program mentions. That is a question before the run, and without it `STORM=7 ledgerline submit` would silently compute the default.
 A script's own modules are still found from its imports, now by tree-sitter's grammar. Python's `ast` was the other choice, but `submit` would then need a Python, and one as new as the cluster's.

@@ -1,5 +1,6 @@
 """A result is that of the whole script, and of no other."""
 
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -65,3 +66,12 @@ def test_a_variable_behind_a_wrapper_is_compared(scene, case):
     assert f"the variable `{name}" in error and "differs between nodes" in error
     same = program(scene, before.replace("os.getpid()", "7") + kernel(f"h += {value}"), "step.map(y)")
     assert (scene.run("--nodes", 2, "--fresh", same)["y"] == 7).all()
+
+
+def test_a_sequential_wrappers_next_program_loads_the_last_ones_results(scene):
+    flow = "import ledgerline as ll\n{}\nwith ll.Flow() as flow:\n    flow.export(flow.tile('y', 1, init=first + 1))\n"
+    Path("spin_up.py").write_text(flow.format("first = 1.0"))
+    Path("storm.py").write_text(flow.format("first = float(ll.load('out')['y'][0])"))
+    Path("job").write_text(f"#!/bin/sh\nset -e\n'{sys.executable}' spin_up.py\n'{sys.executable}' storm.py\n")
+    Path("job").chmod(0o755)
+    assert scene.run("--sequential", "./job")["y"].tolist() == [3]

@@ -15,7 +15,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use ledgerline_files::{Pin, about};
+use ledgerline_files::about;
 use serde::{Deserialize, Serialize};
 
 pub use client::{put, read};
@@ -35,12 +35,6 @@ impl Blob {
     /// Reads a file through, on all cores if it is large. It blocks.
     pub fn of_file(path: &Path) -> io::Result<Self> {
         File::open(path).and_then(|file| hash::of(&file)).map_err(about(path))
-    }
-
-    /// The same for the bytes that were pinned.
-    pub fn of_pinned(pin: &Pin) -> io::Result<Self> {
-        let blob = Self::of_file(pin.path())?;
-        pin.check().map(|()| blob).map_err(io::Error::other)
     }
 
     fn hashed(hasher: &blake3::Hasher) -> Self {

@@ -60,7 +60,10 @@ fn a_programs_old_saves_go_on_only_if_they_cover_all_that_its_command_declares()
         ("plain", "--resume --env STORM", "rain", "the value of STORM"),
         ("folder", "--resume", "soils", "the contents of soils"),
         ("option", "--resume", "--rates=rates", "the contents of rates"),
+        ("plain", "--resume", "rain.py", "whose Python module can give other values"),
     ];
+    // That release knew a file by its contents.
+    std::fs::copy(scene.path("rain"), scene.path("rain.py")).unwrap();
     for (out, options, last, why) in refusals {
         let before = scene.files(out);
         run(out, options, last).says(2, &[why, "--fresh"]);
@@ -111,6 +114,17 @@ fn old_results_are_kept_by_a_failed_run_and_replaced_by_a_complete_one() {
         scene.run("--nodes 2", "./program sum").complete();
         assert!(!scene.path("out/depth.tif").exists() && !scene.path("out/ledgerline-previous").exists());
     }
+}
+
+/// Release 0.5 left the folder so if it was killed in a sequential run's second flow.
+#[test]
+fn old_results_that_were_sheltered_from_a_second_flow_come_back() {
+    let scene = Scene::with_files_of("0.5.0");
+    std::fs::create_dir(scene.path("out")).unwrap();
+    std::fs::rename(scene.path("tasks-results"), scene.path("out/.ledgerline-sheltered")).unwrap();
+    std::fs::rename(scene.path("flood-results"), scene.path("out/ledgerline-previous")).unwrap();
+    scene.run("--nodes 2", "./program bad-input").failed(2, &[]);
+    scene.ledgerline("verify out/ledgerline-previous tasks list.jsonl").says(0, &[]);
 }
 
 /// `example.toml` is the release's `examples/basin.toml`.

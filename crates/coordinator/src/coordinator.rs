@@ -69,7 +69,7 @@ impl Coordinator {
         let record = record.map(Record::with_layouts);
         let inherited = record.is_some();
         let mut record = record.unwrap_or_else(|| Record::new(config.nodes));
-        record.began_since_0_5 |= !record.may_have_saves();
+        record.began_since_0_6 |= !record.may_have_saves();
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();
         collection.start_timing(now);

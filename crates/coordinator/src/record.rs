@@ -74,9 +74,9 @@ pub struct Record {
     /// What the audit has found, once there may be saves. No later command goes on from those.
     #[serde(default)]
     pub(crate) finding: Option<String>,
-    /// Whether all of the run's saves were made under 0.5.0 or later.
+    /// Whether all of the run's saves were made under 0.6.0 or later.
     #[serde(default)]
-    pub(crate) began_since_0_5: bool,
+    pub(crate) began_since_0_6: bool,
     /// Whether nodes may hold what a replaced process sent, whose machine has yet to vouch for its inputs.
     #[serde(default)]
     pub(crate) has_leavers: bool,
@@ -183,9 +183,9 @@ impl Record {
         self.announced > 0 || self.save.is_some()
     }
 
-    /// Whether a release before 0.5.0 has run its tasks.
-    pub fn began_before_0_5(&self) -> bool {
-        !self.began_since_0_5
+    /// Whether a release before 0.6.0 has run its tasks.
+    pub fn began_before_0_6(&self) -> bool {
+        !self.began_since_0_6
     }
 
     /// The save that lost nodes restart from.

@@ -203,7 +203,7 @@ impl Run {
     pub fn check_resumable(&self) -> Result<(), String> {
         let package = &self.spec.package;
         package.check_release()?;
-        let has_old_work = |it: &Record| it.began_before_0_5() && (it.may_have_saves() || !self.early_parts.is_empty());
+        let has_old_work = |it: &Record| it.began_before_0_6() && (it.may_have_saves() || !self.early_parts.is_empty());
         if package.files.iter().any(|file| ledgerline_host::is_python(&file.path))
             && self.record().is_some_and(has_old_work)
         {

@@ -1,9 +1,11 @@
 //! Whether a command goes on from saves. It may only if it has their identity, and a user's program must be told to.
 
 use std::env;
+use std::ffi::OsStr;
+use std::path::Path;
 
 use anyhow::Result;
-use ledgerline_host::Exec;
+use ledgerline_host::{Exec, is_python};
 use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::path_in;
 
@@ -18,14 +20,14 @@ pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Res
     let place = args.state.as_ref().unwrap_or(&args.out).display();
     let mut identity = identity(args, checked);
     if let Some(old) = OldSaves::find(args, state, checked) {
-        match old.unrecorded {
+        match old.doubt {
             _ if args.fresh => state.saves(&old.identity).forget(),
             None => identity = old.identity,
-            Some(what) => {
+            Some(doubt) => {
                 let release = old.release;
                 return Err(bad_input(format!(
-                    "{place} holds saves of release {release}, which don't record {what}, so they may be another \
-                     run's. Finish that run with {release}, or give --fresh to delete them and start anew"
+                    "{place} holds saves of release {release}, {doubt}. \
+                     Finish that run with {release}, or give --fresh to delete them and start anew"
                 )));
             }
         }
@@ -86,15 +88,15 @@ fn variable_hash(name: &str) -> [u8; 32] {
 struct OldSaves {
     release: String,
     identity: Identity,
-    /// Something that this command declares, and that they don't cover.
-    unrecorded: Option<String>,
+    /// Why this command can't go on from them.
+    doubt: Option<String>,
 }
 
 impl OldSaves {
     fn find(args: &Args, state: &State, checked: &Checked) -> Option<Self> {
         let (program, inputs) = checked.hashed.split_last().filter(|_| checked.job.built_in.is_none())?;
         let named = checked.job.args.iter().filter_map(|arg| path_in(arg));
-        let is_an_option = |(before, path): &(&std::ffi::OsStr, &std::path::Path)| {
+        let is_an_option = |(before, path): &(&OsStr, &Path)| {
             !before.is_empty() && inputs.iter().any(|input| input.path == *path && input.tree.is_none())
         };
         let files = Vec::from_iter(inputs.iter().filter(|input| input.tree.is_none()).cloned());
@@ -106,6 +108,11 @@ impl OldSaves {
         let inputs = inputs.iter().filter(|input| input.tree.is_some()).chain(options);
         let inputs = inputs.map(|input| format!("the contents of {}", input.path.display()));
         let unrecorded = inputs.chain(args.env.iter().map(|name| format!("the value of {name}"))).next();
-        Some(Self { release, identity, unrecorded })
+        let has_python = checked.hashed.iter().any(|file| is_python(&file.path));
+        let doubt = match unrecorded {
+            _ if has_python => Some("whose Python module can give other values".into()),
+            what => what.map(|what| format!("which don't record {what}, so they may be another run's")),
+        };
+        Some(Self { release, identity, doubt })
     }
 }

@@ -56,7 +56,11 @@ fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left
 /// Run 1 was cancelled, run 2 was under way, and run 3 waited.
 #[test]
 fn an_earlier_releases_python_scripts_are_refused_only_if_they_have_saved() {
-    let scene = with_disks("0.4.0/scripts.tar.gz");
+    ["0.4.0", "0.5.0"].into_iter().for_each(scripts_are_refused_only_if_they_have_saved);
+}
+
+fn scripts_are_refused_only_if_they_have_saved(release: &str) {
+    let scene = with_disks(&format!("{release}/scripts.tar.gz"));
     let saves = || {
         let files = walkdir::WalkDir::new(scene.path("cluster")).sort_by_file_name().into_iter().flatten();
         let is_save = |path: &Path| path.parent().is_some_and(|it| it.ends_with("saves"));
@@ -68,7 +72,7 @@ fn an_earlier_releases_python_scripts_are_refused_only_if_they_have_saved() {
     scene.script("python", "test $1 = -c && exit; echo the script has started >&2; exit 2");
     let env = format!("LEDGERLINE_PYTHON={}", scene.path("python").display());
     let cluster = StandIn::on_disks(&scene, 2, &env, OPTIONS);
-    let why = ["script began under release 0.4.0", "submit the script again"];
+    let why = [&format!("script began under release {release}"), "submit the script again"];
     cluster.ask("ana", "wait 2").says(1, &why);
     for run in [1, 2] {
         cluster.ask("ana", &format!("resume {run}")).says(2, &why);
