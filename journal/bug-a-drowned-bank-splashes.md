@@ -40,7 +40,21 @@ With 3.9 m of water on one side, and a breach at once, the splash above that lev
 | --- | --- | --- | --- | --- | --- |
 | splash in m | 0 | 0 to 0.07 | 0.23 to 0.33 | 0.5 to 0.85 | 0.7 to 1.2 |
 
-In six drowned cases a steady fall of 30 crossings left 0.05 to 0.1 m. So a breach is refused if the first water on the shallower side is over half as deep as on the other,
-and it lasts under 30 crossings. The message gives that duration.
+In six drowned cases a steady fall of 30 crossings left 0.05 to 0.15 m.
 
-**Still open:** a bank that drowns during the run. Its test is `test_known_issue_a_bank_that_drowns_during_the_run_and_is_breached_at_once_splashes`.
+## The rule
+
+If the water on the shallower side is over half as deep as on the other when a breach begins, its bank takes at least 30 crossings to fall, and the results say so. The
+thin crest goes as it is told. No water is made, and a dam break keeps every bit.
+
+The first version judged by the first water, and refused with the duration to write. That missed every bank that a river or a tide drowns, which no test before the run can
+foresee. Guessing from the scenario (first water on one side means a dam) would have been wrong for a reservoir that an inflow fills.
+
+So the solver looks. A batch already ends as a breach begins. For a quick breach of a bank it now waits there until that batch is found sound, and every node reads the depths
+at the bank's two feet. Earlier tasks don't depend on the answer, and a redo never goes back past a sound batch with other steps, so the bits are the same on any nodes. It costs one
+wait for each such breach. A kept state lists the breaches that were slowed, as a continued run could not tell: after a dam break both sides are deep too.
+
+The first feet were the ends of slopes square to the line. Inside a sharp corner such a slope crosses the other arm, so both feet were in the river, and the tests of corners
+caught it. They are now the ends of the notch's own slopes.
+
+**The tests** are in `python/tests/test_flood_breaches.py`, from `test_a_drowned_bank_that_is_breached_quickly_makes_no_splash` on.

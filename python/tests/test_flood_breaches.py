@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
+from floods import CLOSED, attempt, cells, solve, write_grid
 from test_flood_studies import CONTINUES, DRAINS_EAST, KEEPS, column, notes
 
 LEVEE = "[[weir]]\nline = [[200, 0], [200, 300]]\ncrest_m = 14.2\n"
@@ -173,18 +173,24 @@ def test_a_sea_fills_the_polder_behind_its_breached_dike():
     assert column(solve("out", 10800, keys) / "levels.csv", "polder")[-1] == pytest.approx(1.5, abs=0.02)
 
 
-@pytest.mark.parametrize("level_m", [16, 13.9])
-def test_a_drowned_bank_that_is_breached_at_once_is_refused_with_a_duration_that_makes_no_splash(level_m):
-    write_grid(60, 120, 5, bank)
-    lake = f"{CLOSED}initial_level_m = {level_m}\n"
-    duration_s = re.search(r"Give it `duration_s = (\d+)`", attempt("out", 400, lake + breach(10)).stderr)[1]
-    assert cells(solve("out", 400, lake + breach(10, duration_s)) / "max_level.tif").max() < level_m + 0.1
+def was_slowed(out):
+    return any("had deep water on both sides" in note for note in notes(out))
 
 
-@known_issue
-def test_known_issue_a_bank_that_drowns_during_the_run_and_is_breached_at_once_splashes():
+@pytest.mark.parametrize(("level_m", "time_s", "duration_s"), [(16, 10, 0), (13.9, 10, 0), (16, 0, 5), (16, 10, 30)])
+def test_a_drowned_bank_that_is_breached_quickly_makes_no_splash(level_m, time_s, duration_s):
     write_grid(60, 120, 5, bank)
-    seas = ", ".join(f'{{ edge = "{edge}", level_m = [[0, 10], [6000, 16]] }}' for edge in ("west", "east"))
-    keys = f"{CLOSED}level = [{seas}]\n"
-    holds, fails = solve("holds", 6400, keys + LEVEE), solve("fails", 6400, keys + breach(6200))
+    out = solve("out", 400, f"{CLOSED}initial_level_m = {level_m}\n{breach(time_s, duration_s)}")
+    assert cells(out / "max_level.tif").max() < level_m + 0.11
+    assert cells(out / "depth.tif")[30, 40] == pytest.approx(level_m - 10.5, abs=0.1)
+    assert was_slowed(out)
+
+
+SEAS = ", ".join(f'{{ edge = "{edge}", level_m = [[0, 10], [6000, 16]] }}' for edge in ("west", "east"))
+DROWNS = f"{CLOSED}level = [{SEAS}]\n"
+
+
+def test_a_bank_that_drowns_during_the_run_makes_no_splash_on_any_nodes_and_blocks(scene):
+    write_grid(60, 120, 5, bank)
+    holds, fails = solve("holds", 6400, DROWNS + LEVEE), solve("fails", 6400, DROWNS + breach(6200))
     assert cells(fails / "max_level.tif").max() < cells(holds / "max_level.tif").max() + 0.1

@@ -2,6 +2,8 @@
 //!
 //! It is a tile's first value, with the halo read straight from the rasters, so it is never sent and never saved.
 
+pub mod drowned;
+
 use std::borrow::Cow;
 use std::ops::Range;
 

@@ -10,6 +10,7 @@ use crate::basin::Basin;
 use crate::clock::{Clock, Verdict};
 use crate::culverts::chains::Chains;
 use crate::edges::{self, Edges, Refusal};
+use crate::ground::drowned;
 use crate::recorder::Recorder;
 use crate::state::{Keeper, past};
 use crate::survey::{Pending, Survey};
@@ -68,7 +69,8 @@ pub struct Opening {
 
 impl Opening {
     /// Adds the tasks that read the ground and put the first water in.
-    pub fn new(flow: &mut Flow, model: Model) -> Result<Self> {
+    pub fn new(flow: &mut Flow, mut model: Model) -> Result<Self> {
+        drowned::recall(&mut model.scenario)?;
         let model = past::settle(flow, model, |flow, model| Ok(Model { edges: find_edges(flow, &model)?, ..model }))?;
         let model = Arc::new(Model { chains: Chains::lay(flow, &model)?, ..model });
         let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
@@ -81,6 +83,7 @@ impl Opening {
         let Self { model, mut basin, recorder, first } = self;
         let first = first.read(flow)?;
         basin.follow(flow, &first);
+        drowned::settle(flow, &model, &basin, model.start_s())?;
         let (clock, mut keeper) = (Clock::new(&model, &first), Keeper::new(&model));
         keeper.record(flow, &basin, &clock)?;
         Ok(Solve { model, basin, clock, surveys: VecDeque::new(), late: 0, is_restart_point: false, recorder, keeper })
@@ -119,7 +122,7 @@ impl Solve {
         // or a restart point is made only of water that is known to be sound.
         let is_final = recorder.is_due(batch.end_s) || keeper.is_due(clock) || batch.end_s == model.scenario.duration_s;
         *is_restart_point = clock.wants_restart_point();
-        *late = usize::from(!is_final && !*is_restart_point);
+        *late = usize::from(!is_final && !*is_restart_point && !drowned::is_due(&model.scenario, batch.end_s));
         self.close_batch(flow).map(|()| Some(survey))
     }
 
@@ -148,6 +151,9 @@ impl Solve {
     /// Records the newest batch, once no survey is due.
     fn close_batch(&mut self, flow: &mut Flow) -> Result<()> {
         if self.due().is_none() {
+            if drowned::settle(flow, &self.model, &self.basin, self.time_s())? {
+                self.clock.find_stops();
+            }
             self.recorder.record(flow, &self.basin, self.time_s())?;
             self.keeper.record(flow, &self.basin, &self.clock)?;
             if self.is_restart_point {
@@ -171,7 +177,14 @@ impl Solve {
         let left = edges::report::notes(model.scenario.terrain.grid(), tally.outflow_m3, &tally.left);
         let figures = Figures {
             cell_updates: tally.cell_updates,
-            notes: [model.past.notes.clone(), model.chains.notes.clone(), left, model.edges.notes.clone()].concat(),
+            notes: [
+                model.past.notes.clone(),
+                model.chains.notes.clone(),
+                drowned::notes(&model.scenario),
+                left,
+                model.edges.notes.clone(),
+            ]
+            .concat(),
             ..clock.figures()
         };
         Ok((figures, maps))

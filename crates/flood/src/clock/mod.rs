@@ -121,28 +121,34 @@ pub struct Clock {
     courant: f64,
 }
 
+/// The times at which batches must end, in order.
+fn stops(model: &Model) -> Vec<f64> {
+    let scenario = &model.scenario;
+    let mut stops = vec![scenario.duration_s];
+    stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
+    for ahead_s in last_steps_s(model) {
+        let may_ease = scenario.rain.array_windows().filter(|[spell, next]| match (&spell.m_s, &next.m_s) {
+            (Field::Uniform(m_s), Field::Uniform(next_m_s)) => next_m_s < m_s,
+            _ => true,
+        });
+        stops.extend(may_ease.map(|[_, next]| next.from_s - ahead_s));
+    }
+    // Every face is due at a batch's end, so none that waits can miss a breach.
+    stops.extend(scenario.breaches().flat_map(Breach::stairs_s));
+    stops.retain(|&time_s| time_s <= scenario.duration_s);
+    stops.sort_by(f64::total_cmp);
+    stops
+}
+
 impl Clock {
     /// A clock at the start, given the survey of that time.
     pub fn new(model: &Arc<Model>, survey: &Survey) -> Self {
         let scenario = &model.scenario;
-        let mut stops = vec![scenario.duration_s];
-        stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
-        for ahead_s in last_steps_s(model) {
-            let may_ease = scenario.rain.array_windows().filter(|[spell, next]| match (&spell.m_s, &next.m_s) {
-                (Field::Uniform(m_s), Field::Uniform(next_m_s)) => next_m_s < m_s,
-                _ => true,
-            });
-            stops.extend(may_ease.map(|[_, next]| next.from_s - ahead_s));
-        }
-        // Every face is due at a batch's end, so none that waits can miss a breach.
-        stops.extend(scenario.breaches().flat_map(Breach::stairs_s));
-        stops.retain(|&time_s| time_s <= scenario.duration_s);
-        stops.sort_by(f64::total_cmp);
         let fresh = Memory { outlook: Outlook::of_release(survey.tally.signal_m_s), ..Memory::default() };
         Self {
             model: Arc::clone(model),
             memory: model.resumed.as_ref().map_or(fresh, |resumed| resumed.clock.clone()),
-            stops,
+            stops: stops(model),
             sound: Vec::new(),
             unjudged: VecDeque::new(),
             restarts: Restarts::new(scenario),
@@ -151,6 +157,11 @@ impl Clock {
             steps_redone: 0,
             courant: 0.0,
         }
+    }
+
+    /// Finds its stops again, once the pace of a breach has been settled.
+    pub fn find_stops(&mut self) {
+        self.stops = stops(&self.model);
     }
 
     /// What another run needs to plan as this one would.

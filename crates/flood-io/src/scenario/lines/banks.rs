@@ -24,6 +24,14 @@ const TURNS: u32 = 45;
 /// Cells, by column and row, with their heights.
 type Slope = Vec<([isize; 2], f64)>;
 
+/// What a breach cuts through a bank.
+#[derive(Default)]
+pub struct Notch {
+    pub cuts: Vec<Cut>,
+    /// The cells at the bank's two feet where the notch gets lowest, each with its height over the notch's floor.
+    pub feet: Option<[(Cell, f64); 2]>,
+}
+
 /// The terrain along some lines, read as it is needed.
 pub struct Survey {
     terrain: Raster,
@@ -96,8 +104,7 @@ impl Survey {
         floor_m: f64,
         network: &Network<'_>,
     ) -> Result<Vec<Slope>> {
-        let is_barred =
-            |slope: &Slope| slope.array_windows().any(|[from, to]| network.bars([from.0, to.0], floor_m, pass.heading));
+        let is_barred = |slope: &Slope| is_barred(slope, pass, floor_m, network);
         let depth = |slope: &Slope| slope[slope.len() - 1].1.max(floor_m);
         let is_open = |slope: &Slope| !is_barred(slope) && depth(slope) <= floor_m + NEAR_M;
         let (first, [east, south]) = (pass.face.between()[side], away(pass, side));
@@ -131,17 +138,6 @@ impl Survey {
         Ok(self.slopes(pass, f64::NEG_INFINITY)?.map_or([f64::NAN; 2], |slopes| top_and_foot(&slopes)))
     }
 
-    /// The cells at the two feet of a bank where a gap gets lowest, and the height that it gets down to there.
-    pub fn feet(&mut self, gap: &[Piece], floor_m: f64) -> Result<Option<([Cell; 2], f64)>> {
-        let mut feet = Vec::new();
-        for piece in gap {
-            feet.extend(self.slopes(&piece.pass, floor_m)?.map(|slopes| slopes.map(|slope| slope[slope.len() - 1])));
-        }
-        let height_m = |feet: &[(_, f64); 2]| feet[0].1.max(feet[1].1).max(floor_m);
-        let cell = |([col, row], _): ([isize; 2], f64)| Cell { row: row as usize, col: col as usize };
-        Ok(feet.iter().min_by(|a, b| height_m(a).total_cmp(&height_m(b))).map(|feet| (feet.map(cell), height_m(feet))))
-    }
-
     /// Why a breach that is to fall to the ground would not open, if it wouldn't.
     pub fn doubt(&mut self, gap: &[Piece], is_whole: bool) -> Result<Option<String>> {
         let (mut banked, mut buried) = (Tally::default(), Tally::default());
@@ -172,8 +168,9 @@ impl Survey {
         is_whole: bool,
         network: &Network<'_>,
         cells_cut: usize,
-    ) -> Result<Result<Vec<Cut>, String>> {
+    ) -> Result<Result<Notch, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
+        let (mut feet, mut lowest_m) = (None, f64::INFINITY);
         for (piece, bend) in gap.iter().zip(gaps::bends(gap)) {
             let Some(square) = self.slopes(&piece.pass, floor_m)? else { continue };
             let (mut slopes, mut others) = (square.clone(), square.to_vec());
@@ -186,6 +183,11 @@ impl Survey {
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
             let to_m = foot_m.max(floor_m);
+            if to_m < lowest_m && !slopes.iter().any(|slope| is_barred(slope, &piece.pass, floor_m, network)) {
+                let ends = slopes.each_ref().map(|slope| slope[slope.len() - 1]);
+                feet = Some(ends.map(|([col, row], m)| (Cell { row: row as usize, col: col as usize }, m - to_m)));
+                lowest_m = to_m;
+            }
             let cells = || others.iter().flat_map(|slope| slope.iter().take_while(|(_, height_m)| *height_m > to_m));
             let from_m = cells().map(|&(_, height_m)| height_m).fold(piece.pass.crest_m, f64::max);
             for &([col, row], _) in cells() {
@@ -203,9 +205,14 @@ impl Survey {
                 "can't fall to {floor_m} m, as the ground on one side of it is at {foot_m:.2} m. Give it \
                  `crest_m = {foot_m:.2}` or more"
             )),
-            None => Ok(cuts.into_values().collect()),
+            None => Ok(Notch { cuts: cuts.into_values().collect(), feet }),
         })
     }
+}
+
+/// Whether a slope from a face crosses another arm of a weir that is above a floor.
+fn is_barred(slope: &Slope, pass: &Pass, floor_m: f64, network: &Network<'_>) -> bool {
+    slope.array_windows().any(|[from, to]| network.bars([from.0, to.0], floor_m, pass.heading))
 }
 
 /// The direction that is square to a face's line, on its side 0 or 1.

@@ -1,13 +1,16 @@
 //! Banks that have deep water on both sides when they are breached.
 //!
-//! Water keeps its depth as the ground falls. If such a bank goes faster than water can follow, it leaves a hollow, which
-//! fills from both sides and splashes above the flood. See journal/bug-a-drowned-bank-splashes.md.
+//! Water keeps its depth as the ground falls. If such a bank went faster than water can follow, it would leave a hollow,
+//! which fills from both sides and splashes above the flood. So it falls slowly, whatever its breach says. A dam, with
+//! little water below it, makes no splash and goes as it is told. See journal/bug-a-drowned-bank-splashes.md.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use super::Breach;
-use super::banks::{BANK_M, Survey};
+use super::banks::{BANK_M, Notch};
 use super::gaps::Piece;
-use crate::scenario::{Initial, Scenario};
-use crate::{Error, Result};
+use crate::{Cell, Grid};
 
 /// A fall makes no splash if a wave can cross the bank so many times while it lasts.
 const CROSSINGS: f64 = 30.0;
@@ -15,37 +18,49 @@ const CROSSINGS: f64 = 30.0;
 const DROWNED_SHARE: f64 = 0.5;
 const GRAVITY: f64 = 9.81;
 
-impl Scenario {
-    /// Refuses a breach that is too quick for the first water on its two sides.
-    pub(super) fn refuse_a_splash(
-        &self,
-        Breach { during_s, crest_m, bank, .. }: &Breach,
-        gap: &[Piece],
-        survey: &mut Survey,
-        refuse: impl Fn(String) -> Error,
-    ) -> Result<()> {
-        let from_s = self.continue_from.as_ref().map_or(0.0, |state| state.time_s());
-        let is_in_the_run = during_s.end > 0.0 && (from_s..self.duration_s).contains(&during_s.start);
-        let Some(floor_m) = crest_m.filter(|_| is_in_the_run && !bank.is_empty()) else { return Ok(()) };
-        let cell_m = self.terrain.grid().cell_m();
-        let gap_m = gap.iter().map(|piece| piece.pass.face.length_m).sum::<f64>().max(cell_m);
+/// What a breach has if it would be too quick for a drowned bank.
+#[derive(Clone)]
+pub struct Drowning {
+    /// The cell at each foot of the bank, with the height of its ground over the notch's floor.
+    pub feet: [(Cell, f64); 2],
+    /// How long the bank takes to fall if it is drowned.
+    calm_s: f64,
+    /// Whether it is. The solver finds that out as the breach begins.
+    verdict: Arc<OnceLock<bool>>,
+}
+
+impl Drowning {
+    /// That of a breach, if it needs one. An opening that is whole from the start doesn't.
+    pub(super) fn of(notch: &Notch, gap: &[Piece], during_s: &Range<f64>, grid: &Grid) -> Option<Drowning> {
+        let (feet, bank) = (notch.feet.filter(|_| during_s.end > 0.0)?, &notch.cuts);
+        let gap_m = gap.iter().map(|piece| piece.pass.face.length_m).sum::<f64>().max(grid.cell_m());
+        let across_m = bank.len() as f64 * grid.cell_m() * grid.cell_m() / gap_m;
         let height_m = bank.iter().map(|cut| cut.from_m - cut.to_m).fold(BANK_M, f64::max);
-        let crossing_s = bank.len() as f64 * cell_m * cell_m / gap_m / (GRAVITY * height_m).sqrt();
-        let calm_s = (CROSSINGS * crossing_s / 10.0).ceil() * 10.0;
-        let is_quick = (during_s.end - during_s.start) * (1.0 + 1e-6) < calm_s;
-        let Some((feet, floor_m)) = survey.feet(gap, floor_m)?.filter(|_| is_quick) else { return Ok(()) };
-        let [one_m, other_m] = feet.map(|cell| match &self.initial {
-            Initial::Dry => Ok(0.0),
-            Initial::Level(level_m) => Ok(level_m - floor_m),
-            Initial::Depth(depths) => Result::<f64>::Ok(self.terrain.at(cell)? + depths.at(cell)? - floor_m),
-        });
-        let (one_m, other_m) = (one_m?, other_m?);
-        if one_m.min(other_m) > (DROWNED_SHARE * one_m.max(other_m)).max(BANK_M) {
-            return Err(refuse(format!(
-                "takes away a bank that has water {one_m:.1} m and {other_m:.1} m deep on its two sides, faster than \
-                 that water can follow. The hollow would splash above the flood. Give it `duration_s = {calm_s}` or more"
-            )));
-        }
-        Ok(())
+        let calm_s = (CROSSINGS * across_m / (GRAVITY * height_m).sqrt()).ceil();
+        (during_s.end < during_s.start + calm_s).then(|| Drowning { feet, calm_s, verdict: Arc::default() })
+    }
+
+    /// Whether the bank is drowned, once that is known.
+    pub fn verdict(&self) -> Option<bool> {
+        self.verdict.get().copied()
+    }
+
+    /// Settles that by the depths at its feet, unless it is settled.
+    pub fn judge(&self, depths_m: [f64; 2]) {
+        let [one_m, other_m] = [0, 1].map(|side| self.feet[side].1 + depths_m[side]);
+        self.verdict.get_or_init(|| one_m.min(other_m) > (DROWNED_SHARE * one_m.max(other_m)).max(BANK_M));
+    }
+
+    /// Gives it a verdict of its own, or none yet, whatever its clones have.
+    pub fn reset(&mut self, verdict: Option<bool>) {
+        self.verdict = Arc::new(verdict.map_or_else(OnceLock::new, OnceLock::from));
+    }
+}
+
+impl Breach {
+    /// When its bank starts to fall, and when that has fallen.
+    pub fn fall_s(&self) -> Range<f64> {
+        let drowning = self.drowning.as_ref().filter(|drowning| drowning.verdict() == Some(true));
+        self.during_s.start..drowning.map_or(self.during_s.end, |drowning| self.during_s.start + drowning.calm_s)
     }
 }

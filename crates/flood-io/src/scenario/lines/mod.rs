@@ -10,9 +10,11 @@ mod notches;
 pub(super) mod plane;
 mod weirs;
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use drowned::Drowning;
 pub use faces::Face;
 pub use notches::Cut;
 pub(super) use plane::{direction, distance};
@@ -53,7 +55,7 @@ pub struct Weir {
 }
 
 /// A gap in which crests fall.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct Breach {
     /// Each weir that it opens, by its place in the scenario, and where, by the lengths of that weir's faces.
     pub stretches: Vec<(usize, Range<f64>)>,
@@ -63,6 +65,17 @@ pub struct Breach {
     pub crest_m: Option<f64>,
     /// The cells of the notch that it cuts through a bank of the terrain, in the order of their rows and columns.
     pub bank: Vec<Cut>,
+    /// What slows that notch if its bank is drowned.
+    pub drowning: Option<Drowning>,
+}
+
+/// Kept states hold a hash of this text, so it leaves out what follows from the other fields.
+impl fmt::Debug for Breach {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut out = out.debug_struct("Breach");
+        out.field("stretches", &self.stretches).field("during_s", &self.during_s);
+        out.field("crest_m", &self.crest_m).field("bank", &self.bank).finish()
+    }
 }
 
 /// A levee on the faces.

@@ -1,7 +1,9 @@
 //! How the ground falls where breaches cut through banks of the terrain.
 //!
-//! A bank is planed down with its weir's crest, in short stairs. So the ground is a function of time alone, which no
-//! run has to send or save, and it is the terrain's until the breach begins.
+//! A bank is planed down with its weir's crest, in short stairs. So the ground follows from the time, and from whether
+//! the bank was [drowned](super::drowned). No run has to send or save it, and it is the terrain's until the breach begins.
+
+use std::ops::Range;
 
 use super::Breach;
 use crate::scenario::Scenario;
@@ -26,7 +28,7 @@ pub struct Cut {
 impl Breach {
     /// When its crest starts to fall, when the ground takes each later stair, and when it has fallen.
     pub fn stairs_s(&self) -> Vec<f64> {
-        let (start_s, end_s) = (self.during_s.start, self.during_s.end);
+        let Range { start: start_s, end: end_s } = self.fall_s();
         let first_s = (start_s / STAIR_S).round() * STAIR_S;
         let stair_s = ((end_s - start_s) / STAIRS_MAX / STAIR_S).ceil().max(1.0) * STAIR_S;
         let inner = (1..).map(|stair| first_s + f64::from(stair) * stair_s);
@@ -36,7 +38,7 @@ impl Breach {
 
     /// The share of its fall that the ground has yet to make in the moments before a time. `None` if it has not begun.
     fn standing(&self, time_s: f64) -> Option<f64> {
-        let (start_s, end_s) = (self.during_s.start, self.during_s.end);
+        let Range { start: start_s, end: end_s } = self.fall_s();
         if time_s > end_s || end_s == 0.0 {
             return Some(0.0);
         }

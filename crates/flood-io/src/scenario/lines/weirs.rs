@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use toml::{Spanned, Value};
 
-use super::banks::{BANK_M, Survey, Tally};
+use super::banks::{BANK_M, Notch, Survey, Tally};
 use super::faces::{Pass, SLANT_FACES_MAX};
 use super::gaps::{Network, Piece};
 use super::joints::{self, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::distance;
-use super::{Breach, Laid, Weir};
+use super::{Breach, Drowning, Laid, Weir};
 use crate::Result;
 use crate::scenario::Scenario;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
@@ -206,16 +206,16 @@ impl Scenario {
         let (crest_m, is_whole, mut survey) =
             (crest_m.transpose()?, keys.width_m.is_none(), Survey::new(&self.terrain));
         let stretches = network.stretches(weir, &gap, crest_m).map_err(refuse)?;
-        let bank = match crest_m {
+        let notch = match crest_m {
             Some(floor_m) => {
                 let cells_cut = self.breaches().map(|breach| breach.bank.len()).sum();
                 survey.cut(&gap, floor_m, is_whole, network, cells_cut)?
             }
-            None => survey.doubt(&gap, is_whole)?.map_or(Ok(Vec::new()), Err),
+            None => survey.doubt(&gap, is_whole)?.map_or(Ok(Notch::default()), Err),
         };
-        let breach = Breach { stretches, during_s: time_s..time_s + lasts_s, crest_m, bank: bank.map_err(refuse)? };
-        self.refuse_a_splash(&breach, &gap, &mut survey, refuse)?;
-        Ok(breach)
+        let (during_s, notch) = (time_s..time_s + lasts_s, notch.map_err(refuse)?);
+        let drowning = Drowning::of(&notch, &gap, &during_s, grid);
+        Ok(Breach { stretches, during_s, crest_m, bank: notch.cuts, drowning })
     }
 }
 
