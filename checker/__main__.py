@@ -23,6 +23,7 @@ def parse() -> argparse.Namespace:
     there.add_argument("--cluster", required=True, help="some of its agents, separated by commas")
     there.add_argument("--keys", type=Path, nargs="+", required=True, help="NAME.pem for each modeler")
     here.add_argument("--machines", type=int, default=5, help="those over five are destroyed for good")
+    here.add_argument("--zones", type=int, help="deal the machines to this many, at least 3, and fail whole zones")
     here.add_argument("--power", action="store_true", help="a killed machine loses its unsynced writes. Needs root")
     here.add_argument("--storm", action="store_true", help="faults overlap, and the admin drains and moves meanwhile")
     here.add_argument("--faketime", type=Path, metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks jump")
@@ -96,6 +97,8 @@ def main() -> bool:
         args.folder.mkdir(parents=True)
         with StandIn(build, args.folder.resolve(), args.machines, args.power) as cluster:
             cluster.faketime = args.faketime
+            if args.zones:
+                cluster.divide(args.zones)
             cluster.options += [nemesis.KEEP_FILES] * args.storm
             foe = storm.Storm if args.storm else nemesis.Nemesis
             nemesis.round_of(cluster, args.seed, lambda clients: put_load(args, clients), args.seconds, foe)

@@ -21,6 +21,7 @@ class Run:
     def __init__(self, submit: Json, events: list[Json], build: Build) -> None:
         self.id: int = submit["reply"]["run"]
         self.owner, self.name, self.job, self.build = submit["who"], submit["name"], submit["job"], build
+        self.zones: Json = next((event["of"] for event in events if event["op"] == "zones"), {})
         self.confirmed: float = submit["ended"]
         self.events = [event for event in events if event.get("run") == self.id]
         lists = [event for event in events if event["op"] == "list" and event["code"] == 0]
@@ -122,12 +123,28 @@ def copies_are_on_different_machines(run: Run) -> Iterator[str]:
                     yield f"the {wanted} copies of node {node['node']}'s save are on {sorted(machines)}"
 
 
+def copies_are_in_different_zones(run: Run) -> Iterator[str]:
+    """A run that says that it has all its copies must have each in a zone of its own, as far as it spans zones."""
+    for _, view in run.sights:
+        if run.zones and view["state"] == "running" and view["tasks_saved"] and not view["short_of_copies"]:
+            zone = [run.zones[node["machine"]] for node in view.get("nodes") or []]
+            for node in view.get("nodes") or []:
+                zones = {zone[holder] for holder in [node["node"], *node["backups"]]}
+                if len(zones) < min(run.job["options"].get("copies", 2), len(set(zone))):
+                    yield f"the copies of node {node['node']}'s save are in {sorted(zones)}"
+
+
 def at_a_count_of_0_a_stopped_runs_save_is_on_the_disks(run: Run) -> Iterator[str]:
-    """Until the run is removed, each part of one save is on as many disks as it has copies."""
+    """Until the run is removed, each part of one save is on as many disks as it has copies, and in as many zones."""
     wanted = run.job["options"].get("copies", 2)
+
+    def is_apart(machines: list[int]) -> bool:
+        zones = {run.zones.get(f"m{machine}") for machine in machines}
+        return len(machines) >= wanted and len(zones) >= min(wanted, len(set(run.zones.values())))
+
     for event in run.ops("disks"):
         parts = [str(node) for node in range(event["node_count"])]
-        if not any(all(len(save.get(part, [])) >= wanted for part in parts) for save in event["saves"].values()):
+        if not any(all(is_apart(save.get(part, [])) for part in parts) for save in event["saves"].values()):
             yield f"its {len(parts)} parts should have {wanted} copies each, and the disks have {event['saves']}"
 
 
@@ -210,6 +227,7 @@ PROMISES: list[Callable[[Run], Iterator[str]]] = [
     results_are_bit_identical_with_right_stamps,
     each_printed_line_is_shown_once_and_in_order,
     copies_are_on_different_machines,
+    copies_are_in_different_zones,
     at_a_count_of_0_a_stopped_runs_save_is_on_the_disks,
     a_fetch_exits_with_the_runs_code,
     only_a_complete_run_leaves_a_result,

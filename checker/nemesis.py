@@ -1,4 +1,4 @@
-"""Seeded faults for a stand-in cluster. Every run must complete under them, because disks are lost one at a time."""
+"""Seeded faults for a stand-in cluster. Every run must complete under them, which take one disk or zone at a time."""
 
 import contextlib
 import filecmp
@@ -21,15 +21,20 @@ class Nemesis:
     def __init__(self, cluster: StandIn, seed: str) -> None:
         self.cluster, self.dice = cluster, random.Random(f"{seed} nemesis")
 
-    def rage(self, is_over: Callable[[], bool]) -> None:
-        """Deals faults like cards from a deck, so that a short round has many kinds."""
+    def deck(self) -> list[Callable[..., None]]:
         deck: list[Callable[..., None]] = [self.kill_node, self.pause_node, self.kill_machine, self.pause_machine]
-        deck += [self.kill_leader, self.kill_all, self.wipe, self.old_disk]
+        deck += [self.kill_leader, self.kill_all, self.wipe, self.old_disk, self.notice, self.notice_all]
         deck += [self.split, self.isolate_leader, self.one_way, self.cut_link] if self.cluster.network else []
         deck += [self.skew] * 2 if self.cluster.faketime else []
+        if self.cluster.zones:
+            return [*deck, self.notice_zone, self.kill_zone, self.wipe_zone, self.wipe_zone]
+        return deck + [self.destroy] * (len(self.cluster.all) > 5)
+
+    def rage(self, is_over: Callable[[], bool]) -> None:
+        """Deals faults like cards from a deck, so that a short round has many kinds."""
         while True:
-            spare: list[Callable[..., None]] = [self.destroy] if len(self.cluster.all) > 5 else []
-            for fault in self.dice.sample(deck + spare, len(deck + spare)):
+            deck = self.deck()
+            for fault in self.dice.sample(deck, len(deck)):
                 time.sleep(self.dice.uniform(0.5, 2.5))
                 if is_over():
                     return
@@ -69,6 +74,32 @@ class Nemesis:
 
     def kill_all(self, *_: int) -> None:
         self.cluster.kill(*self.cluster.all)
+
+    def notice(self, *machines: int) -> None:
+        self.cluster.give_notice(*machines)
+        self.cluster.until_notices_are_over()
+        self.linger()
+
+    def notice_all(self, *_: int) -> None:
+        self.notice(*self.cluster.all)
+
+    def zone_of(self, machine: int) -> list[int]:
+        return [n for n in self.cluster.all if self.cluster.zones[n] == self.cluster.zones[machine]]
+
+    def notice_zone(self, machine: int, _: int) -> None:
+        self.notice(*self.zone_of(machine))
+
+    def kill_zone(self, machine: int, _: int) -> None:
+        self.cluster.kill(*self.zone_of(machine))
+        self.linger()
+
+    def wipe_zone(self, machine: int, _: int) -> None:
+        """Takes the cluster at its word."""
+        self.until_all_has_two_copies()
+        wait_for("any zone to be dispensable", lambda: (self.cluster.status() or {}).get("any_zone_may_go"))
+        self.cluster.wipe(*self.zone_of(machine))
+        self.linger()
+        self.until_all_has_two_copies()
 
     def until_all_has_two_copies(self) -> None:
         def safe() -> bool:

@@ -90,6 +90,9 @@ class StandIn:
         self.agents: dict[int, subprocess.Popen[bytes]] = {}
         # What machines offer from their next start, if not 16.
         self.cores: dict[int, int] = {}
+        # The zone that each machine names, if any, and the agents that have had notice.
+        self.zones: dict[int, str] = {}
+        self.on_notice: list[subprocess.Popen[bytes]] = []
         self.record = Record(folder / "record.jsonl")
         keys = [["init", "keys"], *(["add", who, "--credentials=keys/admin.pem"] for who in MODELERS)]
         for words in keys:
@@ -137,6 +140,11 @@ class StandIn:
     def note(self, what: str, *where: object) -> None:
         self.record.add({"op": "fault", "what": what, "where": where, "began": time.monotonic()})
 
+    def divide(self, zones: int) -> None:
+        """Deals neighbouring machines to this many zones. Call it before any agent starts."""
+        self.zones = {n: f"z{n * zones // len(self.all)}" for n in self.all}
+        self.record.add({"op": "zones", "of": {f"m{n}": zone for n, zone in self.zones.items()}})
+
     def status(self) -> Json | None:
         status: Json | None = self.client("admin").ask("cluster status", "--json")["reply"]
         return status
@@ -152,6 +160,7 @@ class StandIn:
             words = [f"--name=m{n}", f"--dir={self.disk(n)}", f"--listen={self.addresses[n]}", *self.options]
             words += ["--credentials=keys/machine.pem", f"--join={','.join(self.addresses)}"]
             words += [f"--cores={self.cores.get(n, 16)}", "--memory=4GiB", *["--found"] * (n == 0)]
+            words += [f"--zone={self.zones[n]}"] if self.zones else []
             command = [*(self.network.prefix(n) if self.network else ()), self.build.command, "agent", *words]
             with (self.folder / f"m{n}.log").open("a") as log:
                 self.agents[n] = subprocess.Popen(
@@ -195,6 +204,14 @@ class StandIn:
                 self.agents.pop(n).wait()
         for volume in volumes:
             volume.boot()
+
+    def give_notice(self, *machines: int) -> None:
+        """Sends SIGTERM to all their processes, as Slurm does."""
+        self.on_notice += [self.agents[n] for n in machines if n in self.agents]
+        send(list(self.processes(*machines)), signal.SIGTERM)
+
+    def until_notices_are_over(self) -> None:
+        wait_for("the agents on notice to stop", lambda: all(agent.poll() is not None for agent in self.on_notice))
 
     def wipe(self, *machines: int) -> None:
         self.kill(*machines)

@@ -34,9 +34,12 @@ class Storm(Nemesis):
     def linger(self) -> None:
         """A fault stays until its wave is over."""
 
+    def notice(self, *machines: int) -> None:
+        self.cluster.give_notice(*machines)
+
     def harmless(self) -> list[Fault]:
         faults: list[Fault] = [self.kill_node, self.pause_node, self.kill_machine, self.pause_machine]
-        faults += [self.kill_leader, self.pause_leader, self.reboot, self.reboot_all, self.move, self.move]
+        faults += [self.kill_leader, self.pause_leader, self.reboot, self.reboot_all, self.move, self.move, self.notice]
         if self.cluster.network:
             faults += [self.split, self.isolate_leader, self.one_way, self.deafen, self.cut_link]
             faults += [self.slow_link, self.reset, self.block_agent, self.block_nodes]
@@ -70,6 +73,8 @@ class Storm(Nemesis):
         for end in self.dice.sample(ends, len(ends)):
             end()
             time.sleep(self.dice.choice([0, 0.5, 2]))
+        cluster.until_notices_are_over()
+        cluster.start(*cluster.all)
         cluster.note("calm")
         wait_for("a machine to be emptied", self.finish_emptying)
         while self.errands:

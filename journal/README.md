@@ -49,6 +49,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [shifting-lists](shifting-lists.md) | moving single tiles of a task list, with no restart |
 | [short-recoveries](short-recoveries.md) | two nodes a machine, and the other changes that halved a late loss |
 | [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |
+- [Zones](zones.md)
+- [Notices: moving a node with no work redone](notices.md)
 
 ## The standing cluster
 

@@ -32,6 +32,18 @@ def test_long_runs_under_overlapping_faults_keep_every_promise(cluster: StandIn)
     assert all(seen[f"runs: {kind}, complete"] for kind in LONG_KINDS), seen
 
 
+def test_a_round_in_which_zones_fail_keeps_every_promise(cluster: StandIn) -> None:
+    class Racks(nemesis.Nemesis):
+        def deck(self) -> list[Callable[..., None]]:
+            return [self.notice_zone, self.kill_zone, self.wipe_zone]
+
+    cluster.divide(3)
+    nemesis.round_of(cluster, "zones", lambda clients: modelers.work(clients, "zones", LONG_KINDS, 30), 30, Racks)
+    broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
+    assert broken == {}
+    assert all(seen[f"runs: {kind}, complete"] for kind in LONG_KINDS), seen
+
+
 def test_launches_that_are_harmed_and_resumed_keep_every_promise(build: Build, tmp_path: Path) -> None:
     broken, seen = judge.judge(record.load(launches.round_of(build, tmp_path, "ci", 15)), build)
     assert broken == {}
@@ -54,6 +66,13 @@ def add_to(target: Json, key: str, amount: object) -> None:
 def printed(events: list[Json]) -> list[Json]:
     lines: list[Json] = pick(events, "logs", PACED)["reply"]
     return lines
+
+
+def put_in_one_zone(events: list[Json]) -> None:
+    view = pick(events, "ps", LIST)["reply"]
+    put_on_one_machine(view)
+    view["nodes"].append({"node": len(view["nodes"]), "machine": "m9", "backups": [0]})
+    events.append({"op": "zones", "of": {f"m{n}": "ab"[n == 9] for n in range(10)}})
 
 
 def put_on_one_machine(view: Json) -> None:
@@ -90,6 +109,7 @@ DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] =
     ),
     (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).extend(printed(e))),
     (judge.each_printed_line_is_shown_once_and_in_order, lambda e: printed(e).reverse()),
+    (judge.copies_are_in_different_zones, put_in_one_zone),
     (judge.copies_are_on_different_machines, lambda e: put_on_one_machine(pick(e, "ps", LIST)["reply"])),
     (judge.at_a_count_of_0_a_stopped_runs_save_is_on_the_disks, lambda e: pick(e, "disks", STOPPED)["saves"].clear()),
     (judge.at_a_count_of_0_a_stopped_runs_save_is_on_the_disks, lambda e: lose_a_copy(pick(e, "disks", STOPPED))),

@@ -7,6 +7,7 @@ mod copies;
 mod executable;
 mod folder;
 mod founding;
+mod notice;
 mod output;
 mod packing;
 mod parts;
@@ -48,6 +49,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::notice::Notice;
 pub use self::packing::Remains;
 use self::revoked::Revocations;
 use self::runs::Runs;
@@ -81,6 +83,12 @@ pub struct Config {
     pub found: bool,
     /// Whether the admin has made sure that this disk was not put back from an image.
     pub trust_disk: bool,
+    /// The set of machines that may fail together with this one, such as its rack.
+    pub zone: Option<String>,
+    /// Whether the machine may be reclaimed, and so is to have no vote.
+    pub no_vote: bool,
+    /// For how long the agent may hand its work on, once it has notice.
+    pub notice: Duration,
     /// What the machine offers to runs.
     pub size: Size,
     /// How this agent acts while it leads.
@@ -104,12 +112,13 @@ pub struct Agent {
     group: watch::Sender<Option<Group<Registry>>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
     revoked: Revocations,
+    notice: Notice,
 }
 
-/// Runs an agent until its machine leaves the cluster. Dropping the future kills its nodes.
+/// Runs an agent until its machine leaves the cluster, or has handed its work on after `notice`. Dropping the future kills its nodes.
 ///
 /// Nodes are hosted on `hosting`, where a slow disk can't delay this runtime's heartbeats.
-pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> {
+pub async fn run(config: Config, hosting: tokio::runtime::Handle, notice: impl Future<Output = ()>) -> Result<()> {
     ledgerline_host::raise_descriptor_limit()?;
     let dir = std::path::absolute(&config.dir)?;
     folder::check_files(&dir)?;
@@ -132,6 +141,8 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
             size,
             boot: u64::from_le_bytes(random()),
             release: Some(ledgerline_results::RELEASE.into()),
+            zone: config.zone.clone(),
+            no_vote: config.no_vote,
         },
         store: Store::open(dir.join(folder::STORE), address, dialer.clone())?,
         dialer,
@@ -139,6 +150,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
         revoked: Revocations::default(),
+        notice: Notice::default(),
         config: Config { dir, ..config },
     });
     let switchboard = Switchboard::default();
@@ -149,6 +161,7 @@ pub async fn run(config: Config, hosting: tokio::runtime::Handle) -> Result<()> 
     let result = tokio::select! {
         result = link::serve_with_nodes(listener, &agent.config.credentials, switchboard, serve) => Ok(result?),
         result = agent.take_part(&runs) => result,
+        () = notice::serve(&agent, &runs, notice) => Ok(()),
         never = runs.guard_disk() => never,
         never = scrub::for_ever(&agent) => never,
     };

@@ -54,6 +54,8 @@ struct State {
     /// The tidying after a run, which must be over before its number is laid out again.
     stopping: HashMap<RunId, Shared<BoxFuture<'static, ()>>>,
     uplink: Option<mpsc::UnboundedSender<Up>>,
+    /// When its last session ended, if one has.
+    alone_since: Option<Instant>,
     /// Whether the one timer that releases held reports is set. There must be only one, or each would keep restarting
     /// itself.
     releasing: bool,
@@ -143,7 +145,8 @@ impl Runs {
     }
 
     pub fn disconnect(&self) {
-        self.state.lock().uplink = None;
+        let state = &mut *self.state.lock();
+        state.alone_since = state.uplink.take().map(|_| Instant::now()).or(state.alone_since);
     }
 
     pub fn open(self: &Arc<Self>, run: RunId, Opening { spec, repairs, sources, hold, age }: Opening) {
@@ -341,6 +344,13 @@ impl Runs {
                 self.clone().note(run, Event::Report(source, Report::Failed { error, bad_input: false }));
             }
         }
+    }
+
+    /// Whether the machine runs no node, and has had no session for this long, or ever.
+    pub fn is_idle_and_alone_for(&self, span: Duration) -> bool {
+        let state = self.state.lock();
+        let is_alone = state.uplink.is_none() && state.alone_since.is_none_or(|since| since.elapsed() >= span);
+        is_alone && state.hosted.values().all(|hosted| hosted.processes.is_empty())
     }
 
     /// Kills all nodes, and waits for their deaths. Their folders stay.

@@ -158,6 +158,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
         broken = session::speak(to, queue) => Err(broken.expect_err("this function holds a sender")),
         broken = obey => broken,
         leader = watch => Ok(leader),
+        never = agent.notice.tell(&up) => never,
         never = list => never,
         never = measure => never,
     }
@@ -183,6 +184,7 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         }
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
         Down::Revoked(revoked) => agent.revoked.set(revoked),
+        Down::Released => agent.notice.released.notify_one(),
     }
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::options::{Priority, RunOptions};
 use crate::package::Package;
-pub use crate::views::{ClusterView, Line, Load, MachineView, RunView, Standing, unix_seconds};
+pub use crate::views::{ClusterView, Line, Load, MachineView, RunView, Standing, ZoneView, unix_seconds};
 
 /// A run's number, from 1. Numbers are never reused.
 pub type RunId = u64;

@@ -153,6 +153,10 @@ pub struct ClusterView {
     /// How many programs, inputs, and parts of saves and results are not known to have as many copies as the active
     /// machines could give them, or have fewer than two.
     pub short_of_copies: u64,
+    /// The zones that machines name.
+    pub zones: Vec<ZoneView>,
+    /// Whether there are such zones, and the loss of any one would take nothing and leave the registry its majority.
+    pub any_zone_may_go: bool,
     /// The modelers who are shut out.
     pub revoked: Vec<String>,
     /// The modelers who may use the high priority.
@@ -164,6 +168,17 @@ pub struct ClusterView {
     pub load: Load,
 }
 
+/// A zone as people see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ZoneView {
+    /// Its name.
+    pub name: String,
+    /// How many machines name it.
+    pub machines: u32,
+    /// The first thing that its loss would take or stop, if any.
+    pub needed_for: Option<String>,
+}
+
 /// A machine as people see it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MachineView {
@@ -173,6 +188,12 @@ pub struct MachineView {
     pub address: SocketAddr,
     /// The release with which its agent last joined.
     pub release: String,
+    /// The zone that it names.
+    pub zone: Option<String>,
+    /// Whether it may be reclaimed, and so gets no vote.
+    pub no_vote: bool,
+    /// Whether its agent has been told to stop, and is handing its work on.
+    pub on_notice: bool,
     /// What is wanted of it.
     pub standing: Standing,
     /// Whether its agent is connected to the leader.

@@ -41,6 +41,16 @@ pub struct Args {
     /// This machine's name in the cluster [default: its host name]
     #[arg(long, value_parser = name)]
     name: Option<String>,
+    /// The machines that may fail together with this one, such as its rack. Copies and votes go to different zones
+    /// [default: its switch in Slurm's topology, or else a zone of its own]
+    #[arg(long, value_name = "NAME", value_parser = name)]
+    zone: Option<String>,
+    /// This machine may be reclaimed: give it no vote, and forget it once it is gone
+    #[arg(long, conflicts_with = "found")]
+    no_vote: bool,
+    /// How long the agent may take to hand its work on after SIGTERM. SIGINT stops it at once [default: 25]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    notice: Option<Duration>,
     /// Where to listen. Nodes listen on the same interface [default: 0.0.0.0, or [::] if it is reached by IPv6]
     #[arg(long, value_name = "HOST[:PORT]", value_parser = connect::address)]
     listen: Option<String>,
@@ -81,6 +91,9 @@ pub struct Policy {
     /// How long to keep a program or input that no run needs, in case it is submitted again
     #[arg(long, value_name = "SECONDS", default_value = "3600", value_parser = seconds)]
     keep_files: Duration,
+    /// How long a machine with --no-vote may be lost before it is forgotten, if nothing needs it
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    forget_after: Duration,
 }
 
 impl Policy {
@@ -90,6 +103,7 @@ impl Policy {
             format!("--voters={}", self.voters),
             format!("--replace-voter={}", self.replace_voter.as_secs_f64()),
             format!("--keep-files={}", self.keep_files.as_secs_f64()),
+            format!("--forget-after={}", self.forget_after.as_secs_f64()),
         ];
         words.extend(self.silence.map(|silence| format!("--silence={}", silence.as_secs_f64())));
         words
@@ -101,9 +115,10 @@ pub fn run(args: Args) -> Result<()> {
     let result = signals::block_on(async {
         let mut stop = Stop::new()?;
         let config = configure(args).await?;
+        let notice = tokio::sync::Notify::new();
         tokio::select! {
-            result = ledgerline_agent::run(config, hosting.handle().clone()) => result,
-            _ = stop.heard() => Ok(()),
+            result = ledgerline_agent::run(config, hosting.handle().clone(), notice.notified()) => result,
+            _ = stop.heard_urgently(|| notice.notify_one()) => Ok(()),
         }
     });
     hosting.shutdown_background();
@@ -122,7 +137,7 @@ async fn configure(args: Args) -> Result<Config> {
     let host = gethostname::gethostname().to_string_lossy().into_owned();
     let (listen, advertise) = addresses(&args, &host).await?;
     let machine = Size::of_this_machine();
-    let Policy { voters, silence, replace_voter, keep_files } = args.policy;
+    let Policy { voters, silence, replace_voter, keep_files, forget_after } = args.policy;
     let (silence, least_silence) = (silence.unwrap_or(SILENCE), silence.unwrap_or(LEAST_SILENCE));
     Ok(Config {
         name: args.name.unwrap_or(if listen.port() == PORT {
@@ -139,8 +154,11 @@ async fn configure(args: Args) -> Result<Config> {
         join: args.join,
         found: args.found,
         trust_disk: args.trust_disk,
+        zone: args.zone.or_else(crate::cluster::zone_in_slurm),
+        no_vote: args.no_vote,
+        notice: args.notice.unwrap_or(signals::NOTICE),
         size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory) },
-        policy: ledgerline_leader::Policy { voters, silence, least_silence, replace_voter, keep_files },
+        policy: ledgerline_leader::Policy { voters, silence, least_silence, replace_voter, keep_files, forget_after },
     })
 }
 

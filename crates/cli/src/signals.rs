@@ -12,6 +12,11 @@ const THREADS: usize = 4;
 /// its disk would keep all that it ever needed alive.
 const IDLE_THREAD: Duration = Duration::from_secs(1);
 
+/// The name of the signal that is a notice: it asks for a last save before the stop.
+pub const NOTICE_SIGNAL: &str = "SIGTERM";
+/// How long that may take by default. Slurm and some clouds kill after 30 s.
+pub const NOTICE: Duration = Duration::from_secs(25);
+
 /// A new runtime.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     // A parent that ignores SIGCHLD passes that on. The kernel would then neither tell of a child's end nor keep its status.
@@ -40,7 +45,7 @@ pub struct Stop(Vec<(Signal, &'static str)>);
 impl Stop {
     /// Starts to listen. Must be called within [`block_on`].
     pub fn new() -> std::io::Result<Self> {
-        let always = [(libc::SIGINT, "SIGINT"), (libc::SIGTERM, "SIGTERM"), (libc::SIGQUIT, "SIGQUIT")];
+        let always = [(libc::SIGINT, "SIGINT"), (libc::SIGTERM, NOTICE_SIGNAL), (libc::SIGQUIT, "SIGQUIT")];
         // Under `nohup` a hang-up must go on being ignored.
         let signals = always.into_iter().chain((!is_ignored(libc::SIGHUP)).then_some((libc::SIGHUP, "SIGHUP")));
         signals
@@ -57,6 +62,16 @@ impl Stop {
             heard.next().map_or(Poll::Pending, Poll::Ready)
         })
         .await
+    }
+
+    /// Waits for a signal that is no notice, and calls `on_notice` for each one that is.
+    pub async fn heard_urgently(&mut self, mut on_notice: impl FnMut()) -> &'static str {
+        loop {
+            match self.heard().await {
+                NOTICE_SIGNAL => on_notice(),
+                other => return other,
+            }
+        }
     }
 }
 

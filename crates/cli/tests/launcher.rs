@@ -30,6 +30,19 @@ fn a_signal_stops_the_nodes_and_leaves_a_report_and_a_run_to_resume() {
 }
 
 #[test]
+fn sigterm_saves_all_work_first_even_if_the_nodes_get_it_too() {
+    let (scene, list) = (Scene::new(), ring());
+    let what = scene.braked(&list, FREE);
+    let mut run = scene.start("--nodes 3 --save-every 9999", &what);
+    let status = run.until("unsaved work", |now| now.tasks_done > FREE);
+    status.nodes.iter().map(|node| node.pid()).chain([run.pid()]).for_each(|pid| signal(pid, libc::SIGTERM));
+    let stopped = run.wait().failed(1, &["SIGTERM", "resumes"]);
+    scene.release();
+    let resumed = scene.start("--nodes 3", &what).wait().right(&list);
+    assert_eq!(stopped.count("tasks_executed") + resumed.count("tasks_executed"), list.tasks());
+}
+
+#[test]
 fn a_time_limit_stops_a_run_with_or_without_nodes() {
     let scene = Scene::new();
     let what = scene.braked(&List::ring(8, 64, 1000), 0);

@@ -28,6 +28,7 @@ fn sbatch_steps(scene: &Scene, options: &str, job: &str, steps: usize) -> Ended 
     let steps = vec!["./ledgerline cluster slurm ./job"; steps].join(" && ");
     let batch = format!(
         "sbatch --wait --output=job.log {options} --wrap '{steps}' && code=0 || code=$?
+         while squeue --noheader | grep -q .; do sleep 0.1; done
          cat job.log ledgerline-1.log; exit $code"
     );
     let mut command = isolated();
@@ -94,6 +95,34 @@ fn a_run_outlasts_a_machine_that_slurm_takes_away() {
         ./ledgerline wait 1 --out out"#;
     let ended = sbatch(&scene, "--nodes=3 --cpus-per-task=2 --mem-per-cpu=512M --no-kill", job);
     assert!(ended.right(&list).count("recoveries") > 0);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn the_switches_of_slurms_topology_are_zones() {
+    let scene = Scene::new();
+    let topology = "SwitchName=left Nodes=n[1-2]\nSwitchName=right Nodes=n3\nSwitchName=top Switches=left,right\n";
+    fs::write(scene.path("topology.conf"), topology).unwrap();
+    sbatch(&scene, "--nodes=3 --mem=1G", "./ledgerline cluster status --json >status").says(0, &[]);
+    let status: Value = serde_json::from_slice(&fs::read(scene.path("status")).unwrap()).unwrap();
+    assert_eq!(
+        Vec::from_iter(status["machines"].as_array().unwrap().iter().map(|it| &it["zone"])),
+        ["left", "left", "right"]
+    );
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_job_that_slurm_ends_gives_its_agents_notice() {
+    let scene = Scene::new();
+    scene.model("model", &List::ring(3, 4096, 100), 10, "");
+    let job = r#"./ledgerline submit --nodes 3 --save-every 9999 ./model
+        until ./ledgerline ps 1 --json | grep -q '"tasks_done":[1-9]'; do sleep 0.1; done
+        scancel $SLURM_JOB_ID
+        sleep 999"#;
+    let ended = sbatch(&scene, "--nodes=3 --mem=1G", job);
+    assert_eq!(ended.output.matches("all is handed on").count(), 3, "{}", ended.output);
+    assert_eq!(scene.names("tmp"), [""; 0]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! It is a subreaper, so every descendant stays below it, even one that forks twice or starts its own session. When
 //! the program ends, the host asks, or the host dies, it kills them all. It then ends as the program did. It also holds
 //! the lock of a node's folder, which no descendant ever has, until the last of them is gone, however long that takes.
+//! It outlives SIGTERM, which is for its host to act on.
 
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -113,7 +114,7 @@ impl Supervised {
     /// Has the program and its descendants killed.
     pub fn kill(&self) {
         if let Some(supervisor) = self.supervisor.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-            let _ = [Signal::TERM, Signal::CONT].map(|signal| rustix::process::kill_process(supervisor, signal));
+            let _ = [Signal::HUP, Signal::CONT].map(|signal| rustix::process::kill_process(supervisor, signal));
         }
     }
 }
@@ -165,7 +166,7 @@ pub fn supervise() -> io::Result<u8> {
             None => {}
         }
         let has_host = || rustix::process::getppid() == Pid::from_raw(host);
-        if !has_host() || !matches!(awaited.wait()?, Awaited::SIGCHLD | Awaited::SIGCONT) {
+        if !has_host() || !matches!(awaited.wait()?, Awaited::SIGCHLD | Awaited::SIGCONT | Awaited::SIGTERM) {
             let _ = rustix::process::kill_process(program, Signal::KILL);
             rustix::process::waitid(WaitId::Pid(program), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
         }

@@ -140,8 +140,10 @@ impl Collection {
 
     /// Whether enough machines work for the copies. If not, the run waits for one, and its log says so.
     fn has_machines(&self) -> bool {
-        let has_enough =
-            self.leader.with(|live, registry| live.working(registry).count() >= required(registry, self.copies));
+        let has_enough = self.leader.with(|live, registry| {
+            let copies = required(registry, self.copies);
+            live.keepers(registry, copies).count() >= copies
+        });
         if !self.lacks_machines.swap(!has_enough, Ordering::Relaxed) && !has_enough {
             self.log(format!("its results wait for {} machines that are up and take work", self.copies));
         }

@@ -2,7 +2,7 @@
 
 mod surplus;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +11,14 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::{self, FuturesUnordered};
 use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Place, Spread};
+use ledgerline_registry::Registry;
 use ledgerline_registry::session::Ask;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::files::{AT_ONCE, COPIES, Pinned, TRIES, Want, required};
 use super::sessions::Session;
-use super::{Leader, TICK};
+use super::{Leader, Live, TICK};
 use crate::log;
 
 /// How often all files are looked over, even if nothing is known to have changed.
@@ -30,6 +32,13 @@ pub enum Uncopied {
     Short(String),
 }
 
+impl Live {
+    /// What `copies` copies of `blob` need now.
+    fn spread_of(&self, registry: &Registry, blob: Blob, copies: usize) -> Spread {
+        self.zones(registry).spread(copies, blob.bytes, &self.places(registry, self.files.holders(blob)))
+    }
+}
+
 impl Leader {
     /// Has the [`required`] machines confirm that they hold `blob` whole, fetching it from its holders or from `hints` if need
     /// be. A machine that holds it already reads it through.
@@ -40,30 +49,36 @@ impl Leader {
         hints: &[SocketAddr],
     ) -> Result<Pinned, Uncopied> {
         let pinned = Pinned::new(self, blob);
-        let (homes, copies) =
-            self.with(|live, registry| (live.homes(registry, blob, hints), required(registry, wanted)));
-        self.hold(blob, &homes, copies, hints).await?;
+        let (homes, spread) = self.with(|live, registry| {
+            let copies = required(registry, wanted);
+            (live.homes_for(registry, blob, copies, hints), live.spread_of(registry, blob, copies))
+        });
+        self.hold(blob, &homes, spread, hints).await?;
         pinned.keep_up(wanted);
         Ok(pinned)
     }
 
-    /// Asks `homes` in turn, until `wanted` of them hold `blob`.
+    /// Asks `homes` in turn, until those that hold `blob` are enough for `spread`.
     async fn hold(
         self: &Arc<Self>,
         blob: Blob,
         homes: &[Arc<Session>],
-        wanted: usize,
+        spread: Spread,
         hints: &[SocketAddr],
     ) -> Result<(), Uncopied> {
-        let (mut copies, mut trouble) = (0, format!("fewer than {wanted} machines are up and take work"));
+        let (wanted, mut copies) = (spread.machines, Vec::<Place>::new());
+        let mut trouble = format!("fewer than {wanted} machines are up and take work");
         for home in homes {
+            if copies.len() >= wanted && copies.iter().any(|place| place.zone == home.place.zone) {
+                continue;
+            }
             let sources = [&self.live.lock().sources(blob), hints].concat();
             let claims = self.live.lock().spared.claims(blob).collect();
             match home.ask(Ask::Hold(blob, claims, sources)).await {
                 Some(Ok(_)) => {
                     self.live.lock().files.confirmed(home.id, blob);
-                    copies += 1;
-                    if copies == wanted {
+                    copies.push(home.place);
+                    if spread.is_met_by(copies.iter().copied()) {
                         return Ok(());
                     }
                 }
@@ -78,7 +93,7 @@ impl Leader {
                 None => {}
             }
         }
-        Err(if copies == 0 && homes.len() >= wanted { Uncopied::Lacking } else { Uncopied::Short(trouble) })
+        Err(if copies.is_empty() && homes.len() >= wanted { Uncopied::Lacking } else { Uncopied::Short(trouble) })
     }
 
     /// Counts the copies of files that have had them, and makes those that have gone since. It returns the files that
@@ -87,8 +102,13 @@ impl Leader {
     pub(super) async fn recount(self: &Arc<Self>, blobs: &[Blob], wanted: usize) -> Vec<(Blob, Uncopied)> {
         loop {
             let short: Vec<_> = self.with(|live, registry| {
-                let wanted = required(registry, wanted);
-                blobs.iter().copied().filter(|&blob| live.copies(registry, blob) < wanted).collect()
+                let (wanted, zones) = (required(registry, wanted), live.zones(registry));
+                let keepers = HashMap::<_, _>::from_iter(live.keepers(registry, wanted).map(|it| (it.id, it.place)));
+                let is_short = |&blob: &Blob| {
+                    let held = live.files.holders(blob).filter_map(|id| keepers.get(&id).copied());
+                    !zones.are_enough(wanted, blob.bytes, &Vec::from_iter(held))
+                };
+                blobs.iter().copied().filter(is_short).collect()
             });
             if short.is_empty() {
                 return Vec::new();
@@ -109,12 +129,18 @@ impl Leader {
     /// Makes as many of a needed file's copies as the machines that are up allow, and says whether that worked.
     async fn mend(self: &Arc<Self>, blob: Blob, want: Want) -> bool {
         let _pinned = Pinned::new(self, blob);
-        let (homes, wanted) = self.with(|live, registry| match &want {
-            Want::Anywhere(copies) => (live.homes(registry, blob, &[]), *copies),
-            Want::First(machines, copies) => (live.homes(registry, blob, &live.addresses(machines)), *copies),
-            Want::On(machines) => (machines.iter().flat_map(|&id| live.session(id).cloned()).collect(), machines.len()),
+        let (homes, spread) = self.with(|live, registry| {
+            let (homes, wanted) = match &want {
+                Want::Anywhere(copies) => (live.homes(registry, blob, &[]), *copies),
+                Want::First(machines, copies) => (live.homes(registry, blob, &live.addresses(machines)), *copies),
+                Want::On(machines) => {
+                    (machines.iter().flat_map(|&id| live.session(id).cloned()).collect(), machines.len())
+                }
+            };
+            let spread = live.spread_of(registry, blob, wanted.min(homes.len()).max(COPIES));
+            (homes, if matches!(want, Want::On(_)) { Spread { zones: 0, ..spread } } else { spread })
         });
-        let is_done = self.hold(blob, &homes, wanted.min(homes.len()).max(COPIES), &[]).await.is_ok();
+        let is_done = self.hold(blob, &homes, spread, &[]).await.is_ok();
         let claims = Vec::from_iter(self.live.lock().spared.claims(blob));
         join_all(claims.into_iter().map(|claim| self.give_receipts(claim.run, blob))).await;
         if is_done && matches!(want, Want::First(..)) {

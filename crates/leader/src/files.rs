@@ -12,6 +12,7 @@ use ledgerline_core::stamp::scramble;
 use ledgerline_registry::Registry;
 
 use super::sessions::Session;
+use super::zones::alternate_zones;
 use super::{Leader, Live};
 
 /// The fewest copies that count as safe.
@@ -90,6 +91,13 @@ impl Files {
         self.touch();
     }
 
+    /// Drops all that is known of a machine.
+    pub fn forget(&mut self, machine: MachineId) {
+        self.listed_anew(machine, Vec::new());
+        self.held.remove(&machine);
+        self.disks.remove(&machine);
+    }
+
     /// Takes note of all that a machine holds.
     pub fn listed(&mut self, machine: MachineId, blobs: Vec<Blob>) {
         let (before, now) = (self.held.remove(&machine).unwrap_or_default(), HashSet::from_iter(blobs));
@@ -150,7 +158,7 @@ impl Files {
 }
 
 /// An order of machines that is different for each file, and the same for every leader.
-fn rank(blob: Blob, machine: MachineId) -> u64 {
+pub fn rank(blob: Blob, machine: MachineId) -> u64 {
     scramble(u64::from_le_bytes(*blob.hash.first_chunk().expect("a hash has 32 bytes")) ^ machine)
 }
 
@@ -193,16 +201,28 @@ impl Live {
         machines.iter().filter_map(|&id| Some(self.session(id)?.profile.address)).collect()
     }
 
-    /// The best machines to hold `blob`: first those that do, or that `hints` names, and last those with no room.
-    pub fn homes(&self, registry: &Registry, blob: Blob, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
+    /// The machines that may hold a file which needs this many copies. Those on notice count only if too few others work,
+    /// so that a run can still save or complete when all are going.
+    pub fn keepers<'a>(&'a self, registry: &'a Registry, copies: usize) -> impl Iterator<Item = &'a Arc<Session>> {
+        let are_few = self.working(registry).take(copies).count() < copies;
+        self.sessions().filter(move |it| registry.is_active(it.id) && (are_few || !it.is_on_notice()))
+    }
+
+    /// The best machines to hold `blob`: first those that do, or that `hints` names, and last those with no room. The
+    /// zones take turns.
+    pub fn homes_for(&self, registry: &Registry, blob: Blob, copies: usize, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
         let holds = |id| self.files.holders.get(&blob).is_some_and(|holders| holders.contains(&id));
-        let mut homes: Vec<_> = self.working(registry).collect();
-        // An input takes its room twice on a machine that runs it.
-        let is_full = |id| self.files.disk(id).is_some_and(|disk| disk.free / 2 < blob.bytes);
-        homes.sort_by_cached_key(|it| {
-            (!holds(it.id), !hints.contains(&it.profile.address), is_full(it.id), rank(blob, it.id))
-        });
+        let is_named = |it: &Session| holds(it.id) || hints.contains(&it.profile.address);
+        let is_last_resort = |it: &Session| (it.is_on_notice(), !is_named(it) && self.room_on(it.id) < blob.bytes);
+        let mut homes: Vec<_> = self.keepers(registry, copies).collect();
+        homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(blob, it.id)));
+        homes.chunk_by_mut(|a, b| is_last_resort(a) == is_last_resort(b)).for_each(alternate_zones);
         homes.into_iter().take(TRIES).cloned().collect()
+    }
+
+    /// The same for the fewest copies that are safe.
+    pub fn homes(&self, registry: &Registry, blob: Blob, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
+        self.homes_for(registry, blob, COPIES, hints)
     }
 
     /// Whether enough machines work for a safe number of copies, but too few hold `blob` or have the `room` for it.
@@ -231,9 +251,9 @@ impl Live {
 
     /// The files that lack a copy, and where they are to have them.
     pub fn short_of_copies(&self, registry: &Registry) -> HashMap<Blob, Want> {
-        let mut short = HashMap::new();
+        let (mut short, zones) = (HashMap::new(), self.zones(registry));
         for (blob, wanted) in self.needed(registry) {
-            if self.copies(registry, blob) < attainable(registry, wanted) {
+            if !self.has_copies(registry, &zones, blob, attainable(registry, wanted)) {
                 short.insert(blob, Want::Anywhere(wanted));
             }
         }

@@ -15,6 +15,7 @@ mod legs;
 mod losses;
 mod machines;
 mod names;
+mod notices;
 mod packing;
 mod proof;
 mod reach;
@@ -29,6 +30,7 @@ mod submit;
 mod tally;
 mod token;
 mod voters;
+mod zones;
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
@@ -73,6 +75,8 @@ pub struct Policy {
     pub replace_voter: Duration,
     /// How long a file that no run needs is kept, in case it is submitted again.
     pub keep_files: Duration,
+    /// How long a machine that may be reclaimed is lost before it is forgotten.
+    pub forget_after: Duration,
 }
 
 /// How many voters the registry has among this many machines, if it may have `most`.
@@ -163,7 +167,7 @@ impl Leader {
             Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");

@@ -66,9 +66,10 @@ impl Live {
     }
 
     fn show_lost_results(&self, registry: &Registry, run: &Run, ending: &Ending, shown: &mut RunView) {
-        let wanted = attainable(registry, run.copies());
+        let (wanted, zones) = (attainable(registry, run.copies()), self.zones(registry));
         let parts = run.needs();
-        shown.view.short_of_copies = parts.iter().filter(|&&part| self.copies(registry, part) < wanted).count() as u32;
+        shown.view.short_of_copies =
+            parts.iter().filter(|&&part| !self.has_copies(registry, &zones, part, wanted)).count() as u32;
         let Some(missing) = self.missing(parts.into_iter().enumerate()) else { return };
         shown.results_may_return = !run.needs().into_iter().any(|part| self.is_gone(part));
         let contents = || missing.files.iter().filter_map(|&node| ending.contents.get(node));

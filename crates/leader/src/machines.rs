@@ -120,12 +120,12 @@ impl Live {
 
     /// The machines that are up and take work.
     pub fn working<'a>(&'a self, registry: &'a Registry) -> impl Iterator<Item = &'a Arc<Session>> {
-        self.sessions().filter(|session| registry.is_active(session.id))
+        self.sessions().filter(|session| registry.is_active(session.id) && !session.is_on_notice())
     }
 
     /// Whether this machine is one of them.
     pub fn works(&self, registry: &Registry, machine: MachineId) -> bool {
-        registry.is_active(machine) && self.session(machine).is_some()
+        registry.is_active(machine) && self.session(machine).is_some_and(|session| !session.is_on_notice())
     }
 
     /// Whether every machine is either up or known to be lost.
@@ -179,7 +179,8 @@ impl Leader {
         let mut live = self.live.lock();
         let Some(member) = live.members.get_mut(&session.id) else { return };
         if member.session.take_if(|current| Arc::ptr_eq(current, session)).is_some() {
-            member.quiet = member.quiet.max(member.limit(self.policy.silence) * 2 / 3);
+            let limit = member.limit(self.policy.silence);
+            member.quiet = member.quiet.max(if session.is_released() { limit } else { limit * 2 / 3 });
         }
     }
 
@@ -213,10 +214,11 @@ impl Leader {
         }
     }
 
-    /// Lets leaving machines go.
+    /// Lets leaving machines go, and forgets reclaimed ones.
     pub(super) async fn tend_leavers(&self) {
         loop {
             self.release_leavers().await;
+            self.forget_reclaimed().await;
             sleep(TICK).await;
         }
     }
@@ -239,6 +241,32 @@ impl Leader {
             live.members.remove(&id).iter_mut().for_each(Member::hang_up);
             live.files.listed_anew(id, Vec::new());
             live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
+        }
+    }
+
+    /// One that comes back after all joins as a new machine. One that the admin has drained stays, and so stays drained.
+    async fn forget_reclaimed(&self) {
+        let voters = self.voters();
+        let gone: Vec<(MachineId, u64)> = self.with(|live, registry| {
+            let is_gone = |id| live.members.get(&id).and_then(Member::lost_for) >= Some(self.policy.forget_after);
+            let reclaimed =
+                registry.members().filter(|&(id, it)| it.profile.no_vote && registry.is_active(id) && is_gone(id));
+            let unneeded = reclaimed.filter(|&(id, _)| live.needed_for(registry, &voters, id).is_none());
+            unneeded.map(|(id, machine)| (id, machine.profile.boot)).collect()
+        });
+        for (id, boot) in gone {
+            let name = self.group.peek(|registry| registry.machines.get(&id).map(|it| it.profile.name.clone()));
+            self.commit(Edit::Forget(id, boot)).await;
+            self.with(|live, registry| {
+                if registry.machines.contains_key(&id) {
+                    return;
+                }
+                log(format_args!("{} is forgotten", name.unwrap_or_default()));
+                // If its agent has come back meanwhile, it dials again, and enrols.
+                live.members.remove(&id).iter_mut().for_each(Member::hang_up);
+                live.files.forget(id);
+                live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
+            });
         }
     }
 
@@ -274,12 +302,16 @@ impl Leader {
         let Status { voters, absent, .. } = self.group.status().borrow().clone();
         self.with(|live, registry| {
             let view = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| {
+                let on_notice = live.session(id).is_some_and(|session| session.is_on_notice());
                 let is_idle = machine.standing != Standing::Active;
                 let needed_for = is_idle.then(|| live.needed_for(registry, &voters, id)).flatten();
                 MachineView {
                     name: machine.profile.name.clone(),
                     address: machine.profile.address,
                     release: machine.profile.release.as_deref().unwrap_or(ledgerline_results::FIRST_RELEASE).into(),
+                    zone: machine.profile.zone.clone(),
+                    no_vote: machine.profile.no_vote,
+                    on_notice,
                     standing: machine.standing,
                     up: live.session(id).is_some(),
                     awaited: live.members.get(&id).is_some_and(|it| !it.has_been_heard() && !it.is_lost()),
@@ -303,8 +335,11 @@ impl Leader {
             let load = Load { seconds: self.began.elapsed().as_secs_f64(), ..live.load };
             let parts_short = |(&id, run)| u64::from(live.parts_short(registry, id, run));
             let saves_short: u64 = registry.runs.iter().map(parts_short).sum();
+            let zones = live.zone_views(registry, &voters);
             ClusterView {
                 machines,
+                any_zone_may_go: !zones.is_empty() && zones.iter().all(|zone| zone.needed_for.is_none()),
+                zones,
                 short_of_copies: live.short_of_copies(registry).len() as u64 + saves_short,
                 revoked: registry.revoked.0.iter().cloned().collect(),
                 high_priority: registry.high_priority.iter().cloned().collect(),
@@ -322,7 +357,14 @@ mod tests {
     #[test]
     fn only_a_punctual_machine_that_alone_falls_silent_is_given_up_early() {
         let (least_silence, silence, unused) = (TICK * 8, TICK * 16, Duration::ZERO);
-        let policy = Policy { voters: 3, silence, least_silence, replace_voter: unused, keep_files: unused };
+        let policy = Policy {
+            voters: 3,
+            silence,
+            least_silence,
+            replace_voter: unused,
+            keep_files: unused,
+            forget_after: unused,
+        };
         let after = |gaps: &[u32], most_are_on_time| {
             let mut member = Member { probation: PUNCTUAL_AT_FIRST, ..Member::default() };
             for &ticks in gaps {

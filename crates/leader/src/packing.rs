@@ -81,7 +81,7 @@ impl Live {
         registry.runs.iter().find_map(|(&id, run)| {
             let may_have_list = session.packing_lists.lock().contains_key(&id);
             let holders = |part: Blob| {
-                self.files.holders(part).filter(|&it| registry.is_active(it)).filter_map(|it| self.session(it))
+                self.files.holders(part).filter(|&it| self.works(registry, it)).filter_map(|it| self.session(it))
             };
             let waits = |&part: &Blob| {
                 let is_short = || holders(part).filter(|it| it.has_list(id)).count() < COPIES;

@@ -14,6 +14,7 @@ use ledgerline_registry::{Registry, Run};
 use super::Live;
 use super::files::attainable;
 use super::sessions::Session;
+use super::zones::{ANY_ROOM, Zones};
 
 /// What this leader has seen of one run's save.
 #[derive(Default)]
@@ -66,18 +67,20 @@ impl Live {
         }
     }
 
-    fn is_proved(&self, id: RunId, machine: MachineId) -> bool {
+    pub fn is_proved(&self, id: RunId, machine: MachineId) -> bool {
         let proved = self.proofs.get(&id).and_then(|proof| proof.whole_on.get(&machine));
         self.session(machine).is_some_and(|session| proved == Some(&session.profile.boot))
     }
 
-    /// How many parts of a run's save are not proved to be on as many working machines as they could be.
+    /// How many parts of a run's save are not proved to be on as many working machines and zones as they could be.
     pub fn parts_short(&self, registry: &Registry, id: RunId, run: &Run) -> u32 {
         let Some(record) = run.record().filter(|record| record.save().is_some() && is_of_use(run)) else { return 0 };
         let wanted = attainable(registry, run.copies());
-        let is_sound = |&&machine: &&_| registry.is_active(machine) && self.is_proved(id, machine);
+        // Which zones a run under way can use, only its coordinator knows.
+        let zones = if run.is_under_way() { Zones::default() } else { self.zones(registry) };
         let is_short = |machines: &BTreeSet<_>| {
-            !run.is_under_way() && record.is_short_of_copies() || machines.iter().filter(is_sound).count() < wanted
+            let sound = self.places(registry, machines.iter().copied().filter(|&it| self.is_proved(id, it)));
+            !run.is_under_way() && record.is_short_of_copies() || !zones.are_enough(wanted, ANY_ROOM, &sound)
         };
         let short = machines_of_parts(record, Record::backups).filter(is_short).count() as u32;
         // While copies are being made, the coordinator knows which parts lack one.

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::files::{COPIES, attainable};
 use super::proof::{is_of_use, machines_of_parts};
 use super::runner::Input;
+use super::zones::ANY_ROOM;
 use super::{Leader, Live};
 use crate::log;
 
@@ -107,6 +108,29 @@ impl Live {
         kept_saves(registry).find(is_stuck).map(|(id, ..)| id)
     }
 
+    /// One working machine is worth a repair only if it can take a part from machines that are all on notice.
+    fn is_worth_repair(&self, registry: &Registry, record: &Record) -> bool {
+        let is_going = |machines: BTreeSet<MachineId>| {
+            let is_on_notice = |&it| self.session(it).is_some_and(|session| session.is_on_notice());
+            machines.iter().any(is_on_notice) && self.places(registry, machines).is_empty()
+        };
+        match self.working(registry).take(COPIES).count() {
+            0 => false,
+            COPIES => true,
+            _ => machines_of_parts(record, Record::holders).any(is_going),
+        }
+    }
+
+    /// Whether a repair is due that may need a folder on `machine`, which is on notice.
+    pub(super) fn has_save_to_hand_on(&self, registry: &Registry, machine: MachineId) -> bool {
+        kept_saves(registry).any(|(id, run, record)| {
+            self.may_have_folder(id, record, machine)
+                && !self.has_failed_repair(id)
+                && self.parts_short(registry, id, run) > 0
+                && self.is_worth_repair(registry, record)
+        })
+    }
+
     fn need(&self, registry: &Registry, id: RunId, run: &Run, record: &Record) -> Option<Need> {
         if self.runs.contains_key(&id) || !self.repairs.tries.get(&id).is_none_or(Tries::is_due) || !is_of_use(run) {
             return None;
@@ -114,9 +138,8 @@ impl Live {
             return (self.repairs.checked[&id].elapsed() >= CHECK_EVERY).then_some(Need::Check);
         }
         let is_in_reach = |machines: BTreeSet<_>| machines.into_iter().any(|it| self.session(it).is_some());
-        let is_placed = |machines: BTreeSet<_>| {
-            machines.into_iter().filter(|&it| self.works(registry, it)).count() >= attainable(registry, run.copies())
-        };
+        let (zones, copies) = (self.zones(registry), attainable(registry, run.copies()));
+        let is_placed = |machines| zones.are_enough(copies, ANY_ROOM, &self.places(registry, machines));
         Some(if self.has_failed_repair(id) || !machines_of_parts(record, Record::holders).all(is_in_reach) {
             Need::Doubtful
         } else if !record.is_short_of_copies() && machines_of_parts(record, Record::backups).all(is_placed) {
@@ -142,7 +165,7 @@ impl Leader {
         if !live.is_settled() {
             return;
         }
-        let machines = live.sessions().map(|it| (it.id, it.profile.boot, registry.is_active(it.id))).collect();
+        let machines = live.sessions().map(|it| (it.id, it.profile.boot, live.works(registry, it.id))).collect();
         let Live { repairs, runs, proofs, .. } = &mut *live;
         let has_changed = std::mem::replace(&mut repairs.machines, machines) != repairs.machines;
         proofs.retain(|id, _| registry.runs.get(id).is_some_and(|run| run.is_under_way() || run.kept.is_some()));
@@ -156,8 +179,8 @@ impl Leader {
         let mut due = Vec::from_iter(kept_saves(registry).filter_map(need));
         // Each leader takes another order, so that leaders who don't last still come round to every save.
         due.sort_by_cached_key(|&(need, id, _)| (need, scramble(scramble(self.fencing_token) ^ id)));
-        let has_machines = live.working(registry).count() >= COPIES;
-        for (need, id, record) in due.into_iter().filter(|_| has_machines) {
+        due.retain(|&(.., record)| live.is_worth_repair(registry, record));
+        for (need, id, record) in due {
             let most_stalled = if need < Need::Doubtful { MOST_STALLED } else { MOST_STALLED / 2 };
             if busy < need.waits_from() && stalled < most_stalled {
                 busy += 1;

@@ -21,7 +21,7 @@ use ledgerline_queue::{Allotment, Demand};
 use ledgerline_registry::session::{Down, Opening, Presence, hold_among};
 use ledgerline_registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::collection::{Collected, Collection};
@@ -59,6 +59,8 @@ pub enum Input {
     Up(Arc<Session>, Presence),
     Lost(MachineId),
     Draining(MachineId),
+    /// The machine goes at this time, or earlier if the run has left it.
+    Notice(MachineId, Instant),
     Events(MachineId, Vec<ledgerline_host::Event>),
     Move(NodeId, Incarnation),
     Names(Vec<(NodeId, TileId)>, oneshot::Sender<Vec<(TileId, String)>>),
@@ -76,7 +78,9 @@ impl Active {
 
     pub fn introduce(&self, session: &Arc<Session>, presence: Presence, registry: &Registry) {
         self.tell(Input::Up(session.clone(), presence));
-        if !registry.is_active(session.id) {
+        if let Some(notice) = session.notice.get() {
+            self.tell(Input::Notice(session.id, notice.ends));
+        } else if !registry.is_active(session.id) {
             self.tell(Input::Draining(session.id));
         }
     }
@@ -274,6 +278,7 @@ impl Runner {
                 self.handle(Event::MachineLost(machine));
             }
             Input::Draining(machine) => self.handle(Event::MachineDraining(machine)),
+            Input::Notice(machine, ends) => self.handle(Event::MachineOnNotice(machine, ends - Instant::now())),
             Input::Events(machine, events) => {
                 for event in events {
                     match event.for_coordinator(machine) {
@@ -293,6 +298,7 @@ impl Runner {
                 self.awaited.clear();
                 self.handle(Event::Cancel);
             }
+            Input::GiveWay(_) if self.gives_way => {}
             Input::GiveWay(why) => {
                 self.gives_way = true;
                 self.note(why);
@@ -327,12 +333,12 @@ impl Runner {
         self.awaited.remove(&id);
         self.opened.remove(&id);
         self.count_machines();
-        let has_no_cores = session.profile.size.cores == 0;
+        let (zone, has_no_cores) = (session.profile.zone_id(), session.profile.size.cores == 0);
         self.sessions.insert(id, session);
         let machine = coordinator::Machine {
             id,
             name,
-            zone: None,
+            zone,
             share,
             has_no_cores,
             spare_workers,

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_api::{REQUEST_BYTES, RunId, Standing};
-use ledgerline_coordinator::MachineId;
+use ledgerline_coordinator::{MachineId, Place};
 use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Listing, Presence, Up, Verdict};
 use ledgerline_registry::{Edit, Profile, Registry, machine_id};
 use ledgerline_wire::link::{Link, within};
@@ -16,6 +16,7 @@ use tokio::io::ReadHalf;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use super::notices::Notice;
 use super::packing::Listed;
 use super::runner::Input;
 use super::{Leader, Live, deletion};
@@ -27,6 +28,8 @@ const HELLO_LIMIT: Duration = Duration::from_secs(10);
 pub struct Session {
     pub id: MachineId,
     pub profile: Profile,
+    pub place: Place,
+    pub notice: OnceLock<Notice>,
     pub ended: CancellationToken,
     /// The runs whose packing lists the machine may have, or has been asked to keep.
     pub packing_lists: Mutex<HashMap<RunId, Listed>>,
@@ -65,10 +68,11 @@ impl Leader {
             return Ok(());
         }
         let (down, queue) = mpsc::unbounded_channel();
-        let (packing_lists, sent, asks, unanswered) = Default::default();
-        let (id, ended) = (machine_id(&hello.profile.name), self.over.child_token());
+        let (notice, packing_lists, sent, asks, unanswered) = Default::default();
+        let (place, profile) = (hello.profile.place(), hello.profile);
+        let (id, ended) = (place.machine, self.over.child_token());
         let session =
-            Arc::new(Session { id, profile: hello.profile, ended, packing_lists, down, sent, asks, unanswered });
+            Arc::new(Session { id, profile, place, notice, ended, packing_lists, down, sent, asks, unanswered });
         let (from, to) = tokio::io::split(link);
         let result = tokio::select! {
             result = session::speak(to, queue) => result,
@@ -114,7 +118,7 @@ impl Leader {
     async fn listen(self: &Arc<Self>, mut from: ReadHalf<Link>, session: &Arc<Session>) -> io::Result<()> {
         loop {
             let batch: Vec<Up> = session::hear(&mut from).await?;
-            if let Some(Up::Inventory(inventory, _)) = batch.first() {
+            if let Some(Up::Inventory(inventory, _)) = batch.iter().find(|it| matches!(it, Up::Inventory(..))) {
                 self.skip_used_numbers(inventory).await;
             }
             let live = &mut *self.live.lock();
@@ -141,6 +145,7 @@ impl Leader {
                             run.tell(Input::Events(session.id, events));
                         }
                     }
+                    Up::Notice(left) => live.hear_notice(session, left),
                     Up::Room(disk) => live.files.measured(session.id, disk),
                     Up::Fetched(blob) => live.files.confirmed(session.id, blob),
                     Up::Files(files) => {

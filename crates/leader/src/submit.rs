@@ -36,7 +36,7 @@ impl Leader {
         if let Some(reply) = confirmed() {
             return reply;
         }
-        if self.voters().len() < COPIES.min(self.policy.voters) {
+        if self.awaits_second_voter() {
             return Ok(Reply::Later(
                 "the cluster needs a second machine, so that a run can survive the loss of one".into(),
             ));

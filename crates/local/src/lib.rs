@@ -71,18 +71,19 @@ pub enum Notice {
 /// Takes notices. It must not block.
 pub type Notify = Box<dyn Fn(Notice) + Send + Sync>;
 
-/// Runs `request` until it ends or `stop` does. The results of a complete run are in `out` on return, and no node
+/// Runs `request` until it ends or `stop` does. After `notice` it saves and stops by itself. The results of a complete run are in `out` on return, and no node
 /// is alive. Writing the report of a failed run is left to the caller.
 pub async fn run(
     request: Request,
     state: &State,
     out: Arc<Folder>,
     notify: Notify,
+    notice: impl Future,
     stop: impl Future,
 ) -> (Outcome, Report) {
     let nodes = request.options.nodes.into();
     match Launcher::new(request, state, out, notify) {
-        Ok(launcher) => launcher.run(state, std::pin::pin!(stop)).await,
+        Ok(launcher) => launcher.run(state, std::pin::pin!(notice), std::pin::pin!(stop)).await,
         Err(Ended(outcome)) => (outcome.clone(), drive::report(&View::default(), nodes, &outcome)),
     }
 }
@@ -184,9 +185,9 @@ impl Launcher {
         })
     }
 
-    async fn run(mut self, state: &State, stop: impl Future + Unpin) -> (Outcome, Report) {
+    async fn run(mut self, state: &State, notice: impl Future + Unpin, stop: impl Future + Unpin) -> (Outcome, Report) {
         let listener = state.listen().inspect_err(|error| self.log(format!("`status` won't work: {error}"))).ok();
-        let Err(Ended(outcome)) = self.drive(listener.as_ref(), stop).await;
+        let Err(Ended(outcome)) = self.drive(listener.as_ref(), notice, stop).await;
         let view = drive::last_view(self.coordinator.view(self.began.elapsed()), &outcome);
         let report = self.published.take().unwrap_or_else(|| drive::report(&view, self.nodes, &outcome));
         // The status is a convenience, and a full disk must not hide the outcome.
@@ -216,9 +217,10 @@ impl Launcher {
     async fn drive(
         &mut self,
         listener: Option<&UnixListener>,
+        notice: impl Future + Unpin,
         stop: impl Future + Unpin,
     ) -> Result<std::convert::Infallible, Ended> {
-        let mut stop = stop.fuse();
+        let (mut notice, mut stop) = (notice.fuse(), stop.fuse());
         let mut glimpses = tokio::time::interval_at(Instant::now() + GLIMPSE, GLIMPSE);
         glimpses.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut batch = Vec::new();
@@ -246,6 +248,7 @@ impl Launcher {
                 () = drive::until(deadline) => {}
                 Some((asker, _)) = async { listener?.accept().await.ok() } => self.answer(asker),
                 _ = glimpses.tick() => (self.notify)(Notice::View(self.coordinator.view(self.began.elapsed()).into())),
+                _ = &mut notice => self.handle(Event::SaveAndStop),
                 _ = &mut stop => self.handle(Event::Cancel),
             }
         }

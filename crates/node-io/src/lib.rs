@@ -14,6 +14,7 @@ pub mod crash;
 mod disk;
 pub mod kernel;
 mod loss;
+mod notice;
 mod pace;
 mod packing;
 mod printing;

@@ -18,7 +18,7 @@ use crate::control::{Agent, ORDER_LIMIT, exit};
 use crate::courier::Courier;
 use crate::process::{Process, SMALL_STACK, State};
 use crate::sharing::Arena;
-use crate::{Program, crash, disk, printing, pump, trace, worker};
+use crate::{Program, crash, disk, notice, printing, pump, trace, worker};
 
 /// Within a node's folder, the folder of saves.
 const SAVES_FOLDER: &str = "saves";
@@ -28,6 +28,7 @@ const LENT_ONE_IN: u64 = 4;
 /// Joins the run whose agent started this process, if one did.
 pub fn join() -> Option<(Walk, Program, Courier)> {
     std::env::var_os(NODE_ENV)?;
+    notice::outlive_sigterm();
     static ONCE: Once = Once::new();
     let mut sockets = None;
     ONCE.call_once(|| sockets = Some((inherit(CONTROL_FD), inherit(LISTENER_FD))));

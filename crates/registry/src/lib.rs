@@ -17,7 +17,7 @@ use std::time::SystemTime;
 use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{MachineId, Record, State, View};
+use ledgerline_coordinator::{MachineId, Place, Record, State, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
@@ -43,7 +43,7 @@ pub struct Registry {
     pub cluster: u64,
     /// Counts leaders. A change made for an earlier one is ignored, however late it arrives.
     pub fencing_token: u64,
-    /// Every machine that has ever joined.
+    /// Every machine that has ever joined, but for the reclaimed ones that have been forgotten.
     pub machines: BTreeMap<MachineId, Enrolled>,
     /// Every run that has not been removed.
     pub runs: BTreeMap<RunId, Run>,
@@ -95,6 +95,24 @@ pub struct Profile {
     /// Its agent's release. The first release stored none.
     #[serde(default)]
     pub release: Option<String>,
+    /// The zone that it names.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// Whether it may be reclaimed. It then gets no vote, and is forgotten once it is gone.
+    #[serde(default)]
+    pub no_vote: bool,
+}
+
+impl Profile {
+    /// The identity of its zone.
+    pub fn zone_id(&self) -> Option<u64> {
+        self.zone.as_deref().map(machine_id)
+    }
+
+    /// Where a copy on this machine lies.
+    pub fn place(&self) -> Place {
+        Place::new(machine_id(&self.name), self.zone_id())
+    }
 }
 
 /// A machine that has joined the cluster.
@@ -166,6 +184,8 @@ pub enum Edit {
     Requeue(RunId, Box<View>, Log),
     /// Whether this modeler may use [`Priority::High`].
     AllowHigh(String, bool),
+    /// Forgets a machine, unless its agent has started anew since this boot.
+    Forget(MachineId, u64),
 }
 
 impl Registry {
@@ -222,6 +242,10 @@ impl Registry {
                 let id = machine_id(&profile.name);
                 let standing = self.machines.get(&id).map(|old| old.standing).filter(|&old| old != Standing::Left);
                 self.machines.insert(id, Enrolled { profile, standing: standing.unwrap_or(Standing::Active) });
+            }
+            Edit::Forget(id, boot) => {
+                self.machines.get(&id).filter(|machine| machine.profile.boot == boot)?;
+                self.machines.remove(&id);
             }
             Edit::Stand(id, standing) => {
                 self.machines.get_mut(&id).filter(|machine| machine.standing != Standing::Left)?.standing = standing;

@@ -1,7 +1,7 @@
 //! What an agent and the registry's leader say to each other.
 //!
 //! The agent dials, and sends a [`Hello`]. After a welcome, both send batches of messages, the agent's first being
-//! its [`Up::Inventory`]. An empty batch is a heartbeat. Nothing is resent: a new session starts from a new inventory.
+//! its [`Up::Inventory`] or [`Up::Notice`]. An empty batch is a heartbeat. Nothing is resent: a new session starts from a new inventory.
 
 use std::io;
 use std::net::SocketAddr;
@@ -110,6 +110,8 @@ pub enum Up {
     Fetched(Blob),
     /// The answer to the [`Down::Ask`] with this number.
     Answer(u64, Result<Answer, String>),
+    /// It stops after this long, or at [`Down::Released`].
+    Notice(Duration),
 }
 
 /// From the leader.
@@ -131,6 +133,8 @@ pub enum Down {
     Ask(u64, Ask),
     /// Comes after the inventory, and after each change.
     Revoked(Revoked),
+    /// After [`Up::Notice`]: the machine has handed on all that it can.
+    Released,
 }
 
 /// What stays of a run that is not under way.

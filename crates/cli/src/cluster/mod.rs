@@ -12,6 +12,7 @@ use bytesize::ByteSize;
 use ledgerline_api::client::{Client, Error};
 use ledgerline_api::{ClusterView, MachineView, Reply, Request, Standing};
 
+pub use self::slurm::zone as zone_in_slurm;
 use crate::connect::{Connect, call, unexpected};
 use crate::exit::bad_input;
 use crate::signals::block_on;
@@ -131,6 +132,7 @@ async fn stand(Target { machine: name, connect }: Target, standing: Standing, do
 
 fn state(machine: &MachineView) -> &'static str {
     match machine.standing {
+        _ if machine.on_notice => "on notice",
         Standing::Active if machine.up => "up",
         Standing::Active if machine.awaited => "awaited",
         Standing::Active => "down",
@@ -144,18 +146,27 @@ fn row(machine: &MachineView) -> Vec<String> {
     let role = match (machine.leader, machine.voter) {
         (true, _) => "leader",
         (false, true) => "voter",
+        (false, false) if machine.no_vote => "no vote",
         (false, false) => "",
     };
     let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
     let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
     let disk = machine.disk_free.map_or("-".into(), |free| ByteSize(free).to_string());
     let (name, release) = (machine.name.clone(), machine.release.clone());
-    vec![name, machine.address.to_string(), release, state(machine).into(), role.into(), cores, memory, disk]
+    let zone = machine.zone.clone().unwrap_or_default();
+    vec![name, machine.address.to_string(), release, state(machine).into(), role.into(), cores, memory, disk, zone]
 }
 
 fn describe(view: &ClusterView) -> String {
-    let header = ["machine", "address", "release", "state", "registry", "cores", "memory", "free disk"];
-    let mut text = table(&header, view.machines.iter().map(row)) + "\n";
+    let header = ["machine", "address", "release", "state", "registry", "cores", "memory", "free disk", "zone"];
+    let columns = header.len() - usize::from(view.zones.is_empty());
+    let mut text = table(&header[..columns], view.machines.iter().map(|it| row(it)[..columns].to_vec())) + "\n";
+    if view.any_zone_may_go {
+        text += "any one zone may go\n";
+    }
+    for (name, what) in view.zones.iter().filter_map(|zone| Some((&zone.name, zone.needed_for.as_ref()?))) {
+        let _ = writeln!(text, "zone {name} is needed for {what}");
+    }
     if view.machines.iter().filter(|machine| machine.voter && (machine.up || machine.awaited)).count() < 3 {
         text += "fewer than three voters are up, so the loss of one more would stop the registry\n";
     }

@@ -1,8 +1,9 @@
 //! `ledgerline cluster slurm`: a cluster on the machines of a Slurm allocation, for as long as one command runs.
 //!
 //! One `srun` starts a task on every machine, which becomes its agent. Each task prints its name and a free port. The
-//! launcher answers on their standard input with a [`Briefing`], so the credentials never lie on shared storage. When
-//! that input closes, as it does however the launcher ends, the agents stop and delete their folders.
+//! launcher answers on their standard input with a [`Briefing`], so the credentials never lie on shared storage. A
+//! further line gives the agents notice. When that input closes, as it does however the launcher ends, they stop at once.
+//! Either way their folders are then deleted.
 
 mod answers;
 
@@ -22,6 +23,7 @@ use ledgerline_api::{Reply, Request, RunView};
 use ledgerline_coordinator::Outcome;
 use ledgerline_host::Machine;
 use ledgerline_wire::credentials::{Credentials, Role};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
@@ -32,12 +34,15 @@ use crate::agent::{self, Policy};
 use crate::connect::Connect;
 use crate::exit::{self, bad_input};
 use crate::scratch::Scratch;
-use crate::signals::Stop;
+use crate::signals::{NOTICE, NOTICE_SIGNAL, Stop};
 use crate::text::printable_lines;
 use crate::{client, fetched};
 
-/// How long the agents have to stop and delete their folders, before `srun` is killed.
+/// How long the agents have to stop and delete their folders, beyond any notice, before `srun` is killed.
 const STOPPING: Duration = Duration::from_secs(30);
+
+/// The variable in which Slurm tells a task its machine's place in the network.
+const TOPOLOGY: &str = "SLURM_TOPOLOGY_ADDR";
 
 /// How the variables begin that tell Slurm's commands where Slurm is, and which job this is. Its others are options in
 /// disguise: the job's own, which are not those of the agents' step, and the user's defaults.
@@ -60,6 +65,9 @@ pub struct Args {
     /// The command to run, such as `ledgerline submit --out results flood basin.toml`, or a script of several
     #[arg(value_name = "COMMAND", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
+    /// Don't take the switches of Slurm's topology for zones, as when nearly all of the job's machines are on one
+    #[arg(long)]
+    no_zones: bool,
     #[command(flatten)]
     policy: Policy,
 }
@@ -73,6 +81,7 @@ struct Briefing {
     memory: BTreeMap<String, u64>,
     credentials: String,
     policy: Vec<String>,
+    no_zones: bool,
 }
 
 impl Briefing {
@@ -95,7 +104,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut srun = srun.kill_on_drop(true).spawn().context("srun")?;
     let (mut input, output) = srun.stdin.take().zip(srun.stdout.take()).expect("both are pipes");
     let work = async {
-        let briefing = brief(&mut input, output, &hosts, memory, &admin, &args.policy).await;
+        let briefing = brief(&mut input, output, &hosts, memory, &admin, &args).await;
         let cluster = briefing.with_context(|| format!("see {log}"))?.seeds();
         let mut command = Command::new(&args.command[0]);
         command.args(&args.command[1..]).env("LEDGERLINE_CLUSTER", cluster.join(","));
@@ -113,11 +122,21 @@ pub async fn run(args: Args) -> Result<()> {
             code => Err(exit::with_code(code.map_or(exit::FAILED, |code| code as u8), "")),
         }
     };
+    let mut has_notice = false;
     let result = tokio::select! {
         result = work => result,
         _ = srun.wait() => Err(anyhow::anyhow!("all agents have ended: see {log}")),
-        signal = stop.heard() => Err(anyhow::anyhow!("stopped by {signal}")),
+        signal = stop.heard() => {
+            has_notice = signal == NOTICE_SIGNAL;
+            Err(anyhow::anyhow!("stopped by {signal}"))
+        }
     };
+    if has_notice && input.write_all(b"notice\n").await.is_ok() {
+        tokio::select! {
+            _ = timeout(NOTICE + STOPPING, srun.wait()) => {}
+            _ = stop.heard_urgently(|| {}) => {}
+        }
+    }
     drop(input);
     let _ = timeout(STOPPING, srun.wait()).await;
     result
@@ -166,6 +185,12 @@ fn new_folder(name: &str) -> PathBuf {
         folder = format!("{name}-{number}").into();
     }
     folder
+}
+
+/// The zone that Slurm's topology gives this machine, if this process is one of its tasks and there is one.
+pub fn zone() -> Option<String> {
+    let (topology, pattern) = (variable(TOPOLOGY).ok()?, variable(&format!("{TOPOLOGY}_PATTERN")).ok()?);
+    answers::switch(&topology, &pattern).map(String::from)
 }
 
 fn variable(name: &str) -> Result<String> {
@@ -245,7 +270,7 @@ async fn brief(
     hosts: &BTreeMap<String, IpAddr>,
     memory: BTreeMap<String, u64>,
     admin: &Credentials,
-    policy: &Policy,
+    args: &Args,
 ) -> Result<Briefing> {
     let (mut lines, mut addresses) = (BufReader::new(output).lines(), BTreeMap::new());
     while addresses.len() < hosts.len() {
@@ -258,8 +283,8 @@ async fn brief(
         }
     }
     tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
-    let briefing =
-        Briefing { addresses, memory, credentials: admin.issue(Role::Machine)?.to_pem(), policy: policy.words() };
+    let credentials = admin.issue(Role::Machine)?.to_pem();
+    let briefing = Briefing { addresses, memory, credentials, policy: args.policy.words(), no_zones: args.no_zones };
     input.write_all((serde_json::to_string(&briefing)? + "\n").as_bytes()).await?;
     Ok(briefing)
 }
@@ -290,19 +315,30 @@ pub async fn task() -> Result<()> {
     agent.args([format!("--cores={cores}"), format!("--memory={memory}")]);
     agent.arg(format!("--join={}", briefing.seeds().join(","))).args(&briefing.policy);
     agent.args((briefing.addresses.keys().next() == Some(&name)).then_some("--found")).stdin(Stdio::null());
+    if briefing.no_zones {
+        agent.env_remove(TOPOLOGY);
+    }
     let parent = Machine::on_loopback()?;
     let mut agent = parent.spawn(agent).await?;
-    tokio::select! {
-        status = agent.wait() => bail!("the agent has ended ({})", status?),
-        _ = lines.recv() => {}
-        _ = stop.heard() => {}
+    // Its nodes must be dead before their folders can be deleted, so it is told to stop and is waited for.
+    let (mut is_told, mut has_launcher) = (false, true);
+    loop {
+        let is_notice = tokio::select! {
+            status = agent.wait() => {
+                let status = status?;
+                return if is_told || status.success() { Ok(()) } else { bail!("the agent has ended ({status})") };
+            }
+            line = lines.recv(), if has_launcher => {
+                has_launcher = line.is_some();
+                has_launcher
+            }
+            signal = stop.heard() => signal == NOTICE_SIGNAL,
+        };
+        if let Some(pid) = agent.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            kill_process(pid, if is_notice { Signal::TERM } else { Signal::INT })?;
+        }
+        is_told = true;
     }
-    // Its nodes must be dead before their folders can be deleted, and it waits for that.
-    if let Some(pid) = agent.id().and_then(|pid| rustix::process::Pid::from_raw(pid as i32)) {
-        rustix::process::kill_process(pid, rustix::process::Signal::TERM)?;
-    }
-    agent.wait().await?;
-    Ok(())
 }
 
 /// What Slurm has given the job on this machine, whether or not it enforces that.

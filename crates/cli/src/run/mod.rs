@@ -24,7 +24,7 @@ use self::admit::Checked;
 use crate::inputs::Declared;
 use crate::options::{self, Options};
 use crate::progress::{self, Progress};
-use crate::signals::Stop;
+use crate::signals::{NOTICE, NOTICE_SIGNAL, Stop};
 use crate::text::count;
 use crate::{environment, exit, job};
 
@@ -152,10 +152,16 @@ impl Launch {
         let printer = std::thread::spawn(move || show(to_show));
         let notify = Box::new(move |notice| drop(notices.send(notice)));
         let folder = self.folder.clone();
-        let mut signal = "";
+        let (mut signal, notice) = (NOTICE_SIGNAL, tokio::sync::Notify::new());
+        let stop = async {
+            signal = self.stop.heard().await;
+            if signal == NOTICE_SIGNAL {
+                notice.notify_one();
+                signal = tokio::time::timeout(NOTICE, self.stop.heard_urgently(|| {})).await.unwrap_or(signal);
+            }
+        };
         let (outcome, report) =
-            ledgerline_local::run(request, &self.state, folder, notify, async { signal = self.stop.heard().await })
-                .await;
+            ledgerline_local::run(request, &self.state, folder, notify, notice.notified(), stop).await;
         let _ = printer.join();
         self.report = report;
         let error = match &outcome {

@@ -97,7 +97,7 @@ fn a_drain_of_the_leader_restarts_only_its_own_node() {
     std::fs::remove_dir(scene.path("model.d/brake")).unwrap();
     cluster.ask("ana", "wait 1 --out out").right(&list);
     let log = cluster.ask("ana", "logs 1").output;
-    assert!(log.contains("restarting 1 of the nodes") && !log.contains("all nodes"), "{log}");
+    assert!(log.matches("to empty that machine").count() == 1 && !log.contains("restarting"), "{log}");
 }
 
 #[test]

@@ -231,6 +231,15 @@ impl Ended {
         ended
     }
 
+    /// Like [`Ended::right`], for a run whose tiles may have been dealt out anew.
+    #[track_caller]
+    pub fn right_on_any_nodes(self, list: &List) -> Self {
+        let (ended, right) = (self.complete(), list.results(1));
+        let right = Vec::from_iter(right.iter().map(|line| ["tile", "version", "stamp", "xxh3"].map(|key| &line[key])));
+        assert_eq!(ended.values(), right);
+        ended
+    }
+
     /// Also checks that nothing was restarted, no task ran twice, and no version was sent twice or in vain.
     #[track_caller]
     pub fn exact(self, list: &List) -> Self {

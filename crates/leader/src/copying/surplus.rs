@@ -10,8 +10,9 @@ use ledgerline_blobs::Blob;
 use ledgerline_registry::session::{Ask, Down};
 use ledgerline_registry::{Registry, Run};
 
-use crate::files::COPIES;
+use crate::files::{COPIES, TRIES, rank};
 use crate::sessions::Session;
+use crate::zones::alternate_zones;
 use crate::{Leader, Live};
 
 /// The files that only complete runs need, and how many copies. The others' copies must be in certain places.
@@ -28,12 +29,13 @@ fn results(registry: &Registry) -> HashMap<Blob, usize> {
 }
 
 impl Live {
-    /// The first few working machines that hold `blob`, by rank.
+    /// The first few working machines that hold `blob`, by rank, with the zones taking turns.
     fn ranked_holders(&self, registry: &Registry, blob: Blob) -> Vec<Arc<Session>> {
-        let working = self.files.holders(blob).filter(|&id| registry.is_active(id));
-        let holders = Vec::from_iter(working.filter_map(|id| self.session(id)));
-        let at = |address| holders.iter().find(|holder| holder.profile.address == address).copied().cloned();
-        self.sources(blob).into_iter().filter_map(at).collect()
+        let working = self.files.holders(blob).filter(|&id| self.works(registry, id));
+        let mut holders = Vec::from_iter(working.filter_map(|id| self.session(id)));
+        holders.sort_by_key(|holder| rank(blob, holder.id));
+        alternate_zones(&mut holders);
+        holders.into_iter().take(TRIES).cloned().collect()
     }
 }
 

@@ -16,6 +16,11 @@ pub fn hosts(listed: &str) -> impl Iterator<Item = (&str, &str)> {
     listed.lines().filter_map(|line| line.trim().split_once(' '))
 }
 
+/// From a task's topology, such as `spine.rack3.n7` and its `pattern`, `switch.switch.node`: what is nearest to the machine.
+pub fn switch<'a>(topology: &'a str, pattern: &str) -> Option<&'a str> {
+    topology.split('.').nth(pattern.split('.').count().checked_sub(2)?).filter(|name| !name.is_empty())
+}
+
 /// From a line of `srun --label`: a task's machine and port. A site's prolog may print other lines.
 pub fn port(line: &str) -> Option<(&str, u16)> {
     let [_label, name, port] = line.split_whitespace().collect::<Vec<_>>()[..] else { return None };
