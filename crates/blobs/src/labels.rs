@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 type Hash = [u8; 32];
 
-/// A folder of files named `HASH-LABEL`. Its methods block.
+/// A folder of files named `HASH.LABEL`. Its methods block.
 pub(crate) struct Labels {
     dir: PathBuf,
     known: Mutex<HashMap<Hash, BTreeSet<String>>>,
@@ -22,7 +22,7 @@ impl Labels {
         let mut known = HashMap::<_, BTreeSet<_>>::new();
         for entry in if_present(fs::read_dir(&dir))?.into_iter().flatten() {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            let Some((hex, label)) = name.split_once('-') else { continue };
+            let Some((hex, label)) = name.split_once('.') else { continue };
             let Ok(hash) = blake3::Hash::from_hex(hex) else { continue };
             if matches!(if_present(fs::symlink_metadata(whole.join(hex))), Ok(None)) {
                 let _ = fs::remove_file(dir.join(&name));
@@ -36,7 +36,7 @@ impl Labels {
     }
 
     fn path(&self, hash: Hash, label: &str) -> PathBuf {
-        self.dir.join(format!("{}-{label}", blake3::Hash::from(hash)))
+        self.dir.join(format!("{}.{label}", blake3::Hash::from(hash)))
     }
 
     /// Says whether any of them is new, and so needs [`Labels::sync`].
