@@ -101,6 +101,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [sections-and-weirs](sections-and-weirs.md) | lines on the faces between cells, and a weir as a cap on the flux, and culverts between nodes |
 | [flood-levees](flood-levees.md) | a point's side of a levee, joints, banks and drowned gaps |
 | [surveyed-levees](surveyed-levees.md) | pieces of any length as one levee with a sloping crest, and inverts under the terrain |
+| [polygons](polygons.md) | drawing polygons a window at a time, and the libraries that read them |
 | [culverts](culverts.md) | culverts as chains of cells that hold water and have momentum |
 | [continuing](continuing.md) | making a short run take the steps of a long one |
 | [continuing-checked](continuing-checked.md) | checking that a continued run is one longer run |

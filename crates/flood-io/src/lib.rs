@@ -16,6 +16,7 @@ mod series;
 mod table;
 mod text;
 mod units;
+mod vector;
 mod words;
 
 pub use error::{Error, Result};

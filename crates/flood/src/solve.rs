@@ -178,6 +178,7 @@ impl Solve {
         let figures = Figures {
             cell_updates: tally.cell_updates,
             notes: [
+                model.scenario.notes.clone(),
                 model.past.notes.clone(),
                 model.chains.notes.clone(),
                 drowned::notes(&model.scenario),

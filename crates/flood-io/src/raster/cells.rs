@@ -104,6 +104,12 @@ impl Raster {
         Ok(false)
     }
 
+    /// A raster on the same grid, whose windows are worked out with this one at hand.
+    pub(crate) fn derived(&self, read: impl Fn(&Raster, Window) -> Result<Vec<f64>> + Send + Sync + 'static) -> Raster {
+        let this = self.clone();
+        Raster::new(self.grid, Arc::clone(&self.crs), move |window| read(&this, window))
+    }
+
     /// The same raster, with every window that is read passed through a step that may change or refuse its values.
     pub(crate) fn then(self, step: impl Fn(Window, &mut [f64]) -> Result<()> + Send + Sync + 'static) -> Raster {
         Raster::new(self.grid, self.crs, move |window| {

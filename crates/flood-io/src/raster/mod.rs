@@ -16,7 +16,7 @@ mod source;
 
 pub use cells::{Field, Raster};
 pub(crate) use checks::{Check, Footprint, read_all};
-pub(crate) use crs::{Crs, Distortion, Remedy};
+pub(crate) use crs::{Conversion, Crs, Distortion, Remedy, System};
 pub(crate) use geotiff::TAG_GDAL_METADATA;
 pub(crate) use measure::Measure;
 pub(crate) use source::Source;

@@ -131,11 +131,11 @@ impl Source {
         self.blank(format_args!("{what}, {doubt}"), marker)
     }
 
-    /// How to put a file of lines into this raster's coordinate system.
-    pub fn convert_line(&self, line: &Path) -> String {
+    /// How to put a file of lines or polygons into this raster's coordinate system.
+    pub fn convert_vectors(&self, file: &Path, layer: Option<&str>) -> String {
         let system = if self.crs.is_stated() { self.system() } else { "TERRAIN_SYSTEM".to_owned() };
-        let (name, line) = (copy_name("geojson"), quoted(line));
-        format!("GDAL can convert it:\n  ogr2ogr -f GeoJSON -t_srs {system} {name}.geojson {line}")
+        let (name, input) = (copy_name("geojson"), joined(&[&quoted(file), &layer.map(quoted).unwrap_or_default()]));
+        format!("GDAL can convert it:\n  ogr2ogr -f GeoJSON -t_srs {system} {name}.geojson {input}")
     }
 
     /// How a command names this raster's coordinate system.

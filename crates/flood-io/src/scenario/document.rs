@@ -24,6 +24,8 @@ pub(super) struct Keys {
     pub version: Option<Spanned<u32>>,
     pub terrain: Spanned<Value>,
     pub vertical_unit: Option<Spanned<String>>,
+    pub domain: Option<Spanned<Value>>,
+    pub buildings: Option<Spanned<Value>>,
     pub start: Option<Spanned<Value>>,
     pub duration_s: Number,
     pub manning: Option<Spanned<Value>>,
@@ -86,7 +88,10 @@ pub(super) struct RasterKeys {
 #[serde(deny_unknown_fields)]
 pub(super) struct ClassKeys {
     pub classes: String,
+    pub layer: Option<String>,
+    pub property: Option<String>,
     pub n: BTreeMap<String, f64>,
+    pub default: Option<f64>,
 }
 
 #[derive(Deserialize)]

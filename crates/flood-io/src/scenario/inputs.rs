@@ -19,6 +19,7 @@ use crate::{Grid, Raster, Result, Series, Times};
 pub(super) struct Shared {
     /// The layers that have a check, by their keys and values.
     checked: HashSet<String>,
+    pub vectors: super::polygons::Vectors,
     /// That of the last coarse layer, with its grid, which the next frame of rain is likely to have too.
     pub footprint: Option<(Grid, Arc<Footprint>)>,
 }
@@ -38,6 +39,8 @@ pub(super) struct Inputs<'a> {
     known: HashSet<PathBuf>,
     pub requirements: Vec<Requirement>,
     pub checks: Vec<Check>,
+    /// What the results should say of how the files were read.
+    pub notes: Vec<String>,
     pub shared: &'a mut Shared,
     /// `start`, as it is written.
     pub start: Option<String>,
@@ -65,6 +68,7 @@ impl<'a> Inputs<'a> {
             known: HashSet::from([document.path().to_owned()]),
             requirements: Vec::new(),
             checks: Vec::new(),
+            notes: Vec::new(),
             shared,
             start: start.and_then(|start| date(start.get_ref())),
         })
@@ -198,7 +202,7 @@ impl<'a> Inputs<'a> {
         }
     }
 
-    fn remember(&mut self, path: &Path) {
+    pub fn remember(&mut self, path: &Path) {
         if self.known.insert(path.to_owned()) {
             self.paths.push(path.to_owned());
         }

@@ -7,12 +7,13 @@ use toml::{Spanned, Value};
 
 use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, are_dated, number, with_unit};
+use super::polygons::Classes;
 use super::suspects::{Markers, are_levels};
 use super::{Rain, Requirement, Soil, SoilLaw};
 use crate::markers::{is_like_a_marker, without_noise};
 use crate::raster::{Check, Footprint, Measure, Source};
 use crate::table::RAIN;
-use crate::{Cell, Field, Raster, Result, Times, Window};
+use crate::{Cell, Field, Raster, Result, Times, Window, vector};
 
 /// Metres a second in one millimetre an hour.
 const MM_H: f64 = 1.0 / 3_600_000.0;
@@ -59,7 +60,7 @@ const DEFICIT: Layer = Layer::new("deficit", Measure::Share, r#""fraction" or "%
 impl Inputs<'_> {
     pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Soil> {
         let (value, zero) = (at.get_ref(), Value::from(0));
-        let is_law = value.as_table().is_some_and(|keys| !keys.contains_key("file"));
+        let is_law = value.as_table().is_some_and(|keys| !keys.contains_key("file") && !keys.contains_key("classes"));
         let (law, [a, b, c]) = match is_law.then(|| self.keys(at, value, RATE.key)).transpose()? {
             None => (SoilLaw::Rate, [(value.clone(), &RATE), (zero.clone(), &RATE), (zero, &RATE)]),
             Some(SoilKeys::Horton { initial_mm_h, final_mm_h, decay_per_h }) => {
@@ -78,7 +79,7 @@ impl Inputs<'_> {
 
     pub fn manning(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Field> {
         if value.get_ref().as_table().is_some_and(|keys| !keys.contains_key("file")) {
-            return self.classes(value, terrain).map(Field::Raster);
+            return self.classes((value, value.get_ref()), &MANNING, terrain).map(Field::Raster);
         }
         let field = self.field(value, value.get_ref(), &MANNING, terrain)?;
         if let Field::Raster(raster) = &field {
@@ -88,23 +89,33 @@ impl Inputs<'_> {
         Ok(field)
     }
 
-    fn classes(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Raster> {
-        let ClassKeys { classes, n } = self.keys(at, at.get_ref(), MANNING.key)?;
-        let entry = |(class, n): (String, f64)| match class.parse::<i64>() {
-            Ok(class) => Ok((class, self.within(at, &MANNING, n)?)),
+    /// A table by class, from a raster of classes or from polygons.
+    fn classes(&mut self, (at, value): (&Spanned<Value>, &Value), layer: &Layer, terrain: &Raster) -> Result<Raster> {
+        let ClassKeys { classes: file, layer: name, property, n, default } = self.keys(at, value, layer.key)?;
+        let in_si = |number: f64| self.within(at, layer, number).map(|number| number * layer.to_si);
+        let values = n.into_iter().map(|(class, number)| Ok((class, in_si(number)?))).collect::<Result<Vec<_>>>()?;
+        let default = default.map(in_si).transpose()?;
+        if vector::is_vector(&file) || property.is_some() || name.is_some() {
+            let classes = Classes { file, layer: name, property, values, default };
+            return self.polygon_classes((at, layer.key), value, classes, terrain);
+        }
+        let entry = |(class, number): (String, f64)| match class.parse::<i64>() {
+            Ok(class) => Ok((class, number)),
             Err(_) => Err(self.document.error(at, format_args!("the class `{class:.40}` is not a whole number"))),
         };
-        let table: HashMap<i64, f64> = n.into_iter().map(entry).collect::<Result<_>>()?;
-        let (pixels, source, _) = self.raster(at, &Value::String(classes), MANNING.key)?;
-        let cells = Cells { source: source.clone(), terrain: terrain.clone(), key: MANNING.key };
+        let table: HashMap<i64, f64> = values.into_iter().map(entry).collect::<Result<_>>()?;
+        let (pixels, source, _) = self.raster(at, &Value::String(file), layer.key)?;
+        let cells = Cells { source: source.clone(), terrain: terrain.clone(), key: layer.key };
         let unclassified = source.notes.nodata.unwrap_or(f64::NAN);
-        let n_of = move |class: f64| {
+        let value_of = move |class: f64| {
             let class = if class.is_nan() { unclassified } else { class };
-            table.get(&(class as i64)).copied().filter(|_| class.fract() == 0.0)
+            let listed = table.get(&(class as i64)).copied().filter(|_| class.fract() == 0.0);
+            // A fraction is no class, but what interpolation has made of two.
+            listed.or(default.filter(|_| class.fract() == 0.0 || class.is_nan() || class == unclassified))
         };
-        let rule = "Each cell of the terrain needs a class that `n` lists";
+        let rule = "Each cell of the terrain needs a class that `n` lists, or a `default`";
         let raster = pixels.clone().on_grid_of(&source, terrain, self.ground.as_ref())?;
-        Ok(self.converted(at.get_ref(), (raster, pixels), cells, n_of, rule.to_owned()))
+        Ok(self.converted(value, (raster, pixels), cells, value_of, rule.to_owned()))
     }
 
     pub fn initial_depth(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Raster> {
@@ -132,6 +143,9 @@ impl Inputs<'_> {
 
     fn field(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Field> {
         match (value, number(value)) {
+            (Value::Table(keys), _) if keys.contains_key("classes") => {
+                self.classes((at, value), layer, terrain).map(Field::Raster)
+            }
             (Value::String(_) | Value::Table(_), _) => Ok(Field::Raster(self.layer(at, value, layer, terrain)?)),
             (_, Some(number)) => Ok(Field::Uniform(self.within(at, layer, number)? * layer.to_si)),
             _ => {
@@ -146,6 +160,13 @@ impl Inputs<'_> {
     }
 
     fn layer(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Raster> {
+        if let Some(file) = value.as_str().filter(|file| vector::is_vector(file) && layer.key != DEPTH.key) {
+            let form =
+                format!(r#"{{ classes = {file:?}, property = "?", n = {{ road = ?, wood = ? }}, default = ? }}"#);
+            return Err(self
+                .document
+                .error(at, format_args!("`{}` takes polygons by their classes: {form}", layer.key)));
+        }
         let (pixels, source, given) = self.raster(at, value, layer.key)?;
         let raster = pixels.clone().on_grid_of(&source, terrain, self.ground.as_ref())?;
         let size = self.unit_size(layer, &source, given).map_err(|doubt| {

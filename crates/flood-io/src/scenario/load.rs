@@ -40,9 +40,16 @@ impl Scenario {
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
         let mut inputs = Inputs::new(document, shared, keys.start.as_ref(), duration_s)?;
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
+        if let Some(domain) = &keys.domain {
+            scenario.terrain = inputs.domain(domain, scenario.terrain)?;
+        }
+        if let Some(buildings) = &keys.buildings {
+            scenario.terrain = inputs.buildings(buildings, scenario.terrain)?;
+        }
         scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
         scenario.keep_state = keys.keep_state;
         scenario.exact_maps = keys.exact_maps;
+        inputs.read_sloping_weirs(&mut keys.weir, scenario.terrain.grid())?;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
         scenario.read_ground(document, &keys, &mut inputs)?;
         scenario.read_edges(document, &mut keys, &mut inputs)?;
@@ -56,6 +63,7 @@ impl Scenario {
         }
         scenario.start = inputs.start;
         scenario.inputs = inputs.paths;
+        scenario.notes = inputs.notes;
         let (checks, error) = (inputs.checks, Error::in_file(document.path(), "a raster has a faulty cell"));
         scenario.requirements.push(Requirement { is_met: Arc::new(move || read_all(&checks).map(|()| true)), error });
         Ok(scenario)

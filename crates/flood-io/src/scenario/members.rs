@@ -12,7 +12,7 @@ use crate::Result;
 
 const MEMBERS_MAX: usize = 1000;
 /// The keys that all members share.
-const SHARED: [&str; 4] = ["terrain", "vertical_unit", "version", "member"];
+const SHARED: [&str; 5] = ["terrain", "domain", "vertical_unit", "version", "member"];
 
 /// One flood of an ensemble.
 #[derive(Clone)]

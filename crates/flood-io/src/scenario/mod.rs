@@ -3,13 +3,14 @@
 mod culverts;
 mod document;
 mod edges;
-mod geojson;
 mod inputs;
 mod kept;
 mod layers;
+mod line_files;
 mod lines;
 mod load;
 mod members;
+mod polygons;
 mod sides;
 mod suspects;
 mod terrain;
@@ -82,6 +83,8 @@ pub struct Scenario {
     pub solver: Settings,
     /// The floods to solve in place of this one, if it is an ensemble. They have its terrain.
     pub members: Vec<Member>,
+    /// What the results should say of how it was read.
+    pub notes: Vec<String>,
     inputs: Vec<PathBuf>,
     requirements: Vec<Requirement>,
     sides: sides::Sides,
@@ -227,6 +230,7 @@ impl Scenario {
             arrival_depth_m: 0.05,
             solver: Settings::default(),
             members: Vec::new(),
+            notes: Vec::new(),
             inputs: Vec::new(),
             requirements: Vec::new(),
             sides: sides::Sides::default(),

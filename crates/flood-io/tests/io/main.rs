@@ -10,6 +10,7 @@ mod layers;
 mod maps;
 mod meaning;
 mod origins;
+mod polygons;
 mod rasters;
 mod scenarios;
 mod series;

@@ -12,6 +12,7 @@ mod tags;
 mod text;
 mod wkt;
 
+pub(crate) use between::{Conversion, System};
 pub(crate) use distortion::{Distortion, Remedy};
 pub(crate) use system::Crs;
 pub(super) use tags::plain;

@@ -61,13 +61,8 @@ impl Projection {
         self.converter(false)?(point).filter(|place| place.0.is_finite() && place.1.abs() <= 90.0)
     }
 
-    /// The coordinates of some places.
-    pub fn project(&self, places: impl Iterator<Item = Place>) -> Option<Vec<(f64, f64)>> {
-        places.map(self.converter(true)?).collect()
-    }
-
     /// From places to coordinates if `is_forward`, and else back.
-    fn converter(&self, is_forward: bool) -> Option<Converter> {
+    pub fn converter(&self, is_forward: bool) -> Option<Converter> {
         match self {
             Projection::Spelled(text) => {
                 // A system that names no datum is never shifted.

@@ -49,15 +49,30 @@ pub(super) fn read(text: &str) -> Option<Crs> {
     let all = parse(&wrapped, &Tree).ok()?;
     let system = all.find(&[PROJECTED, GEOGRAPHIC, LOCAL].join(" "))?;
     let vertical = all.find(VERTICAL).map_or(Vertical::default(), Node::as_vertical);
+    // Esri gives a datum one name whatever its meridian, and a projection here leaves the meridian out.
+    let is_at_greenwich = system.find("PRIMEM").is_none_or(|meridian| meridian.text(1).parse() == Ok(0.0));
+    let name = system.find("DATUM ENSEMBLE").filter(|_| is_at_greenwich);
+    let named = || match name?.text(0) {
+        // The library passes over punctuation, and would take it for CH1903+.
+        "CH1903" | "D_CH1903" => Some(6149),
+        name => proj_core::lookup_datum_code_for_name(name),
+    };
     if is_among(&system.key, GEOGRAPHIC) {
-        return Some(Crs { kind: Kind::Degrees, vertical, ..Crs::default() });
+        let datum = Datum { stated: named(), ..Datum::default() };
+        return Some(Crs { kind: Kind::Degrees, vertical, datum, ..Crs::default() });
     }
     let (unit_m, horizontal) = (exact_m(system.unit_size().unwrap_or(1.0))?, system.to_string());
     let code = system.children("AUTHORITY ID").find(|id| id.text(0) == "EPSG").and_then(|id| id.text(1).parse().ok());
     // Programs that change a system's unit often leave its code in place.
     let registered = code.and_then(Projection::of_code).filter(|(_, size)| exact_m(*size) == Some(unit_m));
     let epsg = code.filter(|_| registered.is_some());
-    let spelled = || Projection::spelled(&proj4wkt::wkt_to_projstring(&horizontal).ok()?);
+    let spelled = || {
+        let text = proj4wkt::wkt_to_projstring(&horizontal).ok()?;
+        // The library drops the scale that Esri gives a cone with two parallels, as in Michigan.
+        let scale = system.children("PARAMETER").find(|it| it.text(0).eq_ignore_ascii_case("Scale_Factor"));
+        let scale = scale.filter(|_| text.contains("+proj=lcc") && !text.contains("+k"));
+        Projection::spelled(&scale.map_or(text.clone(), |scale| format!("{text} +k_0={}", scale.text(1))))
+    };
     let kind = match registered.or_else(spelled) {
         _ if is_among(&system.key, LOCAL) => Kind::Local,
         Some((projection, _)) => Kind::Projected(projection),
@@ -67,14 +82,6 @@ pub(super) fn read(text: &str) -> Option<Crs> {
         None => Kind::Unknown,
     };
     let tags = epsg.map_or_else(|| tags::of_wkt(&horizontal), tags::of_code);
-    // Esri gives a datum one name whatever its meridian, and a projection here leaves the meridian out.
-    let is_at_greenwich = system.find("PRIMEM").is_none_or(|meridian| meridian.text(1).parse() == Ok(0.0));
-    let name = system.find("DATUM ENSEMBLE").filter(|_| is_at_greenwich);
-    let named = || match name?.text(0) {
-        // The library passes over punctuation, and would take it for CH1903+.
-        "CH1903" | "D_CH1903" => Some(6149),
-        name => proj_core::lookup_datum_code_for_name(name),
-    };
     let datum = Datum { systems: [epsg, None], stated: named() };
     Some(Crs { tags, epsg, datum, unit_m, vertical, mentions_feet: names_feet(text), kind })
 }

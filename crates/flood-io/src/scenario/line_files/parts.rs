@@ -1,7 +1,7 @@
 //! Joining the parts of a line.
 
-/// The x and y of each of a line's points.
-pub(super) type Points = Vec<[f64; 2]>;
+/// The x, the y and the height of each of a line's points. A height may be NaN.
+pub(super) type Points = Vec<[f64; 3]>;
 
 /// Joins parts wherever exactly two ends are within `gap` of each other, in any order and direction. Each line runs as
 /// its first part does. A ring joins nothing.
@@ -27,13 +27,16 @@ pub(super) fn join(parts: Vec<Points>, gap: f64) -> Vec<Points> {
                 if next % 2 == 1 {
                     part.reverse();
                 }
-                line.extend(&part[1..]);
+                // Two parts may have different heights where they meet.
+                let [x, y, _] = line[line.len() - 1];
+                part[0] = [x, y, part[0][2]];
+                line.extend(&part[usize::from(part[0][2].total_cmp(&line[line.len() - 1][2]).is_eq())..]);
                 end = next ^ 1;
             }
             // Parts that come round to the first make a ring, with no gap for water to pass.
             if end != 2 * first + 1 && partner(end) == Some(2 * first) {
                 let last = line.len() - 1;
-                line[last] = line[0];
+                line[last] = [line[0][0], line[0][1], line[last][2]];
             }
             line.reverse();
         }
@@ -45,7 +48,7 @@ pub(super) fn join(parts: Vec<Points>, gap: f64) -> Vec<Points> {
 /// Drops each part that shares an end with another and lies along it. A GIS draws the two as one, and joined they would
 /// run out and back.
 fn without_repeats(parts: Vec<Points>, gap: f64) -> Vec<Points> {
-    let is_near = |a: [f64; 2], b: [f64; 2]| (0..2).all(|axis| (a[axis] - b[axis]).abs() <= gap);
+    let is_near = |a: [f64; 3], b: [f64; 3]| (0..2).all(|axis| (a[axis] - b[axis]).abs() <= gap);
     let ends = |part: &Points| [part[0], part[part.len() - 1]];
     let repeats = |part: &Points, other: &Points| {
         let shares_an_end = ends(part).into_iter().any(|a| ends(other).into_iter().any(|b| is_near(a, b)));
@@ -65,11 +68,11 @@ fn without_repeats(parts: Vec<Points>, gap: f64) -> Vec<Points> {
 
 /// Whether the points of a part, and those half-way between them, are all within `gap` of a line.
 fn lies_along(part: &Points, line: &Points, gap: f64) -> bool {
-    let middles = part.array_windows().flat_map(|&[a, b]| [[0.5 * (a[0] + b[0]), 0.5 * (a[1] + b[1])], b]);
+    let middles = part.array_windows().flat_map(|&[a, b]| [[0, 1, 2].map(|axis| 0.5 * (a[axis] + b[axis])), b]);
     let (pieces, mut last) = (line.len() - 1, 0);
-    [part[0]].into_iter().chain(middles).all(|[x, y]| {
+    [part[0]].into_iter().chain(middles).all(|[x, y, _]| {
         let is_beside = |&piece: &usize| {
-            let ([x0, y0], [x1, y1]) = (line[piece], line[piece + 1]);
+            let ([x0, y0, _], [x1, y1, _]) = (line[piece], line[piece + 1]);
             let (dx, dy) = (x1 - x0, y1 - y0);
             let along = (((x - x0) * dx + (y - y0) * dy) / (dx * dx + dy * dy).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
             (x0 + along * dx - x).abs().max((y0 + along * dy - y).abs()) <= gap

@@ -1,0 +1,143 @@
+//! Lines that a scenario takes from GeoJSON, GeoPackages and shapefiles.
+
+mod parts;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parts::Points;
+use serde::Deserialize;
+use toml::Value;
+
+use super::document::{Line, WeirKeys};
+use super::inputs::Inputs;
+use crate::raster::Measure;
+use crate::vector::{Layer, Request};
+use crate::{Error, Grid, Result};
+
+/// Joining compares every end with every other.
+const PARTS_MAX: usize = 2000;
+/// Parts whose ends are within this share of a cell meet.
+const GAP_MAX: f64 = 0.1;
+
+#[derive(Deserialize, Default)]
+#[serde(deny_unknown_fields)]
+struct FileKeys {
+    file: String,
+    layer: Option<String>,
+    name: Option<String>,
+    part: Option<usize>,
+    /// That of its heights.
+    unit: Option<String>,
+}
+
+impl Inputs<'_> {
+    /// Replaces a `line` that names a file by the points of its line, in the terrain's coordinate system.
+    pub fn read_line(&mut self, line: &mut Line, grid: &Grid) -> Result<()> {
+        self.read_points(line, grid, false)
+    }
+
+    /// The same for the weirs that take their crests from their lines, whose points keep their heights.
+    pub fn read_sloping_weirs(&mut self, weirs: &mut [WeirKeys], grid: &Grid) -> Result<()> {
+        let mut sloping = weirs.iter_mut().filter(|weir| weir.crest_m.get_ref().is_str());
+        sloping.try_for_each(|weir| self.read_points(&mut weir.line, grid, true))
+    }
+
+    fn read_points(&mut self, line: &mut Line, grid: &Grid, keeps_heights: bool) -> Result<()> {
+        let keys = match line.get_ref() {
+            Value::String(file) => FileKeys { file: file.clone(), ..FileKeys::default() },
+            keys @ Value::Table(_) => self.keys(line, keys, "line")?,
+            _ => return Ok(()),
+        };
+        let path = self.file(line, "line", &keys.file)?;
+        let (ground, refuse) = (self.ground.clone().unwrap_or_default(), |what| Error::in_file(&path, what));
+        let convert = ground.convert_vectors(&path, keys.layer.as_deref());
+        let property = Some("name".to_owned());
+        let request = Request { path: path.clone(), layer: keys.layer.clone(), property, wants_lines: true };
+        if !self.shared.vectors.lines.contains_key(&request) {
+            self.shared.vectors.lines.insert(request.clone(), Layer::read(&request, &convert)?.into());
+        }
+        let layer = Arc::clone(&self.shared.vectors.lines[&request]);
+        layer.sidecars.iter().for_each(|path| self.remember(path));
+
+        let unit_m = match &keys.unit {
+            _ if !keeps_heights => f64::NAN,
+            Some(unit) => Measure::Height.size(unit).ok_or_else(|| {
+                self.document.error(line, format_args!(r#"`unit` is {unit:.40?}, and must be one such as "m" or "ft""#))
+            })?,
+            None if self.is_in_metres => 1.0,
+            None => {
+                let doubt = "the terrain's heights are not in metres, so give the unit of its line's";
+                let keys = keys.written(keys.name.as_deref(), r#", unit = "?""#);
+                return Err(self.document.error(line, format_args!(r#"{doubt}, such as "ft" or "m":{keys}"#)));
+            }
+        };
+        let chosen = keys.named(&layer).map_err(refuse)?;
+        if chosen.iter().any(|part| part.len() < 2) {
+            return Err(refuse("its line is not two or more pairs of numbers".to_owned()));
+        }
+        let points = Vec::from_iter(chosen.iter().flat_map(|part| &layer.points[part.clone()]).copied());
+        let placed = layer.place(&points, &ground, grid).map_err(|what| refuse(format!("{what}. {convert}")))?;
+        let (mut placed, heights) = (placed.into_iter(), layer.heights.as_deref().unwrap_or_default());
+        let point = |(&height, [x, y]): (&f64, [f64; 2])| [x, y, height * unit_m];
+        let with_heights = |part: Range<usize>| heights[part].iter().zip(placed.by_ref()).map(point).collect();
+        let parts = chosen.into_iter().map(with_heights).collect();
+        let points = keys.numbered(parts::join(parts, GAP_MAX * grid.cell_width)).map_err(refuse)?;
+        let written = |point: &[f64; 3]| point[..if point[2].is_nan() { 2 } else { 3 }].to_vec();
+        *line.get_mut() = Value::from(Vec::from_iter(points.iter().map(written)));
+        Ok(())
+    }
+}
+
+impl FileKeys {
+    /// The places of the points of each part of the features that `name` chooses, which all have one name or none. Rings
+    /// count as lines.
+    fn named(&self, layer: &Layer) -> Result<Vec<Range<usize>>, String> {
+        let wanted = self.name.as_ref().map(|name| layer.number_of(name));
+        let chosen = layer.shapes.iter().filter(|shape| wanted.is_none_or(|it| it.is_some() && it == shape.value));
+        let parts = Vec::from_iter(chosen.flat_map(|shape| layer.parts(shape)));
+        let choices = || {
+            let names = BTreeSet::from_iter(layer.values());
+            String::from_iter(names.into_iter().take(10).map(|name| self.written(Some(name), "")))
+        };
+        match &self.name {
+            _ if layer.shapes.is_empty() => Err("it has no line and no polygon".to_owned()),
+            Some(name) if parts.is_empty() => {
+                Err(format!("it has no line whose `name` property is {name:?}{}", choices()))
+            }
+            None if layer.shapes.iter().any(|shape| shape.value != layer.shapes[0].value) => {
+                Err(format!("it has {} lines, and not one. Choose one by name:{}", parts.len(), choices()))
+            }
+            _ if parts.len() > PARTS_MAX => {
+                Err(format!("its line has over {PARTS_MAX} parts. Merge them, or name them"))
+            }
+            _ => Ok(parts),
+        }
+    }
+
+    /// The line that `part` chooses, or the only one.
+    fn numbered(&self, mut lines: Vec<Points>) -> Result<Points, String> {
+        let number = self.part.or((lines.len() == 1).then_some(1));
+        if let Some(number) = number.filter(|number| (1..=lines.len()).contains(number)) {
+            return Ok(lines.swap_remove(number - 1));
+        }
+        let choice = |(number, line): (usize, &Points)| {
+            let written = self.written(self.name.as_deref(), &format!(", part = {number}"));
+            format!("{written}    # from {:?} to {:?}", &line[0][..2], &line[line.len() - 1][..2])
+        };
+        let choices = String::from_iter((1..).zip(&lines).take(10).map(choice));
+        Err(format!(
+            "it has {} lines that don't join end to end. Join them, or give each a table:{choices}",
+            lines.len()
+        ))
+    }
+
+    /// A line to copy into the scenario.
+    fn written(&self, name: Option<&str>, more: &str) -> String {
+        let key =
+            |key: &str, text: Option<&str>| text.map_or(String::new(), |it| format!(", {key} = {}", Value::from(it)));
+        let (layer, name) = (key("layer", self.layer.as_deref()), key("name", name));
+        format!("\n  line = {{ file = {}{layer}{name}{more} }}", Value::from(self.file.as_str()))
+    }
+}

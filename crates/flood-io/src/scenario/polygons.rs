@@ -1,0 +1,194 @@
+//! The keys that take polygons: the domain, buildings, and classes of land cover or soil.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde::Deserialize;
+use toml::{Spanned, Value};
+
+use super::Requirement;
+use super::inputs::Inputs;
+use crate::raster::{Check, Source};
+use crate::vector::{Layer, Polygons, Request, listed};
+use crate::{Error, Raster, Result};
+
+/// The files of lines and polygons that have been read. All members of an ensemble share one copy of each.
+#[derive(Default)]
+pub(super) struct Vectors {
+    pub lines: HashMap<Request, Arc<Layer>>,
+    polygons: HashMap<Request, Arc<Polygons>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DomainKeys {
+    file: String,
+    layer: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BuildingKeys {
+    file: String,
+    layer: Option<String>,
+    height_m: f64,
+}
+
+/// A table of values by class, in SI units.
+pub(super) struct Classes {
+    pub file: String,
+    pub layer: Option<String>,
+    pub property: Option<String>,
+    pub values: Vec<(String, f64)>,
+    pub default: Option<f64>,
+}
+
+impl Inputs<'_> {
+    /// The terrain, with nodata in each cell whose centre is in no polygon.
+    pub fn domain(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
+        let DomainKeys { file, layer } = match at.get_ref() {
+            Value::String(file) => DomainKeys { file: file.clone(), layer: None },
+            Value::Table(_) => self.keys(at, at.get_ref(), "domain")?,
+            _ => return Err(self.document.error(at, r#"`domain` takes a file of polygons, such as "catchment.shp""#)),
+        };
+        let polygons = self.polygons((at, "domain"), &file, layer, None, &terrain)?;
+        let clipped = terrain.derived(move |terrain, window| {
+            let (mut runs, mut heights) = (Vec::new(), vec![f64::NAN; window.cells()]);
+            polygons.paint(window, |run, _| runs.extend(Some(run).filter(|run| !run.is_empty())));
+            // The terrain's files are not read for a window that is outside.
+            if !runs.is_empty() {
+                let all = terrain.read(window)?;
+                runs.into_iter().for_each(|run| heights[run.clone()].copy_from_slice(&all[run]));
+            }
+            Ok(heights)
+        });
+        let fix = "Check that it is the right file, and that its coordinate system is right";
+        let what = format_args!("`domain` holds the centre of no cell that has a height. {fix}");
+        self.requirements.push(Requirement::of_any_cell(&clipped, |it| !it.is_nan(), self.document.error(at, what)));
+        Ok(clipped)
+    }
+
+    /// The terrain, raised once in each cell whose centre is in any footprint.
+    pub fn buildings(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
+        if !at.get_ref().is_table() {
+            let form = r#"{ file = "footprints.shp", height_m = 5 }"#;
+            return Err(self.document.error(at, format_args!("`buildings` takes a file and a height, as in {form}")));
+        }
+        let BuildingKeys { file, layer, height_m } = self.keys(at, at.get_ref(), "buildings")?;
+        let height_m = self.document.within(at, "height_m", height_m, 0.0..=1000.0)?;
+        let polygons = self.polygons((at, "buildings"), &file, layer, None, &terrain)?;
+        Ok(terrain.then(move |window, heights| {
+            let mut is_built = vec![false; heights.len()];
+            polygons.paint(window, |run, _| is_built[run].fill(true));
+            heights
+                .iter_mut()
+                .zip(is_built)
+                .for_each(|(it, is_built)| *it = if is_built { *it + height_m } else { *it });
+            Ok(())
+        }))
+    }
+
+    /// For each cell, the value for the class of the last polygon that holds its centre.
+    pub fn polygon_classes(
+        &mut self,
+        (at, key): (&Spanned<Value>, &'static str),
+        written: &Value,
+        classes: Classes,
+        terrain: &Raster,
+    ) -> Result<Raster> {
+        let Classes { file, layer, property, values, default } = classes;
+        // No property has an empty name, so a missing key is refused below, with those that the file has.
+        let polygons = self.polygons((at, key), &file, layer, Some(property.unwrap_or_default()), terrain)?;
+        let names = polygons.layer().values();
+        let table = Vec::from_iter(names.iter().map(|name| value_of(name, &values)));
+        if table.iter().all(Option::is_none) {
+            let what =
+                format_args!("`{key}`: `n` lists none of the classes of {file}, which are: {}", listed(names.iter()));
+            return Err(self.document.error(at, what));
+        }
+        let mut unlisted = Vec::from_iter(polygons.layer().shapes.iter().filter_map(|shape| shape.value));
+        unlisted.retain(|&class| table[class as usize].is_none());
+        unlisted.sort_unstable();
+        unlisted.dedup();
+        if default.is_some() && !unlisted.is_empty() {
+            let unlisted = listed(unlisted.iter().map(|&class| names[class as usize]));
+            self.notes.push(format!("`{key}` has its `default` for these classes, which `n` doesn't list: {unlisted}"));
+        }
+
+        let (path, otherwise) = (self.document.file(at, key, &file)?, default.unwrap_or(f64::NAN));
+        let raster = terrain.derived(move |terrain, window| {
+            let mut cells = vec![otherwise; window.cells()];
+            polygons.paint(window, |run, class| {
+                cells[run].fill(class.and_then(|it| table[it as usize]).unwrap_or(otherwise))
+            });
+            if !cells.iter().any(|value| value.is_nan()) {
+                return Ok(cells);
+            }
+            let heights = terrain.read(window)?;
+            let lacking = window.each_cell().enumerate().find(|(at, _)| cells[*at].is_nan() && !heights[*at].is_nan());
+            let Some((at, cell)) = lacking else { return Ok(cells) };
+            let mut last = None;
+            polygons.paint(window, |run, class| last = if run.contains(&at) { Some(class) } else { last });
+            let found = match last.map(|class| class.map(|class| polygons.layer().values()[class as usize])) {
+                Some(Some(class)) => {
+                    format!("the class {class:?}, which `n` doesn't list. List it, or give a `default`")
+                }
+                Some(None) => "a polygon with no class. Give it one, or give a `default`".to_owned(),
+                None => "no polygon. Give a `default`".to_owned(),
+            };
+            let (x, y) = terrain.grid().centre(cell);
+            Err(Error::in_file(&path, format_args!("`{key}` has no value at x = {x}, y = {y}, which is in {found}")))
+        });
+        if default.is_none() {
+            self.check(key, written, Check::of_cells(&raster, &Source::default()));
+        }
+        Ok(raster)
+    }
+
+    /// The polygons of a file, on the terrain's grid.
+    fn polygons(
+        &mut self,
+        (at, key): (&Spanned<Value>, &str),
+        file: &str,
+        layer: Option<String>,
+        property: Option<String>,
+        terrain: &Raster,
+    ) -> Result<Arc<Polygons>> {
+        let request = Request { path: self.file(at, key, file)?, layer, property, wants_lines: false };
+        if !self.shared.vectors.polygons.contains_key(&request) {
+            let polygons = self.read_polygons(&request, terrain);
+            let polygons = polygons.map_err(|error| self.document.error(at, format_args!("`{key}`: {error}")))?;
+            self.shared.vectors.polygons.insert(request.clone(), polygons.into());
+        }
+        let polygons = Arc::clone(&self.shared.vectors.polygons[&request]);
+        polygons.layer().sidecars.iter().for_each(|path| self.remember(path));
+        Ok(polygons)
+    }
+
+    fn read_polygons(&self, request: &Request, terrain: &Raster) -> Result<Polygons> {
+        let (ground, refuse) = (self.ground.clone().unwrap_or_default(), |what| Error::in_file(&request.path, what));
+        let convert = ground.convert_vectors(&request.path, request.layer.as_deref());
+        let layer = Layer::read(request, &convert)?;
+        if !layer.shapes.iter().any(|shape| shape.is_polygon) {
+            let lines = if layer.shapes.is_empty() { "" } else { ", only lines. Make polygons of them in a GIS" };
+            return Err(refuse(format!("it has no polygon{lines}")));
+        }
+        if request.property.is_some() && !layer.has_property {
+            return Err(refuse(format!(
+                "give as `property` the one that holds the classes. It has: {}",
+                layer.properties()
+            )));
+        }
+        Polygons::new(layer, &ground, terrain.grid()).map_err(|what| refuse(format!("{what}. {convert}")))
+    }
+}
+
+/// The value that a table has for a class: by the same text, or else the same number, or else the same but for case.
+fn value_of(class: &str, table: &[(String, f64)]) -> Option<f64> {
+    let find =
+        |is_same: &dyn Fn(&str) -> bool| table.iter().find(|(name, _)| is_same(name.trim())).map(|entry| entry.1);
+    let (number, lower) = (class.parse::<f64>().ok(), class.to_lowercase());
+    find(&|name| name == class)
+        .or_else(|| find(&|name| number.is_some() && name.parse().ok() == number))
+        .or_else(|| find(&|name| name.to_lowercase() == lower))
+}

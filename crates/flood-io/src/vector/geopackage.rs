@@ -1,0 +1,189 @@
+//! GeoPackages. SQLite reads a copy in memory, so it opens no file, and leaves none beside the user's.
+
+use std::io::Read;
+
+use geo_traits::{
+    CoordTrait, Dimensions, GeometryCollectionTrait, GeometryTrait, GeometryType, LineStringTrait,
+    MultiLineStringTrait, MultiPolygonTrait, PolygonTrait,
+};
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+
+use super::{Layer, Request, damaged, listed};
+use crate::files::{self, Bytes};
+use crate::raster::System;
+use crate::{Error, Result};
+
+pub(super) const MAGIC: &[u8] = b"SQLite format 3\0";
+/// The most that SQLite takes in one piece.
+const BYTES_MAX: u64 = 2000 << 20;
+/// Where a database's header says how it is journalled. One in memory can't have a write-ahead log.
+const JOURNAL_BYTES: [usize; 2] = [18, 19];
+/// The codes of circular strings, compound curves and the shapes that are made of them.
+const CURVES: std::ops::RangeInclusive<u32> = 8..=12;
+const LAYERS: &str = "SELECT table_name, column_name, upper(geometry_type_name), srs_id FROM gpkg_geometry_columns \
+                      ORDER BY table_name";
+
+/// A layer's row in the list of layers.
+struct Entry {
+    table: String,
+    column: String,
+    kind: String,
+    system: i64,
+}
+
+/// What stops the reading.
+enum Fault {
+    Database(rusqlite::Error),
+    Contents(String),
+}
+
+impl From<rusqlite::Error> for Fault {
+    fn from(error: rusqlite::Error) -> Fault {
+        Fault::Database(error)
+    }
+}
+
+pub(super) fn read(bytes: &Bytes, request: &Request, layer: &mut Layer) -> Result<()> {
+    let path = &request.path;
+    if bytes.len() > BYTES_MAX {
+        let limit = format!("it is over {} MiB, the limit for a GeoPackage", BYTES_MAX >> 20);
+        return Err(Error::in_file(path, format_args!("{limit}. Export only this layer, clipped to the terrain")));
+    }
+    let log = path.with_file_name(format!("{}-wal", path.file_name().unwrap_or_default().display()));
+    if files::is_file(&log) && Bytes::open(&log)?.len() > 0 {
+        let fix = "Close the program that has it open, such as QGIS. If none has, open and close it there";
+        return Err(Error::in_file(path, format_args!("some of its edits are still in {}. {fix}", log.display())));
+    }
+    let mut header = bytes.range(0, 100).map_err(|error| damaged(path, error))?;
+    JOURNAL_BYTES.into_iter().for_each(|at| header[at] = 1);
+    let open = || {
+        let mut database = Connection::open_in_memory()?;
+        database.deserialize_read_exact("main", header.chain(bytes.stream_from(100)), bytes.len() as usize, true)?;
+        // A view may take any time, and has no order.
+        database.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
+        Ok(database)
+    };
+    open().and_then(|database| read_layer(&database, request, layer)).map_err(|fault| match fault {
+        Fault::Database(error) => {
+            Error::in_file(path, format_args!("it can't be read as a GeoPackage: {error}. Export the layer again"))
+        }
+        Fault::Contents(what) => Error::in_file(path, what),
+    })
+}
+
+fn read_layer(database: &Connection, request: &Request, layer: &mut Layer) -> Result<(), Fault> {
+    let entry = choose(database, request)?;
+    layer.system = system(database, entry.system)?;
+    layer.statement = ["coordinate system", "If that is wrong, give it the right one with `ogr2ogr -a_srs`"];
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let (table, mut property) = (quoted(&entry.table), "NULL".to_owned());
+    for name in database.prepare(&format!("SELECT * FROM {table}"))?.column_names() {
+        if name != entry.column && layer.meet_property(name, request) {
+            property = quoted(name);
+        }
+    }
+    let query = format!("SELECT rowid, {}, {property} FROM {table} ORDER BY rowid", quoted(&entry.column));
+    let mut statement = database.prepare(&query)?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let (id, first): (i64, _) = (row.get(0)?, layer.shapes.len());
+        if let ValueRef::Blob(blob) = row.get_ref(1)? {
+            add_blob(blob, layer).map_err(|what| Fault::Contents(format!("feature {id}: {what}")))?;
+        }
+        match row.get_ref(2)? {
+            ValueRef::Integer(number) => layer.label(first, &number.to_string()),
+            ValueRef::Real(number) => layer.label(first, &number.to_string()),
+            ValueRef::Text(text) => layer.label(first, &String::from_utf8_lossy(text)),
+            ValueRef::Null | ValueRef::Blob(_) => {}
+        }
+    }
+    Ok(())
+}
+
+/// The layer that is named, or else the only one that can have what is wanted.
+fn choose(database: &Connection, request: &Request) -> Result<Entry, Fault> {
+    let entry = |row: &rusqlite::Row| {
+        Ok(Entry { table: row.get(0)?, column: row.get(1)?, kind: row.get(2)?, system: row.get(3)? })
+    };
+    let mut entries: Vec<Entry> = database.prepare(LAYERS)?.query_map([], entry)?.collect::<Result<_, _>>()?;
+    let all = listed(entries.iter().map(|entry| &entry.table));
+    entries.retain(|Entry { table, kind, .. }| match &request.layer {
+        Some(name) => name.eq_ignore_ascii_case(table),
+        None => {
+            !kind.ends_with("POINT") && (request.wants_lines || !kind.ends_with("STRING") && !kind.ends_with("CURVE"))
+        }
+    });
+    let what = match (&entries[..], &request.layer) {
+        ([_], _) => return Ok(entries.swap_remove(0)),
+        (_, Some(name)) => format!("it has no layer {name:.60?}. Its layers are: {all}"),
+        ([], None) => {
+            let wanted = if request.wants_lines { "lines or polygons" } else { "polygons" };
+            format!("it has no layer of {wanted}. Its layers are: {all}")
+        }
+        ([first, ..], None) => {
+            let names = listed(entries.iter().map(|entry| &entry.table));
+            format!("it has the layers {names}. Choose one, as in {{ ..., layer = {:?} }}", first.table)
+        }
+    };
+    Err(Fault::Contents(what))
+}
+
+fn system(database: &Connection, id: i64) -> Result<Option<System>, Fault> {
+    let query = "SELECT srs_name, upper(organization), organization_coordsys_id, definition FROM gpkg_spatial_ref_sys \
+                 WHERE srs_id = ?";
+    let (name, authority, code, text): (String, String, i64, String) =
+        database.query_row(query, [id], |row| Ok((row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?)))?;
+    match u16::try_from(code) {
+        // The standard has two such systems, and GDAL a third.
+        _ if id <= 0 || name == "Undefined SRS" => Ok(None),
+        Ok(code) if authority == "EPSG" => Ok(Some(System::Code(code))),
+        _ => System::from_text(&text).map_err(Fault::Contents),
+    }
+}
+
+/// Adds a geometry: a header of 8 bytes, perhaps a box around it, and then well-known binary.
+fn add_blob(blob: &[u8], layer: &mut Layer) -> Result<(), String> {
+    let box_bytes = |flags: u8| [0, 32, 48, 48, 64].get(usize::from(flags >> 1 & 7));
+    let binary = blob.get(3).filter(|_| blob.starts_with(b"GP")).and_then(|&flags| blob.get(8 + box_bytes(flags)?..));
+    let binary = binary.ok_or("its geometry is damaged. Export it again")?;
+    if let [order, a, b, c, d, ..] = *binary {
+        let kind = if order == 0 { u32::from_be_bytes([a, b, c, d]) } else { u32::from_le_bytes([a, b, c, d]) };
+        if CURVES.contains(&(kind % 1000)) {
+            let command = "ogr2ogr -nlt CONVERT_TO_LINEAR straight.gpkg";
+            return Err(format!(
+                "it has a type for curves. Make a copy with straight sides: `{command}`, then this file"
+            ));
+        }
+    }
+    let geometry = wkb::reader::read_wkb(binary);
+    add(&geometry.map_err(|error| format!("its geometry is damaged: {error}. Export it again"))?, layer)
+}
+
+fn add(geometry: &impl GeometryTrait<T = f64>, layer: &mut Layer) -> Result<(), String> {
+    match geometry.as_type() {
+        GeometryType::LineString(line) => add_part(line, layer)?,
+        GeometryType::MultiLineString(lines) => lines.line_strings().try_for_each(|line| add_part(&line, layer))?,
+        GeometryType::Polygon(polygon) => add_polygon(polygon, layer)?,
+        GeometryType::MultiPolygon(polygons) => polygons.polygons().try_for_each(|it| add_polygon(&it, layer))?,
+        GeometryType::GeometryCollection(all) => all.geometries().try_for_each(|it| add(&it, layer))?,
+        _ => {}
+    }
+    layer.end_shape(false);
+    Ok(())
+}
+
+fn add_polygon(polygon: &impl PolygonTrait<T = f64>, layer: &mut Layer) -> Result<(), String> {
+    polygon.exterior().into_iter().chain(polygon.interiors()).try_for_each(|ring| add_part(&ring, layer))?;
+    layer.end_shape(true);
+    Ok(())
+}
+
+fn add_part(line: &impl LineStringTrait<T = f64>, layer: &mut Layer) -> Result<(), String> {
+    for point in line.coords() {
+        let has_height = matches!(point.dim(), Dimensions::Xyz | Dimensions::Xyzm);
+        layer.add_point([point.x(), point.y()], point.nth(2).filter(|_| has_height))?;
+    }
+    layer.end_part();
+    Ok(())
+}

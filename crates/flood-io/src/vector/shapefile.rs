@@ -1,0 +1,126 @@
+//! Shapefiles: the shapes in the `.shp`, their places in the `.shx`, their properties in the `.dbf`, its encoding in the
+//! `.cpg`, and the coordinate system in the `.prj`.
+
+use std::io::Cursor;
+use std::path::{Path, PathBuf};
+
+use shapefile::dbase::encoding::{DynEncoding, EncodingRs};
+use shapefile::dbase::{self, CodePageMark, FieldIndex, FieldValue};
+use shapefile::record::traits::HasXY;
+use shapefile::{PolygonRing, Shape, ShapeReader};
+
+use super::{Layer, Request, damaged};
+use crate::raster::System;
+use crate::{Error, Result, files, text};
+
+pub(super) const MAGIC: &[u8] = &9994_u32.to_be_bytes();
+/// Where a `.dbf` names its encoding.
+const ENCODING_BYTE: usize = 29;
+
+type Table = dbase::File<Cursor<Vec<u8>>>;
+
+pub(super) fn read(request: &Request, layer: &mut Layer) -> Result<()> {
+    let path = &request.path;
+    let [shx, dbf, cpg, prj] = ["shx", "dbf", "cpg", "prj"].map(|ending| {
+        let paths = [ending.to_owned(), ending.to_ascii_uppercase()].map(|ending| path.with_extension(ending));
+        paths.into_iter().find(|path| files::is_file(path))
+    });
+    layer.sidecars.extend([&shx, &dbf, &cpg, &prj].into_iter().flatten().cloned());
+    if let Some(prj) = &prj {
+        layer.system = System::from_text(&text::read_lossy(prj)?).map_err(|what| Error::in_file(prj, what))?;
+        layer.statement = [".prj", "If its numbers are the terrain's x and y, delete its .prj"];
+    }
+    if dbf.is_none() && request.property.is_some() && !request.wants_lines {
+        return Err(Error::in_file(path, "its .dbf, which has its properties, is missing. Put that beside it"));
+    }
+    let mut table = dbf.map(|dbf| Ok::<_, Error>((open_table(&dbf, cpg)?, dbf))).transpose()?;
+    let fields = table.iter().flat_map(|(table, _)| table.fields()).enumerate();
+    let wanted = Vec::from_iter(fields.filter(|(_, field)| layer.meet_property(field.name(), request)));
+    let field = wanted.first().map(|(index, _)| FieldIndex(*index));
+
+    let source = Cursor::new(files::read(path)?);
+    let reader = match &shx {
+        Some(shx) => ShapeReader::with_shx(source, Cursor::new(files::read(shx)?)),
+        None => ShapeReader::new(source),
+    };
+    let mut reader = reader.map_err(|error| damaged(path, error))?;
+    let (listed, mut count) = (reader.shape_count().ok(), 0);
+    let mut add_next = |shape: Result<Shape, shapefile::Error>| {
+        let (first, number) = (layer.shapes.len(), count);
+        count += 1;
+        let shape = shape.map_err(|error| damaged(path, format_args!("feature {number}: {error}")))?;
+        add(&shape, layer).map_err(|what| Error::in_file(path, format_args!("feature {number}: {what}")))?;
+        let Some((table, dbf)) = &mut table else { return Ok(()) };
+        let mut record = table.record(number).ok_or_else(|| damaged(dbf, "it has fewer rows than there are shapes"))?;
+        if record.is_deleted().map_err(|error| damaged(dbf, error))? {
+            layer.truncate(first);
+        } else if let Some(field) = field {
+            layer.label(first, &as_text(record.read_field(field).map_err(|error| damaged(dbf, error))?));
+        }
+        Ok(())
+    };
+    // An edit in place moves a shape to the file's end, after which the library's own iterator stops.
+    match listed {
+        Some(listed) => (0..listed).map_while(|number| reader.read_nth_shape(number)).try_for_each(&mut add_next)?,
+        None => reader.iter_shapes().try_for_each(&mut add_next)?,
+    }
+    match table {
+        Some((table, dbf)) if table.num_records() != count => {
+            Err(damaged(&dbf, "it has more rows than there are shapes"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn open_table(dbf: &Path, cpg: Option<PathBuf>) -> Result<Table> {
+    let bytes = files::read(dbf)?;
+    let named = cpg.map(|cpg| text::read_lossy(&cpg)).transpose()?.and_then(|name| {
+        let name = name.trim().trim_start_matches("ANSI ");
+        let labelled = encoding_rs::Encoding::for_label(name.as_bytes()).map(|it| EncodingRs::from(it).into());
+        DynEncoding::from_name(name).or(labelled)
+    });
+    // GDAL and ArcGIS mark Western text with a number that the library doesn't know.
+    let mark = bytes.get(ENCODING_BYTE).map(|&byte| CodePageMark::from(byte));
+    let marked = mark.filter(|mark| *mark != CodePageMark::Invalid).and_then(CodePageMark::to_encoding);
+    let encoding = named.or(marked).unwrap_or_else(|| EncodingRs::from(encoding_rs::WINDOWS_1252).into());
+    dbase::File::open_with_encoding(Cursor::new(bytes), encoding).map_err(|error| damaged(dbf, error))
+}
+
+fn as_text(value: FieldValue) -> String {
+    match value {
+        FieldValue::Character(Some(text)) => text,
+        FieldValue::Numeric(Some(number)) | FieldValue::Double(number) => number.to_string(),
+        FieldValue::Float(Some(number)) => number.to_string(),
+        FieldValue::Integer(number) => number.to_string(),
+        FieldValue::Logical(Some(is_true)) => is_true.to_string(),
+        _ => String::new(),
+    }
+}
+
+/// A record's rings are one shape, whose holes are told by the rings that a point is inside.
+fn add(shape: &Shape, layer: &mut Layer) -> Result<(), String> {
+    match shape {
+        Shape::Polyline(it) => add_parts(it.parts().iter().map(Vec::as_slice), |_| None, layer)?,
+        Shape::PolylineM(it) => add_parts(it.parts().iter().map(Vec::as_slice), |_| None, layer)?,
+        Shape::PolylineZ(it) => add_parts(it.parts().iter().map(Vec::as_slice), |point| Some(point.z), layer)?,
+        Shape::Polygon(it) => add_parts(it.rings().iter().map(PolygonRing::points), |_| None, layer)?,
+        Shape::PolygonM(it) => add_parts(it.rings().iter().map(PolygonRing::points), |_| None, layer)?,
+        Shape::PolygonZ(it) => add_parts(it.rings().iter().map(PolygonRing::points), |point| Some(point.z), layer)?,
+        Shape::Multipatch(_) => return Err("it is a solid. Export its footprint as a polygon".to_owned()),
+        _ => {}
+    }
+    layer.end_shape(matches!(shape, Shape::Polygon(_) | Shape::PolygonM(_) | Shape::PolygonZ(_)));
+    Ok(())
+}
+
+fn add_parts<'a, P: HasXY + 'a>(
+    parts: impl Iterator<Item = &'a [P]>,
+    height: fn(&P) -> Option<f64>,
+    layer: &mut Layer,
+) -> Result<(), String> {
+    for part in parts {
+        part.iter().try_for_each(|point| layer.add_point([point.x(), point.y()], height(point)))?;
+        layer.end_part();
+    }
+    Ok(())
+}

@@ -1,0 +1,302 @@
+//! Domains, buildings, classes and lines from GeoJSON, GeoPackages and shapefiles, as GDAL writes them.
+
+use ledgerline_flood_io::{Field, Scenario, Window};
+use serde_json::{Value as Json, json};
+
+use crate::systems::placed;
+use crate::{Folder, assert_refused, known};
+
+const UTM: &str = "EPSG:32632";
+const CORNER: [f64; 2] = [5e5, 5.5e6];
+const COVER: &str = "property = 'use', n = { road = 0.02, 'forêt' = 0.1, 7 = 0.07 }, default = 0.04";
+
+/// A folder whose terrain, `f.tif`, is flat at 1 m, with 40 by 40 cells of 10 units from a south-west corner.
+fn site(system: &str, [x, y]: [f64; 2]) -> Folder {
+    Folder::new().with_flat("f.tif", 1.0, &placed(system, x, y))
+}
+
+fn open(folder: &Folder, keys: &str) -> ledgerline_flood_io::Result<Scenario> {
+    folder.scenario_on("f.tif", &format!("vertical_unit = 'm'\nedges = 'closed'\n{keys}"))
+}
+
+fn whole(field: &Field) -> Vec<Option<f64>> {
+    known(field.read(Window::new(0, 0, 40, 40)).unwrap())
+}
+
+#[track_caller]
+fn roughness(folder: &Folder, file: &str) -> Vec<Option<f64>> {
+    let scenario = open(folder, &format!("manning = {{ classes = '{file}', {COVER} }}"));
+    whole(&scenario.unwrap_or_else(|error| panic!("{error}")).manning)
+}
+
+/// A ring around a point that is some way from the corner, with a wavy radius.
+fn star([x, y]: [f64; 2], [east, north]: [f64; 2], radius: f64, points: u32) -> Json {
+    let point = |at: u32| {
+        let angle = f64::from(at % points) / f64::from(points) * std::f64::consts::TAU;
+        let radius = radius * (1.0 + 0.3 * (7.0 * angle).sin());
+        json!([x + east + radius * angle.cos(), y + north + radius * angle.sin(), 12.5])
+    };
+    (0..=points).map(point).collect()
+}
+
+fn square([x, y]: [f64; 2], [west, south, east, north]: [f64; 4]) -> Json {
+    json!([[west, south], [east, south], [east, north], [west, north], [west, south]].map(|[dx, dy]| [x + dx, y + dy]))
+}
+
+fn collection(features: &[(&str, Json, Json)]) -> String {
+    let feature = |(kind, coordinates, properties): &(&str, Json, Json)| {
+        let geometry = if kind.is_empty() { Json::Null } else { json!({ "type": kind, "coordinates": coordinates }) };
+        json!({ "type": "Feature", "properties": properties, "geometry": geometry })
+    };
+    json!({ "type": "FeatureCollection", "features": Vec::from_iter(features.iter().map(feature)) }).to_string()
+}
+
+/// Polygons that overlap, have holes and islands, leave the terrain, have many points, and lack a class or a geometry.
+fn cover(corner: [f64; 2]) -> String {
+    let star = |middle, radius, points| star(corner, middle, radius, points);
+    let lake = [star([150.0, 250.0], 170.0, 3000), star([150.0, 250.0], 80.0, 40)];
+    collection(&[
+        ("MultiPolygon", json!([lake, [star([150.0, 250.0], 30.0, 9)]]), json!({ "use": "forêt", "n": 0.1 })),
+        ("", Json::Null, json!({ "use": "road", "n": 0.02 })),
+        ("Polygon", json!([star([300.0, 120.0], 110.0, 23)]), json!({ "use": "road", "n": 0.02 })),
+        ("Polygon", json!([star([330.0, 60.0], 40.0, 5)]), json!({ "use": null, "n": 0.04 })),
+        ("Polygon", json!([star([60.0, 40.0], 50.0, 11)]), json!({ "use": "7", "n": 0.07 })),
+        ("Polygon", json!([star([90.0, 60.0], 25.0, 11)]), json!({ "use": "quarry", "n": 0.04 })),
+    ])
+}
+
+/// The roughness that GDAL finds for `own.geojson`.
+fn by_gdal(folder: &Folder, [x, y]: [f64; 2]) -> Vec<Option<f64>> {
+    let extent = format!("-te {x} {y} {} {}", x + 400.0, y + 400.0);
+    folder.run(&format!("gdal_rasterize -q -a n -init 0.04 -ot Float64 -ts 40 40 {extent} own.geojson n.tif"));
+    whole(&Field::Raster(ledgerline_flood_io::Raster::open(&folder.path("n.tif")).unwrap()))
+}
+
+#[test]
+fn every_format_gives_the_cells_that_gdal_finds() {
+    let folder = site(UTM, CORNER).with("own.geojson", cover(CORNER));
+    let right = by_gdal(&folder, CORNER);
+    assert!([0.02, 0.04, 0.07, 0.1].iter().all(|&n| right.iter().filter(|it| **it == Some(n)).count() > 50));
+    assert_eq!(roughness(&folder, "own.geojson"), right);
+    for (file, options) in [
+        ("a.gpkg", ""),
+        ("b.gpkg", "-dim XYZM -nlt PROMOTE_TO_MULTI -lco GEOMETRY_NAME=shape"),
+        ("c.gpkg", "-dim XY -nlt GEOMETRYCOLLECTION"),
+        ("d.shp", ""),
+        ("e.shp", "-dim XYM -lco ENCODING=UTF-8"),
+        ("f.shp", "-dim XY -lco ENCODING=CP1252"),
+        ("g.geojson", "-dim XY -lco WRITE_BBOX=YES"),
+        ("h.geojsonl", "-f GeoJSONSeq -lco COORDINATE_PRECISION=12"),
+    ] {
+        folder.run(&format!("ogr2ogr -a_srs {UTM} {options} {file} own.geojson"));
+        assert_eq!(roughness(&folder, file), right, "{file}");
+    }
+    folder.run("rm d.shx d.prj; for end in shp shx dbf prj cpg; do mv e.$end E.$(echo $end | tr a-z A-Z); done");
+    folder.run("printf '\\2\\2' | dd of=a.gpkg bs=1 seek=18 conv=notrunc status=none # as QGIS leaves its journal");
+    folder.run("(printf '\\357\\273\\277'; cat own.geojson) > bom.json; iconv -t UTF-16 own.geojson > wide.json");
+    for file in ["d.shp", "E.SHP", "a.gpkg", "bom.json", "wide.json"] {
+        assert_eq!(roughness(&folder, file), right, "{file}");
+    }
+}
+
+#[test]
+fn polygons_in_any_system_lie_where_gdal_drew_them() {
+    for (system, corner, theirs) in [
+        (UTM, CORNER, "EPSG:4326"),
+        (UTM, [7e5, 5.5e6], "EPSG:32633"),
+        ("EPSG:25832", CORNER, "EPSG:3857"),
+        ("EPSG:25832", CORNER, "EPSG:3035"),
+        ("EPSG:25832", CORNER, "EPSG:4258"),
+        ("EPSG:2263", [1e6, 2e5], "EPSG:26918"),
+        ("EPSG:26918", [5.9e5, 4.5e6], "EPSG:2263"),
+        ("EPSG:26912", [4e5, 4.5e6], "EPSG:5070"),
+        ("EPSG:26912", [4e5, 4.5e6], "ESRI:102003"),
+        ("EPSG:28356", [3.8e5, 6.35e6], "EPSG:3577"),
+        ("EPSG:2154", [7e5, 6.6e6], "EPSG:3947"),
+        ("EPSG:27700", [4e5, 3e5], "EPSG:27700"),
+        ("EPSG:28992", [1.5e5, 4.5e5], "EPSG:7415"),
+        ("EPSG:6201", [2e6, 6e5], "EPSG:6201"),
+        ("EPSG:2056", [2.6e6, 1.2e6], "EPSG:2056"),
+        ("EPSG:31467", [3.5e6, 5.5e6], "EPSG:31466"),
+        ("EPSG:2193", [1.57e6, 5.18e6], "EPSG:4167"),
+    ] {
+        let folder = site(system, corner).with("own.geojson", cover(corner));
+        let right = by_gdal(&folder, corner);
+        for file in ["c.gpkg", "c.shp"] {
+            folder.run(&format!("ogr2ogr -s_srs {system} -t_srs {theirs} {file} own.geojson"));
+            let cells = roughness(&folder, file);
+            // Converted points are rounded to a thousandth of a unit.
+            let differing = cells.iter().zip(&right).filter(|(got, right)| got != right).count();
+            assert!(differing <= 1, "{differing} cells differ for {file} in {theirs}, on {system}");
+        }
+    }
+}
+
+#[test]
+fn polygons_far_from_the_terrain_are_passed_over() {
+    let far = |middle| ("Polygon", json!([star([0.0, 0.0], middle, 3.0, 9)]), json!({ "use": "road" }));
+    let near = ("Polygon", json!([square([0.0, 0.0], [8.0, 49.0, 10.0, 50.0])]), json!({ "use": "forêt" }));
+    let folder = site(UTM, CORNER).with("world.json", collection(&[near, far([-171.0, -49.0]), far([99.0, 0.0])]));
+    assert_eq!(roughness(&folder, "world.json"), [Some(0.1); 1600]);
+}
+
+#[test]
+fn a_cell_is_the_same_in_any_window() {
+    let folder = site(UTM, CORNER).with("own.geojson", cover(CORNER));
+    let keys = "domain = 'own.geojson'\nbuildings = { file = 'own.geojson', height_m = 3 }";
+    let scenario = open(&folder, &format!("{keys}\nmanning = {{ classes = 'own.geojson', {COVER} }}")).unwrap();
+    let terrain = Field::Raster(scenario.terrain);
+    assert!(whole(&terrain).iter().all(|height| height.is_none_or(|it| it == 4.0)), "overlaps are raised once");
+    for field in [terrain, scenario.manning] {
+        let all = whole(&field);
+        for (rows, cols) in [(1, 1), (7, 3), (2, 39), (33, 1)] {
+            for (row, col) in (0..=40 - rows).flat_map(|row| (0..=40 - cols).map(move |col| (row, col))) {
+                let window = Window::new(row, col, rows, cols);
+                let right =
+                    Vec::from_iter(all.chunks(40).skip(row).take(rows).flat_map(|it| it[col..][..cols].to_vec()));
+                assert_eq!(known(field.read(window).unwrap()), right, "{window:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn polygons_whose_shared_sides_pass_through_centres_leave_no_cell_out() {
+    let [x, y] = CORNER;
+    let triangle = |corner: [f64; 2]| json!([[[x, y], corner, [x + 400.0, y + 205.0], [x + 205.0, y + 205.0], [x, y]]]);
+    let north =
+        json!([[[x, y], [x + 205.0, y + 205.0], [x + 400.0, y + 205.0], [x + 400.0, y + 400.0], [x, y + 400.0]]]);
+    let halves = [("Polygon", triangle([x + 400.0, y]), json!({ "id": 1.0 })), ("Polygon", north, json!({ "ID": 2 }))];
+    let read = |json: String| {
+        let folder = site(UTM, CORNER).with("c.json", json);
+        whole(
+            &open(&folder, "manning = { classes = 'c.json', property = 'id', n = { 01 = 0.1, 2 = 0.2 } }")
+                .unwrap()
+                .manning,
+        )
+    };
+    assert_eq!(read(collection(&halves)), read(collection(&[halves[1].clone(), halves[0].clone()])));
+}
+
+#[test]
+fn a_shapefiles_other_files_are_inputs_and_its_deleted_rows_are_left_out() {
+    let row = |west, class| ("Polygon", json!([square(CORNER, [west, 0.0, 400.0, 400.0])]), json!({ "use": class }));
+    let folder =
+        site(UTM, CORNER).with("own.geojson", collection(&[row(0.0, "road"), row(100.0, "7"), row(200.0, "forêt")]));
+    folder.run(&format!("ogr2ogr -a_srs {UTM} -lco ENCODING=UTF-8 c.shp own.geojson"));
+    let inputs = open(&folder, "domain = 'c.shp'").unwrap().inputs().to_vec();
+    assert!(["shp", "shx", "dbf", "prj", "cpg"].iter().all(|end| inputs.contains(&folder.path(&format!("c.{end}")))));
+
+    let mut table = std::fs::read(folder.path("c.dbf")).unwrap();
+    let [header, record] = [8, 10].map(|at| usize::from(u16::from_le_bytes([table[at], table[at + 1]])));
+    table[header + record] = b'*';
+    let cells = roughness(&folder.with("c.dbf", table), "c.shp");
+    assert_eq!([5, 15, 25].map(|col| cells[col]), [0.02, 0.02, 0.1].map(Some));
+}
+
+#[test]
+fn soil_takes_classes_too_and_unlisted_ones_are_noted() {
+    let folder = site(UTM, CORNER).with("own.geojson", cover(CORNER));
+    let n = roughness(&folder, "own.geojson");
+    let by_class = format!("{{ classes = 'own.geojson', {COVER} }}");
+    let scenario = open(&folder, &format!("infiltration_mm_h = {by_class}")).unwrap();
+    assert_eq!(
+        scenario.notes,
+        [r#"`infiltration_mm_h` has its `default` for these classes, which `n` doesn't list: "quarry""#]
+    );
+    let rates = Vec::from_iter(n.iter().map(|n| n.map(|mm_h| mm_h * (1.0 / 3_600_000.0))));
+    assert_eq!(whole(&scenario.soil.unwrap().parameters[0]), rates);
+    let law = format!("{{ model = 'green-ampt', conductivity_mm_h = 3, suction_mm = 100, deficit = {by_class} }}");
+    assert_eq!(whole(&open(&folder, &format!("infiltration_mm_h = {law}")).unwrap().soil.unwrap().parameters[2]), n);
+    let of_raster = open(&folder, "manning = { classes = 'f.tif', n = { 2 = 0.1 }, default = 0.03 }").unwrap();
+    assert_eq!(whole(&of_raster.manning), [Some(0.03); 1600]);
+}
+
+#[test]
+fn a_weirs_line_and_its_heights_come_from_any_format() {
+    let [x, y] = CORNER;
+    let points =
+        [[x + 101.0, y, 2.0], [x + 151.0, y + 200.0, 3.5], [x + 151.0, y + 200.0, 4.0], [x + 131.0, y + 400.0, 3.0]];
+    let parts = json!([points[..2], [points[3], points[2]]]);
+    let road = ("LineString", json!([[x, y, 0], [x + 50.0, y, 0]]), json!({ "Name": "road" }));
+    let folder = site(UTM, CORNER)
+        .with("own.geojson", collection(&[("MultiLineString", parts, json!({ "Name": "Süd" })), road]));
+    let weir = |line: &str| {
+        open(&folder, &format!("[[weir]]\ncrest_m = 'line'\nline = {line}")).map(|it| format!("{:?}", it.weirs))
+    };
+    let right = weir(&format!("{points:?}")).unwrap();
+    for (file, options) in
+        [("a.shp", ""), ("b.gpkg", "-dim XYZM"), ("c.shp", "-t_srs EPSG:4326"), ("d.json", "-f GeoJSON")]
+    {
+        folder.run(&format!("ogr2ogr -s_srs {UTM} -t_srs {UTM} {options} {file} own.geojson"));
+        assert_eq!(weir(&format!("{{ file = '{file}', name = 'Süd' }}")).unwrap(), right, "{file}");
+    }
+    let in_feet = |unit: &str| {
+        let line = format!("line = {{ file = 'a.shp', name = 'Süd'{unit} }}");
+        folder.scenario_on("f.tif", &format!("vertical_unit = 'ft'\n[[weir]]\ncrest_m = 'line'\n{line}"))
+    };
+    assert_refused(in_feet(""), r#"name = "Süd", unit = "?" }"#);
+    assert!((in_feet(", unit = 'ft'").unwrap().weirs[0].crest_m - 4.0 * 0.3048).abs() < 0.01);
+    folder.run(&format!("ogr2ogr -a_srs {UTM} -dim XYM measured.gpkg own.geojson"));
+    assert_refused(weir("{ file = 'measured.gpkg', name = 'Süd' }"), "weir 1 has no height at x = 500101");
+}
+
+#[test]
+fn a_geopackages_layer_is_the_only_one_that_fits_or_is_named() {
+    let point = collection(&[("Point", json!(CORNER), json!({}))]);
+    let folder = site(UTM, CORNER).with("own.geojson", cover(CORNER)).with("point.geojson", point);
+    let add =
+        |name: &str, file: &str| folder.run(&format!("ogr2ogr -append -a_srs {UTM} -nln '{name}' all.gpkg {file}"));
+    add("gauges", "point.geojson");
+    assert_refused(open(&folder, "domain = 'all.gpkg'"), r#"no layer of polygons. Its layers are: "gauges""#);
+    add("land \"cover\"", "own.geojson");
+    assert_eq!(roughness(&folder, "all.gpkg"), roughness(&folder, "own.geojson"));
+    add("roads", "own.geojson -where \"use = 'road'\"");
+    assert_refused(open(&folder, "domain = 'all.gpkg'"), "Choose one, as in { ..., layer = ");
+    let roads = open(&folder, "domain = { file = 'all.gpkg', layer = 'Roads' }").unwrap().terrain;
+    assert!((300..400).contains(&whole(&Field::Raster(roads)).iter().flatten().count()));
+    assert_refused(open(&folder.with("all.gpkg-wal", "edits"), "domain = 'all.gpkg'"), "Close the program");
+}
+
+#[test]
+fn bad_polygons_are_refused_with_the_key_and_the_place() {
+    let one = |kind, coordinates| collection(&[(kind, coordinates, json!({}))]);
+    let folder = (site(UTM, CORNER).with("own.geojson", cover(CORNER)))
+        .with("far.json", one("Polygon", json!([square(CORNER, [900.0, 0.0, 990.0, 90.0])])))
+        .with("tiny.json", one("Polygon", json!([square(CORNER, [1.0, 1.0, 4.0, 4.0])])))
+        .with("line.json", one("LineString", square(CORNER, [0.0, 0.0, 90.0, 90.0])))
+        .with("flat.json", one("Polygon", square(CORNER, [0.0, 0.0, 90.0, 90.0])));
+    folder.run(&format!(
+        "for file in c.shp c.gpkg bare.shp; do ogr2ogr -a_srs {UTM} $file own.geojson; done; rm bare.dbf"
+    ));
+    folder.run("ogr2ogr -a_srs EPSG:32633 zone.shp own.geojson; ogr2ogr -nlt MULTISURFACE curved.gpkg c.gpkg");
+    folder.run("head -c 9000 c.shp > cut.shp; head -c 9000 c.gpkg > cut.gpkg; head -c 900 own.geojson > cut.json");
+    let classes = |file: &str, keys: &str| format!("manning = {{ classes = '{file}', {keys} }}");
+    for (keys, words) in [
+        ("domain = 'far.json'".to_owned(), "no polygon reaches the terrain, which spans"),
+        ("domain = 'tiny.json'".to_owned(), "line 5: `domain` holds the centre of no cell"),
+        ("domain = 'line.json'".to_owned(), "it has no polygon, only lines"),
+        ("domain = 'flat.json'".to_owned(), "don't fit the `type` \"Polygon\" at line 1"),
+        ("domain = 'zone.shp'".to_owned(), "which puts it off the terrain"),
+        ("domain = 'curved.gpkg'".to_owned(), "feature 1: it has a type for curves"),
+        ("domain = 'cut.shp'".to_owned(), "cut.shp: it is damaged: feature 0"),
+        ("domain = 'cut.gpkg'".to_owned(), "it can't be read as a GeoPackage"),
+        ("domain = 'cut.json'".to_owned(), "line 5: `domain`: "),
+        ("domain = { file = 'c.shp', layer = 'c' }".to_owned(), "only a GeoPackage has layers"),
+        ("buildings = 'c.shp'".to_owned(), "height_m = 5"),
+        ("buildings = { file = 'c.shp', height_m = -1 }".to_owned(), "`height_m` is -1"),
+        ("manning = 'c.shp'".to_owned(), "`manning` takes polygons by their classes"),
+        (classes("c.gpkg", "n = { road = 0.1 }"), r#"It has: "fid", "n", "use""#),
+        (classes("c.shp", "property = 'usage', n = { road = 0.1 }"), r#"It has: "n", "use""#),
+        (classes("bare.shp", "property = 'use', n = { road = 0.1 }"), "its .dbf, which has its properties, is missing"),
+        (classes("c.shp", "property = 'use', n = { lane = 0.1 }, default = 0.1"), "lists none of the classes"),
+        (classes("c.shp", "property = 'use', n = { road = 50 }"), "`manning` is 50"),
+        (
+            classes("c.shp", "property = 'use', n = { road = 0.1 }"),
+            "has no value at x = 500005, y = 5500395, which is in",
+        ),
+        ("[[member]]\nname = 'a'\ndomain = 'c.shp'".to_owned(), "has `domain`, which all members share"),
+    ] {
+        assert_refused(open(&folder, &keys), words);
+    }
+}

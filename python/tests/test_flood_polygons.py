@@ -1,0 +1,66 @@
+"""Floods with a domain, buildings and land cover from polygons: on many nodes, in members, and continued."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from floods import CLOSED, attempt, cells, solve, write_grid
+from test_flood_breaches import assert_same
+from test_flood_studies import CONTINUES, KEEPS, notes
+
+CATCHMENT = [[12, 8], [590, 31], [470, 395], [305, 190], [40, 370], [12, 8]]
+BUILDINGS = 'buildings = { file = "houses.gpkg", height_m = 5 }\n'
+STUDY = f"""{CLOSED}rain_mm_h = 100
+    domain = "catchment.shp"
+    manning = {{ classes = "cover.geojson", property = "use", n = {{ wood = 0.15 }}, default = 0.03 }}\n"""
+
+
+def box(west, south, side):
+    return [[west + side * east, south + side * north] for east, north in [(0, 0), (1, 0), (1, 1), (0, 1), (0, 0)]]
+
+
+def write_polygons(file, rings):
+    shapes = [{"type": "Polygon", "coordinates": [ring]} for ring in rings]
+    features = [{"type": "Feature", "properties": {"use": "wood"}, "geometry": shape} for shape in shapes]
+    Path("drawn.json").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    Path(file).unlink(missing_ok=True)
+    subprocess.run(["ogr2ogr", "-a_srs", "EPSG:32632", file, "drawn.json"], check=True)
+
+
+@pytest.fixture(autouse=True)
+def study(scene):
+    write_grid(40, 60, 10, lambda x, y: 20 + 0.01 * y + 0.005 * abs(x - 300))
+    write_polygons("catchment.shp", [CATCHMENT])
+    write_polygons("houses.gpkg", [box(west, 90, 31) for west in range(100, 500, 57)])
+    write_polygons("cover.geojson", [box(150, 20, 222)])
+
+
+def test_the_bits_are_the_same_on_any_nodes_and_blocks(scene):
+    alone = solve("alone", 900, STUDY + BUILDINGS)
+    volume = json.loads((alone / "volume.json").read_text())
+    x, y = np.transpose(CATCHMENT)
+    assert volume["stored_m3"] == pytest.approx(0.025 * 0.5 * (x[:-1] @ y[1:] - x[1:] @ y[:-1]), rel=0.01)
+    Path("blocks.toml").write_text(f"duration_s = 900\nsolver = {{ block = 16 }}\n{STUDY}{BUILDINGS}")
+    scene.command("run", "--nodes", 3, "--out", "blocks", "flood", "blocks.toml")
+    assert_same(alone, Path("blocks"))
+
+
+def test_a_member_has_buildings_of_its_own():
+    both = solve("both", 900, f'{STUDY}[[member]]\nname = "before"\n[[member]]\nname = "after"\n{BUILDINGS}')
+    before, after = solve("before", 900, STUDY), solve("after", 900, STUDY + BUILDINGS)
+    assert_same(before, both / "before")
+    assert_same(after, both / "after")
+    assert (cells(after / "max_level.tif") - cells(before / "max_level.tif"))[30, 11] == pytest.approx(5, abs=0.1)
+
+
+def test_a_continued_run_notices_polygons_that_have_changed():
+    solve("first", 600, KEEPS + STUDY + BUILDINGS)
+    assert_same(solve("second", 900, CONTINUES + STUDY + BUILDINGS), solve("whole", 900, STUDY + BUILDINGS))
+    write_polygons("cover.geojson", [box(150, 20, 200)])
+    assert any("the roughness" in note for note in notes(solve("felled", 900, CONTINUES + STUDY + BUILDINGS)))
+    write_polygons("houses.gpkg", [box(280, 20, 40)])
+    assert "the terrain has changed" in attempt("built", 900, CONTINUES + STUDY + BUILDINGS).stderr
+    write_polygons("catchment.shp", [box(0, 0, 300)])
+    assert attempt("clipped", 900, CONTINUES + STUDY).returncode == 2
