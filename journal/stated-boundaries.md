@@ -23,7 +23,10 @@ A staircase at 30° has faces that add up to 1.37 times its width.
 | --- | --- |
 | Weigh each face by the line's normal | Right only if the river is square to the line. At 45° it passes 1.41 times too much, so the river is 19% too shallow (by Manning's law; not built) |
 | Weigh it by the valley's direction | That is a guess from the terrain again. It is kept only for outlets with no `slope`, where it keeps the results of 0.5.0 on a plain bed |
-| Give the cell Manning's speed, and let out √(V² − t²), where t is the current along the face | Chosen. It needs no geometry, and uniform flow in any direction solves it exactly. A river 3 m deep that leaves at 30° is 3.035 m deep 100 m before the outlet |
+| Give the cell Manning's speed V, and let out √(V² − t²), where t is the current along the face | Uniform flow in any direction solves it exactly, with no geometry. A parabolic river 3 m deep was up to 3.04 m deep, 100 m before the outlet. On a face that the river grazes, t is nearly V, so its wiggles count in full |
+| The same, with t along the smoothed outline | Chosen. That river is 2.997 to 3.016 m deep at five angles |
+
+A channel ten cells wide between vertical walls is still 3% too shallow to 4% too deep at a slant, with either. That is about what half a cell of its width would do.
 
 ## A rating without a sum
 
@@ -50,3 +53,10 @@ The sill is now the height of the face over the *highest* ground from 16 to 31 c
 ## What is not linear in the outline
 
 An island may lie anywhere in the nodata outside, so the task reads all of that nodata once, as 0.5.0 did. It keeps one flag for each empty square, and at most 64 MB of heights.
+
+A generated terrain of 4.3 billion cells takes 0.7 s and 125 MB up to its refusal. A round one of a billion cells in a GeoTIFF takes 7.8 s, with the check of all its cells, where 0.5.0 took 10.7 s.
+Each was timed once, on a busy machine.
+
+## What changed under rain alone
+
+On the Missoula valley, 242 of 696,150 cells differ from 0.5.0 by over 0.1 m in their greatest depth, and by 2.2 m at most. The outflow is 1.6% less. That includes the other changes to the scheme.

@@ -8,8 +8,9 @@ use std::collections::HashSet;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Cell, Edge};
 
-use crate::edges::{self, Face, Inlet, Law, Owner};
+use crate::edges::{self, Face, Law, Owner};
 use crate::ground::{self, Ground, OUTSIDE};
+use crate::inlets::Inlet;
 use crate::kernel::{culverts, sections, weirs};
 use crate::tally::Tally;
 use crate::{FILM_M, Model, passed};

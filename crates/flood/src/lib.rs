@@ -11,6 +11,7 @@ mod edges;
 mod effort;
 mod ensemble;
 mod ground;
+mod inlets;
 mod kernel;
 mod line;
 mod once;

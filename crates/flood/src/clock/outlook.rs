@@ -8,7 +8,7 @@ use ledgerline_flood_io::{Field, Scenario};
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
-use crate::edges::Spread;
+use crate::inlets::Spread;
 use crate::kernel::FILM_M;
 use crate::tally::Tally;
 use crate::{GRAVITY, Model};

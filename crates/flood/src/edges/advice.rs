@@ -5,10 +5,10 @@ use std::collections::HashSet;
 use ledgerline::Result;
 
 use super::compass::{centre, distance, dot};
-use super::inlets::Inlet;
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
 use super::slopes::{FLAT, Reach};
 use super::words;
+use crate::inlets::Inlet;
 
 /// A stretch that is proposed goes on while the outline faces its way, by at least this cosine.
 const FACES: f64 = 0.5;
@@ -16,6 +16,7 @@ const FACES: f64 = 0.5;
 const MOST_WALLS: usize = 8;
 /// The slope to propose if the terrain shows none.
 const LOWLAND: f64 = 1e-4;
+const TABLE: &str = "\n\n[[boundary]]\n";
 
 /// What to add to a scenario so that it says where water may leave. Its sources touch some faces that no table names.
 pub fn edges(site: &Site<'_>, touched: &[usize]) -> Result<String> {
@@ -26,12 +27,8 @@ pub fn edges(site: &Site<'_>, touched: &[usize]) -> Result<String> {
         None => ("closed", "Add a free [[boundary]] for any other way out, and a [[level]] for a sea or a lake"),
     };
     let tables = String::from_iter(walls.into_iter().flatten().chain(table));
-    let what = match tables.is_empty() {
-        true => "Put this line at the top of the scenario, in place of any `edges`",
-        false => {
-            "Put the first of these lines at the top of the scenario, in place of any `edges`, and the others at its end"
-        }
-    };
+    let what =
+        "Put the first line below at the top of the scenario, in place of any `edges`, and any others at its end";
     Ok(format!("{what}:\n\nedges = \"{kind}\"{tables}\n\nCheck that against the real ground. {others}"))
 }
 
@@ -63,17 +60,14 @@ fn highest_inflow(site: &Site<'_>) -> Option<Inlet> {
 fn outlet(site: &Site<'_>) -> Result<Option<(Vec<usize>, String)>> {
     let (outline, inflow) = (&site.outline, highest_inflow(site));
     let entry: HashSet<usize> = site.touched_by(inflow.iter().map(Inlet::cell)).into_iter().collect();
-    let fed: HashSet<usize> = site.inflows.iter().flatten().flat_map(|inlet| outline.faces_of(inlet.cell())).collect();
     let is_spare = |index: usize| site.is_rest(index) && !entry.contains(&index);
     // Of equally low faces, the furthest from the inflow.
-    let rank = |&index: &usize| {
-        (outline[index].bed_m, -inflow.map_or(0.0, |inlet| distance(centre(inlet.cell()), centre(outline[index].cell))))
-    };
-    let spare = outline.all().filter(|&index| is_spare(index) && !fed.contains(&index));
-    let Some(foot) = spare.min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("beds are numbers")) else {
-        return Ok(None);
-    };
-    let (floor_m, is_still) = (outline[foot].bed_m, site.is_still(foot)?);
+    let spare = || outline.all().filter(|&index| is_spare(index));
+    let floor_m = outline.lowest(spare()).map_or(f64::NAN, |index| outline[index].bed_m);
+    let far = |index: usize| inflow.map_or(0.0, |inlet| distance(centre(inlet.cell()), centre(outline[index].cell)));
+    let lowest = spare().filter(|&index| outline[index].bed_m == floor_m);
+    let Some(foot) = lowest.max_by(|&a, &b| far(a).total_cmp(&far(b))) else { return Ok(None) };
+    let is_still = site.is_still(foot)?;
     let is_fed = match inflow {
         Some(inlet) => floor_m < inlet.bed_m + LEVEL_M,
         None => !is_still || !site.scenario.levels.is_empty(),
@@ -85,7 +79,7 @@ fn outlet(site: &Site<'_>) -> Result<Option<(Vec<usize>, String)>> {
     let own: HashSet<usize> = faces.iter().copied().collect();
     let foot = outline.lowest(faces.iter().copied()).unwrap_or(foot);
     let reach = site.reach(foot, |index| own.contains(&index))?;
-    let mut table = format!("\n\n[[boundary]]\n{}\nkind = \"free\"", words::stretch(site.grid(), outline, &faces));
+    let mut table = format!("{TABLE}{}\nkind = \"free\"", words::stretch(site.grid(), outline, &faces));
     if reach.slope > FLAT || reach.doubt.is_some() || is_still {
         table += &format!("\n{}", slope(site, foot, &reach));
     }
@@ -99,9 +93,8 @@ fn walls(site: &Site<'_>, touched: &[usize], outlet: &[usize]) -> Option<Vec<Str
     let runs = outline.runs(touched.iter().copied().filter(|&index| is_spare(index)));
     let mut faces = runs.concat();
     for foot in runs.iter().take(MOST_WALLS).filter_map(|run| outline.lowest(run.iter().copied())) {
-        faces.extend(
-            site.valley(foot, HIGHEST_RIVER_M, |index| is_spare(index) && outline[index].side == outline[foot].side),
-        );
+        let is_beside = |index: usize| is_spare(index) && outline[index].side == outline[foot].side;
+        faces.extend(site.valley(foot, HIGHEST_RIVER_M, is_beside));
     }
     // A printed line may miss a face at its end.
     let padded = faces.into_iter().flat_map(|index| (-2..=2).map(move |by| outline.moved(index, by)));
@@ -111,7 +104,6 @@ fn walls(site: &Site<'_>, touched: &[usize], outlet: &[usize]) -> Option<Vec<Str
         a == b || a.is_none() || b.is_none()
     };
     let runs = Vec::from_iter(runs.iter().flat_map(|run| run.chunk_by(on_one_border)));
-    let table =
-        |run: &&[usize]| format!("\n\n[[boundary]]\n{}\nkind = \"closed\"", words::stretch(site.grid(), outline, run));
-    (runs.len() <= MOST_WALLS).then(|| runs.iter().map(table).collect())
+    let close = |run: &&[usize]| format!("{TABLE}{}\nkind = \"closed\"", words::stretch(site.grid(), outline, run));
+    (runs.len() <= MOST_WALLS).then(|| runs.iter().map(close).collect())
 }

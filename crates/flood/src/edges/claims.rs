@@ -11,8 +11,7 @@ use super::cells::Cells;
 use super::compass::{ALL, centre, dot, heading, place};
 use super::lines::{Finder, REACH};
 use super::outline::Outline;
-use super::refusal::refusal;
-use super::words;
+use super::words::{self, refusal};
 
 /// Two lines that meet end to end may name so many faces in common. Those are the earlier table's.
 const MOST_SHARED: usize = 4;
@@ -81,20 +80,11 @@ pub fn owners(scenario: &Scenario, outline: &Outline, beds: &mut Cells<'_>) -> R
                 })?
             }
         };
-        if faces.is_empty() {
-            match stretch {
-                Stretch::Edge { .. } if owner.beyond(scenario) == Some(&Beyond::Closed) => {}
-                Stretch::Edge { .. } => {
-                    let fix = "Move it onto cells with a height";
-                    return Err(refusal(format!("{owner} has only nodata cells of the terrain. {fix}")));
-                }
-                Stretch::Line(_) => {
-                    let fix = format!("Draw it along the outline, within {REACH} cells of it");
-                    return Err(refusal(format!(
-                        "{owner}: its `line` follows no part of the terrain's outline. {fix}"
-                    )));
-                }
-            }
+        if faces.is_empty() && matches!(stretch, Stretch::Line(_)) {
+            let fix = format!("Draw it along the outline, within {REACH} cells of it");
+            return Err(refusal(format!("{owner}: its `line` follows no part of the terrain's outline. {fix}")));
+        } else if faces.is_empty() && owner.beyond(scenario) != Some(&Beyond::Closed) {
+            return Err(on_nodata(owner));
         }
         let is_rival = |other: Owner| std::mem::discriminant(&other) == std::mem::discriminant(&owner);
         if let Some(&shared) = faces.iter().filter(|&&index| is_rival(owners[index])).nth(MOST_SHARED) {
@@ -106,6 +96,11 @@ pub fn owners(scenario: &Scenario, outline: &Outline, beds: &mut Cells<'_>) -> R
         }
     }
     Ok(owners)
+}
+
+/// The refusal of a table that has no terrain.
+pub fn on_nodata(table: impl Display) -> ledgerline::Error {
+    refusal(format!("{table} has only nodata cells of the terrain. Move it onto cells with a height"))
 }
 
 /// Whether a cell is in the rows or the columns of some cells on an edge.

@@ -7,14 +7,14 @@ use ledgerline_flood_io::{Beyond, Cell, Edge, Scenario, Stretch, Window};
 use serde::{Deserialize, Serialize};
 
 use super::claims::Owner;
-use super::compass::{ALL, dot, heading, step};
-use super::inlets::Inlet;
+use super::compass::{ALL, across, dot, heading, step};
 use super::laws::Law;
 use super::rating::Rating;
-use super::refusal::refusal;
+use super::rules;
 use super::site::Site;
 use super::slopes::{FITTED_CELLS, FLAT, fitted};
-use super::{rules, words};
+use super::words::{self, refusal};
+use crate::inlets::Inlet;
 
 /// A river's slope holds for the faces of its valley, up to this height over the lowest.
 const VALLEY_M: f64 = 5.0;
@@ -22,6 +22,8 @@ const VALLEY_M: f64 = 5.0;
 const MOST_VALLEYS: usize = 8;
 /// A river's slope does not hold for a face that the river runs along, by a cosine of less than this from square.
 const GRAZING: f64 = 0.1;
+/// So many faces before one, and so many after it, give the direction of an outlet's staircase.
+const STAIRS: isize = 12;
 
 /// One face.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -95,7 +97,7 @@ impl Edges {
                 None => Some(Law::Held),
                 Some(Beyond::Closed) => None,
                 _ if sources.contains(&post.cell) => None,
-                Some(&Beyond::Slope(slope)) => Some(Law::Uniform(slope as f32)),
+                Some(&Beyond::Slope(slope)) => Some(uniform_law(site, index, slope)),
                 _ if laws.contains_key(&index) => laws.remove(&index),
                 _ => local_law(site, index)?,
             };
@@ -162,6 +164,15 @@ impl Edges {
         }
         Ok(())
     }
+}
+
+/// The law of a face with a `slope`. On a staircase, the faces of its own stretch around it give the outline's direction.
+fn uniform_law(site: &Site<'_>, index: usize, slope: f64) -> Law {
+    let (post, near) = (site.outline[index], (-STAIRS..=STAIRS).map(|by| site.outline.moved(index, by)));
+    let near = Vec::from_iter(near.filter(|&other| site.owners[other] == site.owners[index]));
+    let (own, normal) =
+        (heading(post.facing), if post.is_on_border { post.normal } else { site.outline.normal(&near) });
+    Law::Uniform { slope: slope as f32, normal: [own, across(own)].map(|axis| dot(normal, axis) as f32) }
 }
 
 /// The law of a free face, from the beds inward of it. A face with terrain only one cell deep is a wall.

@@ -29,7 +29,12 @@ pub enum Law {
         sill_m: f32,
     },
     /// The water in its cell has this friction slope.
-    Uniform(f32),
+    Uniform {
+        /// The slope.
+        slope: f32,
+        /// The way that the outline faces there: the part that crosses the face, and the part that runs clockwise along it.
+        normal: [f32; 2],
+    },
     /// It takes its share of a rating.
     Rated {
         /// The rating's place among all.
@@ -50,6 +55,8 @@ pub struct Beside {
     pub arriving_m_s: f32,
     /// The speed of the current along the edge.
     pub passing_m_s: f32,
+    /// Its mean velocity, positive clockwise.
+    pub along_m_s: f32,
     /// What culverts bring into the cell, for each metre of its side.
     pub piped_m2_s: f32,
     /// The share of Manning's speed that it has, which is less than all just over the film.
@@ -73,8 +80,9 @@ impl Law {
     pub fn flow(self, water: Beside, ratings: &[Rating]) -> (f32, f32) {
         // Water that clings to the film follows the same law, with all its speeds less by one share.
         let Beside { freed, depth, .. } = water;
-        let water =
-            Beside { arriving_m_s: water.arriving_m_s / freed, passing_m_s: water.passing_m_s / freed, ..water };
+        let [arriving_m_s, passing_m_s, along_m_s] =
+            [water.arriving_m_s, water.passing_m_s, water.along_m_s].map(|it| it / freed);
+        let water = Beside { arriving_m_s, passing_m_s, along_m_s, ..water };
         let (in_line, leaving) = match self {
             Law::Held => (0.0, 0.0),
             Law::Inlet(slope) => (-water.uniform(slope).min(-water.arriving_m_s).max(0.0), 0.0),
@@ -83,10 +91,10 @@ impl Law {
                 [m_s.min(critical(depth).max(water.arriving_m_s)); 2].into()
             }
             // Supercritical flow knows nothing of what lies ahead.
-            Law::Falling(_) | Law::Uniform(_) | Law::Flat { sill_m: 0.0, .. } if water.is_supercritical() => {
+            Law::Falling(_) | Law::Uniform { .. } | Law::Flat { sill_m: 0.0, .. } if water.is_supercritical() => {
                 (water.arriving_m_s, water.arriving_m_s)
             }
-            Law::Uniform(slope) => (uniform(Beside { passing_m_s: 0.0, ..water }, slope), uniform(water, slope)),
+            Law::Uniform { slope, normal } => uniform(water, slope, normal),
             Law::Falling(slope) => (falling(water.in_line(), slope), falling(water, slope)),
             Law::Flat { fall_m, sill_m } => (flat(water.in_line(), fall_m, sill_m), flat(water, fall_m, sill_m)),
         };
@@ -125,11 +133,12 @@ fn critical(depth: f32) -> f32 {
     (GRAVITY as f32 * depth).sqrt()
 }
 
-/// The cell's water has Manning's speed, and what it doesn't have along the edge crosses it. So the faces of a
+/// The cell's water has Manning's speed, and what it doesn't have along the outline crosses it. So the faces of a
 /// staircase, or of an edge that a river meets at a slant, pass what the true width would.
-fn uniform(water: Beside, slope: f32) -> f32 {
+fn uniform(water: Beside, slope: f32, [cos, sin]: [f32; 2]) -> (f32, f32) {
     let speed = water.uniform(slope).min(critical(water.depth));
-    (speed * speed - water.passing_m_s * water.passing_m_s).max(0.0).sqrt()
+    let along = (water.along_m_s * cos - water.arriving_m_s * sin).clamp(-speed, speed);
+    ((speed * cos).max(0.0), ((speed * speed - along * along).sqrt() * cos - along * sin).max(0.0))
 }
 
 /// Uniform flow down the bed.

@@ -3,7 +3,7 @@
 //! One task turns the scenario into [`Edges`]: a list of faces, each with a [`Law`]. Nothing here knows of blocks, tiles or
 //! time steps. Each module below uses only those that are named before it.
 //!
-//! 1. Tools: `refusal`, `compass`, `cells`, `slopes`, `inlets`, `rating`, `laws`.
+//! 1. Tools: `compass`, `cells`, `slopes`, `rating`, `laws`.
 //! 2. The outline, and the faces that each table names: `outline`, `words`, `slivers`, `lines`, `claims`, `site`.
 //! 3. What a scenario must say: `advice`, `rules`.
 //! 4. The outcome: `faces`, `report`.
@@ -13,12 +13,10 @@ mod cells;
 mod claims;
 mod compass;
 mod faces;
-mod inlets;
 mod laws;
 mod lines;
 mod outline;
 mod rating;
-mod refusal;
 pub mod report;
 mod rules;
 mod site;
@@ -29,6 +27,5 @@ mod words;
 pub use claims::Owner;
 pub use compass::{is_row, outward};
 pub use faces::{Edges, Face};
-pub use inlets::{Inlet, Spread};
 pub use laws::{Beside, Law};
-pub use refusal::Refusal;
+pub use words::Refusal;

@@ -108,11 +108,6 @@ impl Outline {
         self.indices.get(&(cell, facing)).copied()
     }
 
-    /// Those of a cell's faces that are on the outline.
-    pub fn faces_of(&self, cell: Cell) -> impl Iterator<Item = usize> {
-        ALL.into_iter().filter_map(move |facing| self.find(cell, facing))
-    }
-
     /// The face that is some places further round a face's ring.
     pub fn moved(&self, index: usize, by: isize) -> usize {
         let ring = &self.rings[self[index].ring];

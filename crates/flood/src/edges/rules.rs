@@ -1,15 +1,15 @@
 //! What a scenario has to say about its edges. Each refusal has the lines that settle it.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Edges, Initial, Stretch};
+use ledgerline_flood_io::{Beyond, Edges, Stretch};
 
 use super::claims::Owner;
 use super::compass::{centre, dot, heading, name};
-use super::inlets::Inlet;
-use super::refusal::refusal;
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
 use super::slopes::FLAT;
-use super::{advice, slivers, words};
+use super::words::{self, refusal};
+use super::{advice, slivers};
+use crate::inlets::Inlet;
 
 /// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond.
 pub fn check(site: &Site<'_>) -> Result<()> {
@@ -46,8 +46,8 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
     };
     // The low ground that is nearest to the edge, as far as a bank on each side.
     let nearest = site.faces(owner).filter(is_low).max_by(|&a, &b| outward(a).total_cmp(&outward(b))).unwrap_or(behind);
-    let mut shore =
-        outline.runs(outline.all().filter(is_low)).into_iter().find(|run| run.contains(&nearest)).unwrap_or_default();
+    let runs = outline.runs(outline.all().filter(is_low));
+    let mut shore = runs.into_iter().find(|run| run.contains(&nearest)).unwrap_or_default();
     for _ in 0..2 {
         shore.truncate(shore.iter().rposition(|&at| site.owners[at] == owner).map_or(0, |last| last + 1));
         shore.reverse();
@@ -84,16 +84,11 @@ fn check_rest(site: &Site<'_>) -> Result<()> {
         faces.retain(|&index| outline[index].bed_m < peak_m);
         sources.push((owner.to_string(), faces));
     }
-    match scenario.initial {
-        Initial::Dry => {}
-        Initial::Level(_) => sources.push(("the water of `initial_level_m`".to_owned(), site.wet(rest())?)),
-        Initial::Depth(_) => sources.push(("the water of `initial_depth`".to_owned(), site.wet(rest())?)),
-    }
+    sources.push(("the first water".to_owned(), site.wet(rest())?));
     sources.iter_mut().for_each(|(_, faces)| faces.retain(|&index| site.is_rest(index)));
+    let unsaid = "a scenario with an inflow, a level or first water must say where water may leave";
     let why = match sources.iter().find_map(|(what, faces)| Some((what, outline.lowest(faces.iter().copied())?))) {
-        _ if !scenario.edges_are_stated => {
-            "a scenario with an inflow, a level or first water must say where water may leave".to_owned()
-        }
+        _ if !scenario.edges_are_stated => unsaid.to_owned(),
         Some((what, index)) => format!(
             "{what} touches a free part of the outline at {}, and would run out there",
             words::cell(site.grid(), outline[index].cell)
@@ -140,21 +135,18 @@ fn check_still_water(site: &Site<'_>, owner: Owner) -> Result<()> {
 /// If the lowest ways out are all such tables, the bed of one of them has to show its slope.
 fn check_slope(site: &Site<'_>) -> Result<()> {
     let (outline, low_m) = (&site.outline, site.lowest_open_m(|_| true) + LEVEL_M);
-    let is_other =
-        |index: usize| site.is_rest(index) || site.owners[index].beyond(site.scenario) != Some(&Beyond::Free);
-    if site.lowest_open_m(is_other) <= low_m {
+    let is_free = |at: usize| !site.is_rest(at) && site.owners[at].beyond(site.scenario) == Some(&Beyond::Free);
+    if site.lowest_open_m(|index| !is_free(index)) <= low_m {
         return Ok(());
     }
     let mut doubts = Vec::new();
     for owner in free_tables(site) {
-        if let Some(foot) = outline.lowest(site.faces(owner)).filter(|&foot| outline[foot].bed_m <= low_m) {
-            let reach = site.reach(foot, |index| site.owners[index] == owner)?;
-            match reach.doubt {
-                Some(nearer) => doubts.push((owner, foot, reach, nearer)),
-                None if reach.slope > FLAT => return Ok(()),
-                None => {}
-            }
+        let Some(foot) = outline.lowest(site.faces(owner).filter(|&at| outline[at].bed_m <= low_m)) else { continue };
+        let reach = site.reach(foot, |index| site.owners[index] == owner)?;
+        if reach.doubt.is_none() && reach.slope > FLAT {
+            return Ok(());
         }
+        doubts.extend(reach.doubt.map(|nearer| (owner, foot, reach, nearer)));
     }
     let Some((owner, foot, reach, nearer)) = doubts.first() else { return Ok(()) };
     Err(refusal(format!(

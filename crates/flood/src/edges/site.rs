@@ -8,10 +8,10 @@ use ledgerline_flood_io::{Beyond, Cell, Edge, Grid, Initial, Scenario};
 
 use super::cells::Cells;
 use super::claims::{self, Owner};
-use super::compass::{opposite, step};
-use super::inlets::{self, Inlet};
+use super::compass::{ALL, opposite, step};
 use super::outline::Outline;
 use super::slopes::Reach;
+use crate::inlets::{self, Inlet};
 
 /// Places on the outline that differ by less than this are equally low.
 pub const LEVEL_M: f64 = 0.5;
@@ -39,7 +39,10 @@ impl<'a> Site<'a> {
     /// Reads the terrain along its outline and under the inflows.
     pub fn of(scenario: &'a Scenario) -> Result<Self> {
         let mut beds = Cells::new(&scenario.terrain);
-        let inflows = inlets::all(scenario)?;
+        let inflows = scenario.inflows.iter().map(|inflow| inlets::of(scenario, inflow)).collect::<Result<Vec<_>>>()?;
+        if let Some((number, _)) = (1..).zip(&inflows).find(|(_, inlets)| inlets.is_empty()) {
+            return Err(claims::on_nodata(format_args!("[[inflow]] number {number}")));
+        }
         let outline = Outline::trace(scenario.terrain.grid(), &mut beds)?;
         let owners = claims::owners(scenario, &outline, &mut beds)?;
         let depths =
@@ -76,15 +79,12 @@ impl<'a> Site<'a> {
     /// The faces that some cells touch.
     pub fn touched_by(&self, cells: impl Iterator<Item = Cell>) -> Vec<usize> {
         let steps = || -TOUCHING_CELLS..=TOUCHING_CELLS;
-        let around = |cell: Cell| {
-            let shifted = move |down, right| Cell {
-                row: cell.row.wrapping_add_signed(down),
-                col: cell.col.wrapping_add_signed(right),
-            };
-            steps().flat_map(move |down| steps().map(move |right| shifted(down, right)))
-        };
-        let near: HashSet<Cell> = cells.flat_map(around).collect();
-        let mut faces = Vec::from_iter(near.into_iter().flat_map(|cell| self.outline.faces_of(cell)));
+        let row = |cell: Cell| steps().map(move |by| step(cell, Edge::East, by));
+        let near: HashSet<Cell> =
+            cells.flat_map(|cell| steps().map(move |by| step(cell, Edge::South, by))).flat_map(row).collect();
+        let mut faces = Vec::from_iter(
+            near.into_iter().flat_map(|cell| ALL.map(|facing| self.outline.find(cell, facing))).flatten(),
+        );
         faces.sort_unstable();
         faces
     }

@@ -7,8 +7,7 @@ use ledgerline_flood_io::Grid;
 
 use super::compass::{opposite, step};
 use super::outline::Outline;
-use super::refusal::refusal;
-use super::words;
+use super::words::{self, refusal};
 
 /// A sliver is at most so many cells wide.
 const WIDEST: isize = 2;

@@ -1,4 +1,4 @@
-//! Parts of the outline as a scenario writes them.
+//! Messages, and parts of the outline as a scenario writes them.
 
 use std::ops::Range;
 
@@ -9,6 +9,15 @@ use super::outline::Outline;
 
 /// A printed line stays within so many cells of its faces.
 const MOST_ASIDE: f64 = 1.0;
+
+/// What is wrong with a scenario's edges, as against a failure to read its terrain.
+#[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[error("{0}")]
+pub struct Refusal(String);
+
+pub fn refusal(message: String) -> ledgerline::Error {
+    Refusal(message).into()
+}
 
 /// A point's map coordinates.
 pub fn on_map(grid: &Grid, [east, south]: Point) -> [f64; 2] {

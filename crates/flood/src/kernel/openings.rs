@@ -28,13 +28,13 @@ pub fn open(model: &Model, sheet: &mut Sheet<'_>, opening: &Opening, row: usize,
     let flanks =
         if is_row(opening.facing) { [(U, row, col - 1), (U, row, col)] } else { [(V, row - 1, col), (V, row, col)] };
     let flanks = flanks.into_iter().zip(opening.has_flanks).filter(|(_, is_there)| *is_there);
+    let flanks = flanks.map(|((layer, row, col), _)| sheet.water[sheet.at(layer, row, col)]);
     let beside = Beside {
         depth,
         inner_depth: sheet.depth(row.wrapping_add_signed(-down), col.wrapping_add_signed(-right)),
         arriving_m_s: if opening.has_inner { sign * sheet.water[face(sheet, opening, row, true)] } else { 0.0 },
-        passing_m_s: flanks
-            .map(|((layer, row, col), _)| sheet.water[sheet.at(layer, row, col)].abs())
-            .fold(0.0, f32::max),
+        passing_m_s: flanks.clone().map(f32::abs).fold(0.0, f32::max),
+        along_m_s: (right - down) as f32 * flanks.clone().sum::<f32>() / flanks.count().max(1) as f32,
         piped_m2_s: (piped_m3_s / model.cell_m()) as f32,
         freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
         manning: opening.manning,

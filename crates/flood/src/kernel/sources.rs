@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::sheet::Sheet;
 use super::{DEPTH, Work, sections};
 use crate::Model;
-use crate::edges::Spread;
 use crate::ground;
+use crate::inlets::Spread;
 use crate::passed::{self, Depths};
 use crate::tally::Tally;
 

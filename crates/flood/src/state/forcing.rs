@@ -93,3 +93,21 @@ fn weirs(scenario: &Scenario, end: f64, mut hash: u64) -> u64 {
     }
     hash
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_flood_io::{Beyond, Edge, Grid, Raster, Window};
+
+    use super::*;
+
+    #[test]
+    fn a_stretch_by_edge_has_the_hashes_that_earlier_releases_kept() {
+        let mut scenario = Scenario::new(Raster::from_fn(Grid::new(2, 3, 1.0), |_| 0.0), 1.0);
+        let stretch = Stretch::of_cells(Edge::East, Window::new(0, 2, 2, 1));
+        let cells = "Window { row: 0, col: 2, rows: 2, cols: 1 }";
+        assert_eq!(place(&stretch), cells.fold(0));
+        scenario.boundaries = vec![Boundary { stretch, kind: Beyond::Closed }];
+        let kept = format!("(Free, [Boundary {{ edge: East, cells: {cells}, kind: Closed }}])");
+        assert_eq!(boundaries(&scenario), kept.as_str().fold(0));
+    }
+}

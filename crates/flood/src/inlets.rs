@@ -4,8 +4,6 @@ use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Face, Inflow, Scenario, Window};
 use serde::{Deserialize, Serialize};
 
-use super::compass::{ALL, outward};
-use super::refusal::refusal;
 use crate::{GRAVITY, MOST_DEPTH_M};
 
 /// How many cells of a line one read of the terrain covers.
@@ -66,7 +64,7 @@ fn around(scenario: &Scenario, point: Cell, rings: usize) -> Result<Vec<Inlet>> 
     while let Some(cell @ Cell { row, col }) = reached.pop() {
         let Some(at) = window.index_of(cell).filter(|&at| beds[at] <= bank_m) else { continue };
         inlets.push(Inlet { row, col, width_m, bed_m: std::mem::replace(&mut beds[at], f64::NAN) });
-        reached.extend(ALL.into_iter().map(outward).filter_map(|(down, right)| {
+        reached.extend([(-1, 0), (1, 0), (0, -1), (0, 1)].into_iter().filter_map(|(down, right)| {
             let (here, there) = ([col as isize, row as isize], [col as isize + right, row as isize + down]);
             let next = Cell { row: row.checked_add_signed(down)?, col: col.checked_add_signed(right)? };
             (!weirs.contains(&[here.min(there), here.max(there)])).then_some(next)
@@ -75,19 +73,8 @@ fn around(scenario: &Scenario, point: Cell, rings: usize) -> Result<Vec<Inlet>> 
     Ok(inlets)
 }
 
-/// Each inflow's cells that have terrain, of which there must be some.
-pub fn all(scenario: &Scenario) -> Result<Vec<Vec<Inlet>>> {
-    let all = scenario.inflows.iter().map(|inflow| of(scenario, inflow)).collect::<Result<Vec<_>>>()?;
-    match all.iter().position(Vec::is_empty) {
-        None => Ok(all),
-        Some(index) => Err(refusal(format!(
-            "[[inflow]] number {} has only nodata cells of the terrain. Move it onto cells with a height",
-            index + 1
-        ))),
-    }
-}
-
-fn of(scenario: &Scenario, inflow: &Inflow) -> Result<Vec<Inlet>> {
+/// An inflow's cells that have terrain.
+pub fn of(scenario: &Scenario, inflow: &Inflow) -> Result<Vec<Inlet>> {
     if let rings @ 1.. = rings(scenario, inflow) {
         return around(scenario, inflow.cells[0].0, rings);
     }
