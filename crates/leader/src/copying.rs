@@ -24,6 +24,9 @@ use crate::log;
 /// How often all files are looked over, even if nothing is known to have changed.
 const SWEEP: Duration = Duration::from_secs(15);
 
+/// A look at the files takes one at every run. It is followed by a rest of this many times as long.
+const REST: u32 = 20;
+
 /// Why a file could not be given its copies.
 pub enum Uncopied {
     /// No machine that is up has it whole.
@@ -168,6 +171,7 @@ impl Leader {
         let (mut swept, mut done, mut tried) = (Instant::now(), 0, 0);
         // The files that a sweep has passed over as they were being copied, perhaps to a machine that is lost since.
         let mut passed_over = HashSet::new();
+        let mut rest = Duration::ZERO;
         let mut shedding = FuturesUnordered::new();
         let (mut listing, mut lists_are_due) = (FuturesUnordered::new(), false);
         loop {
@@ -185,10 +189,11 @@ impl Leader {
                 _ = ticker.tick() => {
                     let is_due = swept.elapsed() >= SWEEP.min(self.policy.keep_files);
                     // A machine that has yet to dial this leader still holds its files.
-                    if self.with(|live, _| live.is_settled() && (live.files.take_touched() || is_due)) {
+                    if swept.elapsed() >= rest && self.with(|live, _| live.is_settled() && (live.files.take_touched() || is_due)) {
                         (swept, waiting) = (Instant::now(), self.to_mend());
                         passed_over.extend(waiting.extract_if(.., |(blob, _)| busy.contains(blob)).map(|(blob, _)| blob));
                         self.sweep_files();
+                        rest = (swept.elapsed() * REST).min(SWEEP);
                         lists_are_due = true;
                         if shedding.is_empty() {
                             shedding.push(self.shed_surplus());

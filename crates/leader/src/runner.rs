@@ -228,6 +228,9 @@ impl Runner {
                 count = inputs.recv_many(&mut batch, usize::MAX) => {
                     (count > 0).then_some(())?;
                     let machines_change = batch.iter().any(|input| matches!(input, Input::Up(..) | Input::Lost(_)));
+                    if batch.iter().any(|input| matches!(input, Input::Up(..))) {
+                        self.count_machines();
+                    }
                     batch.drain(..).for_each(|input| self.take(input));
                     if machines_change {
                         self.redo_lost_exports();
@@ -332,7 +335,6 @@ impl Runner {
         let spare_workers = share.saturating_sub(1) * self.spec.settings.workers;
         self.awaited.remove(&id);
         self.opened.remove(&id);
-        self.count_machines();
         let (zone, has_no_cores) = (session.profile.zone_id(), session.profile.size.cores == 0);
         self.sessions.insert(id, session);
         let machine = coordinator::Machine {

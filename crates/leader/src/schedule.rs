@@ -11,7 +11,7 @@ use ledgerline_api::RunId;
 use ledgerline_api::options::Size;
 use ledgerline_coordinator::{MachineId, Record, SaveEvery};
 use ledgerline_queue::{Allotment, Decision, Demand, Queue, Room, Running, Situation, Waits};
-use ledgerline_registry::session::Down;
+use ledgerline_registry::session::{Down, Presence};
 use ledgerline_registry::{Edit, Registry, Run, Spec, Stage};
 use tokio::task::JoinError;
 use tokio::time::{Instant, sleep};
@@ -142,7 +142,7 @@ impl Live {
     pub(super) fn close(&mut self, registry: &Registry, run: RunId) {
         self.runs.remove(&run);
         self.used.take();
-        deletion::close(self.sessions(), registry, run);
+        deletion::close(self.sessions().filter(|session| session.may_have(run)), registry, run);
     }
 
     /// The runs that take up room.
@@ -257,8 +257,14 @@ impl Leader {
         record: Option<&Record>,
     ) {
         let active = runner::launch(self, registry, id, allotment, record);
-        // A run with no record may have folders too, if the registry is an old one.
-        live.sessions().for_each(|session| session.send(Down::Recall(id)));
+        for session in live.sessions() {
+            // A run with no record may have folders too, if the registry is an old one.
+            if session.may_have(id) {
+                session.send(Down::Recall(id));
+            } else {
+                active.introduce(session, Presence::default(), registry);
+            }
+        }
         let is_lost = |id| live.members.get(id).is_none_or(super::Member::is_lost);
         let folders = record.iter().flat_map(|it| (0..it.processes()).flat_map(|node| it.machine(node)));
         let machines = BTreeSet::from_iter(allotment.keys().copied().chain(folders));

@@ -1,6 +1,6 @@
 //! The leader's end of each agent's session.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_api::{REQUEST_BYTES, RunId, Standing};
 use ledgerline_coordinator::{MachineId, Place};
-use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Listing, Presence, Up, Verdict};
+use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Keep, Listing, Presence, Up, Verdict};
 use ledgerline_registry::{Edit, Profile, Registry, machine_id};
 use ledgerline_wire::link::{Link, within};
 use parking_lot::Mutex;
@@ -33,6 +33,9 @@ pub struct Session {
     pub ended: CancellationToken,
     /// The runs whose packing lists the machine may have, or has been asked to keep.
     pub packing_lists: Mutex<HashMap<RunId, Listed>>,
+    /// The runs of which the machine may have a process or a folder: those of its inventory, and those that it has been
+    /// given something of since. Only these machines need hear when a run starts or stops.
+    runs: Mutex<HashSet<RunId>>,
     down: mpsc::UnboundedSender<Down>,
     sent: AtomicU64,
     asks: AtomicU64,
@@ -40,7 +43,16 @@ pub struct Session {
 }
 
 impl Session {
+    pub fn may_have(&self, run: RunId) -> bool {
+        self.runs.lock().contains(&run)
+    }
+
     pub fn send(&self, message: Down) {
+        match message {
+            Down::Open(run, _) | Down::Ask(_, Ask::KeepReceipt(run, _)) => _ = self.runs.lock().insert(run),
+            Down::Close(run, Keep::Logs | Keep::Nothing) => _ = self.runs.lock().remove(&run),
+            _ => {}
+        }
         self.sent.fetch_add(1, Ordering::Relaxed);
         let _ = self.down.send(message);
     }
@@ -68,11 +80,11 @@ impl Leader {
             return Ok(());
         }
         let (down, queue) = mpsc::unbounded_channel();
-        let (notice, packing_lists, sent, asks, unanswered) = Default::default();
+        let (notice, packing_lists, runs, sent, asks, unanswered) = Default::default();
         let (place, profile) = (hello.profile.place(), hello.profile);
         let (id, ended) = (place.machine, self.over.child_token());
         let session =
-            Arc::new(Session { id, profile, place, notice, ended, packing_lists, down, sent, asks, unanswered });
+            Arc::new(Session { id, profile, place, notice, ended, packing_lists, runs, down, sent, asks, unanswered });
         let (from, to) = tokio::io::split(link);
         let result = tokio::select! {
             result = session::speak(to, queue) => result,
@@ -184,6 +196,7 @@ impl Leader {
         session.send(Down::Voters(self.voters().iter().map(|voter| voter.address).collect()));
         session.send(Down::Revoked(registry.revoked.clone()));
         let mut inventory: HashMap<RunId, Presence> = inventory.into_iter().collect();
+        session.runs.lock().extend(inventory.keys());
         session.packing_lists.lock().extend(inventory.keys().map(|&run| (run, Listed::Perhaps)));
         live.spare(registry, session, &inventory, &files);
         self.take_back_parts(registry, &inventory, &files.held);

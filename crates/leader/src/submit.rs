@@ -80,9 +80,7 @@ impl Leader {
         self.see_through(async move {
             leader.commit(edit).await;
             drop(pinned);
-            let live = &mut *leader.live.lock();
-            live.spared.arrived(&blobs);
-            live.files.touch();
+            leader.live.lock().spared.arrived(&blobs);
             leader.requeue.notify_one();
         })
         .await;
