@@ -6,6 +6,7 @@ use ledgerline_api::RunId;
 use ledgerline_api::options::LONGEST;
 use ledgerline_coordinator::{Record, State, View};
 use ledgerline_queue::{Demand, Leeway, Pace, Why};
+use ledgerline_registry::Registry;
 use tokio::time::Instant;
 
 use super::Live;
@@ -27,13 +28,15 @@ pub struct Leg {
     was_resized: bool,
     /// When it first got beyond those tasks, and how far through its work that was.
     began: Option<(Instant, f64)>,
-    stopping: Option<(Instant, Why)>,
+    is_stopping: bool,
+    /// Since when a run of higher priority has waited for it to stop.
+    pressed_since: Option<Instant>,
 }
 
 impl Leg {
     pub fn new(record: Option<&Record>, was_resized: bool) -> Self {
         let saved = record.map_or(0, Record::floor);
-        Self { launched: Instant::now(), saved, was_resized, began: None, stopping: None }
+        Self { launched: Instant::now(), saved, was_resized, began: None, is_stopping: false, pressed_since: None }
     }
 
     pub fn note(&mut self, view: &View) {
@@ -54,7 +57,7 @@ impl Leg {
     /// No run is resized until all machines are known to be up or lost.
     pub fn leeway(&self, demand: &Demand, view: &View, is_settled: bool) -> Leeway {
         let is_running = view.state == State::Running;
-        if self.stopping.is_some() {
+        if self.is_stopping {
             return Leeway::Stopping;
         } else if demand.never_saves || is_running && view.error.is_some() {
             return Leeway::None;
@@ -77,7 +80,7 @@ impl Live {
     /// Has a run save, stop and join the queue again.
     pub(super) fn ask_to_stop(&mut self, run: RunId, why: Why) {
         let Some(active) = self.runs.get_mut(&run).filter(|active| !active.repairs) else { return };
-        active.leg.stopping = Some((Instant::now(), why));
+        active.leg.is_stopping = true;
         active.tell(Input::GiveWay(match why {
             Why::Priority(other) => format!("saving, to give way to run {other}, which has a higher priority"),
             Why::Share(other) => format!("saving, to leave run {other} its share of the cores"),
@@ -86,9 +89,12 @@ impl Live {
     }
 
     /// Keeps a slow save from holding up a run of higher priority.
-    pub(super) fn hurry_slow_savers(&mut self) {
-        for active in self.runs.values_mut() {
-            let Some((since, Why::Priority(_))) = active.leg.stopping else { continue };
+    pub(super) fn hurry_slow_savers(&mut self, registry: &Registry) {
+        for (id, active) in self.runs.iter_mut().filter(|(_, active)| active.leg.is_stopping) {
+            if registry.runs.get(id).is_some_and(|run| self.intent.is_pressing(registry.priority_of(run))) {
+                active.leg.pressed_since.get_or_insert_with(Instant::now);
+            }
+            let Some(since) = active.leg.pressed_since else { continue };
             let is_slight = active.view.counters.peak_memory_bytes <= active.demand.node_size.memory / SLIGHT_MEMORY;
             if since.elapsed() >= SHARES_CORES_AFTER && is_slight && !active.made_way {
                 active.made_way = true;

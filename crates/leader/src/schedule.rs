@@ -189,7 +189,7 @@ impl Leader {
             let began = Instant::now();
             let snapshot = self.with(|live, registry| {
                 self.tend_repairs(live, registry);
-                live.hurry_slow_savers();
+                live.hurry_slow_savers(registry);
                 // The first machines to dial a new leader would get all the runs.
                 let now = self.began.elapsed();
                 (now >= RECONSIDER || live.is_settled()).then(|| live.snapshot(registry, now))
@@ -215,6 +215,7 @@ impl Leader {
         self.with(|live, registry| {
             live.intent = intent;
             stops.into_iter().for_each(|(run, why)| live.ask_to_stop(run, why));
+            live.hurry_slow_savers(registry);
             let is_unchanged = |id: &RunId| {
                 registry
                     .runs

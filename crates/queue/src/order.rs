@@ -44,8 +44,9 @@ pub(crate) struct Level {
     awaited: Option<RunId>,
     /// The runs for which others have been stopped, and those that have been stopped only to change size. They go first.
     promised: Vec<RunId>,
-    /// Since when each run under way could have grown. Cores that are idle only for a moment are not worth it.
-    could_grow_since: HashMap<RunId, Duration>,
+    /// For each run that could grow: when that was last seen, and how much time it has lost by not growing. It grows once
+    /// that is as much as the change costs, so that cores which are idle only for a moment don't tempt it.
+    forgone: HashMap<RunId, (Duration, Duration)>,
 }
 
 struct Head {
@@ -120,7 +121,7 @@ impl Level {
 
     /// Gives runs under way the cores that no waiting run has taken, the narrowest run first.
     fn grow(&mut self, round: &mut Round) {
-        let (before, now) = (take(&mut self.could_grow_since), round.situation.now);
+        let (before, now) = (take(&mut self.forgone), round.situation.now);
         let mut runs = Vec::from_iter(round.running().filter(|_| self.reservation.is_none()));
         runs.sort_by_key(|run| (run.demand.cores(), run.demand.run));
         for run in runs {
@@ -128,8 +129,10 @@ impl Level {
             let Some((offer, cost)) = (!round.ledger.is_stopping(id)).then(|| round.growth(run)).flatten() else {
                 continue;
             };
-            let since = *self.could_grow_since.entry(id).or_insert(before.get(&id).copied().unwrap_or(now));
-            if now - since >= cost {
+            let (seen, lost) = before.get(&id).copied().unwrap_or((now, Duration::ZERO));
+            let lost = lost + (now - seen).mul_f64(offer.demand.cores() as f64 / run.demand.cores() as f64 - 1.0);
+            self.forgone.insert(id, (now, lost));
+            if lost >= cost {
                 round.ledger.stop(run, Why::Growth);
                 round.discount(&run.demand);
                 self.accept(offer, round);
@@ -174,7 +177,7 @@ impl Level {
             }
         }
         round.ledger.hold(&demand, &allotment);
-        round.ledger.decision.intent.held_for.insert(run);
+        round.ledger.decision.intent.held_for.insert(run, round.priority);
         round.serve(demand, allotment);
         self.promised.push(run);
         for donor in donors.iter().filter(|donor| donor.shrinks()) {

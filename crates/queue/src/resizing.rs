@@ -1,7 +1,7 @@
 //! What a run can be offered: free room, or room that others would give up.
 //!
-//! A change of size costs a save and two starts. So it is made only if it pays, and only of a run that has gone on for
-//! several times that cost, which bounds the part of its time that a run can lose in this way.
+//! A change of size costs a save and two starts. So it is made only if it pays, and a run shrinks only after it has gone
+//! on for several times that cost, which bounds the part of its time that a run can lose in this way.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -13,9 +13,9 @@ use crate::{Allotment, Demand, Leeway, Open, Pace, Room, Running, Why};
 
 /// A run grows only by this factor or more.
 pub(crate) const GROWTH: f64 = 1.25;
-/// A run is resized only once it has gone on for this many times the cost.
+/// A run shrinks only once it has gone on for this many times the cost.
 const CALM: u32 = 4;
-/// And only if it saves itself or another this many times the cost, since no run speeds up in step with its cores.
+/// A run is resized only if it saves itself or another this many times the cost, since no run speeds up in step with its cores.
 const PAYBACK: u32 = 2;
 /// A run whose size is open waits at most this long for more cores than are free.
 const LONGEST_HESITATION: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ fn resizable(run: &Running) -> Option<(Duration, Pace)> {
     let (Leeway::Resizes(cost), Some(pace), Some(_)) = (run.leeway, run.pace, run.demand.elastic()) else {
         return None;
     };
-    (pace.ran >= cost * CALM && pace.left > cost * PAYBACK).then_some((cost, pace))
+    (pace.ran >= cost && pace.left > cost * PAYBACK).then_some((cost, pace))
 }
 
 impl<'a> Round<'_, 'a> {
@@ -144,7 +144,9 @@ impl<'a> Round<'_, 'a> {
     /// The runs of this priority that hold more than their share, by most first.
     fn over_their_shares(&self, demand: &Demand) -> Vec<Donor<'a>> {
         // A run that needs its memory back to restart would have to wait for the one that it made room for.
-        let may_shrink = |run: &&Running| resizable(run).is_some() && run.demand.memory_at_home == 0;
+        let may_shrink = |run: &&Running| {
+            resizable(run).is_some_and(|(cost, pace)| pace.ran >= cost * CALM) && run.demand.memory_at_home == 0
+        };
         let mut runs = Vec::from_iter(self.running().filter(may_shrink).filter(|run| run.demand.run != demand.run));
         runs.sort_by_key(|run| Reverse((run.demand.cores(), run.demand.run)));
         let mut held = HashMap::new();

@@ -1,7 +1,7 @@
 //! Telling people what a waiting run lacks, and who holds it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use ledgerline_api::RunId;
@@ -17,9 +17,16 @@ const NAMED: usize = 3;
 #[derive(Clone, Debug, Default)]
 pub struct Intent {
     /// Those that get the room of runs that are stopping.
-    pub(crate) held_for: HashSet<RunId>,
+    pub(crate) held_for: BTreeMap<RunId, Priority>,
     /// The one of each priority that gets the room of runs that end.
     pub(crate) kept_for: BTreeMap<Priority, RunId>,
+}
+
+impl Intent {
+    /// Whether a run of a higher priority than this waits for the runs that are stopping.
+    pub fn is_pressing(&self, priority: Priority) -> bool {
+        self.held_for.values().any(|&other| other > priority)
+    }
 }
 
 /// Explains any number of waiting runs.
@@ -64,7 +71,7 @@ impl Waits {
 
     /// Why a run has not started, which the empty cluster could hold.
     pub fn explain(&self, demand: &Demand) -> String {
-        if self.intent.held_for.contains(&demand.run) && !self.stopping.is_empty() {
+        if self.intent.held_for.contains_key(&demand.run) && !self.stopping.is_empty() {
             return format!("it gets the cores of {} after a save", runs(&self.stopping));
         }
         let kept = self.intent.kept_for.range(demand.priority..).next_back().map(|(_, &run)| match run == demand.run {

@@ -78,7 +78,7 @@ fn a_backlog_of_normal_runs_never_gets_in_the_way_of_a_forecast() {
 
 #[test]
 fn a_run_grows_onto_machines_that_join_only_if_that_pays() {
-    for (work, added, sizes) in [(2000.0, 18, &[6, 24][..]), (130.0, 18, &[6]), (2000.0, 1, &[6])] {
+    for (work, added, sizes) in [(2000.0, 18, &[6, 24][..]), (70.0, 18, &[6]), (2000.0, 1, &[6])] {
         let mut world = World::new(6, 1, vec![Job::elastic("ana", 96, work)]);
         world.until(5.0).situation.capacity = machines(6 + added, 1);
         assert_eq!(world.until(HOUR).jobs[0].sizes(), sizes);
