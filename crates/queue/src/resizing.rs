@@ -52,6 +52,11 @@ fn resizable(run: &Running) -> Option<(Duration, Pace)> {
     (pace.ran >= cost && pace.left > cost * PAYBACK).then_some((cost, pace))
 }
 
+/// Whether a run has so little left that even twice its cores would not pay. It then has no claim to more than it holds.
+pub(crate) fn is_nearly_done(run: &Running) -> bool {
+    matches!((run.leeway, run.pace), (Leeway::Resizes(cost), Some(pace)) if pace.left / 2 <= cost * PAYBACK)
+}
+
 impl<'a> Round<'_, 'a> {
     /// The best that a waiting run can have. One that `hesitates` waits a moment before it takes less than its share.
     pub fn offer(&self, demand: &Demand, hesitates: bool) -> Option<Offer<'a>> {

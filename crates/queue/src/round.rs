@@ -11,7 +11,7 @@ use ledgerline_api::options::Priority;
 use crate::demand::cores;
 use crate::forecast::Prospect;
 use crate::ledger::Ledger;
-use crate::resizing::GROWTH;
+use crate::resizing::{GROWTH, is_nearly_done};
 use crate::shares::{self, Claims, Share};
 use crate::{Allotment, Demand, Running, Situation};
 
@@ -30,25 +30,25 @@ pub(crate) struct Resolved {
 
 pub(crate) fn resolve(ledger: &Ledger, priority: Priority) -> Resolved {
     let Situation { capacity, running, waiting, .. } = ledger.situation;
-    let running = running.iter().map(|run| &run.demand).filter(|demand| demand.priority == priority);
+    let running = running.iter().filter(|run| run.demand.priority == priority);
     let could_start =
         |demand: &&Demand| demand.priority == priority && (demand.open.is_some() || demand.fits(capacity));
     let waiting = Vec::from_iter(waiting.iter().filter(could_start));
-    let mut claims = BTreeMap::<&str, Claims>::new();
-    running.clone().chain(waiting.iter().copied()).for_each(|demand| _ = claims.entry(&demand.owner).or_default());
+    let owners = running.clone().map(|run| &run.demand).chain(waiting.iter().copied()).map(|demand| &*demand.owner);
+    let mut claims = BTreeMap::from_iter(owners.map(|owner| (owner, Claims::default())));
     let (equal_share, all) = (ledger.unshared / claims.len().max(1) as u64, cores(capacity));
-    let running = running.map(|demand| (demand, demand.cores()));
+    let running = running.map(|run| match run.demand.elastic().filter(|_| !is_nearly_done(run)) {
+        Some(open) => (&run.demand, open.wants(u64::MAX)),
+        None => (&run.demand, run.demand.cores()),
+    });
     let asks = |demand: &Demand| match demand.open {
-        Some(open) => open.wants(equal_share),
+        Some(open) => open.wants(if open.is_elastic { u64::MAX } else { equal_share }),
         None if has_claim(demand, all) => demand.cores(),
         None => 0,
     };
-    for (demand, rigid) in running.chain(waiting.iter().map(|&demand| (demand, asks(demand)))) {
+    for (demand, cores) in running.chain(waiting.iter().map(|&demand| (demand, asks(demand)))) {
         let claims = claims.entry(&demand.owner).or_default();
-        match demand.elastic() {
-            Some(open) => claims.elastic.push(open.wants(u64::MAX)),
-            None => claims.rigid += rigid,
-        }
+        if demand.elastic().is_some() { claims.elastic.push(cores) } else { claims.rigid += cores }
     }
     let shares = shares::divide(ledger.unshared, claims);
     // Thousands of runs may wait, and few of them differ.

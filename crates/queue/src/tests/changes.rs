@@ -95,6 +95,13 @@ fn a_run_shrinks_for_other_modelers_shares_and_grows_when_they_have_gone() {
 }
 
 #[test]
+fn cores_that_would_not_pay_for_a_run_that_is_nearly_done_go_to_another() {
+    let mut world = World::new(4, 1, vec![Job::elastic("ana", 500, 5000.0), Job::elastic("ben", 500, 60.0)]);
+    world.until(20.0).situation.capacity = machines(24, 1);
+    assert_eq!(world.until(30.0).jobs[0].sizes(), [2, 22]);
+}
+
+#[test]
 fn a_modeler_gets_their_share_from_anothers_many_small_runs() {
     let mut jobs = vec![Job::elastic("ana", 50, 2000.0); 100];
     jobs.push(Job::elastic("ben", 500, 5000.0).at(60.0));
