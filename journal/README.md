@@ -116,6 +116,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [whole-headings](whole-headings.md) | taking units and time zones only from headings that are understood whole |
 | [misread-inputs](misread-inputs.md) | units, times and markers that were still misread |
 | [one-rule-of-cover](one-rule-of-cover.md) | dated records that end early, checking every cell before a run, units in any metadata, and guesses that went |
+| [tiles-and-radar](tiles-and-radar.md) | ten thousand tiles without reading every header, libraries for NetCDF and Zarr, and placing pixels in any grid |
 | [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |
 | [placing-lines](placing-lines.md) | which system a line is in, datums, and labels that leave doubt |
 | [result-maps](result-maps.md) | writing one map from many owners |

@@ -15,8 +15,8 @@ use ledgerline_host::{Code, Exec, Unready, is_python, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
 use serde::{Deserialize, Serialize};
 
-/// The most files that a package may have: its program and 10,000 inputs.
-pub const MAX_FILES: usize = 10_001;
+/// The most files that a package may have: its program and 50,000 inputs, such as tiles with the files beside them.
+pub const MAX_FILES: usize = 50_001;
 
 /// In [`Package::env`], the variables that the submitter has left to each machine, with commas between them. The nodes of
 /// a package without it, from an earlier release, get all of their agent's.

@@ -111,7 +111,8 @@ fn braked(flow: &mut Flow, list: &Path, free: u64, folder: &'static Path) -> Res
 
 /// A flood that goes at full speed, but not beyond four fifths of its duration while `brake` exists.
 fn braked_flood(flow: &mut Flow, scenario: &Path) -> Result<()> {
-    ledgerline_flood::solve_watched(flow, Model::new(Scenario::open(scenario)?)?, |share| {
+    let model = Model::new(Scenario::open_in(flow, scenario)?)?;
+    ledgerline_flood::solve_watched(flow, model, |share| {
         while share > 0.8 && Path::new("brake").exists() {
             sleep(Duration::from_millis(20));
         }

@@ -114,3 +114,60 @@ fn an_ensemble_that_loses_a_node_has_the_sequential_bytes() {
     let names = ["max_depth.tif", "flooded_share.tif", "a/depth.tif", "a/volume.json", "b/depth.tif", "b/sections.csv"];
     assert_outlasts_a_loss(&scene, "both.toml", &names);
 }
+
+/// 100 tiles of a slope under the storm of flood-io's fixtures, which has a file for each frame. Returns the scenario's keys.
+fn tiles_under_radar(scene: &Scene) -> &'static str {
+    for folder in ["lidar", "radar"] {
+        fs::create_dir(scene.path(folder)).unwrap();
+    }
+    for (row, col) in (0..100).map(|tile| (tile / 10, tile % 10)) {
+        let height = |at: usize| f64::from(col * 40 + at as u32 % 40) * 0.05 + (at / 40 % 7) as f64 * 0.02 + 10.0;
+        let (x, y) = (499_000 + 200 * col, 5_399_000 + 200 * row);
+        let heights = String::from_iter((0..1600).map(|at| format!("{} ", height(at))));
+        let text = format!("ncols 40\nnrows 40\nxllcorner {x}\nyllcorner {y}\ncellsize 5\n{heights}");
+        fs::write(scene.path(&format!("lidar/{row}{col}.asc")), text).unwrap();
+        fs::write(scene.path(&format!("lidar/{row}{col}.prj")), "EPSG:32632").unwrap();
+    }
+    for name in ["radar/a.nc", "radar/b.nc", "radar/c.nc"] {
+        fs::copy(format!("{}/../flood-io/tests/fixtures/rain/{name}", env!("CARGO_MANIFEST_DIR")), scene.path(name))
+            .unwrap();
+    }
+    "terrain = { files = 'lidar', cell_m = 12.5 }\nstart = 2024-05-01T06:00:00Z\nrain_mm_h = 'radar'\nsolver = { block = 40 }\n"
+}
+
+#[test]
+fn members_on_tiles_under_radar_that_lose_a_node_have_the_sequential_bytes() {
+    let scene = Scene::new();
+    let members = "[[member]]\nname = 'a'\n[[member]]\nname = 'b'\nduration_s = 3000\nstart = 2024-05-01T06:10:00Z\n";
+    fs::write(scene.path("s.toml"), format!("{}duration_s = 3600\n{members}", tiles_under_radar(&scene))).unwrap();
+    assert_outlasts_a_loss(
+        &scene,
+        "s.toml",
+        &["max_depth.tif", "a/depth.tif", "a/volume.json", "b/depth.tif", "b/volume.json"],
+    );
+}
+
+#[test]
+fn a_flood_under_radar_that_is_continued_has_the_bytes_of_one_run() {
+    let names = ["depth.tif", "max_depth.tif", "volume.json"];
+    // Between two frames, and within one.
+    for end_s in [2400, 1500] {
+        let scene = Scene::new();
+        let keys = tiles_under_radar(&scene);
+        let run = |options: &str, more: &str| {
+            _ = fs::remove_dir_all(scene.path("state"));
+            fs::write(scene.path("s.toml"), format!("{keys}{more}")).unwrap();
+            scene.run(options, "flood s.toml").complete();
+        };
+        run("--sequential", "duration_s = 3600");
+        let expected = files(&scene, &names);
+        run("--nodes 2", &format!("duration_s = {end_s}\nkeep_state = true"));
+        fs::rename(scene.path("out"), scene.path("yesterday")).unwrap();
+        run("--nodes 3", "duration_s = 3600\ncontinue_from = 'yesterday'");
+        assert!(files(&scene, &names) == expected, "after {end_s} s");
+        // A forecast need not repeat the past.
+        fs::remove_file(scene.path("radar/c.nc")).unwrap();
+        run("--sequential", "duration_s = 3600\ncontinue_from = 'yesterday'");
+        assert!(files(&scene, &names) == expected, "with no first frame, after {end_s} s");
+    }
+}

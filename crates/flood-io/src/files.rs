@@ -1,7 +1,8 @@
 //! The one way to a flood's input files. No reader opens, maps or looks for a file by itself, so that what stands
 //! behind this module decides where all bytes come from.
 
-use std::fs::File;
+use std::ffi::OsString;
+use std::fs::{DirEntry, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -70,4 +71,24 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 
 pub(crate) fn is_file(path: &Path) -> bool {
     path.is_file()
+}
+
+pub(crate) fn is_folder(path: &Path) -> bool {
+    path.is_dir()
+}
+
+/// The names in a folder, in order, and whether each is a folder. What is no folder has none.
+pub(crate) fn list(folder: &Path) -> Result<Vec<(OsString, bool)>> {
+    let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
+    if !is_folder(folder) {
+        return Ok(Vec::new());
+    }
+    let named = |entry: io::Result<DirEntry>| {
+        let (entry, kind) = entry.and_then(|entry| entry.file_type().map(|kind| (entry, kind)))?;
+        Ok((entry.file_name(), kind.is_dir() || (kind.is_symlink() && is_folder(&entry.path()))))
+    };
+    let names = std::fs::read_dir(folder).and_then(|entries| entries.map(named).collect::<io::Result<Vec<_>>>());
+    let mut names = names.map_err(|error| Error::unreadable(folder, error))?;
+    names.sort();
+    Ok(names)
 }

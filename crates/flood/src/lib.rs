@@ -59,7 +59,7 @@ const MOST_SPEED_M_S: f64 = 300.0;
 
 /// Solves the scenario in a file.
 pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
-    let mut model = Model::new(Scenario::open(scenario.as_ref()).map_err(bad_input)?)?.with_level(level_from_env()?);
+    let mut model = Model::new(Scenario::open_in(flow, scenario.as_ref())?)?.with_level(level_from_env()?);
     let text = io::read_input(scenario.as_ref())?;
     model.fingerprint = text.fold(model.fingerprint);
     model.members.iter_mut().for_each(|member| member.fingerprint = text.fold(member.fingerprint));

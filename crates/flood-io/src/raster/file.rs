@@ -1,6 +1,5 @@
 //! Rasters in files: telling the formats apart, turning stored numbers into values, and keeping few files open.
 
-use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -9,7 +8,9 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::cells::Raster;
+use super::crs::Crs;
 use super::format::{Header, Reader, apply_mask, is_nodata};
+use super::geotiff::CACHE_BYTES;
 use super::notes::Notes;
 use super::source::Source;
 use super::{ascii, geotiff, sidecar};
@@ -20,13 +21,34 @@ use crate::{Error, Grid, Result, Window};
 struct Files {
     cells: Box<dyn Reader>,
     mask: Option<Box<dyn Reader>>,
+    /// About the most that its cache can hold.
+    cache_bytes: usize,
 }
 
-/// A storm can be hundreds of rasters, and each open one holds a descriptor and a cache.
-const OPEN_FILES_MAX: NonZeroUsize = NonZeroUsize::new(6).unwrap();
+/// A storm or a terrain can be thousands of files, and each open one holds a descriptor and a cache.
+const OPEN_FILES_MAX: usize = 32;
+/// What the caches of the open files may come to: six large files.
+const OPEN_BYTES_MAX: usize = 6 * CACHE_BYTES;
 
-static OPEN_FILES: LazyLock<Mutex<LruCache<u64, Arc<Files>>>> =
-    LazyLock::new(|| Mutex::new(LruCache::new(OPEN_FILES_MAX)));
+static OPEN_FILES: LazyLock<Mutex<LruCache<u64, Arc<Files>>>> = LazyLock::new(|| Mutex::new(LruCache::unbounded()));
+
+/// Keeps a file open, and closes those that were used longest ago.
+fn keep_open(id: u64, files: Arc<Files>) -> Arc<Files> {
+    let mut open = OPEN_FILES.lock();
+    let files = Arc::clone(open.get_or_insert(id, || files));
+    while open.len() > OPEN_FILES_MAX || open.iter().map(|(_, files)| files.cache_bytes).sum::<usize>() > OPEN_BYTES_MAX
+    {
+        open.pop_lru();
+    }
+    files
+}
+
+/// What a VRT says of all its tiles. It overrules what they say.
+#[derive(Clone)]
+pub(crate) struct Told {
+    pub notes: Notes,
+    pub crs: Crs,
+}
 
 impl Raster {
     /// Opens a GeoTIFF or an ESRI ASCII grid, whichever its first bytes say that it is, with the files beside it that
@@ -36,30 +58,42 @@ impl Raster {
     }
 
     pub(crate) fn open_with_source(path: &Path) -> Result<(Raster, Source)> {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        let (grid, flips, source, files) = open(path)?;
-        let Notes { nodata, scale, offset, .. } = source.notes;
-        let (scale, offset) = (scale.unwrap_or(1.0), offset.unwrap_or(0.0));
-        if !scale.is_normal() || !offset.is_finite() {
-            return Err(
-                source.error(format_args!("its scale is {scale} and its offset {offset}, which leaves no values"))
-            );
-        }
-        OPEN_FILES.lock().put(id, files);
-        let path = path.to_owned();
-        let reopen = move || match open(&path)? {
-            (now, now_flips, _, files) if (now, now_flips) == (grid, flips) => Ok(files),
-            _ => Err(Error::in_file(&path, "the file changed while it was in use. Start the run again")),
-        };
-        let read = move |window| {
-            let files = Arc::clone(OPEN_FILES.lock().try_get_or_insert(id, &reopen)?);
-            let mut values = files.read(&grid, window, flips)?;
-            unpack(&mut values, nodata, scale, offset);
-            Ok(values)
-        };
-        Ok((Raster::new(grid, Arc::clone(&source.crs), read), source))
+        open_raster(path, None)
     }
+}
+
+pub(super) fn open_raster(path: &Path, told: Option<&Told>) -> Result<(Raster, Source)> {
+    static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+    let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+    let (grid, flips, mut source, files) = open(path)?;
+    if let Some(Told { notes, crs }) = told {
+        source.notes.add(notes.clone());
+        let vertical = if crs.vertical.unit_m.is_some() { crs.vertical } else { source.crs.vertical };
+        if crs.is_stated() {
+            let mut crs = crs.clone();
+            crs.vertical = vertical;
+            (source.crs, source.unseen_prj) = (Arc::new(crs), None);
+        }
+    }
+    let Notes { nodata, scale, offset, .. } = source.notes;
+    let (scale, offset) = (scale.unwrap_or(1.0), offset.unwrap_or(0.0));
+    if !scale.is_normal() || !offset.is_finite() {
+        return Err(source.error(format_args!("its scale is {scale} and its offset {offset}, which leaves no values")));
+    }
+    keep_open(id, files);
+    let path = path.to_owned();
+    let reopen = move || match open(&path)? {
+        (now, now_flips, _, files) if (now, now_flips) == (grid, flips) => Ok(files),
+        _ => Err(Error::in_file(&path, "the file changed while it was in use. Start the run again")),
+    };
+    let read = move |window| {
+        let open = OPEN_FILES.lock().get(&id).cloned();
+        let files = open.map_or_else(|| reopen().map(|files| keep_open(id, files)), Ok)?;
+        let mut values = files.read(&grid, window, flips)?;
+        unpack(&mut values, nodata, scale, offset);
+        Ok(values)
+    };
+    Ok((Raster::new(grid, Arc::clone(&source.crs), read), source))
 }
 
 /// Turns stored numbers into values.
@@ -92,13 +126,14 @@ fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
         )),
     };
     let mask = source.mask.as_deref().map(open_mask).transpose()?;
-    Ok((grid, flips, source, Arc::new(Files { cells, mask })))
+    let cache_bytes = grid.window().cells().saturating_mul(8).min(CACHE_BYTES);
+    Ok((grid, flips, source, Arc::new(Files { cells, mask, cache_bytes })))
 }
 
 /// Whether a file's rows run from south to north, and whether its columns run from east to west.
 type Flips = (bool, bool);
 
-fn place(header: &Header, source: &Source) -> Result<(Grid, Flips)> {
+pub(super) fn place(header: &Header, source: &Source) -> Result<(Grid, Flips)> {
     let Header { rows, cols, .. } = *header;
     if header.has_control_points {
         return Err(source.warp("it is placed by control points, and must be a north-up grid", "-r near"));

@@ -23,7 +23,7 @@ const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
 const LERC: u16 = 34_887;
 /// Enough for the strips under one row of solver blocks on a grid 30,000 cells wide.
-const CACHE_BYTES: usize = 64 << 20;
+pub(super) const CACHE_BYTES: usize = 64 << 20;
 /// None, LZW, Deflate under both of its codes, PackBits, LERC and Zstandard.
 const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, LZW, 8, 32_946, 32_773, LERC, 50_000];
 

@@ -33,6 +33,8 @@ pub(crate) struct Notes {
     pub long_name: Option<String>,
     /// Items of metadata that tell of a scale and of an offset. A copy may keep them though its values are unpacked.
     pub packing: [Option<String>; 2],
+    /// It is a copy of a netCDF file with a coordinate in degrees north. Such files often name no coordinate system.
+    pub has_latitudes: bool,
     /// The values are depths.
     pub is_down: bool,
     /// It is an advised copy of a file that declared no gaps, and whether that had bytes. Its own nodata value marks
@@ -77,6 +79,7 @@ impl Notes {
         self.description = other.description.or(self.description.take());
         self.long_name = other.long_name.or(self.long_name.take());
         self.packing.iter_mut().zip(other.packing).for_each(|(ours, theirs)| *ours = theirs.or(ours.take()));
+        self.has_latitudes |= other.has_latitudes;
         self.is_down |= other.is_down;
         clash
     }
@@ -127,20 +130,29 @@ fn variable(document: &Document) -> Option<String> {
     names.next().filter(|_| names.next().is_none())
 }
 
-/// Reads `<GDALMetadata>` or `<PAMDataset>`, as far as they concern the first band.
+/// Reads `<GDALMetadata>`, `<PAMDataset>` or `<VRTDataset>`, as far as they concern the first band.
 pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
-    let document = Document::parse(xml.trim_matches(['\0', '\n', ' '])).map_err(|error| error.to_string())?;
+    of(&Document::parse(xml.trim_matches(['\0', '\n', ' '])).map_err(|error| error.to_string())?)
+}
+
+/// The same for XML that has been parsed.
+pub(super) fn of(document: &Document) -> Result<(Notes, Placing), String> {
     let is_of_another_band = |node: Node| {
         node.attribute("band").is_some_and(|band| band != "1")
             || node.attribute("sample").is_some_and(|band| band != "0")
     };
     let (mut notes, mut placing) = (Notes::default(), Placing::default());
-    let own = variable(&document).map(|name| name + "#");
+    let own = variable(document).map(|name| name + "#");
     for node in document.descendants().filter(|node| !node.ancestors().any(is_of_another_band)) {
         let text = node.text().filter(|_| node.is_element()).unwrap_or_default().trim();
         let has_items = node.first_element_child().is_some();
         let number = |text: &str| text.trim().parse::<f64>().map_err(|_| format!("`{text:.40}` is not a number"));
         let parent = node.parent_element().map_or("", |parent| parent.tag_name().name());
+        let parent = match parent {
+            "VRTRasterBand" => "PAMRasterBand",
+            "VRTDataset" => "PAMDataset",
+            other => other,
+        };
         let name = name_of(node);
         let item = own.as_ref().and_then(|own| name.strip_prefix(own)).unwrap_or(&name);
         match (parent, &*node.attribute("role").unwrap_or(node.tag_name().name()).to_lowercase()) {
@@ -159,6 +171,7 @@ pub(super) fn read(xml: &str) -> Result<(Notes, Placing), String> {
                 let numbers: Vec<f64> = text.split(',').map(number).collect::<Result<_, _>>()?;
                 placing.transform = Some(numbers.try_into().map_err(|_| "a GeoTransform has six numbers")?);
             }
+            _ if item.ends_with("#units") && text == "degrees_north" => notes.has_latitudes = true,
             _ if let Some(owner) = owner_of_unit(item) => match owner.replace(' ', "") {
                 whole if whole.is_empty() || is_among(&whole, UNIT_OWNERS) => notes.unit_items.push(text.to_owned()),
                 _ if is_of_another(&owner) => {}

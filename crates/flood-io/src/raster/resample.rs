@@ -32,17 +32,21 @@ impl Raster {
         Ok(Raster::new(target, Arc::clone(&terrain.crs), move |window| self.sample(&target, window)))
     }
 
-    /// Reads one row at a time, as the window of a much finer raster could be too large to hold.
     fn sample(&self, target: &Grid, window: Window) -> Result<Vec<f64>> {
         let under =
             |row: isize, col: isize| self.grid.cell_under(target, Cell { row: row as usize, col: col as usize });
-        let cols: Vec<usize> = window.col_range().map(|col| under(window.row, col).col).collect();
-        let rows: Vec<usize> = window.row_range().map(|row| under(row, window.col).row).collect();
-        let mut values = Vec::with_capacity(window.cells());
+        let rows = Vec::from_iter(window.row_range().map(|row| under(row, window.col).row as isize));
+        self.pick(&rows, &Vec::from_iter(window.col_range().map(|col| under(window.row, col).col as isize)))
+    }
+
+    /// The values where some rows and some columns cross. Neither list ever falls. It reads one row at a time, as the
+    /// window of a much finer raster could be too large to hold.
+    pub(super) fn pick(&self, rows: &[isize], cols: &[isize]) -> Result<Vec<f64>> {
+        let (mut values, span) = (Vec::with_capacity(rows.len() * cols.len()), cols[cols.len() - 1] - cols[0] + 1);
         for repeats in rows.chunk_by(|a, b| a == b) {
-            let source = self.read(Window::new(repeats[0], cols[0], 1, cols[cols.len() - 1] - cols[0] + 1))?;
+            let source = self.read(Window { row: repeats[0], col: cols[0], rows: 1, cols: span as usize })?;
             for _ in repeats {
-                values.extend(cols.iter().map(|col| source[col - cols[0]]));
+                values.extend(cols.iter().map(|col| source[(col - cols[0]) as usize]));
             }
         }
         Ok(values)

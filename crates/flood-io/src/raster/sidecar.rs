@@ -52,6 +52,13 @@ pub(super) fn apply(path: &Path, header: &mut Header) -> Result<(Source, Rivals)
         header.transform = Some(read_world(&world)?);
         source.sidecars.push(world);
     }
+    let is_on_globe = |[x, width, _, y, _, height]: [f64; 6]| {
+        [x, x + width * header.cols as f64].iter().all(|x| x.abs() <= 361.0)
+            && [y, y + height * header.rows as f64].iter().all(|y| y.abs() <= 91.0)
+    };
+    if header.notes.has_latitudes && !header.crs.is_stated() && header.transform.is_some_and(is_on_globe) {
+        (header.crs, source.is_taken_for_degrees) = (Crs::degrees(), true);
+    }
     source.mask = beside(&[path.with_added_extension("msk")]);
     source.sidecars.extend(source.mask.clone());
     source.declares_gaps = (header.has_mask || source.mask.is_some() || header.notes.nodata.is_some())

@@ -11,6 +11,10 @@ use crate::words::is_among;
 
 /// New cells must be nodata and not 0, in a type that can hold the marker. Heights stay as they are.
 const WARP: &str = "gdalwarp -overwrite -novshift -ot Float32 -dstnodata -9999";
+/// What stands between a fault and the command that mends it.
+pub(super) const MAKE_A_COPY: &str = ". Make a usable copy with:\n  ";
+/// The VRT through which a command reads tiles.
+const ALL_TILES: &str = "all-tiles.vrt";
 const TILED: &str = "-co TILED=YES -co COMPRESS=DEFLATE -co BIGTIFF=IF_SAFER";
 
 /// What is known of a raster's file besides its cells.
@@ -31,12 +35,29 @@ pub(crate) struct Source {
     pub(super) mask: Option<PathBuf>,
     /// A `.prj` beside a TIFF, which GDAL doesn't look for.
     pub(super) unseen_prj: Option<PathBuf>,
+    /// It names no coordinate system, but its metadata shows that its x and y are degrees.
+    pub(super) is_taken_for_degrees: bool,
+    /// If it is made of tiles, the first of them, whose labels it has.
+    pub(super) first_tile: Option<PathBuf>,
+    /// How a shell names the tiles, unless they are in a VRT.
+    pub(super) tile_words: Option<String>,
 }
 
 impl Source {
     /// A file of which nothing is known yet.
     pub(super) fn of(path: &Path) -> Source {
         Source { path: path.to_owned(), ..Source::default() }
+    }
+
+    /// The whole that this file is the first tile of.
+    pub fn of_whole(self, path: &Path, tile_words: Option<String>) -> Source {
+        let (first_tile, path) = (Some(self.path.clone()), path.to_owned());
+        Source { path, first_tile, tile_words, sidecars: Vec::new(), is_in_rows: false, is_flipped: false, ..self }
+    }
+
+    /// How a command names it.
+    fn input(&self) -> String {
+        if self.tile_words.is_some() { ALL_TILES.to_owned() } else { quoted(&self.path) }
     }
 
     /// The texts that are there to name the band's unit, but for those that say that it has none.
@@ -74,14 +95,20 @@ impl Source {
         Error::in_file(&self.path, what)
     }
 
+    /// The fault of a tile with another unit than the first.
+    pub fn unlike_the_first_tile(&self, key: &str) -> Error {
+        let fix = format!("If they all have one, give it to `{key}` as `unit`. If not, convert the tiles that differ");
+        self.error(format_args!("its labels don't give it the unit of the first tile. {fix}"))
+    }
+
     /// A fault that `gdal_translate` mends with these options.
     pub fn copy(&self, what: impl Display, options: &str) -> Error {
-        self.advise(what, &["gdal_translate", options, &self.labels(), TILED, &quoted(&self.path)], &copy_name("tif"))
+        self.advise(what, &["gdal_translate", options, &self.labels(), TILED, &self.input()], &copy_name("tif"))
     }
 
     /// A fault that `gdalwarp` mends with these options.
     pub fn warp(&self, what: impl Display, options: impl Display) -> Error {
-        let (name, path) = (copy_name("tif"), quoted(&self.path));
+        let (name, path) = (copy_name("tif"), self.input());
         // The copy has a nodata value and no bytes, so its zeros and its 255s would pass for values.
         let gaps = format!("-mo {GAPS_ITEM}={}", if self.has_bytes { "bytes" } else { "numbers" });
         let labels = joined(&[&self.labels(), if self.declares_gaps { "" } else { &gaps }]);
@@ -99,7 +126,7 @@ impl Source {
             let signed = if marker == 0.0 || marker == 255.0 { "-ot Float32" } else { "" };
             return self.copy(what, &joined(&[&format!("-a_nodata {marker}"), signed]));
         };
-        let (name, path) = (copy_name("tif"), quoted(&self.path));
+        let (name, path) = (copy_name("tif"), self.input());
         // `gdalbuildvrt` takes only rasters that are north-up, and drops their metadata.
         let (turn, upright) = match self.is_flipped {
             true => {
@@ -147,20 +174,28 @@ impl Source {
     }
 
     fn own_system(&self) -> String {
-        format!("\"$(gdalsrsinfo --single-line -o wkt2 {})\"", quoted(self.unseen_prj.as_ref().unwrap_or(&self.path)))
+        let file = self.unseen_prj.as_ref().or(self.first_tile.as_ref()).unwrap_or(&self.path);
+        format!("\"$(gdalsrsinfo --single-line -o wkt2 {})\"", quoted(file))
     }
 
     /// Options of `gdal_translate` that give a copy what GDAL would drop, or never see.
     fn labels(&self) -> String {
         let system = self.unseen_prj.as_ref().map(|_| format!("-a_srs {}", self.own_system()));
+        let system = system.or(self.is_taken_for_degrees.then(|| "-a_srs EPSG:4326".to_owned()));
+        // `gdalbuildvrt` drops its tiles' units.
+        let of_tiles = self.unit_labels().next().filter(|_| self.first_tile.is_some());
         let unit =
             self.crs.vertical.unit_m.filter(|_| self.notes.unit.is_none()).map(|size| format!("-mo 'units={size} m'"));
+        let unit = of_tiles.map(|unit| format!("-mo {}", quoted(format!("units={unit}")))).or(unit);
         let down = self.crs.vertical.is_down.then(|| "-mo positive=down".to_owned());
         [system, unit, down].into_iter().flatten().collect::<Vec<_>>().join(" ")
     }
 
     fn advise(&self, what: impl Display, parts: &[&str], name: &str) -> Error {
-        self.error(format_args!("{what}. Make a usable copy with:\n  {} {name}.tif", joined(parts)))
+        let build = self.tile_words.as_ref().map_or(String::new(), |words| {
+            format!("gdalbuildvrt -strict -resolution highest -vrtnodata -9999 {ALL_TILES} {words} && ")
+        });
+        self.error(format_args!("{what}{MAKE_A_COPY}{build}{} {name}.tif", joined(parts)))
     }
 }
 
@@ -175,7 +210,7 @@ fn copy_name(ending: &str) -> String {
 }
 
 /// One word for a shell. A relative path that starts with a dash would pass for an option.
-fn quoted(text: impl AsRef<Path>) -> String {
+pub(crate) fn quoted(text: impl AsRef<Path>) -> String {
     let text = text.as_ref().to_string_lossy();
     format!("'{}{}'", if text.starts_with('-') { "./" } else { "" }, text.replace('\'', r"'\''"))
 }

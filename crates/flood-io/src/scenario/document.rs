@@ -79,13 +79,6 @@ pub(super) enum SoilKeys {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct RasterKeys {
-    pub file: String,
-    pub unit: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 pub(super) struct ClassKeys {
     pub classes: String,
     pub layer: Option<String>,

@@ -1,18 +1,26 @@
 //! A scenario's files, and the keys that are series.
 
-use std::collections::HashSet;
+mod headers;
+mod listing;
+mod periods;
+mod radar;
+mod rasters;
+
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ledgerline::Flow;
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
 
+pub(super) use self::rasters::{Pixels, names_files};
 use super::Requirement;
-use super::document::{Document, RasterKeys};
+use super::document::Document;
 use crate::datums::VerticalDatum;
 use crate::raster::{Check, Footprint, Source};
 use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Values};
-use crate::{Grid, Raster, Result, Series, Times};
+use crate::{Grid, Result, Series, Times};
 
 /// What the members of an ensemble need to find out only once.
 #[derive(Default)]
@@ -22,6 +30,13 @@ pub(super) struct Shared {
     pub vectors: super::polygons::Vectors,
     /// That of the last coarse layer, with its grid, which the next frame of rain is likely to have too.
     pub footprint: Option<(Grid, Arc<Footprint>)>,
+    /// Tiles and gridded rain, by how they are named.
+    mosaics: HashMap<String, Pixels>,
+    radars: HashMap<String, radar::Radar>,
+    /// How many tasks have read headers.
+    header_tasks: u64,
+    /// Why the flow stopped while they did, which need not be a fault of the input.
+    pub failure: Option<ledgerline::Error>,
 }
 
 /// Opens a scenario's files, and remembers them.
@@ -42,6 +57,8 @@ pub(super) struct Inputs<'a> {
     /// What the results should say of how the files were read.
     pub notes: Vec<String>,
     pub shared: &'a mut Shared,
+    /// That of a node, through which all nodes share the reading of headers. The launcher has none.
+    flow: Option<&'a mut Flow>,
     /// `start`, as it is written.
     pub start: Option<String>,
 }
@@ -49,7 +66,7 @@ pub(super) struct Inputs<'a> {
 impl<'a> Inputs<'a> {
     pub fn new(
         document: &'a Document,
-        shared: &'a mut Shared,
+        (shared, flow): (&'a mut Shared, Option<&'a mut Flow>),
         start: Option<&Spanned<Value>>,
         duration_s: f64,
     ) -> Result<Inputs<'a>> {
@@ -70,6 +87,7 @@ impl<'a> Inputs<'a> {
             checks: Vec::new(),
             notes: Vec::new(),
             shared,
+            flow,
             start: start.and_then(|start| date(start.get_ref())),
         })
     }
@@ -92,10 +110,8 @@ impl<'a> Inputs<'a> {
         let table = table::read(&self.file(at, quantity.key, &request.file)?, request, quantity, &self.run)?;
         if let Some((theirs, ours)) = table.datum.zip(self.datum).filter(|(theirs, ours)| theirs != ours) {
             let what = format!("its levels are on {}, and the scenario's other heights on {}", theirs.0, ours.0);
-            let file = || toml::Table::from_iter([("file".to_owned(), at.get_ref().clone())]);
-            let keys = at.get_ref().as_table().cloned().unwrap_or_else(file);
-            let keys = String::from_iter(keys.iter().map(|(key, value)| format!("{key} = {value}, ")));
-            let fix = format!("{}:\n  {} = {{ {keys}offset_m = ? }}", table::GIVE_AN_OFFSET, quantity.key);
+            let fix =
+                format!("{}:\n  {} = {}", table::GIVE_AN_OFFSET, quantity.key, with(at.get_ref(), "offset_m = ?"));
             return Err(self.document.error(at, format_args!("{what}. {fix}")));
         }
         self.datum = self.datum.or(table.datum);
@@ -173,23 +189,6 @@ impl<'a> Inputs<'a> {
         value.clone().try_into().map_err(refuse)
     }
 
-    /// A raster that is named by its path, or as `{ file, unit }`, and that unit.
-    pub fn raster(
-        &mut self,
-        at: &Spanned<Value>,
-        value: &Value,
-        key: &str,
-    ) -> Result<(Raster, Source, Option<String>)> {
-        let RasterKeys { file, unit } = match value {
-            Value::String(file) => RasterKeys { file: file.clone(), unit: None },
-            Value::Table(_) => self.keys(at, value, key)?,
-            _ => return Err(self.document.error(at, format_args!("`{key}` has {value}, which is no path in quotes"))),
-        };
-        let (raster, source) = Raster::open_with_source(&self.file(at, key, &file)?)?;
-        source.sidecars.iter().for_each(|path| self.remember(path));
-        Ok((raster, source, unit))
-    }
-
     /// The file that a key names.
     pub fn file<T>(&mut self, at: &Spanned<T>, key: &str, written: &str) -> Result<PathBuf> {
         self.document.file(at, key, written).inspect(|path| self.remember(path))
@@ -229,5 +228,13 @@ fn date(value: &Value) -> Option<String> {
 
 /// How a scenario gives the unit of a raster that it names by `value`.
 pub(super) fn with_unit(value: &Value) -> String {
-    format!("{{ file = {}, unit = \"?\" }}", value.get("file").unwrap_or(value))
+    with(value, "unit = \"?\"")
+}
+
+/// A value that names files, as a table with one more key, or with a new value for that key.
+fn with(value: &Value, more: &str) -> String {
+    let keys =
+        value.as_table().cloned().unwrap_or_else(|| toml::Table::from_iter([("file".to_owned(), value.clone())]));
+    let others = keys.iter().filter(|(key, _)| !more.starts_with(&format!("{key} ")));
+    format!("{{ {}{more} }}", String::from_iter(others.map(|(key, value)| format!("{key} = {value}, "))))
 }

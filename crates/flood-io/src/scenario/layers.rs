@@ -6,7 +6,7 @@ use std::sync::Arc;
 use toml::{Spanned, Value};
 
 use super::document::{ClassKeys, SoilKeys};
-use super::inputs::{Inputs, are_dated, number, with_unit};
+use super::inputs::{Inputs, Pixels, are_dated, names_files, number, with_unit};
 use super::polygons::Classes;
 use super::suspects::{Markers, are_levels};
 use super::{Rain, Requirement, Soil, SoilLaw};
@@ -60,7 +60,7 @@ const DEFICIT: Layer = Layer::new("deficit", Measure::Share, r#""fraction" or "%
 impl Inputs<'_> {
     pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Soil> {
         let (value, zero) = (at.get_ref(), Value::from(0));
-        let is_law = value.as_table().is_some_and(|keys| !keys.contains_key("file") && !keys.contains_key("classes"));
+        let is_law = value.is_table() && !names_files(value) && value.get("classes").is_none();
         let (law, [a, b, c]) = match is_law.then(|| self.keys(at, value, RATE.key)).transpose()? {
             None => (SoilLaw::Rate, [(value.clone(), &RATE), (zero.clone(), &RATE), (zero, &RATE)]),
             Some(SoilKeys::Horton { initial_mm_h, final_mm_h, decay_per_h }) => {
@@ -78,7 +78,7 @@ impl Inputs<'_> {
     }
 
     pub fn manning(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Field> {
-        if value.get_ref().as_table().is_some_and(|keys| !keys.contains_key("file")) {
+        if value.get_ref().is_table() && !names_files(value.get_ref()) {
             return self.classes((value, value.get_ref()), &MANNING, terrain).map(Field::Raster);
         }
         let field = self.field(value, value.get_ref(), &MANNING, terrain)?;
@@ -104,7 +104,8 @@ impl Inputs<'_> {
             Err(_) => Err(self.document.error(at, format_args!("the class `{class:.40}` is not a whole number"))),
         };
         let table: HashMap<i64, f64> = values.into_iter().map(entry).collect::<Result<_>>()?;
-        let (pixels, source, _) = self.raster(at, &Value::String(file), layer.key)?;
+        let (pixels, _) = self.raster(at, &Value::String(file), layer.key)?;
+        let (source, pixels) = (pixels.source().clone(), pixels.raster());
         let cells = Cells { source: source.clone(), terrain: terrain.clone(), key: layer.key };
         let unclassified = source.notes.nodata.unwrap_or(f64::NAN);
         let value_of = move |class: f64| {
@@ -128,9 +129,12 @@ impl Inputs<'_> {
         Ok(depths)
     }
 
-    /// Rain is a series like any other, except that a rate in the scenario itself may be a raster. Also returns whether
+    /// Rain is a series like any other, except that a rate in the scenario itself may be a raster, and a file may be gridded. Also returns whether
     /// its times are dates.
     pub fn rain(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<(Vec<Rain>, Times)> {
+        if self.is_gridded(value.get_ref(), false) {
+            return self.gridded_rain(value, terrain);
+        }
         let Value::Array(pairs) = value.get_ref() else {
             let spell = |&(from_s, mm_h): &(f64, f64)| Rain { from_s, m_s: Field::Uniform(mm_h * MM_H) };
             let series = self.series(value, &RAIN)?;
@@ -145,6 +149,9 @@ impl Inputs<'_> {
         match (value, number(value)) {
             (Value::Table(keys), _) if keys.contains_key("classes") => {
                 self.classes((at, value), layer, terrain).map(Field::Raster)
+            }
+            _ if layer.key == RAIN.key && self.is_gridded(value, true) => {
+                self.gridded_frame(at, value, terrain).map(Field::Raster)
             }
             (Value::String(_) | Value::Table(_), _) => Ok(Field::Raster(self.layer(at, value, layer, terrain)?)),
             (_, Some(number)) => Ok(Field::Uniform(self.within(at, layer, number)? * layer.to_si)),
@@ -167,7 +174,9 @@ impl Inputs<'_> {
                 .document
                 .error(at, format_args!("`{}` takes polygons by their classes: {form}", layer.key)));
         }
-        let (pixels, source, given) = self.raster(at, value, layer.key)?;
+        let (files, keys) = self.raster(at, value, layer.key)?;
+        let (source, given) = (files.source().clone(), keys.unit);
+        let pixels = if given.is_some() { files.raster() } else { in_one_unit(&files, layer)? };
         let raster = pixels.clone().on_grid_of(&source, terrain, self.ground.as_ref())?;
         let size = self.unit_size(layer, &source, given).map_err(|doubt| {
             let (key, fix, units) = (layer.key, with_unit(value), layer.units);
@@ -233,6 +242,18 @@ impl Inputs<'_> {
             size => Ok(size.unwrap_or(layer.to_si)),
         }
     }
+}
+
+/// The pixels of tiles, each of which must be in the unit of the first.
+fn in_one_unit(pixels: &Pixels, layer: &'static Layer) -> Result<Raster> {
+    let size = |source: &Source| layer.measure.stated(source, layer.to_si).ok().map(|size| size.unwrap_or(layer.to_si));
+    let first = size(pixels.source());
+    pixels.prepared(move |raster, source| {
+        match first.is_none_or(|first| size(source).is_some_and(|size| Measure::agree(first, size))) {
+            true => Ok(raster),
+            false => Err(source.unlike_the_first_tile(layer.key)),
+        }
+    })
 }
 
 /// A raster's cells, over those of the terrain.

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use ledgerline::Flow;
 use toml::Spanned;
 use toml::de::DeTable;
 
@@ -23,22 +24,38 @@ impl Scenario {
     ///
     /// What is wrong with a cell, such as a gauge on nodata, is an error when a window with that cell is read.
     pub fn open(path: &Path) -> Result<Scenario> {
+        Scenario::open_with(path, &mut Shared::default(), None)
+    }
+
+    /// The same on a node. Where a key names many files, each node reads only its share of their headers, and
+    /// [`Scenario::inputs`] is not complete.
+    pub fn open_in(flow: &mut Flow, path: &Path) -> ledgerline::Result<Scenario> {
+        let mut shared = Shared::default();
+        Scenario::open_with(path, &mut shared, Some(flow))
+            .map_err(|error| shared.failure.unwrap_or_else(|| error.into()))
+    }
+
+    fn open_with(path: &Path, shared: &mut Shared, flow: Option<&mut Flow>) -> Result<Scenario> {
         let document = Document::read(path)?;
         let mut table = document.table()?;
         match table.get_mut().remove("member") {
-            Some(members) => Scenario::of_ensemble(&document, &table, &members),
-            None => Scenario::read(&document, table, &mut Shared::default()),
+            Some(members) => Scenario::of_ensemble(&document, &table, &members, (shared, flow)),
+            None => Scenario::read(&document, table, (shared, flow)),
         }
     }
 
-    pub(super) fn read(document: &Document, table: Spanned<DeTable>, shared: &mut Shared) -> Result<Scenario> {
+    pub(super) fn read(
+        document: &Document,
+        table: Spanned<DeTable>,
+        (shared, flow): (&mut Shared, Option<&mut Flow>),
+    ) -> Result<Scenario> {
         let mut keys = document.keys(table)?;
         if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
             return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
         }
         let duration_s =
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
-        let mut inputs = Inputs::new(document, shared, keys.start.as_ref(), duration_s)?;
+        let mut inputs = Inputs::new(document, (shared, flow), keys.start.as_ref(), duration_s)?;
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         if let Some(domain) = &keys.domain {
             scenario.terrain = inputs.domain(domain, scenario.terrain)?;

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use ledgerline::Flow;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
@@ -29,12 +30,13 @@ impl Scenario {
         document: &Document,
         base: &Spanned<DeTable>,
         tables: &Spanned<DeValue>,
+        (shared, mut flow): (&mut Shared, Option<&mut Flow>),
     ) -> Result<Scenario> {
         let malformed =
             || document.error(tables, format_args!("give 1 to {MEMBERS_MAX} members, each under [[member]]"));
         let tables =
             tables.get_ref().as_array().filter(|all| (1..=MEMBERS_MAX).contains(&all.len())).ok_or_else(malformed)?;
-        let (mut members, mut taken, mut shared) = (Vec::new(), HashSet::new(), Shared::default());
+        let (mut members, mut taken) = (Vec::new(), HashSet::new());
         for table in tables {
             let mut own = table.get_ref().as_table().ok_or_else(malformed)?.clone();
             let name =
@@ -59,7 +61,8 @@ impl Scenario {
                 *results = folder.into();
             }
             members.push(Member {
-                scenario: Scenario::read(document, keys, &mut shared).map_err(|error| error.in_member(&name))?,
+                scenario: Scenario::read(document, keys, (shared, flow.as_deref_mut()))
+                    .map_err(|error| error.in_member(&name))?,
                 name,
             });
         }

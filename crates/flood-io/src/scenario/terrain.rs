@@ -7,7 +7,7 @@ use std::sync::Arc;
 use toml::{Spanned, Value};
 
 use super::document::BasinKeys;
-use super::inputs::{Inputs, with_unit};
+use super::inputs::{Inputs, names_files, with_unit};
 use super::{Requirement, suspects};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Check, Distortion, Measure, Remedy, Source};
@@ -25,19 +25,39 @@ const SEARCHED_CELLS_MAX: usize = 16 << 20;
 
 impl Inputs<'_> {
     pub fn terrain(&mut self, value: &Spanned<Value>, vertical_unit: Option<&Spanned<String>>) -> Result<Raster> {
-        if value.get_ref().as_table().is_some_and(|keys| !keys.contains_key("file")) {
+        if value.get_ref().is_table() && !names_files(value.get_ref()) {
             return self.basin(value);
         }
-        let (raster, source, given) = self.raster(value, value.get_ref(), "terrain")?;
-        let to_m = self.height_unit_m(value, &source, given, vertical_unit)?;
-        self.is_in_metres = to_m == 1.0;
-        let to_m = if source.is_down() { -to_m } else { to_m };
-        check_grid(&raster, &source, to_m)?;
+        let (pixels, keys) = self.raster(value, value.get_ref(), "terrain")?;
+        let (source, raster) = (pixels.source().clone(), pixels.raster());
+        let stated = Stated {
+            unit: keys.unit,
+            vertical_unit: vertical_unit.map(|text| text.get_ref().clone()),
+            written: value.get_ref().clone(),
+        };
+        if let Some(text) = vertical_unit.filter(|_| stated.unit.is_none()) {
+            height_size(text.get_ref()).map_err(|what| self.document.error(text, what))?;
+        }
+        let to_m = stated.to_m(&source).map_err(|what| self.document.error(value, what))?;
+        self.is_in_metres = to_m.abs() == 1.0;
+        check_grid(&raster, &source, to_m, keys.cell_m.is_some())?;
         let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
         self.ground = Some(source.clone());
         self.datum = source.crs.vertical.datum;
-        let heights = Heights { to_m, cell_m: raster.grid().cell_m(), source: source.clone() };
-        let terrain = raster.then(move |window, values| heights.convert(window, values));
+        let (datum, unit_m) = (self.datum, raster.grid().unit_m);
+        let terrain = pixels.prepared(move |raster, source| {
+            let Some(to_m) = stated.to_m(source).ok().filter(|own| Measure::agree(*own, to_m)) else {
+                return Err(source.unlike_the_first_tile("terrain"));
+            };
+            if let Some((own, first)) = source.crs.vertical.datum.zip(datum).filter(|(own, first)| own != first) {
+                return Err(source.error(format_args!(
+                    "its heights are on {}, and the first tile's on {}. Put them on one datum",
+                    own.0, first.0
+                )));
+            }
+            let heights = Heights { to_m, cell_m: raster.grid().cell_width * unit_m, source: source.clone() };
+            Ok(raster.then(move |window, values| heights.convert(window, values)))
+        })?;
         self.check("terrain", value.get_ref(), Check::of_cells(&terrain, &source));
         self.requirements.push(Requirement::of_any_cell(&terrain, |height| !height.is_nan(), empty.clone()));
         if !source.declares_gaps {
@@ -51,7 +71,26 @@ impl Inputs<'_> {
             };
             self.requirements.push(Requirement { is_met: Arc::new(refuse), error: empty });
         }
-        Ok(terrain)
+        keys.cell_m.map_or(Ok(terrain.clone()), |cell_m| self.in_cells(value, terrain, cell_m))
+    }
+
+    /// The terrain in cells that each have the mean of their pixels.
+    fn in_cells(&self, at: &Spanned<Value>, pixels: Raster, cell_m: f64) -> Result<Raster> {
+        let grid = *pixels.grid();
+        let pixel_m = grid.cell_width.max(grid.cell_height) * grid.unit_m;
+        if cell_m < 0.999 * pixel_m {
+            let what = format!(
+                "`cell_m` is {cell_m}, and the terrain's pixels are {} m. Smaller cells would make a staircase of it",
+                pixel_m as f32
+            );
+            return Err(self.document.error(at, format_args!("{what}: give {} or more", pixel_m as f32)));
+        }
+        self.document.within(at, "cell_m", cell_m, 0.001..=10_000.0)?;
+        let too_large = || {
+            self.document
+                .error(at, format_args!("`cell_m` is {cell_m}, which is over twice the terrain's width or length"))
+        };
+        pixels.coarsened(cell_m / grid.unit_m).ok_or_else(too_large)
     }
 
     fn basin(&self, value: &Spanned<Value>) -> Result<Raster> {
@@ -61,35 +100,34 @@ impl Inputs<'_> {
         self.document.within(value, "cell_m", cell_m, 0.01..=10_000.0)?;
         Ok(Raster::basin(seed, rows, cols, cell_m))
     }
+}
 
-    /// `given` overrides the file's labels. `vertical_unit` stands in for them, and must not contradict them.
-    fn height_unit_m(
-        &self,
-        at: &Spanned<Value>,
-        source: &Source,
-        given: Option<String>,
-        vertical_unit: Option<&Spanned<String>>,
-    ) -> Result<f64> {
-        let size = |text: &str| {
-            let what = format!(
-                r#"the terrain's `unit` or `vertical_unit` is {text:.40?}, and must be one such as "m", "cm" or "ft""#
-            );
-            Measure::Height.size(text).ok_or(what)
-        };
+/// What a scenario says of its terrain's heights.
+struct Stated {
+    /// It overrides the files' labels.
+    unit: Option<String>,
+    /// It stands in for them, and must not contradict them.
+    vertical_unit: Option<String>,
+    written: Value,
+}
+
+impl Stated {
+    /// The factor that makes heights in metres of a file's values. Otherwise, what is in doubt.
+    fn to_m(&self, source: &Source) -> Result<f64, String> {
         let add = |what: &dyn Display| {
             format!(r#"the terrain's unit of height is not certain: {what}. Add vertical_unit = "ft" or "m""#)
         };
-        let unit_m = match (given, vertical_unit) {
+        let unit_m = match (&self.unit, &self.vertical_unit) {
             (Some(_), Some(_)) => Err("give the terrain's `unit` or `vertical_unit`, not both".to_owned()),
-            (Some(text), None) => size(&text),
+            (Some(text), None) => height_size(text),
             (None, Some(text)) => {
-                let unit_m = size(text.get_ref()).map_err(|what| self.document.error(text, what))?;
+                let unit_m = height_size(text)?;
                 let stated = Vec::from_iter(Measure::Height.labels(source).into_iter().filter_map(|(_, size)| size));
                 match stated.first().filter(|_| !stated.iter().any(|other| Measure::agree(unit_m, *other))) {
                     Some(other) => Err(format!(
                         "the terrain's file has heights in units of {other:.4} m, unlike `vertical_unit`. Delete it. If \
                          the file is wrong, also write terrain = {}",
-                        with_unit(at.get_ref())
+                        with_unit(&self.written)
                     )),
                     None => Ok(unit_m),
                 }
@@ -101,12 +139,18 @@ impl Inputs<'_> {
                 stated => stated.map(|size| size.unwrap_or(1.0)).map_err(|doubt| add(&doubt)),
             },
         };
-        unit_m.map_err(|what| self.document.error(at, what))
+        unit_m.map(|unit_m| if source.is_down() { -unit_m } else { unit_m })
     }
 }
 
-/// Refuses a grid whose cells are not squares of their stated size on the ground.
-fn check_grid(raster: &Raster, source: &Source, to_m: f64) -> Result<()> {
+fn height_size(text: &str) -> Result<f64, String> {
+    let what =
+        format!(r#"the terrain's `unit` or `vertical_unit` is {text:.40?}, and must be one such as "m", "cm" or "ft""#);
+    Measure::Height.size(text).ok_or(what)
+}
+
+/// Refuses a grid whose cells are not squares of their stated size on the ground. Pixels that `are_averaged` need not be squares.
+fn check_grid(raster: &Raster, source: &Source, to_m: f64, are_averaged: bool) -> Result<()> {
     let warp = |what: String, options: String| {
         // Interpolating would blend a marker that GDAL doesn't know into the heights around it.
         let is_marker = |value: f64| {
@@ -124,7 +168,7 @@ fn check_grid(raster: &Raster, source: &Source, to_m: f64) -> Result<()> {
         }
         Some(Distortion { what, remedy: Remedy::Copy }) => Err(source.copy(what, "")),
         Some(Distortion { what, remedy: Remedy::None }) => Err(source.error(what)),
-        None if (width / height - 1.0).abs() > 1e-3 => {
+        None if (width / height - 1.0).abs() > 1e-3 && !are_averaged => {
             let side = width.min(height);
             warp(format!("its cells are {width} by {height}, and must be square"), format!("-tr {side} {side}"))
         }

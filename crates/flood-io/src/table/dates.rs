@@ -67,7 +67,7 @@ impl Start {
     }
 
     /// Seconds from 1970 to this moment.
-    pub(super) fn unix_s(&self) -> Result<f64, String> {
+    pub fn unix_s(&self) -> Result<f64, String> {
         let epoch = Written { clock: Offset::UTC.to_datetime(Timestamp::UNIX_EPOCH), offset: Some(Offset::UTC) };
         self.seconds_to(&epoch).map(|seconds| -seconds)
     }

@@ -53,6 +53,12 @@ fn gap(usual_s: f64, from_s: f64, to: &Point) -> Fault {
     Fault::asking("max_gap_s", to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
 }
 
+/// Whether most of a record is from before the run. Such a one says nothing of the weather after its last row, even if
+/// that is dry. A storm that began with the first run does, so a continued run judges from time 0, as one longer run would.
+fn is_stale(first_s: f64, last_s: f64) -> bool {
+    -first_s > last_s
+}
+
 /// Unpacking leaves such as 1.7e-18 for 0.
 fn is_nothing(point: &Point) -> bool {
     point.value.abs() < 1e-12
@@ -97,6 +103,44 @@ impl Record {
             check_rain_ends(points, run)?;
         }
         Ok(())
+    }
+
+    /// The same for frames that each have a period, so that nothing may hold beyond the first and the last. A refusal says
+    /// whether `max_gap_s` could settle it. Returns the frames at the ends that must be dry, each with what is wrong if not.
+    pub fn check_periods(self, periods: &[[f64; 2]], run: &Run) -> Result<Vec<(usize, String)>, (String, bool)> {
+        let (first_s, last_s) = (periods[0][0], periods[periods.len() - 1][1]);
+        let spans = format!("its frames go from {first_s} s to {last_s} s");
+        if last_s <= run.from_s || first_s >= run.duration_s {
+            return Err((
+                format!(
+                    "{spans}, and miss the run, which goes from {} s to {} s. Check `start`",
+                    run.from_s, run.duration_s
+                ),
+                false,
+            ));
+        }
+        let times_s = periods.iter().map(|period| period[0]).chain([last_s]);
+        let points = Vec::from_iter(times_s.enumerate().map(|(line, time_s)| Point { line, time_s, value: f64::NAN }));
+        let is_left_out = |[[from_s, to_s], [next_s, _]]: &&[[f64; 2]; 2]| {
+            *next_s > run.from_s
+                && *to_s < run.duration_s
+                && next_s - from_s > (STEPS_MAX * (to_s - from_s)).max(self.max_gap_s + to_s - from_s)
+        };
+        let stated = periods.array_windows().find(is_left_out).map(|[period, next]| [period[1], next[0]]);
+        let hole = self.holes(&points, run).map(|(from, fault)| [from.time_s, points[fault.line].time_s]).next();
+        if let Some([from_s, to_s]) = stated.or(hole) {
+            return Err((format!("it has no frame from {from_s} s to {to_s} s"), true));
+        }
+        let lacks = |from_s: f64, to_s: f64| {
+            (to_s - from_s > self.max_gap_s)
+                .then(|| format!("{spans}, so it says nothing of the run from {from_s} s to {to_s} s"))
+        };
+        match [lacks(run.from_s, first_s), lacks(last_s, run.duration_s)] {
+            [_, Some(what)] if is_stale(first_s, last_s) => Err((what, true)),
+            [early, late] => {
+                Ok(early.map(|what| (0, what)).into_iter().chain(late.map(|what| (periods.len() - 1, what))).collect())
+            }
+        }
     }
 
     /// The holes in the run: steps that are far longer than the regular ones on either side.
@@ -158,9 +202,7 @@ impl Record {
         let is_a_storm = self.is_rain && !is_regular;
         let is_dry = |end: &Point| is_nothing(end) && self.values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
-        // A gauge's record from long before the run says nothing of the weather after its last row. A storm that
-        // began with the first run does, so a continued run judges from time 0, as one longer run would.
-        let is_stale = is_regular && -first.time_s > last.time_s.max(most_s);
+        let is_stale = is_regular && is_stale(first.time_s, last.time_s.max(most_s));
         if first.time_s - run.from_s > most_s.max(self.max_gap_s) && !is_dry(&first) && !is_a_storm {
             return Err(gap(usual_s, run.from_s, &first));
         }

@@ -5,6 +5,7 @@ mod basin;
 mod checks;
 mod dates;
 mod gaps_and_systems;
+mod gridded;
 mod labels;
 mod layers;
 mod maps;
@@ -15,6 +16,7 @@ mod rasters;
 mod scenarios;
 mod series;
 mod systems;
+mod tiles;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -139,9 +139,13 @@ impl Crs {
 
     /// Whether a longitude and latitude are known to be different places on the two datums.
     fn datums_part(&self, other: &Crs, place: Place) -> bool {
-        let on_wgs_84 = |crs: &Crs| shift(&crs.globe()?, &proj_core::lookup_epsg(4326)?, place)?.convert(place).ok();
         self.datum.differs_from(other.datum)
-            && on_wgs_84(self).zip(on_wgs_84(other)).is_some_and(|(a, b)| distance_m(a, b) > SAME_PLACE_M)
+            && self.on_wgs_84(place).zip(other.on_wgs_84(place)).is_some_and(|(a, b)| distance_m(a, b) > SAME_PLACE_M)
+    }
+
+    /// Where a longitude and latitude of its datum are on WGS 84, if that is known.
+    pub(super) fn on_wgs_84(&self, place: Place) -> Option<Place> {
+        shift(&self.globe()?, &proj_core::lookup_epsg(4326)?, place)?.convert(place).ok()
     }
 
     /// How points of another system get into this one, which is a grid's. It is `None` if they are there already.

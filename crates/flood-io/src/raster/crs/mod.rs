@@ -6,6 +6,7 @@ mod between;
 mod distortion;
 mod keys;
 mod maths;
+mod onto;
 mod projection;
 mod system;
 mod tags;
@@ -14,5 +15,6 @@ mod wkt;
 
 pub(crate) use between::{Conversion, System};
 pub(crate) use distortion::{Distortion, Remedy};
+pub(crate) use onto::Onto;
 pub(crate) use system::Crs;
 pub(super) use tags::plain;

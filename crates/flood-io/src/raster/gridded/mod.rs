@@ -1,0 +1,21 @@
+//! Fields on a grid and in time, in NetCDF or Zarr, as the CF conventions describe them.
+//!
+//! `netcdf` and `zarr` give a file's variables and their stored numbers. The rest knows only what those mean.
+
+mod axes;
+mod blosc;
+mod cache;
+mod dataset;
+mod field;
+mod mapping;
+mod netcdf;
+mod placing;
+mod stack;
+mod swath;
+mod times;
+mod zarr;
+
+pub(crate) use dataset::{ENDINGS, Format};
+pub(crate) use field::Choice;
+pub(crate) use stack::Stack;
+pub(crate) use times::Stamp;

@@ -1,0 +1,119 @@
+//! One variable in one or many files on one grid, laid over the terrain. A file is opened when a frame of it is read.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use lru::LruCache;
+use parking_lot::Mutex;
+
+use super::field::{Choice, Field};
+use super::placing::Placing;
+use super::times::Stamp;
+use crate::{Cell, Error, Raster, Result, Window};
+
+/// Each open file holds a descriptor and a cache.
+const OPEN_FILES_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+type Opened = Arc<OnceLock<Result<Arc<Field>>>>;
+
+/// By their stacks and their places in those.
+static OPEN_FILES: LazyLock<Mutex<LruCache<(u64, usize), Opened>>> =
+    LazyLock::new(|| Mutex::new(LruCache::new(OPEN_FILES_MAX)));
+
+pub(crate) struct Stack {
+    id: u64,
+    pub paths: Vec<PathBuf>,
+    choice: Choice,
+    placing: Placing,
+    /// These are the first file's, and all others must have the same.
+    landmarks: Vec<f64>,
+    pub name: String,
+    pub unit: String,
+    /// Whether its times are dates, if it has any.
+    pub is_dated: Option<bool>,
+    /// The files of a store that opening it has read.
+    pub described_by: Vec<PathBuf>,
+}
+
+impl Stack {
+    /// Opens the first of some files.
+    pub fn open(paths: Vec<PathBuf>, choice: Choice, terrain: &Raster) -> Result<Stack> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let first = Field::open(&paths[0], &choice)?;
+        let (placing, landmarks) = (Placing::new(&first, terrain)?, first.landmarks()?);
+        let variable = first.variable();
+        let (name, unit, is_dated) = (variable.name.clone(), variable.text("units").to_owned(), first.is_dated());
+        let (id, described_by) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), first.files(0, Window::new(0, 0, 0, 0)));
+        OPEN_FILES.lock().put((id, 0), Arc::new(OnceLock::from(Ok(Arc::new(first)))));
+        Ok(Stack { id, paths, choice, placing, landmarks, name, unit, is_dated, described_by })
+    }
+
+    fn field(&self, file: usize) -> Result<Arc<Field>> {
+        let open = || {
+            let field = Field::open(&self.paths[file], &self.choice)?;
+            let (marks, variable) = (field.landmarks()?, field.variable());
+            let is_same = |(a, b): (&f64, &f64)| (a - b).abs() <= 1e-7 * a.abs() || (a.is_nan() && b.is_nan());
+            let unlike = match marks.len() == self.landmarks.len() && marks.iter().zip(&self.landmarks).all(is_same) {
+                false => "grid",
+                true if variable.name != self.name => "variable",
+                true if variable.text("units") != self.unit => "unit",
+                true if field.is_dated() != self.is_dated => "kind of times",
+                true => return Ok(Arc::new(field)),
+            };
+            let what =
+                format!("it has another {unlike} than {}. Name only files of one product", self.paths[0].display());
+            Err(Error::in_file(&self.paths[file], what))
+        };
+        let opened = Arc::clone(OPEN_FILES.lock().get_or_insert((self.id, file), Opened::default));
+        opened.get_or_init(open).clone()
+    }
+
+    /// How many frames a file has.
+    pub fn frames(&self, file: usize) -> Result<usize> {
+        Ok(self.field(file)?.frames())
+    }
+
+    pub fn stamps(&self, file: usize) -> Result<Vec<Stamp>> {
+        self.field(file)?.stamps()
+    }
+
+    /// A window of pixels that holds all those over the terrain.
+    pub fn pixels(&self) -> Window {
+        self.placing.pixels
+    }
+
+    /// Whether some of the terrain's grid is beyond its pixels. Those cells must then be nodata.
+    pub fn is_partial(&self) -> bool {
+        self.placing.is_partial
+    }
+
+    /// The pixel under each cell of a window of the terrain.
+    pub fn under(&self, window: Window) -> Result<Vec<Cell>> {
+        self.placing.under(window)
+    }
+
+    /// A frame's values in some pixels, in its own unit, with NaN for the missing. Packing with an offset can't store 0,
+    /// so the value that is nearest to 0 is 0.
+    pub fn read(&self, (file, frame): (usize, usize), pixels: Window) -> Result<Vec<f64>> {
+        let field = self.field(file)?;
+        let (mut values, noise) = (field.read(frame, pixels)?, 0.501 * field.quantum());
+        values.iter_mut().filter(|value| value.abs() < noise).for_each(|value| *value = 0.0);
+        Ok(values)
+    }
+
+    /// The files that a node needs to open a file, and to read some of its frames over the terrain. Of a Zarr store, those are only some.
+    pub fn files(&self, file: usize, frames: impl Iterator<Item = usize>) -> Result<Vec<PathBuf>> {
+        if crate::files::is_file(&self.paths[file]) {
+            return Ok(vec![self.paths[file].clone()]);
+        }
+        let field = self.field(file)?;
+        if self.is_dated.is_some() {
+            field.stamps()?;
+        }
+        let mut paths = field.files(0, Window::new(0, 0, 0, 0));
+        paths.extend(frames.flat_map(|frame| field.files(frame, self.pixels())));
+        Ok(paths)
+    }
+}

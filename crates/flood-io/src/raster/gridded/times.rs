@@ -1,0 +1,162 @@
+//! The times of a variable's frames, by sections 4.4 and 7.1 of the conventions.
+
+use jiff::civil::Date;
+
+use super::dataset::{Dataset, Variable};
+use crate::Result;
+use crate::units::time_s;
+use crate::words::is_among;
+
+/// When a frame is, in seconds from 1970 in UTC, or from the run's start if its file has no dates.
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    pub time_s: f64,
+    /// The period that it is of, if its file says.
+    pub bounds_s: Option<[f64; 2]>,
+}
+
+/// The variable that tells a variable's times. It is a single time, or lies along one dimension that is not across the map.
+pub(super) fn find<'a>(dataset: &'a Dataset, variable: &Variable, map: [usize; 2]) -> Option<&'a Variable> {
+    let is_usable = |it: &&Variable| {
+        let place = |name| variable.dimensions.iter().position(|own| own == name).filter(|at| !map.contains(at));
+        let fits = |(name, size): (_, &usize)| place(name).is_some_and(|at| variable.shape[at] == *size);
+        let is_elapsed = it.dimensions == [it.name.clone()] && unit_s(it.text("units")).is_some();
+        it.number.is_some()
+            && it.dimensions.iter().zip(&it.shape).all(fits)
+            && it.shape.iter().filter(|size| **size > 1).count() <= 1
+            && (is_dated(it) || is_elapsed)
+    };
+    // A forecast has the time when it was issued too, and may have the hours since then.
+    let rank = |it: &&Variable| {
+        let standard = it.text("standard_name");
+        let is_of_issue =
+            standard == "forecast_reference_time" || is_among(&it.name, "reftime reference_time init_time");
+        let is_named = is_among(&it.name.to_lowercase(), "time valid_time");
+        let frames: usize = it.shape.iter().product();
+        (is_of_issue, !is_dated(it), frames == 1, standard != "time", !is_named, it.dimensions != [it.name.clone()])
+    };
+    dataset.variables.iter().filter(is_usable).min_by_key(rank)
+}
+
+pub(super) fn is_dated(times: &Variable) -> bool {
+    times.text("units").to_lowercase().contains(" since ")
+}
+
+pub(super) fn read(dataset: &Dataset, times: &Variable) -> Result<Vec<Stamp>> {
+    let values = seconds(dataset, times, times)?;
+    let bounds = match dataset.find(times.text("bounds")) {
+        Some(bounds)
+            if bounds.shape.last() == Some(&2) && bounds.shape.iter().product::<usize>() == 2 * values.len() =>
+        {
+            // Bounds have their variable's unit. xarray may have written them in another, and then says so.
+            Some(seconds(dataset, bounds, if is_dated(bounds) { bounds } else { times })?)
+        }
+        Some(bounds) => {
+            return Err(dataset.error(format_args!("`{:.40}` must have two bounds for each time", bounds.name)));
+        }
+        None => None,
+    };
+    let stamp = |(at, &time_s): (usize, &f64)| {
+        let pair = |bounds: &Vec<f64>| [bounds[2 * at].min(bounds[2 * at + 1]), bounds[2 * at].max(bounds[2 * at + 1])];
+        Stamp { time_s, bounds_s: bounds.as_ref().map(pair) }
+    };
+    Ok(values.iter().enumerate().map(stamp).collect())
+}
+
+/// A variable's values as whole seconds, by the unit and the calendar of `labelled`.
+fn seconds(dataset: &Dataset, variable: &Variable, labelled: &Variable) -> Result<Vec<f64>> {
+    let (units, calendar) = (labelled.text("units").to_lowercase(), labelled.text("calendar").to_lowercase());
+    let refuse = |what: String| dataset.error(format_args!("`{:.40}` {what}", variable.name));
+    let (unit, origin) = units.split_once(" since ").unwrap_or((&units, "1970-1-1"));
+    let is_mixed = match &*calendar {
+        "" | "standard" | "gregorian" => true,
+        // From 1901 to 2099 it has the same leap years, and satellites' files name it for the standard one.
+        "proleptic_gregorian" | "julian" => false,
+        _ => {
+            let command = format!("cdo setcalendar,standard {} fixed.nc", crate::raster::quoted(&dataset.path));
+            return Err(refuse(format!(
+                "has the calendar `{calendar:.40}`, whose dates are not real ones. Relabel a copy with:\n  {command}"
+            )));
+        }
+    };
+    let origin_s = origin_s(origin, is_mixed).filter(|origin_s| calendar != "julian" || *origin_s > -2.17e9);
+    let Some((unit_s, origin_s)) = unit_s(unit).zip(origin_s) else {
+        return Err(refuse(format!(
+            "has the unit `{units:.60}`. It must be one such as `hours since 2024-05-01 06:00:00`"
+        )));
+    };
+    // A fraction of an hour or a day is seldom exact.
+    let values =
+        Vec::from_iter(dataset.read(variable, &variable.all())?.into_iter().map(|it| (origin_s + it * unit_s).round()));
+    match values.iter().position(|value| value.is_nan() || value.abs() > 1e13) {
+        Some(at) => Err(refuse(format!("has no time at place {at} (from 0). Fill it in, or leave that frame out"))),
+        None => Ok(values),
+    }
+}
+
+fn unit_s(word: &str) -> Option<f64> {
+    match &*word.trim().to_lowercase() {
+        "ms" | "millisecond" | "milliseconds" => Some(1e-3),
+        "us" | "microsecond" | "microseconds" => Some(1e-6),
+        "ns" | "nanosecond" | "nanoseconds" => Some(1e-9),
+        word => time_s(word),
+    }
+}
+
+/// Seconds from 1970 to a moment such as `1992-10-8 15:15:42.5 -6:00`. With no zone it is in UTC. In the `is_mixed`
+/// calendar, a day before 15 October 1582 is a Julian one.
+fn origin_s(text: &str, is_mixed: bool) -> Option<f64> {
+    let text = text.trim();
+    let (day, rest) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '-').unwrap_or(text.len()));
+    let [year, month, day] =
+        <[i16; 3]>::try_from(day.split('-').map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?).ok()?;
+    let date = Date::new(year, month.try_into().ok()?, day.try_into().ok()?).ok()?;
+    let centuries = (i32::from(year) - i32::from(month < 3)).div_euclid(100);
+    let lag_days =
+        if is_mixed && date < Date::constant(1582, 10, 15) { centuries - centuries.div_euclid(4) - 2 } else { 0 };
+    let rest = rest.trim_start_matches(['t', ' ', '_']);
+    let (clock, zone) =
+        rest.split_at(rest.find(|c: char| !c.is_ascii_digit() && !":.".contains(c)).unwrap_or(rest.len()));
+    let in_seconds = |clock: &str| {
+        let parts = clock.split(':').filter(|part| !part.is_empty()).zip([3600.0, 60.0, 1.0]);
+        parts.map(|(part, size)| Some(part.parse::<f64>().ok()? * size)).sum::<Option<f64>>()
+    };
+    let zone = zone.trim().trim_start_matches("utc").trim_start_matches("gmt").trim_start_matches('z');
+    let digits = zone.trim_start_matches(['+', '-']);
+    let is_compact = digits.len() > 2 && digits.bytes().all(|digit| digit.is_ascii_digit());
+    let ahead_s = if is_compact {
+        in_seconds(&[&digits[..digits.len() - 2], &digits[digits.len() - 2..]].join(":"))
+    } else {
+        in_seconds(digits)
+    }?;
+    let days_s = date.duration_since(Date::constant(1970, 1, 1)).as_secs_f64() + 86_400.0 * f64::from(lag_days);
+    Some(days_s + in_seconds(clock)? - if zone.starts_with('-') { -ahead_s } else { ahead_s })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn origins_are_read_as_udunits_reads_them() {
+        let noon_s = 1_714_564_800.0;
+        for text in [
+            "2024-5-1 12",
+            "2024-05-01t12:00:00z",
+            "2024-05-01 12:00:0.0 utc",
+            "2024-5-1 6:00 -6:00",
+            "2024-05-01t17:30:00+0530",
+            "2024-05-01 12:00:00 0:00",
+        ] {
+            assert_eq!(origin_s(text, true), Some(noon_s), "{text}");
+        }
+        // The first day of 1948 is hour 17,067,072 in the files of NCEP's reanalysis.
+        assert_eq!(
+            origin_s("1-1-1 00:00:0.0", true).map(|it| it + 17_067_072.0 * 3600.0),
+            origin_s("1948-01-01", true)
+        );
+        for text in ["2024", "2024-13-01", "2024-05-01 12:00 cet", "the start"] {
+            assert_eq!(origin_s(text, true), None, "{text}");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The period that each frame of gridded rain is of.
+
+use serde::Deserialize;
+
+use crate::raster::gridded::Stamp;
+
+/// How a scenario ties frames to their times, in place of the file's bounds.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Totals {
+    Ending,
+    Starting,
+    Running,
+}
+
+/// A time during which the rain is steady.
+#[derive(Clone, Copy)]
+pub(super) struct Period {
+    pub during_s: [f64; 2],
+    /// A frame's place in time order, and the factor that makes metres a second of its values.
+    pub frame: (usize, f64),
+    /// The same for an earlier frame that it includes, as a forecast's totals since its start do.
+    pub less: Option<(usize, f64)>,
+}
+
+impl Period {
+    pub fn frames(&self) -> impl Iterator<Item = usize> {
+        [self.frame].into_iter().chain(self.less).map(|(frame, _)| frame)
+    }
+}
+
+/// The periods of some frames, which are in order, in seconds after `zero_s`. `size` is that of their unit. In a refusal,
+/// `KEYS` stands for the scenario's keys with `totals`.
+pub(super) fn periods(
+    stamps: &[Stamp],
+    zero_s: f64,
+    totals: Option<Totals>,
+    (size, is_amount): (f64, bool),
+) -> Result<Vec<Period>, String> {
+    let stated = stamps.iter().map(|stamp| stamp.bounds_s).collect::<Option<Vec<_>>>();
+    let stated = stated.filter(|bounds| bounds.iter().any(|[from_s, to_s]| from_s < to_s));
+    let bounds = match (totals, stated) {
+        (None, Some(bounds)) => bounds,
+        (None, None) if is_amount => {
+            let what = r#"these are totals with no bounds. Say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
+            return Err(format!("{what}: KEYS"));
+        }
+        (Some(Totals::Running), _) if !is_amount => {
+            return Err(r#"only totals are "running", and their unit is one such as "mm""#.to_owned());
+        }
+        // As in a table, a rate holds until the next time.
+        (totals, _) => between(stamps, totals.unwrap_or(Totals::Starting))?,
+    };
+    let mut periods = Vec::<Period>::new();
+    for (frame, &[from_s, to_s]) in bounds.iter().enumerate().filter(|(_, [from_s, to_s])| from_s < to_s) {
+        let amount = |[from_s, to_s]: [f64; 2]| if is_amount { size } else { size * (to_s - from_s) };
+        // A total of no time is 0, unless it is the first of running ones, which may have begun earlier.
+        let is_within =
+            |&before: &usize| bounds[before][0] == from_s && (from_s < bounds[before][1] || totals.is_some());
+        let before = frame.checked_sub(1).filter(is_within);
+        let from_s = before.map_or(from_s, |before| bounds[before][1]);
+        let during_s = [from_s - zero_s, to_s - zero_s];
+        if from_s >= to_s || periods.last().is_some_and(|last| last.during_s[1] > during_s[0]) {
+            let what =
+                format!("the period of the frame that ends at {} s overlaps that of the frame before it", during_s[1]);
+            return Err(format!("{what}. Keep only frames that follow each other, or overrule their bounds with KEYS"));
+        }
+        let factor = if is_amount || before.is_some() { amount(bounds[frame]) / (to_s - from_s) } else { size };
+        let less = before.map(|before| (before, amount(bounds[before]) / (to_s - from_s)));
+        periods.push(Period { during_s, frame: (frame, factor), less });
+    }
+    if periods.is_empty() { Err("its frames all have one time".to_owned()) } else { Ok(periods) }
+}
+
+/// Bounds from the frames' own times. The period at an open end is as long as the one beside it.
+fn between(stamps: &[Stamp], totals: Totals) -> Result<Vec<[f64; 2]>, String> {
+    let times_s = Vec::from_iter(stamps.iter().map(|stamp| stamp.time_s));
+    let ([first_s, second_s, ..], [.., before_s, last_s]) = (&times_s[..], &times_s[..]) else {
+        return Err(
+            r#"one frame with no bounds has no period. Give it in pairs, as in [[0, "rain.nc"], [3600, 0]]"#.to_owned()
+        );
+    };
+    let ends_s = match totals {
+        Totals::Ending => [&[2.0 * first_s - second_s], &times_s[..]].concat(),
+        Totals::Starting => [&times_s[..], &[2.0 * last_s - before_s]].concat(),
+        Totals::Running => return Ok(times_s.iter().map(|&time_s| [*first_s, time_s]).collect()),
+    };
+    Ok(ends_s.array_windows().copied().collect())
+}

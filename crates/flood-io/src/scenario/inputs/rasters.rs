@@ -1,0 +1,165 @@
+//! The rasters that keys name: a file, a VRT, or tiles in a folder, a pattern or a list.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::Deserialize;
+use toml::{Spanned, Value};
+
+use super::super::document::beside;
+use super::Inputs;
+use super::listing::Kind;
+use crate::raster::{Mosaic, Prepare, Source, open_tile, quoted, vrt};
+use crate::{Grid, Raster, Result};
+
+const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
+
+/// How a key names a raster.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(in crate::scenario) struct RasterKeys {
+    /// A path, a folder or a pattern, or a list of such.
+    #[serde(alias = "file")]
+    pub files: Value,
+    pub unit: Option<String>,
+    /// Only for the terrain.
+    pub cell_m: Option<f64>,
+}
+
+/// Whether a value names a raster, and is not a number or a table of other keys.
+pub(in crate::scenario) fn names_files(value: &Value) -> bool {
+    value.is_str() || value.is_array() || value.get("file").or(value.get("files")).is_some()
+}
+
+/// A raster's pixels, as its files have them.
+#[derive(Clone)]
+pub(in crate::scenario) enum Pixels {
+    File(Raster, Arc<Source>),
+    Tiles(Arc<Mosaic>),
+}
+
+impl Pixels {
+    pub fn source(&self) -> &Source {
+        match self {
+            Pixels::File(_, source) => source,
+            Pixels::Tiles(mosaic) => &mosaic.source,
+        }
+    }
+
+    /// Their values as they are.
+    pub fn raster(&self) -> Raster {
+        self.prepared(|raster, _| Ok(raster)).expect("nothing refuses them")
+    }
+
+    /// Their values, with each file passed through a step.
+    pub fn prepared(&self, prepare: impl Prepare) -> Result<Raster> {
+        match self {
+            Pixels::File(raster, source) => prepare(raster.clone(), source),
+            Pixels::Tiles(mosaic) => Ok(mosaic.raster(prepare)),
+        }
+    }
+}
+
+impl Inputs<'_> {
+    /// The raster that a value names, and its other keys.
+    pub fn raster(&mut self, at: &Spanned<Value>, value: &Value, key: &str) -> Result<(Pixels, RasterKeys)> {
+        let keys = match value {
+            Value::Table(_) => self.keys(at, value, key)?,
+            files => RasterKeys { files: files.clone(), unit: None, cell_m: None },
+        };
+        if keys.cell_m.is_some() && key != "terrain" {
+            return Err(self.document.error(at, format_args!("`{key}`: only the terrain has a `cell_m`. Delete it")));
+        }
+        let name = keys.files.to_string();
+        // An ensemble's inputs are those of all its members, so only the first that has these needs to list them.
+        if let Some(pixels) = self.shared.mosaics.get(&name) {
+            return Ok((pixels.clone(), keys));
+        }
+        let (pixels, read) = self.open(at, key, &keys.files)?;
+        if let Pixels::Tiles(_) = pixels {
+            self.shared.mosaics.insert(name, pixels.clone());
+        }
+        read.iter().for_each(|path| self.remember(path));
+        Ok((pixels, keys))
+    }
+
+    /// Also returns all the files that make it up.
+    fn open(&mut self, at: &Spanned<Value>, key: &str, files: &Value) -> Result<(Pixels, Vec<PathBuf>)> {
+        let entries = self.listed(at, key, files, &TILES)?;
+        let mut read = entries.concat();
+        let sidecars = Arc::new(Mutex::new(Vec::new()));
+        let mosaic = match &read[..] {
+            [path] if vrt::is_one(path) => self.vrt(path, &sidecars)?,
+            [path] => {
+                let (raster, source) = Raster::open_with_source(path)?;
+                read.extend(source.sidecars.iter().cloned());
+                return Ok((Pixels::File(raster, Arc::new(source)), read));
+            }
+            _ => self.tiles(files, entries, Arc::clone(&sidecars))?,
+        };
+        let mut sidecars = std::mem::take(&mut *sidecars.lock());
+        sidecars.sort();
+        read.extend(mosaic.tiles.iter().map(|tile| tile.path.clone()).chain(sidecars));
+        Ok((Pixels::Tiles(mosaic), read))
+    }
+
+    /// A VRT says where its tiles are, so only the launcher opens them all, to find the files beside them.
+    fn vrt(&mut self, path: &Path, sidecars: &Arc<Mutex<Vec<PathBuf>>>) -> Result<Arc<Mosaic>> {
+        let scenario = self.document.path();
+        let mosaic = Arc::new(vrt::open(path, &|vrt, name| beside(vrt.unwrap_or(scenario), name))?);
+        sidecars.lock().extend(mosaic.source.sidecars.iter().cloned());
+        if self.flow.is_none() {
+            let open = |tile: &_| mosaic.open(tile).map(|(_, source)| sidecars.lock().extend(source.sidecars));
+            ledgerline_files::in_parallel(&mosaic.tiles, open)?;
+        }
+        Ok(mosaic)
+    }
+
+    fn tiles(
+        &mut self,
+        files: &Value,
+        entries: Vec<Vec<PathBuf>>,
+        sidecars: Arc<Mutex<Vec<PathBuf>>>,
+    ) -> Result<Arc<Mosaic>> {
+        let paths: Arc<[PathBuf]> = entries.concat().into();
+        let written =
+            files.as_array().map_or(std::slice::from_ref(files), Vec::as_slice).iter().filter_map(Value::as_str);
+        let written = Vec::from_iter(written.map(|text| beside(self.document.path(), text)));
+        let words = Vec::from_iter(written.iter().zip(&entries).map(|(path, found)| shell_words(path, found)));
+        let (first, source) = Raster::open_with_source(&paths[0])?;
+        let (source, unit_m) = (source.of_whole(&written[0], Some(words.join(" "))), first.grid().unit_m);
+        let (whole, own_paths) = (source.clone(), Arc::clone(&paths));
+        let header = move |place: usize| {
+            let (raster, source) = open_tile(&own_paths[place], None, &whole)?;
+            sidecars.lock().extend(source.sidecars);
+            let Grid { rows, cols, west, north, cell_width, cell_height, .. } = *raster.grid();
+            Ok(vec![rows as f64, cols as f64, west, north, cell_width, cell_height])
+        };
+        let grid = |numbers: Vec<f64>| {
+            let [rows, cols, west, north, cell_width, cell_height] =
+                numbers.try_into().expect("a header has six numbers");
+            Grid { rows: rows as usize, cols: cols as usize, west, north, cell_width, cell_height, unit_m }
+        };
+        let grids = Vec::from_iter(self.of_each(&paths, |_| 6, header)?.into_iter().map(grid));
+        Ok(Arc::new(Mosaic::of_files(source, entries, &grids)?))
+    }
+}
+
+/// How a shell names the files that were `found` for a path, a folder or a pattern: a word for each of their folders.
+fn shell_words(path: &Path, found: &[PathBuf]) -> String {
+    let escaped = |text: &str| {
+        let is_plain = |c: char| c.is_alphanumeric() || "._*?[]!-".contains(c);
+        String::from_iter(text.chars().map(|c| if is_plain(c) { c.to_string() } else { format!("\\{c}") }))
+    };
+    let word = |file: &PathBuf| {
+        let name = match path.file_name().filter(|_| !file.starts_with(path)) {
+            Some(pattern) => pattern.to_string_lossy().into_owned(),
+            None => format!("*.{}", file.extension().unwrap_or_default().display()),
+        };
+        let folder = Path::new(".").join(file.parent().unwrap_or(file));
+        if file == path { quoted(file) } else { format!("{}/{}", quoted(folder), escaped(&name)) }
+    };
+    Vec::from_iter(BTreeSet::from_iter(found.iter().map(word))).join(" ")
+}
