@@ -50,5 +50,15 @@ A million L-shaped footprints of 7 points, on 65,536 by 65,536 cells of 1 m. Eac
 Drawing all 4.3 billion cells in windows of 128 took 7.0 s for the footprints (1.6 ns a cell), and 20 s for the catchment, whose sides far to the west and east count in every
 window of a row. The catchment's cells were its area to 1 in 8 million.
 
+A whole run with that catchment as its `domain` and those footprints as its `buildings`, on a generated valley of that size, with one inflow for 120 s, took 133 s on four
+nodes of one busy machine. Its largest process had 1.3 GB.
+
 Every node pays for opening, and holds all polygons that reach the terrain, once for all members. Reading only a node's own part would need the index of a GeoPackage, which
 the other formats lack. It would pay from about ten million footprints on.
+
+## What trying to break it found
+
+- That large run was first refused. The catchment's outline has notches one or two cells wide, which the rule against seams between surveys took for one. That rule now counts
+  only the terrain's own nodata.
+- 15,000 files with a few bytes changed gave one panic and no hang: `rusqlite` panics on a column's name that is not UTF-8. The names now come from a query. The target
+  `polygons` in `fuzz/` found nothing, but got through only 33,000 inputs on that machine.

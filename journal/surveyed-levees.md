@@ -20,6 +20,9 @@ law's flow for 2 m to 4%, wherever it is in a cell (`python/tests/test_flood_lev
 Judging a whole levee at once would have let one piece with `crest_m = 2` for 22 pass, as a hole. So the checks against the ground start afresh at each step of over 0.3 m.
 The first try of that missed the hole anyway: the piece's end faces had its neighbours' heights too.
 
+Rings of shuffled pieces from 0.7 to 30 m, some with ends that miss by 5 cm and some with a spur, never leaked in 120 tries. Some were refused, since a fork can leave a piece on its
+own that parts no cells. Such a piece is now passed over if both its ends meet other weirs. 20,000 pieces are read and checked in 2 s.
+
 ## An invert under its cell was refused
 
 A cell is the mean of a ditch and its sides, so it is often some decimetres above a surveyed invert. Anything over 0.1 m was refused.

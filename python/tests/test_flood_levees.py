@@ -53,6 +53,11 @@ def test_each_breach_of_a_levee_in_short_pieces_opens_its_own_width():
     assert over("out", weirs) == pytest.approx(1.705 * 17, rel=0.04)
 
 
+def test_a_short_piece_between_two_spurs_holds():
+    spurs = "".join(f"[[weir]]\nline = [[101, {y}], [{x}, {y}]]\ncrest_m = 3\n" for x, y in [(150, 101), (50, 103)])
+    assert over("out", pieces([0, 101, 103, WIDTH_M], lambda y: 3) + spurs) == 0
+
+
 def test_pieces_may_run_into_a_hill_but_a_height_above_the_ground_is_refused():
     write_grid(20, 30, 10, lambda x, y: 20 + np.maximum(y - 150, 0) / 10)
     marks = np.arange(0, WIDTH_M + 1, 25)

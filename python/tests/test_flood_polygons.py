@@ -47,6 +47,14 @@ def test_the_bits_are_the_same_on_any_nodes_and_blocks(scene):
     assert_same(alone, Path("blocks"))
 
 
+def test_a_narrow_gap_in_the_domain_is_no_seam_in_the_terrain():
+    write_polygons("halves.shp", [box(0, 100, 290), box(300, 100, 290)])
+    keys = 'terrain = "dem.asc"\nrain_mm_h = 100\ndomain = "halves.shp"'
+    assert (cells(solve("out", 60, keys) / "depth.tif")[10, 28:31] > 0).tolist() == [True, False, True]
+    write_grid(40, 60, 10, lambda x, y: np.where(x == 155, -9999, 20))
+    assert "a sliver of nodata cuts through it, from x = 155" in attempt("seam", 60, keys).stderr
+
+
 def test_a_member_has_buildings_of_its_own():
     both = solve("both", 900, f'{STUDY}[[member]]\nname = "before"\n[[member]]\nname = "after"\n{BUILDINGS}')
     before, after = solve("before", 900, STUDY), solve("after", 900, STUDY + BUILDINGS)

@@ -58,6 +58,7 @@ impl Scenario {
         let mut inputs = Inputs::new(document, (shared, flow), keys.start.as_ref(), duration_s)?;
         let mut scenario = Scenario::new(inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?, duration_s);
         if let Some(domain) = &keys.domain {
+            scenario.unclipped_terrain = Some(scenario.terrain.clone());
             scenario.terrain = inputs.domain(domain, scenario.terrain)?;
         }
         if let Some(buildings) = &keys.buildings {

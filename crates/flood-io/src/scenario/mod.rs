@@ -31,6 +31,8 @@ use crate::{Cell, Error, Field, Raster, Result, Series, Times};
 pub struct Scenario {
     /// Bed heights.
     pub terrain: Raster,
+    /// The same before a `domain` clipped them, if one did.
+    pub unclipped_terrain: Option<Raster>,
     /// How long to simulate.
     pub duration_s: f64,
     /// The date and time of time 0, as it is written.
@@ -204,6 +206,7 @@ impl Scenario {
     pub fn new(terrain: Raster, duration_s: f64) -> Scenario {
         Scenario {
             terrain,
+            unclipped_terrain: None,
             duration_s,
             start: None,
             rain_times: Times::default(),

@@ -78,9 +78,11 @@ fn read_layer(database: &Connection, request: &Request, layer: &mut Layer) -> Re
     layer.statement = ["coordinate system", "If that is wrong, give it the right one with `ogr2ogr -a_srs`"];
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let (table, mut property) = (quoted(&entry.table), "NULL".to_owned());
-    for name in database.prepare(&format!("SELECT * FROM {table}"))?.column_names() {
-        if name != entry.column && layer.meet_property(name, request) {
-            property = quoted(name);
+    let mut columns = database.prepare("SELECT name FROM pragma_table_info(?)")?;
+    for name in columns.query_map([&entry.table], |row| row.get(0))? {
+        let name: String = name?;
+        if name != entry.column && layer.meet_property(&name, request) {
+            property = quoted(&name);
         }
     }
     let query = format!("SELECT rowid, {}, {property} FROM {table} ORDER BY rowid", quoted(&entry.column));

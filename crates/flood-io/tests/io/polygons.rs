@@ -271,6 +271,7 @@ fn bad_polygons_are_refused_with_the_key_and_the_place() {
     ));
     folder.run("ogr2ogr -a_srs EPSG:32633 zone.shp own.geojson; ogr2ogr -nlt MULTISURFACE curved.gpkg c.gpkg");
     folder.run("head -c 9000 c.shp > cut.shp; head -c 9000 c.gpkg > cut.gpkg; head -c 900 own.geojson > cut.json");
+    folder.run("LC_ALL=C sed 's/\"use\" TEXT/\"u\\xffe\" TEXT/' c.gpkg > garbled.gpkg");
     let classes = |file: &str, keys: &str| format!("manning = {{ classes = '{file}', {keys} }}");
     for (keys, words) in [
         ("domain = 'far.json'".to_owned(), "no polygon reaches the terrain, which spans"),
@@ -281,6 +282,7 @@ fn bad_polygons_are_refused_with_the_key_and_the_place() {
         ("domain = 'curved.gpkg'".to_owned(), "feature 1: it has a type for curves"),
         ("domain = 'cut.shp'".to_owned(), "cut.shp: it is damaged: feature 0"),
         ("domain = 'cut.gpkg'".to_owned(), "it can't be read as a GeoPackage"),
+        ("domain = 'garbled.gpkg'".to_owned(), "it can't be read as a GeoPackage"),
         ("domain = 'cut.json'".to_owned(), "line 5: `domain`: "),
         ("domain = { file = 'c.shp', layer = 'c' }".to_owned(), "only a GeoPackage has layers"),
         ("buildings = 'c.shp'".to_owned(), "height_m = 5"),

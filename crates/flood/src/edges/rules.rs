@@ -15,7 +15,7 @@ use crate::inlets::Inlet;
 pub fn check(site: &Site<'_>) -> Result<()> {
     // A run that continues another has to keep its nodata.
     if site.scenario.continue_from.is_none() {
-        slivers::check(site.grid(), &site.outline)?;
+        slivers::check(site.scenario, &site.outline)?;
     }
     (0..site.scenario.levels.len()).try_for_each(|index| check_level(site, index))?;
     if site.has_sources() {

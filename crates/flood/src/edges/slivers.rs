@@ -3,7 +3,7 @@
 //! One would dam a river, or drain it, and nobody would look for it on a map.
 
 use ledgerline::Result;
-use ledgerline_flood_io::Grid;
+use ledgerline_flood_io::Scenario;
 
 use super::compass::{opposite, step};
 use super::outline::Outline;
@@ -16,8 +16,9 @@ const LEAST_BETWEEN_PIECES: usize = 8;
 /// One that ends inside the terrain has at least so many. A shorter one is a notch in the outline.
 const LEAST_IN_A_PIECE: usize = 32;
 
-/// Refuses a terrain that has one.
-pub fn check(grid: &Grid, outline: &Outline) -> Result<()> {
+/// Refuses a terrain that has one. What a `domain` leaves out is meant, however narrow it is.
+pub fn check(scenario: &Scenario, outline: &Outline) -> Result<()> {
+    let grid = scenario.terrain.grid();
     let across = |index: usize| {
         let post = outline[index];
         (1..=WIDEST).find_map(|width| outline.find(step(post.cell, post.facing, width + 1), opposite(post.facing)))
@@ -31,11 +32,17 @@ pub fn check(grid: &Grid, outline: &Outline) -> Result<()> {
         run.retain(|&index| is_beside(index));
         run.iter().for_each(|&index| is_seen[index] = true);
         // Within one ring, a run goes up one side of the sliver and back down the other.
-        let (least, far) = match ring == outline[index].ring {
-            true => (2 * LEAST_IN_A_PIECE, run.len() / 2),
-            false => (LEAST_BETWEEN_PIECES.min(grid.rows).min(grid.cols), run.len() - 1),
-        };
+        let is_in_a_piece = ring == outline[index].ring;
+        let least =
+            if is_in_a_piece { 2 * LEAST_IN_A_PIECE } else { LEAST_BETWEEN_PIECES.min(grid.rows).min(grid.cols) };
+        if let Some(unclipped) = scenario.unclipped_terrain.as_ref().filter(|_| run.len() >= least) {
+            for index in std::mem::take(&mut run) {
+                let cell = step(outline[index].cell, outline[index].facing, 1);
+                run.extend(unclipped.at(cell)?.is_nan().then_some(index));
+            }
+        }
         if run.len() >= least {
+            let far = if is_in_a_piece { run.len() / 2 } else { run.len() - 1 };
             let nodata = |at: usize| words::cell(grid, step(outline[run[at]].cell, outline[run[at]].facing, 1));
             return Err(refusal(format!(
                 "`terrain`: a sliver of nodata cuts through it, from {} to {}, and would stop or drain all water that \

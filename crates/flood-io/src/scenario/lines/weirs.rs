@@ -7,9 +7,9 @@ use toml::{Spanned, Value};
 use super::banks::{BANK_M, Notch, Survey, Tally};
 use super::faces::{Pass, SLANT_FACES_MAX};
 use super::gaps::{Network, Piece};
-use super::joints::{self, Slit};
+use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
-use super::plane::distance;
+use super::plane::{Point, distance, foot};
 use super::{Breach, Drowning, Laid, Weir};
 use crate::Result;
 use crate::scenario::Scenario;
@@ -31,11 +31,18 @@ fn first_table(levee: &Levee) -> usize {
 impl Scenario {
     pub(super) fn read_weirs(&mut self, document: &Document, tables: &[WeirKeys]) -> Result<()> {
         let (grid, mut weirs) = (*self.terrain.grid(), self.lay_weirs(document, tables)?);
-        for laid in &mut weirs {
+        weirs.iter().for_each(|laid| self.sides.add(&grid, &laid.what, &laid.levee.line));
+        for (place, laid) in weirs.iter_mut().enumerate() {
             let (weir, line) = (laid.raise(), &tables[first_table(&laid.levee)].line);
-            self.require_faces(document, &laid.what, line, &weir.faces)?;
+            let meets_another = |end: Point| {
+                let mut near = self.sides.segments.near(end).into_iter();
+                near.any(|segment| segment.line != place && distance(foot(segment.ends, end), end) <= MEET)
+            };
+            // A short link between two forks may part no cells. The faces of its neighbours then meet.
+            if !weir.faces.is_empty() || !joints::ends(&laid.levee.line).into_iter().all(meets_another) {
+                self.require_faces(document, &laid.what, line, &weir.faces)?;
+            }
             self.require_inside_edges(document, line, laid);
-            self.sides.add(&grid, &laid.what, &laid.levee.line);
             self.weirs.push(weir);
         }
         let network = Network::new(&grid, &weirs);
