@@ -51,6 +51,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |
 - [Zones](zones.md)
 - [Notices: moving a node with no work redone](notices.md)
+- [Saves during a replay](saves-during-a-replay.md)
 
 ## The standing cluster
 

@@ -41,4 +41,13 @@ in the node itself, and ends a forked child as usual.
 
 ## Results
 
-With one machine of 30 going on notice every 3 s, the 40 s run took 40.8 s, with no recovery.
+Thirty real agents on one shared machine of 32 cores, with a task list that takes 40 s at best. No run that ended had a recovery.
+
+| machines on notice | load average | the run took |
+| --- | --- | --- |
+| one every 3 s, each replaced | 60 | 40.8 s |
+| the same | 300 to 600 | 44.8 to 45.7 s three times. Once, at 600, it had not ended after 47 s |
+| the same, with voters among them | 550 | 46.1 s |
+| ten in 20 s, none replaced, which leaves 20 cores for 27 nodes | 60 and 480 | 50.3 and 55.6 s |
+
+At a load of 300, an agent with a node stopped 0.6 to 1.6 s after its signal, and an idle one after 0.1 s. A flood from a terrain file, on six nodes, went through 18 notices with no roll-back.

@@ -45,4 +45,11 @@ Processes that only keep copies would need no move at all. But their number is f
 
 ## Results
 
-With 60 real agents in three zones, silencing one zone left the run and the registry going, and the answer was right.
+Real agents on one shared machine of 32 cores, at a load average of 50 to 100. One zone is silenced at 40% of a 30 s task list.
+
+| agents | zones | the run took | |
+| --- | --- | --- | --- |
+| 150 | 10 | 35.8 s | right, with no roll-back |
+| 60 | 3 | 39.6 s | right, with no roll-back; two of five votes were lost |
+
+Zones don't help against losses that ignore them. Of random sets of 15 among those 150 machines, 78% would still have held both copies of some part.

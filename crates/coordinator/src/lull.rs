@@ -1,7 +1,7 @@
 //! Putting off a save while the whole run waits for a few nodes.
 //!
-//! During a replay a save would fail the commit test, and during a shift it would take the links that the tiles need.
-//! Either way it slows the very nodes that all others wait for.
+//! A save takes the cores that a replay needs, and the links that a shift's tiles need. Either way it slows the very nodes
+//! that all others wait for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

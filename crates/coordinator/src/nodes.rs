@@ -4,8 +4,8 @@ use std::ops::Index;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline_core::NodeId;
 use ledgerline_core::control::Status;
+use ledgerline_core::{NodeId, Position};
 
 use crate::pause::Pause;
 use crate::{Instance, Process};
@@ -52,6 +52,8 @@ pub(crate) struct Node {
     /// The ticket of its last order to make those copies.
     pub ticket: Option<u64>,
     pub pause: Pause,
+    /// How far its earlier incarnations had got.
+    pub lost_prefix: Position,
 }
 
 impl Node {

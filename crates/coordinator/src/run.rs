@@ -378,7 +378,8 @@ impl Run {
             }
         }
         let dir = self.nodes[node].dir.clone();
-        let mut next = Node { dir, short_of_copies: self.has_part(node), ..Node::default() };
+        let lost_prefix = self.nodes[node].lost_prefix.max(self.nodes[node].status.prefix);
+        let mut next = Node { dir, lost_prefix, short_of_copies: self.has_part(node), ..Node::default() };
         next.status.counters.tasks_done = self.assignment(node).tasks;
         let old = self.nodes.edit(node, |state| std::mem::replace(state, next));
         add_counters(&mut self.record.retired, &old.status.counters);

@@ -81,6 +81,9 @@ pub(crate) struct Saves {
     /// When a save is tried in any case. What they lacked may be redone although their prefixes stand still.
     behind_until: Time,
     lull: Lull,
+    /// Whether work has been lost since the last save that came in its own time, and whether all nodes have run since.
+    has_lost_work: bool,
+    has_recovered: bool,
     /// At the last commit: how long the run was expected to take, and how long a second's work to replay.
     length: Duration,
     replay_time: f64,
@@ -150,8 +153,11 @@ impl Saves {
         self.lull = Lull::default();
     }
 
-    /// A node has lost its work up to `prefix`. It redoes that at least as fast as it did it.
+    /// A node has lost its work up to `prefix`. It redoes that at least as fast as it did it, and saves wait for that. But if
+    /// losses follow each other, each replay would be longer than the last. So a save then comes as soon as all nodes run.
     pub fn await_replay(&mut self, run: &Run, node: NodeId, prefix: Position) {
+        self.hurried |= take(&mut self.has_recovered) && run.config.save_every == SaveEvery::Auto;
+        self.has_lost_work = true;
         self.lull.extend([node], prefix, run.now(), self.unsaved_for(run.now()) + run.config.patience);
     }
 
@@ -179,6 +185,7 @@ impl Saves {
         if !run.nodes.all_running() || run.all_computed() || !run.has_begun() {
             return;
         }
+        self.has_recovered = self.has_lost_work;
         if let Some(round) = &mut self.round {
             let limit = doubled(ROUND_LIMIT, self.overruns);
             if !run.clock.due(round.looked_at + limit) {
@@ -370,7 +377,8 @@ impl Saves {
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;
         (run.record.doubt, run.record.first_save_on) = (None, None);
-        self.hurried = false;
+        self.has_lost_work &= take(&mut self.hurried);
+        self.has_recovered &= self.has_lost_work;
         run.advance_pauses(Pause::Saving, Pause::Saved);
         run.note(Change::SaveCommitted);
         run.broadcast(Order::Committed(save));

@@ -120,6 +120,7 @@ fn start(run: &mut Run, node: NodeId) {
         first_reads: run.record.first_reads.clone(),
         announced: run.record.announced,
         wait_for_go: !run.has_begun(),
+        lost_prefix: run.nodes[node].lost_prefix,
         layout: if run.record.save.is_some() { &run.record.saved_layout } else { run.layout() }.clone(),
         role: role(run, node),
     };

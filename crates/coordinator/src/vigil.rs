@@ -77,6 +77,7 @@ impl Vigil {
                 first_reads: run.record.first_reads.clone(),
                 announced: run.record.announced,
                 wait_for_go: false,
+                lost_prefix: 0,
                 layout: fragment.layout.clone(),
                 role: Role::Serve,
             };

@@ -74,7 +74,7 @@ pub struct Launch {
     pub staging: Option<PathBuf>,
     /// How much room the node's threads have.
     pub cores: Cores,
-    /// Extra workers, for a restarted node to use until the next save commits.
+    /// Extra workers, for a restarted node to use until it has caught up and a save commits.
     pub borrowed_workers: u32,
     /// The device and inode of the pipe whose lines are shown as the run's, if the node has been given that.
     pub shown_pipe: Option<(u64, u64)>,
@@ -139,6 +139,8 @@ pub struct Start {
     pub announced: u64,
     /// Whether the node holds its first task until [`Order::Go`].
     pub wait_for_go: bool,
+    /// How far its earlier incarnations had got. It keeps its borrowed workers until it is there again.
+    pub lost_prefix: Position,
     /// The layout of `save`, or of the run if there is none.
     pub layout: RunLayout,
     /// What the node does once it has its part of `save`.

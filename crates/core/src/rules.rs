@@ -47,6 +47,8 @@ pub enum Rule {
     SavesKeepTheirLayout = 20,
     /// Shares shift only beyond the cut that a node has restarted from, even while its walk is behind that.
     ShiftBeyondSavedCuts = 21,
+    /// A cut includes the versions that are kept for a reader which is replaying.
+    CutIncludesKept = 22,
 }
 
 /// The rules in force.

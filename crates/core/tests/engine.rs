@@ -231,6 +231,7 @@ fn a_saved_task_may_have_read_what_unsaved_tasks_beyond_the_window_write_again()
         tasks: 1,
         announced: 1,
         wait_for_go: false,
+        lost_prefix: 0,
         layout: RunLayout::equal(1),
         role: Role::Compute,
     };

@@ -218,6 +218,9 @@ struct Runner {
 impl Runner {
     /// Returns the outcome, or `None` if the run has been ended from outside.
     async fn drive(&mut self, mut inputs: mpsc::UnboundedReceiver<Input>) -> Option<Outcome> {
+        // A node may have to start outside the allotment, in another zone. This also waits until the launch has introduced
+        // all machines.
+        self.measure_room();
         let mut ticker = tokio::time::interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut batch, mut ticks) = (Vec::new(), 0_u32);

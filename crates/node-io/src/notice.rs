@@ -29,3 +29,23 @@ extern "C" fn on_sigterm(signal: i32) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_outlives_sigterm_and_its_forked_child_does_not() {
+        super::outlive_sigterm();
+        let mut status = 0;
+        // SAFETY: the child makes only calls that are safe after a fork, and the parent waits for it.
+        unsafe {
+            libc::raise(libc::SIGTERM);
+            let child = libc::fork();
+            if child == 0 {
+                libc::raise(libc::SIGTERM);
+                libc::_exit(0);
+            }
+            libc::waitpid(child, &mut status, 0);
+        }
+        assert!(libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGTERM);
+    }
+}

@@ -203,7 +203,11 @@ impl<K: Named> Node<K> {
         if save.epoch == self.config.me.epoch {
             self.engine.committed(save.number);
         }
-        if self.start.as_ref().is_some_and(|start| start.save != Some(save)) {
+        if self
+            .start
+            .as_ref()
+            .is_some_and(|start| start.save != Some(save) && self.engine.prefix() >= start.lost_prefix)
+        {
             self.workers = self.config.workers;
         }
     }

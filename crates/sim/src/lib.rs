@@ -33,7 +33,7 @@ use rayon::prelude::*;
 pub use tally::Tally;
 
 /// The rules that can be switched off, in the order of their numbers.
-pub const RULES: [Rule; 21] = [
+pub const RULES: [Rule; 22] = [
     Rule::WindowCountsOnlyOpenWork,
     Rule::KeepOverwrittenStamp,
     Rule::ReadsAreOwed,
@@ -55,6 +55,7 @@ pub const RULES: [Rule; 21] = [
     Rule::LongestLog,
     Rule::SavesKeepTheirLayout,
     Rule::ShiftBeyondSavedCuts,
+    Rule::CutIncludesKept,
 ];
 
 /// What is not drawn from the seed.

@@ -11,7 +11,7 @@ use crate::support::{List, Scene, wait_for};
 
 /// Agents that have yet to be started, with the zone of each. They need only the first to join.
 fn in_zones<'a>(scene: &'a Scene, zones: &str) -> StandIn<'a> {
-    let mut cluster = StandIn::founding(scene, zones.len(), "--cores 1 --replace-voter 1");
+    let mut cluster = StandIn::founding(scene, zones.len(), "--cores=1 --replace-voter 1");
     let join = cluster.machines[0].address.to_string();
     for (machine, zone) in cluster.machines.iter_mut().zip(zones.chars()) {
         let at = machine.command.iter().position(|word| word == "--join").unwrap();
@@ -88,4 +88,24 @@ fn zones_that_join_late_get_copies_of_everything_and_votes() {
     assert_eq!(cluster.json("ana", "ps 3 --json")["recoveries"], 0);
     destroy(&cluster, &[0, 1, 2, 3]);
     finish_three(&scene, &cluster, &list);
+}
+
+#[test]
+fn small_runs_start_in_two_zones_and_restart_no_node() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 5000));
+    let mut cluster = in_zones(&scene, "aaaaaab");
+    // The queue prefers the machines with the most room.
+    let words = cluster.machines[..6].iter_mut().flat_map(|it| &mut it.command);
+    words.filter(|word| *word == "--cores=1").for_each(|cores| *cores = "--cores=4".into());
+    (0..7).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(5);
+    scene.model("held", &list, 0, "");
+    for run in 1..=4 {
+        cluster.json("ana", "submit --nodes 2 ./held");
+        let show = || cluster.json("ana", &format!("ps {run} --json"));
+        let shown = wait_for("its start", || Some(show()).filter(|it| it["state"] == "running"));
+        let nodes = shown["nodes"].as_array().unwrap();
+        assert!(nodes.iter().all(|it| it["incarnation"] == 0) && nodes[1]["machine"] == "m6", "{shown}");
+        cluster.ask("ana", &format!("cancel {run}")).says(0, &[]);
+    }
 }

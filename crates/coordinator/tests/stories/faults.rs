@@ -449,3 +449,21 @@ fn a_time_limit_stops_a_program_that_goes_on_after_its_flow_but_not_the_gatherin
         }
     }
 }
+
+#[test]
+fn saves_wait_for_one_replay_but_come_at_once_while_losses_follow_each_other() {
+    let mut stage = Stage::new(4, 4, |config| config.save_every = SaveEvery::Auto);
+    (0..4).for_each(|node| stage.set(node, |status| status.prefix = 100));
+    stage.work(5);
+    stage.wait(6);
+    stage.acknowledge(5);
+    let mut is_saved_at_once = |node, tasks| {
+        let before = stage.announced();
+        stage.work(tasks);
+        stage.kill(node, None);
+        assert_eq!(stage.nodes[&node].start.as_ref().unwrap().lost_prefix, 100);
+        stage.wait(if node == 0 { 4 } else { 0 });
+        (stage.announced() != before).then(|| stage.acknowledge(tasks)).is_some()
+    };
+    assert_eq!([is_saved_at_once(0, 6), is_saved_at_once(1, 7), is_saved_at_once(2, 8)], [false, true, true]);
+}

@@ -67,11 +67,6 @@ impl Cuts {
     }
 }
 
-/// Whether a task outside the cut, here or on a reader, may need these bytes.
-fn bytes_are_needed<K, S>(version: &Version<K, S>) -> bool {
-    (!version.overwritten || version.needs > 0 || version.owed > 0) && version.has_bytes()
-}
-
 impl<K: Clone, S: Clone> Engine<K, S> {
     /// An engine that begins without a save, because `start` names none or one with none of this node's tasks.
     pub fn afresh(config: Config, start: &Start) -> Self {
@@ -140,20 +135,21 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let cut = self.tasks_of_cut();
         self.cuts.uncommitted.drain(..self.cuts.uncommitted.len().saturating_sub(1));
         self.cuts.uncommitted.push((number, cut.heard.clone()));
-        if self.config.replay_budget > 0 {
-            self.keeping.begin_interval(number);
-        }
 
         let mut keys = self.versions.select(|version| self.is_in_cut(version));
         keys.sort_by_cached_key(|&key| self.versions[key].successor.map_or(u64::MAX, |task| self.tasks[task].position));
         let log_segments = self.reads.log.segments();
         let mut open = Open { number, cut, versions: Vec::with_capacity(keys.len()), unwritten: 0, log_segments };
         for key in keys {
+            let with_bytes = self.bytes_are_needed(&self.versions[key]);
             let version = &mut self.versions[key];
             version.pins += 1;
             version.awaited = version.state == State::Writing;
             open.unwritten += usize::from(version.awaited);
-            open.versions.push((key, bytes_are_needed(version)));
+            open.versions.push((key, with_bytes));
+        }
+        if self.config.replay_budget > 0 {
+            self.keeping.begin_interval(number);
         }
         self.cuts.open = Some(open);
         self.close_cut();
@@ -234,10 +230,21 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let exists =
             version.state == State::Held || (version.state == State::Writing && rules.on(Rule::CutStartedTasks));
         let reached = version.name.version <= self.reached.tasks || rules.on(Rule::CutIncludesRestored);
-        let overwrite_is_ahead = version.successor.is_some() || version.owed > 0;
+        let overwrite_is_ahead = version.successor.is_some() || self.is_owed(version);
         let stamp_is_needed = !version.overwritten || (overwrite_is_ahead && rules.on(Rule::KeepOverwrittenStamp));
         let own = version.owner == self.config.me && version.name.version > 0;
-        own && exists && reached && (stamp_is_needed || bytes_are_needed(version))
+        own && exists && reached && (stamp_is_needed || self.bytes_are_needed(version))
+    }
+
+    /// Whether a task outside the cut, here or on a reader, may need these bytes.
+    fn bytes_are_needed(&self, version: &Version<K, S>) -> bool {
+        (!version.overwritten || version.needs > 0 || self.is_owed(version)) && version.has_bytes()
+    }
+
+    /// Rule 22: a reader that is replaying is owed again what it had passed.
+    fn is_owed(&self, version: &Version<K, S>) -> bool {
+        let is_owed_again = || version.overwritten && self.keeping.is_awaited(version);
+        version.owed > 0 || self.config.rules.on(Rule::CutIncludesKept) && is_owed_again()
     }
 
     fn close_cut(&mut self) {

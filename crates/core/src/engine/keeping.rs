@@ -22,7 +22,9 @@ const MOST_FAILURES: u32 = 5;
 struct Reader {
     /// The highest prefix heard from it, of any incarnation.
     heard: Position,
-    /// `heard`, as it stood in the newest committed save. If the reader is lost, it restarts from there or later.
+    /// The highest since their link last broke. It is lower while the reader replays.
+    heard_lately: Position,
+    /// What the newest committed save has as heard. If the reader is lost, it restarts from there or later.
     committed: Position,
     /// Overwritten versions that it has yet to pass, by its last read.
     owed: BinaryHeap<Reverse<(Position, Key)>>,
@@ -55,7 +57,7 @@ impl Keeping {
     pub fn new(config: &Config, heard: &[(NodeId, Position)]) -> Self {
         let mut readers: Vec<Reader> = (0..config.nodes).map(|_| Reader::default()).collect();
         for &(node, heard) in heard {
-            readers[usize::from(node)] = Reader { heard, committed: heard, owed: BinaryHeap::new() };
+            readers[usize::from(node)] = Reader { heard, committed: heard, ..Reader::default() };
         }
         Self { readers, on: config.replay_budget > 0, ..Self::default() }
     }
@@ -73,10 +75,30 @@ impl Keeping {
         }
     }
 
+    /// The reader may have restarted. If not, it repeats its progress.
+    pub fn doubt(&mut self, node: NodeId) {
+        self.readers[usize::from(node)].heard_lately = 0;
+    }
+
+    /// The position beyond which a cut holds all that a reader may want. While nothing that it could replay has been
+    /// dropped, that is where it is now, and not the furthest that it has ever been.
+    fn served_from(&self, reader: &Reader) -> Position {
+        let has_all = self.on && self.broken_up_to.is_none();
+        if has_all { reader.heard.min(reader.heard_lately.max(reader.committed)) } else { reader.heard }
+    }
+
+    /// Whether a reader has yet to pass its last read of this overwritten version, perhaps for the second time.
+    pub fn is_awaited<K, S>(&self, version: &Version<K, S>) -> bool {
+        version.readers.iter().any(|&(node, last)| last > self.served_from(&self.readers[usize::from(node)]))
+    }
+
     /// See [`Cut::heard`](crate::manifest::Cut::heard). Each node's entry is at least `floor` of its number.
     pub fn heard(&self, floor: impl Fn(usize) -> Position) -> Vec<(NodeId, Position)> {
-        let heard =
-            self.readers.iter().enumerate().map(|(node, reader)| (node as NodeId, reader.heard.max(floor(node))));
+        let heard = self
+            .readers
+            .iter()
+            .enumerate()
+            .map(|(node, reader)| (node as NodeId, self.served_from(reader).max(floor(node))));
         heard.filter(|&(_, heard)| heard > 0).collect()
     }
 
@@ -139,7 +161,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// A reader has started everything up to `prefix`.
     pub(super) fn hear(&mut self, node: NodeId, prefix: Position) {
         let index = usize::from(node);
-        self.keeping.readers[index].heard = prefix.max(self.keeping.readers[index].heard);
+        let reader = &mut self.keeping.readers[index];
+        (reader.heard, reader.heard_lately) = (prefix.max(reader.heard), prefix.max(reader.heard_lately));
         while let Some(&Reverse((last, key))) = self.keeping.readers[index].owed.peek()
             && last <= prefix
         {
@@ -182,7 +205,8 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// Save `number` has committed, and this node had heard `heard` at its cut.
     pub(super) fn keep_for(&mut self, number: u64, heard: &[(NodeId, Position)]) {
         for &(node, prefix) in heard {
-            self.keeping.readers[usize::from(node)].committed = prefix;
+            let committed = &mut self.keeping.readers[usize::from(node)].committed;
+            *committed = prefix.max(*committed);
         }
         self.keeping.broken_up_to.take_if(|broken| *broken < number);
         self.drop_kept(|keeping, version| !keeping.might_replay(version));

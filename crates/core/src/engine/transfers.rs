@@ -223,6 +223,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// is taken as lost: this node forgets the peer's wants, and repeats its own.
     pub fn reset(&mut self, peer: NodeId) {
         self.testify();
+        self.keeping.doubt(peer);
         let link = &mut self.transfers.links[usize::from(peer)];
         let active = std::mem::take(&mut link.active);
         link.wants.clear();

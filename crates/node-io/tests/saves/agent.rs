@@ -85,6 +85,7 @@ fn from_zero() -> Start {
         first_reads: Vec::new(),
         announced: 0,
         wait_for_go: false,
+        lost_prefix: 0,
         layout,
         role,
     }

@@ -36,6 +36,7 @@ fn start(number: u64) -> Start {
         first_reads: Vec::new(),
         announced: 0,
         wait_for_go: false,
+        lost_prefix: 0,
         layout: RunLayout::equal(3),
         role: Role::Compute,
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_core::SaveId;
-use ledgerline_core::control::{Order, Report};
+use ledgerline_core::control::{Order, Report, Start};
 use ledgerline_node::{Action, ChannelId, DiskJob, Outcome};
 use ledgerline_store::RestoreError;
 
@@ -36,6 +36,8 @@ pub struct Conduct {
     pub due: BTreeMap<Obligation, Micros>,
     pub walker_sleeps: bool,
     pub has_go: bool,
+    /// Whether a save has committed since it redid its lost work.
+    has_caught_up: bool,
     committed: Option<SaveId>,
     /// The copies that have begun since the last order that could cancel one.
     copies: Vec<ChannelId>,
@@ -54,7 +56,12 @@ impl Driver {
                 conduct.committed = if self.seen.start.is_none() { start.save } else { conduct.committed };
             }
             Order::Abandoned { after, before } => conduct.abandoned = conduct.abandoned.max((after, before)),
-            Order::Committed(save) => conduct.committed = Some(save),
+            Order::Committed(save) => {
+                conduct.committed = Some(save);
+                let is_past =
+                    |start: &Start| start.save != Some(save) && self.node.engine().prefix() >= start.lost_prefix;
+                conduct.has_caught_up |= self.seen.start.as_ref().is_some_and(is_past);
+            }
             _ => {}
         }
         if matches!(order, Order::Committed(_) | Order::Backups { .. }) {
@@ -116,8 +123,7 @@ impl Driver {
         if let Some((obligation, _)) = self.conduct.due.iter().find(is_late) {
             world.violation(format!("node {} fails to {obligation:?}", self.me.node));
         }
-        let has_caught_up = self.seen.start.as_ref().is_some_and(|start| start.save != self.conduct.committed);
-        if has_caught_up && self.seen.restored && self.node.workers() > world.conditions.workers {
+        if self.conduct.has_caught_up && self.seen.restored && self.node.workers() > world.conditions.workers {
             world.violation(format!("node {} keeps its borrowed workers after a commit", self.me.node));
         }
     }
