@@ -3,6 +3,7 @@
 mod commands;
 mod copies;
 mod cut_off;
+mod deep_queue;
 mod deletion;
 mod deploying;
 mod faults;

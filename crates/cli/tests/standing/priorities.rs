@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::commands::endless;
 use crate::resume::{start, until};
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, Status, Task, wait_for};
+use crate::support::{Ended, List, Scene, Status, Task, wait_for};
 
 fn view(cluster: &StandIn, run: u64) -> Value {
     cluster.json("ana", &format!("ps {run} --json"))
@@ -32,7 +32,7 @@ fn ring(seconds: usize) -> List {
 }
 
 /// Checks a run's tiles, whichever nodes wrote them.
-fn ends_right(cluster: &StandIn, run: u64, list: &List) -> crate::support::Ended {
+fn ends_right(cluster: &StandIn, run: u64, list: &List) -> Ended {
     let ended = cluster.ask("ana", &format!("wait {run} --out out")).complete();
     let right = list.results(2);
     assert_eq!(
@@ -88,14 +88,13 @@ fn a_high_run_gets_its_cores_although_a_machine_is_lost_while_the_other_saves() 
         for &tile in tiles.iter().cycle().take(16) {
             list.task(Task::update(tile, &[]).sleeping(3_000_000));
         }
-        let cluster = StandIn::up(&scene, "--machines 4 --cores 1 --voters 3");
+        let mut cluster = StandIn::up(&scene, "--machines 4 --cores 1 --voters 3");
         cluster.json("ana", &format!("submit --priority low --nodes 4 {}", scene.tasks(&list)));
         until(&cluster, 1, |now| now.tasks_done > 0);
         let (victim, short) = ((cluster.leader() + usize::from(!loses_leader)) % 4, List::ring(3, 4096, 5));
         cluster.json("ben", &format!("submit --nodes 3 {}", scene.tasks(&short)));
         cluster.kill(&[victim]);
         ends_right(&cluster, 2, &short);
-        let mut cluster = cluster;
         cluster.restart(victim);
         ends_right(&cluster, 1, &list);
     }
@@ -122,21 +121,33 @@ fn a_run_that_has_given_way_goes_on_on_other_machines_and_can_be_cancelled_meanw
 }
 
 #[test]
-fn a_run_that_the_cluster_sized_shrinks_for_a_high_run_and_for_anothers_share_and_grows_again() {
-    let (scene, list) = (Scene::new(), ring(360));
+fn a_run_that_the_cluster_sized_shrinks_for_anothers_share_and_grows_again_with_its_saved_work() {
+    let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 6 --cores 1");
-    cluster.json("ana", &format!("submit --save-every 0.5 {}", scene.tasks(&list)));
-    until_running_on(&cluster, 1, 6);
+    // It is long enough for any change to pay, however slow this machine is.
+    cluster.json("ana", &format!("submit --save-every 0.5 {}", scene.tasks(&ring(10_000))));
+    let first = until_running_on(&cluster, 1, 6);
     cluster.json("ben", &format!("submit --nodes 3 {}", scene.tasks(&endless())));
     until(&cluster, 2, |now| now.state == "running");
-    until_running_on(&cluster, 1, 3);
-    until_logged(&cluster, 1, "to leave run 2 its share");
-    cluster.json("admin", &format!("submit --priority high --nodes 1 {}", scene.tasks(&endless())));
-    until(&cluster, 3, |now| now.state == "running");
-    cluster.ask("admin", "cancel 2 3").says(0, &[]);
-    until_running_on(&cluster, 1, 6);
-    until_logged(&cluster, 1, "to go on with more cores");
-    assert!(ends_right(&cluster, 1, &list).count("tasks_executed") >= list.tasks());
+    let shrunk = until_running_on(&cluster, 1, 3);
+    cluster.ask("ben", "cancel 2").says(0, &[]);
+    let grown = until_running_on(&cluster, 1, 6);
+    assert!(first.tasks_done <= shrunk.tasks_saved && shrunk.tasks_done <= grown.tasks_saved);
+    cluster.ask("ana", "logs 1").says(0, &["to leave run 2 its share", "to go on with more cores"]);
+}
+
+#[test]
+fn a_flood_with_snapshots_that_shrinks_for_a_high_run_has_the_same_maps() {
+    let scene = Scene::new();
+    let storm = "terrain = { seed = 1, rows = 768, cols = 768, cell_m = 10 }\nduration_s = 7200\nrain_mm_h = 50";
+    std::fs::write(scene.path("storm.toml"), format!("{storm}\nsnapshot_every_s = 600\n")).unwrap();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    cluster.json("ana", "submit flood storm.toml");
+    wait_for("a snapshot", || (view(&cluster, 1)["early_parts"] != 0).then_some(()));
+    cluster.json("admin", &format!("submit --priority high --nodes 2 {}", scene.tasks(&endless())));
+    assert_eq!(cluster.ask("ana", "wait 1 --out out").complete().count("nodes"), 2);
+    cluster.ask("ana", "logs 1").says(0, &["to give way to run 2", "2 nodes in place of 4"]);
+    scene.ledgerline("verify out flood storm.toml").says(0, &[]);
 }
 
 #[test]
