@@ -69,7 +69,8 @@ def task_list(job: Json) -> list[Json] | None:
 
 
 def options(job: Json) -> list[str]:
-    return [f"--{key}" if value is True else f"--{key}={value}" for key, value in job["options"].items()]
+    given = job["options"] | ({"output": job["watched"]} if "watched" in job else {})
+    return [f"--{key}" if value is True else f"--{key}={value}" for key, value in given.items()]
 
 
 def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
