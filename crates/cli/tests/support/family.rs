@@ -35,7 +35,7 @@ impl Family {
     }
 
     pub fn alive(&self) -> Vec<u32> {
-        self.all().into_iter().filter(|&child| is_alive(child)).collect()
+        self.all().into_iter().filter(|&child| is_alive(child) && !is_anothers(child)).collect()
     }
 
     /// The children of a node that is running, all of which are alive.
@@ -50,6 +50,12 @@ impl Family {
     pub fn wait_until_dead(&self, children: &[u32]) {
         wait_for("the children to die", || (!children.iter().copied().any(is_alive)).then_some(()));
     }
+}
+
+/// Whether a process id has gone to another process, as it does within seconds on a busy machine.
+fn is_anothers(pid: u32) -> bool {
+    let words = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    !words.is_empty() && !words.contains("/bin/sleep")
 }
 
 impl Drop for Family {
