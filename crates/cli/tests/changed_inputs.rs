@@ -122,3 +122,9 @@ fn with_writes_through_an_old_mapping(folder: &str, bytes: &[u8]) -> Ended {
     scene.release();
     run.wait()
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_input_in_memory_can_be_changed_and_changed_back_through_a_mapping() {
+    assert_eq!(with_writes_through_an_old_mapping("/dev/shm", &[2, 1]).code, Some(1), "known issue");
+}
