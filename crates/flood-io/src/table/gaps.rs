@@ -107,7 +107,12 @@ impl Record {
 
     /// The same for frames that each have a period, so that nothing may hold beyond the first and the last. A refusal says
     /// whether `max_gap_s` could settle it. Returns the frames at the ends that must be dry, each with what is wrong if not.
-    pub fn check_periods(self, periods: &[[f64; 2]], run: &Run) -> Result<Vec<(usize, String)>, (String, bool)> {
+    pub fn check_periods(
+        self,
+        periods: &[[f64; 2]],
+        are_stated: bool,
+        run: &Run,
+    ) -> Result<Vec<(usize, String)>, (String, bool)> {
         let (first_s, last_s) = (periods[0][0], periods[periods.len() - 1][1]);
         let spans = format!("its frames go from {first_s} s to {last_s} s");
         if last_s <= run.from_s || first_s >= run.duration_s {
@@ -127,7 +132,12 @@ impl Record {
                 && next_s - from_s > (STEPS_MAX * (to_s - from_s)).max(self.max_gap_s + to_s - from_s)
         };
         let stated = periods.array_windows().find(is_left_out).map(|[period, next]| [period[1], next[0]]);
-        let hole = self.holes(&points, run).map(|(from, fault)| [from.time_s, points[fault.line].time_s]).next();
+        // A period that a file states is no hole, however long. One that reaches to the next frame's time may be.
+        let hole = self
+            .holes(&points, run)
+            .map(|(from, fault)| [from.time_s, points[fault.line].time_s])
+            .next()
+            .filter(|_| !are_stated);
         if let Some([from_s, to_s]) = stated.or(hole) {
             return Err((format!("it has no frame from {from_s} s to {to_s} s"), true));
         }

@@ -141,7 +141,7 @@ impl Store for NetCdf {
 }
 
 /// The whole chunks around some ranges, with many places along the first dimension of which they have only one, which is
-/// time. There is none if that would be too large.
+/// time. There is none if only a few would fit.
 fn slab(shape: &[usize], chunk: &[usize], ranges: &[Range<usize>]) -> Option<Vec<Range<usize>>> {
     let rounded = |axis: usize, size: usize| {
         ranges[axis].start / size * size..ranges[axis].end.next_multiple_of(size).min(shape[axis])
@@ -149,8 +149,9 @@ fn slab(shape: &[usize], chunk: &[usize], ranges: &[Range<usize>]) -> Option<Vec
     let mut slab = Vec::from_iter((0..shape.len()).map(|axis| rounded(axis, chunk[axis])));
     let time = (0..shape.len()).find(|&axis| ranges[axis].len() == 1 && shape[axis] > 1)?;
     let numbers = slab.iter().fold(1usize, |count, range| count.saturating_mul(range.len()));
-    slab[time] = rounded(time, chunk[time] * (SLAB_NUMBERS / numbers).max(1));
-    (numbers <= 4 * SLAB_NUMBERS).then_some(slab)
+    let frames = chunk[time] * (SLAB_NUMBERS / numbers).max(1);
+    slab[time] = rounded(time, frames);
+    (numbers <= 4 * SLAB_NUMBERS && frames >= 8).then_some(slab)
 }
 
 impl NetCdf {
@@ -164,6 +165,7 @@ impl NetCdf {
                 .file
                 .read_variable_slice_as_f64(&name, &NcSliceInfo { selections: ranges.iter().map(slice).collect() }),
         };
-        Ok(values.map_err(|error| unreadable(&self.path, error))?.into_iter().collect())
+        let values = values.map_err(|error| unreadable(&self.path, error))?;
+        Ok(values.as_slice().map_or_else(|| values.iter().copied().collect(), <[f64]>::to_vec))
     }
 }

@@ -44,7 +44,9 @@ pub(super) fn is_dated(times: &Variable) -> bool {
 
 pub(super) fn read(dataset: &Dataset, times: &Variable) -> Result<Vec<Stamp>> {
     let values = seconds(dataset, times, times)?;
-    let bounds = match dataset.find(times.text("bounds")) {
+    // Programs drop the attribute more often than the variable.
+    let names = [times.text("bounds").to_owned(), format!("{}_bnds", times.name), format!("{}_bounds", times.name)];
+    let bounds = match names.iter().find_map(|name| dataset.find(name)) {
         Some(bounds)
             if bounds.shape.last() == Some(&2) && bounds.shape.iter().product::<usize>() == 2 * values.len() =>
         {

@@ -37,9 +37,7 @@ pub(super) fn periods(
     totals: Option<Totals>,
     (size, is_amount): (f64, bool),
 ) -> Result<Vec<Period>, String> {
-    let stated = stamps.iter().map(|stamp| stamp.bounds_s).collect::<Option<Vec<_>>>();
-    let stated = stated.filter(|bounds| bounds.iter().any(|[from_s, to_s]| from_s < to_s));
-    let bounds = match (totals, stated) {
+    let bounds = match (totals, stated(stamps)) {
         (None, Some(bounds)) => bounds,
         (None, None) if is_amount => {
             let what = r#"these are totals with no bounds. Say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
@@ -70,6 +68,12 @@ pub(super) fn periods(
         periods.push(Period { during_s, frame: (frame, factor), less });
     }
     if periods.is_empty() { Err("its frames all have one time".to_owned()) } else { Ok(periods) }
+}
+
+/// The bounds that the files give all their frames. Those of mere moments say nothing.
+pub(super) fn stated(stamps: &[Stamp]) -> Option<Vec<[f64; 2]>> {
+    let bounds = stamps.iter().map(|stamp| stamp.bounds_s).collect::<Option<Vec<_>>>();
+    bounds.filter(|bounds| bounds.iter().any(|[from_s, to_s]| from_s < to_s))
 }
 
 /// Bounds from the frames' own times. The period at an open end is as long as the one beside it.

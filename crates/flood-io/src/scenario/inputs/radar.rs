@@ -10,7 +10,7 @@ use toml::{Spanned, Value};
 use super::super::document::beside;
 use super::super::{Rain, Requirement};
 use super::listing::{Kind, is_a_pattern};
-use super::periods::{Period, Totals, periods};
+use super::periods::{Period, Totals, periods, stated};
 use super::{Inputs, with};
 use crate::markers::is_like_a_marker;
 use crate::raster::gridded::{Choice, ENDINGS, Format, Stack, Stamp};
@@ -95,7 +95,7 @@ impl Inputs<'_> {
         let explain =
             |what: String| refuse(format!("{what}. If that is meant, write {}", with(value, "max_gap_s = ?")));
         for (end, what) in record
-            .check_periods(&spans, &run)
+            .check_periods(&spans, keys.totals.is_none() && stated(&stamps).is_some(), &run)
             .map_err(|(what, may_be_meant)| if may_be_meant { explain(what) } else { refuse(what) })?
         {
             let (pixels, window) = (reading.pixels(&periods[end]), stack.pixels());
