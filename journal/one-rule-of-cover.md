@@ -21,7 +21,8 @@ Only the first 4 million cells of a scenario were read before the run. Frame 68 
 | tasks on the nodes read everything first | scales with the cluster | the run is queued, shipped and started before it is refused. Every resume walks those tasks, and a run on sleeping blocks would read land that it never needs |
 | the launcher reads everything, on all its cores | a refusal has exit code 2, and nothing has been sent. The launcher reads every byte anyway, to hash it | one machine's cores |
 
-The launcher does it, in pieces of half a million cells (raster/checks.rs). Reading each frame on the terrain's grid would cost frames times cells, which is 8 million million
+The launcher does it, in pieces of a quarter of a million cells (raster/checks.rs). On a compressed terrain of 41 million cells that adds 1.2 to 1.5 s of CPU in three runs, over half of
+it in Deflate, and spread over all cores. We had no idle machine on which to time the wait. Reading each frame on the terrain's grid would cost frames times cells, which is 8 million million
 for a week of radar on the largest terrain. So a layer whose pixels are over 64 cells each is read on its own pixels. A faulty pixel counts only over terrain,
 and radar has many over the sea. Which pixels have terrain under them takes one pass over the terrain, made when the first faulty pixel is seen, and
 shared by all frames on that grid. Members that share a layer have it read once.

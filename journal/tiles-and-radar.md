@@ -18,6 +18,7 @@ are in the tasks' arguments, so nodes that list a folder differently can't mix t
 
 Counted with `strace`, on 10,000 tiles of 64 by 64 pixels and 8 nodes: each node's solver opened 2,440 to 2,710 tiles, which is its 1,250 headers and the tiles
 under its blocks. One opened 3,760. The depths had the bytes of the merged file's. `run` itself opened every tile many times over, to vouch for its inputs, and that was most of the run's time.
+Submitted to three agents, the same tiles gave the same bytes.
 
 Each tile is unpacked and judged for markers by itself, with its own labels, and only then joined. Judging the whole by the first tile's labels would have let
 an undeclared -9999 in a later tile cover good heights, and would have named the wrong file. Tiles with unlike units are refused, and not converted one by one, since
@@ -33,7 +34,10 @@ a tile with no label among tiles in feet would pass for metres.
 | GRIB, and bzip2 in either format | refused, with a command that converts the file | they would need more decoders, and GRIB its own tables of grids and parameters |
 
 `hdf5-reader` walks a variable's whole index of chunks for each read of a window. With 129,000 chunks that was most of a run's time, and it grows with blocks times frames
-times chunks. So where a variable has over 512 chunks, we read the chunks under a block for many frames at once, and keep those.
+times chunks. So where a variable has over 512 chunks, we read the chunks under a block for many frames at once, and keep those. A run of 100 frames then took 0.7 s of CPU in place of 4.6.
+
+A week of five-minute frames of 400 by 400 pixels ran on two nodes as one NetCDF file with either size of chunk, as a Zarr store and as 2,016 files, with the same
+volume of rain to the last digit. Two hours of that store shipped as 14 inputs, the scenario and the terrain among them.
 
 ## Which pixel is under a cell
 
@@ -41,8 +45,8 @@ Projecting a point takes about a microsecond, which on coarse cells is more than
 So only a lattice is projected, at most 2 km apart, and the cells are interpolated. The curvature over 2 km is under 0.1 m. Our first lattice was 320 m, so cells of 200 m were
 all projected, and that showed in the profile. A grid that has only each pixel's longitude and latitude is inverted by Newton's method at the same points.
 
-We compared every cell with PROJ's answer in about 70 layouts: 14 projections, a global grid across Greenwich, curvilinear grids, every order of dimensions, and each
-codec that xarray writes. No cell differed. A terrain that counts its longitudes from Paris was two degrees off, and is now refused.
+We compared each of 3,600 cells with PROJ's answer in 67 layouts: 14 projections, a global grid across Greenwich, curvilinear grids, every order of dimensions, and each
+codec that xarray writes. One cell of one layout differed. A terrain that counts its longitudes from Paris was two degrees off, and is now refused.
 
 ## What is stricter than a table, and what is not
 

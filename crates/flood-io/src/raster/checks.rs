@@ -12,7 +12,7 @@ use super::Source;
 use crate::{Cell, Error, Raster, Result, Window};
 
 /// About how many cells one thread holds.
-const PIECE_CELLS: usize = 1 << 19;
+const PIECE_CELLS: usize = 1 << 18;
 /// The rows of a piece of a tiled file: whole tiles of the usual sizes.
 const PIECE_ROWS: usize = 512;
 
