@@ -39,6 +39,13 @@ A drained leader gives up its vote first. On notice it does so last, because a c
 Slurm signals every process. If nodes ignored or blocked SIGTERM, their children would inherit that, and a program's own `terminate()` of a helper would hang. So a node has a handler that does nothing
 in the node itself, and ends a forked child as usual.
 
+That first version gave a wrong answer, which a model found by testing it as a user. A kernel read the output of a child without checking its exit code. The signal killed the child, the node
+outlived it, and the last save kept the cut-off result: 39 for 40. I had thought of the children only as a nuisance, and assumed that a kernel would fail with its child.
+
+Now a node outlives the signal only if it has had no child since it became a node, has no daemon, and doesn't handle SIGTERM itself. Otherwise it dies, and all nodes roll back, since it may have
+sent something between its child's signal and its own. What is left is a sender that signals a child, and then waits for a whole save before it signals the node. That can't be told from any other
+kill of a child, which is the kernel's to check.
+
 ## Results
 
 Thirty real agents on one shared machine of 32 cores, with a task list that takes 40 s at best. No run that ended had a recovery.

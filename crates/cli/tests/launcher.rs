@@ -43,6 +43,21 @@ fn sigterm_saves_all_work_first_even_if_the_nodes_get_it_too() {
 }
 
 #[test]
+fn a_node_that_has_a_child_or_a_daemon_or_ignores_sigterm_does_not_outlive_it() {
+    for prelude in ["sleep 1000 &", "(sleep 1000 &)", "trap '' TERM"] {
+        let (scene, list) = (Scene::new(), ring());
+        scene.script("model", &format!("{prelude}\nexec {}", scene.braked(&list, FREE)));
+        let mut run = scene.start("--nodes 3", "./model");
+        let node = run.until("some work", |now| now.tasks_done > FREE).nodes[0].pid();
+        let stat = std::fs::read_to_string(format!("/proc/{node}/stat")).unwrap();
+        signal(stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap(), libc::SIGTERM);
+        run.until_recovered(1);
+        scene.release();
+        assert_eq!(run.wait().right(&list).count("roll_backs"), 1, "{prelude}");
+    }
+}
+
+#[test]
 fn a_time_limit_stops_a_run_with_or_without_nodes() {
     let scene = Scene::new();
     let what = scene.braked(&List::ring(8, 64, 1000), 0);

@@ -606,6 +606,15 @@ impl Coordinator {
             Report::Exported(part) => self.vouching.exported(run, node, part),
             Report::Vouched(round) => self.vouching.vouched(node, round),
             Report::Unchecked => run.leavers.unchecked(instance),
+            Report::Terminated if run.nodes[node].may_have_run() && run.is_in_layout(node) => {
+                run.log(format!(
+                    "SIGTERM may have disturbed the kernels of {}, so all unsaved work is undone",
+                    run.describe(node)
+                ));
+                run.restart(node, Destination::Here);
+                [Change::Unvouched, Change::MustRollBack].into_iter().for_each(|change| run.note(change));
+            }
+            Report::Terminated => {}
             // The node's own agent answers this.
             Report::Sealing(_) => {}
             Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),

@@ -426,4 +426,6 @@ pub enum Report {
     Vouched(u64),
     /// From the host of a node that has ended: its machine's copies of the inputs could not be shown to be sound.
     Unchecked,
+    /// From the host of a node that has died of SIGTERM. If that reached its children first, its last outputs may be wrong.
+    Terminated,
 }

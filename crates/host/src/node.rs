@@ -155,7 +155,11 @@ impl Node {
         dead.store(true, Ordering::Relaxed);
         // A node's last reports say why it ended, so they are relayed before its exit.
         let _ = timeout(DEATH, async { tokio::join!(reports.clone(), printed.clone()) }).await;
-        let signalled = status.as_ref().is_ok_and(|status| status.signal().is_some());
+        let signal = status.as_ref().ok().and_then(|status| status.signal());
+        if signal == Some(nix::libc::SIGTERM) {
+            (self.sink)(Event::Report(self.instance, Report::Terminated));
+        }
+        let signalled = signal.is_some();
         if let Some(unfinished) = printed.peek().filter(|line| !line.is_empty()) {
             (self.sink)(Event::Output(self.instance, unfinished.clone()));
         }
@@ -335,7 +339,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::FirstReads(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
-        Report::Spoilt(_) | Report::Unchecked | Report::LateTiles(_) => false,
+        Report::Spoilt(_) | Report::Unchecked | Report::Terminated | Report::LateTiles(_) => false,
     }
 }
 

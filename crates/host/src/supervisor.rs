@@ -3,7 +3,9 @@
 //! It is a subreaper, so every descendant stays below it, even one that forks twice or starts its own session. When
 //! the program ends, the host asks, or the host dies, it kills them all. It then ends as the program did. It also holds
 //! the lock of a node's folder, which no descendant ever has, until the last of them is gone, however long that takes.
-//! It outlives SIGTERM, which is for its host to act on.
+//!
+//! SIGTERM is a notice, which a node may outlive. The supervisor passes it on as SIGPWR, which kills any program but a node
+//! that knows itself to be unharmed. If the node dies after a notice, the supervisor ends as if by SIGTERM.
 
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -18,7 +20,7 @@ use ledgerline_wire::{descriptors, frame};
 use nix::sys::signal::{SigSet, Signal as Awaited};
 use rustix::io::Errno;
 use rustix::net::RecvFlags;
-use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
+use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
 use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 
@@ -159,20 +161,30 @@ pub fn supervise() -> io::Result<u8> {
         return Ok(1);
     };
 
+    let (is_node, mut has_notice, mut has_had_orphans) = (_lock.is_some(), false, false);
     let status = loop {
         match rustix::process::wait(WaitOptions::NOHANG)? {
             Some((pid, status)) if pid == program => break status,
-            Some(_) => continue,
+            Some(_) => {
+                has_had_orphans = true;
+                continue;
+            }
             None => {}
         }
         let has_host = || rustix::process::getppid() == Pid::from_raw(host);
-        if !has_host() || !matches!(awaited.wait()?, Awaited::SIGCHLD | Awaited::SIGCONT | Awaited::SIGTERM) {
+        let signal = if has_host() { awaited.wait()? } else { Awaited::SIGHUP };
+        has_notice = is_node && (signal == Awaited::SIGTERM || has_notice && signal != Awaited::SIGHUP);
+        // The node doesn't know of its daemons, which the notice may have killed.
+        if has_notice && signal == Awaited::SIGTERM && !has_had_orphans && children().len() == 1 {
+            let _ = rustix::process::kill_process(program, Signal::POWER);
+        } else if !matches!(signal, Awaited::SIGCHLD | Awaited::SIGCONT) {
             let _ = rustix::process::kill_process(program, Signal::KILL);
             rustix::process::waitid(WaitId::Pid(program), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
         }
     };
     drop(group);
-    kill_descendants(|| drop((&socket).write_all(&status.as_raw().to_ne_bytes())));
+    let status = ExitStatus::from_raw(if has_notice { Signal::TERM.as_raw() } else { status.as_raw() });
+    kill_descendants(|| drop((&socket).write_all(&status.into_raw().to_ne_bytes())));
     let _ = (&socket).write_all(&[0]);
     Ok(end_like(status))
 }
@@ -238,8 +250,8 @@ fn kill_descendants(only_foreign: impl FnOnce()) {
 }
 
 /// Dies of the signal that killed the program, or else returns its exit code.
-fn end_like(status: WaitStatus) -> u8 {
-    if let Some(signal) = status.terminating_signal() {
+fn end_like(status: ExitStatus) -> u8 {
+    if let Some(signal) = status.signal() {
         // The program's core dump is the only one worth having.
         let _ = rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable);
         let _ = SigSet::empty().thread_set_mask();
@@ -249,5 +261,5 @@ fn end_like(status: WaitStatus) -> u8 {
             nix::libc::raise(signal);
         }
     }
-    status.exit_status().map_or(1, |code| code as u8)
+    status.code().map_or(1, |code| code as u8)
 }

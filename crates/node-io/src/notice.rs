@@ -1,51 +1,128 @@
 //! Outliving SIGTERM. Slurm sends it to every process of a job, and the node's agent needs the node for a last save.
+//!
+//! That is safe only if the signal can't have changed what a kernel computes. It could have killed a child whose output a
+//! kernel is reading, or run a handler of the program's own. So a node with either dies of it, and its work is undone.
+//!
+//! A program's own handler replaces the one for SIGTERM. So the node's supervisor follows that signal with SIGPWR, which
+//! has the same handler here, and kills any process that is not yet a node.
 
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::mem::zeroed;
+use std::ptr::{null, null_mut};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-static NODE: AtomicI32 = AtomicI32::new(0);
+/// The node's process id, and what its children had used when it became a node.
+static NODE: AtomicI64 = AtomicI64::new(0);
+static CHILDREN_AT_START: AtomicI64 = AtomicI64::new(0);
 
-/// Has SIGTERM do nothing to this process, unless the program handles it. Its children still die of it, which they would
-/// not if it were ignored or blocked.
+/// Has this process outlive SIGTERM while that is safe. Its children still die of it, which they would not if it were
+/// ignored or blocked.
 pub fn outlive_sigterm() {
-    NODE.store(std::process::id() as i32, Ordering::Relaxed);
-    // SAFETY: the actions are fully initialised, and the handler makes only calls that are safe in one.
+    NODE.store(std::process::id().into(), Relaxed);
+    CHILDREN_AT_START.store(use_by_children(), Relaxed);
+    // SAFETY: the action and the set are fully initialised, and the handler makes only calls that are safe in one.
     unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        if libc::sigaction(libc::SIGTERM, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_DFL {
-            action.sa_sigaction = on_sigterm as extern "C" fn(i32) as usize;
-            action.sa_flags = libc::SA_RESTART | libc::SA_ONSTACK;
-            libc::sigaction(libc::SIGTERM, &action, std::ptr::null_mut());
+        let (mut action, mut power): (libc::sigaction, libc::sigset_t) = (zeroed(), zeroed());
+        (action.sa_sigaction, action.sa_flags) = (our_handler(), libc::SA_RESTART | libc::SA_ONSTACK);
+        for signal in [libc::SIGTERM, libc::SIGPWR].into_iter().filter(|&it| handler_of(it) == libc::SIG_DFL) {
+            libc::sigaction(signal, &action, null_mut());
         }
+        libc::sigaddset(&mut power, libc::SIGPWR);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &power, null_mut());
     }
 }
 
-/// A child that was forked and has not started another program inherits this, and must end as usual.
-extern "C" fn on_sigterm(signal: i32) {
-    // SAFETY: these calls are safe in a handler, and touch no memory.
+fn our_handler() -> libc::sighandler_t {
+    on_notice as extern "C" fn(i32) as usize
+}
+
+fn handler_of(signal: i32) -> libc::sighandler_t {
+    // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only fills in the old one.
     unsafe {
-        if libc::getpid() != NODE.load(Ordering::Relaxed) {
+        let mut action: libc::sigaction = zeroed();
+        libc::sigaction(signal, null(), &mut action);
+        action.sa_sigaction
+    }
+}
+
+/// A number that grows with every child that has ended and been waited for.
+fn use_by_children() -> i64 {
+    // SAFETY: all zeros are a valid `rusage`, which the call fills in.
+    unsafe {
+        let mut usage: libc::rusage = zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage);
+        usage.ru_minflt + usage.ru_nvcsw + usage.ru_nivcsw
+    }
+}
+
+/// Whether it has a child, or has had one since it became a node. The child may have been signalled first.
+fn has_had_children() -> bool {
+    // SAFETY: all zeros are a valid `siginfo_t`, and these flags neither wait nor reap.
+    let has_child =
+        unsafe { libc::waitid(libc::P_ALL, 0, &mut zeroed(), libc::WEXITED | libc::WNOHANG | libc::WNOWAIT) == 0 };
+    // Children leave no trace while SIGCHLD is ignored.
+    has_child || use_by_children() != CHILDREN_AT_START.load(Relaxed) || handler_of(libc::SIGCHLD) == libc::SIG_IGN
+}
+
+extern "C" fn on_notice(signal: i32) {
+    // SAFETY: these calls are safe in a handler, and touch no memory but this thread's `errno`, which is put back.
+    unsafe {
+        let errno = *libc::__errno_location();
+        // A child that was forked and has not started another program inherits this handler.
+        let is_node = i64::from(libc::getpid()) == NODE.load(Relaxed);
+        if !is_node || handler_of(libc::SIGTERM) != our_handler() || has_had_children() {
             libc::signal(signal, libc::SIG_DFL);
             libc::raise(signal);
         }
+        *libc::__errno_location() = errno;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    #[test]
-    fn a_node_outlives_sigterm_and_its_forked_child_does_not() {
-        super::outlive_sigterm();
+    use super::*;
+
+    /// The signal that ends a forked process which does this, if any.
+    fn end_of(body: impl FnOnce()) -> Option<i32> {
         let mut status = 0;
         // SAFETY: the child makes only calls that are safe after a fork, and the parent waits for it.
         unsafe {
-            libc::raise(libc::SIGTERM);
             let child = libc::fork();
             if child == 0 {
-                libc::raise(libc::SIGTERM);
+                body();
                 libc::_exit(0);
             }
             libc::waitpid(child, &mut status, 0);
         }
-        assert!(libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGTERM);
+        libc::WIFSIGNALED(status).then_some(libc::WTERMSIG(status))
+    }
+
+    /// How a node ends that does this and then gets notice.
+    fn end_of_node(body: impl FnOnce()) -> Option<i32> {
+        end_of(|| {
+            outlive_sigterm();
+            body();
+            // SAFETY: raising a signal touches no memory.
+            [libc::SIGTERM, libc::SIGPWR].into_iter().for_each(|signal| _ = unsafe { libc::raise(signal) });
+        })
+    }
+
+    #[test]
+    fn a_node_outlives_sigterm_unless_it_has_had_a_child_or_handles_the_signal_itself() {
+        assert_eq!(end_of_node(|| {}), None);
+        assert_eq!(end_of_node(|| _ = end_of(|| {})), Some(libc::SIGTERM));
+        // SAFETY: this only changes a signal's action, in a process that is about to end.
+        assert_eq!(end_of_node(|| _ = unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) }), Some(libc::SIGPWR));
+    }
+
+    #[test]
+    fn a_forked_child_of_a_node_dies_of_sigterm() {
+        let passes_end_on = || {
+            outlive_sigterm();
+            // SAFETY: raising a signal touches no memory.
+            let end = end_of(|| _ = unsafe { libc::raise(libc::SIGTERM) });
+            // SAFETY: likewise.
+            end.into_iter().for_each(|_| _ = unsafe { libc::raise(libc::SIGKILL) });
+        };
+        assert_eq!(end_of(passes_end_on), Some(libc::SIGKILL));
     }
 }

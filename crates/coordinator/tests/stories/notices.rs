@@ -93,3 +93,11 @@ fn a_run_that_never_saves_moves_and_stops_at_once() {
     stage.happen(Event::SaveAndStop);
     assert_eq!(stage.actions.last(), Some(&Action::End(Outcome::Cancelled)));
 }
+
+#[test]
+fn a_node_that_dies_of_the_signal_takes_all_unsaved_work_with_it() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    stage.say(1, Report::Terminated);
+    assert_eq!((stage.incarnations(), stage.view().roll_backs), (vec![1; 3], 1));
+}
