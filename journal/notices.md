@@ -27,6 +27,9 @@ could starve another's replay. Now any save that fails ends all pauses until the
 
 When a node and its backup are both on notice, the node gets a backup that stays at once. So its part is safe after one copy, whatever happens to the save, and all can move together.
 
+That was not enough. A tester lost whole saves in three ways: a run that was stopping waited for its last save with no deadline, in two different cases, and a script that takes 40 s to start gave no backup in time.
+One rule now covers all three. Half way through a notice, a run with a part that is only on going machines stops, and the repair copies its older save, which needs no program.
+
 ## Where a notice is kept
 
 A standing in the registry, like `draining`, was the first plan. But that outlasts the agent: a cluster that is being restarted would count as empty, so queued runs would shrink and submissions be

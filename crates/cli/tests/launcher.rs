@@ -53,7 +53,7 @@ fn a_node_that_has_a_child_or_a_daemon_or_ignores_sigterm_does_not_outlive_it() 
         signal(stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap(), libc::SIGTERM);
         run.until_recovered(1);
         scene.release();
-        assert_eq!(run.wait().right(&list).count("roll_backs"), 1, "{prelude}");
+        run.wait().right(&list).says(0, &["SIGTERM may have disturbed", "restarting all nodes"]);
     }
 }
 

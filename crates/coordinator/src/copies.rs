@@ -88,9 +88,9 @@ impl Run {
         self.are_all_apart(self.spread_among(|host| self.keeps_copies(host)))
     }
 
-    /// Whether a save may be announced, or commit.
-    pub fn may_save(&self) -> bool {
-        if self.wants_last_save() { self.is_spread_where_it_is() } else { self.is_spread() }
+    /// Whether a save may be announced or commit, if it `is_last` or not.
+    pub fn may_save(&self, is_last: bool) -> bool {
+        if is_last { self.is_spread_where_it_is() } else { self.is_spread() }
     }
 
     fn are_all_apart(&self, needed: Spread) -> bool {

@@ -88,7 +88,7 @@ impl Run {
         }
     }
 
-    fn with_pause(&self, pause: Pause) -> Vec<NodeId> {
+    pub fn with_pause(&self, pause: Pause) -> Vec<NodeId> {
         self.to_pause.iter().copied().filter(|&node| self.has_node(node) && self.nodes[node].pause == pause).collect()
     }
 }

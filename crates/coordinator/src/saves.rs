@@ -209,7 +209,11 @@ impl Saves {
             run.unpause_for_now();
         }
         // Progress can only put a save off, and finding it takes a look at every node.
-        if !worthwhile || !self.is_due(run, None) || !self.is_due(run, run.progress()) || !run.may_save() {
+        if !worthwhile
+            || !self.is_due(run, None)
+            || !self.is_due(run, run.progress())
+            || !run.may_save(run.wants_last_save())
+        {
             return;
         }
         let may_wait = run.config.save_every == SaveEvery::Auto && !self.is_urgent(run);
@@ -342,7 +346,7 @@ impl Saves {
     fn conclude(&mut self, run: &mut Run, round: &Round) {
         let acks: Vec<&Ack> = round.acks.values().collect();
         self.trouble = None;
-        if !run.may_save() {
+        if !run.may_save(!run.with_pause(Pause::Saving).is_empty()) {
             return self.interrupt();
         }
         if run.config.rules.on(Rule::CommitTest) {

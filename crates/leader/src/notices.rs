@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use ledgerline_coordinator::MachineId;
-use ledgerline_registry::Registry;
+use ledgerline_api::RunId;
+use ledgerline_coordinator::{MachineId, State, View};
+use ledgerline_core::NodeId;
 use ledgerline_registry::session::Down;
+use ledgerline_registry::{Registry, Run, machine_id};
 use tokio::time::{Instant, sleep};
 
 use super::files::COPIES;
@@ -38,6 +40,10 @@ impl Session {
         self.notice.get().is_some_and(|notice| notice.is_released.load(Ordering::Relaxed))
     }
 
+    fn is_past_half_of_notice(&self) -> bool {
+        self.notice.get().is_some_and(|it| Instant::now() >= it.began + (it.ends - it.began) / 2)
+    }
+
     fn release(&self) {
         self.notice.get().inspect(|notice| notice.is_released.store(true, Ordering::Relaxed));
         self.send(Down::Released);
@@ -60,9 +66,23 @@ impl Live {
     /// Whether the leader's own machine, if it is on notice, keeps its vote for now. A change of leader in the middle of a
     /// node's move can cost a roll-back, so the nodes go first, for up to half of the notice.
     pub(super) fn leads_on(&self, leader: MachineId) -> bool {
-        let notice = self.session(leader).and_then(|session| session.notice.get());
-        notice.is_some_and(|it| Instant::now() < it.began + (it.ends - it.began) / 2)
+        self.session(leader).is_some_and(|session| session.is_on_notice() && !session.is_past_half_of_notice())
             && self.on_notice().any(|session| self.is_used(session.id))
+    }
+
+    /// Whether some node and its backups have no process at work on a machine that stays.
+    fn has_part_only_on_notice(&self, registry: &Registry, view: &View) -> bool {
+        let stays = |&node: &NodeId| {
+            let at_work =
+                view.nodes.get(usize::from(node)).filter(|it| matches!(it.state, State::Running | State::Complete));
+            at_work.and_then(|it| it.machine.as_deref()).is_some_and(|name| self.works(registry, machine_id(name)))
+        };
+        view.nodes.iter().any(|node| !stays(&node.node) && !node.backups.iter().any(stays))
+    }
+
+    /// Whether a queued run must wait, so that its save is first copied off machines on notice.
+    pub(super) fn is_handing_on(&self, registry: &Registry, id: RunId, run: &Run) -> bool {
+        run.kept.is_some() && self.on_notice().any(|session| self.has_save_to_hand_on(registry, id, run, session.id))
     }
 
     fn is_used(&self, machine: MachineId) -> bool {
@@ -76,7 +96,7 @@ impl Live {
         short.retain(|&blob, &mut wanted| !self.has_copies(registry, &zones, blob, wanted.min(working)));
         let is_busy = |&id: &MachineId| {
             self.is_used(id)
-                || self.has_save_to_hand_on(registry, id)
+                || registry.runs.iter().any(|(&number, run)| self.has_save_to_hand_on(registry, number, run, id))
                 || short.keys().any(|&blob| self.files.may_hold(id, blob))
                 || working >= COPIES && self.list_that_needs(registry, id).is_some()
         };
@@ -101,11 +121,22 @@ impl Leader {
         }
     }
 
-    /// If too few machines stay for any run, those that are about to lose one save and go back to the queue.
+    /// Sends the runs back to the queue that can't go on. They save first, unless that puts their last save at risk.
     fn stop_runs_without_machines(&self, live: &Live, registry: &Registry) {
-        if live.capacity(registry).is_empty() {
-            let runs = live.runs.values().filter(|run| !run.repairs && live.on_notice().any(|it| run.uses(it.id)));
-            runs.for_each(|run| run.tell(Input::GiveWay("saving, since too few machines stay".into())));
+        let working = Vec::from_iter(live.working(registry));
+        let are_too_few = working.len() < COPIES || working.iter().all(|session| session.profile.size.cores == 0);
+        for (id, run) in live.runs.iter().filter(|(_, run)| !run.repairs) {
+            let mut going = live.on_notice().filter(|session| run.uses(session.id)).peekable();
+            if are_too_few && going.peek().is_some() {
+                run.tell(Input::GiveWay("saving, since too few machines stay".into()));
+            }
+            // A repair needs neither a last save nor the program, which may be slow to start.
+            let has_save = || registry.runs.get(id).and_then(Run::record).is_some_and(|it| it.save().is_some());
+            let is_late = going.any(|session| session.is_past_half_of_notice());
+            if is_late && !working.is_empty() && has_save() && live.has_part_only_on_notice(registry, &run.view) {
+                run.tell(Input::GiveWay("stopping, to copy its save before the machines that hold it go".into()));
+                run.tell(Input::GiveWayUnsaved);
+            }
         }
     }
 

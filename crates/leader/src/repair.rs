@@ -121,9 +121,9 @@ impl Live {
         }
     }
 
-    /// Whether a repair is due that may need a folder on `machine`, which is on notice.
-    pub(super) fn has_save_to_hand_on(&self, registry: &Registry, machine: MachineId) -> bool {
-        kept_saves(registry).any(|(id, run, record)| {
+    /// Whether a repair of the run is due that may need a folder on `machine`, which is on notice.
+    pub(super) fn has_save_to_hand_on(&self, registry: &Registry, id: RunId, run: &Run, machine: MachineId) -> bool {
+        run.kept.as_deref().filter(|record| record.save().is_some()).is_some_and(|record| {
             self.may_have_folder(id, record, machine)
                 && !self.has_failed_repair(id)
                 && self.parts_short(registry, id, run) > 0

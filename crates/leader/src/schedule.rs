@@ -119,7 +119,8 @@ impl Live {
     fn snapshot(&self, registry: &Registry, now: Duration) -> Snapshot {
         let machines = self.machines(registry);
         let queued = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued));
-        let queued = queued.filter(|&(&id, _)| self.under_way(id).is_none());
+        let queued =
+            queued.filter(|&(&id, run)| self.under_way(id).is_none() && !self.is_handing_on(registry, id, run));
         let (waiting, specs) =
             queued.map(|(&id, run)| (machines.demand(registry, id, run), (id, run.spec.clone()))).unzip();
         let (capacity, running) = (machines.up.clone(), self.running(registry, &machines));

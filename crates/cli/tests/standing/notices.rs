@@ -94,6 +94,38 @@ fn a_machine_that_stays_takes_the_save_of_all_that_are_reclaimed() {
 }
 
 #[test]
+fn a_last_save_that_never_comes_does_not_cost_the_one_before() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 400));
+    let mut cluster = StandIn::founding(&scene, 4, "--silence 9999 --notice 40");
+    cluster.machines[..2].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
+    cluster.machines[2..].iter_mut().for_each(|it| it.command.extend(["--cores=2".into(), "--no-vote".into()]));
+    (0..4).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(2);
+    scene.model("held", &list, 40, "");
+    cluster.json("ana", "submit --nodes 4 --save-every 0.2 --stall-timeout 5 ./held");
+    signal(until(&cluster, |run| run["tasks_saved"] != 0)["nodes"][0]["pid"].as_u64().unwrap() as u32, libc::SIGSTOP);
+    give_notice(&cluster, &[2, 3]);
+    for machine in [2, 3] {
+        fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
+        cluster.restart(machine);
+    }
+    finish(&scene, &cluster, &list);
+}
+
+#[test]
+fn a_run_computes_on_on_the_last_machine_with_cores() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 400));
+    let mut cluster = StandIn::founding(&scene, 3, "--notice 9999");
+    cluster.machines[0].command.push("--cores=0".into());
+    cluster.machines[1..].iter_mut().for_each(|it| it.command.extend(["--cores=1".into(), "--no-vote".into()]));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    start(&scene, &cluster, &list, "--nodes 2");
+    give_notice(&cluster, &[2]);
+    assert_eq!(finish(&scene, &cluster, &list), [0, list.tasks()]);
+}
+
+#[test]
 fn an_idle_agent_hands_its_results_on_and_keeps_them_too_and_is_forgotten_if_it_has_no_vote() {
     let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
     let mut cluster = StandIn::founding(&scene, 4, &format!("{OPTIONS} --forget-after 1"));
