@@ -17,7 +17,7 @@ pub fn reread(package: &Package, root: &Path, pins: &[Pin], program: &Path, mach
         let place = Package::mirror(root, &file.path);
         (used.contains(&*place) && !place.is_symlink()).then_some((place, file.blob))
     };
-    let (copies, machine) = (Vec::from_iter(package.files.iter().filter_map(copy)), machine.to_owned());
+    let (copies, machine) = (Vec::from_iter(package.unchecked_files().iter().filter_map(copy)), machine.to_owned());
     ledgerline_host::reread(pins, move || copies.iter().try_for_each(|copy| check(copy, &machine)))
 }
 

@@ -17,6 +17,7 @@ mod runs;
 mod scrub;
 mod seeds;
 mod stopwatch;
+mod supply;
 mod thin;
 mod turns;
 mod uplink;

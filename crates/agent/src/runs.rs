@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_api::options::Size;
+use ledgerline_api::package::ByChunk;
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
@@ -24,11 +25,13 @@ use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::stopwatch::Stopwatch;
+use super::supply::{News, Supply};
 use super::thin::Thinner;
 use super::turns::Turns;
 use super::{Agent, copies, executable, log, packing, parts};
@@ -403,6 +406,22 @@ impl Runs {
         Ok(Answer::Offered(blob))
     }
 
+    fn tell_fetched(&self, blob: Blob) {
+        if let Some(uplink) = &self.state.lock().uplink {
+            let _ = uplink.send(Up::Fetched(blob));
+        }
+    }
+
+    fn hear_supply(self: &Arc<Self>, run: RunId, news: &News) {
+        let report = match news {
+            News::Fetched(blob) => return self.tell_fetched(*blob),
+            News::Report(report) => &**report,
+        };
+        let nodes = |hosted: &Hosted| Vec::from_iter(hosted.processes.values().map(|(process, _)| process.instance));
+        let nodes = self.state.lock().hosted.get(&run).map(nodes).unwrap_or_default();
+        nodes.into_iter().for_each(|node| self.clone().note(run, Event::Report(node, report.clone())));
+    }
+
     /// Fetches the run's files and lays them out, once a node waits for that.
     fn prepare(
         self: &Arc<Self>,
@@ -416,7 +435,17 @@ impl Runs {
         let runs = Arc::downgrade(self);
         let has_cores = agent.config.size.cores > 0;
         let prepare = async move {
-            let shipped = spec.package.files.iter().filter(|file| !file.shared && work == Work::Program);
+            let (mut by_chunk, mut services) = (None, JoinSet::new());
+            if work == Work::Program && spec.package.chunk_files.is_some() {
+                let (runs, program) = (runs.clone(), spec.package.files[0].blob);
+                let tell = move |news| runs.upgrade().into_iter().for_each(|runs| runs.hear_supply(run, &news));
+                let supply = Supply::new(agent.clone(), &spec.package, &sources, spec.options.stall_timeout, tell);
+                let origin;
+                (origin, services) = supply.serve()?;
+                by_chunk = Some(ByChunk { origin, is_agents_own: blocking(move || executable::is(program)).await });
+            }
+            let needs_copies = work == Work::Program && !by_chunk.as_ref().is_some_and(|it| it.is_agents_own);
+            let shipped = spec.package.unchecked_files().iter().filter(|file| !file.shared && needs_copies);
             let fetches =
                 shipped.zip(sources.into_iter().chain(std::iter::repeat(Vec::new()))).map(|(file, sources)| {
                     let (agent, runs, patience) = (&agent, &runs, spec.options.stall_timeout);
@@ -424,9 +453,7 @@ impl Runs {
                         fetch(agent, file.blob, sources, patience)
                             .await
                             .map_err(|unready| unready.about(&file.path))?;
-                        if let Some(uplink) = runs.upgrade().and_then(|runs| runs.state.lock().uplink.clone()) {
-                            let _ = uplink.send(Up::Fetched(file.blob));
-                        }
+                        runs.upgrade().inspect(|runs| runs.tell_fetched(file.blob));
                         Ok::<_, Unready>(())
                     }
                 });
@@ -437,7 +464,7 @@ impl Runs {
                 let files = dir.join("files");
                 // Inputs that don't fit must not keep the room that they did get.
                 let laid_out = if work == Work::Program {
-                    spec.package.lay_out(&files, &agent.store)
+                    spec.package.lay_out(&files, &agent.store, by_chunk)
                 } else {
                     Ok((copier(), Vec::new()))
                 };
@@ -458,6 +485,7 @@ impl Runs {
                     exec,
                     pins,
                     reread,
+                    services,
                     logs,
                     staging,
                     secret,

@@ -124,6 +124,8 @@ pub enum Reply {
 pub struct Location {
     /// Whether a machine is believed to hold it, so that there is no need to put it.
     pub held: bool,
+    /// Some machines that are up and hold it.
+    pub holders: Vec<SocketAddr>,
     /// Whether no machine holds it, not even one that is down.
     pub gone: bool,
     /// The machines to put it on, best first. One is enough: the cluster makes the other copies.

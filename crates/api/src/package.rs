@@ -2,6 +2,7 @@
 //!
 //! Every file has the absolute path that it had for the submitter. A machine mirrors these paths under a folder of the
 //! run's own and starts the program in the mirror of the submitter's working folder, so relative paths still work.
+//! A flood's inputs are not laid out. Its nodes [read them by chunk](ledgerline_chunks), from their agent.
 
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
@@ -10,6 +11,8 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use ledgerline_blobs::{Blob, Store};
+use ledgerline_chunks::{Access, Origin};
+pub use ledgerline_files::normalized;
 use ledgerline_files::{Pin, Tree, about, create_private, remove_tree};
 use ledgerline_host::{Code, Exec, Unready, is_python, set_variables};
 use ledgerline_results::{Provenance, RELEASE};
@@ -45,6 +48,17 @@ pub struct Package {
     /// Its folders, where the files alone don't tell them.
     #[serde(default)]
     pub folders: Folders,
+    /// If the program reads its inputs by chunk: their catalog, and then their hash list.
+    #[serde(default)]
+    pub chunk_files: Option<[Input; 2]>,
+}
+
+/// How a machine serves a program that reads its inputs by chunk.
+pub struct ByChunk {
+    /// Where its nodes ask for them.
+    pub origin: Origin,
+    /// Whether the program is the agent's own executable, and so needs no copy.
+    pub is_agents_own: bool,
 }
 
 /// The folders of a [`Package`], with paths as [`normalized`] gives them.
@@ -80,34 +94,33 @@ pub enum Arg {
     Path(OsString, PathBuf),
 }
 
-/// `path` made absolute, without `.` or `..`. Symbolic links are not followed, so relative positions are kept.
-pub fn normalized(path: &Path) -> io::Result<PathBuf> {
-    let mut normal = PathBuf::new();
-    for step in std::path::absolute(path)?.components() {
-        match step {
-            Component::ParentDir => drop(normal.pop()),
-            step => normal.push(step),
-        }
-    }
-    Ok(normal)
-}
-
 impl Package {
+    /// Its files, and then those that describe their chunks.
+    pub fn all_files(&self) -> impl Iterator<Item = &Input> {
+        self.files.iter().chain(self.chunk_files.iter().flatten())
+    }
+
     /// The files that the cluster must hold.
     pub fn shipped(&self) -> impl Iterator<Item = Blob> {
-        self.files.iter().filter(|file| !file.shared).map(|file| file.blob)
+        self.all_files().filter(|file| !file.shared).map(|file| file.blob)
     }
 
-    /// Whether a file is read where it lies. Only a machine's own pins show that such a file changed and changed back,
+    /// The files that the program opens by itself, so that nothing checks them as they are read. Its machine must vouch for them.
+    pub fn unchecked_files(&self) -> &[Input] {
+        if self.chunk_files.is_some() { self.files.get(..1).unwrap_or_default() } else { &self.files }
+    }
+
+    /// Whether one of those is read where it lies. Only a machine's own pins show that such a file changed and changed back,
     /// and they go with its agent. So what one lost node has sent can't be trusted, and all must go back to the save.
     pub fn has_shared_files(&self) -> bool {
-        self.files.iter().any(|file| file.shared)
+        self.unchecked_files().iter().any(|file| file.shared)
     }
 
-    /// Whether it has a script or data, in which rot could change what a node sends without a trace. A task list does not
+    /// Whether those include a script or data, in which rot could change what a node sends without a trace. A task list does not
     /// count: all that it says is in the walk's hash, which travels with each version.
     pub fn has_inputs(&self) -> bool {
-        !self.is_built_in("tasks") && self.files.iter().enumerate().any(|(i, it)| i > 0 || is_python(&it.path))
+        !self.is_built_in("tasks")
+            && self.unchecked_files().iter().enumerate().any(|(i, it)| i > 0 || is_python(&it.path))
     }
 
     /// Refuses a package that could not be laid out inside a run's folder.
@@ -135,6 +148,9 @@ impl Package {
                 Arg::Path(_, path) if path.is_absolute() => check_path(path)?,
                 _ => {}
             }
+        }
+        if self.chunk_files.is_some() && !self.is_built_in("flood") {
+            return Err("only a flood reads its inputs by chunk".into());
         }
         if let Some(python) = &self.python {
             check_path(python)?;
@@ -175,22 +191,22 @@ impl Package {
         root.join(path.strip_prefix("/").unwrap_or(path))
     }
 
-    /// Mirrors the files under `root`, from a store that holds the shipped ones.
-    pub fn lay_out(&self, root: &Path, store: &Store) -> Result<(Exec, Vec<Pin>), Unready> {
+    /// Mirrors the [unchecked files](Self::unchecked_files) under `root`, from a store that holds the shipped ones.
+    pub fn lay_out(&self, root: &Path, store: &Store, by_chunk: Option<ByChunk>) -> Result<(Exec, Vec<Pin>), Unready> {
         self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
         let mirror = |path: &Path| Self::mirror(root, path);
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let (mut pins, mut program) = (Vec::new(), None);
-        for (index, file) in self.files.iter().enumerate() {
+        // A task list's result does not depend on the build, so after an upgrade the agent's own executable runs it.
+        let runs_agent = self.is_other_releases("tasks") || by_chunk.as_ref().is_some_and(|it| it.is_agents_own);
+        for (index, file) in self.unchecked_files().iter().enumerate() {
             let place = mirror(&file.path);
             place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
             if file.shared {
                 std::os::unix::fs::symlink(&file.path, &place).map_err(about(&place))?;
                 pins.push(file.pin_shared().map_err(Unready::Run)?);
-            } else if index == 0 && self.is_other_releases("tasks") {
-                // A task list's result does not depend on the build, so after an upgrade the agent's own executable
-                // runs it.
+            } else if index == 0 && runs_agent {
                 let agent = format!("/proc/{}/exe", std::process::id());
                 std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
             } else if index == 0 && !is_python(&file.path) {
@@ -205,6 +221,7 @@ impl Package {
         }
         let argument = |arg: &Arg| match arg {
             Arg::Text(text) => text.clone(),
+            Arg::File(index) if by_chunk.is_some() => self.files[*index as usize].path.clone().into(),
             Arg::File(index) => mirror(&self.files[*index as usize].path).into(),
             Arg::Path(before, path) if path.is_relative() => [before, path.as_os_str()].join(OsStr::new("")),
             Arg::Path(before, path) => [before, root.as_os_str(), path.as_os_str()].join(OsStr::new("")),
@@ -219,8 +236,22 @@ impl Package {
         for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
             command.env_remove(name);
         }
-        pins.extend(program.into_iter().chain(self.lay_out_folders(root)?));
+        pins.extend(program);
+        match by_chunk.zip(self.chunk_files.as_ref()) {
+            Some((ByChunk { origin, .. }, [catalog, _])) => {
+                command.env(ledgerline_chunks::ENV, Access { catalog: catalog.blob.into(), origin }.to_env());
+                self.check_shared_storage().map_err(Unready::Run)?;
+            }
+            None => pins.extend(self.lay_out_folders(root)?),
+        }
         Ok((Exec::of(&command), pins))
+    }
+
+    /// Opens one shared file of each folder, so that a missing mount shows at the start, and not at some late read.
+    fn check_shared_storage(&self) -> Result<(), String> {
+        let mut seen = HashSet::new();
+        let mut firsts = self.files.iter().filter(|file| file.shared && seen.insert(file.path.parent()));
+        firsts.try_for_each(|file| fs::File::open(&file.path).map(drop).map_err(about(&file.path))).map_err(unshared)
     }
 
     /// Makes the folders that no file has brought, and pins the names in those that are inputs.
@@ -244,13 +275,17 @@ impl Package {
 
 impl Input {
     fn pin_shared(&self) -> Result<Pin, String> {
-        let unreadable = |error| format!("{error}. Every machine must be able to read a shared input at that path");
-        let pin = Pin::input(&self.path, |path| Ok(Blob::of_file(path)?.hash)).map_err(unreadable)?;
+        let pin = Pin::input(&self.path, |path| Ok(Blob::of_file(path)?.hash)).map_err(unshared)?;
         if pin.hash() != Some(self.blob.hash) {
             return Err(format!("{} has changed since the run was submitted: submit it again", self.path.display()));
         }
         Ok(pin)
     }
+}
+
+/// What to say of an error in reading a shared input. The error names the file.
+pub fn unshared(error: io::Error) -> String {
+    format!("{error}. Every machine must be able to read a shared input at that path")
 }
 
 fn check_path(path: &Path) -> Result<(), String> {

@@ -100,18 +100,23 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
     }
 }
 
-async fn ask(dialer: &Dialer, address: SocketAddr, request: Request, patience: Duration) -> io::Result<(Reply, Link)> {
+pub(crate) async fn ask(
+    dialer: &Dialer,
+    address: SocketAddr,
+    request: Request,
+    patience: Duration,
+) -> io::Result<(Reply, Link)> {
     let dial = within(patience, async { Ok(dialer.dial(address, Service::Blobs).await) });
     let mut link = dial.await.map_err(|error| from(address, error))??;
     let reply = link.call(&request, FRAME_LIMIT, patience).await.map_err(|error| from(address, error))?;
     Ok((reply, link))
 }
 
-fn from(address: SocketAddr, error: io::Error) -> io::Error {
+pub(crate) fn from(address: SocketAddr, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{address}: {error}"))
 }
 
-fn unexpected(reply: Reply) -> io::Error {
+pub(crate) fn unexpected(reply: Reply) -> io::Error {
     match reply {
         Reply::Absent => io::Error::new(ErrorKind::NotFound, "it has no copy"),
         Reply::Failed(why) => io::Error::other(why),

@@ -1,12 +1,13 @@
 //! Files named by their contents: programs, inputs and results, on their way between agents and clients.
 //!
 //! A file is streamed in bounded memory, hashed by its receiver, and synced before it gets its name.
+//! A part of one can be asked for too, if the asker knows the hashes of its chunks.
 //! This crate knows nothing of runs, or of which machines ought to hold what.
 
 mod client;
-mod hash;
 mod labels;
 mod protocol;
+mod spans;
 mod store;
 mod stream;
 
@@ -15,10 +16,12 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use ledgerline_files::about;
+use ledgerline_chunks::Contents;
+use ledgerline_files::{Hashes, about};
 use serde::{Deserialize, Serialize};
 
 pub use client::{put, read};
+pub use spans::Spans;
 pub use store::{Offer, Store};
 pub use stream::Disk;
 
@@ -34,11 +37,28 @@ pub struct Blob {
 impl Blob {
     /// Reads a file through, on all cores if it is large. It blocks.
     pub fn of_file(path: &Path) -> io::Result<Self> {
-        File::open(path).and_then(|file| hash::of(&file)).map_err(about(path))
+        Self::of_path(path).map_err(about(path))
+    }
+
+    /// The same, with the error as the system gave it.
+    fn of_path(path: &Path) -> io::Result<Self> {
+        Ok(Contents::from(&Hashes::of(&File::open(path)?)?).into())
     }
 
     fn hashed(hasher: &blake3::Hasher) -> Self {
         Self { hash: hasher.finalize().into(), bytes: hasher.count() }
+    }
+}
+
+impl From<Contents> for Blob {
+    fn from(Contents { hash, bytes }: Contents) -> Self {
+        Self { hash, bytes }
+    }
+}
+
+impl From<Blob> for Contents {
+    fn from(Blob { hash, bytes }: Blob) -> Self {
+        Self { hash, bytes }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ledgerline_chunks::Span;
 use serde::{Deserialize, Serialize};
 
 use crate::Blob;
@@ -19,6 +20,8 @@ pub(crate) enum Request {
         relay: Option<SocketAddr>,
     },
     Put(Blob),
+    /// The one request that may be followed by another of its kind.
+    GetSpan(Span),
 }
 
 #[derive(Serialize, Deserialize)]

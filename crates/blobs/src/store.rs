@@ -12,17 +12,19 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
+use ledgerline_chunks::Span;
 use ledgerline_files::{about, create_durably, if_present, is_damage, sync};
 use ledgerline_wire::credentials::Role;
 use ledgerline_wire::link::{Dialer, Link, within};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, watch};
 
 use crate::labels::Labels;
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
-use crate::{Blob, blocking, client, hash};
+use crate::{Blob, blocking, client};
 
 /// The folder of whole blobs. Its name is the layout's version.
 const WHOLE: &str = "v1";
@@ -153,7 +155,7 @@ impl Store {
         if found.is_file() && found.permissions().mode() & 0o777 != stream::MODE {
             let _ = fs::set_permissions(&path, Permissions::from_mode(stream::MODE));
         }
-        let is_left = match if_present(File::open(&path).and_then(|file| hash::of(&file))) {
+        let is_left = match if_present(Blob::of_path(&path)) {
             Ok(None) => return Ok(false),
             Ok(Some(held)) if held.hash == blob.hash => {
                 self.0.set_aside.lock().remove(&held);
@@ -167,6 +169,23 @@ impl Store {
         self.0.set_aside.lock().extend(is_left.then_some(Blob { bytes: found.len(), ..blob }));
         self.0.missed.notify_one();
         Ok(false)
+    }
+
+    /// Reads a part of a held blob, and checks it. A failure has the whole copy [verified](Store::verify) meanwhile.
+    pub async fn read_span(&self, span: Span) -> io::Result<Vec<u8>> {
+        let (store, blob) = (self.clone(), span.of.into());
+        let path = self.path(blob);
+        blocking(move || span.read_from(&path)).await.inspect_err(|error| {
+            if error.kind() == ErrorKind::NotFound {
+                return self.0.missed.notify_one();
+            }
+            // The request may have had the wrong hashes. One pass serves all the requests that fail while it lasts.
+            tokio::spawn(async move {
+                if let Ok(_checking) = store.activity(blob).fetching.try_lock() {
+                    let _ = store.verify(blob).await;
+                }
+            });
+        })
     }
 
     /// Like [`Store::verify`], but it reads the disk, and leaves nothing in the page cache.
@@ -291,16 +310,32 @@ impl Store {
         Ok(blobs)
     }
 
-    /// Answers the one request of a [`Service::Blobs`](ledgerline_wire::link::Service::Blobs) link.
+    /// Answers the requests of a [`Service::Blobs`](ledgerline_wire::link::Service::Blobs) link.
     pub async fn serve(&self, mut link: Link) -> io::Result<()> {
         let served = match within(IDLE_TIMEOUT, link.recv(FRAME_LIMIT)).await? {
             Request::Get { blob, relay } => {
                 let relay = relay.filter(|_| *link.peer() == Role::Machine);
                 return self.serve_get(link, blob, relay).await;
             }
+            Request::GetSpan(span) => return self.serve_spans(link, span).await,
             Request::Put(blob) => self.serve_put(&mut link, blob).await,
         };
         link.send(&served.map_or_else(|error| Reply::Failed(error.to_string()), |()| Reply::Held)).await
+    }
+
+    async fn serve_spans(&self, mut link: Link, mut span: Span) -> io::Result<()> {
+        while span.is_valid() {
+            let bytes = match self.read_span(span).await {
+                Ok(bytes) => bytes,
+                Err(error) if error.kind() == ErrorKind::NotFound => return link.send(&Reply::Absent).await,
+                Err(error) => return link.send(&Reply::Failed(error.to_string())).await,
+            };
+            let reply = [ledgerline_wire::frame::encode(&Reply::Go)?, bytes].concat();
+            within(IDLE_TIMEOUT, async { link.write_all(&reply).await.and(link.flush().await) }).await?;
+            let Ok(Request::GetSpan(next)) = within(IDLE_TIMEOUT, link.recv(FRAME_LIMIT)).await else { return Ok(()) };
+            span = next;
+        }
+        link.send(&Reply::Failed("that part lies outside the file, or is too long".into())).await
     }
 
     async fn serve_put(&self, link: &mut Link, blob: Blob) -> io::Result<()> {

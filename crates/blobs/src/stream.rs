@@ -143,7 +143,7 @@ pub(crate) async fn receive(
 }
 
 /// It fails if nothing arrives for `patience`, and not merely because the link is slow.
-async fn read_chunk(link: &mut Link, mut chunk: &mut [u8], patience: Duration) -> io::Result<()> {
+pub(crate) async fn read_chunk(link: &mut Link, mut chunk: &mut [u8], patience: Duration) -> io::Result<()> {
     while !chunk.is_empty() {
         match within(patience, link.read(chunk)).await {
             Ok(bytes @ 1..) => chunk = &mut chunk[bytes..],

@@ -8,6 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use ledgerline_api::sizing::JobSize;
+use ledgerline_chunks::Access;
 use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
 use ledgerline_host::{Exec, is_python};
@@ -32,14 +33,21 @@ pub struct Job {
     pub outputs: Vec<PathBuf>,
     /// Which of the command's own programs it is, if any.
     pub built_in: Option<BuiltIn>,
+    /// How it checks its inputs as it reads them, once their chunks have been hashed.
+    pub access: Option<Access>,
 }
 
 impl Job {
     /// The command that runs it.
     pub fn command(&self) -> Command {
         let mut command = ledgerline_host::command(&self.program);
-        command.args(&self.args);
+        command.args(&self.args).envs(self.access.as_ref().map(|access| (ledgerline_chunks::ENV, access.to_env())));
         command
+    }
+
+    /// Whether it reads all its inputs through [`ledgerline_chunks`], if it is told how.
+    pub fn reads_by_chunk(&self) -> bool {
+        self.built_in == Some(BuiltIn::Flood)
     }
 
     /// Whether its kernels run on the program's own thread, as Python's do.
@@ -105,7 +113,14 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
         }
         (None, _) => {
             let program = std::path::absolute(find(first)?)?;
-            Ok(Job { program, args: rest.to_vec(), inputs: Vec::new(), outputs: Vec::new(), built_in: None })
+            Ok(Job {
+                program,
+                args: rest.to_vec(),
+                inputs: Vec::new(),
+                outputs: Vec::new(),
+                built_in: None,
+                access: None,
+            })
         }
     }
 }
@@ -131,7 +146,7 @@ fn flood(path: &Path) -> Result<Job> {
 fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
     let program = env::current_exe().context("can't find the ledgerline command's own file")?;
     let args = vec!["program".into(), which.name().into(), "--".into(), input.into()];
-    Ok(Job { program, args, inputs, outputs: Vec::new(), built_in: Some(which) })
+    Ok(Job { program, args, inputs, outputs: Vec::new(), built_in: Some(which), access: None })
 }
 
 /// Finds a program as given, or else on the `PATH`.

@@ -14,6 +14,7 @@ use crate::crowding::Crowding;
 use crate::deadlock::Deadlock;
 use crate::disk_search::DiskSearch;
 use crate::failures::Failures;
+use crate::lacking_inputs::LackingInputs;
 use crate::leavers;
 use crate::lossy::LossyLinks;
 use crate::names::Names;
@@ -49,6 +50,7 @@ pub struct Coordinator {
     search: DiskSearch,
     saves: Saves,
     stall: Stall,
+    lacking_inputs: LackingInputs,
     partition: Partition,
     balance: Balance,
     crowding: Crowding,
@@ -83,6 +85,7 @@ impl Coordinator {
             search: DiskSearch::new(&mut run, inherited),
             saves: Saves::new(&mut run, inherited),
             stall: Stall::default(),
+            lacking_inputs: LackingInputs::default(),
             partition: Partition::default(),
             balance: Balance::default(),
             crowding: Crowding::default(),
@@ -269,7 +272,7 @@ impl Coordinator {
     /// The run as it stands. This looks at every node, so call it for a reader and not for each event.
     pub fn view(&self, now: Time) -> View {
         let Self { run, stall, saves, partition, .. } = self;
-        let stalled = stall.reason(run, &self.search, partition);
+        let stalled = stall.reason(run, &self.search, partition).or_else(|| self.lacking_inputs.reason(run));
         let mut view = view::of(run, saves, stall, &self.collection, stalled);
         let ran_for = self.collection.ran_for(run, now).unwrap_or_default();
         view.run_seconds = (run.record.times.earlier_run + ran_for).as_secs_f64();
@@ -605,6 +608,7 @@ impl Coordinator {
             Report::Values(values) => self.values.now.add(node, values).unwrap_or_else(|error| run.fail(error)),
             Report::Exported(part) => self.vouching.exported(run, node, part),
             Report::Vouched(round) => self.vouching.vouched(node, round),
+            Report::LacksInput(why) => self.lacking_inputs.hear(run, instance, why),
             Report::Unchecked => run.leavers.unchecked(instance),
             Report::Terminated if run.nodes[node].may_have_run() && run.is_in_layout(node) => {
                 run.log(format!(

@@ -34,6 +34,7 @@ mod failures;
 mod hosts;
 mod interface;
 mod interval;
+mod lacking_inputs;
 mod leavers;
 mod lossy;
 mod lull;

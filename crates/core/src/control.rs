@@ -428,4 +428,6 @@ pub enum Report {
     Unchecked,
     /// From the host of a node that has died of SIGTERM. If that reached its children first, its last outputs may be wrong.
     Terminated,
+    /// From the node's host: why a part of an input is out of its machine's reach, or `None` once none is.
+    LacksInput(Option<String>),
 }

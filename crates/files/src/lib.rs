@@ -3,6 +3,7 @@
 //! A file's bytes survive a power loss only after [`sync`], and its name only after [`sync_parent`].
 
 mod framing;
+mod hash;
 mod lock;
 mod moves;
 mod parallel;
@@ -15,12 +16,13 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
+pub use hash::{Hashes, hash_file, hash_piece};
 pub use lock::Lock;
 pub use parallel::in_parallel;
-pub use pin::{Pin, hash_file};
+pub use pin::Pin;
 pub use tree::{Tree, resolved};
 
 /// Puts `path` in front of an error's message, and keeps its kind.
@@ -37,6 +39,18 @@ pub fn refuse_url(path: &Path) -> io::Result<()> {
         return Err(io::Error::new(ErrorKind::InvalidInput, why));
     }
     Ok(())
+}
+
+/// `path` made absolute, without `.` or `..`. Symbolic links are not followed, so relative positions are kept.
+pub fn normalized(path: &Path) -> io::Result<PathBuf> {
+    let mut normal = PathBuf::new();
+    for step in std::path::absolute(path)?.components() {
+        match step {
+            Component::ParentDir => drop(normal.pop()),
+            step => normal.push(step),
+        }
+    }
+    Ok(normal)
 }
 
 /// Turns the error for a file that is not there into `None`.

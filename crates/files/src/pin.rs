@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hash::Hash;
 use crate::moves::Moves;
-use crate::seen::{Change, Depth, Hash, SeenFile, SeenFolder, SeenLink};
+use crate::seen::{Change, Depth, SeenFile, SeenFolder, SeenLink};
 use crate::{Tree, about, in_parallel};
 
 /// A file or a folder as it was when a run began. Its clones share what they find out.
@@ -188,9 +189,4 @@ fn note_way(path: &Path, links: &mut BTreeMap<PathBuf, SeenLink>, folders: &mut 
         }
     }
     Ok(())
-}
-
-/// A file's BLAKE3 hash, on one thread.
-pub fn hash_file(path: &Path) -> io::Result<Hash> {
-    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
 }

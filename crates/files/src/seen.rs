@@ -12,10 +12,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
+use crate::hash::Hash;
 use crate::tree::{has_python_cache, names_in};
 use crate::{about, hash_file};
-
-pub(crate) type Hash = [u8; 32];
 
 /// The numbers of tmpfs, ramfs and hugetlbfs.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];

@@ -1,24 +1,55 @@
 //! The one way to a flood's input files. No reader opens, maps or looks for a file by itself, so that what stands
 //! behind this module decides where all bytes come from.
+//!
+//! Under `run` and `submit` the files are those of the run's [catalog](ledgerline_chunks), and each chunk is checked as it
+//! is read. Any other file is then absent, even if it is on the disk. Elsewhere, they are read as they are.
 
 use std::ffi::OsString;
 use std::fs::{DirEntry, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
+
+use ledgerline_chunks::{Access, ENV, Input, Inputs};
 
 use crate::{Error, Result};
 
+static INPUTS: LazyLock<Option<Inputs>> = LazyLock::new(|| {
+    let access = Access::from_env(&std::env::var_os(ENV)?).ok_or_else(|| io::Error::other(format!("unset {ENV}")));
+    Some(access.and_then(Inputs::open).unwrap_or_else(|error| end_process(&error)))
+});
+
+/// A reader must never learn that the committed bytes can't be had. It might take the file for another format, or the
+/// error for the file's own, and go on.
+fn end_process(error: &io::Error) -> ! {
+    eprintln!("error: {error}");
+    std::process::exit(1)
+}
+
 /// An open input file. Many threads may read it at once.
 pub(crate) struct Bytes {
-    file: File,
+    file: Opened,
     len: u64,
+}
+
+enum Opened {
+    Plain(File),
+    Checked(Input<'static>),
 }
 
 impl Bytes {
     pub fn open(path: &Path) -> Result<Bytes> {
-        let open = || File::open(path).and_then(|file| Ok(Bytes { len: file.metadata()?.len(), file }));
-        open().map_err(|error| Error::unreadable(path, error))
+        let opened = match INPUTS.as_ref().map(|inputs| inputs.file(path)) {
+            None => {
+                File::open(path).and_then(|file| Ok(Bytes { len: file.metadata()?.len(), file: Opened::Plain(file) }))
+            }
+            Some(Some(input)) => Ok(Bytes { len: input.bytes(), file: Opened::Checked(input) }),
+            Some(None) => {
+                Err(io::Error::new(io::ErrorKind::NotFound, "it was not among the inputs when the run began"))
+            }
+        };
+        opened.map_err(|error| Error::unreadable(path, error))
     }
 
     pub fn len(&self) -> u64 {
@@ -27,14 +58,30 @@ impl Bytes {
 
     /// Fills a buffer with the bytes from an offset on.
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        self.fill(buffer, offset, buffer.len() as u64 == self.len)
+    }
+
+    fn fill(&self, buffer: &mut [u8], offset: u64, reads_through: bool) -> io::Result<()> {
+        let input = match &self.file {
+            Opened::Plain(file) => return file.read_exact_at(buffer, offset),
+            Opened::Checked(_) if buffer.is_empty() => return Ok(()),
+            Opened::Checked(input) if reads_through => input.read_through(),
+            Opened::Checked(input) => *input,
+        };
+        self.check_range(offset, buffer.len())?;
+        input.read_exact_at(buffer, offset).or_else(|error| end_process(&error))
+    }
+
+    fn check_range(&self, offset: u64, len: usize) -> io::Result<()> {
+        if offset.checked_add(len as u64).is_none_or(|end| end > self.len) {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too early"));
+        }
+        Ok(())
     }
 
     /// So many bytes from an offset on. A length that reaches past the file's end takes no memory.
     pub fn range(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        if offset.checked_add(len as u64).is_none_or(|end| end > self.len) {
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too early"));
-        }
+        self.check_range(offset, len)?;
         let mut bytes = vec![0; len];
         self.read_exact_at(&mut bytes, offset).map(|()| bytes)
     }
@@ -44,7 +91,7 @@ impl Bytes {
         self.range(0, self.len.min(most as u64) as usize)
     }
 
-    /// Its bytes from an offset on, in order.
+    /// Its bytes from an offset to the end, in order. On a cluster, this brings the whole file to the machine.
     pub fn stream_from(&self, offset: u64) -> impl Read {
         Stream { bytes: self, offset }
     }
@@ -58,7 +105,7 @@ struct Stream<'a> {
 impl Read for Stream<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.bytes.len.saturating_sub(self.offset).min(buffer.len() as u64) as usize;
-        self.bytes.read_exact_at(&mut buffer[..count], self.offset)?;
+        self.bytes.fill(&mut buffer[..count], self.offset, true)?;
         self.offset += count as u64;
         Ok(count)
     }
@@ -70,15 +117,18 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 }
 
 pub(crate) fn is_file(path: &Path) -> bool {
-    path.is_file()
+    INPUTS.as_ref().map_or_else(|| path.is_file(), |inputs| inputs.file(path).is_some())
 }
 
 pub(crate) fn is_folder(path: &Path) -> bool {
-    path.is_dir()
+    INPUTS.as_ref().map_or_else(|| path.is_dir(), |inputs| inputs.is_folder(path))
 }
 
 /// The names in a folder, in order, and whether each is a folder. What is no folder has none.
 pub(crate) fn list(folder: &Path) -> Result<Vec<(OsString, bool)>> {
+    if let Some(inputs) = &*INPUTS {
+        return Ok(inputs.list(folder));
+    }
     let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
     if !is_folder(folder) {
         return Ok(Vec::new());

@@ -31,6 +31,7 @@ use ledgerline_files::Pin;
 use ledgerline_wire::frame;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
@@ -47,6 +48,8 @@ pub struct Setup {
     pub pins: Vec<Pin>,
     /// Checks the bytes of this machine's own copies of files, and of inputs in memory, if it has any.
     pub reread: Option<Reread>,
+    /// The tasks that serve the nodes, which end when this is dropped.
+    pub services: JoinSet<()>,
     /// Where the nodes' logs go.
     pub logs: PathBuf,
     /// Where the nodes write their parts of the results, if not in their own folders.

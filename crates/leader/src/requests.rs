@@ -88,7 +88,8 @@ impl Leader {
     }
 
     fn locate(&self, blobs: &[ledgerline_blobs::Blob]) -> Verdict {
-        if blobs.len() > ledgerline_api::package::MAX_FILES {
+        // A flood has two more, which describe its chunks.
+        if blobs.len() > ledgerline_api::package::MAX_FILES + 2 {
             return Err(format!("a run has at most {} files", ledgerline_api::package::MAX_FILES));
         }
         self.with(|live, registry| {
@@ -97,10 +98,10 @@ impl Leader {
             }
             let locate = |&blob| {
                 let mut put_on = live.sources(blob);
-                let held = !put_on.is_empty();
+                let (held, holders) = (!put_on.is_empty(), put_on.clone());
                 let homes = live.homes(registry, blob, &[]).into_iter().map(|home| home.profile.address);
                 put_on.extend(homes.filter(|home| !put_on.contains(home)).collect::<Vec<_>>());
-                Location { held, gone: live.is_gone(blob), put_on }
+                Location { held, holders, gone: live.is_gone(blob), put_on }
             };
             Ok(Reply::Located(blobs.iter().map(locate).collect()))
         })

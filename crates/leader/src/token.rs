@@ -88,6 +88,7 @@ mod tests {
             env: vec![("RATE".into(), rate.into()), (HELD_BACK.into(), release.into())],
             python: None,
             folders: Default::default(),
+            chunk_files: None,
             provenance: Provenance { release: release.into(), command: vec!["tasks".into()], ..Provenance::default() },
         };
         let options = RunOptions {

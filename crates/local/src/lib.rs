@@ -48,6 +48,8 @@ pub struct Request {
     pub exec: Exec,
     /// The program's file, and those that it reads.
     pub pins: Vec<Pin>,
+    /// Whether the program checks each chunk of its inputs as it reads it.
+    pub reads_by_chunk: bool,
     /// How to run it.
     pub options: RunOptions,
     /// How many stand-in machines to spread the nodes over.
@@ -139,8 +141,10 @@ impl Launcher {
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
             reread: Some(ledgerline_host::reread(&request.pins, || Ok(()))),
+            services: Default::default(),
             exec: request.exec,
-            pins: request.pins,
+            // No wrong byte can reach such a program, so the one pass that all nodes share is enough for its inputs.
+            pins: request.pins.into_iter().filter(|pin| pin.is_program() || !request.reads_by_chunk).collect(),
             logs: state.logs(),
             staging: Some(out.staging().into()),
             secret: random(),

@@ -9,9 +9,11 @@ use anyhow::Result;
 use ledgerline_api::package::{Arg, Folders, Input, MAX_FILES, Package, normalized};
 use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
-use ledgerline_files::{Tree, in_parallel};
+use ledgerline_chunks::{Commit, Contents, hash_chunks};
+use ledgerline_files::{Tree, about, in_parallel};
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Start, path_in};
+use parking_lot::Mutex;
 
 use crate::environment::Named;
 use crate::exit::bad_input;
@@ -62,7 +64,15 @@ impl Parcel {
 
         let paths = Vec::from_iter(items.iter().flat_map(|item| item.files.clone()));
         let distinct = Vec::from_iter(HashSet::<_>::from_iter(&paths));
-        let blobs = in_parallel(&distinct, |path| Blob::of_file(path)).map_err(bad_input)?;
+        let commit = job.reads_by_chunk().then(Mutex::<Commit>::default);
+        let hash = |&path: &&PathBuf| match &commit {
+            Some(commit) if *path != job.program => {
+                let hashes = hash_chunks(path).map_err(about(path))?;
+                commit.lock().add(&place(path)?, hashes)
+            }
+            _ => Blob::of_file(path).map(Contents::from),
+        };
+        let blobs = in_parallel(&distinct, hash).map_err(bad_input)?.into_iter().map(Blob::from);
         let blobs = HashMap::<_, _>::from_iter(distinct.into_iter().zip(blobs));
         let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
         for (path, shared) in items.iter().flat_map(|item| item.files.iter().map(|path| (path, item.is_shared))) {
@@ -80,6 +90,13 @@ impl Parcel {
                 }
             }
         }
+        let chunk_files = commit.map(|commit| commit.into_inner().write(scratch)).transpose()?.map(|written| {
+            written.map(|file| {
+                local.insert(file.contents.into(), file.path.clone());
+                let path = Path::new(MADE_FILES).join(file.path.file_name().unwrap_or_default());
+                Input { path, blob: file.contents.into(), shared: false }
+            })
+        });
         let mut described = HashSet::new();
         let hashed = items.iter().filter(|item| described.insert(normalized(&item.path).ok())).map(|item| {
             let hashes = item.files.iter().map(|file| blobs[file].hash);
@@ -94,7 +111,8 @@ impl Parcel {
         let env = self.variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
         // Its links are not followed: an environment's Python is a link to the system's.
         let python = self.python.as_deref().map(normalized).transpose()?;
-        let package = Package { files, args, folder, env, python, provenance: start.provenance.clone(), folders };
+        let package =
+            Package { files, args, folder, env, python, provenance: start.provenance.clone(), folders, chunk_files };
         package.check().map_err(bad_input)?;
         Ok(Packed { package, files: local, start, size: job.size()? })
     }
@@ -150,7 +168,7 @@ fn argument(text: &OsString, folders: &Folders, number_of: impl Fn(&Path) -> Opt
     })
 }
 
-/// The files that a scenario names by absolute path. Every node opens those at that path, so a copy would be unused.
+/// The files that a scenario names by absolute path. Those are taken to lie on shared storage.
 fn opened_by_absolute_path(words: &[OsString], folder: &Path) -> Result<Vec<PathBuf>> {
     let (Some(BuiltIn::Flood), [_, scenario]) = (BuiltIn::named(&words[0]), words) else { return Ok(Vec::new()) };
     // Opened by a relative path, a scenario gives absolute paths only for the files that it names so.
@@ -199,7 +217,7 @@ mod tests {
     #[test]
     fn as_many_inputs_as_the_limit_are_taken() {
         let dir = tempfile::tempdir().unwrap();
-        (0..10_000).for_each(|number| fs::write(dir.path().join(number.to_string()), "").unwrap());
+        (1..MAX_FILES).for_each(|number| fs::write(dir.path().join(number.to_string()), "").unwrap());
         packed(&[], &[dir.path().into()]).unwrap();
         fs::write(dir.path().join("more"), "").unwrap();
         packed(&[], &[dir.path().into()]).unwrap_err();

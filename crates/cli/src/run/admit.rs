@@ -1,12 +1,15 @@
 //! All that can refuse a command. Nothing here changes the output folder's results, or any saves.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::local_nodes;
+use ledgerline_chunks::{Access, Commit, Origin, hash_chunks};
 use ledgerline_files::{Pin, in_parallel};
 use ledgerline_results::{Folder, Start};
+use parking_lot::Mutex;
 
 use super::Args;
 use crate::exit::bad_input;
@@ -30,7 +33,17 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let own = Vec::from_iter([args.out.clone()].into_iter().chain(args.state.clone()));
     job.declare(&args.declared, &own)?;
     let paths = Vec::from_iter(job.inputs.iter().chain([&job.program]));
-    let (pins, hashed): (Vec<_>, Vec<_>) = in_parallel(&paths, |path| pin(&job, path))?.into_iter().unzip();
+    let commit = job.reads_by_chunk().then(Mutex::<Commit>::default);
+    let hash_input = |path: &Path| match &commit {
+        Some(commit) => hash_chunks(path).and_then(|hashes| Ok(commit.lock().add(path, hashes)?.hash)),
+        None => hash_of(path),
+    };
+    let (pins, hashed): (Vec<_>, Vec<_>) =
+        in_parallel(&paths, |path| pin(&job, path, &hash_input))?.into_iter().unzip();
+    if let Some(commit) = commit {
+        let [catalog, _] = commit.into_inner().write(scratch)?;
+        job.access = Some(Access { catalog: catalog.contents, origin: Origin::InPlace(std::path::absolute(scratch)?) });
+    }
     let mut start = job.start(&args.words, &hashed)?;
     folder.admits(&start).map_err(bad_input)?;
 
@@ -44,12 +57,16 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, hashed, start })
 }
 
-fn pin(job: &Job, path: &PathBuf) -> Result<(Pin, Hashed)> {
+fn pin(
+    job: &Job,
+    path: &PathBuf,
+    hash_input: &(impl Fn(&Path) -> io::Result<[u8; 32]> + Sync),
+) -> Result<(Pin, Hashed)> {
     let tree = job.list(path)?;
     let pin = match &tree {
-        Some(tree) => Pin::folder(tree, hash_of).map_err(|error| not_an_input(path, &error))?,
+        Some(tree) => Pin::folder(tree, hash_input).map_err(|error| not_an_input(path, &error))?,
         None if *path == job.program => Pin::program(path, hash_of).map_err(bad_input)?,
-        None => Pin::input(path, hash_of).map_err(bad_input)?,
+        None => Pin::input(path, hash_input).map_err(bad_input)?,
     };
     let hash = pin.hash().expect("each of these pins has one");
     Ok((pin, Hashed { path: path.clone(), hash, tree }))

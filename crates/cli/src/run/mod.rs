@@ -142,6 +142,7 @@ impl Launch {
         let request = Request {
             exec: Exec::of(&job.command()),
             pins: pins.clone(),
+            reads_by_chunk: job.reads_by_chunk(),
             machines: self.args.machines.min(options.nodes),
             options: options.clone(),
             silence: self.args.silence,

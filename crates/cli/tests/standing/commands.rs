@@ -238,7 +238,16 @@ async fn fetch_passes_over_a_damaged_copy_and_a_lost_leader_and_never_gives_dama
 
 fn submission(files: Vec<Input>, folder: &str) -> Request {
     let (args, env, python, provenance) = Default::default();
-    let package = Package { files, args, folder: folder.into(), env, python, provenance, folders: Default::default() };
+    let package = Package {
+        files,
+        args,
+        folder: folder.into(),
+        env,
+        python,
+        provenance,
+        folders: Default::default(),
+        chunk_files: None,
+    };
     let (token, name) = ("token".into(), "name".into());
     Request::Submit(
         Submission {

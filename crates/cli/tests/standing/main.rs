@@ -1,5 +1,6 @@
 //! A standing cluster of real agents, used through the real commands.
 
+mod chunks;
 mod commands;
 mod copies;
 mod cut_off;

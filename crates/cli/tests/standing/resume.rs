@@ -248,8 +248,16 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
         let args = ["program", name, "--", "list.compiled"].map(|word| Arg::Text(word.into())).into();
         // A package that the first release stored has no provenance.
         let (folder, env, provenance) = (scene.path(""), Vec::new(), Default::default());
-        let package =
-            Package { files: files.clone(), args, folder, env, python: None, provenance, folders: Default::default() };
+        let package = Package {
+            files: files.clone(),
+            args,
+            folder,
+            env,
+            python: None,
+            provenance,
+            folders: Default::default(),
+            chunk_files: None,
+        };
         let submission = Submission {
             priority: Default::default(),
             token: name.into(),

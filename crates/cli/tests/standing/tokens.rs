@@ -16,7 +16,8 @@ pub fn submission(scene: &Scene, files: &[&str]) -> Submission {
         |name: &&str| Input { path: scene.path(name), blob: Blob::of_file(&scene.path(name)).unwrap(), shared: false };
     let (files, folder, (args, env, python, provenance)) =
         (files.iter().map(input).collect(), scene.path(""), Default::default());
-    let package = Package { files, args, folder, env, python, provenance, folders: Default::default() };
+    let package =
+        Package { files, args, folder, env, python, provenance, folders: Default::default(), chunk_files: None };
     Submission {
         token: "token".into(),
         name: "job".into(),

@@ -1,0 +1,238 @@
+//! Gives a flood's nodes the chunks of their inputs as they ask for them.
+//!
+//! A chunk comes from the machine's own store, from a holder, or from a shared path. Whoever reads it from a disk checks
+//! it, and the node checks it again. No chunk is stored here. A node never hears of a failure: it waits, and the run is told.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::os::linux::net::SocketAddrExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::options::random;
+use ledgerline_api::package::{Package, unshared};
+use ledgerline_api::{Location, Reply, Request};
+use ledgerline_blobs::{Blob, Spans};
+use ledgerline_chunks::{Origin, Span, Want, changed};
+use ledgerline_core::control::Report;
+use ledgerline_files::about;
+use ledgerline_host::disk::blocking;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::OnceCell;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::{Agent, log};
+
+/// The wait for a holder that says nothing. It doubles with each round in which no holder gave the chunk.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY: Duration = Duration::from_millis(500);
+/// A larger file that is read from end to end is fetched whole. Machines then pass it on to each other, which spares its holders.
+const RELAYED_BYTES_MIN: u64 = 1 << 20;
+
+/// What the supply tells the run's host.
+pub enum News {
+    /// To pass on, in the name of this machine's nodes.
+    Report(Box<Report>),
+    /// The machine now holds this file.
+    Fetched(Blob),
+}
+
+/// One run's supply on this machine.
+pub struct Supply {
+    agent: Arc<Agent>,
+    files: HashMap<Blob, File>,
+    spans: Spans,
+    stall_timeout: Duration,
+    tell: Box<dyn Fn(News) + Send + Sync>,
+    /// How many requests are stalled.
+    stalled: Mutex<usize>,
+    /// Held while the leader is asked where a file is, so that it hears one question at a time from this machine.
+    asking: tokio::sync::Mutex<()>,
+}
+
+struct File {
+    /// Its name for the user.
+    path: PathBuf,
+    source: Source,
+}
+
+enum Source {
+    /// Every machine reads it at its path.
+    Shared,
+    /// The cluster holds it.
+    Held { holders: Mutex<Vec<SocketAddr>>, fetched_whole: OnceCell<()> },
+}
+
+impl Supply {
+    /// `sources` has the holders of each of [`Package::shipped`], as far as they are known.
+    pub fn new(
+        agent: Arc<Agent>,
+        package: &Package,
+        sources: &[Vec<SocketAddr>],
+        stall_timeout: Duration,
+        tell: impl Fn(News) + Send + Sync + 'static,
+    ) -> Self {
+        let holders = HashMap::<_, _>::from_iter(package.shipped().zip(sources));
+        let mut files = HashMap::new();
+        // Of two files with the same contents, a shipped one serves for both.
+        for input in package.all_files().filter(|it| !it.shared).chain(package.all_files().filter(|it| it.shared)) {
+            let holders = holders.get(&input.blob).map(|it| it.to_vec()).unwrap_or_default().into();
+            let source =
+                if input.shared { Source::Shared } else { Source::Held { holders, fetched_whole: OnceCell::new() } };
+            files.entry(input.blob).or_insert(File { path: input.path.clone(), source });
+        }
+        let (spans, (stalled, asking)) = (Spans::new(agent.dialer.clone()), Default::default());
+        Self { agent, files, spans, stall_timeout, tell: Box::new(tell), stalled, asking }
+    }
+
+    /// Serves at a new socket, until the set of tasks that it returns is dropped.
+    pub fn serve(self) -> io::Result<(Origin, JoinSet<()>)> {
+        let name = format!("ledgerline-inputs-{:032x}", u128::from_le_bytes(random()));
+        let listener = std::os::unix::net::SocketAddr::from_abstract_name(&name)?;
+        let listener = std::os::unix::net::UnixListener::bind_addr(&listener)?;
+        listener.set_nonblocking(true)?;
+        let mut serving = JoinSet::new();
+        serving.spawn(Arc::new(self).accept(UnixListener::from_std(listener)?));
+        Ok((Origin::Agent(name), serving))
+    }
+
+    async fn accept(self: Arc<Self>, listener: UnixListener) {
+        // Any user can connect to an abstract socket.
+        let is_ours =
+            |link: &UnixStream| link.peer_cred().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
+        let mut links = JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok((link, _)) if is_ours(&link) => drop(links.spawn(self.clone().answer(link))),
+                Ok(_) => {}
+                Err(_) => sleep(RETRY).await,
+            }
+            while links.try_join_next().is_some() {}
+        }
+    }
+
+    async fn answer(self: Arc<Self>, mut link: UnixStream) -> io::Result<()> {
+        loop {
+            let mut request = vec![0; link.read_u16().await?.into()];
+            link.read_exact(&mut request).await?;
+            let want = Want::decode(&request).ok_or(io::ErrorKind::InvalidData)?;
+            let file = self.files.get(&want.span.of.into()).ok_or(io::ErrorKind::NotFound)?;
+            let got = tokio::select! {
+                got = self.get(file, &want) => got,
+                // A node says nothing while it waits, so it has ended.
+                _ = link.read_u8() => return Ok(()),
+            };
+            match got {
+                Ok(bytes) => link.write_all(&bytes).await?,
+                Err(error) => {
+                    self.report(Report::Failed { error, bad_input: false });
+                    // The node asks again, in case the report was lost.
+                    sleep(MOST_PATIENCE / 6).await;
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// The bytes that a node wants, or else why the run must fail.
+    async fn get(&self, file: &File, Want { span, reads_through }: &Want) -> Result<Vec<u8>, String> {
+        let Source::Held { holders, fetched_whole } = &file.source else {
+            let (span, path) = (span.clone(), file.path.clone());
+            return blocking(move || span.read_from(&path)).await.map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData => changed(&file.path, &error).to_string(),
+                _ => format!("on {}, {}", self.agent.config.name, unshared(about(&file.path)(error))),
+            });
+        };
+        if *reads_through && span.of.bytes >= RELAYED_BYTES_MIN {
+            let holders = holders.lock().clone();
+            fetched_whole.get_or_init(|| self.try_to_fetch(span.of.into(), holders)).await;
+        }
+        self.get_held(file, span, holders).await
+    }
+
+    /// If this fails, as on a full disk, the file is still read by spans.
+    async fn try_to_fetch(&self, blob: Blob, holders: Vec<SocketAddr>) {
+        match self.agent.store.fetch(blob, &holders).await {
+            Ok(()) => (self.tell)(News::Fetched(blob)),
+            Err(error) => log(format_args!("can't fetch a file whole, so it is read in parts: {error}")),
+        }
+    }
+
+    async fn get_held(&self, file: &File, span: &Span, holders: &Mutex<Vec<SocketAddr>>) -> Result<Vec<u8>, String> {
+        let (began, name, path) = (Instant::now(), &self.agent.config.name, file.path.display());
+        let (mut patience, mut stall) = (FIRST_PATIENCE, None);
+        loop {
+            if self.agent.store.has(span.of.into())
+                && let Ok(bytes) = self.agent.store.read_span(span.clone()).await
+            {
+                return Ok(bytes);
+            }
+            let asked = holders.lock().clone();
+            let error = match self.spans.get(span, &asked, patience).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => error,
+            };
+            // The first failure may only mean that the file's copies have moved.
+            if patience > FIRST_PATIENCE {
+                let why = format!("{name} can't reach any copy of {path} ({error})");
+                if began.elapsed() >= self.stall_timeout {
+                    let waited = self.stall_timeout.as_secs_f64();
+                    return Err(format!(
+                        "gave up after {waited} s: {why}. Bring back a machine that holds it, and resume the run"
+                    ));
+                }
+                stall.get_or_insert_with(|| Stall::new(self));
+                self.report(Report::LacksInput(Some(format!("{why}. Bring back a machine that holds it"))));
+                sleep(RETRY).await;
+            }
+            patience = MOST_PATIENCE.min(patience * 2);
+            let _asking = self.asking.lock().await;
+            if *holders.lock() == asked {
+                match self.locate(span.of.into()).await {
+                    Some(found) if found.gone => {
+                        return Err(format!("{path}: no machine has a copy of it any more: submit the run again"));
+                    }
+                    Some(found) if found.held => *holders.lock() = found.holders,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn report(&self, report: Report) {
+        (self.tell)(News::Report(report.into()));
+    }
+
+    async fn locate(&self, blob: Blob) -> Option<Location> {
+        match self.agent.client(FIRST_PATIENCE).call(&Request::Locate(vec![blob])).await {
+            Ok(Reply::Located(mut found)) => found.pop(),
+            _ => None,
+        }
+    }
+}
+
+/// Counts a request as stalled for as long as it exists. The last one to go tells the run.
+struct Stall<'a>(&'a Supply);
+
+impl<'a> Stall<'a> {
+    fn new(supply: &'a Supply) -> Self {
+        *supply.stalled.lock() += 1;
+        Self(supply)
+    }
+}
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        let mut stalled = self.0.stalled.lock();
+        *stalled -= 1;
+        if *stalled == 0 {
+            self.0.report(Report::LacksInput(None));
+        }
+    }
+}

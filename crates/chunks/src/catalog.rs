@@ -1,0 +1,120 @@
+//! What a run's inputs are, as settled before its first task.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use ledgerline_files::{Hashes, about, normalized};
+use serde::{Deserialize, Serialize};
+
+use crate::{CHUNK_BYTES, Contents, Hash};
+
+/// The first byte of a catalog, which is also the version of the hash list.
+const VERSION: u8 = 1;
+pub(crate) const CATALOG_FILE: &str = "inputs.catalog";
+pub(crate) const LIST_FILE: &str = "inputs.hashes";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    /// Relative paths start here.
+    pub folder: OsString,
+    /// In the order of their places.
+    pub files: Vec<Entry>,
+    pub list: Contents,
+    /// The hashes of the hash list's chunks.
+    pub list_hashes: Vec<Hash>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// Its absolute path, without `.` and `..`.
+    place: OsString,
+    /// The path as it was written, if that has a `..`. After a symbolic link, it leads to another file than `place`.
+    written: Option<OsString>,
+    pub contents: Contents,
+    /// How many hashes come before its own in the hash list.
+    pub first_hash: u64,
+}
+
+impl Entry {
+    pub fn place(&self) -> &Path {
+        self.place.as_ref()
+    }
+
+    pub fn path(&self) -> &Path {
+        self.written.as_ref().unwrap_or(&self.place).as_ref()
+    }
+}
+
+impl Catalog {
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        match bytes.split_first() {
+            Some((&VERSION, rest)) => postcard::from_bytes(rest).map_err(io::Error::other),
+            _ => Err(io::Error::other("the catalog of the inputs is of another release")),
+        }
+    }
+}
+
+/// Reads a file through, for [`Commit::add`].
+pub fn hash_chunks(path: &Path) -> io::Result<Hashes> {
+    Hashes::in_pieces(&File::open(path)?, CHUNK_BYTES)
+}
+
+/// Gathers a run's inputs.
+#[derive(Default)]
+pub struct Commit {
+    /// By place, and then by the path as it was written.
+    files: BTreeMap<(PathBuf, PathBuf), Hashes>,
+}
+
+/// One of the two files that a [`Commit`] writes.
+#[derive(Clone, Debug)]
+pub struct Committed {
+    /// Where it is.
+    pub path: PathBuf,
+    /// What it holds.
+    pub contents: Contents,
+}
+
+impl Commit {
+    /// Adds a file, with what [`hash_chunks`] has found. The order of the files makes no difference.
+    pub fn add(&mut self, path: &Path, hashes: Hashes) -> io::Result<Contents> {
+        let contents = Contents::from(&hashes);
+        match self.files.insert((normalized(path)?, std::path::absolute(path)?), hashes) {
+            Some(other) if other.whole != contents.hash => {
+                let why = "has changed just now, or a `..` after a symbolic link gives two files this one path";
+                Err(io::Error::other(format!("{} {why}", path.display())))
+            }
+            _ => Ok(contents),
+        }
+    }
+
+    /// Writes the catalog and the hash list into `dir`, and returns them in that order.
+    pub fn write(self, dir: &Path) -> io::Result<[Committed; 2]> {
+        let write = |name: &str, bytes: &[u8]| {
+            let path = dir.join(name);
+            let hashes = fs::write(&path, bytes).and_then(|()| hash_chunks(&path)).map_err(about(&path))?;
+            if blake3::hash(bytes) != hashes.whole {
+                return Err(about(&path)(io::Error::other("the disk does not give back what was written")));
+            }
+            Ok((Committed { contents: (&hashes).into(), path }, hashes.pieces))
+        };
+        // Equal files share their hashes.
+        let (mut files, mut list, mut first_hashes) = (Vec::new(), Vec::<Hash>::new(), HashMap::new());
+        for ((place, written), hashes) in self.files {
+            let first_hash = *first_hashes.entry(hashes.whole).or_insert_with(|| {
+                list.extend(&hashes.pieces);
+                (list.len() - hashes.pieces.len()) as u64
+            });
+            let written = (written != place).then(|| written.into());
+            files.push(Entry { place: place.into(), written, contents: (&hashes).into(), first_hash });
+        }
+        let (list, list_hashes) = write(LIST_FILE, list.as_flattened())?;
+        let folder = std::env::current_dir()?.into();
+        let catalog = Catalog { folder, files, list: list.contents, list_hashes };
+        let bytes = postcard::to_extend(&catalog, vec![VERSION]).map_err(io::Error::other)?;
+        Ok([write(CATALOG_FILE, &bytes)?.0, list])
+    }
+}

@@ -1,0 +1,85 @@
+//! Some chunks of one file, with their hashes, so that whoever handles them can check them.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use ledgerline_files::{Hashes, hash_piece};
+use serde::{Deserialize, Serialize};
+
+use crate::{CHUNK_BYTES, Hash};
+
+/// The most chunks in a span.
+pub(crate) const CHUNKS_MAX: u64 = 64;
+/// The longest file that is asked for in one span, which only a catalog comes near.
+const WHOLE_BYTES_MAX: u64 = 256 << 20;
+
+/// The name of a file's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contents {
+    /// Their BLAKE3 hash.
+    pub hash: Hash,
+    /// Their length.
+    pub bytes: u64,
+}
+
+impl From<&Hashes> for Contents {
+    fn from(hashes: &Hashes) -> Self {
+        Self { hash: hashes.whole, bytes: hashes.bytes }
+    }
+}
+
+/// Neighbouring chunks of a file, or all of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Span {
+    /// The file.
+    pub of: Contents,
+    /// The number of the first chunk.
+    pub first: u64,
+    /// The hash of each chunk. With none, the span is the whole file, and the file's own hash checks it.
+    pub hashes: Vec<Hash>,
+}
+
+impl Span {
+    /// All of a file.
+    pub fn whole(of: Contents) -> Self {
+        Self { of, first: 0, hashes: Vec::new() }
+    }
+
+    /// Whether it lies inside its file, and is of a size that a reader asks for. The other methods rely on that.
+    pub fn is_valid(&self) -> bool {
+        match self.hashes.len() as u64 {
+            0 => self.first == 0 && self.of.bytes <= WHOLE_BYTES_MAX,
+            count => count <= CHUNKS_MAX && self.first.saturating_add(count) <= self.of.bytes.div_ceil(CHUNK_BYTES),
+        }
+    }
+
+    /// Its length.
+    pub fn bytes(&self) -> usize {
+        let most = if self.hashes.is_empty() { u64::MAX } else { self.hashes.len() as u64 * CHUNK_BYTES };
+        most.min(self.of.bytes - self.first * CHUNK_BYTES) as usize
+    }
+
+    /// Whether these are its bytes.
+    pub fn is(&self, bytes: &[u8]) -> bool {
+        if bytes.len() != self.bytes() {
+            return false;
+        }
+        if self.hashes.is_empty() {
+            return blake3::hash(bytes) == self.of.hash;
+        }
+        let chunks = bytes.chunks(CHUNK_BYTES as usize).zip(self.first..);
+        chunks.map(|(chunk, number)| hash_piece(chunk, number * CHUNK_BYTES)).eq(self.hashes.iter().copied())
+    }
+
+    /// Reads it from a file, and checks it. [`ErrorKind::InvalidData`] means that the file has other bytes.
+    pub fn read_from(&self, path: &Path) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.bytes()];
+        match File::open(path)?.read_exact_at(&mut bytes, self.first * CHUNK_BYTES) {
+            Ok(()) if self.is(&bytes) => Ok(bytes),
+            Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "its bytes are not those that it had when the run began")),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Reading committed inputs, in place and from a stand-in for the agent.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use ledgerline_chunks::{Access, CHUNK_BYTES, Commit, Inputs, Origin, Span, Want, hash_chunks};
+use tempfile::TempDir;
+
+const CHUNK: usize = CHUNK_BYTES as usize;
+
+fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    blake3::Hasher::new().update(&bytes.to_le_bytes()).finalize_xof().fill(&mut noise);
+    noise
+}
+
+/// Writes files of these lengths, and commits to them.
+fn commit(dir: &TempDir, files: &[(&str, usize)]) -> Access {
+    let mut commit = Commit::default();
+    for &(name, bytes) in files {
+        let path = dir.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, noise(bytes))).unwrap();
+        commit.add(&path, hash_chunks(&path).unwrap()).unwrap();
+    }
+    let [catalog, _] = commit.write(dir.path()).unwrap();
+    let access = Access { catalog: catalog.contents, origin: Origin::InPlace(dir.path().into()) };
+    Access::from_env(&access.to_env()).unwrap()
+}
+
+fn read(inputs: &Inputs, path: &Path, offset: usize, bytes: usize) -> std::io::Result<Vec<u8>> {
+    let mut buffer = vec![0; bytes];
+    inputs.file(path).unwrap().read_exact_at(&mut buffer, offset as u64).map(|()| buffer)
+}
+
+/// Serves all files of `dir` to one reader, and spoils some of its answers. It tells the length of each answer.
+fn serve(dir: &TempDir, is_spoilt: fn(usize) -> bool) -> (Origin, mpsc::Receiver<usize>) {
+    let name = dir.path().display().to_string();
+    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
+    let paths = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+    let (paths, (tell, told)) = (Vec::<PathBuf>::from_iter(paths), mpsc::channel());
+    std::thread::spawn(move || {
+        let mut answers = 0;
+        for mut link in listener.incoming().flatten() {
+            let mut length = [0; 2];
+            while link.read_exact(&mut length).is_ok() {
+                let mut request = vec![0; u16::from_be_bytes(length).into()];
+                link.read_exact(&mut request).unwrap();
+                let span = Want::decode(&request).unwrap().span;
+                let mut bytes = paths.iter().find_map(|path| span.read_from(path).ok()).unwrap();
+                bytes[0] ^= u8::from(is_spoilt(answers));
+                answers += 1;
+                tell.send(bytes.len()).unwrap();
+                link.write_all(&bytes).unwrap();
+            }
+        }
+    });
+    (Origin::Agent(name), told)
+}
+
+#[test]
+fn any_range_of_any_file_is_as_it_was_written() {
+    let dir = TempDir::new().unwrap();
+    let files = [
+        ("a", 0),
+        ("b", 1),
+        ("c", CHUNK),
+        ("d", CHUNK + 1),
+        ("e", 600 * CHUNK + 7),
+        ("f", 70 * CHUNK),
+        ("g", 70 * CHUNK),
+    ];
+    let inputs = Inputs::open(commit(&dir, &files)).unwrap();
+    for (name, length) in files {
+        let (path, whole) = (dir.path().join(name), noise(length));
+        let marks = [0, 1, CHUNK - 1, CHUNK, 3 * CHUNK + 5, 64 * CHUNK, 65 * CHUNK + 1, 515 * CHUNK, length];
+        for (from, to) in marks.into_iter().flat_map(|from| marks.map(|to| (from, to))) {
+            if from <= to && to <= length {
+                assert!(read(&inputs, &path, from, to - from).unwrap() == whole[from..to], "{name} {from}..{to}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_change_is_named_by_the_read_that_meets_it_and_by_no_other() {
+    let dir = TempDir::new().unwrap();
+    let inputs = Inputs::open(commit(&dir, &[("dem", 9 * CHUNK), ("rain", 5)])).unwrap();
+    let [dem, rain] = ["dem", "rain"].map(|name| dir.path().join(name));
+    let mut bytes = noise(9 * CHUNK);
+    bytes[4 * CHUNK] ^= 1;
+    // A sound chunk in the wrong place.
+    bytes.copy_within(..CHUNK, 6 * CHUNK);
+    fs::write(&dem, &bytes[..9 * CHUNK - 1]).and_then(|()| fs::write(&rain, "wrong")).unwrap();
+    assert!(read(&inputs, &dem, 0, 4 * CHUNK).unwrap() == bytes[..4 * CHUNK]);
+    for (path, offset) in [(&dem, 4 * CHUNK + 9), (&dem, 6 * CHUNK), (&dem, 8 * CHUNK), (&rain, 0)] {
+        let error = read(&inputs, path, offset, 1).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("{} changed", path.display())), "{error}");
+    }
+}
+
+#[test]
+fn a_damaged_hash_list_or_catalog_is_never_believed() {
+    let dir = TempDir::new().unwrap();
+    let access = commit(&dir, &[("dem", 2 * CHUNK)]);
+    let (inputs, dem) = (Inputs::open(access.clone()).unwrap(), dir.path().join("dem"));
+    fs::write(&dem, [1; 2 * CHUNK]).unwrap();
+    fs::write(dir.path().join("inputs.hashes"), hash_chunks(&dem).unwrap().pieces.concat()).unwrap();
+    read(&inputs, &dem, 0, 1).unwrap_err();
+    commit(&dir, &[("dem", 3 * CHUNK)]);
+    assert!(Inputs::open(access).is_err());
+}
+
+#[test]
+fn files_and_folders_are_those_of_the_catalog_whatever_the_disk_has() {
+    let dir = TempDir::new().unwrap();
+    let files = [("t/b.tif", 1), ("t/a/x", 2), ("t/a/y", 3), ("t/a.tif", 4), ("t.tif", 5)];
+    let inputs = Inputs::open(commit(&dir, &files)).unwrap();
+    let path = |name: &str| dir.path().join(name);
+    fs::write(path("t/b.tfw"), "late").and_then(|()| fs::remove_dir_all(path("t/a"))).unwrap();
+    assert_eq!(inputs.list(&path("t")), [("a".into(), true), ("a.tif".into(), false), ("b.tif".into(), false)]);
+    assert_eq!(
+        ["t/b.tfw", "t/a", "t/a/x", "t/./a/../b.tif"].map(|it| inputs.file(&path(it)).is_some()),
+        [false, false, true, true]
+    );
+    assert_eq!(
+        ["t", "t/a", "t/a.tif", "t/b", "u"].map(|it| inputs.is_folder(&path(it))),
+        [true, true, false, false, false]
+    );
+    assert_eq!(inputs.list(&path("t.tif")), []);
+}
+
+#[test]
+fn a_step_back_out_of_a_link_leads_where_the_system_says() {
+    let dir = TempDir::new().unwrap();
+    fs::create_dir_all(dir.path().join("far/deep")).unwrap();
+    std::os::unix::fs::symlink("far/deep", dir.path().join("link")).unwrap();
+    let files = [("dem", 3), ("link/../dem", 4)];
+    let inputs = Inputs::open(commit(&dir, &files)).unwrap();
+    for (name, bytes) in files {
+        assert_eq!(read(&inputs, &dir.path().join(name), 0, bytes).unwrap(), noise(bytes));
+    }
+}
+
+#[test]
+fn small_reads_cost_one_chunk_and_one_of_the_hash_list() {
+    let dir = TempDir::new().unwrap();
+    let access = commit(&dir, &[("dem", 2000 * CHUNK)]);
+    let (origin, told) = serve(&dir, |_| false);
+    let inputs = Inputs::open(Access { origin, ..access }).unwrap();
+    assert!(told.recv().unwrap() < 1000);
+    (0..1000).for_each(|step| drop(read(&inputs, &dir.path().join("dem"), 700 * CHUNK + 8 * step, 8).unwrap()));
+    assert_eq!(Vec::from_iter(told.try_iter()), [CHUNK, CHUNK]);
+}
+
+#[test]
+fn wrong_bytes_from_the_agent_are_asked_for_again() {
+    let dir = TempDir::new().unwrap();
+    let access = commit(&dir, &[("dem", 3 * CHUNK)]);
+    let (origin, told) = serve(&dir, |answer| [0, 2, 4].contains(&answer));
+    let inputs = Inputs::open(Access { origin, ..access }).unwrap();
+    assert!(read(&inputs, &dir.path().join("dem"), 0, 3 * CHUNK).unwrap() == noise(3 * CHUNK));
+    assert_eq!(told.try_iter().count(), 6, "the catalog, the hash list and the file, twice each");
+}
+
+#[test]
+fn a_span_outside_its_file_is_not_valid() {
+    let of = ledgerline_chunks::Contents { hash: [0; 32], bytes: 100 * CHUNK_BYTES + 1 };
+    let is_valid = |(first, count)| Span { of, first, hashes: vec![[0; 32]; count] }.is_valid();
+    assert_eq!([(100, 1), (100, 2), (u64::MAX, 1), (0, 65), (1, 0)].map(is_valid), [true, false, false, false, false]);
+}

@@ -1,0 +1,171 @@
+//! A flood's inputs, which its nodes read by checked chunk from wherever they are.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use ledgerline_blobs::{Blob, Store};
+use ledgerline_chunks::{Access, Commit, Origin, hash_chunks};
+
+use crate::resume::until;
+use crate::stand_in::StandIn;
+use crate::support::{Ended, List, Run, Scene, wait_for};
+
+const SIDE: u32 = 600;
+
+/// A bumpy slope, as a GeoTIFF of one strip.
+fn terrain() -> Vec<u8> {
+    let place = [10.0, 10.0, 0.0, 0.0, 0.0, 0.0, 500_000.0, 5_000_000.0, 0.0f64];
+    let (doubles, pixels) = (8 + 2 + 11 * 12 + 4, 8 + 2 + 11 * 12 + 4 + 72);
+    let longs = [(256, SIDE), (257, SIDE), (273, pixels), (278, SIDE), (279, SIDE * SIDE * 4)];
+    let shorts = [(258, 32), (259, 1), (262, 1), (339, 3)];
+    let mut tags = vec![(33550u16, 12u16, 3u32, doubles), (33922, 12, 6, doubles + 24)];
+    tags.extend(
+        longs.map(|(tag, value)| (tag, 4, 1, value)).into_iter().chain(shorts.map(|(tag, value)| (tag, 3, 1, value))),
+    );
+    tags.sort_unstable();
+    let mut file = b"II*\0\x08\0\0\0\x0b\0".to_vec();
+    for (tag, kind, count, value) in tags {
+        file.extend([&tag.to_le_bytes()[..], &kind.to_le_bytes(), &count.to_le_bytes(), &value.to_le_bytes()].concat());
+    }
+    file.extend([0; 4].into_iter().chain(place.into_iter().flat_map(f64::to_le_bytes)));
+    let height =
+        |cell: u32| 100.0 + (cell / SIDE) as f32 * 0.05 + (cell.wrapping_mul(2_654_435_761) >> 24) as f32 * 0.002;
+    file.extend((0..SIDE * SIDE).flat_map(|cell| height(cell).to_le_bytes()));
+    file
+}
+
+/// Writes `storm.toml` with its terrain at `dem`, and returns the reference.
+fn storm(scene: &Scene, dem: &Path, duration_s: u32) -> Ended {
+    fs::write(scene.path("dem.tif"), terrain()).unwrap();
+    let scenario = format!("terrain = {dem:?}\nduration_s = {duration_s}\nrain_mm_h = 50\nedges = \"closed\"\n");
+    fs::write(scene.path("storm.toml"), scenario).unwrap();
+    let reference = scene.run("--sequential", "flood storm.toml").complete();
+    fs::remove_dir_all(scene.path("out")).unwrap();
+    reference
+}
+
+/// Submits the flood as run 2. It waits until run 1 is cancelled.
+fn queue(scene: &Scene, cluster: &StandIn, options: &str) {
+    let endless = scene.braked(&List::ring(5, 64, 40), 0);
+    scene.script("blocker", &format!("cd '{}'\nexec {endless}", scene.path("").display()));
+    cluster.json("ana", "submit --nodes 5 ./blocker");
+    until(cluster, 1, |now| now.state == "running");
+    cluster.json("ana", &format!("submit {options} flood storm.toml"));
+}
+
+/// The machines that hold the terrain, and their copies.
+fn holders(scene: &Scene, cluster: &StandIn) -> Vec<(usize, PathBuf)> {
+    let blob = Blob::of_file(&scene.path("dem.tif")).unwrap();
+    let paths = cluster.machines.iter().map(|machine| Store::path_in(&machine.dir.join("files"), blob));
+    paths.enumerate().filter(|(_, path)| path.exists()).collect()
+}
+
+/// Changes a height in the middle, and leaves the file's time of modification as it was.
+fn rot(path: &Path) {
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    let (found, height) = (file.metadata().unwrap(), 90f32.to_le_bytes());
+    file.write_all_at(&height, found.len() - u64::from(SIDE * SIDE * 2)).unwrap();
+    file.set_modified(found.modified().unwrap()).unwrap();
+}
+
+#[test]
+fn only_its_holders_have_a_terrain_and_a_lost_machine_rolls_nobody_back() {
+    let scene = Scene::new();
+    let (cluster, reference) = (StandIn::up(&scene, "--machines 5 --cores 1"), storm(&scene, "dem.tif".as_ref(), 3600));
+    cluster.json("ana", "submit --nodes 4 --save-every 0.2 flood storm.toml");
+    let status = until(&cluster, 1, |now| now.tasks_saved > 0);
+    let holders = Vec::from_iter(holders(&scene, &cluster).into_iter().map(|(machine, _)| machine));
+    let works =
+        |&machine: &usize| status.nodes.iter().any(|it| it.machine.as_ref() == Some(&cluster.machines[machine].name));
+    let lost = holders.iter().copied().find(works).unwrap();
+    cluster.kill(&[lost]);
+    assert_eq!(holders.len(), 2);
+    for machine in &cluster.machines {
+        assert!(!machine.dir.join(format!("runs/1/files{}", scene.path("dem.tif").display())).exists());
+    }
+    let ended = cluster.ask("ana", "wait 1 --out out").complete();
+    assert_eq!(ended.values(), reference.values());
+    assert!(ended.count("recoveries") > 0);
+    assert_eq!(cluster.json("ana", "ps 1 --json")["roll_backs"], 0);
+}
+
+#[test]
+fn rot_in_a_chunk_is_mended_and_no_node_notices() {
+    let scene = Scene::new();
+    let (cluster, reference) = (StandIn::up(&scene, "--machines 5 --cores 1"), storm(&scene, "dem.tif".as_ref(), 300));
+    queue(&scene, &cluster, "--nodes 5");
+    let (_, copy) = &holders(&scene, &cluster)[0];
+    rot(copy);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let ended = cluster.ask("ana", "wait 2 --out out").complete();
+    assert_eq!((ended.values(), ended.count("recoveries")), (reference.values(), 0));
+    wait_for("the rotten copy to go", || fs::read(copy).ok().is_none_or(|bytes| bytes == terrain()).then_some(()));
+}
+
+#[test]
+fn rot_in_every_copy_fails_the_run_by_name() {
+    let scene = Scene::new();
+    let (cluster, _) = (StandIn::up(&scene, "--machines 5 --cores 1"), storm(&scene, "dem.tif".as_ref(), 300));
+    queue(&scene, &cluster, "--nodes 5");
+    holders(&scene, &cluster).iter().for_each(|(_, copy)| rot(copy));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "wait 2").says(1, &["dem.tif: no machine has a copy of it any more"]);
+}
+
+#[test]
+fn a_run_stalls_while_its_holders_are_away_and_says_so() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 5, "--cores 1 --voters 5");
+    let reference = storm(&scene, "dem.tif".as_ref(), 300);
+    queue(&scene, &cluster, "--nodes 2");
+    let away = Vec::from_iter(holders(&scene, &cluster).into_iter().map(|(machine, _)| machine));
+    cluster.kill(&away);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    until(&cluster, 2, |now| now.state == "stalled");
+    cluster.ask("ana", "ps 2").says(0, &["can't reach any copy of"]);
+    cluster.restart(away[0]);
+    assert_eq!(cluster.ask("ana", "wait 2 --out out").complete().values(), reference.values());
+}
+
+#[test]
+fn a_shared_terrain_is_read_as_it_was_submitted_or_fails_the_run_by_name() {
+    let scene = Scene::new();
+    let dem = scene.path("dem.tif");
+    let (cluster, reference) = (StandIn::up(&scene, "--machines 5 --cores 1"), storm(&scene, &dem, 300));
+    queue(&scene, &cluster, "--nodes 2");
+    assert_eq!(holders(&scene, &cluster), []);
+    // It would make nodata of many cells, if it were read.
+    let late = "<PAMDataset><PAMRasterBand band=\"1\"><NoDataValue>100</NoDataValue></PAMRasterBand></PAMDataset>";
+    fs::write(scene.path("dem.tif.aux.xml"), late).unwrap();
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    assert_eq!(cluster.ask("ana", "wait 2 --out out").complete().values(), reference.values());
+
+    fs::remove_file(scene.path("dem.tif.aux.xml")).unwrap();
+    cluster.json("ana", "submit --nodes 5 ./blocker");
+    until(&cluster, 3, |now| now.state == "running");
+    cluster.json("ana", "submit --nodes 2 flood storm.toml");
+    rot(&dem);
+    cluster.ask("ana", "cancel 3").says(0, &[]);
+    cluster.ask("ana", "wait 4").says(1, &["dem.tif changed while the run was using it"]);
+}
+
+/// The program is started by hand, so that no pin sees the change first.
+#[test]
+fn a_flood_that_reads_in_place_ends_at_a_changed_chunk() {
+    let (scene, mut commit) = (Scene::new(), Commit::default());
+    storm(&scene, "dem.tif".as_ref(), 60);
+    let paths = ["storm.toml", "dem.tif"].map(|name| scene.path(name));
+    paths.iter().for_each(|path| _ = commit.add(path, hash_chunks(path).unwrap()).unwrap());
+    let [catalog, _] = commit.write(&scene.path("")).unwrap();
+    let access = Access { catalog: catalog.contents, origin: Origin::InPlace(scene.path("")) };
+    let solve = || {
+        let mut command = scene.command(&format!("program flood -- {}", paths[0].display()));
+        command.env(ledgerline_chunks::ENV, access.to_env());
+        Run::start(&scene, command).wait()
+    };
+    solve().says(0, &[]);
+    rot(&paths[1]);
+    solve().says(1, &["dem.tif changed while the run was using it"]);
+}
