@@ -50,6 +50,54 @@ It also refused a plane whose four sides were all free, since a side shares the 
 as soon as it got there. The first try was a sill as high as the fitted rise over 16 cells. A pool 0.6 m deep before an outlet then held back over half of a storm.
 The sill is now the height of the face over the *highest* ground from 16 to 31 cells inward. That is the same on a steady rise, and nothing behind a pool.
 
+## What a second look found
+
+These came from random sweeps. One ran scenarios of 0.5.0, in all mixes of terrain, edges, boundaries, levels, first water, inflows and rain, against that release, and pasted the lines of each refusal.
+Others turned the known answers to random angles, with lines drawn both ways and up to six cells off.
+
+**Still water drained at a free boundary.** 0.5.0 held it until a current came. The first version of these rules took it for a river and let it go from time 0, so a pool
+behind a ridge ended 0.94 m lower. Refusing all such scenarios was not an option: a river that starts as a pool is ordinary input. A falling face now knows the depth of its pool, and
+lets out only what a current brings or what rises over it. That also lets a wet river run along free sides again. Under `initial_level_m` with no inflow or level, no judgement is
+needed, so that lake stays too, where it had been refused. What 0.5.0 settled by searching the terrain, whether a source gets to the water, is asked instead. It matters only if
+something else could start a current.
+
+**A wet river at a slant was called still,** and refused. A row of cells climbs its bank, so the bed varies far more than the surface, though that falls by 0.4 m. The surface's tilt now counts too.
+
+**Printed lines could lead nowhere.** A line dropped the faces at its ends if the smoothed outline turned there. One face at a corner stayed free, the next refusal printed a line
+over that face alone, and the third said that this line followed no outline. A face right under a line now always counts, and printed lines run right over their end faces.
+That alone made two printed lines overlap at a corner, so such a line now ends exactly there. A table of up to four faces inside an earlier one was ignored, and is now refused like any overlap.
+
+**The line proposed for a level could be the whole outline.** It took all low ground next to the shore, which for a level at the top of a plain is all ground: 406,000 m³ stood where 88,000 should.
+It now takes only what faces the named edge.
+
+**An `edge` opened every other face of a diagonal outlet,** whose faces take turns between two sides. A river 3 m deep stood at 3.2 m if the terrain was turned by 40°, and at up to 5.2 m at 45°.
+A boundary now takes the single faces between its own.
+
+**The rule for slivers counted faces, and was wrong both ways.** It added up the short gaps of a ragged outline, and looked only along rows and columns. It now goes by
+the distance between the gap's ends, looks diagonally too, and wants the gap to be straight or unbroken. The figures are from a model of both rules in Python.
+
+| terrains that are refused | counting faces | now |
+| --- | --- | --- |
+| each row and column clipped by up to 3, 6 and 12 cells at random, of 20 each | 4, 14, 16 | 0, 0, 2 |
+| a margin four cells wide in which 30% or 50% of the cells are nodata, of 20 each | 17, 14 | 4, 13 |
+| a seam two cells wide that stops three cells short, on a terrain 50 or 20 cells wide, of 30 angles | 19, 0 | 30, 30 |
+| a seam across a corridor six cells wide, of 30 angles | 1 | 30 |
+
+Asking only that three quarters of the faces have terrain across them missed a quarter of the slanting seams, since the faces of their steps look along the gap.
+A continued run is now checked too. It can't change its nodata, but its flood would be wrong.
+
+**A rating is shared with dry ground.** Each face takes its share as if the water were level along the whole stretch. If the stretch runs on over a dike into a dry polder, the polder's share
+never leaves, and a river 3 m deep stood 1.1 m too high. Sharing only among the faces that join the lowest would be as wrong for a river with two arms, and on the unsafe side. Only a sum over
+the wet faces at every step tells them apart. For now the summary has a note, and it is a known issue.
+
+**A narrow channel at a slant** was not mended. With vertical walls ten cells apart and a normal depth of 2.61 m, three errors add up 1 km before the outlet.
+The bed of the last cells is off the mean by up to 0.1 m, at any angle. The wet part of the outlet ends at corners of cells, so its width is up to a cell off: the depth there is 2.53 to 2.73 m
+on a plain bed. And the walls' steps drag: at 10°, with 2.61 m at the outlet, the river is 2.66 m deep 1 km upstream and 2.72 m at 2.5 km. That last part is not the outlet's.
+The width could be mended only by fitting lines to the walls, which is a guess. Sloping banks have no such error: the parabolic river is within 2.2% at all the random angles.
+
+**Found sound:** of 30 ways of saving a rating, 23 gave the same level and 6 a message with the cause. A repeated row was refused, and is now read. The ledger, `boundaries.geojson` and the bits in other blocks, with random laws on all four sides of ragged,
+steep and one-cell terrains.
+
 ## What is not linear in the outline
 
 An island may lie anywhere in the nodata outside, so the task reads all of that nodata once, as 0.5.0 did. It keeps one flag for each empty square, and at most 64 MB of heights.

@@ -232,7 +232,12 @@ fn read_rating(inputs: &mut Inputs, rating: &Spanned<Value>) -> Result<Vec<[f64;
         rows => rows.as_array().and_then(|rows| rows.iter().map(row).collect()),
     };
     let forms = "takes two or more rows of a level in metres and m³/s, such as [[19.4, 0], [22, 200]], or a CSV's path";
-    let mut rows = rows.filter(|rows| rows.len() > 1).ok_or_else(|| refuse(forms.to_owned()))?;
+    let mut rows = rows.unwrap_or_default();
+    // A rating that was joined from segments repeats the rows where they meet.
+    rows.dedup();
+    if rows.len() < 2 {
+        return Err(refuse(forms.to_owned()));
+    }
     if rows.is_sorted_by(|a, b| a[0] > b[0]) {
         rows.reverse();
     }

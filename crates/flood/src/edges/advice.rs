@@ -67,7 +67,7 @@ fn outlet(site: &Site<'_>) -> Result<Option<(Vec<usize>, String)>> {
     let far = |index: usize| inflow.map_or(0.0, |inlet| distance(centre(inlet.cell()), centre(outline[index].cell)));
     let lowest = spare().filter(|&index| outline[index].bed_m == floor_m);
     let Some(foot) = lowest.max_by(|&a, &b| far(a).total_cmp(&far(b))) else { return Ok(None) };
-    let is_still = site.is_still(foot)?;
+    let is_still = site.pool_m(foot)? > 0.0;
     let is_fed = match inflow {
         Some(inlet) => floor_m < inlet.bed_m + LEVEL_M,
         None => !is_still || !site.scenario.levels.is_empty(),
@@ -96,13 +96,11 @@ fn walls(site: &Site<'_>, touched: &[usize], outlet: &[usize]) -> Option<Vec<Str
         let is_beside = |index: usize| is_spare(index) && outline[index].side == outline[foot].side;
         faces.extend(site.valley(foot, HIGHEST_RIVER_M, is_beside));
     }
-    // A printed line may miss a face at its end.
+    // Walls that nearly meet are one.
     let padded = faces.into_iter().flat_map(|index| (-2..=2).map(move |by| outline.moved(index, by)));
     let runs = outline.runs(padded.filter(|&index| is_spare(index)));
-    let on_one_border = |a: &usize, b: &usize| {
-        let [a, b] = [a, b].map(|&index| outline[index].is_on_border.then_some(outline[index].facing));
-        a == b || a.is_none() || b.is_none()
-    };
+    let border = |&index: &usize| outline[index].is_on_border.then_some(outline[index].facing);
+    let on_one_border = |a: &usize, b: &usize| border(a).zip(border(b)).is_none_or(|(a, b)| a == b);
     let runs = Vec::from_iter(runs.iter().flat_map(|run| run.chunk_by(on_one_border)));
     let close = |run: &&[usize]| format!("{TABLE}{}\nkind = \"closed\"", words::stretch(site.grid(), outline, run));
     (runs.len() <= MOST_WALLS).then(|| runs.iter().map(close).collect())

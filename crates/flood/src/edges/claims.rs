@@ -13,7 +13,7 @@ use super::lines::{Finder, REACH};
 use super::outline::Outline;
 use super::words::{self, refusal};
 
-/// Two lines that meet end to end may name so many faces in common. Those are the earlier table's.
+/// Two lines that meet end to end may share so many faces, and half of the later one's. Those are the earlier table's.
 const MOST_SHARED: usize = 4;
 
 /// What says how water passes a face.
@@ -61,23 +61,20 @@ impl Display for Owner {
 pub fn owners(scenario: &Scenario, outline: &Outline, beds: &mut Cells<'_>) -> Result<Vec<Owner>> {
     let mut owners = Vec::from_iter(outline.posts.iter().map(|post| Owner::Rest(post.side as usize)));
     let (grid, mut finder) = (scenario.terrain.grid(), None);
-    let tables =
-        (0..scenario.levels.len()).map(Owner::Level).chain((0..scenario.boundaries.len()).map(Owner::Boundary));
+    let levels = (0..scenario.levels.len()).map(Owner::Level);
+    let tables = levels.chain((0..scenario.boundaries.len()).map(Owner::Boundary));
     for (owner, stretch) in tables.filter_map(|owner| Some((owner, owner.stretch(scenario)?))) {
-        let faces = match *stretch {
+        let off_the_outline = |stray| {
+            let (place, fix) = (words::point(grid, stray), "Draw it along the outline, or clip the terrain to it");
+            refusal(format!("{owner}: its `line` is over {REACH} cells from the terrain's outline at {place}. {fix}"))
+        };
+        let mut faces = match *stretch {
             Stretch::Edge { edge, cells, .. } if matches!(owner, Owner::Level(_)) => first_seen(outline, edge, cells),
-            Stretch::Edge { edge, cells, .. } => outline
-                .all()
-                .filter(|&at| outline[at].side == edge && is_abreast(edge, cells, outline[at].cell))
-                .collect(),
+            Stretch::Edge { edge, cells, .. } => {
+                abreast(outline, edge, cells).filter(|&at| outline[at].side == edge).collect()
+            }
             Stretch::Line(ref line) => {
-                finder.get_or_insert_with(|| Finder::new(outline)).faces(line, beds)?.map_err(|stray| {
-                    refusal(format!(
-                        "{owner}: its `line` is over {REACH} cells from the terrain's outline at {}. Draw it along the \
-                         outline, or clip the terrain to it",
-                        words::point(grid, stray)
-                    ))
-                })?
+                finder.get_or_insert_with(|| Finder::new(outline)).faces(line, beds)?.map_err(off_the_outline)?
             }
         };
         if faces.is_empty() && matches!(stretch, Stretch::Line(_)) {
@@ -86,16 +83,21 @@ pub fn owners(scenario: &Scenario, outline: &Outline, beds: &mut Cells<'_>) -> R
         } else if faces.is_empty() && owner.beyond(scenario) != Some(&Beyond::Closed) {
             return Err(on_nodata(owner));
         }
+        let most = MOST_SHARED.min(faces.len() / 2);
         let is_rival = |other: Owner| std::mem::discriminant(&other) == std::mem::discriminant(&owner);
-        if let Some(&shared) = faces.iter().filter(|&&index| is_rival(owners[index])).nth(MOST_SHARED) {
-            let (other, place) = (owners[shared], words::cell(grid, outline[shared].cell));
+        if let Some(&shared) = faces.iter().filter(|&&index| is_rival(owners[index])).nth(most) {
+            let (other, place) = (owners[shared], words::point(grid, centre(outline[shared].cell)));
             return Err(refusal(format!("{owner} overlaps {other} at {place}. Shorten one of them")));
         }
-        for index in faces {
-            owners[index] = if matches!(owners[index], Owner::Rest(_)) { owner } else { owners[index] };
-        }
+        faces.retain(|&index| matches!(owners[index], Owner::Rest(_)));
+        faces.into_iter().for_each(|index| owners[index] = owner);
     }
-    Ok(owners)
+    // On a diagonal, the faces take turns between two sides. A boundary on either side has no such gaps.
+    let filled = |at: usize| match [-1, 0, 1].map(|by| owners[outline.moved(at, by)]) {
+        [before @ Owner::Boundary(_), Owner::Rest(_), after] if before == after => before,
+        [_, own, _] => own,
+    };
+    Ok(outline.all().map(filled).collect())
 }
 
 /// The refusal of a table that has no terrain.
@@ -103,16 +105,16 @@ pub fn on_nodata(table: impl Display) -> ledgerline::Error {
     refusal(format!("{table} has only nodata cells of the terrain. Move it onto cells with a height"))
 }
 
-/// Whether a cell is in the rows or the columns of some cells on an edge.
-fn is_abreast(edge: Edge, cells: Window, cell: Cell) -> bool {
+/// The faces in the rows or the columns of some cells on an edge.
+fn abreast(outline: &Outline, edge: Edge, cells: Window) -> impl Iterator<Item = usize> {
     let first = place(edge, Cell { row: cells.row as usize, col: cells.col as usize });
-    (first..first + cells.cells()).contains(&place(edge, cell))
+    outline.all().filter(move |&at| (first..first + cells.cells()).contains(&place(edge, outline[at].cell)))
 }
 
 /// The first face that is seen from each of some cells on an edge.
 fn first_seen(outline: &Outline, edge: Edge, cells: Window) -> Vec<usize> {
     let (mut firsts, outward) = (BTreeMap::new(), |index: usize| dot(centre(outline[index].cell), heading(edge)));
-    for index in outline.all().filter(|&at| outline[at].facing == edge && is_abreast(edge, cells, outline[at].cell)) {
+    for index in abreast(outline, edge, cells).filter(|&at| outline[at].facing == edge) {
         let first = firsts.entry(place(edge, outline[index].cell)).or_insert(index);
         *first = if outward(index) > outward(*first) { index } else { *first };
     }

@@ -10,12 +10,7 @@ pub type Point = [f64; 2];
 
 /// The step in rows and columns that leads out through an edge.
 pub fn outward(edge: Edge) -> (isize, isize) {
-    match edge {
-        Edge::North => (-1, 0),
-        Edge::South => (1, 0),
-        Edge::West => (0, -1),
-        Edge::East => (0, 1),
-    }
+    [(-1, 0), (1, 0), (0, -1), (0, 1)][edge as usize]
 }
 
 /// That step as a [`Point`].
@@ -55,6 +50,11 @@ pub fn step(cell: Cell, edge: Edge, steps: isize) -> Cell {
 
 pub fn centre(cell: Cell) -> Point {
     [cell.col as f64 + 0.5, cell.row as f64 + 0.5]
+}
+
+/// The cell that has a point. Likewise, it may be on no grid.
+pub fn cell_at([east, south]: Point) -> Cell {
+    Cell { row: south.floor() as isize as usize, col: east.floor() as isize as usize }
 }
 
 /// The ends of one of a cell's faces, clockwise.

@@ -3,13 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Cell, Edge, Scenario, Stretch, Window};
+use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Scenario, Stretch, Window};
 use serde::{Deserialize, Serialize};
 
 use super::claims::Owner;
 use super::compass::{ALL, across, dot, heading, step};
 use super::laws::Law;
-use super::rating::Rating;
+use super::rating::{Rating, behind_a_bank};
 use super::rules;
 use super::site::Site;
 use super::slopes::{FITTED_CELLS, FLAT, fitted};
@@ -49,7 +49,7 @@ pub struct Edges {
     pub faces: Vec<Face>,
     /// The ratings that [`Law::Rated`] refers to.
     pub ratings: Vec<Rating>,
-    /// The slopes that were measured for the user.
+    /// What the user should know, such as the slopes that were measured.
     pub notes: Vec<String>,
     /// The places in `faces`, by row, column and owner.
     by_cell: Vec<u32>,
@@ -75,9 +75,8 @@ impl Edges {
             self.by_cell.partition_point(|at| (face(at).cell.row as isize, face(at).cell.col as isize) < (row, col))
         };
         let cols = window.col_range();
-        window
-            .row_range()
-            .flat_map(move |row| self.by_cell[before(row, cols.start)..before(row, cols.end)].iter().map(face))
+        let in_row = move |row| self.by_cell[before(row, cols.start)..before(row, cols.end)].iter().map(face);
+        window.row_range().flat_map(in_row)
     }
 
     /// Every cell that an inflow or a level gives water to.
@@ -93,11 +92,13 @@ impl Edges {
         let held = outline.all().filter(|&at| matches!(site.owners[at], Owner::Level(_))).map(|at| outline[at].cell);
         let sources: HashSet<Cell> = site.inflows.iter().flatten().map(Inlet::cell).chain(held).collect();
         for (index, (post, &owner)) in outline.posts.iter().zip(&site.owners).enumerate() {
+            let lake_m = if site.has_lake() { site.first_depth_m(post.cell)? } else { 0.0 };
             let law = match owner.beyond(scenario) {
                 None => Some(Law::Held),
                 Some(Beyond::Closed) => None,
                 _ if sources.contains(&post.cell) => None,
                 Some(&Beyond::Slope(slope)) => Some(uniform_law(site, index, slope)),
+                Some(Beyond::Free) if lake_m > 0.0 => Some(Law::Lake(lake_m as f32)),
                 _ if laws.contains_key(&index) => laws.remove(&index),
                 _ => local_law(site, index)?,
             };
@@ -113,8 +114,7 @@ impl Edges {
         let (outline, mut laws) = (&site.outline, HashMap::new());
         // All sides of the rest are one stretch.
         let stretch = |index: usize| if site.is_rest(index) { Owner::Rest(0) } else { site.owners[index] };
-        let all = (0..site.scenario.boundaries.len()).map(Owner::Boundary).chain([Owner::Rest(0)]);
-        for owner in all.filter(|owner| owner.beyond(site.scenario) == Some(&Beyond::Free)) {
+        for owner in site.free_tables().chain((site.scenario.edges == io::Edges::Free).then_some(Owner::Rest(0))) {
             let is_own = |index: usize| stretch(index) == owner;
             for (rank, (foot, valley)) in site.valleys(VALLEY_M, is_own).take(MOST_VALLEYS).enumerate() {
                 let reach = site.reach(foot, is_own)?;
@@ -124,12 +124,11 @@ impl Edges {
                 for index in valley {
                     // Only this share of the river's speed crosses the face.
                     let share = dot(reach.downstream, heading(outline[index].facing));
-                    laws.extend(
-                        (share > GRAZING).then_some((index, Law::Falling((reach.slope * share * share) as f32))),
-                    );
+                    let law = Law::Falling((reach.slope * share * share) as f32, site.pool_m(index)? as f32);
+                    laws.extend((share > GRAZING).then_some((index, law)));
                 }
                 self.notes.extend((rank == 0).then(|| {
-                    let (place, slope) = (words::cell(site.grid(), outline[foot].cell), words::slope(reach.slope));
+                    let (place, slope) = (site.place(foot), words::slope(reach.slope));
                     format!("the outlet at {place} has no `slope`, so it took its bed's: {slope}")
                 }));
             }
@@ -140,12 +139,19 @@ impl Edges {
     fn rated_laws(&mut self, site: &Site<'_>) -> Result<Vec<(usize, Law)>> {
         let mut laws = Vec::new();
         for (owner, boundary) in (0..).map(Owner::Boundary).zip(&site.scenario.boundaries) {
-            let (Beyond::Rating(table), faces) = (&boundary.kind, site.faces(owner)) else { continue };
-            let (bed_m, rating) = (|index: usize| site.outline[index].bed_m, self.ratings.len());
-            let Some(floor_m) = site.outline.lowest(faces.clone()).map(bed_m) else { continue };
-            let shared = Rating::new(table, &Vec::from_iter(faces.clone().map(bed_m)), site.grid().cell_m());
+            let Beyond::Rating(table) = &boundary.kind else { continue };
+            let (faces, rating) = (site.outline.runs(site.faces(owner)).concat(), self.ratings.len());
+            let beds_m = Vec::from_iter(faces.iter().map(|&at| site.outline[at].bed_m));
+            let Some(floor_m) = beds_m.iter().copied().reduce(f64::min) else { continue };
+            let cut_off = behind_a_bank(&beds_m, floor_m, table[table.len() - 1][0]).map(|at| site.place(faces[at]));
+            let fix = "If that stays dry, the river stands too high: end the stretch at the bank";
+            let note = |place| format!("{owner} shares its `rating` with low ground behind a bank, at {place}. {fix}");
+            self.notes.extend(cut_off.map(note));
+            let shared = Rating::new(table, &beds_m, site.grid().cell_m());
             self.ratings.push(shared.map_err(|what| refusal(format!("{owner}: {what}")))?);
-            laws.extend(faces.map(|index| (index, Law::Rated { rating, bed_m: (bed_m(index) - floor_m) as f32 })));
+            laws.extend(
+                faces.iter().zip(beds_m).map(|(&at, m)| (at, Law::Rated { rating, bed_m: (m - floor_m) as f32 })),
+            );
         }
         Ok(laws)
     }
@@ -170,9 +176,8 @@ impl Edges {
 fn uniform_law(site: &Site<'_>, index: usize, slope: f64) -> Law {
     let (post, near) = (site.outline[index], (-STAIRS..=STAIRS).map(|by| site.outline.moved(index, by)));
     let near = Vec::from_iter(near.filter(|&other| site.owners[other] == site.owners[index]));
-    let (own, normal) =
-        (heading(post.facing), if post.is_on_border { post.normal } else { site.outline.normal(&near) });
-    Law::Uniform { slope: slope as f32, normal: [own, across(own)].map(|axis| dot(normal, axis) as f32) }
+    let (own, way) = (heading(post.facing), if post.is_on_border { post.normal } else { site.outline.normal(&near) });
+    Law::Uniform { slope: slope as f32, normal: [own, across(own)].map(|axis| dot(way, axis) as f32) }
 }
 
 /// The law of a free face, from the beds inward of it. A face with terrain only one cell deep is a wall.
@@ -185,5 +190,5 @@ fn local_law(site: &Site<'_>, index: usize) -> Result<Option<Law>> {
     let rise_m = far_m.iter().map(|bed_m| own_m - bed_m).reduce(f64::min).unwrap_or(0.0);
     let sill_m = if site.is_rest(index) && slope < -FLAT { rise_m.max(0.0) as f32 } else { 0.0 };
     let flat = Law::Flat { fall_m: inner_m as f32 - own_m as f32, sill_m };
-    Ok(Some(if slope > FLAT { Law::Falling(slope as f32) } else { flat }))
+    Ok(Some(if slope > FLAT { Law::Falling(slope as f32, site.pool_m(index)? as f32) } else { flat }))
 }

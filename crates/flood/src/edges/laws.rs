@@ -19,8 +19,10 @@ pub enum Law {
     Held,
     /// Nothing crosses it, but an inflow's water comes with the speed of uniform flow down this slope, not from rest.
     Inlet(f32),
-    /// It is free, and the bed falls towards it with this slope.
-    Falling(f32),
+    /// It is free, and the bed falls towards it with this slope. Still first water of this depth waits for a current.
+    Falling(f32, f32),
+    /// It is free, and a lake of this depth stands outside it.
+    Lake(f32),
     /// It is free, and the bed does not fall towards it.
     Flat {
         /// The fall from the next cell inward to the face's own.
@@ -80,22 +82,24 @@ impl Law {
     pub fn flow(self, water: Beside, ratings: &[Rating]) -> (f32, f32) {
         // Water that clings to the film follows the same law, with all its speeds less by one share.
         let Beside { freed, depth, .. } = water;
-        let [arriving_m_s, passing_m_s, along_m_s] =
-            [water.arriving_m_s, water.passing_m_s, water.along_m_s].map(|it| it / freed);
-        let water = Beside { arriving_m_s, passing_m_s, along_m_s, ..water };
+        let (arriving_m_s, passing_m_s) = (water.arriving_m_s / freed, water.passing_m_s / freed);
+        let water = Beside { arriving_m_s, passing_m_s, along_m_s: water.along_m_s / freed, ..water };
         let (in_line, leaving) = match self {
             Law::Held => (0.0, 0.0),
             Law::Inlet(slope) => (-water.uniform(slope).min(-water.arriving_m_s).max(0.0), 0.0),
+            Law::Lake(pool_m) => {
+                [water.in_line(), water].map(|it| it.drawn_m_s(it.over_m_s(pool_m), Some(f32::MAX))).into()
+            }
             Law::Rated { rating, bed_m } => {
                 let m_s = ratings[rating].m2_s(bed_m.into(), depth.into()) as f32 / depth;
                 [m_s.min(critical(depth).max(water.arriving_m_s)); 2].into()
             }
             // Supercritical flow knows nothing of what lies ahead.
-            Law::Falling(_) | Law::Uniform { .. } | Law::Flat { sill_m: 0.0, .. } if water.is_supercritical() => {
+            Law::Falling(..) | Law::Uniform { .. } | Law::Flat { sill_m: 0.0, .. } if water.is_supercritical() => {
                 (water.arriving_m_s, water.arriving_m_s)
             }
             Law::Uniform { slope, normal } => uniform(water, slope, normal),
-            Law::Falling(slope) => (falling(water.in_line(), slope), falling(water, slope)),
+            Law::Falling(slope, pool_m) => [water.in_line(), water].map(|it| falling(it, slope, pool_m)).into(),
             Law::Flat { fall_m, sill_m } => (flat(water.in_line(), fall_m, sill_m), flat(water, fall_m, sill_m)),
         };
         (freed * in_line, freed * leaving * depth)
@@ -116,16 +120,21 @@ impl Beside {
         libm::cbrtf(self.depth * self.depth) * slope.max(0.0).sqrt() / self.manning
     }
 
+    /// The speed at which what has risen over a pool outside leaves, as a wave.
+    fn over_m_s(self, pool_m: f32) -> f32 {
+        (1.0 - (pool_m + FILM_M) / self.depth).max(0.0) * critical(self.depth)
+    }
+
     /// The speed at which it would leave if the cell kept its depth.
     fn fed_m_s(self) -> f32 {
         self.arriving_m_s + self.piped_m2_s / self.depth
     }
 
     /// A free face lets out at most twice what arrives, so that a current along it stays inside. But behind a shut face,
-    /// water arrives only as fast as one cell fills. So if it `is_due`, some leaves without a current.
-    fn drawn_m_s(self, free_m_s: f32, is_due: bool) -> f32 {
+    /// water arrives only as fast as one cell fills. So some may leave without a current, at up to `due_m_s`.
+    fn drawn_m_s(self, free_m_s: f32, due_m_s: Option<f32>) -> f32 {
         let carried = if self.fed_m_s() < STILL_M_S { 0.0 } else { free_m_s.min(2.0 * self.fed_m_s()) };
-        carried.max(if is_due { free_m_s.min(UNCARRIED * critical(self.depth)) } else { 0.0 })
+        carried.max(due_m_s.unwrap_or(0.0).min(free_m_s).min(UNCARRIED * critical(self.depth)))
     }
 }
 
@@ -142,13 +151,14 @@ fn uniform(water: Beside, slope: f32, [cos, sin]: [f32; 2]) -> (f32, f32) {
 }
 
 /// Uniform flow down the bed.
-fn falling(water: Beside, slope: f32) -> f32 {
+fn falling(water: Beside, slope: f32, pool_m: f32) -> f32 {
     // Nothing can arrive in a ditch behind a bank or a weir.
     let is_ditch = water.arriving_m_s == 0.0 && (water.inner_depth - water.depth).abs() > FILM_M;
     // A film that has only just begun to move is not still, and may be about to run past.
     let is_still = water.passing_m_s < STILL_M_S && water.depth >= 2.0 * FILM_M;
     let is_due = water.fed_m_s() > water.passing_m_s || is_ditch || is_still;
-    water.drawn_m_s(water.uniform(slope).min(critical(water.depth)), is_due)
+    let free_m_s = water.uniform(slope).min(critical(water.depth));
+    water.drawn_m_s(free_m_s, is_due.then(|| if pool_m > 0.0 { water.over_m_s(pool_m) } else { free_m_s }))
 }
 
 /// Flow down the water's own slope, a little faster than it arrives, and at most critical over the sill.
@@ -156,5 +166,8 @@ fn flat(water: Beside, fall_m: f32, sill_m: f32) -> f32 {
     let (fed_m_s, over) = (water.fed_m_s(), (water.depth - sill_m).max(0.0));
     let sloping = water.uniform((fall_m + (water.inner_depth - water.depth)) / water.cell_m);
     let free_m_s = if fed_m_s < STILL_M_S { fed_m_s } else { sloping.max(FLAT_GAIN * fed_m_s) };
-    water.drawn_m_s(free_m_s.min(critical(over) * (over / water.depth)), fed_m_s > water.passing_m_s)
+    water.drawn_m_s(
+        free_m_s.min(critical(over) * (over / water.depth)),
+        (fed_m_s > water.passing_m_s).then_some(free_m_s),
+    )
 }

@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use ledgerline::Result;
-use ledgerline_flood_io::Cell;
 
 use super::cells::Cells;
-use super::compass::{Point, across, along, centre, direction, distance, dot, heading};
-use super::outline::Outline;
+use super::compass::{Point, across, along, cell_at, centre, direction, distance, dot, heading};
+use super::outline::{Outline, Post};
 
 /// A line may be so many cells from the outline.
 pub const REACH: f64 = 10.0;
@@ -29,12 +28,9 @@ type Sample = (Point, Point);
 
 impl<'a> Finder<'a> {
     pub fn new(outline: &'a Outline) -> Self {
-        let mut finder = Self { outline, squares: HashMap::new() };
-        for index in outline.all() {
-            let square = square(finder.middle(index));
-            finder.squares.entry(square).or_default().push(index);
-        }
-        finder
+        let mut squares = HashMap::<_, Vec<_>>::new();
+        outline.all().for_each(|index| squares.entry(square(middle(outline[index]))).or_default().push(index));
+        Self { outline, squares }
     }
 
     /// A line's faces, or else a point where it strays from the outline. Its ends may run on into the outside.
@@ -55,31 +51,34 @@ impl<'a> Finder<'a> {
         }
         let between = gaps.iter().position(|gap| gap.1).unwrap_or(0)..gaps.iter().rposition(|gap| gap.1).unwrap_or(0);
         for (place, &(point, _)) in samples.iter().enumerate().filter(|(place, _)| !gaps[*place].1) {
-            let cell = Cell { row: point[1] as isize as usize, col: point[0] as isize as usize };
-            if between.contains(&place) || !beds.at(cell)?.is_nan() {
+            if between.contains(&place) || !beds.at(cell_at(point))?.is_nan() {
                 return Ok(Err(point));
             }
         }
 
         let is_open = line[0] != line[line.len() - 1];
         nearest.retain(|&index, &mut (apart, place)| {
-            let ahead = dot(along(self.middle(index), samples[place].0, -1.0), samples[place].1);
+            let ahead = dot(along(middle(self.outline[index]), samples[place].0, -1.0), samples[place].1);
             let is_past_an_end = place == 0 && ahead < 0.0 || place == samples.len() - 1 && ahead > 0.0;
             gaps[place].0.is_finite() && apart <= gaps[place].0 + BAND && !(is_open && is_past_an_end)
         });
-        // Where the outline turns a corner at a line's end, the flank is no part of it.
-        let is_along = |index: &usize| self.is_along(*index, samples[nearest[index].1]);
-        let trimmed =
-            |run: Vec<usize>| Some(run[run.iter().position(is_along)?..=run.iter().rposition(is_along)?].to_vec());
-        Ok(Ok(self.outline.runs(nearest.keys().copied()).into_iter().filter_map(trimmed).flatten().collect()))
+        // Where the outline turns a corner at a line's end, the flank is no part of it. A line that has a face right
+        // under each end, as a refusal prints it, ends exactly there.
+        let is_over = |place: usize| nearest.keys().any(|&index| self.is_under(index, samples[place]));
+        let runs = self.outline.runs(nearest.keys().copied());
+        let is_exact = is_open && runs.len() == 1 && is_over(0) && is_over(samples.len() - 1);
+        let holds = if is_exact { Self::is_under } else { Self::is_along };
+        let holds = |index: &usize| holds(self, *index, samples[nearest[index].1]);
+        let trim = |run: Vec<usize>| Some(run[run.iter().position(holds)?..=run.iter().rposition(holds)?].to_vec());
+        Ok(Ok(runs.into_iter().filter_map(trim).flatten().collect()))
     }
 
-    fn middle(&self, index: usize) -> Point {
-        along(centre(self.outline[index].cell), heading(self.outline[index].facing), 0.5)
+    fn is_under(&self, index: usize, (point, direction): Sample) -> bool {
+        dot(heading(self.outline[index].facing), direction) == 0.0 && distance(middle(self.outline[index]), point) < 0.6
     }
 
-    fn is_along(&self, index: usize, (_, direction): Sample) -> bool {
-        dot(self.outline[index].normal, across(direction)).abs() > ALONG
+    fn is_along(&self, index: usize, sample: Sample) -> bool {
+        self.is_under(index, sample) || dot(self.outline[index].normal, across(sample.1)).abs() > ALONG
     }
 
     /// The faces within [`REACH`] of a point, with their distances.
@@ -87,8 +86,12 @@ impl<'a> Finder<'a> {
         let [col, row] = square(point);
         let squares = (col - 1..=col + 1).flat_map(move |col| (row - 1..=row + 1).map(move |row| [col, row]));
         let faces = squares.filter_map(|square| self.squares.get(&square)).flatten();
-        faces.map(move |&index| (index, distance(self.middle(index), point))).filter(|(_, apart)| *apart <= REACH)
+        faces.map(move |&at| (at, distance(middle(self.outline[at]), point))).filter(|(_, apart)| *apart <= REACH)
     }
+}
+
+fn middle(post: Post) -> Point {
+    along(centre(post.cell), heading(post.facing), 0.5)
 }
 
 fn square(point: Point) -> [i64; 2] {

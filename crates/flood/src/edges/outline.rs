@@ -54,8 +54,8 @@ impl Outline {
     /// Reads the outside, and the terrain along it.
     pub fn trace(grid: &Grid, beds: &mut Cells<'_>) -> Result<Self> {
         // Each row enters the outside at the west border, and wherever it leaves a ring.
-        let (mut outline, mut entries) =
-            (Self::default(), VecDeque::from_iter((0..grid.rows).map(|row| Cell { row, col: 0 })));
+        let mut outline = Self::default();
+        let mut entries = VecDeque::from_iter((0..grid.rows).map(|row| Cell { row, col: 0 }));
         while let Some(entry) = entries.pop_front() {
             if let Some(cell) = beds.first_from(entry)?.filter(|&cell| outline.find(cell, Edge::West).is_none()) {
                 let ring = outline.add_ring(grid, beds, cell)?;
@@ -114,6 +114,11 @@ impl Outline {
         ring.start + ((index - ring.start) as isize + by).rem_euclid(ring.len() as isize) as usize
     }
 
+    /// How many faces a face's ring has.
+    pub fn ring_len(&self, index: usize) -> usize {
+        self.rings[self[index].ring].len()
+    }
+
     /// The first of some faces that has the lowest bed.
     pub fn lowest(&self, faces: impl IntoIterator<Item = usize>) -> Option<usize> {
         faces.into_iter().min_by(|&a, &b| self[a].bed_m.total_cmp(&self[b].bed_m))
@@ -127,14 +132,11 @@ impl Outline {
     /// The faces to both sides of one, clockwise, as far as they pass a test. A few in between may fail it.
     pub fn run_around(&self, seed: usize, passes: impl Fn(usize) -> bool) -> Vec<usize> {
         let reach = |way: isize, most: usize| {
-            let (mut last, mut count) = (0, 1);
-            while count <= most.min(last + MOST_SKIPPED + 1) {
-                last = if passes(self.moved(seed, way * count as isize)) { count } else { last };
-                count += 1;
-            }
-            last
+            let passes = |&count: &usize| passes(self.moved(seed, way * count as isize));
+            let next = |&last: &usize| (last + 1..=most.min(last + MOST_SKIPPED + 1)).find(passes);
+            std::iter::successors(Some(0), next).last().unwrap_or(0)
         };
-        let others = self.rings[self[seed].ring].len() - 1;
+        let others = self.ring_len(seed) - 1;
         let after = reach(1, others);
         (-(reach(-1, others - after) as isize)..=after as isize).map(|by| self.moved(seed, by)).collect()
     }

@@ -62,6 +62,16 @@ impl Rating {
     }
 }
 
+/// The place of a bed that is a metre under both a level and a bank that parts it from the stretch's floor.
+pub fn behind_a_bank(beds_m: &[f64], floor_m: f64, level_m: f64) -> Option<usize> {
+    let (foot, mut banks_m) = (beds_m.iter().position(|&bed_m| bed_m == floor_m)?, [floor_m; 2]);
+    (0..foot).rev().chain(foot..beds_m.len()).find(|&at| {
+        let bank_m = &mut banks_m[usize::from(at < foot)];
+        *bank_m = bank_m.max(beds_m[at]);
+        beds_m[at] + 1.0 < bank_m.min(level_m)
+    })
+}
+
 fn five_thirds(value: f64) -> f64 {
     value * libm::cbrt(value * value)
 }

@@ -51,11 +51,10 @@ pub fn stretches(scenario: &Scenario, edges: &Edges, passed: impl Fn(Owner) -> (
     for face in edges.faces.iter().filter(|face| face.law.is_way_out()) {
         let (lines, [from, to]) = (all.entry(face.owner).or_default(), ends(face.cell, face.facing));
         match lines.last_mut().filter(|line| line.last() == Some(&from)) {
-            Some(line) => {
-                let before = line[line.len() - 2];
-                line.pop_if(|_| before[0] == to[0] || before[1] == to[1]);
-                line.push(to);
-            }
+            Some(line) => match &mut line[..] {
+                [.., before, last] if before[0] == to[0] || before[1] == to[1] => *last = to,
+                _ => line.push(to),
+            },
             None => lines.push(vec![from, to]),
         }
     }
@@ -65,17 +64,10 @@ pub fn stretches(scenario: &Scenario, edges: &Edges, passed: impl Fn(Owner) -> (
             Some(Beyond::Rating(_)) => "rating",
             Some(_) => "free",
         };
-        let on_map =
-            |line: Vec<Point>| line.into_iter().map(|point| words::on_map(scenario.terrain.grid(), point)).collect();
+        let on_map = |point: &Point| words::on_map(scenario.terrain.grid(), *point);
+        let lines = lines.iter().map(|line| line.iter().map(on_map).collect()).collect();
         let (from_s, [inflow_m3, outflow_m3]) = passed(owner);
-        OpenStretch {
-            name: owner.to_string(),
-            kind,
-            lines: lines.into_iter().map(on_map).collect(),
-            from_s,
-            inflow_m3,
-            outflow_m3,
-        }
+        OpenStretch { name: owner.to_string(), kind, lines, from_s, inflow_m3, outflow_m3 }
     };
     all.into_iter().map(stretch).collect()
 }

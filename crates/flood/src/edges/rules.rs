@@ -1,7 +1,7 @@
 //! What a scenario has to say about its edges. Each refusal has the lines that settle it.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Edges, Stretch};
+use ledgerline_flood_io::{Beyond, Edges, Initial, Stretch};
 
 use super::claims::Owner;
 use super::compass::{centre, dot, heading, name};
@@ -13,14 +13,12 @@ use crate::inlets::Inlet;
 
 /// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond.
 pub fn check(site: &Site<'_>) -> Result<()> {
-    // A run that continues another has to keep its nodata.
-    if site.scenario.continue_from.is_none() {
-        slivers::check(site.scenario, &site.outline)?;
-    }
+    slivers::check(site)?;
     (0..site.scenario.levels.len()).try_for_each(|index| check_level(site, index))?;
-    if site.has_sources() {
-        check_rest(site)?;
-        free_tables(site).try_for_each(|owner| check_still_water(site, owner))?;
+    check_rest(site)?;
+    if site.has_sources() && !site.has_lake() {
+        let may_stir = site.scenario.has_rain() || !matches!(site.scenario.initial, Initial::Level(_));
+        site.free_tables().filter(|_| may_stir).try_for_each(|owner| check_still_water(site, owner))?;
         check_slope(site)?;
     }
     Ok(())
@@ -41,23 +39,18 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
     let outward = |at: usize| dot(centre(outline[at].cell), heading(edge));
     let front = site.faces(owner).map(outward).fold(f64::NEG_INFINITY, f64::max);
     let is_low = |at: &usize| outline[*at].bed_m < peak_m;
-    let Some(behind) = outline.lowest(site.faces(owner).filter(|at| is_low(at) && outward(*at) < front)) else {
-        return Ok(());
-    };
-    // The low ground that is nearest to the edge, as far as a bank on each side.
-    let nearest = site.faces(owner).filter(is_low).max_by(|&a, &b| outward(a).total_cmp(&outward(b))).unwrap_or(behind);
-    let runs = outline.runs(outline.all().filter(is_low));
-    let mut shore = runs.into_iter().find(|run| run.contains(&nearest)).unwrap_or_default();
-    for _ in 0..2 {
-        shore.truncate(shore.iter().rposition(|&at| site.owners[at] == owner).map_or(0, |last| last + 1));
-        shore.reverse();
-    }
+    let set_back = site.faces(owner).filter(|at| is_low(at) && outward(*at) < front);
+    let Some(behind) = outline.lowest(set_back) else { return Ok(()) };
+    // The low ground that is nearest to the edge, as far as it faces that way.
+    let is_shore = |at: usize| is_low(&at) && outline[at].side == edge;
+    let nearest = site.faces(owner).filter(|&at| is_shore(at)).max_by(|&a, &b| outward(a).total_cmp(&outward(b)));
+    let shore = outline.run_around(nearest.unwrap_or(behind), is_shore);
     Err(refusal(format!(
         "{owner} names the whole {} edge of a terrain that is clipped there, so it would hold ground such as that at {}, \
          which may be no shore. Name the shore by `from` and `to`, or by a `line`. For the low ground that is \
          nearest to that edge, write this in place of its `edge`:\n\n{}",
         name(edge),
-        words::cell(site.grid(), outline[behind].cell),
+        site.place(behind),
         words::stretch(site.grid(), outline, &shore)
     )))
 }
@@ -66,7 +59,7 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
 fn check_rest(site: &Site<'_>) -> Result<()> {
     let (scenario, outline) = (site.scenario, &site.outline);
     let rest = || outline.all().filter(|&index| site.is_rest(index));
-    if scenario.edges == Edges::Closed || rest().next().is_none() {
+    if !site.has_sources() || scenario.edges == Edges::Closed || rest().next().is_none() {
         return Ok(());
     }
     let mut sources = Vec::new();
@@ -87,43 +80,31 @@ fn check_rest(site: &Site<'_>) -> Result<()> {
     sources.push(("the first water".to_owned(), site.wet(rest())?));
     sources.iter_mut().for_each(|(_, faces)| faces.retain(|&index| site.is_rest(index)));
     let unsaid = "a scenario with an inflow, a level or first water must say where water may leave";
+    let touches = "touches a free part of the outline at";
     let why = match sources.iter().find_map(|(what, faces)| Some((what, outline.lowest(faces.iter().copied())?))) {
         _ if !scenario.edges_are_stated => unsaid.to_owned(),
-        Some((what, index)) => format!(
-            "{what} touches a free part of the outline at {}, and would run out there",
-            words::cell(site.grid(), outline[index].cell)
-        ),
+        Some((what, at)) => format!("{what} {touches} {}, and would run out there", site.place(at)),
         None => return Ok(()),
     };
     let touched = Vec::from_iter(sources.into_iter().flat_map(|(_, faces)| faces));
     Err(refusal(format!("{why}. {}", advice::edges(site, &touched)?)))
 }
 
-/// The free `[[boundary]]` tables that have no `slope`.
-fn free_tables(site: &Site<'_>) -> impl Iterator<Item = Owner> {
-    let tables = (0..site.scenario.boundaries.len()).map(Owner::Boundary);
-    tables.filter(|owner| owner.beyond(site.scenario) == Some(&Beyond::Free))
-}
-
-/// Still water against such a table may be a lake, or a river that has yet to run.
+/// Still water against such a table stays until a current draws it down. That is right for a river that has yet to run,
+/// but rain or rounded depths would start a current in a lake too.
 fn check_still_water(site: &Site<'_>, owner: Owner) -> Result<()> {
     let (outline, is_own) = (&site.outline, |index: usize| site.owners[index] == owner);
-    let lowest_m = site.lowest_open_m(|_| true);
-    let is_fed = !site.inflows.is_empty() || !site.scenario.levels.is_empty();
+    let [own_m, others_m] = [true, false].map(|own| site.lowest_open_m(|index| is_own(index) == own));
+    let is_river = !site.inflows.is_empty() && (!site.scenario.has_rain() || others_m.is_infinite());
     for run in outline.runs(site.wet(site.faces(owner))?) {
         let foot = outline.lowest(run.iter().copied()).expect("a run has a face");
-        if !site.is_still(foot)? {
-            continue;
-        }
-        // A river that starts as a pool at its lowest way out is still a river.
-        let reach = site.reach(foot, is_own)?;
-        if !is_fed || outline[foot].bed_m > lowest_m + LEVEL_M || site.is_flank(&run, reach.slope.max(FLAT)) {
+        if site.pool_m(foot)? > 0.0 && (!is_river || outline[foot].bed_m > own_m.min(others_m) + LEVEL_M) {
             return Err(refusal(format!(
-                "{owner} is free, and still water stands against it at {} from the start. If a river runs along it, \
-                 close it. If it is a river's outlet, add this line to the table:\n\n{}\n\nIf it is a lake that \
-                 stays, add these lines at the scenario's end instead:\n\n[[level]]\n{}\nlevel_m = {:.3}",
-                words::cell(site.grid(), outline[foot].cell),
-                advice::slope(site, foot, &reach),
+                "{owner} is free, and still water stands against it at {} from the start. If it is a river's outlet, \
+                 add this line to the table:\n\n{}\n\nIf it is a lake that stays, add these lines at the scenario's \
+                 end instead:\n\n[[level]]\n{}\nlevel_m = {:.3}",
+                site.place(foot),
+                advice::slope(site, foot, &site.reach(foot, is_own)?),
                 words::stretch(site.grid(), outline, &run),
                 outline[foot].bed_m + site.first_depth_m(outline[foot].cell)?
             )));
@@ -140,7 +121,7 @@ fn check_slope(site: &Site<'_>) -> Result<()> {
         return Ok(());
     }
     let mut doubts = Vec::new();
-    for owner in free_tables(site) {
+    for owner in site.free_tables() {
         let Some(foot) = outline.lowest(site.faces(owner).filter(|&at| outline[at].bed_m <= low_m)) else { continue };
         let reach = site.reach(foot, |index| site.owners[index] == owner)?;
         if reach.doubt.is_none() && reach.slope > FLAT {
@@ -152,7 +133,7 @@ fn check_slope(site: &Site<'_>) -> Result<()> {
     Err(refusal(format!(
         "{owner} is the lowest way out, and the bed's slope towards {} is in doubt: it is {:.5} over the last {:.0} m, \
          and {nearer:.5} over the last half of that. Add the river's slope to the table, such as:\n\n{}",
-        words::cell(site.grid(), outline[*foot].cell),
+        site.place(*foot),
         reach.slope,
         reach.length_m,
         advice::slope(site, *foot, reach)

@@ -1,16 +1,17 @@
 //! A scenario laid onto its terrain's outline: what the rules, the advice and the faces' laws all go by.
 
 use std::cell::RefCell;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use ledgerline::Result;
 use ledgerline_flood_io::{Beyond, Cell, Edge, Grid, Initial, Scenario};
 
 use super::cells::Cells;
 use super::claims::{self, Owner};
-use super::compass::{ALL, opposite, step};
+use super::compass::{ALL, centre, opposite, step};
 use super::outline::Outline;
-use super::slopes::Reach;
+use super::slopes::{Reach, fitted};
+use super::words;
 use crate::inlets::{self, Inlet};
 
 /// Places on the outline that differ by less than this are equally low.
@@ -45,8 +46,7 @@ impl<'a> Site<'a> {
         }
         let outline = Outline::trace(scenario.terrain.grid(), &mut beds)?;
         let owners = claims::owners(scenario, &outline, &mut beds)?;
-        let depths =
-            if let Initial::Depth(raster) = &scenario.initial { Some(Cells::new(raster).into()) } else { None };
+        let depths = if let Initial::Depth(it) = &scenario.initial { Some(Cells::new(it).into()) } else { None };
         Ok(Self { scenario, outline, owners, inflows, beds: beds.into(), depths })
     }
 
@@ -59,9 +59,25 @@ impl<'a> Site<'a> {
         !self.inflows.is_empty() || !self.scenario.levels.is_empty() || !matches!(self.scenario.initial, Initial::Dry)
     }
 
+    /// Whether its first water is stated to be level, and nothing but rain can feed it.
+    pub fn has_lake(&self) -> bool {
+        self.inflows.is_empty() && self.scenario.levels.is_empty() && matches!(self.scenario.initial, Initial::Level(_))
+    }
+
+    /// Where a face's cell is, for a message.
+    pub fn place(&self, index: usize) -> String {
+        words::point(self.grid(), centre(self.outline[index].cell))
+    }
+
     /// The faces that a table names.
     pub fn faces(&self, owner: Owner) -> impl Iterator<Item = usize> + Clone {
         self.outline.all().filter(move |&index| self.owners[index] == owner)
+    }
+
+    /// The free `[[boundary]]` tables that have no `slope`.
+    pub fn free_tables(&self) -> impl Iterator<Item = Owner> {
+        let tables = (0..self.scenario.boundaries.len()).map(Owner::Boundary);
+        tables.filter(|owner| owner.beyond(self.scenario) == Some(&Beyond::Free))
     }
 
     /// Whether no table names a face.
@@ -71,9 +87,8 @@ impl<'a> Site<'a> {
 
     /// The lowest bed by which the scenario lets water out, of the faces that pass a test.
     pub fn lowest_open_m(&self, counts: impl Fn(usize) -> bool) -> f64 {
-        let is_open =
-            |&index: &usize| self.owners[index].beyond(self.scenario) != Some(&Beyond::Closed) && counts(index);
-        self.outline.lowest(self.outline.all().filter(is_open)).map_or(f64::INFINITY, |index| self.outline[index].bed_m)
+        let open = self.outline.all().filter(|&at| self.owners[at].beyond(self.scenario) != Some(&Beyond::Closed));
+        open.filter(|&at| counts(at)).map(|at| self.outline[at].bed_m).fold(f64::INFINITY, f64::min)
     }
 
     /// The faces that some cells touch.
@@ -82,11 +97,8 @@ impl<'a> Site<'a> {
         let row = |cell: Cell| steps().map(move |by| step(cell, Edge::East, by));
         let near: HashSet<Cell> =
             cells.flat_map(|cell| steps().map(move |by| step(cell, Edge::South, by))).flat_map(row).collect();
-        let mut faces = Vec::from_iter(
-            near.into_iter().flat_map(|cell| ALL.map(|facing| self.outline.find(cell, facing))).flatten(),
-        );
-        faces.sort_unstable();
-        faces
+        let faces = near.into_iter().flat_map(|cell| ALL.map(|facing| self.outline.find(cell, facing))).flatten();
+        Vec::from_iter(BTreeSet::from_iter(faces))
     }
 
     /// At most so many beds from a face inward.
@@ -98,35 +110,37 @@ impl<'a> Site<'a> {
         self.beds.borrow_mut().at(cell)
     }
 
-    /// The depth of a cell's first water, or 0 for a puddle.
+    /// The depth of a cell's first water.
     pub fn first_depth_m(&self, cell: Cell) -> Result<f64> {
         Ok(match (&self.scenario.initial, &self.depths) {
             (Initial::Level(level_m), _) => (level_m - self.bed_m(cell)?).max(0.0),
-            (_, Some(depths)) => {
-                Some(depths.borrow_mut().at(cell)?).filter(|&depth_m| depth_m > PUDDLE_M).unwrap_or(0.0)
-            }
+            (_, Some(depths)) => depths.borrow_mut().at(cell)?.max(0.0),
             (_, None) => 0.0,
         })
     }
 
     /// Those of some faces that first water stands against.
     pub fn wet(&self, faces: impl Iterator<Item = usize>) -> Result<Vec<usize>> {
-        let wet = faces.map(|index| Ok((self.first_depth_m(self.outline[index].cell)? > 0.0).then_some(index)));
+        let least_m = if self.depths.is_some() { PUDDLE_M } else { 0.0 };
+        let wet = faces.map(|index| Ok((self.first_depth_m(self.outline[index].cell)? > least_m).then_some(index)));
         wet.filter_map(Result::transpose).collect()
     }
 
-    /// Whether first water stands against a face with a surface that varies less than half as much as its bed does.
-    pub fn is_still(&self, index: usize) -> Result<bool> {
+    /// The depth of the first water at a face if it is still, and else 0. Its surface then tilts by no more than a puddle's
+    /// depth, and varies under half as much as its bed.
+    pub fn pool_m(&self, index: usize) -> Result<f64> {
         let (post, mut beds_m, mut levels_m) = (self.outline[index], Vec::new(), Vec::new());
-        for (steps, bed_m) in (0..).zip(self.beds_inward(post.cell, post.facing, STILL_CELLS)?) {
-            let depth_m = self.first_depth_m(step(post.cell, opposite(post.facing), steps))?;
-            if depth_m == 0.0 {
+        let own_m @ f64::MIN_POSITIVE.. = self.first_depth_m(post.cell)? else { return Ok(0.0) };
+        for (steps, bed_m) in (0..).zip(self.beds_inward(post.cell, post.side, STILL_CELLS)?) {
+            let depth_m = self.first_depth_m(step(post.cell, opposite(post.side), steps))?;
+            if depth_m < PUDDLE_M.min(own_m / 2.0) {
                 break;
             }
             beds_m.push(bed_m);
             levels_m.push(bed_m + depth_m);
         }
-        Ok(!beds_m.is_empty() && scatter(&levels_m) <= 0.5 * scatter(&beds_m) + 1e-3)
+        let is_level = fitted(&levels_m).abs() * levels_m.len() as f64 <= PUDDLE_M;
+        Ok(if is_level && scatter(&levels_m) <= 0.5 * scatter(&beds_m) + 1e-3 { own_m } else { 0.0 })
     }
 
     /// The faces around a valley's lowest that pass a test, up to a height over it.
@@ -144,8 +158,8 @@ impl<'a> Site<'a> {
         let mut feet = Vec::from_iter(outline.all().filter(is_foot));
         feet.sort_by(|&a, &b| outline[a].bed_m.total_cmp(&outline[b].bed_m));
         feet.into_iter().filter_map(move |foot| {
-            let valley = (!taken.contains(&foot))
-                .then(|| self.valley(foot, height_m, |at| passes(at) && !taken.contains(&at)))?;
+            let is_free = |at: usize| passes(at) && !taken.contains(&at);
+            let valley = is_free(foot).then(|| self.valley(foot, height_m, is_free))?;
             taken.extend(valley.iter().copied());
             Some((foot, valley))
         })
@@ -156,8 +170,7 @@ impl<'a> Site<'a> {
     pub fn is_flank(&self, valley: &[usize], slope: f64) -> bool {
         let (bed_m, last) = (|at: usize| self.outline[valley[at]].bed_m, valley.len() - 1);
         let floor_m = (0..=last).map(bed_m).fold(f64::INFINITY, f64::min);
-        let (low, quarter, high) =
-            if bed_m(0) < bed_m(last) { (0, last / 4, last) } else { (last, last - last / 4, 0) };
+        let [low, quarter, high] = [0, last / 4, last].map(|at| if bed_m(0) < bed_m(last) { at } else { last - at });
         let has_one_bank = 4.0 * (bed_m(low) - floor_m) < bed_m(high) - floor_m;
         has_one_bank && bed_m(quarter) - bed_m(low) > slope * self.grid().cell_m() * (last / 4) as f64
     }

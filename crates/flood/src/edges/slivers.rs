@@ -3,54 +3,58 @@
 //! One would dam a river, or drain it, and nobody would look for it on a map.
 
 use ledgerline::Result;
-use ledgerline_flood_io::Scenario;
 
-use super::compass::{opposite, step};
-use super::outline::Outline;
+use super::cells::Cells;
+use super::compass::{along, cell_at, centre, clockwise, distance, opposite, step};
+use super::site::Site;
 use super::words::{self, refusal};
 
-/// A sliver is at most so many cells wide.
-const WIDEST: isize = 2;
-/// One that parts two pieces of terrain has at least so many faces on each side, unless the raster is narrower.
-const LEAST_BETWEEN_PIECES: usize = 8;
-/// One that ends inside the terrain has at least so many. A shorter one is a notch in the outline.
-const LEAST_IN_A_PIECE: usize = 32;
+/// The steps forward and aside from a cell to those across a sliver, which is up to two cells wide at any angle.
+const ACROSS: [(isize, isize); 4] = [(2, 0), (3, 0), (2, -2), (2, 2)];
+/// One is at least so many cells long, or it is a notch in the outline.
+const LONG: usize = 32;
+/// So many will do if it cuts over half way through the terrain, parts a speck from it, or parts two larger pieces.
+const LEAST: [usize; 3] = [14, 8, 4];
 
 /// Refuses a terrain that has one. What a `domain` leaves out is meant, however narrow it is.
-pub fn check(scenario: &Scenario, outline: &Outline) -> Result<()> {
-    let grid = scenario.terrain.grid();
+pub fn check(site: &Site<'_>) -> Result<()> {
+    let (grid, outline, narrowest) = (site.grid(), &site.outline, site.grid().rows.min(site.grid().cols));
     let across = |index: usize| {
-        let post = outline[index];
-        (1..=WIDEST).find_map(|width| outline.find(step(post.cell, post.facing, width + 1), opposite(post.facing)))
+        let (cell, facing) = (outline[index].cell, outline[index].facing);
+        let beyond = |(forward, aside)| step(step(cell, facing, forward), clockwise(facing), aside);
+        ACROSS.into_iter().find_map(|steps| outline.find(beyond(steps), opposite(facing)))
     };
+    let mut unclipped = Cells::new(site.scenario.unclipped_terrain.as_ref().unwrap_or(&site.scenario.terrain));
     let mut is_seen = vec![false; outline.posts.len()];
     for index in outline.all().filter(|&index| !outline[index].is_on_border) {
         let Some(other) = across(index).filter(|_| !is_seen[index]) else { continue };
-        let ring = outline[other].ring;
+        let (ring, is_one) = (outline[other].ring, outline[other].ring == outline[index].ring);
         let is_beside = |index: usize| across(index).is_some_and(|other| outline[other].ring == ring);
-        let mut run = outline.run_around(index, is_beside);
-        run.retain(|&index| is_beside(index));
-        run.iter().for_each(|&index| is_seen[index] = true);
-        // Within one ring, a run goes up one side of the sliver and back down the other.
-        let is_in_a_piece = ring == outline[index].ring;
-        let least =
-            if is_in_a_piece { 2 * LEAST_IN_A_PIECE } else { LEAST_BETWEEN_PIECES.min(grid.rows).min(grid.cols) };
-        if let Some(unclipped) = scenario.unclipped_terrain.as_ref().filter(|_| run.len() >= least) {
-            for index in std::mem::take(&mut run) {
-                let cell = step(outline[index].cell, outline[index].facing, 1);
-                run.extend(unclipped.at(cell)?.is_nan().then_some(index));
-            }
+        let (shore, mut run) = (outline.run_around(index, is_beside), Vec::new());
+        for &at in shore.iter().filter(|&&at| is_beside(at)) {
+            let cell = step(outline[at].cell, outline[at].facing, 1);
+            run.extend(unclipped.at(cell)?.is_nan().then_some(centre(cell)));
+            is_seen[at] = true;
         }
-        if run.len() >= least {
-            let far = if is_in_a_piece { run.len() / 2 } else { run.len() - 1 };
-            let nodata = |at: usize| words::cell(grid, step(outline[run[at]].cell, outline[run[at]].facing, 1));
+        let (Some(&from), Some(&last)) = (run.first(), run.last()) else { continue };
+        // If it ends inside the terrain, the run goes up one side of it and back down the other.
+        let (sides, to) = if is_one && distance(from, last) < 4.0 { (2, run[run.len() / 2]) } else { (1, last) };
+        let least = match (is_one, sides) {
+            (true, 2) if site.bed_m(cell_at(along(to, along(to, from, -1.0), 1.0)))?.is_nan() => LEAST[0],
+            (true, _) => LONG,
+            _ => {
+                LEAST[1 + usize::from(outline.ring_len(index).min(outline.ring_len(other)) >= 2 * LONG)].min(narrowest)
+            }
+        };
+        // A ragged outline has many short gaps in a row. A seam is straight, or else has hardly a break.
+        let (length, tenths) = (distance(from, to) as usize + 1, 10 * run.len() / shore.len());
+        if length >= least && (tenths >= 9 || tenths >= 5 && shore.len() <= 2 * sides * length + 2) {
+            let [from, to] = [from, to].map(|point| words::point(grid, point));
             return Err(refusal(format!(
-                "`terrain`: a sliver of nodata cuts through it, from {} to {}, and would stop or drain all water that \
-                 meets it. If it is a seam between two surveys, fill it:\n  gdal_fillnodata.py -md {WIDEST} TERRAIN \
+                "`terrain`: a sliver of nodata cuts through it, from {from} to {to}, and would stop or drain all water \
+                 that meets it. If it is a seam between two surveys, fill it:\n  gdal_fillnodata.py -md 2 TERRAIN \
                  filled.tif\nIf it is a wall or a ditch, give its cells a height. If the terrain ends there, make one \
-                 side nodata",
-                nodata(0),
-                nodata(far)
+                 side nodata"
             )));
         }
     }

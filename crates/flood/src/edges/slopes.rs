@@ -4,7 +4,7 @@ use ledgerline::Result;
 use ledgerline_flood_io::Cell;
 
 use super::cells::Cells;
-use super::compass::{Point, across, along, centre, direction, dot};
+use super::compass::{Point, across, along, cell_at, centre, direction, dot};
 
 /// How many cells inward the slope beside a face is fitted over. Two would take a sill or noise for the slope.
 pub const FITTED_CELLS: usize = 16;
@@ -88,10 +88,7 @@ fn sections(beds: &mut Cells<'_>, foot: Cell, outward: Point) -> Result<(Vec<f64
     let (mut floors_m, mut middles, mut wet) = (Vec::new(), Vec::new(), [0, 0]);
     while floors_m.len() < MOST_SECTIONS {
         let origin = along(centre(foot), outward, -(floors_m.len() as f64));
-        let mut bed = |aside: isize| {
-            let [col, row] = along(origin, across(outward), aside as f64).map(|at| at.floor() as isize as usize);
-            beds.at(Cell { row, col })
-        };
+        let mut bed = |aside: isize| beds.at(cell_at(along(origin, across(outward), aside as f64)));
         let (mut floor_m, mut lowest) = (f64::INFINITY, 0);
         for aside in wet[0] - MOST_SHIFT..=wet[1] + MOST_SHIFT {
             let bed_m = bed(aside)?;

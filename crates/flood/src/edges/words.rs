@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use ledgerline_flood_io::{Cell, Edge, Grid};
+use ledgerline_flood_io::{Edge, Grid};
 
-use super::compass::{Point, across, along, centre, direction, distance, dot, ends, is_row, name, place};
+use super::compass::{Point, across, along, direction, distance, dot, ends, is_row, name, place};
 use super::outline::Outline;
 
 /// A printed line stays within so many cells of its faces.
@@ -30,18 +30,10 @@ pub fn point(grid: &Grid, point: Point) -> String {
     format!("x = {x:.1}, y = {y:.1}")
 }
 
-/// Where a cell is, likewise.
-pub fn cell(grid: &Grid, cell: Cell) -> String {
-    point(grid, centre(cell))
-}
-
 /// The axis that runs along a side, and the outer ends of some places on it, the lesser first.
 pub fn span(grid: &Grid, side: Edge, places: Range<usize>) -> (char, [f64; 2]) {
-    if is_row(side) {
-        ('x', [places.start, places.end].map(|col| on_map(grid, [col as f64, 0.0])[0]))
-    } else {
-        ('y', [places.end, places.start].map(|row| on_map(grid, [0.0, row as f64])[1]))
-    }
+    let [[west, north], [east, south]] = [places.start, places.end].map(|at| on_map(grid, [at as f64; 2]));
+    if is_row(side) { ('x', [west, east]) } else { ('y', [south, north]) }
 }
 
 /// The keys that name an unbroken run of faces: `edge`, `from` and `to` on one border, and otherwise `line`.
@@ -52,31 +44,23 @@ pub fn stretch(grid: &Grid, outline: &Outline, run: &[usize]) -> String {
         let (_, [from, to]) = span(grid, first.facing, one.min(other)..one.max(other) + 1);
         return format!("edge = \"{}\"\nfrom = {from:.2}\nto = {to:.2}", name(first.facing));
     }
-    let starts = run.iter().map(|&index| ends(outline[index].cell, outline[index].facing)[0]);
-    let corners = Vec::from_iter(starts.chain([ends(last.cell, last.facing)[1]]));
-    let points = simplified(&corners).into_iter().map(|point| on_map(grid, point));
+    // It runs right over the first and the last face, so that neither is taken for a flank.
+    let mut corners = Vec::from_iter(run.iter().map(|&index| ends(outline[index].cell, outline[index].facing)[0]));
+    let inner = simplified(&corners.split_off(1), MOST_ASIDE);
+    let all = [corners, inner, vec![ends(last.cell, last.facing)[1]]].concat();
+    let points = simplified(&all, 0.0).into_iter().map(|point| on_map(grid, point));
     format!("line = [{}]", Vec::from_iter(points.map(|[x, y]| format!("[{x:.2}, {y:.2}]"))).join(", "))
 }
 
 /// A line with fewer points, by the method of Douglas and Peucker.
-fn simplified(points: &[Point]) -> Vec<Point> {
-    let (mut kept, mut from, mut ends) = (vec![points[0]], 0, vec![points.len() - 1]);
-    while let Some(&to) = ends.last() {
-        let normal = direction([along(points[to], points[from], -1.0)]).map(across);
-        let aside = |at: usize| match normal {
-            Some(normal) => dot(along(points[at], points[from], -1.0), normal).abs(),
-            None => distance(points[at], points[from]),
-        };
-        match (from..to).max_by(|&a, &b| aside(a).total_cmp(&aside(b))).filter(|&at| aside(at) > MOST_ASIDE) {
-            Some(furthest) => ends.push(furthest),
-            None => {
-                kept.push(points[to]);
-                from = to;
-                ends.pop();
-            }
-        }
+fn simplified(points: &[Point], most_aside: f64) -> Vec<Point> {
+    let &[from, _, .., to] = points else { return points.to_vec() };
+    let (normal, apart) = (direction([along(to, from, -1.0)]).map(across), |at: usize| along(points[at], from, -1.0));
+    let aside = |at: usize| normal.map_or(distance(points[at], from), |normal| dot(apart(at), normal).abs());
+    match (1..points.len() - 1).max_by(|&a, &b| aside(a).total_cmp(&aside(b))).filter(|&at| aside(at) > most_aside) {
+        Some(at) => [&simplified(&points[..=at], most_aside), &simplified(&points[at..], most_aside)[1..]].concat(),
+        None => vec![from, to],
     }
-    kept
 }
 
 /// A slope, to two significant figures.

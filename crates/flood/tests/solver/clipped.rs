@@ -149,6 +149,17 @@ fn a_slope_goes_by_the_true_width_of_a_line() {
 }
 
 #[test]
+fn an_edge_opens_all_of_an_outlet_that_is_nearly_on_the_diagonal() {
+    for (degrees, edge) in [(40.0, "east"), (44.0, "east"), (45.0, "north"), (130.0, "north"), (225.0, "south")] {
+        let (site, flood) = river(degrees);
+        for slope in ["slope = 0.0005", ""] {
+            let run = site.run(&format!("{CLOSED}{flood}[[boundary]]\nedge = '{edge}'\nkind = 'free'\n{slope}"));
+            assert_at_normal_depth(&site, &run);
+        }
+    }
+}
+
+#[test]
 fn the_lines_of_a_refusal_give_the_right_flood() {
     for degrees in DEGREES {
         let (site, flood) = river(degrees);
@@ -181,7 +192,7 @@ fn a_rating_sets_the_level_of_its_whole_stretch() {
         let (site, flood) = river(degrees);
         std::fs::write(
             site.folder.path().join("rating.csv"),
-            "Mill bridge\nm3_s;level_m\n10;19,9\n200;22,5\n344;23,5\n",
+            "Mill bridge\nm3_s;level_m\n10;19,9\n200;22,5\n200;22,5\n344;23,5\n",
         )
         .unwrap();
         // The second has to be carried on past its end.
@@ -196,6 +207,29 @@ fn a_rating_sets_the_level_of_its_whole_stretch() {
             run.assert_balanced();
         }
     }
+}
+
+/// The level at the end of a [`river`] whose rating is for 23 m and reaches some way across the valley, and the notes.
+fn rated_as_far_as(across: f64) -> (f64, String) {
+    let (site, flood) = river(30.0);
+    let rating = "kind = 'rating'\nrating = [[19.4, 0], [22, 128], [23.5, 344]]";
+    let run = site.run(&format!("{CLOSED}{flood}[[boundary]]\n{}{rating}", site.line(1200.0, [0.0, across])));
+    let bed = |along: f64, across| 20.0 - 0.0005 * along + banks_m(across);
+    (site.level_m(&run, bed, |along, across| along > 1192.0 && (across - 100.0).abs() < 55.0), run.notes())
+}
+
+#[test]
+fn a_rating_that_takes_in_a_polder_has_a_note() {
+    let has_note =
+        |across| rated_as_far_as(across).1.contains("shares its `rating` with low ground behind a bank, at x");
+    assert_eq!([190.0, 320.0].map(has_note), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_dry_ground_behind_a_bank_takes_a_share_of_a_rating() {
+    let (level_m, _) = rated_as_far_as(320.0);
+    assert!((level_m - 23.0).abs() < 0.04, "known issue: the river stands at {level_m} m");
 }
 
 #[test]
@@ -213,6 +247,7 @@ fn a_bad_stretch_is_refused_with_its_key_and_its_place() {
         (format!("{}{free}", site.line(1500.0, [0.0, 60.0])), "its `line` follows no part"),
         (format!("line = [[0, 0], [1e12, 0]]\n{free}"), "cells long"),
         (format!("{end}{free}[[boundary]]\n{end}{free}"), "number 2 overlaps [[boundary]] number 1 at x"),
+        (format!("{end}{free}[[boundary]]\n{}kind = 'closed'", site.line(1200.0, [90.0, 115.0])), "number 2 overlaps"),
         (format!("{end}edge = 'east'\n{free}"), "needs either a `line`, or an `edge`"),
         (free.to_owned(), "needs either a `line`, or an `edge`"),
         (format!("{end}{free}slope = 0"), "`slope` is 0"),
@@ -329,11 +364,91 @@ fn a_sea_or_a_lake_against_a_free_edge_is_refused_and_then_stays() {
         site.refusal(&format!("edges = 'free'\n{text}"), "touches a free part of the outline");
         assert_within(site.mended(&text).m3("stored"), 50_000.0, 1e-4);
     }
-    for text in [lake, rounded].map(|text| format!("{CLOSED}{text}[[boundary]]\nedge = 'west'\nkind = 'free'\n")) {
-        let refusal = site.refusal(&text, "still water stands against it");
-        let parts = Vec::from_iter(refusal.split("\n\n"));
-        assert!(site.run(&format!("{text}{}", parts[1])).m3("stored") < 1000.0);
-        assert_within(site.run(&format!("{text}{}", parts[3])).m3("stored"), 50_000.0, 1e-3);
+    let text = format!("{CLOSED}{rounded}[[boundary]]\nedge = 'west'\nkind = 'free'\n");
+    let refusal = site.refusal(&text, "still water stands against it");
+    let parts = Vec::from_iter(refusal.split("\n\n"));
+    assert!(site.run(&format!("{text}{}", parts[1])).m3("stored") < 1000.0);
+    assert_within(site.run(&format!("{text}{}", parts[3])).m3("stored"), 50_000.0, 1e-3);
+}
+
+#[test]
+fn a_stated_lake_at_a_free_boundary_keeps_its_level_and_sheds_its_rain() {
+    let bed = |along: f64, across: f64| 3000.0 + 0.005 * along + 0.001 * across;
+    for degrees in DEGREES {
+        let site = Site::new(degrees, [600.0, 200.0], bed);
+        let lake = format!(
+            "{CLOSED}duration_s = 7200\ninitial_level_m = 3002\n[[boundary]]\n{}kind = 'free'\n",
+            site.line(0.0, [0.0, 200.0])
+        );
+        assert_eq!(site.run(&lake).m3("outflow"), 0.0);
+        for mm_h in [10, 100] {
+            let run = site.run(&format!("rain_mm_h = [[0, {mm_h}], [1800, 0]]\n{lake}"));
+            let level_m = site.level_m(&run, bed, |along, _| along < 200.0);
+            assert!((level_m - 3002.0).abs() < 0.003, "{level_m} m");
+            run.assert_balanced();
+        }
+        assert!(site.run(&format!("{lake}slope = 0.005")).m3("stored") < 1000.0);
+    }
+}
+
+#[test]
+fn a_river_that_starts_wet_at_a_slant_is_no_still_water() {
+    for degrees in DEGREES.into_iter().chain([25.0]) {
+        let channel = |across: f64| ((across - 150.0) / 50.0).powi(2).min(4.0);
+        let site = Site::new(degrees, [800.0, 300.0], |along, across| channel(across) - 0.003 * along);
+        site.write("depth.asc", |_, across| (1.0 - channel(across)).max(0.0));
+        let outlet = format!("[[boundary]]\n{}kind = 'free'", site.line(800.0, [0.0, 300.0]));
+        let run = site.run(&format!("{CLOSED}duration_s = 3600\ninitial_depth = 'depth.asc'\n{outlet}"));
+        assert!(run.m3("stored") < 0.05 * run.m3("initial"));
+    }
+}
+
+#[test]
+fn the_lines_of_a_refusal_leave_out_no_face_at_a_corner() {
+    for degrees in (0..90).step_by(2).chain([25, 45]).map(f64::from) {
+        let site = Site::new(degrees, [800.0, 300.0], |along, _| 10.0 - 0.003 * along);
+        site.write("depth.asc", |_, _| 1.0);
+        site.mended("duration_s = 10\nrain_mm_h = 10\ninitial_depth = 'depth.asc'\n");
+    }
+}
+
+#[test]
+fn the_line_for_a_level_that_feeds_a_plain_is_its_upper_end_alone() {
+    for degrees in [10.0, 25.0, 330.0] {
+        let site = Site::new(degrees, [800.0, 300.0], |along, _| 10.0 - 0.003 * along);
+        let outlet = format!("[[boundary]]\n{}kind = 'free'\nslope = 0.003\n", site.line(800.0, [0.0, 300.0]));
+        let text = format!("{CLOSED}duration_s = 3600\n{outlet}[[level]]\nlevel_m = 10.8\n");
+        let refusal = site.refusal(&format!("{text}edge = 'west'"), "of a terrain that is clipped");
+        let [proposed, drawn] = [refusal.split("\n\n").last().unwrap(), &site.line(0.0, [0.0, 300.0])]
+            .map(|line| site.run(&format!("{text}{line}")).m3("stored"));
+        assert_within(proposed, drawn, 0.02);
+    }
+}
+
+#[test]
+fn still_water_at_a_rivers_free_outlet_waits_for_the_river() {
+    for degrees in DEGREES {
+        let (site, _) = river(degrees);
+        let pool = format!(
+            "{CLOSED}initial_level_m = 20.3\n[[inflow]]\n{}m3_s = [[3600, 0], [4500, {RIVER_M3_S}]]\n[[boundary]]\n{}kind = 'free'\n",
+            site.line(25.0, [40.0, 160.0]),
+            site.line(1200.0, [10.0, 190.0])
+        );
+        assert_eq!(site.run(&format!("duration_s = 3600\n{pool}")).m3("outflow"), 0.0);
+        assert_at_normal_depth(&site, &site.run(&format!("duration_s = 10800\nrain_mm_h = 1\n{pool}")));
+    }
+}
+
+#[test]
+fn rain_does_not_drain_a_lake_that_a_source_may_never_reach() {
+    // A ridge parts a lake in the west from a river or a sea in the east.
+    let site = Site::new(0.0, [600.0, 200.0], |along, _| 1.0 - 0.01 * (along - 300.0).abs());
+    let lake = format!("{CLOSED}duration_s = 1800\ninitial_level_m = 0\n[[boundary]]\nedge = 'west'\nkind = 'free'\n");
+    let river = "[[inflow]]\nx = 355\ny = 105\nm3_s = 5\n[[boundary]]\nedge = 'east'\nkind = 'free'\nslope = 0.01";
+    for source in [river, "[[level]]\nedge = 'east'\nlevel_m = [[0, 0], [900, 0.5]]"] {
+        let run = site.run(&format!("{lake}{source}"));
+        assert_within(site.level_m(&run, |_, _| 0.0, |along, _| along < 200.0), 1.0, 1e-5);
+        site.refusal(&format!("rain_mm_h = 30\n{lake}{source}"), "still water stands against it at x = 5.0");
     }
 }
 
@@ -400,15 +515,51 @@ fn every_law_has_the_same_bits_in_any_blocks_on_a_staircase() {
 }
 
 #[test]
+fn still_water_at_a_free_boundary_has_the_same_bits_in_any_blocks() {
+    let (site, flood) = river(30.0);
+    let outlet = format!("[[boundary]]\n{}kind = 'free'\n", site.line(1200.0, [10.0, 190.0]));
+    for source in ["duration_s = 1800\n".to_owned(), flood.replace("7200", "1800")] {
+        let text = format!("{CLOSED}initial_level_m = 21\nrain_mm_h = 60\n{source}{outlet}[solver]\n");
+        let [whole, cut] = ["block = 400", "block = 16"].map(|solver| site.run(&format!("{text}{solver}")));
+        assert!(whole.m3("outflow") > 100.0 && MAPS.iter().all(|file| cut.bytes(file) == whole.bytes(file)));
+    }
+}
+
+/// A minute of rain on a slope 600 m long that has some nodata, or its refusal.
+fn shower(degrees: f64, width_m: f64, is_out: &dyn Fn(f64, f64) -> bool) -> Result<Run, String> {
+    let bed = |along, across| if is_out(along, across) { f64::NAN } else { -0.01 * along };
+    let site = Site::new(degrees, [600.0, width_m], bed);
+    site.attempt("duration_s = 60\nrain_mm_h = 10").map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_sliver_is_found_at_any_angle_in_a_narrow_corridor_and_if_it_stops_short() {
+    for degrees in [0.0, 8.0, 30.0, 45.0, 112.0] {
+        for (width_m, ends_m) in [(500.0, 470.0), (200.0, 170.0), (60.0, 60.0)] {
+            for seam in [302.0..312.0, 302.0..322.0] {
+                let is_out = |along: f64, across: f64| seam.contains(&along) && across < ends_m;
+                let refusal = shower(degrees, width_m, &is_out).err().unwrap_or_default();
+                assert!(refusal.contains("a sliver"), "{seam:?} of {width_m} m at {degrees}°");
+            }
+            shower(degrees, width_m, &|along, _| (302.0..332.0).contains(&along)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_ragged_outline_is_no_sliver_but_a_seam_round_a_tile_is() {
+    for (seed, deepest_m) in (0..5).flat_map(|seed| [(seed, 30.0), (seed, 60.0)]) {
+        let depth_m = |place: f64| deepest_m * noise(Cell { row: seed, col: place as usize });
+        shower(0.0, 1500.0, &|along, across| along < depth_m(across) || across < depth_m(along)).unwrap();
+    }
+    let is_within = |along: f64, across: f64, m: f64| (along - 300.0).abs() < 100.0 + m && across < 300.0 + m;
+    let is_out = |along, across| is_within(along, across, 10.0) && !is_within(along, across, 0.0);
+    assert!(shower(0.0, 500.0, &is_out).unwrap_err().contains("a sliver"));
+}
+
+#[test]
 fn a_sliver_that_cuts_through_the_terrain_is_refused_with_its_place() {
-    let attempt = |degrees: f64, is_out: &dyn Fn(f64, f64) -> bool| {
-        let site = Site::new(
-            degrees,
-            [600.0, 500.0],
-            |along, across| if is_out(along, across) { f64::NAN } else { -0.01 * along },
-        );
-        site.attempt("duration_s = 60\nrain_mm_h = 10").map_err(|error| format!("{error:#}"))
-    };
+    let attempt = |degrees: f64, is_out: &dyn Fn(f64, f64) -> bool| shower(degrees, 500.0, is_out);
     for degrees in DEGREES {
         assert!(
             attempt(degrees, &|along, _| (300.0..314.0).contains(&along)).unwrap_err().contains("a sliver of nodata")

@@ -216,6 +216,9 @@ fn a_change_that_would_misplace_water_or_readings_is_refused() {
     days.grade("3");
     assert_refused(days.run(Some(&first), 900, ""), "x = 550, y = 950, under 1.00 m of water");
     days.grade("-9999");
+    assert_refused(days.run(Some(&first), 900, ""), "a sliver of nodata");
+    let seam = std::fs::read_to_string(days.0.path().join("bed.asc")).unwrap();
+    days.write("bed.asc", &seam.replace("-9999 0 0", "-9999 -9999 -9999"));
     assert_refused(days.run(Some(&first), 900, ""), "x = 550, y = 950");
 }
 

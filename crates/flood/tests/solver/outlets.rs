@@ -96,10 +96,6 @@ fn a_current_along_a_free_edge_stays_inside() {
         scenario.initial = Initial::Depth(turned.raster(|x, y| 0.96889 - 0.5 * grain(x, y)));
         scenario.inflows = vec![turned.across(0.0, &[(0.0, 30.0)])];
         open_all(&mut scenario);
-        // Until it runs, nothing tells it from a lake that would spill over the sides.
-        let refusal = Run::try_model(Model::new(scenario.clone()).unwrap()).unwrap_err().to_string();
-        assert!(refusal.contains("If a river runs along it"), "{refusal}");
-        (scenario.terrain, scenario.initial) = (turned.raster(|x, _| -0.001 * x), Initial::Dry);
         assert_within(turned.map(&Run::of(&scenario), "depth.tif")(1400.0, 12.0), 0.96889, 0.002);
     }
 }
