@@ -11,6 +11,11 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     for (name, host) in answers::hosts(text) {
         assert!(!name.is_empty() && !host.is_empty() && text.contains(&format!("{name} {host}")));
     }
+    if let Some((topology, pattern)) = text.split_once(' ')
+        && let Some(switch) = answers::switch(topology, pattern)
+    {
+        assert!(!switch.is_empty() && topology.split('.').any(|part| part == switch));
+    }
     if let Some((name, port)) = answers::port(text) {
         assert!(text.contains(name) && text.trim_end().ends_with(&port.to_string()));
     }
