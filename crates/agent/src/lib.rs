@@ -57,8 +57,9 @@ use self::runs::Runs;
 
 /// How long a client's connection may stay unused.
 const CLIENT_IDLE: Duration = Duration::from_secs(600);
-/// How long a client that seeks the leader is kept waiting, in case this agent is about to lead.
-const LEADER_WAIT: Duration = Duration::from_millis(500);
+/// How long a client that seeks the leader is kept waiting, in case this agent is about to lead. Every machine
+/// asks every voter this often while there is no leader.
+const LEADER_WAIT: Duration = Duration::from_millis(1500);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
 

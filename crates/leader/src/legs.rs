@@ -45,6 +45,12 @@ impl Leg {
         }
     }
 
+    /// For how long a run of higher priority has waited for this one to stop, without a break.
+    fn press(&mut self, is_pressed: bool, now: Instant) -> Duration {
+        self.pressed_since = is_pressed.then(|| self.pressed_since.unwrap_or(now));
+        self.pressed_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     /// The run's pace at its present size.
     pub fn pace(&self, view: &View) -> Option<Pace> {
         let ((since, from), done) = (self.began?, view.fraction().filter(|_| view.state == State::Running)?);
@@ -91,18 +97,30 @@ impl Live {
     /// Keeps a slow save from holding up a run of higher priority.
     pub(super) fn hurry_slow_savers(&mut self, registry: &Registry) {
         for (id, active) in self.runs.iter_mut().filter(|(_, active)| active.leg.is_stopping) {
-            if registry.runs.get(id).is_some_and(|run| self.intent.is_pressing(registry.priority_of(run))) {
-                active.leg.pressed_since.get_or_insert_with(Instant::now);
-            }
-            let Some(since) = active.leg.pressed_since else { continue };
+            // Once the other run has started beside it, or is gone, nobody would gain by the loss of its work.
+            let is_pressed =
+                registry.runs.get(id).is_some_and(|run| self.intent.is_pressing(registry.priority_of(run)));
+            let pressed_for = active.leg.press(is_pressed && !active.made_way, Instant::now());
             let is_slight = active.view.counters.peak_memory_bytes <= active.demand.node_size.memory / SLIGHT_MEMORY;
-            if since.elapsed() >= SHARES_CORES_AFTER && is_slight && !active.made_way {
+            if pressed_for >= SHARES_CORES_AFTER && is_slight {
                 active.made_way = true;
                 self.used.take();
-            }
-            if since.elapsed() >= SAVE_LIMIT.0.max(save_time(&active.view) * SAVE_LIMIT.1) {
+            } else if pressed_for >= SAVE_LIMIT.0.max(save_time(&active.view) * SAVE_LIMIT.1) {
                 active.tell(Input::GiveWayUnsaved);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_for_a_last_save_runs_only_while_a_higher_run_waits() {
+        let (mut leg, start) = (Leg::new(None, false), Instant::now());
+        let looks = [(true, 0), (true, 3), (false, 4), (false, 100), (true, 101), (true, 102)];
+        let pressed = looks.map(|(is_pressed, at)| leg.press(is_pressed, start + Duration::from_secs(at)).as_secs());
+        assert_eq!(pressed, [0, 3, 0, 0, 0, 1]);
     }
 }
