@@ -77,6 +77,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [variables-and-privacy](variables-and-privacy.md) | which environment variables the nodes get, and who can read them |
 | [watching-runs](watching-runs.md) | the page, metrics and traces behind mutual TLS |
 | [live-figures](live-figures.md) | showing a flood's time, gauges and map with no read |
+| [deep-queue](deep-queue.md) | keeping the leader's work from growing with the queue, and agents without a leader from swamping the voters |
+| [giving-way](giving-way.md) | priorities, fair shares, and runs that grow and shrink |
 
 ## The flood solver
 

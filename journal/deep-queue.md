@@ -23,7 +23,7 @@ Only the first was known beforehand. The last two showed in a profile after it w
 
 | after | what was measured |
 | --- | --- |
-| the first four | 300 machines, 10,000 runs, load 60 to 144: a new leader in 2.3 s, with one election. Submissions ran at 83, 156 and 56 a second. Once the runs were let go, 258 of a possible 750 ended in 20 s, and the leader was unseated. On 600 machines the agents then passed 40 threads each |
+| the first four | 300 machines, 10,000 runs, load 60 to 144: a new leader in 2.3 s, with one election. Submissions ran at 83, 156 and 56 a second. Once the runs were let go, 258 of a possible 750 ended in 20 s, and the leader was unseated. On 600 machines that took over 40 threads a machine with its node |
 | all six | 300 machines, 6,000 runs, load 140: the leader spent 7.5, 7.3 and 7.8 ms on a submission at depths of 600, 5,400 and 6,000. Once let go, 453 of 750 ended, with no election, and at most 25 threads a machine with its node |
 
 We first took the falling rate for the queue's own sorting. It was the files. A build with debug symbols also misled us: each submission has two machines
@@ -39,6 +39,7 @@ signatures were most of a handshake. Now:
 
 - A search keeps each link for as long as it lasts. A failed dial is repeated after a pause that doubles up to 1 s, with jitter. It can't be much
   longer, since a new leader gives a machine up after 4 s.
+- An agent that doesn't lead holds a repeated question for 1.5 s, in place of 0.5, and answers at once if it is elected. The table below is from before that.
 - New credentials use P-256, which is as strong as the key exchange and the cipher.
 - An agent drops, with no handshake, the dials that were given up while it was paused.
 - The advice to start anew comes only when every voter answers that it knows of no cluster. Silence is never a reason to empty a disk.
@@ -62,4 +63,8 @@ their 10 s limit. With a limit of 1 s it has 13.
 
 ## At full size
 
-@@BIG
+With 3,000 runs queued on 600 machines, at a load of 170 to 240, a lost leader was replaced in 2.2 s by one election, and no machine was given up.
+That was before the last two rows of the first table, and the trial then ran out of threads.
+
+10,000 runs on 1,000 machines are **not shown**. In the one trial the load rose to 800, the 1,000 agents got under five cores between them, and no leader
+lasted. The queue was still empty then.

@@ -35,19 +35,29 @@ growth takes up the slack. Forty modelers submitted 120 lists of 2, 10 or 50 gro
 | 0.5.0 | 130 to 155 | 57 s | 23 s |
 | equal shares, with growth only after four times its cost | 55 to 128 | 63, 66 and 63 s | 6 s |
 | growth once doing without has cost as much as the change | 95 to 143 | 65 s | 7 s |
-@@SIZED
+| and a run that is nearly done claims only what it holds | 180 to 290 | 57.5 and 59.5 s | 7 and 11 s |
+| 0.5.0, side by side with those two | the same | 60.3 and 58.6 s | 29 and 32 s |
 
 We expected the third row to mend the tail, since an early small growth had blocked a later large one. It gained nothing that we could see: the idle cores
-belonged to the shares of runs that were about to end, and would never grow into them. Such a run now claims only what it holds.
+belonged to the shares of runs that were about to end, and would never grow into them.
 
 **Runs an hour did not double, and can't on this load.** With given node counts 0.5.0 already keeps 73% of the cores in tasks on 300 machines, and with
-sizes left open 66 to 69%. What changes is who waits.
+sizes left open 66 to 69%. With given counts on 100 machines, one pair took 67 s on 0.5.0 and 57 s now, but 10 s of that was slower submission. What changes is who waits.
 
-@@PRIO
+The same 120 lists, with given node counts and 33 of them low, were joined by 20 high ones, one every 1.5 s. The slowest 1% of so few is the slowest one. All
+140 ended right in each row. 0.5.0 has no priorities, so its row has the same runs as normal ones.
+
+| median and slowest wait | load | high | normal | low |
+| --- | --- | --- | --- | --- |
+| the leader's machine falls silent after 8 s, on 0.5.0 | 200 to 215 | 11 and 42 s | 11 and 61 s | 14 and 52 s |
+| the same now | the same | 0.8 and 3.1 s | 11 and 43 s | 35 and 58 s |
+| now, with no loss | 235 to 450 | 2.9 and 8.1 s | 15 and 68 s | 47 and 100 s |
+
+Beside that last one, 0.5.0 had no leader for a minute, and gave no figures.
 
 ## What the property tests found
 
-The model plays 300 random clusters, with runs of every kind and elections at random. Three properties failed at first.
+The model plays 300 random clusters, with runs of every kind and elections at random. Three properties failed at first. We mended most of these causes together.
 
 | property | cause |
 | --- | --- |
@@ -61,6 +71,11 @@ The model plays 300 random clusters, with runs of every kind and elections at ra
 Raising every run that has waited 30 minutes would turn a busy day's whole backlog into high runs, and the next forecast would wait. So only time in which
 *higher* runs keep a run out counts, it is forgiven at the same rate, and one run of each priority is raised at a time. A forecast can still wait up to
 10 minutes, but only on a cluster that high runs have filled for half an hour.
+
+## A slow save
+
+A save waits for the tasks that are running. So after 2 s the high run starts beside a run that takes little memory, and after 60 s one that takes much is stopped
+with its previous save. At first that clock ran on when nobody waited any more, and a run with tasks of 85 s lost them for a high run that had long ended.
 
 ## On real agents
 
