@@ -95,8 +95,8 @@ The bed of the last cells is off the mean by up to 0.1 m, at any angle. The wet 
 on a plain bed. And the walls' steps drag: at 10°, with 2.61 m at the outlet, the river is 2.66 m deep 1 km upstream and 2.72 m at 2.5 km. That last part is not the outlet's.
 The width could be mended only by fitting lines to the walls, which is a guess. Sloping banks have no such error: the parabolic river is within 2.2% at all the random angles.
 
-**Found sound:** of 30 ways of saving a rating, 23 gave the same level and 6 a message with the cause. A repeated row was refused, and is now read. The ledger, `boundaries.geojson` and the bits in other blocks, with random laws on all four sides of ragged,
-steep and one-cell terrains.
+**What held.** Of 30 ways of saving a rating, 23 gave the same level and 6 a message with the cause. A repeated row was refused, and is now read.
+The ledger, `boundaries.geojson` and the bits in other blocks were right with random laws on all four sides of ragged, steep and one-cell terrains.
 
 ## What is not linear in the outline
 

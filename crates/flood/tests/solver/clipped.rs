@@ -283,6 +283,19 @@ fn a_rivers_depth_does_not_depend_on_where_its_bed_is_clipped() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_narrow_channel_with_vertical_walls_is_too_deep_at_a_slant() {
+    let bed = |along: f64, across: f64| 20.0 - 0.0002 * along + 8.0 * f64::from((across - 80.0).abs() > 50.0);
+    let site = Site::new(110.0, [3020.0, 160.0], bed);
+    let inflow = format!("[[inflow]]\n{}m3_s = 200\n", site.line(5.0, [30.0, 130.0]));
+    let outlet = format!("[[boundary]]\n{}kind = 'free'\nslope = 0.0002", site.line(3020.0, [0.0, 160.0]));
+    let run = site.run(&format!("{CLOSED}duration_s = 24000\n{inflow}{outlet}"));
+    let is_upstream = |along: f64, across: f64| (along - 2025.0).abs() <= 5.0 && (across - 80.0).abs() < 50.0;
+    let depth_m = site.level_m(&run, |_, _| 0.0, is_upstream);
+    assert!((depth_m - 2.61).abs() < 0.05, "known issue: it is {depth_m} m deep");
+}
+
+#[test]
 fn a_reach_that_is_too_short_to_show_its_slope_is_refused() {
     let refusal = format!("{:#}", over_bed_forms(370.0, "").unwrap_err());
     assert!(refusal.contains("is in doubt") && refusal.contains("\n\nslope = 0.000"), "{refusal}");
