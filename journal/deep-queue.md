@@ -55,7 +55,7 @@ With 400 agents, and three voters paused for 25 s:
 | now | 295 to 313 | 5.6 s | 0.06 | 1.0 s | 6.5 s | 0 |
 
 So the keys matter most. A voter that gets a small part of a core can't finish 400 P-384 handshakes within a dial's 5 s, and then all are
-repeated. An earlier try of the second row, at a load of 500, never formed. A cluster that keeps its old credentials needs cores for its voters. Remembering
+repeated. A cluster that keeps its old credentials needs cores for its voters. Remembering
 the one certificate that all machines share would spare one of a handshake's three P-384 operations on each side, and is not built.
 
 An idle agent had 22 threads, of which 11 were for blocking work. They take turns, so two checks of the disk a second kept all of them from
@@ -66,5 +66,6 @@ their 10 s limit. With a limit of 1 s it has 13.
 With 3,000 runs queued on 600 machines, at a load of 170 to 240, a lost leader was replaced in 2.2 s by one election, and no machine was given up.
 That was before the last two rows of the first table, and the trial then ran out of threads.
 
-10,000 runs on 1,000 machines are **not shown**. In the one trial the load rose to 800, the 1,000 agents got under five cores between them, and no leader
-lasted. The queue was still empty then.
+Neither 10,000 runs on 1,000 machines nor an outage of their voters is **shown**. In two trials the load rose to 690 and 800, and the 1,000 agents got under
+five cores between them. The first leader lost its majority after 10 s, with the queue still empty, and no later one lasted. So voters that share starved cores with a thousand
+searching agents still don't recover. In a third, at a load of 190 to 310, 940 agents joined one leader that lasted, and the other 60 found their ports taken.
