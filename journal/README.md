@@ -405,3 +405,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [The judge's test met half a save](bug-the-judges-test-met-half-a-save.md)
 - [Half a line was shown after a full disk](bug-half-a-line-after-a-full-disk.md)
 - [A drain waited in silence, while new runs prolonged the wait](bug-a-drain-waited-in-silence.md)
+- [Two folders on a cluster were not what the program was promised](bug-folders-on-a-cluster.md)

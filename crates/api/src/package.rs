@@ -70,6 +70,9 @@ pub struct Folders {
     pub outputs: Vec<PathBuf>,
     /// Those that must be there although they hold no file: empty inputs, and the places of outputs.
     pub empty: Vec<PathBuf>,
+    /// Those of the inputs that every machine reads where they lie.
+    #[serde(default)]
+    pub shared: Vec<PathBuf>,
 }
 
 /// One of a package's files.
@@ -113,7 +116,8 @@ impl Package {
     /// Whether one of those is read where it lies. Only a machine's own pins show that such a file changed and changed back,
     /// and they go with its agent. So what one lost node has sent can't be trusted, and all must go back to the save.
     pub fn has_shared_files(&self) -> bool {
-        self.unchecked_files().iter().any(|file| file.shared)
+        let has_folder = self.chunk_files.is_none() && !self.folders.shared.is_empty();
+        has_folder || self.unchecked_files().iter().any(|file| file.shared)
     }
 
     /// Whether those include a script or data, in which rot could change what a node sends without a trace. A task list does not
@@ -131,11 +135,17 @@ impl Package {
         let mut folders: HashSet<&Path> = self.folder.ancestors().collect();
         folders.extend(self.files.iter().flat_map(|file| file.path.ancestors().skip(1)));
         let mut seen = HashSet::new();
-        let Folders { inputs, outputs, empty } = &self.folders;
-        if inputs.len() + outputs.len() + empty.len() > MAX_FILES {
+        let Folders { inputs, outputs, empty, shared } = &self.folders;
+        if inputs.len().max(shared.len()) + outputs.len() + empty.len() > MAX_FILES {
             return Err(format!("a run has at most {MAX_FILES} folders that are empty or that its command names"));
         }
-        inputs.iter().chain(outputs).chain(empty).chain([&self.folder]).try_for_each(|path| check_path(path))?;
+        inputs
+            .iter()
+            .chain(outputs)
+            .chain(empty)
+            .chain(shared)
+            .chain([&self.folder])
+            .try_for_each(|path| check_path(path))?;
         folders.extend(inputs.iter().chain(empty).flat_map(|folder| folder.ancestors()));
         for Input { path, .. } in &self.files {
             check_path(path)?;
@@ -242,7 +252,9 @@ impl Package {
                 command.env(ledgerline_chunks::ENV, Access { catalog: catalog.blob.into(), origin }.to_env());
                 self.check_shared_storage().map_err(Unready::Run)?;
             }
-            None => pins.extend(self.lay_out_folders(root)?),
+            None => {
+                pins.extend([self.lay_out_folders(root)?, self.pin_shared_folders().map_err(Unready::Run)?].concat())
+            }
         }
         Ok((Exec::of(&command), pins))
     }
@@ -261,6 +273,21 @@ impl Package {
             [&self.folders.inputs, &self.folders.outputs, &self.folders.empty].map(|it| mirrored(it));
         inputs.iter().chain(&empty).try_for_each(|folder| fs::create_dir_all(folder).map_err(about(folder)))?;
         inputs.iter().map(|folder| Pin::names(&Tree::list(folder, &outputs)?)).collect()
+    }
+
+    /// Pins the names in the shared folders themselves, which a program may open without the mirror.
+    fn pin_shared_folders(&self) -> Result<Vec<Pin>, String> {
+        let known = HashSet::<_>::from_iter(self.files.iter().map(|file| &file.path));
+        let pin = |folder: &PathBuf| {
+            let tree = Tree::list(folder, &self.folders.outputs).map_err(unshared)?;
+            match tree.paths().find(|path| !known.contains(path)) {
+                Some(new) => {
+                    Err(format!("{} has appeared since the run was submitted: submit it again", new.display()))
+                }
+                None => Pin::names(&tree).map_err(unshared),
+            }
+        };
+        self.folders.shared.iter().map(pin).collect()
     }
 
     /// This machine's variables that the source in `files` mentions, and that were not set for the submitter.

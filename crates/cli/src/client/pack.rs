@@ -139,11 +139,12 @@ impl Parcel {
 
 fn folders(items: &[Item], outputs: &[PathBuf]) -> Result<Folders> {
     let mut folders = Folders::default();
-    for tree in items.iter().filter_map(|item| item.tree.as_ref()) {
+    for (tree, is_shared) in items.iter().filter_map(|item| Some((item.tree.as_ref()?, item.is_shared))) {
         let root = normalized(&tree.root)?;
         let filled = HashSet::<_>::from_iter(tree.files.iter().chain(&tree.folders).filter_map(|it| it.parent()));
         folders.empty.extend(tree.folders.iter().skip(1).filter(|it| !filled.contains(&***it)).map(|it| root.join(it)));
         folders.outputs.extend(tree.left_out.iter().map(|path| root.join(path)));
+        folders.shared.extend(is_shared.then(|| root.clone()));
         folders.inputs.push(root);
     }
     for output in outputs {
@@ -161,7 +162,7 @@ fn argument(text: &OsString, folders: &Folders, number_of: impl Fn(&Path) -> Opt
     Ok(match number_of(path) {
         Some(_) if !before.is_empty() => Arg::Path(before.into(), if leaves { place } else { path.into() }),
         Some(number) if leaves => Arg::File(number as u32),
-        None if path.is_absolute() && folders.inputs.contains(&place) => {
+        None if leaves && folders.inputs.contains(&place) => {
             Arg::Path(before.into(), if text.as_encoded_bytes().ends_with(b"/") { place.join("") } else { place })
         }
         _ => Arg::Text(text.clone()),
@@ -205,6 +206,12 @@ mod tests {
         let package = packed(&args, &[]).unwrap();
         assert_eq!(package.args, [Arg::Path("".into(), data.clone()), Arg::Path("--rates=".into(), rates.clone())]);
         assert_eq!(Vec::from_iter(package.files[1..].iter().map(|file| &file.path)), [&data.join("day"), &rates]);
+    }
+
+    #[test]
+    fn a_folder_that_is_named_through_another_is_found_without_that() {
+        let folder = normalized(Path::new("src/client")).unwrap();
+        assert_eq!(packed(&["tests/../src/client".into()], &[]).unwrap().args, [Arg::Path("".into(), folder)]);
     }
 
     #[test]

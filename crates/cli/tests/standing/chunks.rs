@@ -3,13 +3,14 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_chunks::{Access, Commit, Origin, hash_chunks};
 
 use crate::resume::until;
 use crate::stand_in::StandIn;
-use crate::support::{Ended, List, Run, Scene, wait_for};
+use crate::support::{COMMAND, Ended, List, Run, Scene, wait_for};
 
 const SIDE: u32 = 600;
 
@@ -127,6 +128,36 @@ fn a_run_stalls_while_its_holders_are_away_and_says_so() {
     cluster.ask("ana", "ps 2").says(0, &["can't reach any copy of"]);
     cluster.restart(away[0]);
     assert_eq!(cluster.ask("ana", "wait 2 --out out").complete().values(), reference.values());
+}
+
+#[test]
+fn a_run_that_has_given_up_on_its_holders_can_be_resumed() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 5, "--cores 1 --voters 5");
+    let reference = storm(&scene, "dem.tif".as_ref(), 300);
+    queue(&scene, &cluster, "--nodes 2 --stall-timeout 5");
+    let away = Vec::from_iter(holders(&scene, &cluster).into_iter().map(|(machine, _)| machine));
+    cluster.kill(&away);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "wait 2").says(1, &["gave up after 5 s", "can't reach any copy of"]);
+    away.into_iter().for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(5);
+    assert_eq!(cluster.ask("ana", "resume 2 --out out").complete().values(), reference.values());
+}
+
+#[test]
+fn another_build_of_the_command_is_shipped_and_reads_a_long_text_through() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    let rows = (0..SIDE).map(|row| format!("{}.5 ", 100 + row).repeat(SIDE as usize) + "\n");
+    let header = format!("ncols {SIDE}\nnrows {SIDE}\nxllcorner 0\nyllcorner 0\ncellsize 10\n");
+    fs::write(scene.path("dem.asc"), header + &String::from_iter(rows)).unwrap();
+    let reference = storm(&scene, "dem.asc".as_ref(), 60);
+    scene.script("copy", &format!("cp '{COMMAND}' other && echo >>other && exec ./other \"$@\""));
+    let (mut submit, own) = (Command::new("sh"), cluster.command("ana", "submit --nodes 4 --out out flood storm.toml"));
+    submit.arg("copy").args(own.get_args()).current_dir(scene.path(""));
+    submit.envs(own.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    assert_eq!(Run::start(&scene, submit).wait().says(0, &[]).complete().values(), reference.values());
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use std::fs;
 
+use crate::resume::until;
 use crate::stand_in::StandIn;
-use crate::support::{Scene, example, wait_for};
+use crate::support::{List, Scene, example, wait_for};
 
 #[test]
 fn a_change_that_only_lost_agents_could_have_seen_reaches_no_result() {
@@ -33,4 +34,18 @@ fn a_change_that_only_lost_agents_could_have_seen_reaches_no_result() {
     }
     fs::remove_dir(signs.join("brake-4")).unwrap();
     cluster.ask("ana", "wait 1").says(1, &["rain.txt changed"]);
+}
+
+#[test]
+fn a_file_that_appears_in_a_shared_folder_fails_the_run_and_its_resumption() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    scene.model("model", &List::ring(2, 64, 40), 4, "");
+    fs::create_dir(scene.path("archive")).and_then(|()| fs::write(scene.path("archive/old"), "1")).unwrap();
+    cluster.json("ana", "submit --nodes 2 --shared archive ./model");
+    until(&cluster, 1, |now| now.tasks_done > 0);
+    fs::write(scene.path("archive/new"), "2").unwrap();
+    fs::remove_dir(scene.path("model.d/brake")).unwrap();
+    cluster.ask("ana", "wait 1").says(1, &["archive/new appeared"]);
+    cluster.ask("ana", "resume 1 --wait").says(1, &["archive/new has appeared since the run was submitted"]);
 }
