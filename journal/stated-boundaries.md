@@ -96,7 +96,10 @@ on a plain bed. And the walls' steps drag: at 10°, with 2.61 m at the outlet, t
 The width could be mended only by fitting lines to the walls, which is a guess. Sloping banks have no such error: the parabolic river is within 2.2% at all the random angles.
 
 **What held.** Of 30 ways of saving a rating, 23 gave the same level and 6 a message with the cause. A repeated row was refused, and is now read.
-The ledger, `boundaries.geojson` and the bits in other blocks were right with random laws on all four sides of ragged, steep and one-cell terrains.
+The ledger and `boundaries.geojson` were right with random laws on all four sides of ragged, steep and one-cell terrains.
+
+**One of those 150 cases had other bits in other blocks,** and its cause is not known. It has rain, a speckled outline and two boundaries with a `slope`. About a dozen cells at a seam differ, by up to 3e-9 m.
+An open face's discharge goes by the current along the edge, and a neighbour's momentum reads that discharge, which may reach one cell further than the halo allows.
 
 ## What is not linear in the outline
 
