@@ -189,3 +189,19 @@ fn an_agent_that_has_never_found_a_leader_stops_at_once_and_a_founder_must_vote(
     cluster.until_said(1, "listens on");
     give_notice(&cluster, &[1]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_now() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 3, "--forget-after 0.5");
+    cluster.machines[..2].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
+    cluster.machines[2].command.push("--no-vote".into());
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(2);
+    give_notice(&cluster, &[2]);
+    let listed = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().len();
+    wait_for("it to be forgotten", || (listed() == 2).then_some(()));
+    let ended = cluster.ask("ana", &format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 2))));
+    assert!(ended.code == Some(0), "known issue: it is refused as too large for the cluster");
+}
