@@ -26,11 +26,14 @@
 mod moves;
 mod shift;
 mod split;
+mod sweep;
 
 use std::ops::Range;
 
-use self::moves::Moves;
+use self::moves::{Groups, Moves};
 use self::split::Split;
+pub use self::sweep::Sweep;
+use self::sweep::Sweeps;
 use crate::control::{RunLayout, Spillover, WalkEnd};
 use crate::engine::place_in_log;
 use crate::manifest::Cut;
@@ -119,6 +122,8 @@ pub enum WalkError {
     TooManyTiles,
     #[error("tile {0} has {1} bytes, and at most 1 MiB can be read; reduce it with a task first, or export it")]
     ReadTooBig(TileId, usize),
+    #[error("its tiles are not those of an earlier sweep with the same key; change the key whenever they change")]
+    NotAsKeyed,
 }
 
 /// A task's use of one version.
@@ -201,6 +206,7 @@ impl<K> Batch<K> {
 /// All that skipping a task touches for one tile: 16 bytes.
 #[derive(Clone, Copy)]
 struct TileState {
+    /// A sweep may have written a later one: see [`Walk::written`].
     version: u64,
     /// The tile's size, plus [`TileState::COPIED`].
     size: u32,
@@ -251,10 +257,11 @@ pub struct Walk {
     spillover: Spillover,
     skips_nothing: bool,
     tiles: Vec<TileState>,
-    groups: Vec<u64>,
-    /// For each tile, [`Use::walk`] of its current version.
+    groups: Groups,
+    /// For each tile, [`Use::walk`] of its [`TileState::version`].
     written_by: Vec<u64>,
     moves: Moves,
+    sweeps: Sweeps,
     /// See [`Walk::let_shifts_split_groups`].
     split: Option<Split>,
     /// See [`Walk::delivered`].
@@ -291,6 +298,11 @@ pub fn absorb(hash: u64, word: u64) -> u64 {
     mixed ^ mixed >> 29
 }
 
+#[inline(always)]
+fn absorb_access(hash: u64, access: &Access) -> u64 {
+    absorb(hash, u64::from(access.tile) << 2 | access.mode as u64)
+}
+
 /// Nodes compare hashes at positions with at most six significant bits: all up to 64, then 32 for each doubling.
 fn next_mark(position: Position) -> Position {
     let stride = 1 << (Position::BITS - position.leading_zeros()).saturating_sub(6);
@@ -320,9 +332,10 @@ impl Walk {
             spillover: Spillover::new(&RunLayout::equal(nodes)),
             skips_nothing: false,
             tiles: Vec::new(),
-            groups: Vec::new(),
+            groups: Groups::default(),
             written_by: Vec::new(),
             moves: Moves::default(),
+            sweeps: Sweeps::default(),
             split: None,
             delivered: Vec::new(),
             position: 0,
@@ -421,8 +434,8 @@ impl Walk {
 
     /// `origin` is where the program had put the group, if a shift takes it from there.
     fn rehome(&mut self, group: u64, home: NodeId, origin: Option<NodeId>) {
-        for &tile in self.moves.record(group, home, origin, &self.groups) {
-            self.tiles[tile as usize].home = home;
+        for tile in self.moves.record(group, home, origin, &self.groups).into_iter().flatten() {
+            self.set_home(tile, home);
         }
         self.placement_hash = [self.position, group, home.into()].into_iter().fold(self.placement_hash, absorb);
     }
@@ -464,10 +477,7 @@ impl Walk {
         let runner = checked.and_then(|()| self.advance(step)).inspect_err(|_| batch.uses.truncate(first))?;
         let position = self.position;
         if runner == self.me {
-            for used in &batch.uses[first..] {
-                let state = &mut self.tiles[used.name.tile as usize];
-                state.set_copied(state.owner != self.me);
-            }
+            batch.uses[first..].iter().for_each(|used| self.note_copy(used.name.tile));
             let kernel = (!self.is_saved(position)).then(kernel);
             let uses = first..batch.uses.len();
             batch.ops.push(Op::Task {
@@ -506,7 +516,7 @@ impl Walk {
         let place = place_in_log(self.read_bytes, bytes);
         self.read_bytes = place.end;
         if self.me < self.nodes {
-            self.tiles[tile as usize].set_copied(input.owner != self.me);
+            self.note_copy(tile);
             let logged = self.is_saved(self.position);
             batch.ops.push(Op::Read { position: self.position, input, logged });
         }
@@ -639,7 +649,7 @@ impl Walk {
 
     /// A tile's group.
     pub fn group(&self, tile: TileId) -> Result<Group, WalkError> {
-        self.state(tile).map(|state| Group::exactly_on(self.groups[tile as usize], state.home.into()))
+        self.state(tile).map(|state| Group::exactly_on(self.groups.of(tile), state.home.into()))
     }
 
     /// A declared tile's size.
@@ -649,7 +659,7 @@ impl Walk {
 
     /// A declared tile's current version.
     pub fn current(&self, tile: TileId) -> Name {
-        Name { tile, version: self.tiles[tile as usize].version }
+        Name { tile, version: self.written(tile).0 }
     }
 
     /// Pretends that `count` tasks that concern nobody have gone by, to test large task numbers.
@@ -663,29 +673,53 @@ impl Walk {
     /// Checks a task, numbers it, and gives its outputs their new version and owner. Returns the node that runs it.
     #[inline(always)]
     fn advance(&mut self, step: Step) -> Result<NodeId, WalkError> {
-        let number = self.tasks + 1;
+        if self.sweeps.is_under_way() {
+            return self.advance_in_sweep(step);
+        }
         // The task's own hash doesn't depend on the running one, so the processor overlaps successive tasks.
-        let mut hash = step.fingerprint;
-        let mut runner = None;
-        for &Access { tile, mode } in step.accesses {
-            hash = absorb(hash, u64::from(tile) << 2 | mode as u64);
-            if mode.is_output() {
-                let state = &mut self.tiles[tile as usize];
-                let was = std::mem::replace(&mut state.version, number);
-                state.owner = *runner.get_or_insert(state.home);
-                if was == number {
-                    return Err(WalkError::OutputTwice(tile));
+        let (runner, hash) = self.write_outputs(step.accesses, step.fingerprint)?;
+        self.count_task(step.accesses, absorb(self.list_hash, hash));
+        Ok(runner)
+    }
+
+    /// Gives the next task's outputs their new version and owner. Returns that node, and `hash` with the accesses.
+    #[inline(always)]
+    fn write_outputs(&mut self, accesses: &[Access], mut hash: u64) -> Result<(NodeId, u64), WalkError> {
+        let (number, mut runner) = (self.tasks + 1, None);
+        for access in accesses {
+            hash = absorb_access(hash, access);
+            if access.mode.is_output() {
+                let state = &mut self.tiles[access.tile as usize];
+                if std::mem::replace(&mut state.version, number) == number {
+                    return Err(WalkError::OutputTwice(access.tile));
+                }
+                let runner = *runner.get_or_insert(state.home);
+                if std::mem::replace(&mut state.owner, runner) != runner {
+                    self.note_new_owner(access.tile);
                 }
             }
         }
-        let runner = runner.ok_or(WalkError::NoOutput)?;
-        self.list_hash = absorb(self.list_hash, hash);
-        for access in step.accesses.iter().filter(|access| access.mode.is_output()) {
+        Ok((runner.ok_or(WalkError::NoOutput)?, hash))
+    }
+
+    /// Moves past the next task, after which the list has this hash.
+    #[inline(always)]
+    fn count_task(&mut self, accesses: &[Access], list_hash: u64) {
+        self.list_hash = list_hash;
+        for access in accesses.iter().filter(|access| access.mode.is_output()) {
             self.written_by[access.tile as usize] = self.running_hash();
         }
         self.position += 1;
-        self.tasks = number;
-        Ok(runner)
+        self.tasks += 1;
+    }
+
+    /// A declared tile's current version, and the running hash just after its writer or declaration.
+    #[inline]
+    fn written(&self, tile: TileId) -> (u64, u64) {
+        let state = &self.tiles[tile as usize];
+        // The walk visits all of this node's tasks.
+        let swept = if state.owner == self.me { None } else { self.sweeps.newest(tile, self.tasks) };
+        swept.filter(|swept| swept.0 > state.version).unwrap_or((state.version, self.written_by[tile as usize]))
     }
 
     #[inline(always)]
@@ -696,8 +730,8 @@ impl Walk {
     #[inline]
     fn used(&self, Access { tile, mode }: Access) -> Result<Use, WalkError> {
         let state = self.state(tile)?;
-        let (name, walk) = (Name { tile, version: state.version }, self.written_by[tile as usize]);
-        Ok(Use { name, bytes: state.bytes(), owner: state.owner, mode, walk })
+        let (version, walk) = self.written(tile);
+        Ok(Use { name: Name { tile, version }, bytes: state.bytes(), owner: state.owner, mode, walk })
     }
 
     /// Whether the restored save includes this node's own `position`. Positions must be asked for in order.

@@ -5,6 +5,7 @@ pub(crate) mod early;
 mod foreign;
 mod scratch;
 mod snapshots;
+pub(crate) mod sweeps;
 
 use anyhow::anyhow;
 use bytemuck::Pod;
@@ -36,6 +37,7 @@ pub struct Flow {
     pub(crate) totals: Totals,
     pub(crate) node: NodeId,
     nodes: usize,
+    hashes_each_task: bool,
     accesses: Vec<Access>,
     error: Option<Error>,
 }
@@ -44,7 +46,10 @@ impl Flow {
     /// Joins the run that started this process, or else begins a sequential one. [`main`](crate::main) calls this.
     pub fn open() -> Self {
         crate::only_flow::refuse_a_second();
-        crate::node::join().or_else(Self::for_plan).unwrap_or_else(|| Self::alone(Sequential::from_env()))
+        crate::node::join().or_else(Self::for_plan).unwrap_or_else(|| {
+            let hashes_each_task = std::env::var_os(crate::EARLIER_HASH_ENV).is_some();
+            Self { hashes_each_task, ..Self::alone(Sequential::from_env()) }
+        })
     }
 
     /// Begins a sequential run whatever the environment says, with results in `out` if it is given. For tests.
@@ -71,6 +76,7 @@ impl Flow {
             totals: Totals::default(),
             node,
             nodes: nodes.into(),
+            hashes_each_task: false,
             accesses: Vec::new(),
             error: None,
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::bail;
 use ledgerline::grid::{self, Block, Layout};
-use ledgerline::raw::{Access, Mode, Rows, TileId, View};
+use ledgerline::raw::{Access, Mode, Rows, TileId, View, digest_of};
 use ledgerline::{Arg, Flow, Placement, Pod, Result};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use parking_lot::Mutex;
@@ -35,6 +35,19 @@ impl ledgerline::Accesses for Listed {
 
     fn slices<'a>(&self, views: &mut impl Iterator<Item = View<'a>>) -> Self::Slices<'a> {
         views.take(self.0.len()).collect()
+    }
+}
+
+/// Folds in all that decides which tiles an operand gives to which block, and how.
+fn fold_tiles(hash: u64, operand: &Operand) -> u64 {
+    match operand {
+        Operand::Tile(mode, tile) => (0, *mode as u8, tile.id()).fold(hash),
+        Operand::List(mode, tiles) => tiles.iter().fold(hash, |hash, tile| (0, *mode as u8, tile.id()).fold(hash)),
+        Operand::Tiles(mode, tiles) => {
+            (1, *mode as u8, tiles.family.first, digest_of(bytemuck::cast_slice(&tiles.indices))).fold(hash)
+        }
+        Operand::Blocks(grid) => (2, grid.get().tiles[0]).fold(hash),
+        Operand::Absent | Operand::Value(_) | Operand::Each(_) => hash,
     }
 }
 
@@ -74,13 +87,17 @@ trait AnyGrid: Send {
 
 impl<T: Pod> AnyGrid for grid::Grid<T> {
     fn sweep(&mut self, flow: &mut Flow, name: &'static str, call: Arc<Call>, item: Arc<Item>) {
-        let (blocks, mut accesses, shared) = (0..self.layout().blocks().len(), call::Accesses::new(), call.clone());
-        let arguments = blocks.fold(0, |hash, at| describe(&call.operands, at, 0, &mut accesses).fold(hash));
+        let (blocks, mut accesses, shared) = (self.layout().blocks().len(), call::Accesses::new(), call.clone());
+        let differs = call.operands.iter().any(|operand| matches!(operand, Operand::Each(_)));
+        let hashed = if differs || flow.hashes_each_task() { blocks } else { 1 };
+        let arguments = (0..hashed).fold(0, |hash, at| describe(&call.operands, at, 0, &mut accesses).fold(hash));
         let others = |block: &Block| {
+            let mut accesses = call::Accesses::new();
             describe(&call.operands, block.index, 0, &mut accesses);
-            Listed(accesses.clone())
+            Listed(accesses)
         };
-        grid::Grid::sweep(self, flow, name, arguments, others, move |_, block, items, mut views| {
+        let key = call.operands.iter().fold(0, fold_tiles);
+        self.sweep_keyed(flow, name, arguments, key, others, move |_, block, items, mut views| {
             shared.run(block.index, Some(cells(block, bytemuck::cast_slice_mut(items), &item)), &mut views)
         });
     }

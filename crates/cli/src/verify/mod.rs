@@ -159,7 +159,7 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
 
 fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let (dir, mut findings) = (&args.dir, Findings::default());
-    run_reference(job, reference, (!args.recompute).then_some(dir))?;
+    run_reference(job, &found.report.provenance.release, reference, (!args.recompute).then_some(dir))?;
     let right = Results::read(reference).context("the program left no results. Is it built on Ledgerline?")?;
     findings.lists(&found.report, &right.report);
     for (found, right) in found.tiles.iter().zip(&right.tiles) {
@@ -178,11 +178,15 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     Ok(findings)
 }
 
-/// Runs the job alone. With `dry`, it runs no kernel, and takes the values that it reads from that folder.
-fn run_reference(job: &Job, out: &Path, dry: Option<&PathBuf>) -> Result<()> {
+/// Runs the job alone, with the list hash of `release`. With `dry`, it runs no kernel, and takes the values that it
+/// reads from that folder.
+fn run_reference(job: &Job, release: &str, out: &Path, dry: Option<&PathBuf>) -> Result<()> {
     let mut command = job.command();
     command.env(ledgerline::OUT_ENV, out).env(ledgerline::AUDIT_ENV, "0");
-    command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV);
+    command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV).env_remove(ledgerline::EARLIER_HASH_ENV);
+    if (1..=5).any(|minor| release.starts_with(&format!("0.{minor}."))) {
+        command.env(ledgerline::EARLIER_HASH_ENV, "1");
+    }
     if let Some(dir) = dry {
         command.env(ledgerline::DRY_ENV, std::path::absolute(dir)?);
     }

@@ -36,19 +36,19 @@ impl Walk {
 
     /// Gives the tiles the homes that suit the `new` parts of the work. Their origins suit the `first`.
     pub(super) fn shift_tiles(&mut self, first: &[f64], new: &[f64]) {
-        let origins = &self.split.as_ref().expect("the walk splits groups").origins;
+        let origins = self.split.as_ref().expect("the walk splits groups").origins.clone();
         let (mut due, mut turns) = (HashMap::<_, f64>::default(), HashMap::default());
         // A node keeps its last tile of each size. With no task at all, its walk would run on to the list's end, and
         // leave no position for another shift.
-        for (tile, &origin) in self.tiles.iter_mut().zip(origins).rev() {
-            let (node, size) = (usize::from(origin), tile.bytes().ilog2());
+        for (tile, origin) in (0..self.tiles()).zip(origins).rev() {
+            let (node, size) = (usize::from(origin), self.bytes(tile).ilog2());
             let due = due.entry((node, size)).or_default();
             *due += (1.0 - new[node] / first[node]).max(0.0);
             let leaves = *due >= 1.0;
             *due -= f64::from(leaves);
             let taker = leaves.then(|| turns.entry(size).or_insert_with(|| Turns::new(first, new)).next()).flatten();
-            tile.home = taker.unwrap_or(origin);
-            self.placement_hash = absorb(self.placement_hash, tile.home.into());
+            self.set_home(tile, taker.unwrap_or(origin));
+            self.placement_hash = absorb(self.placement_hash, self.home(tile).into());
         }
     }
 }

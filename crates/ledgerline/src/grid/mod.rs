@@ -19,6 +19,7 @@
 //! in turn, so that every task of a sweep sees its neighbours as they were before that sweep.
 
 mod layout;
+mod member;
 mod prefetch;
 
 use std::ops::{Index, Range};
@@ -26,11 +27,14 @@ use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
+use ledgerline_core::walk::Sweep;
 
-use crate::raw::{Rows, TileId};
-use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Read, Result, Tile, Written, npy};
+use crate::flow::sweeps::Visits;
+use crate::raw::{Access, Rows, TileId};
+use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Read, Result, Tile, npy};
 use layout::RimLine;
 pub use layout::{Block, Layout};
+use member::{BlockAccesses, Member};
 pub use prefetch::prefetch;
 
 /// A grid of `T`s in blocks.
@@ -46,31 +50,6 @@ pub struct Grid<T> {
     /// How many of `members` took part in the last sweep. The others are not linked to their neighbours yet.
     swept: usize,
     sweeps: usize,
-}
-
-type Rims<T> = [Option<Tile<T>>; 8];
-
-struct Member<T> {
-    block: Block,
-    group: Group,
-    tile: Tile<T>,
-    /// Whether its rims are written before its first sweep, because no recipe has filled the halos.
-    is_introduced: bool,
-    /// What it writes in even and in odd sweeps.
-    own: [Rims<T>; 2],
-    /// What its neighbours write in even and in odd sweeps.
-    theirs: [Rims<T>; 2],
-}
-
-type BlockAccesses<T, A> = ([Option<Read<T>>; 8], A, Written<T>, [Option<Written<T>>; 8]);
-
-impl<T: Pod> Member<T> {
-    /// What a task declares to fill its halo from one set of rims, and to write its own in another or the same.
-    #[inline]
-    fn accesses<A>(&self, from: usize, with: A, to: usize) -> BlockAccesses<T, A> {
-        let halo = self.theirs[from].map(|rim| rim.map(Tile::read));
-        (halo, with, self.tile.update(), self.own[to].map(|rim| rim.map(Tile::fill)))
-    }
 }
 
 impl<T: Pod> Grid<T> {
@@ -162,16 +141,17 @@ impl<T: Pod> Grid<T> {
             return flow.refuse(anyhow!("block `{name}` is added twice; add each block once"));
         }
         let tile = flow.tile_with(&name, block.tile_len(), group, recipe);
-        let own = [0, 1].map(|turn| {
-            std::array::from_fn(|direction| {
-                self.layout.neighbour(&block, direction)?;
+        let mut sides = 0;
+        for turn in 0..2 {
+            for direction in (0..8).filter(|&direction| self.layout.neighbour(&block, direction).is_some()) {
                 let mut len = 0;
                 block.rim(direction, &block, self.reach.as_deref().unwrap_or_default(), |line| len += line.sent.len());
-                Some(flow.tile(&format!("{name} rim {direction}.{turn}"), len, group))
-            })
-        });
+                flow.tile::<T>(&format!("{name} rim {direction}.{turn}"), len, group);
+                sides |= 1 << direction;
+            }
+        }
         self.places[block.index] = Some(self.members.len());
-        self.members.push(Member { block, group, tile, is_introduced, own, theirs: [[None; 8]; 2] });
+        self.members.push(Member::new(block.index, group, tile, is_introduced, sides));
     }
 
     /// How it is cut.
@@ -216,16 +196,81 @@ impl<T: Pod> Grid<T> {
         mut with: impl FnMut(&Block) -> A,
         kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
     ) {
-        let turn = self.sweeps % 2;
-        let new = self.swept..self.members.len();
+        let mut all = Vec::from_iter(self.members.iter().map(|member| Some(with(&self.block(member)))));
+        let key = all.iter().enumerate().fold(0, |key, (place, others)| {
+            let mut hash = place as u64;
+            others.list(&mut |Access { tile, mode }| hash = (u64::from(tile) << 2 | mode as u64).fold(hash));
+            hash.fold(key)
+        });
+        let visits = self.begin_sweep(flow, arg.fold(name.fold(0)), key, |place, _, list| {
+            all[place].list(&mut |access| list.push(access));
+        });
+        self.end_sweep(flow, visits, name, arg, |place, _| all[place].take().expect("it is visited once"), kernel);
+    }
+
+    /// Like [`Grid::sweep`], for a grid of very many blocks. A node calls `with` for all blocks only when `name` and
+    /// `key` are new, and otherwise just for its own blocks and those next to them.
+    ///
+    /// So for one name and key, `with` must always give a block the same accesses, or the run fails. If it takes two
+    /// tiles in turn, the turn is the key. If it never changes, pass `()`. Blocks may be added at any time.
+    #[inline]
+    pub fn sweep_keyed<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        name: &'static str,
+        arg: P,
+        key: impl Arg,
+        with: impl Fn(&Block) -> A,
+        kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let (fingerprint, key) = (arg.fold(name.fold(0)), key.fold(name.fold(1)));
+        let visits = self.begin_sweep(flow, fingerprint, key, |_, block, list| {
+            with(block).list(&mut |access| list.push(access));
+        });
+        self.end_sweep(flow, visits, name, arg, |_, block| with(block), kernel);
+    }
+
+    /// Introduces the new blocks, and begins a sweep. `others` lists the accesses that a member has beside the grid's.
+    fn begin_sweep(
+        &mut self,
+        flow: &mut Flow,
+        fingerprint: u64,
+        key: u64,
+        others: impl Fn(usize, &Block, &mut Vec<Access>),
+    ) -> Visits {
+        let (turn, new) = (self.sweeps % 2, self.swept..self.members.len());
         for member in self.members[new.clone()].iter().filter(|member| member.is_introduced) {
             let accesses = member.accesses(turn, None::<Read<T>>, 1 - turn);
-            self.task(flow, "rims", (), member.block, accesses, |(), _, _, _| ());
+            self.task(flow, "rims", (), self.block(member), accesses, |(), _, _, _| ());
         }
         self.link_new(|place, member| place < new.start || member.is_introduced);
-        for member in &self.members {
-            let accesses = member.accesses(1 - turn, with(&member.block), turn);
-            self.task(flow, name, arg.clone(), member.block, accesses, kernel.clone());
+        // The links follow from how many members there are, and how many of those are new.
+        let (series, key) = (self.members.first().map_or(0, |first| first.tile.id().into()), (turn, new).fold(key));
+        flow.begin_sweep(Sweep { series, key, fingerprint, tasks: self.members.len() as u32 }, &mut |place, list| {
+            let member = &self.members[place as usize];
+            let (halo, (), tile, rims) = member.accesses(1 - turn, (), turn);
+            halo.list(&mut |access| list.push(access));
+            others(place as usize, &self.block(member), list);
+            (tile, rims).list(&mut |access| list.push(access));
+        })
+    }
+
+    /// Adds the tasks that this node has to see, of the sweep that has begun.
+    #[inline]
+    fn end_sweep<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &mut self,
+        flow: &mut Flow,
+        mut visits: Visits,
+        name: &'static str,
+        arg: P,
+        mut with: impl FnMut(usize, &Block) -> A,
+        kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let turn = self.sweeps % 2;
+        while let Some(place) = visits.next(flow) {
+            let (member, block) = (&self.members[place], self.block(&self.members[place]));
+            let accesses = member.accesses(1 - turn, with(place, &block), turn);
+            self.task(flow, name, arg.clone(), block, accesses, kernel.clone());
         }
         self.link_new(|_, _| true);
         (self.swept, self.sweeps) = (self.members.len(), self.sweeps + 1);
@@ -254,12 +299,12 @@ impl<T: Pod> Grid<T> {
             self.fill_halos(flow);
         }
         let (member, last) = (&self.members[place], 1 - self.sweeps % 2);
-        self.task(flow, name, arg, member.block, member.accesses(last, with, last), kernel);
+        self.task(flow, name, arg, self.block(member), member.accesses(last, with, last), kernel);
     }
 
     /// A sweep that changes no cell, and so leaves every halo up to date.
     pub fn fill_halos(&mut self, flow: &mut Flow) {
-        self.sweep(flow, "halo", (), |_| None::<Read<T>>, |(), _, _, _| ());
+        self.sweep_keyed(flow, "halo", (), (), |_| None::<Read<T>>, |(), _, _, _| ());
     }
 
     #[inline]
@@ -289,15 +334,15 @@ impl<T: Pod> Grid<T> {
         name: &'static str,
         rule: impl Fn(Around<'_, T>) -> T + Clone + Send + Sync + 'static,
     ) {
-        self.sweep(flow, name, (), |_| None::<Read<T>>, move |(), block, cells, _| apply(block, cells, &rule));
+        self.sweep_keyed(flow, name, (), (), |_| None::<Read<T>>, move |(), block, cells, _| apply(block, cells, &rule));
     }
 
     /// The first layer of the whole grid, row by row, on every node: for small grids. Blocks not added read as zeros.
     pub fn read(&self, flow: &mut Flow) -> Result<Vec<T>> {
         let (rows, cols) = self.layout.cells;
         let mut all = vec![T::zeroed(); rows * cols];
-        for Member { block, tile, .. } in &self.members {
-            let cells = flow.read(*tile)?;
+        for member in &self.members {
+            let (block, cells) = (self.block(member), flow.read(member.tile)?);
             for row in 0..block.rows {
                 let line = &cells[block.at(0, row as isize, 0)..][..block.cols];
                 all[(block.row + row) * cols + block.col..][..block.cols].copy_from_slice(line);
@@ -320,7 +365,8 @@ impl<T: Pod> Grid<T> {
         let (Layout { cells: (rows, cols), layers, .. }, size) = (self.layout, size_of::<T>());
         ensure!(self.members.len() == self.places.len(), "grid `{}` can't be exported: it lacks blocks", self.name);
         let first = flow.write_npy_header(file, descr, &[layers, rows, cols][usize::from(layers == 1)..])?;
-        for Member { block, tile, .. } in &self.members {
+        for member in &self.members {
+            let (block, tile) = (self.block(member), member.tile);
             for layer in 0..layers {
                 let (start, bytes) = (block.at(layer, 0, 0) * size, block.cols * size);
                 let (stride, file_stride) = (block.pitch() * size, cols * size);
@@ -332,12 +378,17 @@ impl<T: Pod> Grid<T> {
         Ok(())
     }
 
+    #[inline]
+    fn block(&self, member: &Member<T>) -> Block {
+        self.layout.nth(member.index)
+    }
+
     fn tile_id(&self, block: usize) -> Option<TileId> {
         self.places[block].map(|place| self.members[place].tile.id())
     }
 
     fn neighbours(&self, place: usize) -> [Option<usize>; 8] {
-        let block = &self.members[place].block;
+        let block = &self.block(&self.members[place]);
         std::array::from_fn(|direction| self.places[self.layout.neighbour(block, direction)?.index])
     }
 
@@ -348,9 +399,8 @@ impl<T: Pod> Grid<T> {
                 let Some(neighbour) = neighbour else { continue };
                 for (reader, writer, side) in [(place, neighbour, direction), (neighbour, place, 7 - direction)] {
                     if has_rims(writer, &self.members[writer]) {
-                        for turn in 0..2 {
-                            self.members[reader].theirs[turn][side] = self.members[writer].own[turn][7 - side];
-                        }
+                        let rims = self.members[writer].rims(7 - side).expect("it has this neighbour");
+                        self.members[reader].link(side, rims);
                     }
                 }
             }
