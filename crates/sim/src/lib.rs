@@ -65,6 +65,8 @@ pub struct Setup {
     pub rules: Rules,
     /// The faults to favour.
     pub focus: Option<Focus>,
+    /// Whether the program is mostly sweeps.
+    pub sweeps: bool,
     /// Whether to print every event.
     pub trace: bool,
 }

@@ -24,12 +24,15 @@ struct Args {
     /// Give every seed many faults of the kinds that are hard on one part of recovery.
     #[arg(long)]
     focus: Option<Focus>,
+    /// Give every seed a program that is mostly sweeps.
+    #[arg(long)]
+    sweeps: bool,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
     let rules = args.without.map_or(Rules::ALL, |rule| Rules::without(RULES[usize::from(rule) - 1]));
-    let setup = Setup { rules, focus: args.focus, trace: args.trace.is_some() };
+    let setup = Setup { rules, focus: args.focus, sweeps: args.sweeps, trace: args.trace.is_some() };
     if let Some(seed) = args.trace {
         let outcome = simulate(seed, setup);
         println!("{}", outcome.as_ref().map_or_else(String::clone, ToString::to_string));

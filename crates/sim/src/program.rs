@@ -37,6 +37,8 @@ pub struct Step {
     pub declared: usize,
     /// The groups that are moved after those, and where to.
     pub moves: Vec<(u64, NodeId)>,
+    /// The sweep that it is in, and its place there.
+    pub sweep: Option<(walk::Sweep, u32)>,
 }
 
 #[derive(Clone)]
@@ -76,6 +78,8 @@ pub struct Program {
     homes: BTreeMap<u64, NodeId>,
     /// The moves since the last step.
     moves: Vec<(u64, NodeId)>,
+    /// The accesses of the sweeps so far, by their series, key and number of tasks.
+    patterns: BTreeMap<(u64, u64, usize), Vec<Vec<Access>>>,
 }
 
 /// Writes the bytes that follow from `seed`. A few seeds give zeros or a constant, which a save need not send again.
@@ -98,8 +102,9 @@ pub fn output_seed(mixed: u64, tile: TileId) -> u64 {
 }
 
 impl Program {
-    /// One that `is_long` gives the coordinator time to measure the machines, and to gain by what it learns.
-    pub fn new(seed: u64, nodes: NodeId, is_long: bool) -> Self {
+    /// One that `is_long` gives the coordinator time to measure the machines, and to gain by what it learns. One that
+    /// `sweeps` is long too, since the first positions of a list are all stops, and a walk jumps over none.
+    pub fn new(seed: u64, nodes: NodeId, is_long: bool, sweeps: bool) -> Self {
         let mut dice = Dice::new(seed);
         let mut program = Self { nodes, ..Self::default() };
         let shape =
@@ -116,7 +121,7 @@ impl Program {
             &[(NEVER, NEVER); 4].into_iter().chain([(10, NEVER), (NEVER, 3), (3, 10), (20, 1)]).collect::<Vec<_>>(),
         );
         let longest = dice.pick(&[8, 40, 40, 70, 120]);
-        let mut remaining = if is_long { dice.between(150, 400) } else { dice.between(0, longest) };
+        let mut remaining = if is_long || sweeps { dice.between(150, 400) } else { dice.between(0, longest) };
         for _ in 0..dice.between(1, 3 * u64::from(nodes)) + if is_long { 3 * u64::from(nodes) } else { 0 } {
             program.declare(&mut dice, sizes);
         }
@@ -130,9 +135,12 @@ impl Program {
                 let value = program.read(dice.index(program.tiles.len()) as TileId);
                 dice = Dice::new(dice.any() ^ value);
                 remaining = (remaining + value % 3).saturating_sub(1);
+            } else if sweeps && !dice.one_in(3) {
+                remaining = remaining.saturating_sub(program.sweep(&mut dice, shape, stray_every));
             } else {
                 let strays = dice.one_in(stray_every);
-                let accesses = program.draw_task(&mut dice, shape, strays);
+                let first = dice.index(program.tiles.len()) as TileId;
+                let accesses = program.draw_task(&mut dice, shape, first, strays);
                 program.run(accesses);
             }
             if dice.one_in(20) {
@@ -176,14 +184,32 @@ impl Program {
         self.finals[name.tile as usize] = name;
     }
 
+    /// Adds a task for each of the first tiles, mostly with the accesses of an earlier sweep. Returns how many.
+    fn sweep(&mut self, dice: &mut Dice, shape: Shape, stray_every: u64) -> u64 {
+        let (series, key, count) = (u64::from(dice.one_in(8)), dice.between(0, 1), self.tiles.len());
+        let count = if count < 8 { count } else { count - count % 4 };
+        if !self.patterns.contains_key(&(series, key, count)) {
+            let task = |first| {
+                let strays = dice.one_in(stray_every);
+                self.draw_task(dice, shape, first, strays)
+            };
+            self.patterns.insert((series, key, count), (0..count as TileId).map(task).collect());
+        }
+        let sweep = walk::Sweep { series, key, fingerprint: self.steps.len() as u64, tasks: count as u32 };
+        for (place, accesses) in (0..).zip(self.patterns[&(series, key, count)].clone()) {
+            self.run(accesses);
+            self.steps.last_mut().expect("it has been added").sweep = Some((sweep, place));
+        }
+        count as u64
+    }
+
     /// Only a task that `strays` has outputs with different homes.
-    fn draw_task(&self, dice: &mut Dice, shape: Shape, strays: bool) -> Vec<Access> {
+    fn draw_task(&self, dice: &mut Dice, shape: Shape, first: TileId, strays: bool) -> Vec<Access> {
         let any_tile = |dice: &mut Dice| dice.index(self.tiles.len()) as TileId;
         let output = |dice: &mut Dice, tile| Access {
             tile,
             mode: dice.pick(&[Mode::Update, Mode::Update, Mode::Write, Mode::Fill]),
         };
-        let first = any_tile(dice);
         let runner = self.home(first);
         let mut accesses: Vec<Access> = Vec::new();
         let is_large = |tile: TileId| self.tiles[tile as usize].bytes == LARGE;
@@ -214,7 +240,7 @@ impl Program {
     fn push(&mut self, task: Option<u64>, accesses: Vec<Access>) -> Vec<Name> {
         let inputs: Vec<Name> = accesses.iter().map(|access| self.finals[access.tile as usize]).collect();
         let (declared, moves) = (self.tiles.len(), std::mem::take(&mut self.moves));
-        self.steps.push(Step { task, accesses, inputs: inputs.clone(), declared, moves });
+        self.steps.push(Step { task, accesses, inputs: inputs.clone(), declared, moves, sweep: None });
         inputs
     }
 

@@ -78,11 +78,11 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, Setup { rules, focus, trace }: Setup) -> Self {
+    pub fn new(seed: u64, Setup { rules, focus, sweeps, trace }: Setup) -> Self {
         let mut dice = Dice::new(seed);
         let is_long = focus == Some(Focus::Speeds) || dice.one_in(64);
         let nodes = if is_long { dice.pick(&[3, 4, 4, 5, 6]) } else { conditions::node_count(&mut dice) };
-        let program = Program::new(dice.any(), nodes, is_long);
+        let program = Program::new(dice.any(), nodes, is_long, sweeps);
         let conditions = Conditions::new(&mut dice, &program, rules, is_long);
         let faults = crate::faults::plan(&mut dice, &program, focus);
         if trace {

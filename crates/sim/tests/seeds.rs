@@ -71,6 +71,15 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
 }
 
 #[test]
+fn seeds_pass_while_walks_jump_through_sweeps() {
+    for focus in [None, Some(Focus::Layouts), Some(Focus::Shifts)] {
+        let (tally, failures) = simulate_all(0..1000, Setup { focus, sweeps: true, ..Setup::default() });
+        assert!(failures.is_empty(), "with `--sweeps` and the focus {focus:?}: {failures:#?}");
+        assert!(tally.get("tasks jumped over in a sweep") >= 10_000, "{tally}");
+    }
+}
+
+#[test]
 fn each_rule_is_needed() {
     for rule in RULES {
         let focus = match rule {

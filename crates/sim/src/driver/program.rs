@@ -24,6 +24,8 @@ enum Call {
     Leave,
     /// Moves a group to a node.
     Place(u64, NodeId),
+    /// Begins the sweep whose first task has this index.
+    Sweep(usize),
     /// The task or the read with this index.
     Step(usize),
     /// Looks at the value that this step has read.
@@ -59,13 +61,17 @@ impl Script {
             if let Call::Step(index) = call {
                 calls.extend((!may_be_inside).then_some(Call::Value(index)));
                 calls.push(Call::Stop);
-                let behind = lead.filter(|_| !inside && index % 3 == 0).map(|lead| (index + 1).saturating_sub(lead));
+                let may_wait = !inside && index % 3 == 0 && program.steps[index].sweep.is_none();
+                let behind = lead.filter(|_| may_wait).map(|lead| (index + 1).saturating_sub(lead));
                 calls.extend(behind.map(|position| Call::AwaitStart(position as Position)));
             }
         };
         for (index, step) in program.steps.iter().enumerate() {
             (declared..step.declared).for_each(|tile| add(Call::Declare(tile), true));
             step.moves.iter().for_each(|&(group, node)| add(Call::Place(group, node), true));
+            if let Some((_, 0)) = step.sweep {
+                add(Call::Sweep(index), true);
+            }
             add(Call::Step(index), step.task.is_some());
             declared = step.declared;
         }
@@ -91,6 +97,11 @@ impl Thread {
     pub fn has_walk(&self) -> bool {
         self.walking.is_some()
     }
+}
+
+/// Whether the walk jumps over the step with this index and this place in a sweep, or has done so.
+fn jumps(walk: &mut Walk, index: usize, place: u32) -> bool {
+    walk.position() > index as Position || walk.next_in_sweep() != Some(place)
 }
 
 fn name_of(tile: usize) -> String {
@@ -164,10 +175,18 @@ impl Driver {
                 walker.begin_call();
             }
             Call::Leave => (*lane, wait) = (Lane::Workers, walker.end_call()),
+            Call::Sweep(index) => {
+                let (sweep, _) = program.steps[index].sweep.expect("it begins a sweep");
+                walk.begin_sweep(sweep, &mut |place, list| list.extend(&program.steps[index + place as usize].accesses));
+            }
+            Call::Step(index) if let Some((_, place)) = program.steps[index].sweep && jumps(walk, index, place) => {
+                world.tally.note("tasks jumped over in a sweep");
+            }
             Call::Step(index) => {
                 self.gauges.set_progress(index as f64 / program.steps.len() as f64);
                 let accesses = &program.steps[index].accesses;
-                let step = walk::Step { fingerprint: index as u64, accesses };
+                let fingerprint = program.steps[index].sweep.map_or(index as u64, |(sweep, _)| sweep.fingerprint);
+                let step = walk::Step { fingerprint, accesses };
                 let is_task = program.steps[index].task.is_some();
                 if is_task && walk.skip(step).expect("the task is valid") {
                 } else if let wait @ Some(_) = walker.before_step() {
