@@ -135,14 +135,21 @@ impl Basin {
                     tiles.tally.update(),
                 )
             };
-            self.water.sweep(flow, "flow", (batch, steps), others, move |(batch, steps), block, water, others| {
-                let (((ground, rain), near), records, ((readings, discharges), own, passed), tally) = others;
-                let culverts = PartTiles { near, own: own.unwrap_or_default() };
-                let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
-                let passed = passed.unwrap_or_default();
-                let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, passed, tally };
-                kernel::advance(&model, block, tiles, batch, steps)
-            });
+            self.water.sweep_keyed(
+                flow,
+                "flow",
+                (batch, steps),
+                self.culverts.turn(),
+                others,
+                move |(batch, steps), block, water, others| {
+                    let (((ground, rain), near), records, ((readings, discharges), own, passed), tally) = others;
+                    let culverts = PartTiles { near, own: own.unwrap_or_default() };
+                    let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
+                    let passed = passed.unwrap_or_default();
+                    let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, passed, tally };
+                    kernel::advance(&model, block, tiles, batch, steps)
+                },
+            );
             self.culverts.swept();
         }
         self.time_s = batch.end_s;

@@ -10,7 +10,7 @@ use crate::survey::Survey;
 
 /// What a dry block costs, as a share of a wet one.
 const DRY_LOAD: f64 = 0.06;
-/// The patches are cut again whenever a block wakes, and otherwise after this many batches.
+/// The patches are cut again after this many batches, or sooner if blocks wake and the nodes' loads are uneven.
 const BATCHES_A_CUT: usize = 16;
 /// A member with no more blocks than this gains nothing from a patch on every node.
 const SMALL_MEMBER_BLOCKS: usize = 256;
@@ -23,8 +23,12 @@ pub struct Dealer {
     stretch: Option<Stretch>,
     /// The cells that each block computes in a step, or 0 while it is asleep.
     costs: Vec<f64>,
+    /// The cells that each block computes in a step if it is all wet.
+    cells: Vec<f64>,
     /// The batches until the next cut.
     wait: usize,
+    /// Whether a block has to wake.
+    has_news: bool,
 }
 
 impl Dealer {
@@ -34,7 +38,8 @@ impl Dealer {
         let is_even = model.settings.rains || layout.blocks().len() <= SMALL_MEMBER_BLOCKS;
         let (member, blocks) = (model.membership.as_ref(), layout.blocks().len());
         let stretch = member.filter(|_| is_even && placement == Placement::Compact).map(|it| Stretch::new(it, blocks));
-        Self { layout, placement, stretch, costs: vec![0.0; blocks], wait: 0 }
+        let cells = layout.blocks().map(|Block { rows, halo, stride, .. }| ((rows + halo) * stride) as f64).collect();
+        Self { layout, placement, stretch, costs: vec![0.0; blocks], cells, wait: 0, has_news: false }
     }
 
     /// Its part of an ensemble's line, with its blocks' costs.
@@ -44,9 +49,7 @@ impl Dealer {
 
     /// Notes that a block has to be awake, and computes at least this share of its cells.
     pub fn expect(&mut self, block: usize, load: f64) {
-        if self.costs[block] == 0.0 {
-            self.wait = 0;
-        }
+        self.has_news |= self.costs[block] == 0.0;
         self.costs[block] = self.costs[block].max(self.cost(block, load));
     }
 
@@ -63,8 +66,14 @@ impl Dealer {
 
     /// Moves blocks if that is due and pays, and returns those that have to wake, each with its group.
     pub fn deal(&mut self, flow: &mut Flow, water: &Grid<f32>) -> Vec<(Block, Group)> {
-        if self.wait > 0 {
+        let has_news = std::mem::take(&mut self.has_news);
+        if self.wait > 0 && !has_news {
             return Vec::new();
+        }
+        if let (1.., Placement::Compact, None) = (self.wait, self.placement, &self.stretch)
+            && let Some(waking) = water.adjoin(flow, &self.costs)
+        {
+            return waking;
         }
         self.wait = BATCHES_A_CUT;
         let waking = self.layout.blocks().filter(|block| self.costs[block.index] > 0.0 && water.tile(block).is_none());
@@ -76,7 +85,6 @@ impl Dealer {
     }
 
     fn cost(&self, block: usize, load: f64) -> f64 {
-        let Block { rows, halo, stride, .. } = self.layout.nth(block);
-        (DRY_LOAD + load) * ((rows + halo) * stride) as f64
+        (DRY_LOAD + load) * self.cells[block]
     }
 }

@@ -1,8 +1,12 @@
 //! Gathering the blocks' tallies into one small tile that every node reads.
 //!
-//! The tasks form a tree whose shape depends on the blocks alone, so the sums have the same bits on any number of nodes.
+//! The tasks form the tree of a reduction, whose shape depends on the blocks alone, so the sums have the same bits on
+//! any number of nodes. A subtree's tile lists only its own blocks, and the root alone has a byte for every block.
+
+use std::sync::Arc;
 
 use ledgerline::grid::Layout;
+use ledgerline::raw::{FAN_IN, Join, joins};
 use ledgerline::{Flow, Group, Read, Result, Tile};
 use ledgerline_flood_io::Window;
 
@@ -10,7 +14,6 @@ use crate::Model;
 use crate::settings::MOST_READ_BYTES;
 use crate::tally::Tally;
 
-const FAN_IN: usize = 32;
 const LOAD_STEPS: f64 = 254.0;
 const TALLY_WORDS: usize = size_of::<Tally>() / size_of::<u64>();
 
@@ -26,14 +29,10 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// The share of a block that is being computed, if water can reach it within the next two batches.
-    fn load(&self, block: usize) -> Option<f64> {
-        Some(f64::from(self.near.get(block)?.checked_sub(1)?) / LOAD_STEPS)
-    }
-
-    /// The blocks that water can reach within the next two batches, with their loads.
+    /// The blocks that water can reach within the next two batches, each with the share of it that is being computed.
     pub fn near(&self) -> impl Iterator<Item = (usize, f64)> {
-        (0..self.near.len()).filter_map(|block| Some((block, self.load(block)?)))
+        let load = |(block, mark): (usize, &u8)| Some((block, f64::from(mark.checked_sub(1)?) / LOAD_STEPS));
+        self.near.iter().enumerate().filter_map(load)
     }
 }
 
@@ -53,7 +52,7 @@ impl Pending {
 
     fn survey(&self, words: &mut [u64]) -> Survey {
         let (tally, near) = split(words);
-        Survey { time_s: self.time_s, tally: *tally, near: near.to_vec() }
+        Survey { time_s: self.time_s, tally: *tally, near: bytemuck::cast_slice(near).to_vec() }
     }
 }
 
@@ -121,66 +120,83 @@ pub fn blocks_over(layout: Layout, window: Window) -> impl Iterator<Item = usize
     })
 }
 
-/// The tree's tiles. Each holds a tally and then the bytes of [`Survey::near`].
+/// A block that has water: the row, column, rows and columns of its [wet rectangle](Tally::wet), and its byte of
+/// [`Survey::near`]. A list of them ends at the first whose byte is 0.
+type Spot = [u32; 5];
+
+/// The tree's tiles. Each begins with a tally. In the root the bytes of [`Survey::near`] follow, and in the others a list
+/// of [`Spot`]s.
 pub struct Tree {
     name: &'static str,
-    /// Two trees, used in turn, since one survey is read after the next has been added. Each is a list of levels.
-    levels: [Vec<Vec<Tile<u64>>>; 2],
+    /// By their height and index.
+    joins: Vec<Vec<Tile<u64>>>,
+    /// Two, used in turn, since one survey is read after the next has been added.
+    roots: [Option<Tile<u64>>; 2],
     surveys: usize,
-    /// Holds the tiles of one level while the next is added.
-    level: Vec<(Tile<u64>, Group)>,
 }
 
 impl Tree {
     /// A tree whose tiles' names start with `name`.
     pub fn new(name: &'static str) -> Self {
-        Self { name, levels: Default::default(), surveys: 0, level: Vec::new() }
+        Self { name, joins: Vec::new(), roots: [None; 2], surveys: 0 }
     }
 
     /// Adds the tasks that merge the blocks' tallies. There is at least one block, and blocks are only ever appended.
     pub fn gather(
         &mut self,
         flow: &mut Flow,
-        model: &std::sync::Arc<Model>,
+        model: &Arc<Model>,
         tallies: &[(Tile<Tally>, Group)],
         time_s: f64,
     ) -> Pending {
-        let words = TALLY_WORDS + model.settings.layout.blocks().len().div_ceil(size_of::<u64>());
-        let (name, turn, levels) = (self.name, self.surveys % 2, &mut self.levels[self.surveys % 2]);
+        let mut joined: Vec<(Tile<u64>, Group)> = Vec::new();
+        for join in joins(tallies.len()) {
+            let children = join.children.clone();
+            let subtrees = children.start.checked_sub(tallies.len()).map(|first| &joined[first..][..children.len()]);
+            // A parent lives with its first child.
+            let group = subtrees.map_or_else(|| tallies[children.start].1, |subtrees| subtrees[0].1);
+            let tile = self.tile(flow, model, &join, group);
+            let root_of = join.is_root.then(|| Arc::clone(model));
+            match subtrees {
+                None => {
+                    flow.task("survey blocks", (reads(&tallies[children]), tile.write()), move |(blocks, words)| {
+                        let tallies = blocks.into_iter().flatten().map(|block| &block[0]);
+                        merge(root_of.as_deref(), tallies.clone(), tallies.filter_map(spot), words);
+                    })
+                }
+                Some(subtrees) => {
+                    flow.task("merge surveys", (reads(subtrees), tile.write()), move |(subtrees, words)| {
+                        let parts = subtrees.into_iter().flatten().map(|words| words.split_at(TALLY_WORDS));
+                        let tallies = parts.clone().map(|(tally, _)| &bytemuck::cast_slice(tally)[0]);
+                        merge(root_of.as_deref(), tallies, parts.flat_map(|(_, list)| spots(list)), words);
+                    })
+                }
+            }
+            joined.push((tile, group));
+        }
         self.surveys += 1;
-        // A parent lives with its first child.
-        let mut parent = |flow: &mut Flow, height: usize, index: usize, group: Group| {
-            levels.resize_with(levels.len().max(height + 1), Vec::new);
-            if index == levels[height].len() {
-                levels[height].push(flow.tile(&format!("{name} {turn}.{height}.{index}"), words, group));
-            }
-            (levels[height][index], group)
-        };
+        let (tile, _) = joined.pop().expect("there is a block");
+        Pending { time_s, tile, words: tile.len() }
+    }
 
-        self.level.clear();
-        for (index, children) in tallies.chunks(FAN_IN).enumerate() {
-            let (model, (tile, group)) = (model.clone(), parent(flow, 0, index, children[0].1));
-            flow.task("survey blocks", (reads(children), tile.write()), move |(children, words)| {
-                children.into_iter().flatten().for_each(|child| add_block(&model, words, &child[0]));
-            });
-            self.level.push((tile, group));
+    /// A join's tile, which is declared in `group` when it is first needed.
+    fn tile(&mut self, flow: &mut Flow, model: &Model, join: &Join, group: Group) -> Tile<u64> {
+        let (name, blocks) = (self.name, || model.settings.layout.blocks().len());
+        let words = |bytes: usize| TALLY_WORDS + bytes.div_ceil(size_of::<u64>());
+        if join.is_root {
+            let turn = self.surveys % 2;
+            return *self.roots[turn]
+                .get_or_insert_with(|| flow.tile(&format!("{name} {turn}"), words(blocks()), group));
         }
-        for height in 1.. {
-            let count = self.level.len();
-            if count == 1 {
-                break;
-            }
-            for index in 0..count.div_ceil(FAN_IN) {
-                let children = &self.level[index * FAN_IN..count.min((index + 1) * FAN_IN)];
-                let (tile, group) = parent(flow, height, index, children[0].1);
-                flow.task("merge surveys", (reads(children), tile.write()), |(children, words)| {
-                    children.into_iter().flatten().for_each(|child| add_survey(words, child));
-                });
-                self.level[index] = (tile, group);
-            }
-            self.level.truncate(count.div_ceil(FAN_IN));
+        let &Join { height, index, .. } = join;
+        self.joins.resize_with(self.joins.len().max(height as usize + 1), Vec::new);
+        let level = &mut self.joins[height as usize];
+        if index == level.len() {
+            let most = FAN_IN.pow(height + 1);
+            let spots = most.min(blocks() - index * most);
+            level.push(flow.tile(&format!("{name} {height}.{index}"), words(spots * size_of::<Spot>()), group));
         }
-        Pending { time_s, tile: self.level[0].0, words }
+        level[index]
     }
 }
 
@@ -189,21 +205,37 @@ fn reads<T: bytemuck::Pod>(children: &[(Tile<T>, Group)]) -> [Option<Read<T>>; F
     std::array::from_fn(|child| children.get(child).map(|child| child.0.read()))
 }
 
-fn split(words: &mut [u64]) -> (&mut Tally, &mut [u8]) {
-    let (tally, near) = words.split_at_mut(TALLY_WORDS);
-    (&mut bytemuck::cast_slice_mut(tally)[0], bytemuck::cast_slice_mut(near))
+fn split(words: &mut [u64]) -> (&mut Tally, &mut [u64]) {
+    let (tally, rest) = words.split_at_mut(TALLY_WORDS);
+    (&mut bytemuck::cast_slice_mut(tally)[0], rest)
 }
 
-fn add_block(model: &Model, words: &mut [u64], child: &Tally) {
-    let (tally, near) = split(words);
-    tally.merge(child);
-    let Some(wet) = child.wet() else { return };
-    blocks_near(model, wet).for_each(|block| near[block] = near[block].max(1));
-    near[model.settings.layout.holding(wet.row as usize, wet.col as usize).index] = 1 + (child.load * LOAD_STEPS) as u8;
+fn spot(tally: &Tally) -> Option<Spot> {
+    let (wet, mark) = (tally.wet()?, 1 + (tally.load * LOAD_STEPS) as u8);
+    Some([wet.row as u32, wet.col as u32, wet.rows as u32, wet.cols as u32, mark.into()])
 }
 
-fn add_survey(words: &mut [u64], child: &[u64]) {
-    let ((tally, near), (child_tally, child_near)) = (split(words), child.split_at(TALLY_WORDS));
-    tally.merge(&bytemuck::cast_slice(child_tally)[0]);
-    near.iter_mut().zip(bytemuck::cast_slice(child_near)).for_each(|(near, &child)| *near = u8::max(*near, child));
+fn spots(list: &[u64]) -> impl Iterator<Item = Spot> {
+    bytemuck::cast_slice(list).as_chunks().0.iter().copied().take_while(|&[.., mark]: &Spot| mark > 0)
+}
+
+/// Fills a join's tile of zeros. Only the root is given the model.
+fn merge<'a>(
+    root_of: Option<&Model>,
+    tallies: impl Iterator<Item = &'a Tally>,
+    spots: impl Iterator<Item = Spot>,
+    words: &mut [u64],
+) {
+    let (total, rest) = split(words);
+    tallies.for_each(|tally| total.merge(tally));
+    let Some(model) = root_of else {
+        let list = bytemuck::cast_slice_mut(rest).as_chunks_mut().0;
+        return spots.enumerate().for_each(|(place, spot)| list[place] = spot);
+    };
+    let near: &mut [u8] = bytemuck::cast_slice_mut(rest);
+    for spot in spots {
+        let [row, col, rows, cols, mark] = spot.map(|number| number as usize);
+        blocks_near(model, Window::new(row, col, rows, cols)).for_each(|block| near[block] = near[block].max(1));
+        near[model.settings.layout.holding(row, col).index] = mark as u8;
+    }
 }

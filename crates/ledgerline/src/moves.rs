@@ -1,5 +1,7 @@
 //! Moving groups to other nodes in the course of a list.
 
+use std::collections::VecDeque;
+
 use anyhow::Context;
 use foldhash::HashSet;
 
@@ -14,6 +16,8 @@ const WORTHWHILE: f64 = 0.95;
 /// A node counts as having this part of an equal share at least, so that one stray tile on a node with next to no
 /// share does not hide how the others are loaded.
 const LEAST_PART: f64 = 0.125;
+/// New tiles join their neighbours' nodes while the busiest node's time is at most this multiple of an even deal's.
+const EVEN_ENOUGH: f64 = 1.1;
 const REFUSED: &str = "the tiles can't be balanced";
 
 impl Flow {
@@ -66,6 +70,45 @@ impl Flow {
         Ok(next)
     }
 
+    /// Gives each tile that has a cost and does not exist yet the least busy of its neighbours' nodes. Returns a node
+    /// for each tile that has a cost, unless some have no neighbour, or the loads are then uneven.
+    pub(crate) fn adjoin_tiles(
+        &self,
+        [rows, cols]: [usize; 2],
+        tile: &dyn Fn(usize) -> Option<TileId>,
+        costs: &[f64],
+    ) -> Result<Option<Vec<usize>>> {
+        let total =
+            check_count(costs.len(), "costs", [rows, cols]).and_then(|()| total_cost(costs)).context(REFUSED)?;
+        let mut nodes = Vec::from_iter((0..costs.len()).map(|index| Some(usize::from(self.walk.home(tile(index)?)))));
+        let (shares, mut waiting) = (self.shares(), Vec::new());
+        let mut times = vec![0.0; shares.nodes()];
+        for (index, &cost) in costs.iter().enumerate().filter(|&(_, &cost)| cost > 0.0) {
+            match nodes[index] {
+                Some(node) => times[node] += time(&shares, node, cost),
+                None => waiting.push(index),
+            }
+        }
+        let sides = |at: usize| {
+            let (row, col) = (at / cols, at % cols);
+            let sides = [(row > 0, at.wrapping_sub(cols)), (col > 0, at.wrapping_sub(1))];
+            let sides = sides.into_iter().chain([(col + 1 < cols, at + 1), (row + 1 < rows, at + cols)]);
+            sides.filter_map(|(exists, side)| exists.then_some(side))
+        };
+        let mut front = VecDeque::from(waiting.clone());
+        while let Some(index) = front.pop_front() {
+            let beside = sides(index).filter_map(|side| nodes[side]).min_by(|&a, &b| times[a].total_cmp(&times[b]));
+            if let (None, Some(node)) = (nodes[index], beside) {
+                nodes[index] = Some(node);
+                times[node] += time(&shares, node, costs[index]);
+                front.extend(sides(index).filter(|&side| costs[side] > 0.0 && nodes[side].is_none()));
+            }
+        }
+        let suits =
+            waiting.iter().all(|&index| nodes[index].is_some()) && times.iter().all(|&it| it <= EVEN_ENOUGH * total);
+        Ok(suits.then(|| nodes.into_iter().map(Option::unwrap_or_default).collect()))
+    }
+
     /// The group and home of each tile. No two may share a group.
     fn homes(&self, tiles: impl Iterator<Item = Option<TileId>>) -> Result<Vec<Option<(u64, usize)>>> {
         let mut seen = HashSet::default();
@@ -80,12 +123,17 @@ impl Flow {
     }
 }
 
-/// The time of the node that takes longest, if it works at a speed in proportion to its share.
+/// The time that a node takes for some cost, if it works at a speed in proportion to its share.
+fn time(shares: &Shares, node: usize, cost: f64) -> f64 {
+    cost / shares.of_node(node).max(LEAST_PART / shares.nodes() as f64)
+}
+
+/// The [`time`] of the node that takes longest.
 fn longest(shares: &Shares, costs: &[f64], node: impl Fn(usize) -> usize) -> f64 {
     let mut times = vec![0.0; shares.nodes()];
     for (index, cost) in costs.iter().enumerate().filter(|&(_, &cost)| cost > 0.0) {
         let node = node(index);
-        times[node] += cost / shares.of_node(node).max(LEAST_PART / shares.nodes() as f64);
+        times[node] += time(shares, node, *cost);
     }
     times.into_iter().fold(0.0, f64::max)
 }
@@ -204,6 +252,35 @@ mod tests {
             assert!(cut(1) + cut(SIDE) <= 5 * 5, "{} edges are cut at {reached}", cut(1) + cut(SIDE));
         }
         flow.check().unwrap();
+    }
+
+    #[test]
+    fn new_blocks_join_their_neighbours_until_the_loads_are_uneven() {
+        let (mut flow, _) = watch(&[1.0; 4], &Placement::blocks());
+        let layout = Layout::new(8 * SIDE, 8 * SIDE).block(8, 8);
+        let mut grid = Grid::<f32>::empty(&mut flow, "g", layout);
+        let rows = |rows: std::ops::Range<usize>| {
+            Vec::from_iter((0..SIDE * SIDE).map(move |at| rows.contains(&(at / SIDE)).into()))
+        };
+        assert!(grid.adjoin(&mut flow, &rows(10..42)).is_none());
+        for (block, group) in grid.extend(&mut flow, &rows(10..42)) {
+            grid.add(&mut flow, block, group, |_| ());
+        }
+        // Two rows more at the top, of which the first touches no block that has been added.
+        let before = flow.walk.end(&mut Batch::<()>::default());
+        let new = grid.adjoin(&mut flow, &rows(8..42)).unwrap();
+        assert!(new.iter().map(|(block, _)| block.index).eq(8 * SIDE..10 * SIDE));
+        assert_eq!(flow.walk.end(&mut Batch::<()>::default()), before);
+        let top = grid.layout().blocks().skip(10 * SIDE).take(SIDE);
+        let top = Vec::from_iter(top.map(|block| flow.walk.home(grid.tile(&block).unwrap().0.id())));
+        assert!(new.iter().all(|&(_, group)| top.contains(&flow.walk.node_of(group))));
+        // The list must not depend on which of the two is used.
+        let ids = |new: Vec<(Block, Group)>| Vec::from_iter(new.into_iter().map(|(block, group)| (block, group.id())));
+        assert_eq!(ids(new), ids(grid.extend(&mut flow, &rows(8..42))));
+        assert!(grid.adjoin(&mut flow, &rows(0..42)).is_none());
+        let mut island = rows(10..42);
+        island[0] = 1.0;
+        assert!(grid.adjoin(&mut flow, &island).is_none());
     }
 
     #[test]

@@ -21,7 +21,7 @@ pub use crate::error::exit_code;
 pub use crate::exports::Rows;
 pub use crate::flow::compared::digest_of;
 pub use crate::kernel::{Foreign, Kernel};
-pub use crate::reduce::{Op, RawReduction, folding};
+pub use crate::reduce::{FAN_IN, Join, Op, RawReduction, folding, joins};
 use crate::{Error, Flow, Group, Result};
 
 impl Flow {

@@ -14,7 +14,31 @@ use crate::{Arg, Flow, Outcome, Result, Tile, bad_input};
 
 /// How many tiles one task combines. Each level can cost a network hop, and 16 takes 65,536 parts in four. Results
 /// depend on this number.
-const FAN_IN: usize = 16;
+pub const FAN_IN: usize = 16;
+
+/// One task of the tree that combines some parts.
+#[derive(Clone, Debug)]
+pub struct Join {
+    /// Its level, which is 0 if it combines parts.
+    pub height: u32,
+    /// Its place in that level.
+    pub index: usize,
+    /// What it combines. The parts are numbered first, and then the joins, in their order.
+    pub children: Range<usize>,
+    /// Whether it is the last, and so makes the total.
+    pub is_root: bool,
+}
+
+/// The tree over this many parts, from the bottom up. More parts leave each join but the root at its height and index.
+pub fn joins(parts: usize) -> impl Iterator<Item = Join> {
+    let above =
+        |level: &Range<usize>| (level.len() > FAN_IN).then(|| level.end..level.end + level.len().div_ceil(FAN_IN));
+    (0..).zip(std::iter::successors(Some(0..parts), above)).flat_map(|(height, level)| {
+        let (end, is_root) = (level.end, level.len() <= FAN_IN);
+        let join = move |(index, first)| Join { height, index, children: first..end.min(first + FAN_IN), is_root };
+        level.step_by(FAN_IN).enumerate().map(join)
+    })
+}
 
 /// A small tile beside each of some other tiles, and the tree that combines them. Declare it once, and use it in
 /// every round of a loop.
@@ -51,13 +75,8 @@ pub struct RawReduction {
 impl RawReduction {
     /// Each tile of the tree with the tiles that it combines, from the bottom up.
     fn joins(self) -> impl Iterator<Item = (TileId, Range<TileId>)> {
-        let above = |level: &Range<TileId>| level.end..level.end + level.len().div_ceil(FAN_IN) as TileId;
-        let parts = self.first..self.first + self.parts as TileId;
-        let levels = std::iter::successors(Some(parts), move |level| (level.len() > FAN_IN).then(|| above(level)));
-        levels.flat_map(move |level| {
-            let children = level.clone().step_by(FAN_IN);
-            above(&level).zip(children.map(move |first| first..level.end.min(first + FAN_IN as TileId)))
-        })
+        let tile = move |number: usize| self.first + number as TileId;
+        (tile(self.parts)..).zip(joins(self.parts).map(move |join| tile(join.children.start)..tile(join.children.end)))
     }
 
     /// Adds the tree's tasks, and returns the tile that gets the total. `kernel` reads some tiles, and fills one more.

@@ -91,7 +91,8 @@ impl Pattern {
     /// The first busy task from `place` on. It may lie past the last task.
     fn next_busy(&self, place: u64) -> Option<u64> {
         let (word, rest) = (place / 64, self.busy[place as usize / 64..].iter());
-        let words = (word..).zip(rest).map(|(at, &bits)| (at, if at == word { bits & !0 << (place % 64) } else { bits }));
+        let words =
+            (word..).zip(rest).map(|(at, &bits)| (at, if at == word { bits & !0 << (place % 64) } else { bits }));
         words.filter(|&(_, bits)| bits != 0).map(|(at, bits)| at * 64 + u64::from(bits.trailing_zeros())).next()
     }
 }
@@ -137,7 +138,8 @@ impl Sweeps {
     #[inline]
     pub fn newest(&self, tile: TileId, tasks: u64) -> Option<(u64, u64)> {
         let claim = self.claim(tile);
-        let passes = claim.patterns().flat_map(|pattern| &self.series[usize::from(claim.series)].patterns[pattern].passes);
+        let passes =
+            claim.patterns().flat_map(|pattern| &self.series[usize::from(claim.series)].patterns[pattern].passes);
         let writers = passes.flatten().map(|pass| (pass.base + u64::from(claim.place) + 1, pass));
         let (number, pass) = writers.filter(|&(number, _)| number <= tasks).max_by_key(|&(number, _)| number)?;
         Some((number, pass.list_hash(number) ^ pass.data))

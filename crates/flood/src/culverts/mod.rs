@@ -70,6 +70,11 @@ impl Culverts {
         (near.map(|index| self.holders[index].turns[self.turn].read()).collect(), own)
     }
 
+    /// Which tiles are current. A block's accesses depend on nothing else.
+    pub fn turn(&self) -> usize {
+        self.turn
+    }
+
     /// Notes that every block has taken its steps.
     pub fn swept(&mut self) {
         self.turn = 1 - self.turn;

@@ -175,12 +175,25 @@ impl<T: Pod> Grid<T> {
     /// have not been added. It returns those, each with the group to [add](Grid::add) it in, so that every node keeps
     /// one compact patch.
     pub fn extend(&self, flow: &mut Flow, costs: &[f64]) -> Vec<(Block, Group)> {
-        let (layout, shares, family) = (self.layout, flow.shares(), self.name.as_str().fold(0));
-        let (shape, tile) = (|index| layout.shape(index), |index| self.tile_id(index));
-        let nodes = flow.attempt(|flow| flow.balance_tiles(layout.counts().into(), &shape, &tile, costs));
-        let nodes = nodes.into_iter().flatten().enumerate();
-        let new = nodes.filter(|&(index, _)| costs[index] > 0.0 && self.places[index].is_none());
-        new.map(|(index, node)| (layout.nth(index), shares.group(index.fold(family), node))).collect()
+        let (shape, tile) = (|index| self.layout.shape(index), |index| self.tile_id(index));
+        let nodes = flow.attempt(|flow| flow.balance_tiles(self.layout.counts().into(), &shape, &tile, costs));
+        self.newcomers(flow, costs, nodes.unwrap_or_default())
+    }
+
+    /// A quicker [`Grid::extend`], which moves nothing: each new block goes to the node of a block beside it. It
+    /// returns `None` if one has no such neighbour, or if a node would have a tenth more than its share. Then extend.
+    pub fn adjoin(&self, flow: &mut Flow, costs: &[f64]) -> Option<Vec<(Block, Group)>> {
+        let nodes =
+            flow.attempt(|flow| flow.adjoin_tiles(self.layout.counts().into(), &|at| self.tile_id(at), costs))??;
+        Some(self.newcomers(flow, costs, nodes))
+    }
+
+    /// The blocks that have a cost and have not been added, each with a group on its node among `nodes`.
+    fn newcomers(&self, flow: &Flow, costs: &[f64], nodes: Vec<usize>) -> Vec<(Block, Group)> {
+        let (shares, family) = (flow.shares(), self.name.as_str().fold(0));
+        let new =
+            nodes.into_iter().enumerate().filter(|&(index, _)| costs[index] > 0.0 && self.places[index].is_none());
+        new.map(|(index, node)| (self.layout.nth(index), shares.group(index.fold(family), node))).collect()
     }
 
     /// Adds one task for each block. `kernel` gets `arg`, the block, its tile with the halo as the neighbours were
@@ -334,7 +347,14 @@ impl<T: Pod> Grid<T> {
         name: &'static str,
         rule: impl Fn(Around<'_, T>) -> T + Clone + Send + Sync + 'static,
     ) {
-        self.sweep_keyed(flow, name, (), (), |_| None::<Read<T>>, move |(), block, cells, _| apply(block, cells, &rule));
+        self.sweep_keyed(
+            flow,
+            name,
+            (),
+            (),
+            |_| None::<Read<T>>,
+            move |(), block, cells, _| apply(block, cells, &rule),
+        );
     }
 
     /// The first layer of the whole grid, row by row, on every node: for small grids. Blocks not added read as zeros.

@@ -177,9 +177,14 @@ impl Driver {
             Call::Leave => (*lane, wait) = (Lane::Workers, walker.end_call()),
             Call::Sweep(index) => {
                 let (sweep, _) = program.steps[index].sweep.expect("it begins a sweep");
-                walk.begin_sweep(sweep, &mut |place, list| list.extend(&program.steps[index + place as usize].accesses));
+                walk.begin_sweep(sweep, &mut |place, list| {
+                    list.extend(&program.steps[index + place as usize].accesses)
+                });
             }
-            Call::Step(index) if let Some((_, place)) = program.steps[index].sweep && jumps(walk, index, place) => {
+            Call::Step(index)
+                if let Some((_, place)) = program.steps[index].sweep
+                    && jumps(walk, index, place) =>
+            {
                 world.tally.note("tasks jumped over in a sweep");
             }
             Call::Step(index) => {

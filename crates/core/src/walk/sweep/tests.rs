@@ -231,7 +231,8 @@ fn compare(seed: u64) -> [u64; 2] {
         assert_eq!((difference, jumping.notes.len()), (None, plain.notes.len()), "seed {seed}, node {node}");
         assert!(visiting.notes == plain.notes && jumping.hashes == visiting.hashes, "seed {seed}, node {node}");
         assert!(jumping.stops == visiting.stops, "seed {seed}, node {node}");
-        let marks = Vec::from_iter(jumping.stops.iter().filter_map(|&(position, stop, _)| Some((position, stop.mark?))));
+        let marks =
+            Vec::from_iter(jumping.stops.iter().filter_map(|&(position, stop, _)| Some((position, stop.mark?))));
         assert!(*stops.get_or_insert_with(|| marks.clone()) == marks, "seed {seed}: node {node} has other marks");
         counts = [counts[0] + jumping.visits, counts[1] + plain.visits];
     }
@@ -265,7 +266,8 @@ impl Ring {
     fn sweep(&mut self, key: u64, fingerprint: u64, apart: u32) -> Result<u32, WalkError> {
         let (Self { walk, batch }, mut work) = (self, 0);
         let tasks = walk.tiles();
-        let accesses = |tile| [Access { tile: (tile + apart) % tasks, mode: Mode::Read }, Access { tile, mode: Mode::Update }];
+        let accesses =
+            |tile| [Access { tile: (tile + apart) % tasks, mode: Mode::Read }, Access { tile, mode: Mode::Update }];
         walk.begin_sweep(Sweep { series: 0, key, fingerprint, tasks }, &mut |place, list| {
             work += 1;
             list.extend(accesses(place));
