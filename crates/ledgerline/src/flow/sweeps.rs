@@ -43,3 +43,80 @@ impl Flow {
         self.hashes_each_task
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use ledgerline_core::walk::{Batch, Walk};
+
+    use crate::grid::{Block, Grid, Layout};
+    use crate::sequential::Sequential;
+    use crate::{Flow, Tile};
+
+    /// A node's walk, which runs no kernel, with a grid of `side` by `side` blocks, and two tiles beside each block.
+    fn walk(node: u16, nodes: u16, side: usize) -> (Flow, Grid<u8>, Vec<[Tile<u8>; 2]>) {
+        let mut flow = Flow::with(Walk::new(node, nodes, None), node, nodes, Box::new(Sequential::without_kernels()));
+        let grid = Grid::new(&mut flow, "g", Layout::new(side, side).block(1, 1), |_, _| 0);
+        let beside = |block| [0, 1].map(|_| flow.tile("beside", 1, grid.tile(&block).unwrap().1));
+        let beside = grid.layout().blocks().map(beside).collect();
+        (flow, grid, beside)
+    }
+
+    #[test]
+    fn a_keyed_sweep_asks_a_node_only_about_the_blocks_near_its_patch() {
+        let (mut flow, mut grid, beside) = walk(40, 100, 100);
+        let asked = Cell::new(0);
+        for step in 0..12 {
+            let with = |block: &Block| {
+                asked.set(asked.get() + 1);
+                beside[block.index][step % 2].update()
+            };
+            grid.sweep_keyed(&mut flow, "step", step, step % 2, with, |_, _, _, _| ());
+            let asked = asked.take();
+            assert!(step < 3 || (100..200).contains(&asked), "sweep {step} asks about {asked} blocks");
+        }
+        flow.check().unwrap();
+    }
+
+    #[test]
+    fn both_kinds_of_sweep_give_every_node_the_versions_of_single_tasks_and_one_hash() {
+        let run = |node, nodes, is_keyed, hashes_each_task| {
+            let (mut flow, mut grid, beside) = walk(node, nodes, 12);
+            flow.hashes_each_task = hashes_each_task;
+            for step in 0..40 {
+                let with = |block: &Block| (beside[block.index][step % 3 / 2].update(), beside[step % 2][0].read());
+                match is_keyed {
+                    true => grid.sweep_keyed(&mut flow, "step", step, step % 6, with, |_, _, _, _| ()),
+                    false => grid.sweep(&mut flow, "step", step, with, |_, _, _, _| ()),
+                }
+                if step % 13 == 12 {
+                    grid.balance(&mut flow, &Vec::from_iter((0..144).map(|at| f64::from(1 + 9 * u8::from(at < step)))));
+                    grid.visit(&mut flow, "visit", (), &grid.layout().nth(step), beside[0][1].read(), |_, _, _, _| ());
+                }
+            }
+            flow.check().unwrap();
+            let versions = Vec::from_iter((0..flow.walk.tiles()).map(|tile| flow.walk.current(tile)));
+            (versions, flow.walk.end(&mut Batch::<()>::default()).unwrap().list_hash)
+        };
+        let (alone, single) = (run(0, 1, false, false), run(0, 1, false, true));
+        assert_eq!(alone.0, single.0);
+        assert!((0..9).all(|node| run(node, 9, node % 2 == 0, false) == alone));
+    }
+
+    #[test]
+    fn a_key_that_hides_a_change_fails_the_run() {
+        let (mut flow, mut grid, beside) = walk(0, 1, 3);
+        for step in 0..6 {
+            grid.sweep_keyed(
+                &mut flow,
+                "step",
+                (),
+                (),
+                |block| beside[block.index][step / 5].update(),
+                |_, _, _, _| (),
+            );
+        }
+        assert!(flow.check().unwrap_err().to_string().contains("task 46 (step) is refused: its tiles are not those"));
+    }
+}
