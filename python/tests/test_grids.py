@@ -203,3 +203,47 @@ def test_a_dataset_is_fetched_from_a_standing_cluster(scene, monkeypatch):
     scene.command("verify", "fetched", *words)
     scene.run("--sequential", *words)
     xr.testing.assert_identical(*(xr.open_zarr(f"{out}/maps.zarr") for out in ("fetched", "out")))
+
+
+def test_a_grids_results_from_0_5_verify_although_sweeps_have_another_hash_now(scene):
+    script = scene.script("""
+        @ll.kernel
+        def blur(u: ll.Update, part: ll.Fill, weight):
+            u[1:-1, 1:-1] += weight * (u[:-2, 1:-1] + u[1:-1, 2:])
+            part[0] = u[1:-1, 1:-1].max()
+
+        with ll.Flow() as flow:
+            u = flow.grid("u", (7, 10), block=4, init=np.arange(70.0).reshape(7, 10))
+            peak = flow.reduction("peak", u)
+            for step in range(4):
+                u.sweep(blur, peak.parts, step)
+    """)
+    path = scene.run("--nodes", 2, script).folder / "report.json"
+    report = json.loads(path.read_text())
+    # Release 0.5.0 gave this hash, and the same tiles.
+    report["list_hash"] = "1d4cd42659b2b4b8"
+    path.write_text(json.dumps(report))
+    assert "the list hash" in scene.command("verify", "out", script, code=1)
+    report["provenance"]["release"] = "0.5.0"
+    path.write_text(json.dumps(report))
+    scene.command("verify", "out", script)
+    scene.command("verify", "--recompute", "out", script)
+
+
+def test_sweeps_of_one_kernel_may_take_other_tiles_and_values_each_time(scene):
+    script = scene.script("""
+        @ll.kernel(pure=True)
+        def add(u: ll.Update, other: ll.Read, scale: ll.Read, part: ll.Update, more):
+            u[1:-1, 1:-1] = (u[:-2, 1:-1] + other[1:-1, 2:]) * scale[0] + more
+            part[0] += u[1:-1, 1:-1].max()
+
+        with ll.Flow() as flow:
+            u, v, w = (flow.grid(name, (24, 24), block=2, init=np.arange(576.0).reshape(24, 24)) for name in "uvw")
+            sums = [flow.reduction(name, u) for name in "ab"]
+            scales = [flow.tile(f"scale {n}", (1,), init=np.array([0.5 / n])) for n in (1, 2, 3)]
+            for step in range(30):
+                more = ll.each(range(step, step + 144)) if step % 4 == 0 else step
+                u.sweep(add, [v, w][step // 20], scales[step // 7 % 3], sums[step % 3 // 2].parts, more)
+            flow.export(u)
+    """)
+    assert_same_bits(scene.run("--nodes", 5, script), scene.run("--sequential", script, out="alone"))

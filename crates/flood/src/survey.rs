@@ -239,3 +239,39 @@ fn merge<'a>(
         near[model.settings.layout.holding(row, col).index] = mark as u8;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_flood_io::{Grid, Raster, Scenario};
+
+    use super::*;
+
+    #[test]
+    fn a_growing_tree_finds_the_blocks_near_water_and_takes_the_same_room_for_each_block() {
+        let mut scenario = Scenario::new(Raster::from_fn(Grid::new(70 * 32, 70 * 32, 1.0), |_| 0.0), 1.0);
+        scenario.solver.block = Some(32);
+        let (model, flow) = (Arc::new(Model::new(scenario).unwrap()), &mut Flow::sequential(None));
+        let (layout, mut tree, mut tallies) = (model.settings.layout, Tree::new("survey"), Vec::new());
+        let blocks = layout.blocks().len();
+        let mut near = vec![0; blocks.next_multiple_of(8)];
+        for awake in [1, 16, 17, 256, 257, 300, 4097, blocks] {
+            // Blocks wake all over the grid, and few of them have water.
+            for place in tallies.len()..awake {
+                let (block, mut tally) = (layout.nth(place * 1013 % blocks), <Tally as bytemuck::Zeroable>::zeroed());
+                tally.cell_updates = 1;
+                if place % 37 < 2 {
+                    (tally.wet, tally.load) = ([block.row as i64 + 30, block.col as i64, 2, 3], 0.5);
+                    blocks_near(&model, tally.wet().unwrap()).for_each(|block| near[block] = near[block].max(1));
+                    near[block.index] = 128;
+                }
+                tallies.push((flow.tile_with("tally", 1, 0, move |tile: &mut [Tally]| tile[0] = tally), 0.into()));
+            }
+            let survey = tree.gather(flow, &model, &tallies, 0.0).read(flow).unwrap();
+            assert!(survey.near == near && survey.tally.cell_updates == awake as u64, "with {awake} blocks");
+        }
+        for level in &tree.joins {
+            let bytes: usize = level.iter().map(|tile| 8 * (tile.len() - TALLY_WORDS)).sum();
+            assert_eq!(bytes, blocks * size_of::<Spot>());
+        }
+    }
+}
