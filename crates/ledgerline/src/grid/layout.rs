@@ -150,17 +150,12 @@ impl Block {
     /// of `within`: this block or that neighbour. Each comes with the part of it that is within its layer's `reach`.
     #[inline]
     pub(super) fn rim(&self, direction: usize, within: &Block, reach: &[usize], mut visit: impl FnMut(RimLine)) {
-        let part = |side: isize, len: usize, width: usize| match side {
-            -1 => 0..width.min(len),
-            0 => 0..len,
-            _ => len - width..len,
-        };
         let (down, right) = DIRECTIONS[direction];
         let (rows, cols) = (part(down, self.rows, self.halo), part(right, self.cols, self.halo));
         let (row_apart, col_apart) = (self.row as isize - within.row as isize, self.col as isize - within.col as isize);
         for row in rows {
             for layer in 0..self.layers {
-                let width = reach.get(layer).map_or(self.halo, |&width| width.min(self.halo));
+                let width = self.width(layer, reach);
                 let start = within.at(layer, row as isize + row_apart, cols.start as isize + col_apart);
                 let is_near = part(down, self.rows, width).contains(&row);
                 let near = if is_near { part(right, self.cols, width) } else { cols.start..cols.start };
@@ -168,6 +163,28 @@ impl Block {
                 visit(RimLine { all: start..in_tile(cols.end), sent: in_tile(near.start)..in_tile(near.end) });
             }
         }
+    }
+
+    /// How many values of that [rim](Self::rim) are sent.
+    pub(super) fn rim_len(&self, direction: usize, reach: &[usize]) -> usize {
+        let ((down, right), widths) = (DIRECTIONS[direction], (0..self.layers).map(|layer| self.width(layer, reach)));
+        widths.map(|width| part(down, self.rows, width).len() * part(right, self.cols, width).len()).sum()
+    }
+
+    /// How much of a layer's halo is within its `reach`.
+    #[inline]
+    fn width(&self, layer: usize, reach: &[usize]) -> usize {
+        reach.get(layer).map_or(self.halo, |&width| width.min(self.halo))
+    }
+}
+
+/// Of `len` rows or columns, the first `width`, all, or the last `width`, for a `side` of -1, 0 or 1.
+#[inline(always)]
+fn part(side: isize, len: usize, width: usize) -> Range<usize> {
+    match side {
+        -1 => 0..width.min(len),
+        0 => 0..len,
+        _ => len - width..len,
     }
 }
 

@@ -144,8 +144,7 @@ impl<T: Pod> Grid<T> {
         let mut sides = 0;
         for turn in 0..2 {
             for direction in (0..8).filter(|&direction| self.layout.neighbour(&block, direction).is_some()) {
-                let mut len = 0;
-                block.rim(direction, &block, self.reach.as_deref().unwrap_or_default(), |line| len += line.sent.len());
+                let len = block.rim_len(direction, self.reach.as_deref().unwrap_or_default());
                 flow.tile::<T>(&format!("{name} rim {direction}.{turn}"), len, group);
                 sides |= 1 << direction;
             }
