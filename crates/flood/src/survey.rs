@@ -128,8 +128,14 @@ type Spot = [u32; 5];
 /// of [`Spot`]s.
 pub struct Tree {
     name: &'static str,
-    /// By their height and index.
-    joins: Vec<Vec<Tile<u64>>>,
+    /// How many blocks it has grown to.
+    blocks: usize,
+    /// Its joins, from the bottom up.
+    shape: Vec<Join>,
+    /// The tile of each join but the root.
+    joined: Vec<(Tile<u64>, Group)>,
+    /// The same tiles by their height and index, which stay as it grows.
+    levels: Vec<Vec<Tile<u64>>>,
     /// Two, used in turn, since one survey is read after the next has been added.
     roots: [Option<Tile<u64>>; 2],
     surveys: usize,
@@ -138,7 +144,15 @@ pub struct Tree {
 impl Tree {
     /// A tree whose tiles' names start with `name`.
     pub fn new(name: &'static str) -> Self {
-        Self { name, joins: Vec::new(), roots: [None; 2], surveys: 0 }
+        Self {
+            name,
+            blocks: 0,
+            shape: Vec::new(),
+            joined: Vec::new(),
+            levels: Vec::new(),
+            roots: [None; 2],
+            surveys: 0,
+        }
     }
 
     /// Adds the tasks that merge the blocks' tallies. There is at least one block, and blocks are only ever appended.
@@ -149,55 +163,50 @@ impl Tree {
         tallies: &[(Tile<Tally>, Group)],
         time_s: f64,
     ) -> Pending {
-        let mut joined: Vec<(Tile<u64>, Group)> = Vec::new();
-        for join in joins(tallies.len()) {
-            let children = join.children.clone();
-            let subtrees = children.start.checked_sub(tallies.len()).map(|first| &joined[first..][..children.len()]);
-            // A parent lives with its first child.
-            let group = subtrees.map_or_else(|| tallies[children.start].1, |subtrees| subtrees[0].1);
-            let tile = self.tile(flow, model, &join, group);
-            let root_of = join.is_root.then(|| Arc::clone(model));
-            match subtrees {
-                None => {
-                    flow.task("survey blocks", (reads(&tallies[children]), tile.write()), move |(blocks, words)| {
-                        let tallies = blocks.into_iter().flatten().map(|block| &block[0]);
-                        merge(root_of.as_deref(), tallies.clone(), tallies.filter_map(spot), words);
-                    })
-                }
-                Some(subtrees) => {
-                    flow.task("merge surveys", (reads(subtrees), tile.write()), move |(subtrees, words)| {
-                        let parts = subtrees.into_iter().flatten().map(|words| words.split_at(TALLY_WORDS));
-                        let tallies = parts.clone().map(|(tally, _)| &bytemuck::cast_slice(tally)[0]);
-                        merge(root_of.as_deref(), tallies, parts.flat_map(|(_, list)| spots(list)), words);
-                    })
-                }
-            }
-            joined.push((tile, group));
+        let all = model.settings.layout.blocks().len();
+        if self.blocks < tallies.len() {
+            self.grow(flow, all, tallies);
         }
+        let children = |join: &Join| match join.children.start.checked_sub(tallies.len()) {
+            None => (reads(&tallies[join.children.clone()]), reads(&[])),
+            Some(first) => (reads(&[]), reads(&self.joined[first..][..join.children.len()])),
+        };
+        let (root, below) = self.shape.split_last().expect("there is a block");
+        for (level, tiles) in below.chunk_by(|a, b| a.height == b.height).zip(&self.levels) {
+            let accesses = |index: usize| (children(&level[index]), tiles[index].write());
+            flow.sweep("survey", self.blocks, level.len(), accesses, |(children, words)| merge(None, children, words));
+        }
+        let (turn, model) = (self.surveys % 2, Arc::clone(model));
+        let declare = || flow.tile(&format!("{} {turn}", self.name), words(all), tallies[0].1);
+        let tile = *self.roots[turn].get_or_insert_with(declare);
+        flow.task("whole survey", (children(root), tile.write()), move |(children, words)| {
+            merge(Some(&model), children, words);
+        });
         self.surveys += 1;
-        let (tile, _) = joined.pop().expect("there is a block");
         Pending { time_s, tile, words: tile.len() }
     }
 
-    /// A join's tile, which is declared in `group` when it is first needed.
-    fn tile(&mut self, flow: &mut Flow, model: &Model, join: &Join, group: Group) -> Tile<u64> {
-        let (name, blocks) = (self.name, || model.settings.layout.blocks().len());
-        let words = |bytes: usize| TALLY_WORDS + bytes.div_ceil(size_of::<u64>());
-        if join.is_root {
-            let turn = self.surveys % 2;
-            return *self.roots[turn]
-                .get_or_insert_with(|| flow.tile(&format!("{name} {turn}"), words(blocks()), group));
+    /// Declares the tiles that more blocks need. The grid has `all`.
+    fn grow(&mut self, flow: &mut Flow, all: usize, tallies: &[(Tile<Tally>, Group)]) {
+        (self.blocks, self.shape, self.joined) = (tallies.len(), joins(tallies.len()).collect(), Vec::new());
+        for &Join { height, index, ref children, .. } in self.shape.iter().filter(|join| !join.is_root) {
+            // A parent lives with its first child.
+            let group =
+                tallies.get(children.start).map_or_else(|| self.joined[children.start - self.blocks].1, |it| it.1);
+            self.levels.resize_with(self.levels.len().max(height as usize + 1), Vec::new);
+            let (level, most) = (&mut self.levels[height as usize], FAN_IN.pow(height + 1));
+            if index == level.len() {
+                let bytes = most.min(all - index * most) * size_of::<Spot>();
+                level.push(flow.tile(&format!("{} {height}.{index}", self.name), words(bytes), group));
+            }
+            self.joined.push((level[index], group));
         }
-        let &Join { height, index, .. } = join;
-        self.joins.resize_with(self.joins.len().max(height as usize + 1), Vec::new);
-        let level = &mut self.joins[height as usize];
-        if index == level.len() {
-            let most = FAN_IN.pow(height + 1);
-            let spots = most.min(blocks() - index * most);
-            level.push(flow.tile(&format!("{name} {height}.{index}"), words(spots * size_of::<Spot>()), group));
-        }
-        level[index]
     }
+}
+
+/// The length of a tile that has so many bytes after its tally.
+fn words(bytes: usize) -> usize {
+    TALLY_WORDS + bytes.div_ceil(size_of::<u64>())
 }
 
 /// An array, so that a node that skips the task allocates nothing.
@@ -219,15 +228,16 @@ fn spots(list: &[u64]) -> impl Iterator<Item = Spot> {
     bytemuck::cast_slice(list).as_chunks().0.iter().copied().take_while(|&[.., mark]: &Spot| mark > 0)
 }
 
-/// Fills a join's tile of zeros. Only the root is given the model.
-fn merge<'a>(
-    root_of: Option<&Model>,
-    tallies: impl Iterator<Item = &'a Tally>,
-    spots: impl Iterator<Item = Spot>,
-    words: &mut [u64],
-) {
+type Children<'a, T> = [Option<&'a [T]>; FAN_IN];
+
+/// Fills a join's tile of zeros from its blocks or its subtrees. Only the root is given the model.
+fn merge(root_of: Option<&Model>, (blocks, subtrees): (Children<Tally>, Children<u64>), words: &mut [u64]) {
+    let blocks = blocks.into_iter().flatten().map(|block| &block[0]);
+    let subtrees = subtrees.into_iter().flatten().map(|words| words.split_at(TALLY_WORDS));
     let (total, rest) = split(words);
-    tallies.for_each(|tally| total.merge(tally));
+    let tallies = subtrees.clone().map(|(tally, _)| &bytemuck::cast_slice(tally)[0]);
+    blocks.clone().chain(tallies).for_each(|tally| total.merge(tally));
+    let spots = blocks.filter_map(spot).chain(subtrees.flat_map(|(_, list)| spots(list)));
     let Some(model) = root_of else {
         let list = bytemuck::cast_slice_mut(rest).as_chunks_mut().0;
         return spots.enumerate().for_each(|(place, spot)| list[place] = spot);
@@ -269,7 +279,7 @@ mod tests {
             let survey = tree.gather(flow, &model, &tallies, 0.0).read(flow).unwrap();
             assert!(survey.near == near && survey.tally.cell_updates == awake as u64, "with {awake} blocks");
         }
-        for level in &tree.joins {
+        for level in &tree.levels {
             let bytes: usize = level.iter().map(|tile| 8 * (tile.len() - TALLY_WORDS)).sum();
             assert_eq!(bytes, blocks * size_of::<Spot>());
         }

@@ -2,7 +2,7 @@
 //!
 //! Each block's owner shrinks its depths, and one task shows them all. Nothing is read, so no node waits for a glance.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline::{Flow, Screen, Tile};
@@ -21,7 +21,7 @@ pub struct Glances {
     /// Cells along a pixel's side.
     factor: usize,
     /// By its block's first row and column, the tile with a block's pixels and then its gauges' depths.
-    tiles: HashMap<(isize, isize), Tile<f32>>,
+    tiles: BTreeMap<(isize, isize), Tile<f32>>,
     /// Holds nothing, but a task must have an output.
     shown: Option<Tile<u8>>,
 }
@@ -31,7 +31,7 @@ impl Glances {
     pub fn new(grid: &Grid, gauges: &[Gauge]) -> Self {
         let factor = grid.rows.max(grid.cols).div_ceil(Screen::MAP_SIDE_MAX);
         let gauges = gauges.iter().take(GAUGES_SHOWN).cloned().collect();
-        Self { grid: *grid, gauges, factor, tiles: HashMap::new(), shown: None }
+        Self { grid: *grid, gauges, factor, tiles: BTreeMap::new(), shown: None }
     }
 
     /// Takes back the readings of the gauges that `next`, which is shown in their place, doesn't have.

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use ledgerline_core::walk::Sweep;
 
-use crate::Flow;
 use crate::raw::Access;
+use crate::{Accesses, Arg, Flow, Outcome};
 
 /// The tasks of a sweep that have yet to be added.
 pub(crate) enum Visits {
@@ -29,6 +29,44 @@ impl Visits {
 }
 
 impl Flow {
+    /// Adds a task for each number below `count`, for a loop that is run many times over very many tiles. A node calls
+    /// `accesses` for all of them only when `name` and `key` are new, and otherwise mainly for those that concern it.
+    ///
+    /// So for one name, key, count and first output, `accesses` must always give the same, or the run fails.
+    ///
+    /// ```
+    /// # let flow = &mut ledgerline::Flow::sequential(None);
+    /// let counters = [0, 1, 2].map(|group| flow.tile::<u32>("counter", 1, group));
+    /// for _ in 0..5 {
+    ///     flow.sweep("count", (), counters.len(), |at| counters[at].update(), |counter| counter[0] += 1);
+    /// }
+    /// assert_eq!(flow.read(counters[2])?, [5]);
+    /// # ledgerline::Result::<()>::Ok(())
+    /// ```
+    pub fn sweep<A: Accesses, R: Outcome>(
+        &mut self,
+        name: &'static str,
+        key: impl Arg,
+        count: usize,
+        accesses: impl Fn(usize) -> A,
+        kernel: impl for<'a> Fn(A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let Ok(tasks) = count.try_into() else {
+            return self.refuse(anyhow::anyhow!("sweep `{name}` has over {} tasks; split it", u32::MAX));
+        };
+        let mut first_output = None;
+        (count > 0).then(|| accesses(0)).list(&mut |access| {
+            first_output = first_output.or(access.mode.is_output().then_some(access.tile));
+        });
+        let (series, fingerprint) = (first_output.unwrap_or(0).into(), name.fold(0));
+        let sweep = Sweep { series, key: key.fold(name.fold(2)), fingerprint, tasks };
+        let list = &mut |place, list: &mut Vec<_>| accesses(place as usize).list(&mut |access| list.push(access));
+        let mut visits = self.begin_sweep(sweep, list);
+        while let Some(place) = visits.next(self) {
+            self.task(name, accesses(place), kernel.clone());
+        }
+    }
+
     /// Begins a sweep. If its key is new, `list` is asked for the accesses of each task.
     pub(crate) fn begin_sweep(&mut self, sweep: Sweep, list: &mut dyn FnMut(u32, &mut Vec<Access>)) -> Visits {
         if self.error.is_some() || self.hashes_each_task {
@@ -102,6 +140,23 @@ mod tests {
         let (alone, single) = (run(0, 1, false, false), run(0, 1, false, true));
         assert_eq!(alone.0, single.0);
         assert!((0..9).all(|node| run(node, 9, node % 2 == 0, false) == alone));
+    }
+
+    #[test]
+    fn a_sweep_of_any_tiles_asks_a_node_only_about_its_own() {
+        let (mut flow, _, beside) = walk(40, 100, 100);
+        let asked = Cell::new(0);
+        for step in 0..12 {
+            let accesses = |at: usize| {
+                asked.set(asked.get() + 1);
+                (beside[at][0].read(), beside[at][1].update())
+            };
+            flow.sweep("step", (), beside.len(), accesses, |_| ());
+            assert_eq!(flow.walk.current(beside[9998][1].id()).version, 10_000 * step + 9999);
+            let asked = asked.take();
+            assert!(step < 3 || (100..150).contains(&asked), "sweep {step} asks about {asked} tiles");
+        }
+        flow.check().unwrap();
     }
 
     #[test]

@@ -241,8 +241,7 @@ fn compare(seed: u64) -> [u64; 2] {
 
 #[test]
 fn a_walk_that_jumps_finds_what_one_finds_task_by_task() {
-    let seeds = std::env::var("LEDGERLINE_SWEEP_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
-    let [visited, all] = (0..seeds).map(compare).fold([0; 2], |sum, more| [sum[0] + more[0], sum[1] + more[1]]);
+    let [visited, all] = (0..400).map(compare).fold([0; 2], |sum, more| [sum[0] + more[0], sum[1] + more[1]]);
     println!("{visited} of {all} tasks were visited");
     assert!(4 * visited < 3 * all, "the lists are too wild to test jumps");
 }
