@@ -1,0 +1,61 @@
+# A sweep costs a node only its own blocks
+
+## The problem
+
+Every node walks every task. For a block of a flood that was not its own, a node built 20 accesses, hashed them, and stored 11 new
+versions: about 400 ns in each sweep, or 33 ms at 80,000 blocks. That overlaps computing. But a restarted node walks from the top while all others wait, so a loss
+cost about a tenth of the run's age at 1,000 nodes. The flood's survey also gave every tile of its tree a byte for every block of the grid.
+
+## How it was measured
+
+An *observer* is a flood program patched to walk as node 333 of 1,000, to run no kernel, and to take each `flow.read` from an earlier run's log. That is a
+restarted node's walk without the engine. The flood had rain on 4,000 by 5,120 cells in 80,000 blocks of 16 by 16. Times are the thread's CPU time in the
+`dev` profile, old and new in turn, on a machine with a load of several hundred, so they vary by a factor of two.
+
+@TABLE@
+
+## The options
+
+| option | why or why not |
+| --- | --- |
+| Make skipping a task faster | It must touch 20 tiles' states, so it stays at tens of nanoseconds a block, and grows with the grid. Not built |
+| Keep the old hash | It chains every access of every task through a multiplication, so it can't be had without visiting them all |
+| Store each sweep's accesses, and apply the last sweeps when an outside call needs a version | The survey is such a call after every batch, so each batch would cost a whole pass, and the accesses take 160 bytes a block. Not built |
+| Keep owners real, and let only versions lag | Chosen. `Walk::skip` looks only at owners, homes and copies, so it needed no change, and an outside call derives one tile's version in constant time |
+| On any move, pass all tasks until nothing changes | Two sets of rims change owner in two sweeps, and two more must find that they are done. With the claims at hand, waking just the tile's writers was as simple |
+| Index each tile's readers too | It would spare the one whole pass after a tile has come to this node, at 4 bytes for each read. Not built |
+
+A tile has one *claim*: a series of sweeps, a place in it, and which of its 16 patterns write the tile there. Whatever does not fit that, such as a tile that two
+blocks write, makes its task one that is always visited. So odd programs are slower, and need no code of their own.
+
+`Grid::sweep` takes a closure that may name other tiles at each call, so it has to call that for every block. It hashes the answers into the key, and programs need no
+change. `sweep_keyed` and `Flow::sweep` take the key from the caller. A wrong key can't give a wrong answer: every task is visited by the node that was going to run it, which compares
+its accesses with a 32-bit digest. Python derives the key from the operands. Its sweeps that only read, and those with `ll.each`, still cost something for each block.
+
+The list's hash changed for programs with grids. `verify` sees the release in the report, and has its sequential run hash each task as before. Saves needed nothing new: those of a
+rebuilt program, of 0.5.0's scripts and of its floods were refused and kept already.
+
+## The survey and the dealer
+
+A subtree's tile now lists its own wet blocks, at 20 bytes each, and the root alone makes the byte for every block. At 80,000 blocks the two trees took 416 MB, and the one takes
+about 8 MB. A rectangle for each subtree was the first idea. But blocks join the tree as they wake, so on a river with two fronts every rectangle is the whole grid. The tree's
+shape is now the one of all reductions, with 16 children in place of 32, which changes the last bits of the volume ledger.
+
+A block that wakes joins the node of a neighbour, and the patches are cut early only if a node then has a tenth more than its share. A test checks that rule, but its gain on a large river was not timed.
+
+## How it was checked
+
+- Random lists are walked by every node in three ways: with jumps, through each task of each sweep, and with no sweeps. The notes for the engine, versions, owners, copies, marks and writers'
+  hashes must agree, under moves, shifts, restored cuts, reads and outside tasks. Each of 12 mistakes that were put into the walk by hand made that test fail.
+- `ledgerline-sim --sweeps` ran 52,000 new seeds, in which walks jumped over 7 million tasks. Four seeds failed, and each fails in the same way if its walks
+  take the same tasks one by one. So the longer programs have found faults in recovery or in its checks: two in the zones of a save's copies, one in a repair, and one
+  when an old registry comes back during a reshard.
+- Results that 0.5.0 made of a Python grid verify, also with `--recompute`.
+
+## Wrong guesses, and what is left
+
+- With sweeps in bulk, the first profile still showed 60 ms a batch. That was the glance for the web page, whose hash table missed the cache for every block. It comes at most 25 times in a run, so a short run overstates it.
+- The simulator's programs had at most 120 steps. The first 64 positions are all stops, so no walk would have jumped. Programs with sweeps have up to 400.
+- A grid that grows learns three patterns anew after each wake, each at about the cost of half an old sweep. So a river whose blocks wake in every batch gains less.
+- Memory fell little. A node still keeps 32 bytes for each of a foreign block's 20 tiles. To go much lower, rims would need no state of their own.
+- Declaring 1.6 million tiles takes half a second, and a restarted node does that too.
