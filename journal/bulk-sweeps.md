@@ -12,7 +12,18 @@ An *observer* is a flood program patched to walk as node 333 of 1,000, to run no
 restarted node's walk without the engine. The flood had rain on 4,000 by 5,120 cells in 80,000 blocks of 16 by 16. Times are the thread's CPU time in the
 `dev` profile, old and new in turn, on a machine with a load of several hundred, so they vary by a factor of two.
 
-@TABLE@
+| three runs each | a batch of 4 sweeps and a survey | the start, up to the first survey | memory |
+| --- | --- | --- | --- |
+| task by task | 113, 150 and 157 ms | 0.50 to 0.70 s | 105 MiB |
+| the grid's sweeps in bulk, with smaller records of blocks and groups | 2.4, 4.1 and 6.0 ms | 0.43 to 0.52 s | 81 MiB |
+| the survey's levels as sweeps too, and rims' lengths by formula | 0.7, 0.7 and 0.8 ms | 0.30 to 0.37 s | 82 MiB |
+
+That is about 2 ns for each block and sweep, in place of 440. The batches above have no cut of the patches, which comes every 16th, and no glance, which adds 18 ms.
+By the earlier estimate of 300 ms for a sweep at full size, walking from the top now takes under 0.1% of the run's age, plus the start. No restart was timed at that size.
+A task outside any sweep costs what it did, within the noise: 11 to 17 ns to skip before, and 14 to 15 after.
+
+Real nodes on one machine ran 2.4 million tasks on 16,384 blocks of 16 by 16, once, with the second row's code. 32 nodes took 337 s of CPU, and 256 took 534 s: 1.59 times as much, where the aim was 1.4.
+They also made 2.7 times as many transfers, and had the slow glances, which the third row's code mends. The old code was not run beside it.
 
 ## The options
 
@@ -54,8 +65,8 @@ A block that wakes joins the node of a neighbour, and the patches are cut early 
 
 ## Wrong guesses, and what is left
 
-- With sweeps in bulk, the first profile still showed 60 ms a batch. That was the glance for the web page, whose hash table missed the cache for every block. It comes at most 25 times in a run, so a short run overstates it.
+- With sweeps in bulk, the first profile still showed 60 ms a batch. That was the glance for the web page, whose hash table missed the cache for every block. An ordered map takes 18 ms. It comes at most 25 times in a run, so a short run overstates it.
 - The simulator's programs had at most 120 steps. The first 64 positions are all stops, so no walk would have jumped. Programs with sweeps have up to 400.
-- A grid that grows learns three patterns anew after each wake, each at about the cost of half an old sweep. So a river whose blocks wake in every batch gains less.
+- A grid that grows learns three patterns anew after each wake, each by a pass over all blocks. So a river whose blocks wake in every batch gains less.
 - Memory fell little. A node still keeps 32 bytes for each of a foreign block's 20 tiles. To go much lower, rims would need no state of their own.
 - Declaring 1.6 million tiles takes half a second, and a restarted node does that too.
