@@ -9,6 +9,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | --- | --- |
 | [engine](engine.md) | prefixes, cuts, relays, and how a read's value reaches every node |
 | [moves](moves.md) | groups that move, tasks that write several, and saves that stay ordered across them |
+| [bulk-sweeps](bulk-sweeps.md) | jumping over other nodes' blocks, versions that are derived, and a survey in linear time |
 | [memory-outside-tiles](memory-outside-tiles.md) | bounding the log of reads, and the arguments of waiting tasks |
 | [node-threads](node-threads.md) | which thread walks, sends and polls, and where tiles' memory comes from |
 | [waiting](waiting.md) | what a flood's step waits for on separate machines, and the default nodes and workers |
