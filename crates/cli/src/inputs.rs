@@ -55,9 +55,12 @@ impl Job {
                 "is given to --input, and is also written. Name only the files and folders that the program reads";
             return Err(bad_input(format!("{} {why}", both.display())));
         }
+        // A folder with the user's own work in it, as in `--output .`, holds inputs too.
+        let work = [resolved(Path::new(".")), resolved(&self.program)];
+        let only_written = Vec::from_iter(written.iter().filter(|it| !work.iter().any(|path| path.starts_with(it))));
         let is_input = |(_, path): &(&OsStr, &Path)| {
             let real = resolved(path);
-            let is_output = self.outputs.contains(&real) || written.iter().any(|output| real.starts_with(output));
+            let is_output = self.outputs.contains(&real) || only_written.iter().any(|it| real.starts_with(it));
             self.built_in.is_none() && (path.is_file() || path.is_dir()) && !is_output
         };
         let (mut plain, mut after_a_sign) = (Vec::new(), Vec::new());

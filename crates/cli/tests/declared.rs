@@ -163,6 +163,15 @@ fn outputs_are_no_inputs_whether_or_not_they_exist() {
 }
 
 #[test]
+fn an_output_folder_that_holds_the_users_work_hides_no_input() {
+    let run = |prelude, options| quick(prelude, &["data/a"]).run(options, "./model data/a --scratch .");
+    run("touch scratch", "--sequential --output .").complete();
+    run("echo 2 >data/a", "--sequential --output .").failed(1, &["data/a changed"]);
+    run("echo 2 >data/a", "--sequential --output . --output data/a").complete();
+    run("echo 2 >data/a", "--sequential --output . --output data --input data/a").failed(1, &["data/a changed"]);
+}
+
+#[test]
 fn a_folder_may_hold_the_runs_own_results_and_state() {
     for mode in MODES {
         let scene = quick("mkdir -p __pycache__", &["a"]);
