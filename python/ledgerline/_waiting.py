@@ -1,6 +1,7 @@
 """Has a pure task, which runs later and on another thread, see what it would have seen at its call."""
 
 import contextvars
+import sys
 from collections.abc import Callable, Container, Iterable
 from typing import Any, NamedTuple
 
@@ -12,10 +13,16 @@ from ._reads import Reads
 from ._trials import Finding
 from ._variables import Outer, Variable
 
+# What a call spends on a large value, on average, as a multiple of what a task does. It covers an array of 4 MiB.
+_AT_A_CALL = 16
+
 
 def in_this_context(function: Callable[..., Any]) -> Callable[..., Any]:
     """The function, under this thread's present context variables and NumPy error state, on any thread."""
     context = contextvars.copy_context()
+    # A script sets the precision in place, in an object that both contexts would share.
+    if decimal := sys.modules.get("decimal"):
+        context.run(decimal.setcontext, decimal.getcontext().copy())
     errors: dict[str, Any] = {**np.geterr(), "call": np.geterrcall()}
 
     def with_errors(*args: Any) -> Any:
@@ -39,22 +46,30 @@ class AsCalled:
 
     def __init__(self, name: str, reads: Reads) -> None:
         self._name, self._reads = name, reads
-        # A large value is digested at its first call only, so it must stay the same until the flow ends.
+        # A large value is not digested at every call, so it must stay the same until the flow ends.
         self._large: dict[Variable, Seen] = {}
+        # The script may change one and put it back. So one that it names is digested again, every so many calls.
+        self._periods: dict[Variable, int] = {}
+        self._calls = 0
         self._filled_by_tasks: set[Variable] = set()
 
     def note(self, outers: Iterable[Outer]) -> list[Seen]:
         """At a call."""
+        self._calls += 1
         return [self._see(outer) for outer in outers]
 
     def _see(self, outer: Outer) -> Seen:
         value = outer.slot.value()
         if (seen := self._large.get(outer.variable)) and seen.value is value:
+            if (period := self._periods[outer.variable]) and self._calls % period == 0:
+                self._compare(seen, outer.slot.survey()[0])
             return seen._replace(outer=outer)
-        digest, is_large = outer.slot.survey()
+        digest, cost = outer.slot.survey()
         seen = Seen(outer, value, digest)
-        if is_large:
+        if cost:
+            is_named = self._periods.get(outer.variable) or self._reads.may_fill(outer)
             self._large[outer.variable] = seen
+            self._periods[outer.variable] = cost // _AT_A_CALL + 1 if is_named else 0
         return seen
 
     def check(self, at_call: Iterable[Seen], just_looked_at: Container[Slot]) -> None:

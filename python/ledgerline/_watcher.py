@@ -163,7 +163,10 @@ class Watcher:
         """At a call of a pure kernel: what runs that call's tasks."""
         if not _process.ON_NODE:
             return self.run
-        at_call = self._function.as_called.note(self._subject.read)
+        try:
+            at_call = self._function.as_called.note(self._subject.read)
+        except Finding as finding:
+            self._state.refuse(finding)
         return in_this_context(functools.partial(self.run, at_call=at_call))
 
     def run(self, *args: Any, at_call: Sequence[Seen] = ()) -> Any:

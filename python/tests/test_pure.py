@@ -42,6 +42,18 @@ def test_a_change_to_what_a_waiting_task_reads_fails_the_run(scene, change, call
     assert "changed after a call of step, which reads it" in error
 
 
+@pytest.mark.parametrize(("items", "wet"), [(100_000, "t == 7"), (1 << 21, "7 <= t < 14")])
+def test_a_large_array_that_is_changed_and_put_back_fails_the_run(scene, items, wet):
+    block = f"hold.map(y)\nfor t in range(20):\n    rain[77] = {wet}\n    step.map(y)\ngo.set()"
+    error = scene.fail(*NODES, program(scene, HOLD + f"rain = np.zeros({items})" + pure("h += rain[77]"), block))
+    assert "`rain` changed after a call of step, which reads it" in error
+
+
+def test_a_task_has_the_decimal_precision_of_its_call(scene):
+    block = "hold.map(y)\nfor t in range(1, 4):\n    decimal.getcontext().prec = t\n    step.map(y)\ngo.set()"
+    assert (scene.run(*NODES, program(scene, HOLD + pure("h += decimal.getcontext().prec"), block))["y"] == 6).all()
+
+
 @both_ways
 @pytest.mark.parametrize("change", ["global", "array", "object"])
 def test_a_change_after_the_tasks_have_ended_is_fine(scene, change, way):

@@ -130,9 +130,9 @@ impl Slot {
         self.last.load(Relaxed)
     }
 
-    /// What a look would see now, and whether it would find the value large.
-    fn survey(&self, py: Python) -> PyResult<(u64, bool)> {
-        self.appearance(py).map(|(digest, cost)| (digest, cost >= AT_A_TASK))
+    /// What a look would see now, and its cost in tasks' allowances. That is 0 unless the value is large.
+    fn survey(&self, py: Python) -> PyResult<(u64, u64)> {
+        self.appearance(py).map(|(digest, cost)| (digest, cost / AT_A_TASK))
     }
 
     /// Whether it is too large to look at around every task.
