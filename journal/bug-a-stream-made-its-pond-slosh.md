@@ -83,4 +83,7 @@ their sections wobbled in the last tenth of that. The two worst of 0.5.0 fell fr
 The basic step is of first order in time: with no waiting at all, one such tip was 2.8% high
 and not 3.1%. The manual states this error.
 
+In 3 of 180 later showers, from seed 9000, a pond rang for the rest of the run once runoff had reached it, with a swing of 70 to 100. In two of them the crests were about twice the mean flow. The ringing dies away slowly, and
+is as strong with short steps. I don't know how much of it a finer grid would keep.
+
 **The tests** are `ponds` in crates/flood/tests/solver. They hold a pond's discharge to the rain that falls above it.

@@ -1,0 +1,135 @@
+# The flood kernel on patches of 4 by 4 cells
+
+**This kernel is not the product's yet.** It is on the branch `kernel`, where it passes the solver's tests. It is short of its aim, and [some checks remain](#what-remains).
+
+## The problem
+
+0.5.0 gave each cell its own level, and computed rows of 16 cells with the lanes that were not due masked. An update took 60 to 72 cycles of one vCPU.
+
+| 0.5.0, with AVX-512 | storm | Missoula | small river |
+| --- | --- | --- | --- |
+| cycles for each update | 60 | 64 | 72 |
+| lanes with a face due | 50% | 53% | 75% |
+| extra vectors for halos | 5% | 14% | 25% |
+| time in the physics, in judging, and in the rest | 60, 20, 20% | 55, 19, 26% | 46, 16, 38% |
+
+## The roofline
+
+A patch's update is now about 660 vector instructions: 420 to drive its faces, 85 for friction, 130 for its depths and 25 to commit. It has about 20 divisions and roots, which run beside
+those. Zen 5 has four vector pipes, so the floor is 165 cycles a patch, or **10 cycles an update** on a whole core, and about 20 on a vCPU whose sibling is busy. With AVX2 on Zen 3 it is about twice that.
+
+On a busy machine the storm takes about 680 cycles for each patch that is computed, halos included, which is 52 for each update that counts. So it is **2.5 times above the floor**:
+
+| share of the time | AVX-512, busy machine | AVX2, 32 threads, quiet |
+| --- | --- | --- |
+| driving the faces, and friction | 33% | 46% |
+| the depths, judging and foreseeing | 21% | about 23% |
+| loading and storing patches | 16% | about 10% |
+| committing, listing and prefetching | 9% | about 7% |
+| hooks, rims, maps and the operating system | the rest | the rest |
+
+The second column tells the loops apart by their sizes, so only its first row is sure. Halos add 22% to the patches in blocks of 256 by 256, 39% in Missoula's, and about 50% in a small river's.
+
+## The prototype
+
+A model wrote one in C, with no halos, soil, structures, open edges or Courant check, and a step that was set by hand. These are its figures.
+
+| candidate | gain |
+| --- | --- |
+| vectors of 4 by 4, with 0.5.0's rules | 1.28 times fewer vectors, and 1.17 on a river (counted) |
+| compacted lists of cells | 2.0 times fewer, but a gather takes 20 cycles, so probably no faster |
+| a change of 10% and not 2.5%, with a predicted depth | 1.5 times fewer |
+| waits of 16 steps and not 8 | 1.15 times fewer; 32 or 64 give 4 to 7% more |
+| a time step for each block | about 1.2 times fewer steps, which overlaps with longer waits (estimated) |
+| an implicit predictor | none |
+
+It was 2.6 times as fast on the storm, 3.2 on Missoula, 2.2 on the river, 2.8 on paving and 4.0 on Malpasset. Without the rule that a patch is at most one level slower than its neighbours, a storm's
+peak was 517% off. With levels frozen for 16 steps, Malpasset's speeds were 0.065 m/s off. Its river was 18 mm off.
+
+## The design, and what I chose against
+
+**Tiles stay in rows.** A task copies the patches that it needs into a ring of 21 rows of patches, and copies its own back. Storing tiles in patches would save that, but maps, rims, saves, kept states and the restart
+copy all read rows. I counted the copy at 6% of the instructions. It is 16% of the time, since it is also where a task first meets main memory.
+
+**Tiles hold nothing of the schedule.** A task is one cycle of 16 steps, which starts by rebuilding the fluxes and judging every patch. So no format changed, old states continue, and levels always know of the new Δt and the
+new rain. Carrying levels between tasks would need a fourth layer or a second set of rims. The price is a halo of 21 cells and not 17, and a first kick that doesn't know the last wait.
+
+**Faces come first in a step, and depths after.** The other order finds a task's last fluxes before it knows for how long they will hold.
+
+**Patches are judged again at every fourth step.** I had thought that levels must be frozen for a whole task, since judging a patch carries news across it at once. But four steps use up exactly one ring of patches, so
+at the start of each phase every patch that is still needed is wholly right. Judging it then costs no halo, and nor does telling its neighbours for the next phase. That replaces the prototype's shorter tasks around surges. It needs
+a time for each cell and not each patch, since a fast neighbour may bring one edge of a patch up to date.
+
+**Each step is one row behind the last,** where the prototype has two. A step keeps the flows that it has replaced for the row below. That halves the ring, to 1.3 MB for 256 columns.
+
+**The prototype's predictor is unstable.** I made the step linear, as `bench/flood_stability.py` does, before writing any of it.
+
+| the depth for the flux is taken ahead by | worst growth in a step, at a Courant number of 0.9 | at 1 |
+| --- | --- | --- |
+| the implicit rule, which also takes the slope ahead (the prototype) | 1.6% | 22% |
+| the implicit rule, with the plain gain for the slope | none | 27% |
+| the gain, fading with the flood's Courant number | none | 35% |
+| the same, only where friction rules | none | 14 to 28% |
+| fading with the waves' Courant number too | none | none |
+| **the same, but waves count less where friction stops water within a cell** | none | none |
+
+The fifth row was stable and wrong: waves on a film switched the prediction off just where it is needed, and a wave of runoff peaked 2.4% high. The last row passes that test's 0.5%. It also cut the errors of
+most storms by two to five times, with as many updates.
+
+**A patch with no haste is asleep,** by definition. So skipping dry ground can't change a bit.
+
+**Calm, deep water waits again.** 0.5.0 forbade that, because ripples fed on the changes of level that they caused. Levels now slow down only every 16 steps, a kick covers half of each of the two waits beside it, and a ripple
+is far under the 2% that would change a level. The tests of ripples and seiches pass.
+
+**But one calm pond blew up,** in one of 180 fresh showers of `bench/flood_showers.py`, when all other checks had passed. It was three cells long and lay across two patches, and its section peaked 318% high. Waves in shallow water went
+by the mean depth of a cell's four faces, which there is a quarter of the one face that is open. In 0.5.0 the deeper cell made that face due. Now it belongs to the shallower cell's patch, which may be a level slower. That is my reading, and I did not trace
+the levels. Counting up to four times the mean in calm water brought the peak to 3.5%, for 7% more updates on storms. With that, the 180 showers have a median of 0.34%, five over 2%, and a worst of 3.8%. The rule was chosen on
+one of them, and it came after the timings below.
+
+**Hooks** are in one file, and a row of patches with none calls none. Sources and weirs still use scalar code.
+
+## The result
+
+These are seconds of `run` alone, on a quiet machine of 32 vCPUs **with AVX2 only**: the median and range of three runs in turn, at the first commit that had the kernel whole. No quiet machine with AVX-512 was at hand.
+
+| flood | 0.5.0 | patches | gain | processor seconds |
+| --- | --- | --- | --- | --- |
+| `short-county` | 13.6 (12.1-15.4) | 8.5 (7.8-10.1) | 1.6 | 391, 246 |
+| Missoula | 1.9 (1.9-2.2) | 1.5 (1.5-2.1) | 1.3 | 58, 45 |
+| `small-river` | 5.5 (5.5-5.9) | 5.1 (4.9-6.1) | 1.1 | 89, 97 |
+| `radar` | 11.3 (11.2-11.8) | 5.9 (5.6-7.7) | 1.9 | 275, 173 |
+| `tide` | 17.3 (17.0-18.3) | 15.9 (15.5-16.9) | 1.1 | 447, 437 |
+| `members` | 13.4 (13.2-15.1) | 11.0 (10.2-11.4) | 1.2 | 381, 305 |
+
+The new build also has the other changes since 0.5.0, and new shapes of blocks. On one busy vCPU with AVX-512, against the commit before, a storm on a million cells took 15.3 s for 25.1, Missoula 11.2 for 18.2, and
+the small river 22.5 for 24.3. Those are single runs. **The aim was 3 times on storms and 2 on rivers, and it is not met.**
+
+The number of updates is the prototype's: 900 for each cell of its kind of storm, against 950. The rest of its gain went to halos, to the copy, to judging again, to [the rule for ponds](bug-a-stream-made-its-pond-slosh.md) and to hooks.
+
+On seed 77 of `bench/flood_accuracy.py`, the worst peak is 0.43% off where the old kernel's is 0.33%, and the worst depth RMSE is 0.07 mm against 0.10. Most peaks on soil and on rough ground are closer to short steps than before. Those on
+paving, in rivers and in coarse cells are further, by up to 0.12 points, and speeds under soil and radar rain by up to 0.004 m/s. All are under half of each limit.
+
+## What did not pay
+
+Waits are set by the Courant number, and hardly by the rule of change. These are the updates saved, on the storm, on Missoula and on the small river.
+
+| change | fewer updates | why it was dropped |
+| --- | --- | --- |
+| no rule of change at all | 4, 4, 11% | it guards fronts |
+| waves count two thirds as much where friction rules | 5, 3, 0% | too little for a weaker guard |
+| neighbours may be two levels slower | 6, 8, 1% | likewise |
+| waits of up to 32 s | 0, 1, 0% | |
+
+Prefetching the next rows, dense slots for the replaced flows, and fewer calls of hooks went in together. On the busy machine they gained nothing that I could measure, and each is untested by itself.
+
+I meant to skip those patches of the halo whose news can't reach the block. Judging again defeats that: any patch that is due at a phase's start can pass news on, and most are.
+
+## What remains
+
+1. **The faces' loop** is a third to a half of the time, at 420 instructions with about 50 spills. Most patches need only part of it: a river has no clinging water, and sheet flow no pond. Branches on whole patches would keep the bits.
+2. **Halos** cost a small grid 40 to 50%. A member of a large ensemble could be one block, if `volume.json` did not depend on the blocks. A river's blocks could be larger where cores are few.
+3. **The first step** reads each patch four times, to resume, judge, foresee and drive, and the last twice. Those loops could be joined.
+4. **The tide, the small river and radar** spend a quarter to a third of their processor time in the operating system. That is waiting for rims and surveys, and no kernel will cure it.
+5. **Before it lands:** a test for the calm pond, some hundreds of fresh showers, the suites of the command and of Python, whose small floods now have fewer blocks, and the figures in the docs. A wait's own Courant number
+   is checked only at every fourth step, and a patch that fails quickens and is not redone. The basic step's is checked at every update, and redone, as before.
+6. The dealer's cost of a block has not been fitted again, and *county*, *river*, `week` and separate machines have not been timed. Rims are a quarter larger for large grids.
