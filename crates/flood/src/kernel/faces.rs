@@ -142,7 +142,10 @@ impl Step<'_> {
         apart!(simd, {
             let (shape, water, bed) = (Shape::of(simd, &self.sheet.block), &*self.sheet.water, self.ground.bed);
             let (flux, beat, constants) = (&self.sheet.flux[..water.len()], self.beat, constants);
+            let rows = self.rows(places);
+            let is_open = self.boundary.openings.any_in(&(rows.start - 1..rows.end));
             for (place, faces) in places.iter().zip(faces) {
+                let beds = is_open.then_some((bed, shape.stride, place.cell as usize));
                 coming.ask([water, flux], bed);
                 let (water, flux) =
                     (shape.around(water, place.water as usize), shape.around(flux, place.water as usize));
@@ -150,9 +153,10 @@ impl Step<'_> {
                 let (mut east, mut south, timer) = (Faces::new(simd), Faces::new(simd), Timer(flux.get(TIMER, 0, 0)));
                 let timers = [[timer, Timer(flux.get(TIMER, 0, 1))], [timer, Timer(flux.get(TIMER, 1, 0))]];
                 (east.steps, south.steps) = (beat.steps(simd, timers[U]), beat.steps(simd, timers[V]));
+                let beside = [momentum::beside::<S, U>(simd, &flux, beds), momentum::beside::<S, V>(simd, &flux, beds)];
                 let mut advected = [
-                    east.advect::<U>(simd, constants.spread, &water, &flux),
-                    south.advect::<V>(simd, constants.spread, &water, &flux),
+                    east.advect::<U>(simd, constants.spread, &water, &flux, beside[U]),
+                    south.advect::<V>(simd, constants.spread, &water, &flux, beside[V]),
                 ];
                 if IS_HELD {
                     self.start_from_rest(place, &mut advected);

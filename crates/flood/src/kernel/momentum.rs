@@ -7,9 +7,10 @@ use fearless_simd::prelude::*;
 
 use super::schedule::Timer;
 use super::sheet::Near;
-use super::vector::{all, larger, smaller};
+use super::vector::{all, larger, load, smaller};
 use super::{Constants, DEPTH, DRAINED_M, FILM_M, U, V};
 use crate::GRAVITY;
+use crate::ground::OUTSIDE;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 pub const ROUNDING: f32 = 2.4e-7;
@@ -59,6 +60,28 @@ pub struct Faces<S: Simd> {
 #[inline(always)]
 fn turned<S: Simd, const LAYER: usize>(near: &Near<'_, S>, layer: usize, ahead: isize, aside: isize) -> S::f32s {
     if LAYER == U { near.get(layer, aside, ahead) } else { near.get(layer, ahead, aside) }
+}
+
+/// The fluxes of the parallel faces to each side of a vector of east or south faces.
+///
+/// An open face of the outline counts as having none. Its flux goes by the current along the edge in the same step, so
+/// to read it from the side would reach further than one cell in a step, which is all that a halo allows. Where there
+/// may be such a face, `beds` has the tile's beds, their stride, and the vector's first cell.
+#[inline(always)]
+pub fn beside<S: Simd, const LAYER: usize>(
+    simd: S,
+    flux: &Near<'_, S>,
+    beds: Option<(&[f32], usize, usize)>,
+) -> [S::f32s; 2] {
+    let mut fluxes = [turned::<S, LAYER>(flux, LAYER, 0, -1), turned::<S, LAYER>(flux, LAYER, 0, 1)];
+    if let Some((beds, stride, cell)) = beds {
+        let (ahead, aside) = if LAYER == U { (1, stride) } else { (stride, 1) };
+        for (flux, before) in fluxes.iter_mut().zip([cell - aside, cell + aside]) {
+            let higher = larger::<S>(load(simd, beds, before), load(simd, beds, before + ahead));
+            *flux = higher.simd_lt(OUTSIDE).select(*flux, all(simd, 0.0));
+        }
+    }
+    fluxes
 }
 
 /// The water on both sides of a vector of faces.
@@ -122,7 +145,7 @@ impl<S: Simd> Faces<S> {
         Self { steps: zero, sideways: zero, velocity: zero, depth: zero, rubbed: zero, most2: zero, fastest: zero }
     }
 
-    /// Finds what the flows around the faces give them.
+    /// Finds what the flows around the faces give them. `beside` has the fluxes of the parallel faces to each side.
     #[inline(always)]
     pub fn advect<const LAYER: usize>(
         &mut self,
@@ -130,6 +153,7 @@ impl<S: Simd> Faces<S> {
         spread: f32,
         water: &Near<'_, S>,
         flux: &Near<'_, S>,
+        beside: [S::f32s; 2],
     ) -> Advected<S> {
         let (at, crosswise, zero) = (turned::<S, LAYER>, if LAYER == U { V } else { U }, all(simd, 0.0));
         let (own, own_flux) = (water.get(LAYER, 0, 0), flux.get(LAYER, 0, 0));
@@ -148,7 +172,7 @@ impl<S: Simd> Faces<S> {
         // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
         // would make every bank that is at an angle to the grid rough.
         let rounded = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
-        let carried = [behind, ahead, at(flux, LAYER, 0, -1), at(flux, LAYER, 0, 1)];
+        let carried = [behind, ahead, beside[0], beside[1]];
         // The speed that may be drawn for each unit of those fluxes. To a side, the shallower cell counts.
         let [first, second] = [water.get(DEPTH, 0, 0), at(water, DEPTH, 1, 0)];
         let first = all(simd, MOST_DRAWN / spread) / larger::<S>(first, all(simd, FILM_M));

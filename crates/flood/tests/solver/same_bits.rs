@@ -117,6 +117,35 @@ fn every_cut_gives_the_same_maps() {
     }
 }
 
+/// Rain on a strip that falls gently to the south or the east, between open margins that are speckled with nodata.
+fn speckled(seed: usize, is_tall: bool) -> Scenario {
+    let bed = move |cell: Cell| {
+        let (along, across) = if is_tall { (cell.row, cell.col) } else { (cell.col, cell.row) };
+        let is_outside = !(3..13).contains(&across) && noise(Cell { row: along, col: across + 200 * seed }) < 0.3;
+        if is_outside { f64::NAN } else { 100.0 - 0.01 * along as f64 }
+    };
+    let mut scenario = scenario(if is_tall { Grid::new(160, 16, 10.0) } else { Grid::new(16, 160, 10.0) }, 400.0, bed);
+    (scenario.rain, scenario.manning) = (vec![rain(0.0, 300.0)], Field::Uniform(0.01));
+    scenario.boundaries = along(&scenario, &[Edge::North, Edge::South, Edge::West, Edge::East], Beyond::Slope(0.001));
+    scenario
+}
+
+/// In the outline's inner corners, an open face lies beside an ordinary one.
+#[test]
+fn a_speckled_open_outline_gives_the_same_maps_in_any_blocks() {
+    for (seed, is_tall) in [(1, true), (1, false), (4, true), (4, false)] {
+        let mut scenario = speckled(seed, is_tall);
+        let cut = Run::of(&scenario);
+        scenario.solver.block = Some(400);
+        let whole = Run::of(&scenario);
+        whole.assert_balanced();
+        assert!(whole.m3("outflow") > 0.0);
+        for map in MAPS {
+            assert!(whole.bytes(map) == cut.bytes(map), "{map} differs with seed {seed}, tall: {is_tall}");
+        }
+    }
+}
+
 #[test]
 fn skipping_dry_cells_changes_nothing_but_the_work() {
     let mut scenario = metered(river());
