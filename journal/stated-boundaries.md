@@ -98,8 +98,25 @@ The width could be mended only by fitting lines to the walls, which is a guess. 
 **What held.** Of 30 ways of saving a rating, 23 gave the same level and 6 a message with the cause. A repeated row was refused, and is now read.
 The ledger and `boundaries.geojson` were right with random laws on all four sides of ragged, steep and one-cell terrains.
 
-**One of those 150 cases had other bits in other blocks,** and its cause is not known. It has rain, a speckled outline and two boundaries with a `slope`. About a dozen cells at a seam differ, by up to 3e-9 m.
-An open face's discharge goes by the current along the edge, and a neighbour's momentum reads that discharge, which may reach one cell further than the halo allows.
+**One of those 150 cases had other bits in other blocks.** It has rain, a speckled outline and two boundaries with a `slope`. Twelve cells at a seam differed, by up to 3e-9 m.
+
+An open face's discharge goes by the current along the edge in the same step. In the outermost row that a halo can still compute, one of those velocities is a step old, so the discharge is wrong.
+The face's velocity had been kept free of that current for this very reason. But the momentum equation also reads the flux of the parallel face to each side, to limit the speed that it draws from there
+and to see whether the water clings. In an inner corner of the outline that face is open, so the wrong value moved one row further than the halo allows. The limits seldom bind, which is why it was rare.
+The first guess blamed the crosswise fluxes. Those are read only from rows that are still right.
+
+The rule is now that **a parallel face to the side counts as having no flux if one of its cells is nodata** (`momentum::beside`). Inlets were already so. Its velocity still counts, up to the reading face's own speed.
+
+| option | result |
+|---|---|
+| as before | 13 of 64 speckled strips differ between blocks of 16 and one block, by up to 1.3e-5 m |
+| no flux (chosen) | none of the 64 differs, nor the first case. The solver's other 174 tests pass with their limits unchanged |
+| an unlimited flux | none differs either. But it changes inlets, and takes away the limit that keeps a pond from sloshing |
+| a halo one cell wider | not built: every task would compute and send more, for a few corners |
+| the current of the step before | not built: a task's first step doesn't have it, so the tiles would have to store more |
+
+The strips are 160 by 16 cells and fall 0.1%, under 300 mm/h of rain, with 30% of their margins nodata. All that differed had a `slope`. A first sweep, on rough ground that falls 3%, showed nothing in 48 cases:
+it took the first case's smooth, nearly flat ground to bring the fault out. The rule reads the beds around each vector, only in rows near an open face. Its cost in time was not measured.
 
 ## What is not linear in the outline
 
