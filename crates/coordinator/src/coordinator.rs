@@ -103,7 +103,7 @@ impl Coordinator {
             this.run.log(format!("going on with {nodes} nodes in place of {before}"));
             // A reshard that has not committed is simply given up, if the save has the count that is wanted.
             let saved = Some(this.run.record.saved_layout.clone()).filter(|saved| saved.nodes() == nodes);
-            this.search.change_layout(&mut this.run, saved.unwrap_or(RunLayout::equal(nodes)));
+            this.search.begin_with_layout(&mut this.run, saved.unwrap_or(RunLayout::equal(nodes)));
         }
         this.run.grow_to(this.run.keepers());
         this.pass_on_changes();
@@ -549,7 +549,8 @@ impl Coordinator {
             Ordering::Greater => true,
         };
         // Another epoch may be an earlier one or a later one, and only the disks can tell.
-        let is_news = if ours { is_unknown(run.assignment(instance.node)) } else { self.search.is_record_unchecked() };
+        let is_news =
+            if ours { is_unknown(run.assignment(instance.node)) } else { self.search.may_be_later(run, instance) };
         if is_news {
             self.search.record_is_stale(run);
         }

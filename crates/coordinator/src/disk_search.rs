@@ -27,6 +27,8 @@ pub(crate) struct DiskSearch {
     inherited: u64,
     /// Whether the record is an earlier leader's, and has yet to be compared with the disks.
     unchecked: bool,
+    /// That record's epoch, if the run left it for another node count before it had heard from any machine.
+    left_at_once: Option<u64>,
     /// Whether nodes have been sent to other folders to list them.
     relocated: bool,
     /// The manifests in each folder, when a node last came up in it.
@@ -105,6 +107,13 @@ impl DiskSearch {
         run.set_layout(layout);
     }
 
+    /// The same for a record that has just been inherited. It may be old, so it must still be compared with the disks.
+    pub fn begin_with_layout(&mut self, run: &mut Run, layout: RunLayout) {
+        self.left_at_once = Some(run.record.epoch);
+        self.change_layout(run, layout);
+        self.unchecked = true;
+    }
+
     pub fn epoch_used(&mut self) {
         self.epoch_unused = false;
     }
@@ -113,8 +122,10 @@ impl DiskSearch {
         self.inherited = 0;
     }
 
-    pub fn is_record_unchecked(&self) -> bool {
-        self.unchecked
+    /// Whether a process of another epoch may have been started under a later record.
+    pub fn may_be_later(&self, run: &Run, Instance { epoch, node, incarnation }: Instance) -> bool {
+        let is_replaced = run.has_node(node) && incarnation < run.assignment(node).incarnation;
+        self.unchecked && !(is_replaced && self.left_at_once == Some(epoch))
     }
 
     pub fn has_unusable_saves(&self) -> bool {

@@ -248,14 +248,15 @@ fn an_interrupted_reshards_save_is_deleted_once_the_old_one_has_its_copies_unles
         let mut stage = Stage::new(2, 2, |_| {});
         stage.save(5);
         let save = stage.announced().unwrap();
-        (stage.on_disks, stage.slow_to_copy) = (whole(save, 5).into(), true);
-        for nodes in [3, 4] {
-            stage.config.nodes = nodes;
-            let record = stage.record.clone().filter(|_| has_record || nodes == 3);
-            elect(&mut stage, record, 2, &all);
-            let epoch = stage.nodes[&0].process.instance.epoch;
-            stage.on_disks.push(part(SaveId { epoch, number: 1 }, nodes, 0, 3));
-        }
+        (stage.on_disks, stage.config.nodes) = (whole(save, 5).into(), 3);
+        let record = stage.record.clone();
+        elect(&mut stage, record, 2, &all);
+        stage.wait(1);
+        stage.on_disks.push(part(stage.announced().unwrap(), 3, 0, 3));
+
+        (stage.slow_to_copy, stage.config.nodes) = (true, 4);
+        let record = stage.record.clone().filter(|_| has_record);
+        elect(&mut stage, record, 2, &all);
         stage.copy(0);
         assert!(settled(&stage).is_empty());
         stage.copy(1);
@@ -301,6 +302,40 @@ fn a_later_part_without_tasks_shows_that_the_record_is_old() {
     elect(&mut stage, old, 2, &[(0, &[0]), (1, &[1])]);
     let is_noticed = |it: &Action| matches!(it, Action::Log(line) if line.contains("record of the run is out of date"));
     assert!(stage.actions.iter().any(is_noticed));
+}
+
+/// Two machines that were given up still have the old record's save. One part of a later save is within reach.
+#[test]
+fn an_old_record_is_not_believed_when_the_run_resumes_with_another_node_count() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    let (old, record) = (stage.announced().unwrap(), stage.record.clone());
+    let later = SaveId { number: old.number + 4, ..old };
+    (stage.on_disks, stage.own_parts, stage.config.nodes) = (whole(old, 5).into(), vec![part(later, 2, 0, 8)], 3);
+    elect(&mut stage, record, 4, &[(0, &[0]), (1, &[1])]);
+    stage.wait(20);
+    assert_eq!((stage.view().state, stage.announced()), (State::Stalled, None));
+    assert!(stage.view().error.unwrap().contains("Bring back m2, m3"));
+
+    stage.on_disks.extend(whole(later, 8));
+    stage.happen(with_folders(2, &[1]));
+    stage.wait(1);
+    assert_eq!(stage.nodes[&0].start.as_ref().unwrap().save, Some(later));
+}
+
+#[test]
+fn under_another_node_count_only_a_process_that_the_record_does_not_know_puts_it_in_doubt() {
+    for (later_epoch, later_incarnation) in [(0, 0), (0, 1), (1, 0)] {
+        let mut stage = Stage::new(2, 2, |_| {});
+        stage.save(5);
+        let instance = &mut stage.nodes.get_mut(&0).unwrap().process.instance;
+        instance.epoch ^= later_epoch;
+        instance.incarnation += later_incarnation;
+        (stage.config.nodes, stage.config.seed) = (3, stage.config.seed + 1);
+        stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+        stage.connect(2);
+        assert_eq!(stage.record.unwrap().is_in_doubt(), (later_epoch, later_incarnation) != (0, 0));
+    }
 }
 
 #[test]
