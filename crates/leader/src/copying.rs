@@ -16,7 +16,7 @@ use ledgerline_registry::Registry;
 use ledgerline_registry::session::Ask;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::files::{AT_ONCE, COPIES, Pinned, TRIES, Want, required};
+use super::files::{AT_ONCE, Bundled, COPIES, Pinned, TRIES, Want, required};
 use super::sessions::Session;
 use super::{Leader, Live, TICK};
 use crate::log;
@@ -43,18 +43,19 @@ impl Live {
 }
 
 impl Leader {
-    /// Has the [`required`] machines confirm that they hold `blob` whole, fetching it from its holders or from `hints` if need
+    /// Has the [`required`] machines confirm that they hold a file whole, fetching it from its holders or from `hints` if need
     /// be. A machine that holds it already reads it through.
     pub(super) async fn replicate(
         self: &Arc<Self>,
-        blob: Blob,
+        file: Bundled,
         wanted: usize,
         hints: &[SocketAddr],
     ) -> Result<Pinned, Uncopied> {
+        let blob = file.blob;
         let pinned = Pinned::new(self, blob);
         let (homes, spread) = self.with(|live, registry| {
             let copies = required(registry, wanted);
-            (live.homes_for(registry, blob, copies, hints), live.spread_of(registry, blob, copies))
+            (live.homes_for(registry, file, copies, hints), live.spread_of(registry, blob, copies))
         });
         self.hold(blob, &homes, spread, hints).await?;
         pinned.keep_up(wanted);
@@ -125,7 +126,7 @@ impl Leader {
 
     /// [Replicates](Self::replicate) files that are needed already, and returns those for which that fails.
     pub(super) async fn reread(self: &Arc<Self>, blobs: Vec<Blob>, wanted: usize) -> Vec<(Blob, Uncopied)> {
-        let failure = |blob| async move { Some((blob, self.replicate(blob, wanted, &[]).await.err()?)) };
+        let failure = |blob: Blob| async move { Some((blob, self.replicate(blob.into(), wanted, &[]).await.err()?)) };
         stream::iter(blobs).map(failure).buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await
     }
 

@@ -21,6 +21,8 @@ pub const COPIES: usize = 2;
 pub const AT_ONCE: usize = 64;
 /// How many machines are tried for one file's copies, and how many are named as its sources.
 pub const TRIES: usize = 6;
+/// A machine sends this much in a second or two.
+const BUNDLE_BYTES: u64 = 1 << 30;
 
 #[derive(Default)]
 pub struct Files {
@@ -162,6 +164,33 @@ pub fn rank(blob: Blob, machine: MachineId) -> u64 {
     scramble(u64::from_le_bytes(*blob.hash.first_chunk().expect("a hash has 32 bytes")) ^ machine)
 }
 
+/// A file, and the file whose [`rank`] chooses its machines.
+#[derive(Clone, Copy)]
+pub struct Bundled {
+    pub blob: Blob,
+    with: Blob,
+}
+
+impl From<Blob> for Bundled {
+    fn from(blob: Blob) -> Self {
+        Self { blob, with: blob }
+    }
+}
+
+/// Puts a run's files into bundles of about [`BUNDLE_BYTES`], each of which has one set of machines. A run needs all of its
+/// files. If thousands had machines of their own, nearly any two machines would have the only copies of one.
+pub fn bundled(blobs: &[Blob]) -> Vec<Bundled> {
+    let (mut first, mut bytes) = (None, 0_u64);
+    let place = |&blob: &Blob| {
+        bytes = bytes.saturating_add(blob.bytes);
+        if bytes > BUNDLE_BYTES {
+            (first, bytes) = (None, blob.bytes);
+        }
+        Bundled { blob, with: *first.get_or_insert(blob) }
+    };
+    blobs.iter().map(place).collect()
+}
+
 /// How many of `wanted` copies the active machines could hold if all were up, and no fewer than is safe.
 pub fn attainable(registry: &Registry, wanted: usize) -> usize {
     registry.members().filter(|&(id, _)| registry.is_active(id)).take(wanted).count().max(COPIES)
@@ -208,21 +237,28 @@ impl Live {
         self.sessions().filter(move |it| registry.is_active(it.id) && (are_few || !it.is_on_notice()))
     }
 
-    /// The best machines to hold `blob`: first those that do, or that `hints` names, and last those with no room. The
+    /// The best machines to hold a file: first those that do, or that `hints` names, and last those with no room. The
     /// zones take turns.
-    pub fn homes_for(&self, registry: &Registry, blob: Blob, copies: usize, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
+    pub fn homes_for(
+        &self,
+        registry: &Registry,
+        file: Bundled,
+        copies: usize,
+        hints: &[SocketAddr],
+    ) -> Vec<Arc<Session>> {
+        let Bundled { blob, with } = file;
         let holds = |id| self.files.holders.get(&blob).is_some_and(|holders| holders.contains(&id));
         let is_named = |it: &Session| holds(it.id) || hints.contains(&it.profile.address);
         let is_last_resort = |it: &Session| (it.is_on_notice(), !is_named(it) && self.room_on(it.id) < blob.bytes);
         let mut homes: Vec<_> = self.keepers(registry, copies).collect();
-        homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(blob, it.id)));
+        homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(with, it.id)));
         homes.chunk_by_mut(|a, b| is_last_resort(a) == is_last_resort(b)).for_each(alternate_zones);
         homes.into_iter().take(TRIES).cloned().collect()
     }
 
     /// The same for the fewest copies that are safe.
     pub fn homes(&self, registry: &Registry, blob: Blob, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
-        self.homes_for(registry, blob, COPIES, hints)
+        self.homes_for(registry, blob.into(), COPIES, hints)
     }
 
     /// Whether enough machines work for a safe number of copies, but too few hold `blob` or have the `room` for it.

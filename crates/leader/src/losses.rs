@@ -95,7 +95,7 @@ impl Live {
             add_loss(shown, format!("some of its early exports are lost: {}", missing.advice(registry)));
         }
         let needs = BTreeSet::from_iter(run.needs());
-        let inputs = run.spec.package.files.iter().filter(|file| !file.shared && needs.contains(&file.blob));
+        let inputs = run.spec.package.all_files().filter(|file| !file.shared && needs.contains(&file.blob));
         let Some(missing) = self.missing(inputs.map(|file| (&file.path, file.blob))) else { return };
         let paths = some_of(missing.files.iter().map(|path| path.display().to_string()), missing.files.len());
         add_loss(shown, format!("its files {paths} are lost: {}", missing.advice(registry)));

@@ -11,6 +11,7 @@ use ledgerline_registry::session::{Answer, Ask, Down};
 use ledgerline_registry::{ADMIN, Edit, Ending, Log, Registry, Run, Stage};
 use ledgerline_wire::credentials::Role;
 
+use super::files::{Bundled, COPIES, bundled};
 use super::runner::Input;
 use super::{Leader, Live, deletion};
 
@@ -96,14 +97,15 @@ impl Leader {
             if live.working(registry).next().is_none() {
                 return Ok(Reply::Later("no machine is up and takes work".into()));
             }
-            let locate = |&blob| {
+            let locate = |file: Bundled| {
+                let blob = file.blob;
                 let mut put_on = live.sources(blob);
                 let (held, holders) = (!put_on.is_empty(), put_on.clone());
-                let homes = live.homes(registry, blob, &[]).into_iter().map(|home| home.profile.address);
+                let homes = live.homes_for(registry, file, COPIES, &[]).into_iter().map(|home| home.profile.address);
                 put_on.extend(homes.filter(|home| !put_on.contains(home)).collect::<Vec<_>>());
                 Location { held, holders, gone: live.is_gone(blob), put_on }
             };
-            Ok(Reply::Located(blobs.iter().map(locate).collect()))
+            Ok(Reply::Located(bundled(blobs).into_iter().map(locate).collect()))
         })
     }
 

@@ -11,7 +11,7 @@ use ledgerline_coordinator::SaveEvery;
 use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 
 use super::copying::Uncopied;
-use super::files::{AT_ONCE, COPIES, machines_with_cores};
+use super::files::{AT_ONCE, Bundled, COPIES, bundled, machines_with_cores};
 use super::token::Job;
 use super::{Leader, Live, drain};
 
@@ -57,9 +57,10 @@ impl Leader {
         }
         let (blobs, copies, hints) = (run.needs(), run.copies(), &hints);
         self.live.lock().spared.expect(&blobs);
-        let copy = |blob| async move { self.replicate(blob, copies, hints).await.map_err(|why| (blob, why)) };
+        let copy =
+            |file: Bundled| async move { self.replicate(file, copies, hints).await.map_err(|why| (file.blob, why)) };
         let copied: Vec<_> =
-            futures_util::stream::iter(blobs.clone()).map(copy).buffer_unordered(AT_ONCE).collect().await;
+            futures_util::stream::iter(bundled(&blobs)).map(copy).buffer_unordered(AT_ONCE).collect().await;
         let (mut pinned, mut failed) = (Vec::new(), Vec::new());
         copied.into_iter().for_each(|it| it.map_or_else(|why| failed.push(why), |it| pinned.push(it)));
         if failed.is_empty() {
