@@ -67,6 +67,8 @@ pub fn hash_chunks(path: &Path) -> io::Result<Hashes> {
 pub struct Commit {
     /// By place, and then by the path as it was written.
     files: BTreeMap<(PathBuf, PathBuf), Hashes>,
+    /// The folder of each place, and the real folder that it stands for.
+    folders: HashMap<PathBuf, PathBuf>,
 }
 
 /// One of the two files that a [`Commit`] writes.
@@ -81,11 +83,19 @@ pub struct Committed {
 impl Commit {
     /// Adds a file, with what [`hash_chunks`] has found. The order of the files makes no difference.
     pub fn add(&mut self, path: &Path, hashes: Hashes) -> io::Result<Contents> {
-        let contents = Contents::from(&hashes);
-        match self.files.insert((normalized(path)?, std::path::absolute(path)?), hashes) {
+        let (contents, place, written) = (Contents::from(&hashes), normalized(path)?, std::path::absolute(path)?);
+        // Readers find sidecars and list folders by place, so two folders at one place would mix their files.
+        let real = written.parent().unwrap_or(&written).canonicalize().map_err(about(path))?;
+        let known = self.folders.entry(place.parent().unwrap_or(&place).into()).or_insert_with(|| real.clone());
+        if *known != real {
+            let (one, other) = (known.display(), real.display());
+            return Err(io::Error::other(format!(
+                "a `..` after a symbolic link gives the folders {one} and {other} one path. Name their files without it"
+            )));
+        }
+        match self.files.insert((place, written), hashes) {
             Some(other) if other.whole != contents.hash => {
-                let why = "has changed just now, or a `..` after a symbolic link gives two files this one path";
-                Err(io::Error::other(format!("{} {why}", path.display())))
+                Err(io::Error::other(format!("{} has changed just now", path.display())))
             }
             _ => Ok(contents),
         }

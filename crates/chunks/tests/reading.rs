@@ -138,11 +138,16 @@ fn a_step_back_out_of_a_link_leads_where_the_system_says() {
     let dir = TempDir::new().unwrap();
     fs::create_dir_all(dir.path().join("far/deep")).unwrap();
     std::os::unix::fs::symlink("far/deep", dir.path().join("link")).unwrap();
-    let files = [("dem", 3), ("link/../dem", 4)];
-    let inputs = Inputs::open(commit(&dir, &files)).unwrap();
-    for (name, bytes) in files {
-        assert_eq!(read(&inputs, &dir.path().join(name), 0, bytes).unwrap(), noise(bytes));
-    }
+    let [near, far] = ["dem", "link/../dem"].map(|name| dir.path().join(name));
+    fs::write(&near, noise(3)).unwrap();
+    let inputs = Inputs::open(commit(&dir, &[("link/../dem", 4)])).unwrap();
+    assert_eq!(read(&inputs, &far, 0, 4).unwrap(), noise(4));
+
+    // Together, one could be given the other's sidecars.
+    let mut both = Commit::default();
+    both.add(&near, hash_chunks(&near).unwrap()).unwrap();
+    let refusal = both.add(&far, hash_chunks(&far).unwrap()).unwrap_err();
+    assert!(refusal.to_string().contains("after a symbolic link"), "{refusal}");
 }
 
 #[test]
