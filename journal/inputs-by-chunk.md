@@ -60,6 +60,16 @@ One machine of eight, with no spare, was frozen at 80% of a storm. No other node
 
 A flood from 10,000 tiles on 12 machines verified too, with two copies of each file. Its `submit` took 102 s, against 28 s for the run. Each file is still uploaded, copied and synced by itself, and that is the next thing to shorten.
 
+## What a review found
+
+A model that wrote none of this read it, and showed three faults.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| Losing two idle machines of six failed a flood of 100 tiles, although its save was whole | Each file's machines went by its own hash, and those are now its only copies. With 10,000 tiles on 600 machines, any three machines would have had all copies of some tile 15% of the time | A submission's files go in bundles of 1 GiB, each on one set of machines. One bundle for all would leave two machines to serve 16 GB. A fixed partner for each machine would leave 600 fatal pairs, where this has 16. Copies that are made again after a loss still go by each file's hash |
+| A terrain named `link/../town.tif` took the `.aux.xml` of another `town.tif`, and its depths were a third of the right ones | The catalog finds files by their path without `..` | Two real folders at one such path are refused |
+| A shared folder that was away for 3 s failed the run, and one that hung went unreported | Only files that the cluster holds had the loop that waits | Both kinds stall in the same way |
+
 ## What it costs
 
 - A running flood now depends on the holders of its inputs, as it does on those of its saves. Before, every machine was a holder. If all `--copies` machines of one file are destroyed at once, the run fails when it next needs that file.

@@ -4,27 +4,28 @@
 //! it, and the node checks it again. No chunk is stored here. A node never hears of a failure: it waits, and the run is told.
 
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::os::linux::net::SocketAddrExt;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::options::random;
-use ledgerline_api::package::{Package, unshared};
+use ledgerline_api::package::Package;
 use ledgerline_api::{Location, Reply, Request};
 use ledgerline_blobs::{Blob, Spans};
 use ledgerline_chunks::{Origin, Span, Want, changed};
 use ledgerline_core::control::Report;
-use ledgerline_files::about;
 use ledgerline_host::disk::blocking;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Agent, log};
 
@@ -143,17 +144,53 @@ impl Supply {
     /// The bytes that a node wants, or else why the run must fail.
     async fn get(&self, file: &File, Want { span, reads_through }: &Want) -> Result<Vec<u8>, String> {
         let Source::Held { holders, fetched_whole } = &file.source else {
-            let (span, path) = (span.clone(), file.path.clone());
-            return blocking(move || span.read_from(&path)).await.map_err(|error| match error.kind() {
-                io::ErrorKind::InvalidData => changed(&file.path, &error).to_string(),
-                _ => format!("on {}, {}", self.agent.config.name, unshared(about(&file.path)(error))),
-            });
+            return self.get_shared(file, span).await;
         };
         if *reads_through && span.of.bytes >= RELAYED_BYTES_MIN {
             let holders = holders.lock().clone();
             fetched_whole.get_or_init(|| self.try_to_fetch(span.of.into(), holders)).await;
         }
         self.get_held(file, span, holders).await
+    }
+
+    /// Shared storage may be away for a while, or not answer at all. Only other bytes fail the run at once.
+    async fn get_shared(&self, file: &File, span: &Span) -> Result<Vec<u8>, String> {
+        let (began, mut stall) = (Instant::now(), None);
+        let mut wait_on = |error: &dyn Display| {
+            let why = format!("{} can't read {} ({error})", self.agent.config.name, file.path.display());
+            self.stall(&mut stall, began, &why, "Make it readable at that path on every machine")
+        };
+        loop {
+            let (span, path) = (span.clone(), file.path.clone());
+            let mut reading = pin!(blocking(move || span.read_from(&path)));
+            let read = loop {
+                match timeout(FIRST_PATIENCE, &mut reading).await {
+                    Ok(read) => break read,
+                    Err(_) => wait_on(&"its storage doesn't answer")?,
+                }
+            };
+            match read {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    return Err(changed(&file.path, &error).to_string());
+                }
+                Err(error) => wait_on(&error)?,
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Shows the run as stalled for a request that `began` then, or says why it must fail if that was too long ago.
+    fn stall<'a>(&'a self, stall: &mut Option<Stall<'a>>, began: Instant, why: &str, fix: &str) -> Result<(), String> {
+        if began.elapsed() >= self.stall_timeout {
+            return Err(format!(
+                "gave up after {} s: {why}. {fix}, and resume the run",
+                self.stall_timeout.as_secs_f64()
+            ));
+        }
+        stall.get_or_insert_with(|| Stall::new(self));
+        self.report(Report::LacksInput(Some(format!("{why}. {fix}"))));
+        Ok(())
     }
 
     /// If this fails, as on a full disk, the file is still read by spans.
@@ -181,14 +218,7 @@ impl Supply {
             // The first failure may only mean that the file's copies have moved.
             if patience > FIRST_PATIENCE {
                 let why = format!("{name} can't reach any copy of {path} ({error})");
-                if began.elapsed() >= self.stall_timeout {
-                    let waited = self.stall_timeout.as_secs_f64();
-                    return Err(format!(
-                        "gave up after {waited} s: {why}. Bring back a machine that holds it, and resume the run"
-                    ));
-                }
-                stall.get_or_insert_with(|| Stall::new(self));
-                self.report(Report::LacksInput(Some(format!("{why}. Bring back a machine that holds it"))));
+                self.stall(&mut stall, began, &why, "Bring back a machine that holds it")?;
                 sleep(RETRY).await;
             }
             patience = MOST_PATIENCE.min(patience * 2);

@@ -311,7 +311,7 @@ impl Input {
 }
 
 /// What to say of an error in reading a shared input. The error names the file.
-pub fn unshared(error: io::Error) -> String {
+fn unshared(error: io::Error) -> String {
     format!("{error}. Every machine must be able to read a shared input at that path")
 }
 

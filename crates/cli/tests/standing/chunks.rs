@@ -57,7 +57,11 @@ fn queue(scene: &Scene, cluster: &StandIn, options: &str) {
 
 /// The machines that hold the terrain, and their copies.
 fn holders(scene: &Scene, cluster: &StandIn) -> Vec<(usize, PathBuf)> {
-    let blob = Blob::of_file(&scene.path("dem.tif")).unwrap();
+    holders_of(&scene.path("dem.tif"), cluster)
+}
+
+fn holders_of(file: &Path, cluster: &StandIn) -> Vec<(usize, PathBuf)> {
+    let blob = Blob::of_file(file).unwrap();
     let paths = cluster.machines.iter().map(|machine| Store::path_in(&machine.dir.join("files"), blob));
     paths.enumerate().filter(|(_, path)| path.exists()).collect()
 }
@@ -182,6 +186,24 @@ fn a_shared_terrain_is_read_as_it_was_submitted_or_fails_the_run_by_name() {
     cluster.ask("ana", "wait 4").says(1, &["dem.tif changed while the run was using it"]);
 }
 
+/// The machines open only the first file of a folder as the run starts.
+#[test]
+fn a_run_stalls_while_a_shared_file_is_away() {
+    let scene = Scene::new();
+    let (cluster, dem) = (StandIn::up(&scene, "--machines 5 --cores 1"), scene.path("dem.tif"));
+    let reference = storm(&scene, &dem, 300);
+    let notes = scene.path("dem.tif.aux.xml");
+    let unused = "<PAMDataset><PAMRasterBand band=\"1\"><NoDataValue>-1</NoDataValue></PAMRasterBand></PAMDataset>";
+    fs::write(&notes, unused).unwrap();
+    queue(&scene, &cluster, "--nodes 2");
+    fs::rename(&notes, scene.path("away")).unwrap();
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    until(&cluster, 2, |now| now.state == "stalled");
+    cluster.ask("ana", "ps 2").says(0, &["can't read", "dem.tif.aux.xml"]);
+    fs::rename(scene.path("away"), &notes).unwrap();
+    assert_eq!(cluster.ask("ana", "wait 2 --out out").complete().values(), reference.values());
+}
+
 /// The program is started by hand, so that no pin sees the change first.
 #[test]
 fn a_flood_that_reads_in_place_ends_at_a_changed_chunk() {
@@ -199,4 +221,23 @@ fn a_flood_that_reads_in_place_ends_at_a_changed_chunk() {
     solve().says(0, &[]);
     rot(&paths[1]);
     solve().says(1, &["dem.tif changed while the run was using it"]);
+}
+
+#[test]
+fn a_runs_many_files_share_their_machines() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 6 --cores 1");
+    fs::create_dir(scene.path("tiles")).unwrap();
+    let tiles = Vec::from_iter((0..40).map(|number| scene.path(&format!("tiles/{number}"))));
+    tiles.iter().for_each(|tile| fs::write(tile, tile.as_os_str().as_encoded_bytes()).unwrap());
+    // It takes every core, so the next run's files stay where they were put.
+    let endless = scene.braked(&List::ring(6, 64, 40), 0);
+    scene.script("blocker", &format!("cd '{}'\nexec {endless}", scene.path("").display()));
+    cluster.json("ana", "submit --nodes 6 ./blocker");
+    until(&cluster, 1, |now| now.state == "running");
+    cluster.json("ana", "submit --nodes 2 --input tiles ./blocker");
+    let machines_of =
+        |tile: &PathBuf| Vec::from_iter(holders_of(tile, &cluster).into_iter().map(|(machine, _)| machine));
+    assert_eq!(machines_of(&tiles[0]).len(), 2);
+    assert!(tiles.iter().all(|tile| machines_of(tile) == machines_of(&tiles[0])));
 }
