@@ -51,9 +51,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [shifting-lists](shifting-lists.md) | moving single tiles of a task list, with no restart |
 | [short-recoveries](short-recoveries.md) | two nodes a machine, and the other changes that halved a late loss |
 | [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |
-- [Zones](zones.md)
-- [Notices: moving a node with no work redone](notices.md)
-- [Saves during a replay](saves-during-a-replay.md)
+| [zones](zones.md) | keeping copies and votes in different racks |
+| [notices](notices.md) | moving a node with no work redone |
+| [saves-during-a-replay](saves-during-a-replay.md) | why losses every few seconds starved saves, and the cut that allows for a replay |
 
 ## The standing cluster
 
@@ -408,3 +408,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Half a line was shown after a full disk](bug-half-a-line-after-a-full-disk.md)
 - [A drain waited in silence, while new runs prolonged the wait](bug-a-drain-waited-in-silence.md)
 - [Two folders on a cluster were not what the program was promised](bug-folders-on-a-cluster.md)
+- [An old record passed for checked](bug-an-old-record-passed-for-checked.md)
