@@ -133,3 +133,5 @@ I meant to skip those patches of the halo whose news can't reach the block. Judg
 5. **Before it lands:** a test for the calm pond, some hundreds of fresh showers, the suites of the command and of Python, whose small floods now have fewer blocks, and the figures in the docs. A wait's own Courant number
    is checked only at every fourth step, and a patch that fails quickens and is not redone. The basic step's is checked at every update, and redone, as before.
 6. The dealer's cost of a block has not been fitted again, and *county*, *river*, `week` and separate machines have not been timed. Rims are a quarter larger for large grids.
+
+The kernel as it stands is commit 226ae78b in the history of main, which does not use it yet.
