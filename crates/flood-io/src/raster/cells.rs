@@ -16,6 +16,15 @@ pub struct Raster {
     pub(super) grid: Grid,
     pub(super) crs: Arc<Crs>,
     read: Arc<ReadCells>,
+    coarse: Option<Arc<Coarse>>,
+}
+
+/// The much larger pixels that a raster takes its values from. Together these two say all that it does, in far fewer numbers.
+pub struct Coarse {
+    /// The values of the pixels around the terrain. One that can't be meant is NaN.
+    pub pixels: Raster,
+    /// On the terrain's grid, the place among those of each cell's pixel. Rasters with the same pixels may share it.
+    pub places: Arc<Raster>,
 }
 
 /// A quantity with a value in every cell of the terrain.
@@ -38,7 +47,16 @@ impl Raster {
         crs: Arc<Crs>,
         read: impl Fn(Window) -> Result<Vec<f64>> + Send + Sync + 'static,
     ) -> Raster {
-        Raster { grid, crs, read: Arc::new(read) }
+        Raster { grid, crs, read: Arc::new(read), coarse: None }
+    }
+
+    /// Its own pixels, if they are much larger than its cells.
+    pub fn coarse(&self) -> Option<&Coarse> {
+        self.coarse.as_deref()
+    }
+
+    pub(crate) fn made_of(self, coarse: Coarse) -> Raster {
+        Raster { coarse: Some(coarse.into()), ..self }
     }
 
     /// Where its cells are.

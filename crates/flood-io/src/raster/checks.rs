@@ -9,7 +9,8 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_files::in_parallel;
 
 use super::Source;
-use crate::{Cell, Error, Raster, Result, Window};
+use super::cells::Coarse;
+use crate::{Cell, Error, Grid, Raster, Result, Window};
 
 /// About how many cells one thread holds.
 const PIECE_CELLS: usize = 1 << 18;
@@ -65,7 +66,9 @@ pub(crate) struct Footprint {
     terrain: Raster,
     /// A window that holds all those pixels.
     pixels: Window,
-    under: Box<Under>,
+    under: Arc<Under>,
+    /// See [`Coarse::places`].
+    places: Arc<Raster>,
     /// A cell with a height for each pixel that has one. It takes a pass over the terrain, so it waits for a faulty pixel.
     cells: OnceLock<Result<HashMap<(usize, usize), Cell>>>,
 }
@@ -76,7 +79,24 @@ impl Footprint {
         pixels: Window,
         under: impl Fn(Window) -> Result<Vec<Cell>> + Send + Sync + 'static,
     ) -> Arc<Footprint> {
-        Arc::new(Footprint { terrain: terrain.clone(), pixels, under: Box::new(under), cells: OnceLock::new() })
+        let under: Arc<Under> = Arc::new(under);
+        let (own, place) = (Arc::clone(&under), move |pixel| pixels.index_of(pixel).map_or(f64::NAN, |at| at as f64));
+        let places = terrain.derived(move |_, window| Ok(own(window)?.into_iter().map(place).collect())).into();
+        Arc::new(Footprint { terrain: terrain.clone(), pixels, under, places, cells: OnceLock::new() })
+    }
+
+    /// Tells a `layer` that its values are those of `pixels`, after `convert`.
+    pub fn describe(
+        &self,
+        (layer, pixels): (Raster, Raster),
+        convert: impl Fn(f64) -> Option<f64> + Send + Sync + 'static,
+    ) -> Raster {
+        let all = self.pixels;
+        let pixels = Raster::new(Grid::new(all.rows, all.cols, 1.0), Arc::default(), move |part| {
+            let values = pixels.read(Window { row: part.row + all.row, col: part.col + all.col, ..part })?;
+            Ok(values.into_iter().map(|value| convert(value).unwrap_or(f64::NAN)).collect())
+        });
+        layer.made_of(Coarse { pixels, places: Arc::clone(&self.places) })
     }
 
     fn cell_under(&self, pixel: Cell) -> Result<Option<Cell>> {

@@ -54,6 +54,8 @@ pub(super) struct Inputs<'a> {
     known: HashSet<PathBuf>,
     pub requirements: Vec<Requirement>,
     pub checks: Vec<Check>,
+    /// Whether the raster that is being opened is of a time before the run.
+    is_past: bool,
     /// What the results should say of how the files were read.
     pub notes: Vec<String>,
     pub shared: &'a mut Shared,
@@ -85,6 +87,7 @@ impl<'a> Inputs<'a> {
             known: HashSet::from([document.path().to_owned()]),
             requirements: Vec::new(),
             checks: Vec::new(),
+            is_past: false,
             notes: Vec::new(),
             shared,
             flow,
@@ -196,9 +199,17 @@ impl<'a> Inputs<'a> {
 
     /// Has a layer checked before the run, unless an earlier member or frame has it too.
     pub fn check(&mut self, key: &str, written: &Value, check: Check) {
-        if self.shared.checked.insert(format!("{key} {written}")) {
+        if !self.is_past && self.shared.checked.insert(format!("{key} {written}")) {
             self.checks.push(check);
         }
+    }
+
+    /// Opens the rain of a spell that ends at `until_s`. No step reads one that is over before the run, so it is not checked.
+    pub fn of_spell_until<T>(&mut self, until_s: f64, open: impl FnOnce(&mut Self) -> T) -> T {
+        self.is_past = until_s <= self.run.from_s;
+        let opened = open(self);
+        self.is_past = false;
+        opened
     }
 
     pub fn remember(&mut self, path: &Path) {

@@ -10,8 +10,8 @@ use super::inputs::Inputs;
 use crate::table::Start;
 use crate::{Error, Initial, Raster, Result, Scenario, files, text};
 
-/// Version 1 has no `start`, and version 2 no `initial`.
-const VERSION: u32 = 3;
+/// Version 1 has no `start`, and version 2 no `initial`. Up to version 3, coarse rain was hashed on the terrain's grid.
+const VERSION: u32 = 4;
 const FOLDER: &str = "state";
 const INDEX: &str = "state.json";
 

@@ -140,8 +140,12 @@ impl Inputs<'_> {
             let series = self.series(value, &RAIN)?;
             return Ok((series.points().iter().map(spell).collect(), series.times().clone()));
         };
-        let spells = self.pairs(value, pairs, &RAIN)?.into_iter();
-        let spell = |(from_s, rate)| Ok(Rain { from_s, m_s: self.field(value, rate, &RAIN_RATE, terrain)? });
+        let rates = self.pairs(value, pairs, &RAIN)?;
+        let spells = rates.iter().zip(rates.iter().skip(1).map(|next| next.0).chain([f64::INFINITY]));
+        let spell = |(&(from_s, rate), until_s)| {
+            let m_s = self.of_spell_until(until_s, |inputs| inputs.field(value, rate, &RAIN_RATE, terrain))?;
+            Ok(Rain { from_s, m_s })
+        };
         Ok((spells.map(spell).collect::<Result<_>>()?, Times { are_dated: are_dated(pairs), ..Times::default() }))
     }
 
@@ -208,7 +212,7 @@ impl Inputs<'_> {
     ) -> Raster {
         let (key, source, terrain) = (cells.key, cells.source.clone(), cells.terrain.clone());
         let (convert, grid, target) = (Arc::new(convert), *pixels.grid(), *terrain.grid());
-        let judge = Arc::clone(&convert);
+        let (judge, of_pixel) = (Arc::clone(&convert), Arc::clone(&convert));
         let layer = raster.then(move |window, values| cells.convert(window, values, &*convert, &rule));
         if grid.cell_width * grid.cell_height < COARSE * target.cell_width * target.cell_height {
             self.check(key, written, Check::of_cells(&layer, &source));
@@ -223,6 +227,7 @@ impl Inputs<'_> {
             Footprint::new(&terrain, pixels, move |window| Ok(window.each_cell().map(under).collect()))
         });
         self.shared.footprint = Some((grid, Arc::clone(&footprint)));
+        let layer = footprint.describe((layer, pixels.clone()), move |value| of_pixel(value));
         self.check(key, written, Check::of_pixels((&layer, pixels), footprint, move |value| judge(value).is_some()));
         layer
     }

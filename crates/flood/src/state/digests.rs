@@ -1,5 +1,6 @@
 //! Hashes of a scenario's rasters, which the nodes make in parallel.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline::{Arg, Flow, Read, Result};
@@ -13,6 +14,8 @@ const PIECE: (usize, usize) = (256, 2048);
 pub const FIRST_GROUP: u64 = 1 << 40;
 /// How many rasters of rain one task reads a piece of.
 const FRAMES: usize = 16;
+/// The hash of a piece with a faulty cell. Rain that is past may have one. Any other is refused by the check before the run.
+const FAULTY: u64 = u64::MAX;
 
 /// Works out some numbers from rasters.
 pub type Job = Arc<dyn Fn() -> Result<Vec<u64>> + Send + Sync>;
@@ -33,6 +36,8 @@ pub fn gather(flow: &mut Flow, model: &Model, name: &'static str, jobs: Vec<(usi
 }
 
 /// Waits for the hashes of all cells of the terrain, the roughness and the soil, and for a number for each spell of rain.
+///
+/// Coarse rain is hashed on its own pixels, and where those lie is hashed once for all its frames.
 pub fn of(flow: &mut Flow, model: &Model) -> Result<([u64; 3], Vec<f64>)> {
     let scenario = &model.scenario;
     let terrain = Field::Raster(scenario.terrain.clone());
@@ -44,37 +49,67 @@ pub fn of(flow: &mut Flow, model: &Model) -> Result<([u64; 3], Vec<f64>)> {
             Field::Raster(raster) => rasters.push(vec![(which, raster.clone())]),
         }
     }
-    let frames = Vec::from_iter(frames(scenario).map(|(spell, raster)| (3 + spell, raster)));
-    rasters.extend(frames.chunks(FRAMES).map(<[_]>::to_vec));
-
-    let (mut jobs, mut targets) = (Vec::<(usize, Job)>::new(), Vec::new());
-    for together in &rasters {
-        for piece in pieces(&scenario.terrain) {
-            targets.extend(together.iter().map(|(which, _)| *which));
-            let together = together.clone();
-            jobs.push((together.len(), Arc::new(move || together.iter().map(|it| cells(&it.1, piece)).collect())));
+    let (mut own_pixels, mut grids, mut grid_of_spell) = (Vec::new(), HashMap::new(), HashMap::new());
+    for (spell, raster) in frames(scenario) {
+        own_pixels.push((3 + spell, raster.coarse().map_or(&raster, |coarse| &coarse.pixels).clone()));
+        if let Some(coarse) = raster.coarse() {
+            let which = grids.entry(Arc::as_ptr(&coarse.places)).or_insert_with(|| {
+                rasters.push(vec![(hashes.len(), Raster::clone(&coarse.places))]);
+                hashes.push(0);
+                hashes.len() - 1
+            });
+            grid_of_spell.insert(spell, *which);
         }
     }
-    for (which, hash) in targets.into_iter().zip(gather(flow, model, "digest", jobs)?) {
-        hashes[which] = hash.fold(hashes[which]);
-    }
-    let rain = scenario.rain.iter().zip(&hashes[3..]).map(|(spell, &hash)| match spell.m_s {
-        Field::Uniform(m_s) => m_s,
-        Field::Raster(_) => stand_in(hash),
+    rasters.extend(in_sets(&own_pixels));
+    let hashes = hash(flow, model, "digest", &rasters, hashes)?;
+    let rain = scenario.rain.iter().enumerate().map(|(number, spell)| match (&spell.m_s, grid_of_spell.get(&number)) {
+        (Field::Uniform(m_s), _) => *m_s,
+        (Field::Raster(_), None) => stand_in(hashes[3 + number]),
+        (Field::Raster(_), Some(&grid)) => stand_in(hashes[grid].fold(hashes[3 + number])),
     });
     Ok(([hashes[0], hashes[1], hashes[2]], rain.collect()))
 }
 
-/// The numbers that releases up to 0.4.0 had in place of `rain`, unless no spell is a raster. They hashed only a sample.
-pub fn sampled(flow: &mut Flow, model: &Model, rain: &[f64]) -> Result<Option<Vec<f64>>> {
-    let job = |(_, raster): (_, Raster)| (1, Arc::new(move || Ok(vec![raster.sample_hash()?])) as Job);
-    let (jobs, mut rain) = (Vec::from_iter(frames(&model.scenario).map(job)), rain.to_vec());
-    if jobs.is_empty() {
-        return Ok(None);
+/// Rasters on one grid that a task reads together, each with the number of the hash that it goes into.
+type Set = Vec<(usize, Raster)>;
+
+fn in_sets(frames: &[(usize, Raster)]) -> impl Iterator<Item = Set> {
+    frames.chunk_by(|a, b| a.1.grid() == b.1.grid()).flat_map(|alike| alike.chunks(FRAMES)).map(<[_]>::to_vec)
+}
+
+fn hash(flow: &mut Flow, model: &Model, name: &'static str, sets: &[Set], mut hashes: Vec<u64>) -> Result<Vec<u64>> {
+    let (mut jobs, mut targets) = (Vec::<(usize, Job)>::new(), Vec::new());
+    for set in sets {
+        for piece in pieces(&set[0].1) {
+            targets.extend(set.iter().map(|(which, _)| *which));
+            let set = set.clone();
+            jobs.push((set.len(), Arc::new(move || Ok(set.iter().map(|it| cells(&it.1, piece)).collect()))));
+        }
     }
-    for ((spell, _), hash) in frames(&model.scenario).zip(gather(flow, model, "sample", jobs)?) {
-        rain[spell] = stand_in(hash);
+    for (which, hash) in targets.into_iter().zip(gather(flow, model, name, jobs)?) {
+        hashes[which] = hash.fold(hashes[which]);
     }
+    Ok(hashes)
+}
+
+/// The numbers that a state of an earlier `version` has in place of `rain`, if they are others. Up to version 2 they
+/// were of a sample of each raster, and in version 3 of all its cells on the terrain's grid.
+pub fn as_in_version(flow: &mut Flow, model: &Model, version: u32, rain: &[f64]) -> Result<Option<Vec<f64>>> {
+    let (spells, rasters): (Vec<_>, Vec<_>) = frames(&model.scenario).unzip();
+    let hashes = match version {
+        ..3 if !rasters.is_empty() => {
+            let job = |raster: Raster| (1, Arc::new(move || Ok(vec![raster.sample_hash().unwrap_or(FAULTY)])) as Job);
+            gather(flow, model, "sample", rasters.into_iter().map(job).collect())?
+        }
+        3 if rasters.iter().any(|raster| raster.coarse().is_some()) => {
+            let sets = Vec::from_iter(in_sets(&Vec::from_iter(rasters.into_iter().enumerate())));
+            hash(flow, model, "earlier digest", &sets, vec![0; spells.len()])?
+        }
+        _ => return Ok(None),
+    };
+    let mut rain = rain.to_vec();
+    spells.into_iter().zip(hashes).for_each(|(spell, hash)| rain[spell] = stand_in(hash));
     Ok(Some(rain))
 }
 
@@ -98,7 +133,7 @@ pub fn pieces(raster: &Raster) -> impl Iterator<Item = Window> + use<> {
     (0..rows).step_by(PIECE.0).flat_map(move |row| (0..cols).step_by(PIECE.1).map(move |col| piece(row, col)))
 }
 
-fn cells(raster: &Raster, piece: Window) -> Result<u64> {
-    let values = raster.read(piece)?.into_iter();
-    Ok(values.fold(0, |hash, value| if value.is_nan() { f64::INFINITY } else { value }.fold(hash)))
+fn cells(raster: &Raster, piece: Window) -> u64 {
+    let add = |hash, value: f64| if value.is_nan() { f64::INFINITY } else { value }.fold(hash);
+    raster.read(piece).map_or(FAULTY, |values| values.into_iter().fold(0, add))
 }

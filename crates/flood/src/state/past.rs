@@ -72,11 +72,11 @@ pub fn settle(
             let now = parts(&model.scenario, end_s);
             changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
             let is_same_ground = changed.is_empty();
-            let sampled = if state.version() < 3 { digests::sampled(flow, &model, &rain)? } else { None };
-            let told = History::of(&model.scenario, sampled.as_ref().unwrap_or(&rain));
+            let earlier = digests::as_in_version(flow, &model, state.version(), &rain)?;
+            let told = History::of(&model.scenario, earlier.as_ref().unwrap_or(&rain));
             let (mut history, series) = kept.history.continue_with(told, &mut model.scenario, end_s)?;
             let is_same_rain = !series.iter().any(|name| name == RAIN);
-            if sampled.is_some() {
+            if earlier.is_some() {
                 history.take_rain(&past.history, if is_same_rain { 0.0 } else { end_s });
             }
             let snapshots = kept.note_on_snapshots(&model.scenario, end_s);

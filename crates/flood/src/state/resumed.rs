@@ -78,7 +78,9 @@ impl Resumed {
         // No run of this scheme passes through another's fork.
         let is_of_this_scheme = scheme == SCHEME;
         let may_fork = may_fork && is_of_this_scheme;
-        let moment = usize::from(!may_fork || forcing != forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s)?);
+        // Rain that is past may have a faulty cell, and is then not the first run's.
+        let is_repeated = || forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s).is_ok_and(|own| own == forcing);
+        let moment = usize::from(!may_fork || !is_repeated());
         let named = |file: &str| format!("{}/{file}", MOMENTS[moment]);
         let maps = |maps: &[(&str, &str, usize)]| -> Result<Vec<_>> {
             maps.iter().map(|&(file, _, place)| Ok((state.map(&named(file), &scenario.terrain)?, place))).collect()

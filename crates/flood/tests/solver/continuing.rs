@@ -324,6 +324,61 @@ fn a_state_of_version_3_is_continued() {
     continue_old("kept-v3");
 }
 
+#[test]
+fn coarse_rain_is_compared_with_that_of_a_state_of_version_3() {
+    let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/kept-v3-rain");
+    let (days, text) = (Days::new(), |file: &str| std::fs::read_to_string(kept.join(file)).unwrap());
+    let second = |rain: &str| {
+        days.write("rain.asc", rain);
+        days.solve(&format!("continue_from = {kept:?}\n{}", text("first.toml").replace("= 900", "= 1200")))
+    };
+    assert!(!second(&text("rain.asc")).unwrap().notes().contains("`rain_mm_h`"));
+    assert_refused(second(&text("rain.asc").replace("40", "41")), "has other values before 900 s");
+}
+
+#[test]
+fn coarse_rain_is_the_same_only_with_the_same_pixels_in_the_same_places() {
+    let days = Days::new();
+    let run = |after, duration_s, west: i32, rates: &str| {
+        days.write("rain.asc", &format!("ncols 3\nnrows 1\nxllcorner {west}\nyllcorner 0\ncellsize 1000\n{rates}\n"));
+        days.run(after, duration_s, "rain_mm_h = [[0, 'rain.asc'], [300, 0]]")
+    };
+    let first = run(None, 600, -500, "10 20 30").unwrap();
+    assert!(!run(Some(&first), 900, -500, "10 20 90").unwrap().notes().contains("`rain_mm_h`"));
+    assert_refused(run(Some(&first), 900, -500, "10 21 30"), "has other values before 600 s");
+    assert_refused(run(Some(&first), 900, -300, "10 20 30"), "has other values before 600 s");
+}
+
+/// The second frame of `faulty.nc`, from 06:20 to 06:40, lacks a pixel.
+#[test]
+fn a_missing_pixel_of_rain_is_refused_unless_it_is_past() {
+    let (days, radar) =
+        (Days::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../flood-io/tests/fixtures/rain/faulty.nc"));
+    let head = |side: usize| {
+        format!("ncols {side}\nnrows {side}\nxllcorner 499000\nyllcorner 5399000\ncellsize {}\n", 2000 / side)
+    };
+    days.write("bed.asc", &(head(10) + &"0 ".repeat(100)));
+    days.write("bed.prj", "Projection UTM\nZone 32\nDatum WGS84\nUnits METERS\nSpheroid WGS84\n");
+    for (file, side) in [("fine.asc", 10), ("coarse.asc", 1)] {
+        days.write(file, &(head(side) + "NODATA_value -1\n" + &"-1 ".repeat(side * side)));
+    }
+    let keys = |rain: &str| format!("start = 2024-05-01T06:00:00Z\nrain_mm_h = {rain}");
+    let first =
+        |duration_s| days.run(None, duration_s, &keys(&format!("{{ file = {radar:?}, missing_mm_h = 0 }}"))).unwrap();
+    let pairs = |file| {
+        format!(
+            "[[2024-05-01T06:00:00Z, 5], [2024-05-01T06:20:00Z, '{file}'], [2024-05-01T06:40:00Z, 1], [2024-05-01T07:00:00Z, 0]]"
+        )
+    };
+    for rain in [format!("{radar:?}"), pairs("fine.asc"), pairs("coarse.asc")] {
+        let check = || Scenario::open(&days.0.path().join("s.toml")).unwrap().check();
+        let (late, early) = (first(2400), first(2000));
+        assert!(days.run(Some(&late), 3600, &keys(&rain)).unwrap().notes().contains("`rain_mm_h`"));
+        check().unwrap();
+        assert!(days.run(Some(&early), 3600, &keys(&rain)).is_err() && check().is_err(), "{rain}");
+    }
+}
+
 fn lake_bed(cell: Cell) -> f64 {
     13.0 - 0.05 * cell.col as f64
 }

@@ -109,7 +109,9 @@ impl Inputs<'_> {
             periods.iter().enumerate().filter(|(_, it)| it.during_s[1] > 0.0 && it.during_s[0] < run.duration_s)
         {
             let [from_s, to_s] = period.during_s;
-            spells.push(Rain { from_s, m_s: Field::Raster(self.frame(value, &reading, period)) });
+            let until_s = periods.get(number + 1).filter(|_| !is_amount).map_or(to_s, |next| next.during_s[0]);
+            let frame = self.of_spell_until(until_s, |inputs| inputs.frame(value, &reading, period));
+            spells.push(Rain { from_s, m_s: Field::Raster(frame) });
             period
                 .frames()
                 .map(|frame| frames[frame].1)
@@ -236,9 +238,9 @@ impl Inputs<'_> {
         let (pixels, missing_mm_h) = (reading.pixels(period), reading.missing_mm_h);
         let raster = reading.on_terrain(pixels.clone(), period);
         let is_sound = move |m_s| rate(m_s, missing_mm_h).is_some();
-        let check = Check::of_pixels((&raster, pixels), Arc::clone(&reading.radar.footprint), is_sound);
+        let check = Check::of_pixels((&raster, pixels.clone()), Arc::clone(&reading.radar.footprint), is_sound);
         self.check(&format!("frame {}", period.frame.0), written, check);
-        raster
+        reading.radar.footprint.describe((raster, pixels), move |m_s| rate(m_s, missing_mm_h))
     }
 }
 
