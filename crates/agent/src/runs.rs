@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_api::options::Size;
-use ledgerline_api::package::ByChunk;
+use ledgerline_api::package::{ByChunk, SEND_AGAIN};
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
@@ -546,7 +546,7 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
         if client.is_some() {
             if Instant::now() > deadline {
                 let machine = &agent.config.name;
-                return Err(Unready::Run(format!("{machine} could get no copy of it ({error}): submit the run again")));
+                return Err(Unready::Run(format!("{machine} could get no copy of it ({error}): {SEND_AGAIN}")));
             }
             sleep(REFETCH).await;
         } else if !sources.is_empty() {
@@ -555,7 +555,7 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
         let client = client.get_or_insert_with(|| agent.client(patience.max(REFETCH * 10)));
         if let Ok(Reply::Located(mut found)) = client.call(&Request::Locate(vec![blob])).await {
             if found.iter().any(|location| location.gone) {
-                return Err(Unready::Run("no machine has a copy of it any more: submit the run again".into()));
+                return Err(Unready::Run(format!("no machine has a copy of it any more: {SEND_AGAIN}")));
             }
             sources = found.pop().map(|location| location.put_on).unwrap_or_default();
         }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::options::random;
-use ledgerline_api::package::Package;
+use ledgerline_api::package::{Package, SEND_AGAIN};
 use ledgerline_api::{Location, Reply, Request};
 use ledgerline_blobs::{Blob, Spans};
 use ledgerline_chunks::{Origin, Span, Want, changed};
@@ -184,7 +184,7 @@ impl Supply {
     fn stall<'a>(&'a self, stall: &mut Option<Stall<'a>>, began: Instant, why: &str, fix: &str) -> Result<(), String> {
         if began.elapsed() >= self.stall_timeout {
             return Err(format!(
-                "gave up after {} s: {why}. {fix}, and resume the run",
+                "gave up after {} s: {why}. {fix}. The run can be resumed",
                 self.stall_timeout.as_secs_f64()
             ));
         }
@@ -218,7 +218,7 @@ impl Supply {
             // The first failure may only mean that the file's copies have moved.
             if patience > FIRST_PATIENCE {
                 let why = format!("{name} can't reach any copy of {path} ({error})");
-                self.stall(&mut stall, began, &why, "Bring back a machine that holds it")?;
+                self.stall(&mut stall, began, &why, &format!("Bring back a machine that holds it, or {SEND_AGAIN}"))?;
                 sleep(RETRY).await;
             }
             patience = MOST_PATIENCE.min(patience * 2);
@@ -226,7 +226,7 @@ impl Supply {
             if *holders.lock() == asked {
                 match self.locate(span.of.into()).await {
                     Some(found) if found.gone => {
-                        return Err(format!("{path}: no machine has a copy of it any more: submit the run again"));
+                        return Err(format!("{path}: no machine has a copy of it any more: {SEND_AGAIN}"));
                     }
                     Some(found) if found.held => *holders.lock() = found.holders,
                     _ => {}

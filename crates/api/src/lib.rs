@@ -58,6 +58,9 @@ pub enum Request {
     /// Puts a failed or cancelled run back in the queue, to go on from its last save, perhaps with another number of
     /// nodes. For its owner or an admin. Answered by [`Reply::Run`], also if it is queued or under way already.
     Resume(RunId, Option<NodeId>),
+    /// Has the cluster take back a run's inputs that it has lost, from the machines that the client has put them on. For
+    /// its owner or an admin. Answered by [`Reply::Done`], or by [`Reply::Lost`].
+    Restock(RunId, Vec<SocketAddr>),
     /// Removes a run that has ended, with its results, saves and logs. For its owner or an admin. Answered by
     /// [`Reply::Done`], also if it is removed already.
     Remove(RunId),
@@ -96,6 +99,8 @@ pub enum Reply {
     Submitted(RunId),
     /// No machine has these files whole. Put them on one, and submit again.
     Lacking(Vec<Blob>),
+    /// No machine that is up has these files of this package. Put them on one, and ask again.
+    Lost(Box<Package>, Vec<Blob>),
     /// All runs that have not been removed, oldest first.
     Runs(Vec<RunView>),
     /// One run.

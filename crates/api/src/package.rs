@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 /// The most files that a package may have: its program and 50,000 inputs, such as tiles with the files beside them.
 pub const MAX_FILES: usize = 50_001;
 
+/// What to do about a run whose inputs the cluster has lost.
+pub const SEND_AGAIN: &str = "give `ledgerline resume` where you submitted the run, which sends its files again";
+
 /// In [`Package::env`], the variables that the submitter has left to each machine, with commas between them. The nodes of
 /// a package without it, from an earlier release, get all of their agent's.
 pub const HELD_BACK: &str = "LEDGERLINE_HELD_BACK";
@@ -277,10 +280,12 @@ impl Package {
 
     /// Pins the names in the shared folders themselves, which a program may open without the mirror.
     fn pin_shared_folders(&self) -> Result<Vec<Pin>, String> {
-        let known = HashSet::<_>::from_iter(self.files.iter().map(|file| &file.path));
+        let paths = self.files.iter().map(|file| &file.path).chain(&self.folders.empty);
+        let known = HashSet::<_>::from_iter(paths.flat_map(|path| path.ancestors()));
         let pin = |folder: &PathBuf| {
             let tree = Tree::list(folder, &self.folders.outputs).map_err(unshared)?;
-            match tree.paths().find(|path| !known.contains(path)) {
+            let subfolders = tree.subfolders().map(|inside| folder.join(inside));
+            match tree.paths().chain(subfolders).find(|path| !known.contains(&**path)) {
                 Some(new) => {
                     Err(format!("{} has appeared since the run was submitted: submit it again", new.display()))
                 }

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ledgerline_files::{Hashes, about, normalized};
+use ledgerline_files::{Hashes, about, follow_links};
 use serde::{Deserialize, Serialize};
 
 use crate::{CHUNK_BYTES, Contents, Hash};
@@ -20,8 +20,10 @@ pub(crate) const LIST_FILE: &str = "inputs.hashes";
 pub(crate) struct Catalog {
     /// Relative paths start here.
     pub folder: OsString,
-    /// In the order of their places.
+    /// In the order of their real paths.
     pub files: Vec<Entry>,
+    /// The symbolic links on the ways to those: each one's own real path, and its text. They are in the same order.
+    pub links: Vec<(OsString, OsString)>,
     pub list: Contents,
     /// The hashes of the hash list's chunks.
     pub list_hashes: Vec<Hash>,
@@ -29,9 +31,9 @@ pub(crate) struct Catalog {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
-    /// Its absolute path, without `.` and `..`.
+    /// Its real path, which all spellings share.
     place: OsString,
-    /// The path as it was written, if that has a `..`. After a symbolic link, it leads to another file than `place`.
+    /// A path by which it was named, if that is another. Machines that share it may have only this one.
     written: Option<OsString>,
     pub contents: Contents,
     /// How many hashes come before its own in the hash list.
@@ -65,10 +67,10 @@ pub fn hash_chunks(path: &Path) -> io::Result<Hashes> {
 /// Gathers a run's inputs.
 #[derive(Default)]
 pub struct Commit {
-    /// By place, and then by the path as it was written.
-    files: BTreeMap<(PathBuf, PathBuf), Hashes>,
-    /// The folder of each place, and the real folder that it stands for.
-    folders: HashMap<PathBuf, PathBuf>,
+    /// By real path, each with the first in order of the paths that named it.
+    files: BTreeMap<PathBuf, (PathBuf, Hashes)>,
+    /// Each step on the ways to those, with its text if it is a symbolic link.
+    steps: BTreeMap<PathBuf, Option<PathBuf>>,
 }
 
 /// One of the two files that a [`Commit`] writes.
@@ -83,22 +85,16 @@ pub struct Committed {
 impl Commit {
     /// Adds a file, with what [`hash_chunks`] has found. The order of the files makes no difference.
     pub fn add(&mut self, path: &Path, hashes: Hashes) -> io::Result<Contents> {
-        let (contents, place, written) = (Contents::from(&hashes), normalized(path)?, std::path::absolute(path)?);
-        // Readers find sidecars and list folders by place, so two folders at one place would mix their files.
-        let real = written.parent().unwrap_or(&written).canonicalize().map_err(about(path))?;
-        let known = self.folders.entry(place.parent().unwrap_or(&place).into()).or_insert_with(|| real.clone());
-        if *known != real {
-            let (one, other) = (known.display(), real.display());
-            return Err(io::Error::other(format!(
-                "a `..` after a symbolic link gives the folders {one} and {other} one path. Name their files without it"
-            )));
+        let (contents, written) = (Contents::from(&hashes), std::path::absolute(path)?);
+        let target_of = |step: &Path| self.steps.entry(step.into()).or_insert_with(|| fs::read_link(step).ok()).clone();
+        let (first, known) = self.files.entry(follow_links(&written, target_of)).or_insert((written.clone(), hashes));
+        if known.whole != contents.hash {
+            return Err(io::Error::other(format!("{} has changed just now", path.display())));
         }
-        match self.files.insert((place, written), hashes) {
-            Some(other) if other.whole != contents.hash => {
-                Err(io::Error::other(format!("{} has changed just now", path.display())))
-            }
-            _ => Ok(contents),
+        if written < *first {
+            *first = written;
         }
+        Ok(contents)
     }
 
     /// Writes the catalog and the hash list into `dir`, and returns them in that order.
@@ -113,7 +109,7 @@ impl Commit {
         };
         // Equal files share their hashes.
         let (mut files, mut list, mut first_hashes) = (Vec::new(), Vec::<Hash>::new(), HashMap::new());
-        for ((place, written), hashes) in self.files {
+        for (place, (written, hashes)) in self.files {
             let first_hash = *first_hashes.entry(hashes.whole).or_insert_with(|| {
                 list.extend(&hashes.pieces);
                 (list.len() - hashes.pieces.len()) as u64
@@ -123,7 +119,8 @@ impl Commit {
         }
         let (list, list_hashes) = write(LIST_FILE, list.as_flattened())?;
         let folder = std::env::current_dir()?.into();
-        let catalog = Catalog { folder, files, list: list.contents, list_hashes };
+        let links = self.steps.into_iter().filter_map(|(link, text)| Some((link.into(), text?.into()))).collect();
+        let catalog = Catalog { folder, files, links, list: list.contents, list_hashes };
         let bytes = postcard::to_extend(&catalog, vec![VERSION]).map_err(io::Error::other)?;
         Ok([write(CATALOG_FILE, &bytes)?.0, list])
     }

@@ -1,12 +1,13 @@
 //! A run's inputs as one process sees them: the files of the catalog, and no others.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ledgerline_files::{about, normalized};
+use ledgerline_files::{about, follow_links};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -45,35 +46,55 @@ impl Inputs {
         Ok(Self { catalog, getter, kept: LruCache::new(KEPT_CHUNKS).into() })
     }
 
-    /// The absolute path that a reader means, its place, and the files from that place onward.
-    fn files_from(&self, path: &Path) -> (PathBuf, PathBuf, &[Entry]) {
-        let path = Path::new(&self.catalog.folder).join(path);
-        let (place, files) = (normalized(&path).unwrap_or_default(), &self.catalog.files);
-        let start = files.partition_point(|entry| entry.place() < place);
-        (path, place, &files[start..])
+    /// Where a path led when the run began.
+    fn real(&self, path: &Path) -> PathBuf {
+        follow_links(&Path::new(&self.catalog.folder).join(path), |step| {
+            self.links_in(step).next().filter(|(link, _)| *link == step).map(|(_, text)| text.into())
+        })
+    }
+
+    /// The files at or inside a real path.
+    fn files_in(&self, real: &Path) -> impl Iterator<Item = &Entry> {
+        let files = &self.catalog.files;
+        files[files.partition_point(|it| it.place() < real)..].iter().take_while(move |it| it.place().starts_with(real))
+    }
+
+    /// The same for links, with their texts.
+    fn links_in(&self, real: &Path) -> impl Iterator<Item = (&Path, &OsString)> {
+        let links = &self.catalog.links;
+        let later = links[links.partition_point(|(link, _)| Path::new(link) < real)..].iter();
+        later.map(|(link, text)| (Path::new(link), text)).take_while(move |(link, _)| link.starts_with(real))
+    }
+
+    /// The files and the links there.
+    fn all_in(&self, real: &Path) -> impl Iterator<Item = &Path> {
+        self.files_in(real).map(Entry::place).chain(self.links_in(real).map(|(link, _)| link))
     }
 
     /// The file at `path`, if that is one of the inputs.
     pub fn file(&self, path: &Path) -> Option<Input<'_>> {
-        let (path, place, files) = self.files_from(path);
-        let entry = files.iter().take_while(|entry| entry.place() == place).min_by_key(|entry| entry.path() != path)?;
+        let real = self.real(path);
+        let entry = self.files_in(&real).next().filter(|entry| entry.place() == real)?;
         Some(Input { inputs: self, entry: Some(entry), reads_through: false })
     }
 
-    /// Whether some input lies inside `path`.
+    /// Whether some input lies inside `path`, or a link to one.
     pub fn is_folder(&self, path: &Path) -> bool {
-        let (_, place, files) = self.files_from(path);
-        files.first().is_some_and(|entry| entry.place() != place && entry.place().starts_with(&place))
+        let real = self.real(path);
+        self.all_in(&real).any(|inside| inside != real)
     }
 
-    /// The names of the inputs in a folder and of the folders that lead to others, in order, and whether each is a folder.
+    /// Whether `path` is a symbolic link on the way to some input.
+    pub fn is_link(&self, path: &Path) -> bool {
+        let own = path.parent().zip(path.file_name()).map(|(folder, name)| self.real(folder).join(name));
+        own.is_some_and(|own| self.links_in(&own).next().is_some_and(|(link, _)| link == own))
+    }
+
+    /// The names in a folder that are inputs or lead to some, in order, and whether each is a folder.
     pub fn list(&self, folder: &Path) -> Vec<(OsString, bool)> {
-        let (_, place, files) = self.files_from(folder);
-        let inside = files.iter().map_while(|entry| entry.place().strip_prefix(&place).ok());
-        let mut names =
-            Vec::from_iter(inside.filter_map(|path| Some((path.iter().next()?.into(), path.iter().nth(1).is_some()))));
-        names.dedup();
-        names
+        let real = self.real(folder);
+        let names = BTreeSet::from_iter(self.all_in(&real).filter_map(|it| it.strip_prefix(&real).ok()?.iter().next()));
+        names.into_iter().map(|name| (name.into(), self.file(&real.join(name)).is_none())).collect()
     }
 }
 

@@ -139,15 +139,26 @@ fn a_step_back_out_of_a_link_leads_where_the_system_says() {
     fs::create_dir_all(dir.path().join("far/deep")).unwrap();
     std::os::unix::fs::symlink("far/deep", dir.path().join("link")).unwrap();
     let [near, far] = ["dem", "link/../dem"].map(|name| dir.path().join(name));
-    fs::write(&near, noise(3)).unwrap();
-    let inputs = Inputs::open(commit(&dir, &[("link/../dem", 4)])).unwrap();
+    let inputs = Inputs::open(commit(&dir, &[("dem", 3), ("dem.prj", 5), ("link/../dem", 4)])).unwrap();
+    assert_eq!(read(&inputs, &near, 0, 3).unwrap(), noise(3));
     assert_eq!(read(&inputs, &far, 0, 4).unwrap(), noise(4));
+    assert!(inputs.file(&far.with_extension("prj")).is_none(), "it has its namesake's sidecar");
+    assert_eq!(inputs.list(&dir.path().join("link/..")), [("dem".into(), false)]);
+}
 
-    // Together, one could be given the other's sidecars.
-    let mut both = Commit::default();
-    both.add(&near, hash_chunks(&near).unwrap()).unwrap();
-    let refusal = both.add(&far, hash_chunks(&far).unwrap()).unwrap_err();
-    assert!(refusal.to_string().contains("after a symbolic link"), "{refusal}");
+#[test]
+fn links_lead_where_they_led_at_the_start() {
+    let dir = TempDir::new().unwrap();
+    let path = |name: &str| dir.path().join(name);
+    ["tiles", "archive"].iter().for_each(|folder| fs::create_dir(path(folder)).unwrap());
+    for (text, link) in [("../archive/x", "tiles/a.tif"), ("tiles", "latest")] {
+        std::os::unix::fs::symlink(text, path(link)).unwrap();
+    }
+    let inputs = Inputs::open(commit(&dir, &[("latest/a.tif", 1), ("latest/a.tfw", 2)])).unwrap();
+    fs::remove_file(path("latest")).unwrap();
+    assert_eq!(inputs.list(&path("latest")), [("a.tfw".into(), false), ("a.tif".into(), false)]);
+    assert_eq!(inputs.file(&path("tiles/a.tif")).unwrap().bytes(), 1);
+    assert_eq!(["latest", "tiles", "latest/a.tif"].map(|it| inputs.is_link(&path(it))), [true, false, true]);
 }
 
 #[test]

@@ -76,7 +76,6 @@ impl Mentioned {
 }
 
 impl Named {
-    #[cfg(test)]
     pub fn holding_back_all() -> Self {
         Self { env: Vec::new(), no_env: set_variables().collect() }
     }

@@ -46,22 +46,16 @@ impl Job {
     /// The inputs come in this order, on which `verify` relies: the plain arguments, a script's modules, those of
     /// `--input`, and the arguments that follow a `=`.
     pub fn declare(&mut self, declared: &Declared, own: &[PathBuf]) -> Result<()> {
-        let written = Vec::from_iter(declared.output.iter().map(|path| resolved(path)));
         // The command's own output may be sent to a file inside an input folder.
         let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].iter().flat_map(std::fs::canonicalize);
-        self.outputs = own.iter().map(|path| resolved(path)).chain(printed).chain(written.clone()).collect();
+        self.outputs = own.iter().chain(&declared.output).map(|path| resolved(path)).chain(printed).collect();
         if let Some(both) = declared.input.iter().find(|path| self.outputs.contains(&resolved(path))) {
             let why =
                 "is given to --input, and is also written. Name only the files and folders that the program reads";
             return Err(bad_input(format!("{} {why}", both.display())));
         }
-        // A folder with the user's own work in it, as in `--output .`, holds inputs too.
-        let work = [resolved(Path::new(".")), resolved(&self.program)];
-        let only_written = Vec::from_iter(written.iter().filter(|it| !work.iter().any(|path| path.starts_with(it))));
         let is_input = |(_, path): &(&OsStr, &Path)| {
-            let real = resolved(path);
-            let is_output = self.outputs.contains(&real) || only_written.iter().any(|it| real.starts_with(it));
-            self.built_in.is_none() && (path.is_file() || path.is_dir()) && !is_output
+            self.built_in.is_none() && (path.is_file() || path.is_dir()) && !self.outputs.contains(&resolved(path))
         };
         let (mut plain, mut after_a_sign) = (Vec::new(), Vec::new());
         for (before, path) in self.args.iter().filter_map(|arg| path_in(arg)).filter(is_input) {

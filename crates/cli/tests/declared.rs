@@ -85,6 +85,9 @@ fn resume_vouches_for_no_input() {
         scene.start(&options, what).wait().says(2, &["another input"]);
         before.map_or_else(|_| fs::remove_file(scene.path(file)), |bytes| fs::write(scene.path(file), bytes)).unwrap();
     }
+    fs::create_dir(scene.path("d/empty")).unwrap();
+    scene.start(&options, what).wait().says(2, &["another input"]);
+    fs::remove_dir(scene.path("d/empty")).unwrap();
     // The program may read what lies beside an input.
     scene.start(&options, "./model copy/a --b=b d f=f").wait().says(2, &["other arguments"]);
     went_on(scene.start(&options, what).wait());
@@ -115,11 +118,13 @@ fn any_change_of_an_input_fails_the_run_whoever_makes_it() {
         ("data", "rm -f data/a", "data/a was removed"),
         ("data", "touch data/deep/c; rm -f data/deep/c", "data/deep"),
         ("data", "echo 2 >far/d", "data/link/d changed"),
+        ("data", "echo 2 >late", "data/broken appeared"),
     ];
     for mode in ["--sequential", "--nodes 1"] {
         for (argument, change, said) in changes {
             let scene = quick(change, &["data/a", "data/deep/b", "far/d"]);
             symlink("../far", scene.path("data/link")).unwrap();
+            symlink("../late", scene.path("data/broken")).unwrap();
             scene.run(mode, &format!("./model {argument}")).failed(1, &[said, "--output"]);
         }
     }
@@ -146,7 +151,7 @@ fn a_new_link_or_mode_is_no_change_unless_the_bytes_differ() {
 #[test]
 fn outputs_are_no_inputs_whether_or_not_they_exist() {
     let prelude = "mkdir -p logs data/new; for it in summary logs/run data/log data/new/log; do echo $$ >>$it; done";
-    let outputs = "--output summary --output ./logs/ --output data/log --output data/new/log";
+    let outputs = "--output summary --output ./logs/ --output logs/run --output data/log --output data/new/log";
     let what = "./model --to=summary logs logs/run data";
     for before in [&["data/a"][..], &["data/a", "summary", "logs/run", "data/log"]] {
         let scene = braked(prelude, before);
@@ -163,12 +168,19 @@ fn outputs_are_no_inputs_whether_or_not_they_exist() {
 }
 
 #[test]
-fn an_output_folder_that_holds_the_users_work_hides_no_input() {
+fn an_output_folder_hides_no_input() {
     let run = |prelude, options| quick(prelude, &["data/a"]).run(options, "./model data/a --scratch .");
     run("touch scratch", "--sequential --output .").complete();
     run("echo 2 >data/a", "--sequential --output .").failed(1, &["data/a changed"]);
     run("echo 2 >data/a", "--sequential --output . --output data/a").complete();
-    run("echo 2 >data/a", "--sequential --output . --output data --input data/a").failed(1, &["data/a changed"]);
+    run("echo 2 >data/a", "--sequential --output . --output data").failed(1, &["data/a changed"]);
+}
+
+#[test]
+fn a_link_in_an_input_folder_may_lead_to_an_output_that_is_yet_to_come() {
+    let scene = quick("echo 2 >log", &["data/a"]);
+    symlink("../log", scene.path("data/latest")).unwrap();
+    scene.run("--sequential --output log", "./model data").complete();
 }
 
 #[test]

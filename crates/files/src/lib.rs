@@ -4,6 +4,7 @@
 
 mod framing;
 mod hash;
+mod links;
 mod lock;
 mod moves;
 mod parallel;
@@ -20,10 +21,11 @@ use std::path::{Component, Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
 pub use hash::{Hashes, hash_file, hash_piece};
+pub use links::{follow_links, resolved};
 pub use lock::Lock;
 pub use parallel::in_parallel;
-pub use pin::Pin;
-pub use tree::{Tree, resolved};
+pub use pin::{CHANGED_INPUT_EXIT, Pin};
+pub use tree::Tree;
 
 /// Puts `path` in front of an error's message, and keeps its kind.
 pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -14,6 +14,9 @@ use crate::moves::Moves;
 use crate::seen::{Change, Depth, SeenFile, SeenFolder, SeenLink};
 use crate::{Tree, about, in_parallel};
 
+/// The exit code of a node that has found by itself that an input has changed. Its run fails, since a restart would find the same.
+pub const CHANGED_INPUT_EXIT: i32 = 93;
+
 /// A file or a folder as it was when a run began. Its clones share what they find out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin(Arc<Pinned>);
@@ -30,6 +33,8 @@ struct Pinned {
     folders: Vec<SeenFolder>,
     /// The symbolic links on the way to an input. One that is turned and turned back is a new link.
     links: Vec<SeenLink>,
+    /// The links in a folder that lead nowhere, and must stay so.
+    broken_links: Vec<OsString>,
     /// The folders on the way.
     moves: Moves,
 }
@@ -125,10 +130,13 @@ impl Pin {
     }
 
     fn check_to(&self, depth: Depth) -> Result<(), String> {
-        let Pinned { files, folders, links, moves, .. } = &*self.0;
+        let Pinned { files, folders, links, broken_links, moves, .. } = &*self.0;
         let change = |what| Change { path: self.absolute().into(), what };
         let look = || {
             folders.iter().try_for_each(SeenFolder::check)?;
+            if let Some(link) = broken_links.iter().map(Path::new).find(|link| link.is_file() || link.is_dir()) {
+                return Err(Change { path: link.into(), what: "appeared".into() });
+            }
             in_parallel(files, |file| file.check(depth))?;
             if !links.iter().all(SeenLink::holds) {
                 return Err(change("changed".into()));
@@ -150,8 +158,9 @@ impl Pin {
 
 impl Pinned {
     fn new(path: &Path, kind: Kind) -> io::Result<Self> {
-        let (absolute, (files, folders, links, moves)) = (std::path::absolute(path)?.into(), Default::default());
-        Ok(Self { path: path.into(), absolute, kind, hash: None, files, folders, links, moves })
+        let (absolute, (files, folders, links, broken_links, moves)) =
+            (std::path::absolute(path)?.into(), Default::default());
+        Ok(Self { path: path.into(), absolute, kind, hash: None, files, folders, links, broken_links, moves })
     }
 
     fn of_folder(tree: &Tree) -> io::Result<Self> {
@@ -159,10 +168,12 @@ impl Pinned {
         let left_out = Vec::from_iter(tree.left_out.iter().map(|path| root.join(path)));
         let folders = in_parallel(&tree.folders, |folder| SeenFolder::new(&root.join(folder), &left_out))?;
         // An entry that came between the listing and now would be in the folder and have no pin.
-        if Tree::list(&root, &left_out)?.files != tree.files {
+        let now = Tree::list(&root, &left_out)?;
+        if now.files != tree.files || now.subfolders().ne(tree.subfolders()) {
             return Err(about(&tree.root)(io::Error::other("it is changing")));
         }
-        Ok(Self { folders, ..Self::new(&tree.root, Kind::Folder)? })
+        let broken_links = tree.broken_links.iter().map(|link| root.join(link).into()).collect();
+        Ok(Self { folders, broken_links, ..Self::new(&tree.root, Kind::Folder)? })
     }
 
     fn note_ways(&mut self, paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {

@@ -1,10 +1,10 @@
 //! What a folder holds, at any depth.
 
 use std::ffi::OsString;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use crate::about;
+use crate::{about, resolved};
 
 /// The most files and folders that a [`Tree`] may have.
 const MAX_ENTRIES: usize = 1_000_000;
@@ -23,6 +23,8 @@ pub struct Tree {
     /// What is no part of it, whether or not that exists yet.
     pub left_out: Vec<PathBuf>,
     pub(crate) links: Vec<PathBuf>,
+    /// The links that lead nowhere.
+    pub(crate) broken_links: Vec<PathBuf>,
 }
 
 impl Tree {
@@ -63,7 +65,10 @@ impl Tree {
                 return Err(about(&self.root)(io::Error::other(why)));
             }
             // A socket, a pipe or a link that leads nowhere has no contents.
-            let Ok(found) = fs::metadata(&place) else { continue };
+            let Ok(found) = fs::metadata(&place) else {
+                self.broken_links.push(path);
+                continue;
+            };
             self.links.extend(place.is_symlink().then(|| path.clone()));
             if found.is_dir() {
                 self.add_folder(&path, left_out, above)?;
@@ -80,11 +85,19 @@ impl Tree {
         self.files.iter().map(|file| self.root.join(file))
     }
 
-    /// One hash of its files' names and contents, from the hash of each file.
+    /// The folders inside it, but for those on the way to an output, which may come and go.
+    pub fn subfolders(&self) -> impl Iterator<Item = &PathBuf> {
+        self.folders.iter().skip(1).filter(|folder| !self.left_out.iter().any(|output| output.starts_with(folder)))
+    }
+
+    /// One hash of its subfolders' names and its files' names and contents, from the hash of each file.
     pub fn hash(&self, of_files: impl IntoIterator<Item = [u8; 32]>) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new_derive_key("ledgerline folder 1");
         for (name, hash) in self.files.iter().zip(of_files) {
             hasher.update(name.as_os_str().as_encoded_bytes()).update(&[0]).update(&hash);
+        }
+        for folder in self.subfolders() {
+            hasher.update(folder.as_os_str().as_encoded_bytes()).update(b"/\0");
         }
         hasher.finalize().into()
     }
@@ -101,19 +114,6 @@ pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
 
 pub(crate) fn has_python_cache(folder: &Path) -> bool {
     folder.join(PYTHON_CACHE).exists()
-}
-
-/// `path` made absolute, with the symbolic links followed as far as it exists.
-pub fn resolved(path: &Path) -> PathBuf {
-    let mut real = PathBuf::new();
-    for step in std::path::absolute(path).unwrap_or(path.into()).components() {
-        match step {
-            Component::ParentDir => drop(real.pop()),
-            step => real.push(step),
-        }
-        real = real.canonicalize().unwrap_or(real);
-    }
-    real
 }
 
 #[cfg(test)]

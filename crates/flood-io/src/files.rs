@@ -24,7 +24,7 @@ static INPUTS: LazyLock<Option<Inputs>> = LazyLock::new(|| {
 /// error for the file's own, and go on.
 fn end_process(error: &io::Error) -> ! {
     eprintln!("error: {error}");
-    std::process::exit(1)
+    std::process::exit(ledgerline_files::CHANGED_INPUT_EXIT)
 }
 
 /// An open input file. Many threads may read it at once.
@@ -122,6 +122,10 @@ pub(crate) fn is_file(path: &Path) -> bool {
 
 pub(crate) fn is_folder(path: &Path) -> bool {
     INPUTS.as_ref().map_or_else(|| path.is_dir(), |inputs| inputs.is_folder(path))
+}
+
+pub(crate) fn is_link(path: &Path) -> bool {
+    INPUTS.as_ref().map_or_else(|| path.is_symlink(), |inputs| inputs.is_link(path))
 }
 
 /// The names in a folder, in order, and whether each is a folder. What is no folder has none.

@@ -159,6 +159,11 @@ impl Node {
         if signal == Some(nix::libc::SIGTERM) {
             (self.sink)(Event::Report(self.instance, Report::Terminated));
         }
+        if status.as_ref().is_ok_and(|status| status.code() == Some(ledgerline_files::CHANGED_INPUT_EXIT)) {
+            self.fail(
+                log.last_lines().lines().last().unwrap_or("an input has changed").trim_start_matches("error: ").into(),
+            );
+        }
         let signalled = signal.is_some();
         if let Some(unfinished) = printed.peek().filter(|line| !line.is_empty()) {
             (self.sink)(Event::Output(self.instance, unfinished.clone()));

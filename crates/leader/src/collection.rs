@@ -194,7 +194,7 @@ impl Collection {
                 let _turn = turns.acquire().await;
                 let has_company = self.has_machines();
                 let next = leader.live.lock().addresses(next);
-                match leader.replicate(blob.into(), self.copies, &next).await {
+                match leader.replicate(blob, self.copies, &next).await {
                     Ok(pinned) => return Ok((pinned, contents, coverage)),
                     Err(Uncopied::Short(why)) if has_company => {
                         if failing_since.get_or_insert_with(Instant::now).elapsed() > self.patience {

@@ -16,7 +16,7 @@ use ledgerline_registry::Registry;
 use ledgerline_registry::session::Ask;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::files::{AT_ONCE, Bundled, COPIES, Pinned, TRIES, Want, required};
+use super::files::{AT_ONCE, COPIES, Pinned, TRIES, Want, required};
 use super::sessions::Session;
 use super::{Leader, Live, TICK};
 use crate::log;
@@ -47,15 +47,14 @@ impl Leader {
     /// be. A machine that holds it already reads it through.
     pub(super) async fn replicate(
         self: &Arc<Self>,
-        file: Bundled,
+        blob: Blob,
         wanted: usize,
         hints: &[SocketAddr],
     ) -> Result<Pinned, Uncopied> {
-        let blob = file.blob;
         let pinned = Pinned::new(self, blob);
         let (homes, spread) = self.with(|live, registry| {
             let copies = required(registry, wanted);
-            (live.homes_for(registry, file, copies, hints), live.spread_of(registry, blob, copies))
+            (live.homes_for(registry, blob, copies, hints), live.spread_of(registry, blob, copies))
         });
         self.hold(blob, &homes, spread, hints).await?;
         pinned.keep_up(wanted);
@@ -126,7 +125,7 @@ impl Leader {
 
     /// [Replicates](Self::replicate) files that are needed already, and returns those for which that fails.
     pub(super) async fn reread(self: &Arc<Self>, blobs: Vec<Blob>, wanted: usize) -> Vec<(Blob, Uncopied)> {
-        let failure = |blob: Blob| async move { Some((blob, self.replicate(blob.into(), wanted, &[]).await.err()?)) };
+        let failure = |blob: Blob| async move { Some((blob, self.replicate(blob, wanted, &[]).await.err()?)) };
         stream::iter(blobs).map(failure).buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await
     }
 
@@ -156,6 +155,7 @@ impl Leader {
     /// The files that are short of a copy which the machines that are up could make, the most urgent last.
     fn to_mend(&self) -> Vec<(Blob, Want)> {
         self.with(|live, registry| {
+            live.files.bundle_all(registry, |blob| live.spared.is_expected(blob));
             let machines = live.working(registry).count();
             let mut short = Vec::from_iter(live.short_of_copies(registry));
             short.retain(|&(blob, _)| !live.sources(blob).is_empty() && live.copies(registry, blob) < machines);

@@ -68,6 +68,10 @@ impl Spared {
         self.expected.extend(blobs.iter().map(|&blob| (blob, Instant::now() + UPLOAD_LIMIT)));
     }
 
+    pub fn is_expected(&self, blob: Blob) -> bool {
+        self.expected.contains_key(&blob)
+    }
+
     pub fn arrived(&mut self, blobs: &[Blob]) {
         blobs.iter().for_each(|blob| _ = self.expected.remove(blob));
     }

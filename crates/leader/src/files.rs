@@ -37,6 +37,8 @@ pub struct Files {
     /// Files that must not be deleted, because a submission or a collection is about to commit them.
     pins: HashMap<Blob, Pins>,
     disks: HashMap<MachineId, Disk>,
+    /// For each input, the number that chooses its [bundle](Self::bundle)'s machines.
+    bundles: HashMap<Blob, u64>,
     /// Whether a needed file may have lost a copy.
     touched: bool,
 }
@@ -55,6 +57,33 @@ impl Files {
 
     pub fn take_touched(&mut self) -> bool {
         std::mem::take(&mut self.touched)
+    }
+
+    /// Puts a run's inputs into bundles of about [`BUNDLE_BYTES`]. All files of a bundle rank the machines alike, so they
+    /// get their first copies together, and new ones together after a loss. A run needs all of its files. If thousands
+    /// had machines of their own, nearly any two machines would have the only copies of one.
+    ///
+    /// A file that an earlier run has stays in that run's bundle.
+    pub fn bundle(&mut self, inputs: impl Iterator<Item = Blob>) {
+        let inputs = Vec::from_iter(inputs);
+        let mut rest = &inputs[..];
+        while !rest.is_empty() {
+            let mut bytes = 0_u64;
+            let fitting = rest.iter().take_while(|blob| {
+                bytes = bytes.saturating_add(blob.bytes);
+                bytes <= BUNDLE_BYTES
+            });
+            let bundle;
+            (bundle, rest) = rest.split_at(fitting.count().max(1));
+            let number = bundle.iter().fold(0, |number, &blob| rank(blob, number));
+            bundle.iter().for_each(|&blob| _ = self.bundles.entry(blob).or_insert(number));
+        }
+    }
+
+    /// Bundles the inputs of the registry's runs, as a new leader must, and forgets the files that are gone for good.
+    pub fn bundle_all(&mut self, registry: &Registry, is_expected: impl Fn(Blob) -> bool) {
+        self.bundles.retain(|blob, _| self.holders.contains_key(blob) || is_expected(*blob));
+        registry.runs.values().filter(|run| !run.is_complete()).for_each(|run| self.bundle(run.spec.package.shipped()));
     }
 
     pub fn is_pinned(&self, blob: Blob) -> bool {
@@ -164,33 +193,6 @@ pub fn rank(blob: Blob, machine: MachineId) -> u64 {
     scramble(u64::from_le_bytes(*blob.hash.first_chunk().expect("a hash has 32 bytes")) ^ machine)
 }
 
-/// A file, and the file whose [`rank`] chooses its machines.
-#[derive(Clone, Copy)]
-pub struct Bundled {
-    pub blob: Blob,
-    with: Blob,
-}
-
-impl From<Blob> for Bundled {
-    fn from(blob: Blob) -> Self {
-        Self { blob, with: blob }
-    }
-}
-
-/// Puts a run's files into bundles of about [`BUNDLE_BYTES`], each of which has one set of machines. A run needs all of its
-/// files. If thousands had machines of their own, nearly any two machines would have the only copies of one.
-pub fn bundled(blobs: &[Blob]) -> Vec<Bundled> {
-    let (mut first, mut bytes) = (None, 0_u64);
-    let place = |&blob: &Blob| {
-        bytes = bytes.saturating_add(blob.bytes);
-        if bytes > BUNDLE_BYTES {
-            (first, bytes) = (None, blob.bytes);
-        }
-        Bundled { blob, with: *first.get_or_insert(blob) }
-    };
-    blobs.iter().map(place).collect()
-}
-
 /// How many of `wanted` copies the active machines could hold if all were up, and no fewer than is safe.
 pub fn attainable(registry: &Registry, wanted: usize) -> usize {
     registry.members().filter(|&(id, _)| registry.is_active(id)).take(wanted).count().max(COPIES)
@@ -238,27 +240,23 @@ impl Live {
     }
 
     /// The best machines to hold a file: first those that do, or that `hints` names, and last those with no room. The
-    /// zones take turns.
-    pub fn homes_for(
-        &self,
-        registry: &Registry,
-        file: Bundled,
-        copies: usize,
-        hints: &[SocketAddr],
-    ) -> Vec<Arc<Session>> {
-        let Bundled { blob, with } = file;
+    /// zones take turns. An input goes by its bundle, and takes no hints.
+    pub fn homes_for(&self, registry: &Registry, blob: Blob, copies: usize, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
+        let bundle = self.files.bundles.get(&blob);
+        let hints = if bundle.is_some() { &[] } else { hints };
+        let rank = |id| bundle.map_or_else(|| rank(blob, id), |number| scramble(number ^ id));
         let holds = |id| self.files.holders.get(&blob).is_some_and(|holders| holders.contains(&id));
         let is_named = |it: &Session| holds(it.id) || hints.contains(&it.profile.address);
         let is_last_resort = |it: &Session| (it.is_on_notice(), !is_named(it) && self.room_on(it.id) < blob.bytes);
         let mut homes: Vec<_> = self.keepers(registry, copies).collect();
-        homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(with, it.id)));
+        homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(it.id)));
         homes.chunk_by_mut(|a, b| is_last_resort(a) == is_last_resort(b)).for_each(alternate_zones);
         homes.into_iter().take(TRIES).cloned().collect()
     }
 
     /// The same for the fewest copies that are safe.
     pub fn homes(&self, registry: &Registry, blob: Blob, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
-        self.homes_for(registry, blob.into(), COPIES, hints)
+        self.homes_for(registry, blob, COPIES, hints)
     }
 
     /// Whether enough machines work for a safe number of copies, but too few hold `blob` or have the `room` for it.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_api::RunView;
+use ledgerline_api::package::SEND_AGAIN;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Cause, MachineId, Outcome, State};
 use ledgerline_registry::{Ending, Registry, Run};
@@ -98,7 +99,7 @@ impl Live {
         let inputs = run.spec.package.all_files().filter(|file| !file.shared && needs.contains(&file.blob));
         let Some(missing) = self.missing(inputs.map(|file| (&file.path, file.blob))) else { return };
         let paths = some_of(missing.files.iter().map(|path| path.display().to_string()), missing.files.len());
-        add_loss(shown, format!("its files {paths} are lost: {}", missing.advice(registry)));
+        add_loss(shown, format!("its files {paths} are lost: {}", missing.advice_to(registry, SEND_AGAIN)));
     }
 }
 
@@ -109,13 +110,17 @@ fn add_loss(shown: &mut RunView, lost: String) {
 
 impl<T> Missing<T> {
     fn advice(&self, registry: &Registry) -> String {
+        self.advice_to(registry, "submit the run again")
+    }
+
+    fn advice_to(&self, registry: &Registry, fix: &str) -> String {
         let names =
             BTreeSet::from_iter(self.down.iter().filter_map(|id| Some(&registry.machines.get(id)?.profile.name)));
         match names.len() {
-            0 => "no machine has a copy. Submit the run again".into(),
+            0 => format!("no machine has a copy. {}{}", fix[..1].to_uppercase(), &fix[1..]),
             count => {
                 let names = some_of(names.into_iter().cloned(), count);
-                format!("no machine that is up has a copy. Bring back {names}, or submit the run again")
+                format!("no machine that is up has a copy. Bring back {names}, or {fix}")
             }
         }
     }

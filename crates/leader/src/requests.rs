@@ -11,7 +11,7 @@ use ledgerline_registry::session::{Answer, Ask, Down};
 use ledgerline_registry::{ADMIN, Edit, Ending, Log, Registry, Run, Stage};
 use ledgerline_wire::credentials::Role;
 
-use super::files::{Bundled, COPIES, bundled};
+use super::files::COPIES;
 use super::runner::Input;
 use super::{Leader, Live, deletion};
 
@@ -65,6 +65,7 @@ impl Leader {
             Request::EarlyParts(id) => self.early_parts(id),
             Request::Cancel(id) => self.cancel(role, id).await,
             Request::Resume(id, nodes) => self.resume(role, id, nodes).await,
+            Request::Restock(id, sources) => self.restock(role, id, &sources).await,
             Request::Remove(id) => self.remove(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
@@ -97,15 +98,14 @@ impl Leader {
             if live.working(registry).next().is_none() {
                 return Ok(Reply::Later("no machine is up and takes work".into()));
             }
-            let locate = |file: Bundled| {
-                let blob = file.blob;
+            let locate = |&blob: &ledgerline_blobs::Blob| {
                 let mut put_on = live.sources(blob);
                 let (held, holders) = (!put_on.is_empty(), put_on.clone());
-                let homes = live.homes_for(registry, file, COPIES, &[]).into_iter().map(|home| home.profile.address);
+                let homes = live.homes_for(registry, blob, COPIES, &[]).into_iter().map(|home| home.profile.address);
                 put_on.extend(homes.filter(|home| !put_on.contains(home)).collect::<Vec<_>>());
                 Location { held, holders, gone: live.is_gone(blob), put_on }
             };
-            Ok(Reply::Located(bundled(blobs).into_iter().map(locate).collect()))
+            Ok(Reply::Located(blobs.iter().map(locate).collect()))
         })
     }
 

@@ -1,9 +1,12 @@
 //! Failed and cancelled runs. Their saves stay on their machines, and their files in the cluster, until they are
 //! removed. Resuming one puts it back in the queue, and its coordinator starts from its last record.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use ledgerline_api::options::RunOptions;
+use ledgerline_api::package::Package;
 use ledgerline_api::{Line, Reply, RunId, RunView};
 use ledgerline_coordinator::{Cause, Outcome, Record, View};
 use ledgerline_core::NodeId;
@@ -26,6 +29,29 @@ impl Leader {
             let outcome = Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() };
             self.commit(Edit::End(id, Ending::new(outcome, View::default(), Vec::new()).into(), Log::default())).await;
         }
+    }
+
+    /// Takes back the inputs of a run that no machine which is up has.
+    pub(super) async fn restock(
+        self: &Arc<Self>,
+        role: &Role,
+        id: RunId,
+        sources: &[SocketAddr],
+    ) -> Result<Reply, String> {
+        let (spec, copies, lost) = self.with_run(id, |live, _, run| {
+            may_change(role, id, run)?;
+            let may_go_on = run.ending().is_none_or(|ending| ending.resumable) && run.check_resumable().is_ok();
+            let lost = run.spec.package.shipped().filter(|&blob| may_go_on && live.out_of_reach(blob).is_some());
+            Ok((run.spec.clone(), run.copies(), Vec::from_iter(lost)))
+        })?;
+        Ok(match self.take_inputs(&lost, copies, sources).await {
+            Ok(_) => Reply::Done,
+            // Its variables may hold secrets.
+            Err(Reply::Lacking(lacking)) => {
+                Reply::Lost(Package { env: Vec::new(), ..spec.package.clone() }.into(), lacking)
+            }
+            Err(later) => later,
+        })
     }
 
     /// A run that has not ended is left as it is, which makes the request safe to repeat.

@@ -1,5 +1,6 @@
 //! Taking a submission into the queue.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -7,11 +8,12 @@ use bytesize::ByteSize;
 use futures_util::StreamExt;
 use ledgerline_api::options::{Priority, random};
 use ledgerline_api::{Reply, Submission};
+use ledgerline_blobs::Blob;
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 
 use super::copying::Uncopied;
-use super::files::{AT_ONCE, Bundled, COPIES, bundled, machines_with_cores};
+use super::files::{AT_ONCE, COPIES, Pinned, machines_with_cores};
 use super::token::Job;
 use super::{Leader, Live, drain};
 
@@ -41,8 +43,7 @@ impl Leader {
                 "the cluster needs a second machine, so that a run can survive the loss of one".into(),
             ));
         }
-        let is_member = |address: &_| self.live.lock().sessions().any(|session| session.profile.address == *address);
-        let hints: Vec<_> = submission.sources.iter().copied().filter(is_member).collect();
+        let sources = submission.sources.clone();
         let run = self.with(|live, registry| admit(live, registry, owner, submission))?;
         let misfit = |first, room| {
             let mut files = run.spec.package.files.iter().skip(first).filter(|file| !file.shared);
@@ -55,28 +56,11 @@ impl Leader {
         } else if let Some(file) = misfit(0, |disk| disk.free) {
             return Ok(Reply::Later(format!("no two machines have room for {file}: `ledgerline rm` frees some")));
         }
-        let (blobs, copies, hints) = (run.needs(), run.copies(), &hints);
-        self.live.lock().spared.expect(&blobs);
-        let copy =
-            |file: Bundled| async move { self.replicate(file, copies, hints).await.map_err(|why| (file.blob, why)) };
-        let copied: Vec<_> =
-            futures_util::stream::iter(bundled(&blobs)).map(copy).buffer_unordered(AT_ONCE).collect().await;
-        let (mut pinned, mut failed) = (Vec::new(), Vec::new());
-        copied.into_iter().for_each(|it| it.map_or_else(|why| failed.push(why), |it| pinned.push(it)));
-        if failed.is_empty() {
-            // The first files may have lost their copies while the last got theirs.
-            failed = self.recount(&blobs, copies).await;
-        }
-        let mut lacking = Vec::new();
-        for (blob, why) in failed {
-            match why {
-                Uncopied::Lacking => lacking.push(blob),
-                Uncopied::Short(why) => return Ok(Reply::Later(format!("a file is short of a copy: {why}"))),
-            }
-        }
-        if !lacking.is_empty() {
-            return Ok(Reply::Lacking(lacking));
-        }
+        let blobs = run.needs();
+        let pinned = match self.take_inputs(&blobs, run.copies(), &sources).await {
+            Ok(pinned) => pinned,
+            Err(reply) => return Ok(reply),
+        };
         let (leader, edit) = (self.clone(), Edit::Submit(token.clone(), job.fingerprint(), run.into()));
         self.see_through(async move {
             leader.commit(edit).await;
@@ -86,6 +70,38 @@ impl Leader {
         })
         .await;
         confirmed().unwrap_or_else(|| Ok(Reply::Later("the leader is changing".into())))
+    }
+
+    /// Gives a run's inputs their copies, from their holders or from the `sources` that a client has put them on. If it
+    /// can't, it returns [`Reply::Lacking`] or [`Reply::Later`].
+    pub(super) async fn take_inputs(
+        self: &Arc<Self>,
+        blobs: &[Blob],
+        copies: usize,
+        sources: &[SocketAddr],
+    ) -> Result<Vec<Pinned>, Reply> {
+        let hints = &self.with(|live, _| {
+            live.spared.expect(blobs);
+            live.files.bundle(blobs.iter().copied());
+            Vec::from_iter(live.sessions().map(|it| it.profile.address).filter(|it| sources.contains(it)))
+        });
+        let copy = |blob: Blob| async move { self.replicate(blob, copies, hints).await.map_err(|why| (blob, why)) };
+        let copied: Vec<_> =
+            futures_util::stream::iter(blobs.to_vec()).map(copy).buffer_unordered(AT_ONCE).collect().await;
+        let (mut pinned, mut failed) = (Vec::new(), Vec::new());
+        copied.into_iter().for_each(|it| it.map_or_else(|why| failed.push(why), |it| pinned.push(it)));
+        if failed.is_empty() {
+            // The first files may have lost their copies while the last got theirs.
+            failed = self.recount(blobs, copies).await;
+        }
+        let mut lacking = Vec::new();
+        for (blob, why) in failed {
+            match why {
+                Uncopied::Lacking => lacking.push(blob),
+                Uncopied::Short(why) => return Err(Reply::Later(format!("a file is short of a copy: {why}"))),
+            }
+        }
+        if lacking.is_empty() { Ok(pinned) } else { Err(Reply::Lacking(lacking)) }
     }
 }
 

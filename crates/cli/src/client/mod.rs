@@ -9,6 +9,7 @@ mod pack;
 mod ps;
 mod resume;
 mod submit;
+mod upload;
 mod wait;
 mod web;
 

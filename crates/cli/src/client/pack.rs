@@ -5,16 +5,17 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use ledgerline_api::package::{Arg, Folders, Input, MAX_FILES, Package, normalized};
 use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
 use ledgerline_chunks::{Commit, Contents, hash_chunks};
-use ledgerline_files::{Tree, about, in_parallel};
+use ledgerline_files::{Tree, about, in_parallel, resolved};
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Start, path_in};
 use parking_lot::Mutex;
 
+use super::upload::LocalFiles;
 use crate::environment::Named;
 use crate::exit::bad_input;
 use crate::inputs::{Declared, Hashed};
@@ -27,7 +28,7 @@ const MADE_FILES: &str = "/.ledgerline";
 /// A package, and where its shipped files are on this machine.
 pub(super) struct Packed {
     pub package: Package,
-    pub files: HashMap<Blob, PathBuf>,
+    pub files: LocalFiles,
     /// For the folder that gets its results.
     pub start: Start,
     pub size: JobSize,
@@ -59,6 +60,7 @@ impl Parcel {
         let (folder, items) = (std::env::current_dir()?, self.items(&job)?);
         let place = |path: &Path| match path.strip_prefix(scratch) {
             Ok(made) => Ok(Path::new(MADE_FILES).join(made)),
+            Err(_) if job.reads_by_chunk() => without_steps_back(path),
             Err(_) => normalized(path),
         };
 
@@ -68,7 +70,7 @@ impl Parcel {
         let hash = |&path: &&PathBuf| match &commit {
             Some(commit) if *path != job.program => {
                 let hashes = hash_chunks(path).map_err(about(path))?;
-                commit.lock().add(&place(path)?, hashes)
+                commit.lock().add(path, hashes)
             }
             _ => Blob::of_file(path).map(Contents::from),
         };
@@ -134,6 +136,45 @@ impl Parcel {
             Ok(Item { path: path.clone(), tree, files, is_shared })
         };
         shipped.chain(shared.iter().map(|path| (path, true))).map(item).collect()
+    }
+}
+
+/// Finds the `lost` files of a package on this machine, and makes those again that its submission had made. It blocks,
+/// and changes the working folder meanwhile.
+pub(super) fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Result<LocalFiles> {
+    let (lost, mut files) = (HashSet::<_>::from_iter(lost), LocalFiles::new());
+    let lost = Vec::from_iter(package.all_files().filter(|file| lost.contains(&file.blob)));
+    if lost.iter().any(|file| file.path.starts_with(MADE_FILES)) {
+        let parcel = Parcel {
+            words: package.provenance.command.iter().map(Into::into).collect(),
+            declared: Declared { input: Vec::new(), output: Vec::new() },
+            shared: Vec::new(),
+            python: None,
+            variables: Named::holding_back_all(),
+            out: None,
+        };
+        let here = std::env::current_dir()?;
+        std::env::set_current_dir(&package.folder).map_err(about(&package.folder))?;
+        let packed = parcel.pack(scratch);
+        std::env::set_current_dir(here)?;
+        files = packed?.files;
+    }
+    let is_there = |file: &&&Input| Blob::of_file(&file.path).is_ok_and(|found| found == file.blob);
+    let plain = Vec::from_iter(lost.iter().filter(|file| !files.contains_key(&file.blob)).filter(is_there));
+    files.extend(plain.into_iter().map(|file| (file.blob, file.path.clone())));
+    match lost.iter().find(|file| !files.contains_key(&file.blob)) {
+        Some(file) if file.path.starts_with(MADE_FILES) => bail!("its inputs have changed since it was submitted"),
+        Some(file) => bail!("{} is gone, or has changed since the run was submitted", file.path.display()),
+        None => Ok(files),
+    }
+}
+
+/// An absolute path to the same file, without `..`. Only the links before the last of those are followed, since other
+/// machines may not have the folders that the rest lead to.
+fn without_steps_back(path: &Path) -> std::io::Result<PathBuf> {
+    match path.ancestors().find(|start| start.ends_with("..")) {
+        Some(start) => normalized(&resolved(start).join(path.strip_prefix(start).unwrap_or(path))),
+        None => normalized(path),
     }
 }
 

@@ -1,24 +1,18 @@
 //! `ledgerline submit`: ships a run to the cluster, exactly once.
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
 use ledgerline_api::options::{Priority, RunOptions, random};
 use ledgerline_api::{Reply, Request, RunId, Submission};
-use ledgerline_blobs::Blob;
 use ledgerline_results::Folder;
-use ledgerline_wire::link::Dialer;
 use serde_json::json;
 
 use super::pack::{Packed, Parcel};
+use super::upload::Upload;
 use super::wait;
 use crate::connect::{Connect, call, unexpected};
 use crate::environment::Named;
@@ -29,9 +23,6 @@ use crate::scratch::Scratch;
 use crate::signals::Stop;
 use crate::text::say;
 use crate::{exit, job};
-
-const UPLOADS_AT_ONCE: usize = 4;
-const RETRY: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -139,57 +130,12 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
         sources: Vec::new(),
     };
     // Asking first means that a refusal, or a repeat of a confirmed submission, uploads nothing.
-    let mut failing_since = None;
+    let mut upload = Upload::new(args.connect.patience);
     loop {
-        let lacking = match call(client, &Request::Submit(Box::new(submission.clone()))).await? {
+        match call(client, &Request::Submit(Box::new(submission.clone()))).await? {
             Reply::Submitted(id) => return Ok(id),
-            Reply::Lacking(lacking) => lacking,
+            Reply::Lacking(lacking) => submission.sources = upload.send(client, &packed.files, lacking).await?,
             other => return Err(unexpected(&other)),
-        };
-        let first_try = submission.sources.is_empty();
-        let trouble = match upload(client, packed, lacking, &mut submission.sources).await {
-            Err(error) if exit::code_of(&error) == exit::BAD_INPUT => return Err(error),
-            Err(error) => error,
-            Ok(()) if first_try => continue,
-            Ok(()) => anyhow!("the cluster keeps losing the files that it was sent"),
-        };
-        match failing_since {
-            Some(since) if Instant::now() > since + args.connect.patience => return Err(trouble),
-            _ => failing_since = failing_since.or(Some(Instant::now())),
-        }
-        tokio::time::sleep(RETRY).await;
-    }
-}
-
-/// Puts each of `blobs` on one machine, and adds those machines to `sources`. The cluster makes the second copies.
-async fn upload(client: &mut Client, packed: &Packed, blobs: Vec<Blob>, sources: &mut Vec<SocketAddr>) -> Result<()> {
-    let blobs = Vec::from_iter(BTreeSet::from_iter(blobs));
-    let locations = match call(client, &Request::Locate(blobs.clone())).await? {
-        Reply::Located(locations) => locations,
-        other => return Err(unexpected(&other)),
-    };
-    let dialer = client.dialer();
-    let puts = blobs.into_iter().zip(locations).map(|(blob, location)| async move {
-        let path = packed.files.get(&blob).context("the cluster asks for a file that is not part of this run")?;
-        put_on_any(dialer, &location.put_on, path, blob).await
-    });
-    let mut puts = stream::iter(puts).buffer_unordered(UPLOADS_AT_ONCE);
-    while let Some(machine) = puts.next().await.transpose()? {
-        if !sources.contains(&machine) {
-            sources.push(machine);
         }
     }
-    Ok(())
-}
-
-async fn put_on_any(dialer: &Dialer, machines: &[SocketAddr], path: &Path, blob: Blob) -> Result<SocketAddr> {
-    let mut why = "none is up".to_owned();
-    for &machine in machines {
-        match ledgerline_blobs::put(dialer, machine, path, blob).await {
-            Ok(()) => return Ok(machine),
-            Err(error) if error.kind() == ErrorKind::Other => why = error.to_string(),
-            Err(local) => return Err(exit::bad_input(local)),
-        }
-    }
-    bail!("no machine took {}: {why}", path.display())
 }

@@ -7,6 +7,7 @@ use std::process::Command;
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_chunks::{Access, Commit, Origin, hash_chunks};
+use ledgerline_files::CHANGED_INPUT_EXIT;
 
 use crate::resume::until;
 use crate::stand_in::StandIn;
@@ -220,11 +221,16 @@ fn a_flood_that_reads_in_place_ends_at_a_changed_chunk() {
     };
     solve().says(0, &[]);
     rot(&paths[1]);
-    solve().says(1, &["dem.tif changed while the run was using it"]);
+    solve().says(CHANGED_INPUT_EXIT, &["dem.tif changed while the run was using it"]);
+
+    let (variable, value) = (ledgerline_chunks::ENV, access.to_env());
+    scene.script("flooding", &format!("{variable}={value:?} exec '{COMMAND}' program flood -- {:?}", paths[0]));
+    let ended = scene.run("--nodes 2", "./flooding").failed(1, &["dem.tif changed while the run was using it"]);
+    assert_eq!(ended.count("recoveries"), 0);
 }
 
 #[test]
-fn a_runs_many_files_share_their_machines() {
+fn a_runs_many_files_share_their_machines_also_after_a_loss() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 6 --cores 1");
     fs::create_dir(scene.path("tiles")).unwrap();
@@ -240,4 +246,29 @@ fn a_runs_many_files_share_their_machines() {
         |tile: &PathBuf| Vec::from_iter(holders_of(tile, &cluster).into_iter().map(|(machine, _)| machine));
     assert_eq!(machines_of(&tiles[0]).len(), 2);
     assert!(tiles.iter().all(|tile| machines_of(tile) == machines_of(&tiles[0])));
+
+    cluster.ask("ana", "cancel 2").says(0, &[]);
+    cluster.kill(&machines_of(&tiles[0])[..1]);
+    wait_for("new copies", || tiles.iter().all(|tile| machines_of(tile).len() > 2).then_some(()));
+    assert!(tiles.iter().all(|tile| machines_of(tile) == machines_of(&tiles[0])));
+}
+
+#[test]
+fn resume_sends_lost_inputs_again_and_goes_on_from_the_save() {
+    let scene = Scene::new();
+    let (cluster, reference) = (StandIn::up(&scene, "--machines 3 --cores 1"), storm(&scene, "dem.tif".as_ref(), 3600));
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 flood storm.toml");
+    until(&cluster, 1, |now| now.tasks_saved > 0);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    let saved = cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64();
+    let stored = cluster.machines.iter().flat_map(|machine| fs::read_dir(machine.dir.join("files/v1")).unwrap());
+    stored.for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
+    cluster.ask("ana", "resume 1 --wait").says(1, &["no machine has a copy", "`ledgerline resume`"]);
+
+    rot(&scene.path("dem.tif"));
+    cluster.ask("ana", "resume 1").says(2, &["changed since", "Its save is kept"]);
+    fs::write(scene.path("dem.tif"), terrain()).unwrap();
+    cluster.ask("ana", "resume 1").says(0, &["sending the files of run 1"]);
+    assert!(cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64() >= saved);
+    assert_eq!(cluster.ask("ana", "wait 1 --out out").complete().values(), reference.values());
 }

@@ -251,7 +251,7 @@ pub(super) fn beside(scenario: &Path, written: &str) -> PathBuf {
     let (mut path, mut entered) = (scenario.parent().unwrap_or(Path::new("")).to_owned(), 0);
     for step in Path::new(&written.replace('\\', "/")).components() {
         match step {
-            Component::ParentDir if entered > 0 && !path.is_symlink() => {
+            Component::ParentDir if entered > 0 && !crate::files::is_link(&path) => {
                 path.pop();
                 entered -= 1;
             }
