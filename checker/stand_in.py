@@ -44,10 +44,12 @@ def family(pid: int) -> Iterator[int]:
 
 
 def is_alive(pid: int) -> bool:
+    """A dead process's number may soon go to another process's thread, which `/proc` shows too."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+        status = Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return False
+    return f"\nTgid:\t{pid}\n" in status and "\nState:\tZ" not in status and "\nState:\tX" not in status
 
 
 def send(pids: Iterable[int], what: signal.Signals) -> list[int]:

@@ -409,3 +409,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A drain waited in silence, while new runs prolonged the wait](bug-a-drain-waited-in-silence.md)
 - [Two folders on a cluster were not what the program was promised](bug-folders-on-a-cluster.md)
 - [An old record passed for checked](bug-an-old-record-passed-for-checked.md)
+- [New voters were shown before they could outvote the old ones](bug-voters-were-shown-too-early.md)

@@ -1,5 +1,7 @@
 """Processes and machines that die or freeze, at the worst moments."""
 
+import os
+import select
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -58,9 +60,11 @@ def test_an_owner_and_its_backup_are_drained_at_once_and_then_lost_with_a_third_
 def test_a_paused_node_is_replaced_and_does_not_live_on(cluster: StandIn) -> None:
     with trial(cluster) as run:
         owner, _ = run.pair()
-        send([owner["pid"]], signal.SIGSTOP)
-        run.until_saved(lambda view: restarted(view, owner))
-        assert not is_alive(owner["pid"])
+        # Unlike its number, this can't pass to another process. It becomes readable when the process has ended.
+        with os.fdopen(os.pidfd_open(owner["pid"]), "rb", buffering=0) as process:
+            send([owner["pid"]], signal.SIGSTOP)
+            run.until_saved(lambda view: restarted(view, owner))
+            assert select.select([process], [], [], 0)[0], Path(f"/proc/{owner['pid']}/status").read_text()
 
 
 def test_a_paused_machine_is_replaced_and_wakes_to_no_effect(cluster: StandIn) -> None:

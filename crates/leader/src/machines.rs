@@ -299,7 +299,7 @@ impl Leader {
     }
 
     pub(super) fn cluster_view(&self) -> ClusterView {
-        let Status { voters, absent, .. } = self.group.status().borrow().clone();
+        let Status { voters, electorates, absent, .. } = self.group.status().borrow().clone();
         self.with(|live, registry| {
             let view = |(id, machine): (MachineId, &ledgerline_registry::Enrolled)| {
                 let on_notice = live.session(id).is_some_and(|session| session.is_on_notice());
@@ -315,8 +315,9 @@ impl Leader {
                     standing: machine.standing,
                     up: live.session(id).is_some(),
                     awaited: live.members.get(&id).is_some_and(|it| !it.has_been_heard() && !it.is_lost()),
-                    // A machine that is back on an empty or old disk has no vote until it has caught up.
-                    voter: voters.iter().any(|voter| voter.id == id)
+                    // A new voter counts only once the old ones can be outvoted. A machine that is back on an empty or
+                    // old disk has no vote until it has caught up.
+                    voter: electorates.first().is_some_and(|oldest| oldest.contains(&id))
                         && !(absent.contains(&id) && live.session(id).is_some()),
                     leader: id == self.id,
                     empty: is_idle && needed_for.is_none(),
@@ -335,7 +336,7 @@ impl Leader {
             let load = Load { seconds: self.began.elapsed().as_secs_f64(), ..live.load };
             let parts_short = |(&id, run)| u64::from(live.parts_short(registry, id, run));
             let saves_short: u64 = registry.runs.iter().map(parts_short).sum();
-            let zones = live.zone_views(registry, &voters);
+            let zones = live.zone_views(registry, &electorates);
             ClusterView {
                 machines,
                 any_zone_may_go: !zones.is_empty() && zones.iter().all(|zone| zone.needed_for.is_none()),

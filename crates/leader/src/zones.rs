@@ -6,7 +6,6 @@ use std::sync::Arc;
 use ledgerline_api::ZoneView;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{MachineId, Place, Record, Spread, Zone};
-use ledgerline_raft::Member as Voter;
 use ledgerline_registry::Registry;
 
 use super::Live;
@@ -68,7 +67,7 @@ impl Live {
     }
 
     /// The zones that machines name, and for each the first thing that its loss would take or stop.
-    pub fn zone_views(&self, registry: &Registry, voters: &[Voter]) -> Vec<ZoneView> {
+    pub fn zone_views(&self, registry: &Registry, electorates: &[Vec<MachineId>]) -> Vec<ZoneView> {
         let mut zones = BTreeMap::new();
         for (name, profile) in registry.members().filter_map(|(_, it)| Some((it.profile.zone.as_ref()?, &it.profile))) {
             let new = || ZoneView { name: name.clone(), machines: 0, needed_for: None };
@@ -78,10 +77,10 @@ impl Live {
             return Vec::new();
         }
         let up = |id| Some(self.session(id)?.place);
-        let voting = Vec::from_iter(voters.iter().filter_map(|voter| up(voter.id)));
         for (&zone, view) in &mut zones {
-            let outside = voting.iter().filter(|place| place.zone != zone).count();
-            view.needed_for = (2 * outside <= voters.len()).then(|| "the registry's majority".into());
+            let is_outside = |id: &&MachineId| up(**id).is_some_and(|place| place.zone != zone);
+            let needs_it = |voters: &Vec<MachineId>| 2 * voters.iter().filter(is_outside).count() <= voters.len();
+            view.needed_for = electorates.iter().any(needs_it).then(|| "the registry's majority".into());
         }
         // What is not safe needs the zone of its copies, or every zone that may have one while none is proved.
         let mut judge = |proved: Vec<Place>, likely: &[Place], what: &dyn Fn() -> String| {

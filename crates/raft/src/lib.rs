@@ -100,6 +100,9 @@ pub struct Status {
     pub leading: bool,
     /// The voters. During a change, the old and the new.
     pub voters: Vec<Member>,
+    /// The group needs a majority of each of these sets of machines. There is one set, but during a change of voters the
+    /// old ones come first, and stay until the change is committed.
+    pub electorates: Vec<Vec<u64>>,
     /// On the leader, the voters that took no part when it last called: they are silent, recovering, or on a new disk.
     pub absent: Vec<u64>,
     /// Whether this member has made up for anything that its disk forgot, and is a voter.

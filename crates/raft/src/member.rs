@@ -185,8 +185,13 @@ impl<M: Machine> Local<M> {
 
     fn describe(&self, metrics: &RaftMetrics<Types>) -> Status {
         let membership = &metrics.membership_config;
-        let by_id: BTreeMap<_, _> =
-            membership.voter_ids().filter_map(|id| Some((id, *membership.get_node(&id)?))).collect();
+        let mut electorates: Vec<BTreeMap<_, Member>> = Vec::new();
+        for stored in [&metrics.committed_membership_config, membership] {
+            let member = |id: &_| Some((*id, *stored.get_node(id)?));
+            electorates.extend(stored.get_joint_config().iter().map(|ids| ids.iter().filter_map(member).collect()));
+        }
+        electorates.dedup();
+        let by_id: BTreeMap<_, _> = electorates.iter().flat_map(BTreeMap::clone).collect();
         let elected = metrics.state.is_leader();
         let heard = if elected { metrics.last_quorum_acked } else { metrics.last_leader_contact };
         let in_touch = (elected && by_id.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH);
@@ -198,8 +203,9 @@ impl<M: Machine> Local<M> {
             term: metrics.current_term,
             leading: elected && leader.is_some() && applied_own_entry,
             voters: Vec::from_iter(BTreeSet::from_iter(by_id.values().copied())),
+            electorates: electorates.iter().map(|voters| voters.values().map(|voter| voter.id).collect()).collect(),
             absent: absent.map(|(_, member)| member.id).collect(),
-            caught_up: by_id.contains_key(&metrics.id) && membership.get_joint_config().len() == 1,
+            caught_up: membership.voter_ids().any(|id| id == metrics.id) && membership.get_joint_config().len() == 1,
             stopped: None,
         }
     }

@@ -58,9 +58,10 @@ pub fn signal(pid: u32, signal: i32) {
 }
 
 /// A zombie counts as dead: whether anyone reaps an orphan depends on the machine.
+/// A dead process's number may soon go to another process's thread, which `/proc` shows too.
 pub fn is_alive(pid: u32) -> bool {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    stat.rsplit_once(") ").is_some_and(|(_, fields)| !fields.starts_with(['Z', 'X']))
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    status.contains(&format!("\nTgid:\t{pid}\n")) && !status.contains("\nState:\tZ") && !status.contains("\nState:\tX")
 }
 
 /// A command that is running. Dropping it kills it.

@@ -1,4 +1,4 @@
-//! Voters whose addresses change, and whose files are moved, unreadable or put back.
+//! Voters that change, or whose addresses do, and whose files are moved, unreadable or put back.
 
 use std::fs;
 use std::time::Duration;
@@ -116,4 +116,17 @@ async fn an_erasure_takes_a_former_voters_damaged_file_too() {
     cluster.set_voters(&[0, 1]).await;
     cluster.push(ERASE).await;
     eventually(async || (!damaged.exists()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn the_founder_may_go_as_soon_as_the_status_says_that_only_the_new_voters_are_needed() {
+    let cluster = Cluster::new(5, 1).await;
+    let (founder, all) = (cluster.group(0), Vec::from_iter((0..5).map(|id| cluster.member(id))));
+    let mut status = founder.status();
+    tokio::spawn(async move { founder.set_voters(all).await });
+    drop(status.wait_for(|status| status.electorates.first().is_some_and(|oldest| oldest.len() == 5)).await);
+    cluster.cuts.send_replace((1..5).map(|id| (0, id)).collect());
+    cluster.stop(0).await;
+    cluster.push(1).await;
+    assert_eq!(cluster.list().await, [1]);
 }
