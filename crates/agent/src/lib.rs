@@ -4,6 +4,7 @@
 //! while that member leads, so does this agent.
 
 mod copies;
+mod dock;
 mod executable;
 mod folder;
 mod founding;

@@ -21,6 +21,7 @@ use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Ports, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
 use ledgerline_registry::session::{Answer, Ask, Keep, Listing, Opening, Presence, Up};
+use ledgerline_registry::store::Errand;
 use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -28,6 +29,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::dock::Dock;
 use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::stopwatch::Stopwatch;
@@ -392,6 +394,14 @@ impl Runs {
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
             Ask::KeepPackingList(run, list) => packing::keep(self.logs(run), list).await,
+            Ask::Store(run, place, generation, errand) => {
+                if let Errand::Install(_, secret) = errand {
+                    self.close(run, Keep::Saves);
+                    let (dir, logs) = (self.dir(run), self.logs(run));
+                    blocking(move || claim(&dir, &logs, &secret)).await?;
+                }
+                Dock { run_dir: self.dir(run), place, generation }.run(errand, store).await
+            }
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)
@@ -460,7 +470,7 @@ impl Runs {
             stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE).try_collect::<()>().await?;
             let lay_out = move || {
                 create_durably(&dir).map_err(about(&dir))?;
-                claim(&dir, &logs, &spec).map_err(about(&dir))?;
+                claim(&dir, &logs, &spec.secret).map_err(about(&dir))?;
                 let files = dir.join("files");
                 // Inputs that don't fit must not keep the room that they did get.
                 let laid_out = if work == Work::Program {
@@ -519,9 +529,9 @@ fn copier() -> Exec {
 /// last submissions can give a number out again, and the new run must not go on from the old one's saves.
 ///
 /// The mark is a folder's name, which a power loss can't tear.
-fn claim(dir: &Path, logs: &Path, spec: &Spec) -> io::Result<()> {
+fn claim(dir: &Path, logs: &Path, secret: &[u8; 32]) -> io::Result<()> {
     const MARK: &str = "run-";
-    let own = format!("{MARK}{}", &blake3::hash(&spec.secret).to_hex()[..32]);
+    let own = format!("{MARK}{}", &blake3::hash(secret).to_hex()[..32]);
     for entry in std::fs::read_dir(dir)? {
         let name = entry?.file_name();
         if name.to_string_lossy().starts_with(MARK) && name != *own {

@@ -6,6 +6,7 @@ pub mod options;
 pub mod package;
 pub mod packing;
 pub mod sizing;
+pub mod store;
 mod views;
 
 use std::net::SocketAddr;
@@ -150,6 +151,8 @@ pub struct Submission {
     pub options: RunOptions,
     /// What to run.
     pub package: Package,
+    /// Where to keep its work outside the cluster, if anywhere.
+    pub store: Option<store::Storing>,
     /// The machines that the client has put files on.
     pub sources: Vec<SocketAddr>,
 }

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::RunId;
 use crate::options::{Priority, Size};
+use crate::store::StoreView;
 
 /// A run as people see it. The times are by the leader's clock, and are only for show.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub struct RunView {
     pub inputs_lost: Option<String>,
     /// What the program of a complete run has reported as `notes`. A list of runs leaves these out.
     pub notes: Vec<String>,
+    /// Its store outside the cluster, if it has one.
+    pub store: Option<StoreView>,
     /// Where it stands, or last stood.
     pub view: View,
 }
@@ -75,7 +78,7 @@ impl RunView {
 
     /// The object that `status --json` prints, with the fields that a queued run adds.
     pub fn to_json(&self) -> Value {
-        let mut object = json!(self.view);
+        let (mut object, store) = (json!(self.view), self.store.as_ref());
         let fields = [
             ("run", json!(self.id)),
             ("name", json!(self.name)),
@@ -87,6 +90,10 @@ impl RunView {
             ("early_parts", json!(self.early_parts)),
             ("inputs_lost", json!(self.inputs_lost)),
             ("notes", json!(self.notes)),
+            ("store", json!(store.map(|store| &store.place))),
+            ("tasks_stored", json!(store.map_or(0, |store| store.tasks))),
+            ("results_stored", json!(store.is_some_and(|store| store.has_results))),
+            ("store_error", json!(store.and_then(|store| store.error.as_ref()))),
             ("resumable", json!(self.resumable)),
             ("submitted", json!(unix_seconds(self.submitted))),
             ("started", json!(self.started.map(unix_seconds))),

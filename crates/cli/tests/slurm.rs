@@ -236,16 +236,19 @@ fn a_job_whose_results_can_not_be_kept_fails() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_saves_of_a_run_that_a_job_leaves_unfinished_outlast_it() {
-    let scene = Scene::new();
-    scene.model("model", &List::ring(2, 4096, 100), 10, "");
-    let job = r#"./ledgerline submit --nodes 2 --save-every 0.2 ./model
-        until ./ledgerline ps 1 --json | grep -q '"tasks_saved":[1-9]'; do sleep 0.1; done"#;
-    sbatch(&scene, "--nodes=2 --mem=1G", job).says(1, &["before run 1"]);
-    let mut files = walkdir::WalkDir::new(scene.path("")).into_iter().flatten();
-    let is_kept = files.any(|file| file.path().extension().is_some_and(|it| it == "manifest"));
-    assert!(is_kept, "known issue: the save is on no disk");
+fn a_run_with_a_store_goes_on_in_the_next_job_however_the_first_ends() {
+    for end in ["scancel $SLURM_JOB_ID; sleep 999", "exit"] {
+        let (first, second, list) = (Scene::new(), Scene::new(), List::ring(3, 4096, 300));
+        first.model("model", &list, 20, "");
+        fs::copy(first.path("model"), second.path("model")).unwrap();
+        let submit =
+            format!("./ledgerline submit --save-every 9999 --resume --store {}", first.path("store").display());
+        let started = r#"until ./ledgerline ps 1 --json | grep -q '"tasks_done":[1-9][0-9]'; do sleep 0.1; done"#;
+        sbatch(&first, "--nodes=3 --mem=1G", &format!("{submit} --nodes 3 ./model\n{started}\n{end}"));
+        fs::remove_dir(first.path("model.d/brake")).unwrap();
+        let ended = sbatch(&second, "--nodes=2 --mem=1G", &format!("{submit} --nodes 2 --out out ./model"));
+        assert!(ended.right_on_any_nodes(&list).count("tasks_executed") <= list.tasks() - 10);
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What a coordinator needs to carry on under another leader.
 
+mod elsewhere;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -33,6 +33,8 @@ pub const LISTENER_FD: i32 = 4;
 pub const CRASH_FILE: &str = "crash";
 /// In a node's folder: its part of the results, whole once it reports [`Report::Delivered`].
 pub const PART_FILE: &str = "part";
+/// In a node's folder: the folder of its saves, and of those that it backs up.
+pub const SAVES_FOLDER: &str = "saves";
 /// In a node's folder: the versions that don't fit in its memory, which mean nothing to another process.
 pub const SPILL_FILE: &str = "spill";
 

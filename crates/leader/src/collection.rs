@@ -3,15 +3,15 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use futures_util::future::try_join_all;
-use ledgerline_api::{Line, RunId};
+use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{Instance, MachineId};
+use ledgerline_coordinator::{Instance, MachineId, Outcome, View};
 use ledgerline_registry::session::{Answer, Ask, Claim, Wanted};
-use ledgerline_registry::{Contents, Coverage, Edit, Log, Run, Spec};
+use ledgerline_registry::{Contents, Coverage, Ending, Run, Spec};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -64,8 +64,13 @@ impl Collection {
 
     /// It waits out a lost machine, whose nodes the coordinator restarts before it asks for a new collection. A part
     /// that other machines fail to copy for the stall timeout is made again, in the end elsewhere. The early
-    /// parts that are `given_up` don't count.
-    pub async fn collect(self: Arc<Self>, parts: Vec<(MachineId, Instance)>, given_up: BTreeSet<Blob>) -> Collected {
+    /// parts that are `given_up` don't count. A run with a store gives the view that is `to_store` with its results.
+    pub async fn collect(
+        self: Arc<Self>,
+        parts: Vec<(MachineId, Instance)>,
+        given_up: BTreeSet<Blob>,
+        mut to_store: Option<View>,
+    ) -> Collected {
         let (names, turns) = (Wanted::Names(Contents::BYTES / parts.len().max(1)), Semaphore::new(AT_ONCE));
         let delivered = Mutex::new(vec![None; parts.len()]);
         let (this, turns, delivered) = (&self, &turns, &delivered);
@@ -110,6 +115,13 @@ impl Collection {
             let superfluous = BTreeSet::from_iter(gap.unread);
             let all = Vec::from_iter(copied.iter().map(|(pinned, ..)| pinned.blob).chain(&named - &superfluous));
             let failed = leader.recount(&all, self.copies).await;
+            if let Some(view) = to_store.take_if(|_| failed.is_empty()) {
+                let (parts, contents) =
+                    copied.iter().map(|(pinned, contents, _)| (pinned.blob, contents.clone())).unzip();
+                let ending = Ending { contents, ..Ending::new(Outcome::Complete, view, parts) };
+                leader.store_results(self.run, ending, &named - &superfluous).await;
+                continue;
+            }
             if failed.is_empty() {
                 let whole = copied.into_iter().map(|(pinned, contents, _)| (pinned, contents));
                 return Collected::Whole(whole.collect(), superfluous);
@@ -151,9 +163,7 @@ impl Collection {
     }
 
     fn log(&self, text: String) {
-        let (leader, run, mut log) = (self.leader.clone(), self.run, Log::default());
-        log.push(Line { at: SystemTime::now(), printed: false, text });
-        self.leader.spawn(async move { leader.commit(Edit::Log(run, log)).await });
+        self.leader.log_for(self.run, text);
     }
 
     /// Tells a waiting client which parts it can fetch while they are being copied, or that they no longer stand.

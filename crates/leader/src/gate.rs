@@ -1,7 +1,8 @@
 //! No save commits over an early part that lacks its copies, since the part could never be computed again.
 //!
 //! The coordinator commits a save on its nodes' acknowledgements, so those are held back until the parts that came
-//! before them have been read through on their machines, and counted.
+//! before them have been read through on their machines, and counted. They are also held back while the save before is
+//! set aside for [the run's store](crate::store).
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_coordinator::Event;
 use ledgerline_core::SaveId;
 use ledgerline_core::control::Report;
+use ledgerline_registry::Registry;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,7 +41,8 @@ impl Gate {
     /// Gives the event back, unless it is an acknowledgement that must wait.
     pub fn pass(&mut self, event: Event) -> Option<Event> {
         let Event::Report(_, Report::Saved(ack)) = &event else { return Some(event) };
-        if self.leader.group.peek(|it| it.runs.get(&self.run).is_none_or(|run| run.unsaved_parts.is_empty())) {
+        let has_no_parts = |it: &Registry| it.runs.get(&self.run).is_none_or(|run| run.unsaved_parts.is_empty());
+        if self.leader.with(|live, registry| has_no_parts(registry) && live.pin_on_save(self.run).is_none()) {
             return Some(event);
         }
         if self.save.replace(ack.save) != Some(ack.save) {
@@ -68,6 +71,8 @@ impl Gate {
         let acks = std::mem::take(&mut self.waiting);
         self.check = Some(AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
+                let pin = leader.live.lock().pin_on_save(run);
+                OptionFuture::from(pin.map(|pin| pin.lock_owned())).await;
                 unread = leader.reread(unread, copies).await.into_iter().map(|(part, _)| part).collect();
                 let all = Vec::from_iter(parts.iter().copied());
                 if unread.is_empty() && leader.recount(&all, copies).await.is_empty() {

@@ -26,6 +26,7 @@ mod runner;
 mod schedule;
 mod sessions;
 mod sizes;
+mod store;
 mod submit;
 mod tally;
 mod token;
@@ -36,14 +37,14 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ledgerline_api::options::random;
-use ledgerline_api::{Load, RunId};
+use ledgerline_api::{Line, Load, RunId};
 use ledgerline_coordinator::MachineId;
 use ledgerline_queue::{Intent, Room};
 use ledgerline_raft::Group;
-use ledgerline_registry::{Change, Edit, Profile, Registry, machine_id};
+use ledgerline_registry::{Change, Edit, Log, Profile, Registry, machine_id};
 use ledgerline_wire::link::Dialer;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -124,6 +125,7 @@ struct Live {
     repairs: Repairs,
     proofs: HashMap<RunId, Proof>,
     spared: Spared,
+    stores: HashMap<RunId, store::Keeper>,
     /// What the queue's last decision has set cores aside for.
     intent: Intent,
     load: Load,
@@ -167,7 +169,7 @@ impl Leader {
             Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");
@@ -183,6 +185,13 @@ impl Leader {
         let load = &mut self.live.lock().load;
         load.commits += 1;
         load.commit_bytes += bytes as u64;
+    }
+
+    /// Adds a line to a run's log, without waiting for that.
+    fn log_for(self: &Arc<Self>, run: RunId, text: String) {
+        let (leader, mut log) = (self.clone(), Log::default());
+        log.push(Line { at: SystemTime::now(), printed: false, text });
+        self.spawn(async move { leader.commit(Edit::Log(run, log)).await });
     }
 
     /// Returns only if a majority confirms that this is still the leader, so that the registry here is up to date.

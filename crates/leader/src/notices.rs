@@ -57,9 +57,10 @@ impl Live {
         log(format_args!("{name} is on notice, and goes within {:.0} s", left.as_secs_f64()));
         self.runs.values().for_each(|run| run.tell(Input::Notice(session.id, ends)));
         self.files.touch();
+        self.retry_stores();
     }
 
-    fn on_notice(&self) -> impl Iterator<Item = &Arc<Session>> {
+    pub(super) fn on_notice(&self) -> impl Iterator<Item = &Arc<Session>> {
         self.sessions().filter(|session| session.is_on_notice())
     }
 
@@ -98,6 +99,7 @@ impl Live {
             self.is_used(id)
                 || registry.runs.iter().any(|(&number, run)| self.has_save_to_hand_on(registry, number, run, id))
                 || short.keys().any(|&blob| self.files.may_hold(id, blob))
+                || self.session(id).is_some_and(|session| self.is_needed_for_store(registry, session))
                 || working >= COPIES && self.list_that_needs(registry, id).is_some()
         };
         self.on_notice().map(|session| session.id).filter(is_busy).collect()

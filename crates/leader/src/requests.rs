@@ -326,6 +326,7 @@ impl Live {
             results_may_return: false,
             inputs_lost: None,
             notes: ending.filter(|_| whole).and_then(|it| Some(it.contents.first()?.notes.clone())).unwrap_or_default(),
+            store: self.store_view(id, run),
             view,
         };
         self.show_losses(registry, run, &mut shown);

@@ -19,6 +19,7 @@ use ledgerline_host::drive::{self, Step};
 use ledgerline_host::once::Once;
 use ledgerline_queue::{Allotment, Demand};
 use ledgerline_registry::session::{Down, Opening, Presence, hold_among};
+use ledgerline_registry::store::StoreEdit;
 use ledgerline_registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -138,6 +139,8 @@ pub fn launch(
         is_moving,
         gives_way: false,
         is_cancelled: false,
+        has_store: run.store.is_some(),
+        fetches_again: false,
         awaited: if places_nodes { allotment.keys().copied().collect() } else { HashSet::new() },
         sessions: HashMap::new(),
         opened: HashSet::new(),
@@ -152,7 +155,11 @@ pub fn launch(
         logged_on_full_disks: 0,
         once,
     };
+    let must_fetch = !repairs && run.store.as_ref().is_some_and(|store| store.must_fetch);
     leader.spawn(async move {
+        if must_fetch {
+            return runner.leader.fetch_first(id, &runner.allotment, queue).await;
+        }
         let outcome = AssertUnwindSafe(runner.drive(queue)).catch_unwind().await.unwrap_or_else(|_| {
             let error = "the run's coordinator crashed, which is a bug in Ledgerline: see the leader's log".into();
             Some(Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() })
@@ -189,6 +196,9 @@ struct Runner {
     /// Whether it joins the queue again once it has stopped, unless its user has cancelled it.
     gives_way: bool,
     is_cancelled: bool,
+    has_store: bool,
+    /// Whether it gives way so as to fetch its save from its store.
+    fetches_again: bool,
     /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
     awaited: HashSet<MachineId>,
     /// The session in which the coordinator last heard each machine's inventory.
@@ -409,7 +419,8 @@ impl Runner {
                 Step::Collect(parts) => {
                     let peak = self.view().counters.peak_memory_bytes;
                     self.make_way(peak <= self.spec.settings.memory / SLIGHT_MEMORY);
-                    let collect = self.collection.clone().collect(parts, self.early.given_up());
+                    let to_store = self.has_store.then(|| self.view());
+                    let collect = self.collection.clone().collect(parts, self.early.given_up(), to_store);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
                 Step::Log(text) => self.note(text),
@@ -486,6 +497,11 @@ impl Runner {
     /// Shows clients and the queue where the run stands.
     fn publish(&mut self, each_second: bool) {
         let view = self.view();
+        if self.has_store && !self.repairs && self.leader.with(|live, it| live.can_fetch_again(it, self.id, &view)) {
+            self.note("its machines have lost its save, so it is fetched from its store again".into());
+            (self.gives_way, self.fetches_again) = (true, true);
+            self.handle(Event::Cancel);
+        }
         let mut placed = Some(Allotment::new());
         for node in view.nodes.iter().take(self.spec.options.nodes.into()) {
             placed = placed.zip(node.machine.as_deref()).map(|(mut placed, name)| {
@@ -544,6 +560,9 @@ impl Runner {
             return self.leader.repair_ended(self.id, &outcome);
         }
         OptionFuture::from(self.logging.take()).await;
+        if self.fetches_again {
+            self.leader.commit(Edit::Store(self.id, StoreEdit::MustFetch(true))).await;
+        }
         if let Some(redone) = self.early.redone().filter(|_| outcome == Outcome::Complete) {
             self.leader.commit(redone).await;
         }

@@ -49,7 +49,9 @@ impl Session {
 
     pub fn send(&self, message: Down) {
         match message {
-            Down::Open(run, _) | Down::Ask(_, Ask::KeepReceipt(run, _)) => _ = self.runs.lock().insert(run),
+            Down::Open(run, _) | Down::Ask(_, Ask::KeepReceipt(run, _) | Ask::Store(run, ..)) => {
+                _ = self.runs.lock().insert(run)
+            }
             Down::Close(run, Keep::Logs | Keep::Nothing) => _ = self.runs.lock().remove(&run),
             _ => {}
         }

@@ -44,7 +44,13 @@ impl Leader {
             ));
         }
         let sources = submission.sources.clone();
-        let run = self.with(|live, registry| admit(live, registry, owner, submission))?;
+        let application = submission.store.clone().map(|storing| self.application(storing, owner, &token));
+        let mut run = self.with(|live, registry| admit(live, registry, owner, submission))?;
+        if let Some(application) = &application
+            && let Err(error) = application.check().await
+        {
+            return application.verdict(&error);
+        }
         let misfit = |first, room| {
             let mut files = run.spec.package.files.iter().skip(first).filter(|file| !file.shared);
             let file = self.with(|live, registry| files.find(|file| live.lacks_room(registry, file.blob, room)))?;
@@ -61,6 +67,16 @@ impl Leader {
             Ok(pinned) => pinned,
             Err(reply) => return Ok(reply),
         };
+        if let Some(application) = &application {
+            match application.take_over().await {
+                Ok(store) => run.store = Some(store.into()),
+                Err(error) => return application.verdict(&error),
+            }
+            // A slow store may have taken long enough for a machine to go.
+            if !self.recount(&blobs, run.copies()).await.is_empty() {
+                return Ok(Reply::Later("a file has lost a copy".into()));
+            }
+        }
         let (leader, edit) = (self.clone(), Edit::Submit(token.clone(), job.fingerprint(), run.into()));
         self.see_through(async move {
             leader.commit(edit).await;
@@ -152,6 +168,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
         last_view: None,
+        store: None,
     };
     machines
         .check_fits(&machines.demand(registry, 0, &run), "--nodes, --workers or --memory")

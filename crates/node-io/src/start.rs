@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Instant;
 
-use ledgerline_core::control::{CONTROL_FD, CRASH_FILE, Cores, LISTENER_FD, Launch, NODE_ENV, Report};
+use ledgerline_core::control::{CONTROL_FD, CRASH_FILE, Cores, LISTENER_FD, Launch, NODE_ENV, Report, SAVES_FOLDER};
 use ledgerline_core::walk::Walk;
 use ledgerline_node::{Config, Disk, Gauges, Node};
 use ledgerline_store::{RealFs, Spill, Store};
@@ -20,8 +20,6 @@ use crate::process::{Process, SMALL_STACK, State};
 use crate::sharing::Arena;
 use crate::{Program, crash, disk, notice, printing, pump, trace, worker};
 
-/// Within a node's folder, the folder of saves.
-const SAVES_FOLDER: &str = "saves";
 /// A node lends at most this part of its memory to its neighbours, and copies the rest.
 const LENT_ONE_IN: u64 = 4;
 

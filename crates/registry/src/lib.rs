@@ -8,6 +8,7 @@ pub mod format_2;
 mod log;
 mod run;
 pub mod session;
+pub mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -186,6 +187,8 @@ pub enum Edit {
     AllowHigh(String, bool),
     /// Forgets a machine, unless its agent has started anew since this boot.
     Forget(MachineId, u64),
+    /// Changes what is known of a run's store.
+    Store(RunId, store::StoreEdit),
 }
 
 impl Registry {
@@ -285,6 +288,10 @@ impl Registry {
             Edit::End(id, ending, more) => {
                 self.append(id, more)?;
                 let (run, resumable) = (self.runs.get_mut(&id)?, ending.resumable);
+                // Results from a store have the nodes that computed them.
+                if run.store.is_some() && !ending.parts.is_empty() {
+                    run.spec = run.spec.with_nodes(ending.parts.len() as NodeId).into();
+                }
                 if let Stage::Started(_, record) = std::mem::replace(&mut run.stage, Stage::Ended(ending)) {
                     run.kept = record.filter(|_| resumable);
                 }
@@ -341,6 +348,7 @@ impl Registry {
                 let mut early = early::EarlyParts::of(self.runs.get_mut(&id)?);
                 parts.iter().for_each(|part| early.forget(part));
             }
+            Edit::Store(id, edit) => self.runs.get_mut(&id)?.edit_store(edit)?,
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::AllowHigh(name, true) => _ = self.high_priority.insert(name),
             Edit::AllowHigh(name, false) => _ = self.high_priority.remove(&name),

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Log;
 use crate::session::Keep;
+use crate::store::RunStore;
 
 /// What a machine needs to know to run a run's nodes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,6 +87,9 @@ pub struct Run {
     /// How it was shown when it last stopped, while it is back in the queue.
     #[serde(default)]
     pub last_view: Option<Box<View>>,
+    /// Its store outside the cluster, if it has one.
+    #[serde(default)]
+    pub store: Option<Box<RunStore>>,
 }
 
 /// How far a run has got.
@@ -100,7 +104,7 @@ pub enum Stage {
 }
 
 /// How a run ended.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ending {
     /// When.
     pub at: SystemTime,
@@ -119,7 +123,7 @@ pub struct Ending {
 }
 
 /// The tiles and notes in one part of a run's results.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
     /// How many.
     pub tiles: usize,

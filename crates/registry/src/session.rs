@@ -12,12 +12,14 @@ use ledgerline_api::RunId;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
 use ledgerline_core::NodeId;
+use ledgerline_outside::{Generation, Place};
 use ledgerline_wire::frame;
 use ledgerline_wire::link::Link;
 use serde::{Deserialize, Serialize};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
+use crate::store::{Errand, Part};
 use crate::{Contents, Coverage, Profile, Revoked, Spec};
 
 /// The longest that either end says nothing.
@@ -184,6 +186,8 @@ pub enum Ask {
     Scrub(Blob),
     /// Keep this sealed [packing list](ledgerline_api::packing::PackingList), synced, until the run is removed.
     KeepPackingList(RunId, Vec<u8>),
+    /// Do this for one generation of a run's store.
+    Store(RunId, Place, Generation, Errand),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.
@@ -208,6 +212,10 @@ pub enum Answer {
     Surveyed(Coverage),
     /// The end of the log.
     Log(String),
+    /// The store has the part, as these files.
+    Uploaded(Part),
+    /// What was to be fetched from the store is missing or damaged there.
+    Torn(String),
 }
 
 /// How long agents may hold reports back in a cluster of this many cores, if at all.

@@ -8,6 +8,7 @@ mod logs;
 mod pack;
 mod ps;
 mod resume;
+pub(crate) mod store;
 mod submit;
 mod upload;
 mod wait;

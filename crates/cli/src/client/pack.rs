@@ -41,7 +41,8 @@ pub(super) struct Parcel {
     pub shared: Vec<PathBuf>,
     pub python: Option<PathBuf>,
     pub variables: Named,
-    pub out: Option<PathBuf>,
+    /// The folders of the results and of the store.
+    pub written: Vec<PathBuf>,
 }
 
 /// The program or an input, with its files.
@@ -56,7 +57,7 @@ impl Parcel {
     /// Checks and hashes it. It blocks.
     pub fn pack(&self, scratch: &Path) -> Result<Packed> {
         let mut job = job::prepare(&self.words, scratch)?;
-        job.declare(&self.declared, self.out.as_slice())?;
+        job.declare(&self.declared, &self.written)?;
         let (folder, items) = (std::env::current_dir()?, self.items(&job)?);
         let place = |path: &Path| match path.strip_prefix(scratch) {
             Ok(made) => Ok(Path::new(MADE_FILES).join(made)),
@@ -231,7 +232,7 @@ mod tests {
         let words =
             Vec::from_iter(["/bin/true"].into_iter().chain(args.iter().map(String::as_str)).map(OsString::from));
         let (declared, variables) = (Declared { input: inputs.into(), output: Vec::new() }, Named::holding_back_all());
-        let parcel = Parcel { words, declared, shared: Vec::new(), python: None, variables, out: None };
+        let parcel = Parcel { words, declared, shared: Vec::new(), python: None, variables, written: Vec::new() };
         parcel.pack(Path::new("/absent")).map(|packed| packed.package)
     }
 

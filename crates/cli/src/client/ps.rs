@@ -47,7 +47,8 @@ fn describe(run: RunView) -> String {
     let details = details.map(|_| format!("\n\n{}", printable_lines(&status::describe(&run.view))));
     // A run that was resumed or has given way has saves while it is in the queue.
     let saved = (run.view.tasks_saved > 0).then(|| format!("\n\n{} saved", text::count(run.view.tasks_saved, "task")));
-    table(&[run]) + &details.or(saved).unwrap_or_default()
+    let store = run.store.as_ref().map(|store| format!("\n\n{}", super::store::describe(store)));
+    table(&[run]) + &details.or(saved).unwrap_or_default() + &store.unwrap_or_default()
 }
 
 fn table(runs: &[RunView]) -> String {

@@ -47,6 +47,8 @@ pub(crate) struct Args {
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     token: Option<String>,
     #[command(flatten)]
+    store: super::store::Args,
+    #[command(flatten)]
     pub then: wait::Then,
     /// Print a JSON object instead of the bare number
     #[arg(long)]
@@ -103,7 +105,7 @@ async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
         shared: args.shared.clone(),
         python: args.python.clone(),
         variables: args.variables.clone(),
-        out: args.then.out.clone(),
+        written: args.then.out.clone().into_iter().chain(args.store.folder()).collect(),
     };
     let scratch = scratch.to_owned();
     tokio::task::spawn_blocking(move || parcel.pack(&scratch)).await?
@@ -127,6 +129,7 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
         priority: args.priority,
         options,
         package: packed.package.clone(),
+        store: args.store.storing(&args.words, &packed.package),
         sources: Vec::new(),
     };
     // Asking first means that a refusal, or a repeat of a confirmed submission, uploads nothing.

@@ -91,6 +91,10 @@ pub(super) async fn finish(
     let mut download = folder.map(Download::new);
     let run = follow(client, id, download.as_mut()).await;
     let run = run.with_context(|| format!("can't follow run {id}, which may still be going"))?;
+    if let Some(store) = run.store.as_ref().filter(|store| !store.has_results) {
+        let then = if store.tasks > 0 { ". The same `submit` goes on from there" } else { "" };
+        eprintln!("note: {}{then}", super::store::describe(store));
+    }
     fetch::conclude(client, &run, download, connect, json).await
 }
 

@@ -2,8 +2,8 @@
 //!
 //! One `srun` starts a task on every machine, which becomes its agent. Each task prints its name and a free port. The
 //! launcher answers on their standard input with a [`Briefing`], so the credentials never lie on shared storage. A
-//! further line gives the agents notice. When that input closes, as it does however the launcher ends, they stop at once.
-//! Either way their folders are then deleted.
+//! further line gives the agents notice, so that runs save and write to their stores. When that input closes, as it does
+//! however the launcher ends, they stop at once. Either way their folders are then deleted.
 
 mod answers;
 
@@ -68,6 +68,9 @@ pub struct Args {
     /// Don't take the switches of Slurm's topology for zones, as when nearly all of the job's machines are on one
     #[arg(long)]
     no_zones: bool,
+    /// How long the agents may take to save and store their runs, once Slurm has sent SIGTERM [default: 25]
+    #[arg(long, value_name = "SECONDS", value_parser = crate::options::seconds)]
+    notice: Option<Duration>,
     #[command(flatten)]
     policy: Policy,
 }
@@ -81,6 +84,7 @@ struct Briefing {
     memory: BTreeMap<String, u64>,
     credentials: String,
     policy: Vec<String>,
+    notice: Duration,
     no_zones: bool,
 }
 
@@ -103,6 +107,7 @@ pub async fn run(args: Args) -> Result<()> {
     srun.stderr(File::options().create(true).append(true).open(&log).with_context(|| log.clone())?);
     let mut srun = srun.kill_on_drop(true).spawn().context("srun")?;
     let (mut input, output) = srun.stdin.take().zip(srun.stdout.take()).expect("both are pipes");
+    let mut has_more_to_store = false;
     let work = async {
         let briefing = brief(&mut input, output, &hosts, memory, &admin, &args).await;
         let cluster = briefing.with_context(|| format!("see {log}"))?.seeds();
@@ -116,24 +121,31 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
         let started = command.kill_on_drop(true).spawn();
         let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
-        let wound_up = wind_up(&connect, &format!("ledgerline-{job}-results")).await;
+        let wound_up = async {
+            let Reply::Runs(runs) = connect.client()?.call(&Request::Runs).await? else {
+                bail!("the cluster lists no runs")
+            };
+            has_more_to_store = runs.iter().flat_map(|run| &run.store).any(|store| !store.has_results);
+            wind_up(&connect, &runs, &format!("ledgerline-{job}-results")).await
+        }
+        .await;
         match status.code().or(status.signal().map(|signal| 128 + signal)) {
             Some(0) => wound_up,
             code => Err(exit::with_code(code.map_or(exit::FAILED, |code| code as u8), "")),
         }
     };
-    let mut has_notice = false;
+    let mut heard = None;
     let result = tokio::select! {
         result = work => result,
         _ = srun.wait() => Err(anyhow::anyhow!("all agents have ended: see {log}")),
         signal = stop.heard() => {
-            has_notice = signal == NOTICE_SIGNAL;
+            heard = Some(signal);
             Err(anyhow::anyhow!("stopped by {signal}"))
         }
     };
-    if has_notice && input.write_all(b"notice\n").await.is_ok() {
+    if (has_more_to_store || heard == Some(NOTICE_SIGNAL)) && input.write_all(b"notice\n").await.is_ok() {
         tokio::select! {
-            _ = timeout(NOTICE + STOPPING, srun.wait()) => {}
+            _ = timeout(args.notice.unwrap_or(NOTICE) + STOPPING, srun.wait()) => {}
             _ = stop.heard_urgently(|| {}) => {}
         }
     }
@@ -144,8 +156,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The cluster's runs go with it. So the results that the command has neither fetched nor removed are fetched into
 /// a new folder, and a command has not succeeded if it leaves a run unfinished, or has not heard that one failed.
-async fn wind_up(connect: &Connect, name: &str) -> Result<()> {
-    let Reply::Runs(runs) = connect.client()?.call(&Request::Runs).await? else { bail!("the cluster lists no runs") };
+async fn wind_up(connect: &Connect, runs: &[RunView], name: &str) -> Result<()> {
     let is_left = |run: &&RunView| run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id);
     let (mut lost, mut folder) = (None, None);
     for &RunView { id, .. } in runs.iter().filter(is_left) {
@@ -159,10 +170,14 @@ async fn wind_up(connect: &Connect, name: &str) -> Result<()> {
     if let Some(id) = lost {
         bail!("the results of run {id} are lost with the cluster");
     }
-    for run @ RunView { id, .. } in &runs {
+    for run @ RunView { id, .. } in runs {
         match &run.outcome {
+            None if run.store.is_some() => {
+                bail!("the command ended before run {id}. The same `submit` goes on from its store")
+            }
             None => bail!(
-                "the command ended before run {id}, which is lost with the cluster: use `submit --out DIR` or `wait --out DIR`"
+                "the command ended before run {id}, which is lost with the cluster: use `submit --out DIR` or \
+                 `wait --out DIR`, or `submit --store FOLDER` to go on in the next job"
             ),
             // Results that are lost show as a failure, which is none if they have been fetched.
             Some(Outcome::Failed { error, .. })
@@ -284,7 +299,14 @@ async fn brief(
     }
     tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
     let credentials = admin.issue(Role::Machine)?.to_pem();
-    let briefing = Briefing { addresses, memory, credentials, policy: args.policy.words(), no_zones: args.no_zones };
+    let briefing = Briefing {
+        addresses,
+        memory,
+        credentials,
+        policy: args.policy.words(),
+        notice: args.notice.unwrap_or(NOTICE),
+        no_zones: args.no_zones,
+    };
     input.write_all((serde_json::to_string(&briefing)? + "\n").as_bytes()).await?;
     Ok(briefing)
 }
@@ -315,6 +337,7 @@ pub async fn task() -> Result<()> {
     agent.args([format!("--cores={cores}"), format!("--memory={memory}")]);
     agent.arg(format!("--join={}", briefing.seeds().join(","))).args(&briefing.policy);
     agent.args((briefing.addresses.keys().next() == Some(&name)).then_some("--found")).stdin(Stdio::null());
+    agent.arg(format!("--notice={}", briefing.notice.as_secs_f64()));
     if briefing.no_zones {
         agent.env_remove(TOPOLOGY);
     }

@@ -256,6 +256,7 @@ fn submission(files: Vec<Input>, folder: &str) -> Request {
             priority: Default::default(),
             options: default_options(),
             package,
+            store: None,
             sources: Vec::new(),
         }
         .into(),

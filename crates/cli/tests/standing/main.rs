@@ -25,6 +25,7 @@ mod recount;
 mod refit;
 mod repair;
 mod resume;
+mod s3;
 mod salvage;
 mod shared_inputs;
 mod shares;
@@ -32,6 +33,7 @@ mod shown;
 mod sizes;
 mod small_runs;
 mod stand_in;
+mod store;
 #[path = "../support/mod.rs"]
 mod support;
 mod surplus;

@@ -19,7 +19,7 @@ fn with_descendants(pid: u32) -> Vec<u32> {
 }
 
 /// Signals every process of these machines, as Slurm does, and waits for their agents to stop.
-fn give_notice(cluster: &StandIn, machines: &[usize]) {
+pub fn give_notice(cluster: &StandIn, machines: &[usize]) {
     let agents = Vec::from_iter(machines.iter().map(|&machine| cluster.machines[machine].pid));
     let all = Vec::from_iter(agents.iter().flat_map(|&agent| with_descendants(agent)));
     // SAFETY: `kill` touches no memory. A process that has ended meanwhile is no error here.
@@ -34,7 +34,7 @@ fn start(scene: &Scene, cluster: &StandIn, list: &List, options: &str) {
     until(cluster, |run| run["state"] == "running" && run["tasks_done"].as_u64() > Some(40));
 }
 
-fn until(cluster: &StandIn, wanted: impl Fn(&Value) -> bool) -> Value {
+pub fn until(cluster: &StandIn, wanted: impl Fn(&Value) -> bool) -> Value {
     wait_for("the run", || Some(cluster.json("ana", "ps 1 --json")).filter(&wanted))
 }
 

@@ -264,6 +264,7 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
             name: name.into(),
             options: default_options(),
             package,
+            store: None,
             sources: vec![agent],
         };
         assert!(matches!(client.call(&Request::Submit(submission.into())).await, Ok(Reply::Submitted(_))));

@@ -112,9 +112,7 @@ impl<'a> StandIn<'a> {
     /// `options` is given an agent's number, and the addresses of all.
     fn on_loopback(scene: &'a Scene, count: usize, env: &str, options: impl Fn(usize, &[String]) -> String) -> Self {
         make_credentials(scene);
-        // The system gives no connection a port this low, so an agent finds its own free when it starts again.
-        let ports = (0..).map(|draw: u32| 2000 + (RandomState::new().hash_one(draw) % 5000) as u16);
-        let ports = Vec::from_iter(ports.flat_map(|port| Reserved::new(([127, 0, 0, 1], port).into())).take(count));
+        let ports = low_ports(count);
         let addresses = Vec::from_iter(ports.iter().map(|port| port.address));
         let all = Vec::from_iter(addresses.iter().map(SocketAddr::to_string));
         let machine = |(number, &address)| {
@@ -203,6 +201,12 @@ impl<'a> StandIn<'a> {
     pub fn runs(&self) -> usize {
         self.json("ana", "ps --json").as_array().unwrap().len()
     }
+}
+
+/// The system gives no connection a port this low, so a server finds its own free when it starts again.
+pub fn low_ports(count: usize) -> Vec<Reserved> {
+    let ports = (0..).map(|draw: u32| 2000 + (RandomState::new().hash_one(draw) % 5000) as u16);
+    ports.flat_map(|port| Reserved::new(([127, 0, 0, 1], port).into())).take(count).collect()
 }
 
 fn make_credentials(scene: &Scene) {

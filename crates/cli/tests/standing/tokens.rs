@@ -24,6 +24,7 @@ pub fn submission(scene: &Scene, files: &[&str]) -> Submission {
         priority: Default::default(),
         options: default_options(),
         package,
+        store: None,
         sources: Vec::new(),
     }
 }

@@ -1,0 +1,32 @@
+//! A run's [store outside the cluster](ledgerline_outside), as a client asks for it and sees it.
+
+use std::time::Duration;
+
+pub use ledgerline_outside::{Identity, Place, Start};
+use serde::{Deserialize, Serialize};
+
+/// What `submit --store` asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Storing {
+    /// Where the store is.
+    pub place: Place,
+    /// The time from one stored save to the next.
+    pub every: Duration,
+    /// What the run computes.
+    pub identity: Identity,
+    /// What to do with the work that the store holds.
+    pub start: Start,
+}
+
+/// A run's store as people see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreView {
+    /// Where it is.
+    pub place: Place,
+    /// How many tasks would outlast the cluster.
+    pub tasks: u64,
+    /// Whether it has the run's results.
+    pub has_results: bool,
+    /// Why the last try to use it failed, if it did.
+    pub error: Option<String>,
+}

@@ -1,0 +1,83 @@
+//! `submit --store`: its options, and what makes two submissions the same run.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ledgerline_api::package::{HELD_BACK, Package};
+use ledgerline_api::store::{Identity, Place, Start, StoreView, Storing};
+use serde::Serialize;
+
+use crate::options::positive_seconds;
+use crate::program::BuiltIn;
+use crate::text::{count, printable};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub(super) struct Args {
+    /// Also keep a save, and then the results, outside the cluster: in a folder that every machine has at this path, or at
+    /// s3://BUCKET/PREFIX. The same command goes on from there, on any cluster
+    #[arg(long, value_name = "FOLDER|URL")]
+    store: Option<Place>,
+    /// The time between stored saves. One is also stored when a machine gets notice, and when the run stops
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = positive_seconds, requires = "store")]
+    store_every: Duration,
+    /// Go on from your program's stored work, if there is any. This vouches that all it reads beside its inputs is unchanged
+    #[arg(long, requires = "store", conflicts_with = "fresh")]
+    resume: bool,
+    /// Delete the stored work, and start anew
+    #[arg(long, requires = "store")]
+    fresh: bool,
+}
+
+impl Args {
+    /// The store, if it is a folder. It is never a part of an input.
+    pub fn folder(&self) -> Option<PathBuf> {
+        self.store.as_ref()?.folder()
+    }
+
+    pub fn storing(&self, words: &[OsString], package: &Package) -> Option<Storing> {
+        let start = match BuiltIn::named(&words[0]) {
+            _ if self.fresh => Start::Fresh,
+            None if !self.resume => Start::Unsaid,
+            _ => Start::Resume,
+        };
+        Some(Storing { place: self.store.clone()?, every: self.store_every, identity: identity(words, package), start })
+    }
+}
+
+/// It leaves out where the files lie, since the next cluster may be reached from another machine.
+fn identity(words: &[OsString], package: &Package) -> Identity {
+    let sources = package.provenance.inputs.iter();
+    match BuiltIn::named(&words[0]) {
+        // A task list's result is fixed by the list, whichever build runs it.
+        Some(BuiltIn::Tasks) => {
+            let files = Vec::from_iter(package.files[1..].iter().map(|file| file.blob));
+            Identity { program: hash(&"tasks"), args: hash(&()), inputs: hash(&files) }
+        }
+        Some(BuiltIn::Flood) => {
+            let files = Vec::from_iter(sources.map(|source| &source.blake3));
+            Identity { program: hash(&env!("FLOOD_SOLVER")), args: hash(&()), inputs: hash(&files) }
+        }
+        None => {
+            let files = Vec::from_iter(sources.map(|source| (Path::new(&source.path).file_name(), &source.blake3)));
+            let variables = Vec::from_iter(package.env.iter().filter(|(name, _)| name != HELD_BACK));
+            Identity { program: package.files[0].blob.hash, args: hash(&words), inputs: hash(&(files, variables)) }
+        }
+    }
+}
+
+fn hash(value: &impl Serialize) -> [u8; 32] {
+    blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise")).into()
+}
+
+/// A line that says what a store has.
+pub(crate) fn describe(StoreView { place, tasks, has_results, error }: &StoreView) -> String {
+    let work = match tasks {
+        _ if *has_results => "the results".into(),
+        0 => "nothing yet".into(),
+        _ => format!("a save of {}", count(*tasks, "task")),
+    };
+    let trouble = error.as_ref().map(|error| format!(". The last try to use it failed: {error}"));
+    printable(&format!("the store {place} has {work}{}", trouble.unwrap_or_default()))
+}

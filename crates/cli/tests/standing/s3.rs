@@ -1,0 +1,70 @@
+//! A real S3 server on loopback: SeaweedFS's `weed`, with one bucket called `runs`.
+
+use std::fs;
+use std::process::Command;
+
+use ledgerline_wire::Reserved;
+
+use crate::stand_in::low_ports;
+use crate::support::{Run, Scene, wait_for};
+
+const USERS: &str = r#"{"identities": [{"name": "agents", "actions": ["Admin", "Read", "Write", "List"],
+    "credentials": [{"accessKey": "key", "secretKey": "open-sesame"}]}]}"#;
+const SERVICES: [&str; 4] = ["s3", "master", "volume", "filer"];
+
+pub struct S3<'a> {
+    pub server: Run<'a>,
+    /// Two for each service.
+    ports: Vec<Reserved>,
+}
+
+impl<'a> S3<'a> {
+    pub fn start(scene: &'a Scene) -> Self {
+        let ports = low_ports(2 * SERVICES.len());
+        fs::create_dir(scene.path("s3")).and_then(|()| fs::write(scene.path("s3/users.json"), USERS)).unwrap();
+        let mut weed = Command::new("weed");
+        weed.current_dir(scene.path("s3")).args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"]);
+        weed.args(["-master.telemetry=false", "-master.peers=none", "-volume.max=100", "-volume.minFreeSpace=0"]);
+        weed.args([
+            "-s3",
+            "-s3.config=users.json",
+            "-s3.port.iceberg=0",
+            "-s3.localSocket=s3",
+            "-filer.localSocket=filer",
+        ]);
+        for (service, ports) in SERVICES.iter().zip(ports.chunks(2)) {
+            weed.arg(format!("-{service}.port={}", ports[0].address.port()));
+            weed.arg(format!("-{service}.port.grpc={}", ports[1].address.port()));
+        }
+        let s3 = Self { server: Run::start(scene, weed), ports };
+        let mut make_bucket = Command::new("curl");
+        make_bucket.args([
+            "-sf",
+            "--noproxy",
+            "*",
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+            "-u",
+            "key:open-sesame",
+            "-XPUT",
+        ]);
+        make_bucket.args(["-Hx-amz-content-sha256: UNSIGNED-PAYLOAD", &format!("http://{}/runs", s3.ports[0].address)]);
+        wait_for("the bucket", || make_bucket.status().unwrap().success().then_some(()));
+        s3
+    }
+
+    /// An agent's variables.
+    pub fn env(&self) -> String {
+        let keys = "AWS_ACCESS_KEY_ID=key AWS_SECRET_ACCESS_KEY=open-sesame";
+        format!("{keys} AWS_ENDPOINT_URL=http://{}", self.ports[0].address)
+    }
+}
+
+/// The server has no option to put these sockets elsewhere.
+impl Drop for S3<'_> {
+    fn drop(&mut self) {
+        for (service, ports) in SERVICES.iter().zip(self.ports.chunks(2)) {
+            let _ = fs::remove_file(format!("/tmp/seaweedfs-{service}-grpc-{}.sock", ports[1].address.port()));
+        }
+    }
+}

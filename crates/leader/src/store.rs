@@ -1,0 +1,290 @@
+//! Runs' stores outside the cluster: giving one to a submission, and deciding when to write to it.
+//!
+//! This looks only at the registry, and so serves stopped and complete runs too. No coordinator knows of a store.
+
+mod fetch;
+mod upload;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use ledgerline_api::RunId;
+use ledgerline_api::store::{StoreView, Storing};
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Cause, Outcome, Record};
+use ledgerline_outside::{Applicant, Error, Generation, Outside, Place};
+use ledgerline_registry::session::{Answer, Ask};
+use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit};
+use ledgerline_registry::{ADMIN, Edit, Ending, Registry, Run};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::DropGuard;
+
+use super::sessions::Session;
+use super::{Leader, Live};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// The pause after a failure doubles from half a second up to this, or up to `--store-every`.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// A machine on notice waits for no more uploads once this many have failed.
+const TRIES_ON_NOTICE: u32 = 4;
+
+/// What a manifest's files are for. It is stored by field name, as the registry is.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    early_parts: BTreeSet<Blob>,
+    work: Work,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Work {
+    /// With each node's part, in order.
+    Save { record: Box<Record>, parts: Vec<Part> },
+    /// With the two options that change what the parts hold.
+    Results { ending: Box<Ending>, dump: bool, trace: bool },
+}
+
+/// What is to be stored.
+enum Load {
+    /// The run's latest save.
+    Save,
+    /// With the early parts that they need.
+    Results(Box<Ending>, BTreeSet<Blob>),
+    /// Word that no run may go on from what is stored.
+    Finding(String),
+}
+
+/// An agent on notice, by its boot, and whether the run's nodes are still there. Each asks for one upload: the first
+/// secures what is saved already, and the second the last save that those nodes made.
+type Warning = (u64, bool);
+
+/// What the leader knows of one run's store, beyond the registry.
+#[derive(Default)]
+pub struct Keeper {
+    /// Dropping this ends the upload under way.
+    upload: Option<DropGuard>,
+    /// Counts the uploads, to tell one that was replaced.
+    uploads: u64,
+    /// While this is locked, no later save commits.
+    pin: Arc<tokio::sync::Mutex<()>>,
+    failures: u32,
+    retry_at: Option<Instant>,
+    error: Option<String>,
+    heeded: BTreeSet<Warning>,
+    /// The boots of the agents that were up when the run last fetched.
+    fetched_among: BTreeSet<u64>,
+}
+
+impl Keeper {
+    /// Returns the pause before the next try.
+    fn failed(&mut self, error: &Error, every: Duration) -> Duration {
+        let pause = (Duration::from_millis(500) * (1 << self.failures.min(8))).min(every).min(LONGEST_PAUSE);
+        self.failures = self.failures.saturating_add(1);
+        (self.error, self.retry_at) = (Some(error.to_string()), Some(Instant::now() + pause));
+        pause
+    }
+}
+
+/// What the run has that its store lacks.
+fn unstored(run: &Run) -> Option<Load> {
+    let store = run.store.as_ref().filter(|store| store.closed.is_none() && !store.must_fetch)?;
+    if let Some(finding) = run.record().and_then(Record::finding) {
+        return Some(Load::Finding(finding.into()));
+    }
+    match run.ending() {
+        Some(Ending { outcome: Outcome::Failed { cause: Cause::NotDeterministic, error, .. }, .. }) => {
+            Some(Load::Finding(error.clone()))
+        }
+        Some(ending) if run.is_complete() => store
+            .stored
+            .is_none_or(|it| it.save.is_some())
+            .then(|| Load::Results(ending.clone().into(), run.early_parts.clone())),
+        _ => {
+            let is_newer = |it: &Record| it.has_sure_save() && it.floor() > store.stored.map_or(0, |it| it.tasks);
+            run.record().is_some_and(is_newer).then_some(Load::Save)
+        }
+    }
+}
+
+/// The time comes from the registry, so that changes of leader can't put an upload off. A clock that has gone back makes
+/// one due.
+fn is_time(run: &Run, store: &RunStore) -> bool {
+    let since = store.stored.map(|stored| stored.at).or(run.started).unwrap_or(run.submitted);
+    run.ending().is_some() || SystemTime::now().duration_since(since).map_or(true, |passed| passed >= store.every)
+}
+
+impl Live {
+    fn keeper(&mut self, id: RunId) -> &mut Keeper {
+        self.stores.entry(id).or_default()
+    }
+
+    fn warning(&self, id: RunId, run: &Run, session: &Session) -> Option<Warning> {
+        let has_nodes = self.under_way(id).is_some_and(|active| active.uses(session.id));
+        (session.may_have(id) || run.is_complete()).then_some((session.profile.boot, has_nodes))
+    }
+
+    /// Whether a machine on notice must stay for an upload.
+    pub(super) fn is_needed_for_store(&self, registry: &Registry, session: &Session) -> bool {
+        registry.runs.iter().filter(|(_, run)| unstored(run).is_some()).any(|(&id, run)| {
+            self.warning(id, run, session).is_some_and(|warning| {
+                let waits = |it: &Keeper| !it.heeded.contains(&warning) || run.ending().is_some();
+                self.stores.get(&id).is_none_or(|keeper| waits(keeper) && keeper.failures < TRIES_ON_NOTICE)
+            })
+        })
+    }
+
+    /// A notice is no time for pauses.
+    pub(super) fn retry_stores(&mut self) {
+        self.stores.values_mut().for_each(|keeper| (keeper.failures, keeper.retry_at) = (0, None));
+    }
+
+    /// The lock to wait for before a save of this run commits, if the one before is being set aside.
+    pub(super) fn pin_on_save(&self, id: RunId) -> Option<Arc<tokio::sync::Mutex<()>>> {
+        Some(&self.stores.get(&id)?.pin).filter(|pin| pin.try_lock().is_err()).cloned()
+    }
+
+    pub(super) fn store_view(&self, id: RunId, run: &Run) -> Option<StoreView> {
+        let RunStore { place, stored, closed, .. } = &**run.store.as_ref()?;
+        Some(StoreView {
+            place: place.clone(),
+            tasks: stored.map_or(0, |stored| stored.tasks),
+            has_results: stored.is_some_and(|stored| stored.save.is_none()),
+            error: closed.clone().or_else(|| self.stores.get(&id)?.error.clone()),
+        })
+    }
+}
+
+/// A submission's wish for a store.
+pub struct Application {
+    storing: Storing,
+    applicant: Applicant,
+}
+
+impl Application {
+    /// Refuses early what [`Application::take_over`] would, before any file is sent.
+    pub async fn check(&self) -> Result<(), Error> {
+        Outside::create(&self.storing.place).await?.admits(&self.applicant).await
+    }
+
+    pub async fn take_over(&self) -> Result<RunStore, Error> {
+        let Storing { place, every, .. } = self.storing.clone();
+        let (claim, must_fetch) = Outside::open(&place).await?.take_over(&self.applicant).await?;
+        Ok(RunStore { place, every, claim, must_fetch, stored: None, closed: None })
+    }
+
+    /// What to tell the client of an error.
+    pub fn verdict(&self, error: &Error) -> Result<ledgerline_api::Reply, String> {
+        let text = format!("can't use the store {}: {error}", self.storing.place);
+        if matches!(error, Error::Refused(_)) { Err(text) } else { Ok(ledgerline_api::Reply::Later(text)) }
+    }
+}
+
+/// Where errands go: one generation of a run's store.
+struct Errands<'a> {
+    run: RunId,
+    place: &'a Place,
+    generation: Generation,
+}
+
+impl Errands<'_> {
+    async fn ask(&self, session: &Session, errand: Errand) -> Result<Answer, Error> {
+        let name = &session.profile.name;
+        match session.ask(Ask::Store(self.run, self.place.clone(), self.generation, errand)).await {
+            Some(Ok(Answer::Torn(why))) => Err(Error::Damaged(why)),
+            Some(answer) => answer.map_err(|why| Error::Failed(format!("{name}: {why}"))),
+            None => Err(Error::Failed(format!("{name} is out of reach"))),
+        }
+    }
+}
+
+impl Leader {
+    /// A repeated submission has the same token, and so does not take the store from its own run.
+    pub(super) fn application(&self, storing: Storing, owner: &str, token: &str) -> Application {
+        let cluster = self.group.peek(|registry| registry.cluster);
+        let submission = blake3::hash(format!("{cluster}\n{owner}\n{token}").as_bytes()).into();
+        let Storing { identity, start, .. } = storing;
+        let applicant = Applicant { submission, identity, owner: owner.into(), is_admin: owner == ADMIN, start };
+        Application { storing, applicant }
+    }
+
+    pub(super) async fn tend_stores(self: &Arc<Self>) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.with(|live, registry| live.is_settled().then(|| self.begin_due_uploads(live, registry)));
+        }
+    }
+
+    fn begin_due_uploads(self: &Arc<Self>, live: &mut Live, registry: &Registry) {
+        live.stores.retain(|id, _| registry.runs.contains_key(id));
+        let going = Vec::from_iter(live.on_notice().cloned());
+        for (&id, run) in &registry.runs {
+            let Some((store, load)) = run.store.as_ref().zip(unstored(run)) else { continue };
+            let warnings = BTreeSet::from_iter(going.iter().filter_map(|session| live.warning(id, run, session)));
+            let keeper = live.keeper(id);
+            let is_free = keeper.upload.is_none() && keeper.retry_at.is_none_or(|at| at <= Instant::now());
+            if is_free && (is_time(run, store) || !warnings.is_subset(&keeper.heeded)) {
+                drop(self.begin_upload(keeper, id, RunStore::clone(store), load, warnings));
+            }
+        }
+    }
+
+    /// It replaces any upload under way. The channel closes when it is over.
+    fn begin_upload(
+        self: &Arc<Self>,
+        keeper: &mut Keeper,
+        id: RunId,
+        store: RunStore,
+        load: Load,
+        warnings: BTreeSet<Warning>,
+    ) -> oneshot::Receiver<()> {
+        let (leader, ends, (over, is_over)) = (self.clone(), self.over.child_token(), oneshot::channel());
+        (keeper.upload, keeper.uploads) = (Some(ends.clone().drop_guard()), keeper.uploads + 1);
+        let number = keeper.uploads;
+        tokio::spawn(ends.run_until_cancelled_owned(async move {
+            let (_over, place) = (over, &store.place);
+            let what = if matches!(load, Load::Results(..)) { "the results" } else { "a save" };
+            let failure = match leader.upload(id, &store, load).await {
+                Ok(edit) => {
+                    if let StoreEdit::Stored(stored) = &edit {
+                        leader.log_for(id, format!("stored {what} of {} tasks in {place}", stored.tasks));
+                    }
+                    leader.commit(Edit::Store(id, edit)).await;
+                    None
+                }
+                Err(why @ Error::TakenOver) => {
+                    leader.log_for(id, format!("{why}, so this run goes on without {place}"));
+                    leader.commit(Edit::Store(id, StoreEdit::Closed(why.to_string()))).await;
+                    None
+                }
+                Err(error) => Some(error),
+            };
+            let mut live = leader.live.lock();
+            let Some(keeper) = live.stores.get_mut(&id).filter(|keeper| keeper.uploads == number) else { return };
+            if let Some(error) = failure {
+                if keeper.error.is_none() {
+                    leader.log_for(id, format!("can't store {what} in {place} for now: {error}"));
+                }
+                keeper.failed(&error, store.every);
+            } else {
+                (keeper.failures, keeper.error, keeper.heeded) = (0, None, warnings);
+            }
+            keeper.upload = None;
+        }));
+        is_over
+    }
+
+    /// Tries once to store the results of a run that is about to be complete. After the stall timeout, or a failure, that
+    /// goes on behind its back.
+    pub(super) async fn store_results(self: &Arc<Self>, id: RunId, ending: Ending, early_parts: BTreeSet<Blob>) {
+        let load = Load::Results(ending.into(), early_parts);
+        let begun = self.with(|live, registry| {
+            let run = registry.runs.get(&id)?;
+            let store = RunStore::clone(run.store.as_ref().filter(|store| store.closed.is_none())?);
+            let is_over = self.begin_upload(live.keeper(id), id, store, load, BTreeSet::new());
+            Some(timeout(run.spec.options.stall_timeout, is_over))
+        });
+        futures_util::future::OptionFuture::from(begun).await;
+    }
+}

@@ -1,0 +1,250 @@
+//! Bringing a run's stored work into the cluster, before it gets a coordinator.
+//!
+//! The machines that the queue has allotted fetch the parts of the save. The stored record then gets those machines, and
+//! the run goes on like any that is resumed. Stored results complete the run at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures_util::future::{join_all, try_join_all};
+use ledgerline_api::RunId;
+use ledgerline_api::options::random;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::{Outcome, Record, State, View};
+use ledgerline_core::NodeId;
+use ledgerline_outside::{Error, Manifest, Outside, Result};
+use ledgerline_queue::Allotment;
+use ledgerline_registry::session::Claim;
+use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit, Stored};
+use ledgerline_registry::{Edit, Ending, Log, Registry, Spec};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::{Contents, Errands, Work};
+use crate::files::{Pinned, rank};
+use crate::runner::Input;
+use crate::sessions::Session;
+use crate::{Leader, Live};
+
+/// Stored work that is on the machines, and not yet in the registry.
+struct Fetched {
+    edit: StoreEdit,
+    /// How the run ends, if it was the results.
+    ending: Option<Box<Ending>>,
+    files: Vec<Pinned>,
+}
+
+impl Fetched {
+    const NOTHING: Self = Self { edit: StoreEdit::MustFetch(false), ending: None, files: Vec::new() };
+}
+
+/// One try to fetch one manifest.
+struct Fetch<'a> {
+    leader: &'a Arc<Leader>,
+    errands: Errands<'a>,
+    spec: &'a Spec,
+    manifest: &'a Manifest,
+    /// A machine for each of the run's nodes.
+    machines: &'a [Arc<Session>],
+}
+
+impl Live {
+    /// Whether a run has stalled for the very save that its store has. That happens if a machine is lost before the fetched
+    /// parts have their second copies. A second time, with the same agents up, it stalls for some other reason.
+    pub(crate) fn can_fetch_again(&self, registry: &Registry, id: RunId, view: &View) -> bool {
+        let is_stored = || {
+            let run = registry.runs.get(&id)?;
+            Some(run.stored()?.save? == run.record()?.save()?)
+        };
+        (view.state == State::Stalled && !view.missing_tiles.is_empty())
+            && is_stored() == Some(true)
+            && self.stores.get(&id).is_none_or(|keeper| keeper.fetched_among != self.boots())
+    }
+
+    fn boots(&self) -> BTreeSet<u64> {
+        self.sessions().map(|session| session.profile.boot).collect()
+    }
+}
+
+impl Leader {
+    /// Stands in for a run's runner until its stored work is here, and then has it launched anew.
+    pub(crate) async fn fetch_first(
+        self: &Arc<Self>,
+        id: RunId,
+        allotment: &Allotment,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) {
+        let Some(view) = self.live.lock().runs.get(&id).map(|active| Box::new(active.view.clone())) else { return };
+        let stopped = async {
+            loop {
+                match inputs.recv().await? {
+                    Input::Cancel => {
+                        let ending = Ending::new(Outcome::Cancelled, *view, Vec::new());
+                        return Some(Edit::End(id, ending.into(), Log::default()));
+                    }
+                    Input::GiveWay(_) => return Some(Edit::Requeue(id, view, Log::default())),
+                    _ => {}
+                }
+            }
+        };
+        let fetched = tokio::select! {
+            Ok(fetched) = self.fetch_patiently(id, allotment) => Ok(fetched),
+            edit = stopped => Err(edit),
+        };
+        let (last, _files) = match fetched {
+            Ok(Fetched { edit, ending, files }) => {
+                self.commit(Edit::Store(id, edit)).await;
+                join_all(files.iter().map(|file| self.give_receipts(id, file.blob))).await;
+                let mut live = self.live.lock();
+                let (boots, keeper) = (live.boots(), live.keeper(id));
+                (keeper.fetched_among, keeper.failures, keeper.error) = (boots, 0, None);
+                (ending.map(|ending| Edit::End(id, ending, Log::default())), files)
+            }
+            Err(None) => return,
+            Err(edit) => (edit, Vec::new()),
+        };
+        if let Some(edit) = last {
+            self.commit(edit).await;
+            self.retire(id);
+        } else {
+            self.with(|live, registry| {
+                live.runs.remove(&id);
+                let run = registry.runs.get(&id).filter(|run| run.is_under_way());
+                run.into_iter().for_each(|run| self.launch(live, registry, id, allotment, run.record()));
+            });
+            // This has a late `cancel` repeated.
+            self.endings.send_replace(());
+        }
+        self.live.lock().files.touch();
+    }
+
+    /// It fails only if the run is gone.
+    async fn fetch_patiently(self: &Arc<Self>, id: RunId, allotment: &Allotment) -> Result<Fetched> {
+        loop {
+            let (store, spec, own) =
+                self.look(id, |run| Some((run.store.clone()?, run.spec.clone(), run.record().cloned())))?;
+            let error = match self.fetch_best(id, &store, &spec, own.as_ref(), allotment).await {
+                Ok(fetched) => return Ok(fetched),
+                Err(error) => error,
+            };
+            if self.live.lock().keeper(id).error.is_none() {
+                self.log_for(id, format!("can't fetch from {} for now: {error}", store.place));
+            }
+            // A run that has been under way here may yet get its machines back.
+            if own.is_some() {
+                return Ok(Fetched::NOTHING);
+            }
+            let pause = self.live.lock().keeper(id).failed(&error, store.every);
+            sleep(pause).await;
+        }
+    }
+
+    /// Fetches the whole manifest with the most tasks. A run that has its `own` record takes only that record's save.
+    async fn fetch_best(
+        self: &Arc<Self>,
+        id: RunId,
+        store: &RunStore,
+        spec: &Spec,
+        own: Option<&Record>,
+        allotment: &Allotment,
+    ) -> Result<Fetched> {
+        let (place, machines) = (&store.place, &self.machines_for(allotment)?);
+        let mut manifests = Outside::open(place).await?.manifests(&store.claim).await?;
+        manifests.retain(|it| own.is_none() || store.stored.is_some_and(|stored| stored.generation == it.generation));
+        for manifest @ &Manifest { generation, tasks, .. } in &manifests {
+            self.log_for(id, format!("fetching the work of {tasks} tasks from {place}"));
+            let fetch =
+                Fetch { leader: self, errands: Errands { run: id, place, generation }, spec, manifest, machines };
+            let fetched = fetch.run(own).await;
+            self.clear_docks(&fetch.errands).await;
+            match fetched {
+                Err(Error::Damaged(why)) => self.log_for(id, format!("that work is passed over: {why}")),
+                fetched => return fetched,
+            }
+        }
+        self.log_for(id, format!("{place} has nothing whole to go on from"));
+        Ok(Fetched::NOTHING)
+    }
+
+    /// Each node's machine, as a coordinator would place them. If those have all gone, any with cores will do.
+    fn machines_for(&self, allotment: &Allotment) -> Result<Vec<Arc<Session>>> {
+        self.with(|live, registry| {
+            let mut usable = Vec::from_iter(live.working(registry).filter(|it| it.profile.size.cores > 0).cloned());
+            usable.sort_by_key(|session| session.place);
+            let share = |it: &Arc<Session>| vec![it.clone(); allotment.get(&it.id).map_or(0, |&nodes| nodes as usize)];
+            let choices = [usable.iter().flat_map(share).collect(), usable];
+            let machines = choices.into_iter().find(|machines| !machines.is_empty() && live.is_settled());
+            machines.ok_or_else(|| Error::Failed("its machines have yet to answer".into()))
+        })
+    }
+}
+
+impl Fetch<'_> {
+    async fn run(&self, own: Option<&Record>) -> Result<Fetched> {
+        let &Manifest { generation, tasks, ref contents, .. } = self.manifest;
+        let contents = serde_json::from_value(contents.clone()).map_err(|error| Error::Damaged(error.to_string()));
+        let (Contents { early_parts, work }, options) = (contents?, &self.spec.options);
+        let (mut blobs, mut parts, mut record, mut ending) = (early_parts.clone(), Vec::new(), None, None);
+        match work {
+            Work::Save { record: stored, parts: of_nodes } if own.is_none_or(|own| own.save() == stored.save()) => {
+                (record, parts) = (Some(own.cloned().unwrap_or_else(|| stored.resumed())), of_nodes);
+            }
+            Work::Save { .. } => return Err(Error::Damaged("the run has a later save".into())),
+            Work::Results { ending: mut stored, dump, trace } if (dump, trace) == (options.dump, options.trace) => {
+                blobs.extend(&stored.parts);
+                (stored.view.tasks_resumed, stored.view.counters.tasks_executed) = (tasks, 0);
+                ending = Some(stored);
+            }
+            Work::Results { .. } => {
+                return Err(Error::Damaged("they are results with another --dump or --trace".into()));
+            }
+        }
+        let get_part = |(node, part): (NodeId, Part)| self.errands.ask(self.home(node), Errand::GetPart(node, part));
+        let nodes = 0..parts.len() as NodeId;
+        // Each errand is awaited, even after a failure, so that none writes to a dock that has been cleared.
+        let (got, files) =
+            tokio::join!(join_all(nodes.clone().zip(parts).map(get_part)), self.get_files(blobs.into_iter().collect()));
+        got.into_iter().try_for_each(|answer| answer.map(drop))?;
+        let files = files?;
+
+        let mut by_machine = BTreeMap::<_, Vec<_>>::new();
+        nodes.clone().for_each(|node| by_machine.entry(self.home(node).id).or_default().push(node));
+        let install =
+            |nodes: Vec<NodeId>| self.errands.ask(self.home(nodes[0]), Errand::Install(nodes, self.spec.secret));
+        try_join_all(by_machine.into_values().map(install)).await?;
+
+        let homes = Vec::from_iter(nodes.map(|node| self.home(node).id));
+        let record = record.map(|record| Box::new(record.elsewhere(&homes, u64::from_le_bytes(random()))));
+        let stored =
+            Stored { generation, save: record.as_ref().and_then(|it| it.save()), tasks, at: SystemTime::now() };
+        ending.iter_mut().for_each(|ending| ending.at = stored.at);
+        Ok(Fetched { edit: StoreEdit::Fetched(stored, early_parts, record), ending, files })
+    }
+
+    /// The save may have more nodes than the run has now.
+    fn home(&self, node: NodeId) -> &Session {
+        &self.machines[usize::from(node) % self.machines.len()]
+    }
+
+    /// Fetches parts of the results, and gives them their copies.
+    async fn get_files(&self, blobs: Vec<Blob>) -> Result<Vec<Pinned>> {
+        let (leader, copies) = (self.leader, self.spec.options.copies.into());
+        let stored = BTreeMap::from_iter(self.manifest.files.iter().map(|&file| (file.blob, file)));
+        let get = async |blob: Blob| {
+            let file = *stored.get(&blob).ok_or_else(|| Error::Damaged(format!("it lacks the file {blob}")))?;
+            let (pinned, claim) =
+                (Pinned::new(leader, blob), Claim { run: self.errands.run, receipt: self.spec.receipt(blob) });
+            let home = self.machines.iter().min_by_key(|it| rank(blob, it.id)).expect("there is a machine");
+            leader.live.lock().spared.claim(blob.hash, claim);
+            self.errands.ask(home, Errand::GetFile(file, claim)).await?;
+            leader.live.lock().files.confirmed(home.id, blob);
+            Ok(pinned)
+        };
+        let pinned = join_all(blobs.iter().copied().map(get)).await.into_iter().collect::<Result<Vec<_>>>()?;
+        if !leader.recount(&blobs, copies).await.is_empty() {
+            return Err(Error::Failed("too few machines can hold copies of its results".into()));
+        }
+        Ok(pinned)
+    }
+}

@@ -1,0 +1,191 @@
+//! One upload to a run's store. The machines write the files that they have, and the leader then writes the manifest.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use ledgerline_api::RunId;
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::Record;
+use ledgerline_core::{NodeId, SaveId};
+use ledgerline_outside::{Claim, Error, File, Outside, Result, Upload};
+use ledgerline_registry::session::Answer;
+use ledgerline_registry::store::{Errand, RunStore, StoreEdit, Stored};
+use ledgerline_registry::{Ending, Run};
+use tokio::time::timeout;
+
+use super::{Contents, Errands, Load, Work};
+use crate::Leader;
+use crate::files::rank;
+use crate::sessions::Session;
+
+/// The longest that a commit waits for the save before it to be set aside. A copy that is then overtaken fails its checks.
+const LONGEST_PIN: Duration = Duration::from_secs(60);
+
+/// A save whose parts are in their machines' docks.
+struct SetAside {
+    record: Box<Record>,
+    /// The exports of its tasks.
+    early_parts: BTreeSet<Blob>,
+    /// By node.
+    machines: Vec<Arc<Session>>,
+}
+
+impl Leader {
+    pub(super) async fn upload(&self, id: RunId, store: &RunStore, load: Load) -> Result<StoreEdit> {
+        let outside = Outside::open(&store.place).await?;
+        let results = match load {
+            Load::Save => None,
+            Load::Results(ending, early_parts) => Some((ending, early_parts)),
+            Load::Finding(finding) => {
+                outside.begin(&Claim { finding: Some(finding), ..store.claim.clone() }).await?;
+                return Ok(StoreEdit::Closed("the audit has ruled its saves out".into()));
+            }
+        };
+        let upload = outside.begin(&store.claim).await?;
+        let stored = self.fill(&upload, id, store, results).await;
+        if stored.is_err() {
+            // The next upload deletes what this leaves.
+            let _ = upload.abandon().await;
+        }
+        stored.map(StoreEdit::Stored)
+    }
+
+    /// Stores these `results` with their early parts, or else the run's latest save.
+    async fn fill(
+        &self,
+        upload: &Upload,
+        id: RunId,
+        store: &RunStore,
+        results: Option<(Box<Ending>, BTreeSet<Blob>)>,
+    ) -> Result<Stored> {
+        let known = known_files(upload, store).await?;
+        // Keys that may write and not delete still get their saves stored.
+        let _ = upload.make_room().await;
+
+        let errands = &Errands { run: id, place: &store.place, generation: upload.generation };
+        let (save, tasks, mut files, contents);
+        if let Some((mut ending, early_parts)) = results {
+            let (spec, submitted) = self.look(id, |run| Some((run.spec.clone(), run.submitted)))?;
+            ending.view.earlier_seconds += ending.at.duration_since(submitted).unwrap_or_default().as_secs_f64();
+            (save, tasks) = (None, ending.view.tasks_done);
+            files = self.put_files(errands, early_parts.iter().chain(&ending.parts).copied().collect(), &known).await?;
+            let work = Work::Results { ending, dump: spec.options.dump, trace: spec.options.trace };
+            contents = Contents { early_parts, work };
+        } else {
+            let SetAside { record, early_parts, machines } = self.set_aside(errands).await?;
+            let put_part = async |(node, machine): (NodeId, Arc<Session>)| match errands
+                .ask(&machine, Errand::PutPart(node))
+                .await?
+            {
+                Answer::Uploaded(part) => Ok(part),
+                _ => Err(Error::Failed(format!("{} has named no files", machine.profile.name))),
+            };
+            let parts = join_all((0..).zip(machines).map(put_part));
+            let (parts, early) = tokio::join!(parts, self.put_files(errands, early_parts.clone(), &known));
+            let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
+            (save, tasks, files) = (record.save(), record.floor(), early?);
+            files.extend(parts.iter().flat_map(|part| part.values()));
+            contents = Contents { early_parts, work: Work::Save { record, parts } };
+        }
+        upload.finish(tasks, files, serde_json::to_value(contents).expect("the registry's types serialise")).await?;
+        Ok(Stored { generation: errands.generation, save, tasks, at: SystemTime::now() })
+    }
+
+    pub(super) fn look<T>(&self, id: RunId, at: impl FnOnce(&Run) -> Option<T>) -> Result<T> {
+        let seen = self.group.peek(|registry| at(registry.runs.get(&id)?));
+        seen.ok_or_else(|| Error::Failed("the run has moved on".into()))
+    }
+
+    /// Has the run's latest save copied to the docks. Meanwhile no later one commits, which would free its room.
+    async fn set_aside(&self, errands: &Errands<'_>) -> Result<SetAside> {
+        let pin = self.live.lock().keeper(errands.run).pin.clone();
+        let pinned = pin.lock().await;
+        let copying = self.copy_latest_save(errands);
+        tokio::pin!(copying);
+        let in_time = timeout(LONGEST_PIN, &mut copying).await;
+        drop(pinned);
+        if let Ok(copied) = in_time { copied } else { copying.await }
+    }
+
+    async fn copy_latest_save(&self, errands: &Errands<'_>) -> Result<SetAside> {
+        let latest = |run: &Run| {
+            let record = run.record().filter(|record| record.has_sure_save())?;
+            Some((record.save()?, Box::new(record.clone()), &run.early_parts - &run.unsaved_parts))
+        };
+        loop {
+            let (save, record, early_parts) = self.look(errands.run, latest)?;
+            let nodes = 0..record.saved_layout().nodes();
+            let copied = join_all(nodes.map(|node| self.copy_part(errands, &record, save, node))).await;
+            let error = match copied.into_iter().collect() {
+                Ok(machines) => return Ok(SetAside { record, early_parts, machines }),
+                Err(error) => error,
+            };
+            self.clear_docks(errands).await;
+            // A commit may have been on its way to the registry when the save was pinned.
+            if self.look(errands.run, latest)?.0 == save {
+                return Err(error);
+            }
+        }
+    }
+
+    /// Returns the machine that has the copy: the owner's, or failing that a backup's.
+    async fn copy_part(
+        &self,
+        errands: &Errands<'_>,
+        record: &Record,
+        save: SaveId,
+        owner: NodeId,
+    ) -> Result<Arc<Session>> {
+        let mut error = Error::Failed(format!("no machine that is up has node {owner}'s save"));
+        for disk in [&[owner], record.holders(owner)].concat() {
+            let Some(machine) = record.machine(disk).and_then(|it| self.live.lock().session(it).cloned()) else {
+                continue;
+            };
+            match errands.ask(&machine, Errand::SetAside { save, owner, disk }).await {
+                Ok(_) => return Ok(machine),
+                Err(why) => error = why,
+            }
+        }
+        Err(error)
+    }
+
+    pub(super) async fn clear_docks(&self, errands: &Errands<'_>) {
+        let machines = Vec::from_iter(self.live.lock().sessions().filter(|it| it.may_have(errands.run)).cloned());
+        join_all(machines.iter().map(|machine| errands.ask(machine, Errand::Clear))).await;
+    }
+
+    /// Stores those of these parts of the results that are not `known` to be there.
+    async fn put_files(
+        &self,
+        errands: &Errands<'_>,
+        blobs: BTreeSet<Blob>,
+        known: &HashMap<Blob, File>,
+    ) -> Result<Vec<File>> {
+        let put = async |blob: Blob| {
+            if let Some(&file) = known.get(&blob) {
+                return Ok(file);
+            }
+            let mut holders =
+                self.with(|live, _| Vec::from_iter(live.files.holders(blob).flat_map(|it| live.session(it).cloned())));
+            holders.sort_by_key(|holder| rank(blob, holder.id));
+            let mut error = Error::Failed("no machine that is up has one of the run's exports".into());
+            for holder in holders {
+                match errands.ask(&holder, Errand::PutFile(blob)).await {
+                    Ok(_) => return Ok(File { generation: errands.generation, blob }),
+                    Err(why) => error = why,
+                }
+            }
+            Err(error)
+        };
+        join_all(blobs.into_iter().map(put)).await.into_iter().collect()
+    }
+}
+
+/// The files that need no second upload: those of the manifest that the run has itself stored or fetched.
+async fn known_files(upload: &Upload, store: &RunStore) -> Result<HashMap<Blob, File>> {
+    let own = store.stored.map(|stored| stored.generation);
+    let manifest = upload.manifests().await?.into_iter().filter(|manifest| Some(manifest.generation) == own);
+    Ok(manifest.flat_map(|it| it.files).filter(|&file| upload.finds(file)).map(|file| (file.blob, file)).collect())
+}

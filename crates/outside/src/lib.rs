@@ -1,0 +1,63 @@
+//! A run's *store*: a folder or a part of an S3 bucket that outlasts the cluster.
+//!
+//! Each upload is a *generation* with a number of its own, and no later one writes to its names:
+//!
+//! | object in `ledgerline-store/` | written by | holds |
+//! | --- | --- | --- |
+//! | `GENERATION.claim` | the leader, first, and only if it does not exist | a [`Claim`]: which run is writing |
+//! | `GENERATION.HASH.N` | the machine that has the file | piece N of the file with this BLAKE3 hash |
+//! | `GENERATION.manifest` | the leader, last | a [`Manifest`]: the files of one save, or of the results |
+//!
+//! A manifest may name files of earlier generations. Three rules keep any number of writers apart, with no lock:
+//!
+//! 1. The store belongs to the run that has the latest claim. Only a submission takes it from another run.
+//! 2. A manifest counts once a listing shows all of its pieces, and no later claim.
+//! 3. A writer deletes nothing in a generation after its own, and never a file that a manifest names. It deletes a manifest
+//!    only for one of its own that counts and has as many tasks, or if a submission has [started afresh](Start::Fresh).
+//!
+//! A writer claims before it lists. So of two writers, either the later one sees the other's manifest and spares its
+//! files, or the earlier one sees the other's claim and does not count its manifest.
+
+mod files;
+mod format;
+mod generations;
+mod listing;
+mod objects;
+mod place;
+#[cfg(test)]
+mod tests;
+
+pub use files::File;
+pub use format::{Claim, Identity, Manifest};
+pub use generations::{Applicant, Start, Upload};
+pub use objects::Outside;
+pub use place::Place;
+
+/// The number of one upload to a store, from 1.
+pub type Generation = u64;
+
+/// Why something could not be done with a store.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// It may work later, as when the store is full or out of reach.
+    #[error("{0}")]
+    Failed(String),
+    /// It won't work until somebody does what the text says.
+    #[error("{0}")]
+    Refused(String),
+    /// A manifest names a file that is missing, or has other bytes.
+    #[error("{0}")]
+    Damaged(String),
+    /// Another run has the latest claim.
+    #[error("a later submission has taken the store over")]
+    TakenOver,
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+/// What an operation on a store gives.
+pub type Result<T> = std::result::Result<T, Error>;

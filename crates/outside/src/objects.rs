@@ -1,0 +1,195 @@
+//! Reaching a store's objects, each time within a time limit.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledgerline_files::{about, create_durably, sync_parent};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::listing::{Listing, Name};
+use crate::place::Kind;
+use crate::{Error, Generation, Place, Result};
+
+/// Nothing outside this folder of a store is ever written or deleted.
+const OWN_FOLDER: &str = "ledgerline-store";
+/// How long a listing or a look at one object may take.
+const SHORT: Duration = Duration::from_secs(60);
+/// The same for whatever moves many bytes. It allows for 1 Mbit/s a machine.
+const LONG: Duration = Duration::from_secs(1200);
+
+/// Stores have threads of their own. A mount that hangs then takes none that a run needs, and TLS delays no heartbeat.
+static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).max_blocking_threads(64).thread_name("outside").enable_all().build()
+});
+
+/// An open store. Clones share it.
+#[derive(Clone)]
+pub struct Outside {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    pub(crate) place: Place,
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+        let (said, cause) = (error.to_string(), causes.last().map(ToString::to_string).unwrap_or_default());
+        let text = if said.contains(&cause) { said } else { format!("{said}: {cause}") }.replace('\n', " ");
+        match error {
+            NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Self::Refused(text),
+            _ => Self::Failed(text),
+        }
+    }
+}
+
+impl Outside {
+    /// Like [`Outside::open`], but it makes the folder if need be. That is private, as an agent's own is.
+    pub async fn create(place: &Place) -> Result<Self> {
+        if let Some(folder) = place.folder() {
+            let make = move || {
+                make_folder(&folder).map_err(about(&folder)).map_err(|error| match error.kind() {
+                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error.into(),
+                    _ => Error::Refused(format!("{error}. Name a folder in which the agents' account may write")),
+                })
+            };
+            within(SHORT, blocking(make)).await?;
+        }
+        Self::open(place).await
+    }
+
+    /// A folder must exist. A bucket is reached with the `AWS_` variables of this process.
+    pub async fn open(place: &Place) -> Result<Self> {
+        let place = place.clone();
+        let open = move || {
+            let objects: Arc<dyn ObjectStore> = match place.kind() {
+                Kind::Folder(path) => {
+                    Arc::new(LocalFileSystem::new_with_prefix(path.join(OWN_FOLDER))?.with_fsync(true))
+                }
+                Kind::Bucket { name, prefix } => {
+                    let prefix = object_store::path::Path::parse(prefix).expect("a place has been checked");
+                    Arc::new(PrefixStore::new(bucket(name)?, prefix.join(OWN_FOLDER)))
+                }
+            };
+            Ok(Self { objects, place })
+        };
+        within(SHORT, blocking(open)).await
+    }
+
+    pub(crate) async fn list(&self) -> Result<Listing> {
+        let objects = self.objects.clone();
+        let found = within(SHORT, async move { Ok(objects.list_with_delimiter(None).await?.objects) }).await?;
+        Ok(Listing(found.iter().filter_map(|it| Some((Name::parse(it.location.as_ref())?, it.size))).collect()))
+    }
+
+    pub(crate) async fn has(&self, name: Name) -> Result<bool> {
+        let objects = self.objects.clone();
+        within(SHORT, async move { Ok(if_present(objects.head(&name.path()).await)?.is_some()) }).await
+    }
+
+    pub(crate) async fn get(&self, name: Name) -> Result<Option<Vec<u8>>> {
+        let objects = self.objects.clone();
+        let get = async move { objects.get(&name.path()).await?.bytes().await.map(Vec::from) };
+        within(LONG, async { if_present(get.await) }).await
+    }
+
+    /// Says whether it has written the object. With [`PutMode::Create`] it leaves one that exists.
+    pub(crate) async fn put(&self, name: Name, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
+        let objects = self.objects.clone();
+        let put = async move {
+            match objects.put_opts(&name.path(), bytes.into(), mode.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                written => Ok(written.map(|_| true)?),
+            }
+        };
+        within(LONG, put).await
+    }
+
+    pub(crate) async fn delete(&self, names: Vec<Name>) -> Result<()> {
+        let deleted = self.objects.delete_stream(stream::iter(names).map(|name| Ok(name.path())).boxed());
+        within(LONG, deleted.map(|it| if_present(it).map(drop)).try_collect()).await
+    }
+
+    /// A machine that dies in the middle of a write to a folder leaves `NAME#1`, which no listing shows.
+    pub(crate) async fn delete_drafts_before(&self, generation: Generation) -> Result<()> {
+        let Some(folder) = self.place.folder() else { return Ok(()) };
+        let is_old = move |path: &PathBuf| {
+            let name = path.file_name().and_then(|name| Name::parse(name.to_str()?.split_once('#')?.0));
+            name.is_some_and(|name| name.generation < generation)
+        };
+        let delete = move || {
+            let paths = fs::read_dir(folder.join(OWN_FOLDER))?.flatten().map(|entry| entry.path());
+            // What stays is tried again after the next upload.
+            paths.filter(is_old).for_each(|path| _ = fs::remove_file(path));
+            Ok(())
+        };
+        within(LONG, blocking(delete)).await
+    }
+}
+
+fn make_folder(store: &Path) -> io::Result<()> {
+    let own = store.join(OWN_FOLDER);
+    create_durably(store)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&own)?;
+    fs::read_dir(&own).and_then(|_| sync_parent(&own))
+}
+
+/// A bucket's client is kept, with its connections.
+fn bucket(name: &str) -> Result<AmazonS3> {
+    static CLIENTS: Mutex<BTreeMap<String, AmazonS3>> = Mutex::new(BTreeMap::new());
+    let mut clients = CLIENTS.lock();
+    if !clients.contains_key(name) {
+        clients.insert(name.into(), client(AmazonS3Builder::from_env().with_bucket_name(name))?);
+    }
+    Ok(clients[name].clone())
+}
+
+/// Without keys the library would ask a metadata address for some, so no such client is ever built.
+pub(crate) fn client(builder: AmazonS3Builder) -> Result<AmazonS3> {
+    let value = |key| builder.get_config_value(&key).filter(|value| !value.is_empty());
+    if value(Key::AccessKeyId).is_none() || value(Key::SecretAccessKey).is_none() {
+        let fix = "start every agent with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in its environment";
+        return Err(Error::Refused(format!("an agent has no keys for S3: {fix}")));
+    }
+    let is_plain = value(Key::S3Endpoint).or(value(Key::Endpoint)).is_some_and(|it| it.starts_with("http://"));
+    // It fails only if this was done before.
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but every agent has it already")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    // The leader tries again in any case, and meanwhile says what is wrong.
+    let retry = RetryConfig { max_retries: 5, ..RetryConfig::default() };
+    let built = builder.with_allow_http(is_plain).with_retry(retry).build();
+    built.map_err(|error| Error::Refused(format!("{}. Check the agents' AWS_ variables", Error::from(error))))
+}
+
+fn if_present<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+async fn within<T: Send + 'static>(
+    limit: Duration,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let runtime = RUNTIME.as_ref().map_err(|error| Error::Failed(error.to_string()))?;
+    let task = AbortOnDropHandle::new(runtime.spawn(async move { tokio::time::timeout(limit, work).await }));
+    let late = |_| Error::Failed(format!("it has not answered for {} s", limit.as_secs()));
+    task.await.map_err(io::Error::from)?.map_err(late)?
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(io::Error::from)?
+}

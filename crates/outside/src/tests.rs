@@ -1,0 +1,223 @@
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_blobs::Blob;
+use object_store::PutMode;
+use object_store::aws::AmazonS3Builder;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::*;
+use crate::listing::Object;
+
+fn applicant(number: u8, start: Start) -> Applicant {
+    let identity = Identity { program: [1; 32], args: [2; 32], inputs: [3; 32] };
+    Applicant { submission: [number; 32], identity, owner: "ana".into(), is_admin: false, start }
+}
+
+/// Stores a save with one small file, and these from earlier.
+async fn store_save(store: &Outside, claim: &Claim, tasks: u64, earlier: &[File]) -> Result<File> {
+    let upload = store.begin(claim).await?;
+    upload.make_room().await?;
+    let file = File { generation: upload.generation, blob: Blob { hash: [7; 32], bytes: 1 } };
+    store.put(Object::Piece(file.blob.hash, 0).of(file.generation), vec![7], PutMode::Overwrite).await?;
+    upload.finish(tasks, [earlier, &[file]].concat(), Value::Null).await.map(|()| file)
+}
+
+struct Folder {
+    dir: TempDir,
+    store: Outside,
+    claim: Claim,
+}
+
+impl Folder {
+    async fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Outside::create(&dir.path().to_str().unwrap().parse().unwrap()).await.unwrap();
+        let (claim, has_work) = store.take_over(&applicant(0, Start::Unsaid)).await.unwrap();
+        assert!(!has_work);
+        Self { dir, store, claim }
+    }
+
+    fn object(&self, name: impl ToString) -> PathBuf {
+        self.dir.path().join("ledgerline-store").join(name.to_string())
+    }
+
+    async fn save(&self, tasks: u64) -> File {
+        store_save(&self.store, &self.claim, tasks, &[]).await.unwrap()
+    }
+
+    async fn tasks(&self) -> Vec<u64> {
+        self.store.manifests(&self.claim).await.unwrap().iter().map(|manifest| manifest.tasks).collect()
+    }
+
+    async fn refusal(&self, applicant: &Applicant) -> String {
+        let Err(Error::Refused(why)) = self.store.take_over(applicant).await else { panic!("it is not refused") };
+        why
+    }
+}
+
+#[tokio::test]
+async fn a_file_of_any_size_comes_back_and_damage_at_either_end_is_noticed() {
+    for bytes in [0, 1, files::PIECE, files::PIECE + 1] {
+        let folder @ Folder { dir, store, claim } = &Folder::new().await;
+        let (original, contents) = (dir.path().join("original"), Vec::from_iter((0..bytes).map(|at| (at % 251) as u8)));
+        fs::write(&original, &contents).unwrap();
+        let upload = store.begin(claim).await.unwrap();
+        let file = File { generation: upload.generation, blob: Blob::of_file(&original).unwrap() };
+        store.put_file(&original, file).await.unwrap();
+        upload.finish(1, vec![file], Value::Null).await.unwrap();
+        let get = async |name| store.get_file(file.generation, file, &dir.path().join(name)).await;
+        get("copy").await.unwrap();
+        assert!(fs::read(dir.path().join("copy")).unwrap() == contents);
+        let Some((last, _)) = file.pieces().last() else { continue };
+
+        fs::write(folder.object(last.path()), "x").unwrap();
+        assert!(matches!(get("rotten").await, Err(Error::Damaged(_))));
+        fs::remove_file(folder.object(last.path())).unwrap();
+        assert!(matches!(get("missing").await, Err(Error::Damaged(_))));
+        fs::remove_file(folder.object(Object::Manifest.of(file.generation).path())).unwrap();
+        assert!(matches!(get("elsewhere").await, Err(Error::Failed(_))), "a machine may see another folder");
+        fs::write(&original, vec![255; bytes as usize]).unwrap();
+        assert!(store.put_file(&original, file).await.unwrap_err().to_string().contains("damaged"));
+    }
+}
+
+#[tokio::test]
+async fn a_save_goes_only_for_a_whole_one_with_as_many_tasks() {
+    let folder @ Folder { store, claim, .. } = &Folder::new().await;
+    let first = folder.save(20).await;
+    let absent = File { blob: Blob { hash: [9; 32], bytes: 1 }, ..first };
+    store_save(store, claim, 30, &[absent]).await.unwrap_err();
+    folder.save(10).await;
+    assert!(folder.tasks().await == [20, 10] && store.list().await.unwrap().has(first));
+    folder.save(20).await;
+    assert_eq!((folder.tasks().await, store.list().await.unwrap().0.len()), (vec![20], 3));
+}
+
+#[tokio::test]
+async fn only_our_own_names_are_deleted() {
+    let folder = Folder::new().await;
+    let foreign = ["notes.txt", "1.manifest", "00000001.txt", "00000001.claim.old", "a#1", "../00000001.manifest"];
+    let foreign = foreign.map(|name| folder.object(name));
+    let draft = folder.object("00000001.manifest#1");
+    foreign.iter().chain([&draft]).for_each(|path| fs::write(path, "mine").unwrap());
+    std::os::unix::fs::symlink(&foreign[0], folder.object("00000001.manifest")).unwrap();
+    folder.save(1).await;
+    assert!(foreign.iter().all(|path| fs::read(path).unwrap() == b"mine") && !draft.exists());
+}
+
+#[tokio::test]
+async fn stored_work_is_refused_and_kept_unless_it_may_be_used_or_deleted() {
+    let folder @ Folder { store, claim, .. } = &Folder::new().await;
+    let file = folder.save(5).await;
+    fs::write(folder.object(Object::Claim.of(file.generation).path()), "torn").unwrap();
+    let mut other = applicant(1, Start::Resume);
+    other.identity.inputs = [4; 32];
+    assert!(folder.refusal(&other).await.contains("another input"));
+    assert!(folder.refusal(&applicant(1, Start::Unsaid)).await.contains("--resume"));
+    let ben = |start| Applicant { owner: "ben".into(), ..applicant(2, start) };
+    let (bens, has_work) = store.take_over(&ben(Start::Resume)).await.unwrap();
+    assert!(has_work && folder.refusal(&ben(Start::Fresh)).await.contains("only ana or the admin"));
+    assert_eq!(store_save(store, claim, 9, &[]).await, Err(Error::TakenOver));
+    store.begin(&Claim { finding: Some("dice".into()), ..bens }).await.unwrap();
+    assert!(folder.refusal(&applicant(1, Start::Resume)).await.contains("dice"));
+    assert_eq!(folder.tasks().await, [5]);
+
+    let (fresh, has_work) = store.take_over(&applicant(3, Start::Fresh)).await.unwrap();
+    store_save(store, &fresh, 1, &[]).await.unwrap();
+    assert!(!has_work && !store.list().await.unwrap().has(file));
+}
+
+#[tokio::test]
+async fn another_version_is_refused_and_not_taken_for_damage() {
+    let folder = Folder::new().await;
+    let body = [b"2\n".to_vec(), serde_json::to_vec(&folder.claim).unwrap()].concat();
+    fs::write(folder.object("00000002.claim"), format::ENVELOPE.seal(&body)).unwrap();
+    assert!(folder.refusal(&applicant(1, Start::Fresh)).await.contains("another release"));
+}
+
+/// Each of three clusters has two leaders at once, of which one dies at some moment. Each is slow in its own way.
+async fn race(seed: u64) -> u64 {
+    let (objects, random, counted) =
+        (Arc::new(InMemory::new()), Mutex::new(fastrand::Rng::with_seed(seed)), Mutex::new(0));
+    let time = |most| Duration::from_millis(random.lock().u64(..most));
+    let reach = || {
+        let config = ThrottleConfig {
+            wait_delete_per_call: time(30),
+            wait_get_per_call: time(3),
+            wait_list_with_delimiter_per_call: time(8),
+            wait_put_per_call: time(30),
+            ..ThrottleConfig::default()
+        };
+        Outside { objects: Arc::new(ThrottledStore::new(objects.clone(), config)), place: "s3://race".parse().unwrap() }
+    };
+    let lead = async |claim: &Claim| {
+        let (store, mut first) = (reach(), None);
+        for step in 1..6 {
+            let tasks = step + random.lock().u64(..10);
+            if let Ok(file) = store_save(&store, claim, tasks, first.as_slice()).await {
+                first = first.or(Some(file));
+                let mut most = counted.lock();
+                *most = tasks.max(*most);
+            } else {
+                first = None;
+            }
+            tokio::time::sleep(time(150)).await;
+        }
+    };
+    let cluster = async |number| {
+        tokio::time::sleep(time(600)).await;
+        let Ok((claim, _)) = reach().take_over(&applicant(number, Start::Resume)).await else { return };
+        let _ = tokio::join!(lead(&claim), tokio::time::timeout(time(300), lead(&claim)));
+    };
+    tokio::join!(cluster(0), cluster(1), cluster(2));
+
+    let (store, counted) = (reach(), counted.into_inner());
+    let (claim, _) = store.take_over(&applicant(9, Start::Resume)).await.unwrap();
+    let (listing, manifests) = (store.list().await.unwrap(), store.manifests(&claim).await.unwrap());
+    let best = manifests.iter().find(|manifest| manifest.files.iter().all(|&file| listing.has(file)));
+    assert!(best.map_or(0, |manifest| manifest.tasks) >= counted, "seed {seed} has lost a save of {counted} tasks");
+    counted
+}
+
+#[tokio::test]
+async fn writers_that_race_and_die_never_lose_a_save_that_counted() {
+    let counted = futures_util::future::join_all((0..300).map(race)).await;
+    assert!(counted.into_iter().any(|tasks| tasks > 0));
+}
+
+#[test]
+fn no_client_is_built_that_would_look_for_keys_by_itself() {
+    let builder = || AmazonS3Builder::new().with_bucket_name("runs").with_endpoint("http://127.0.0.1:1");
+    for lacking in
+        [builder(), builder().with_access_key_id("key"), builder().with_access_key_id("").with_secret_access_key("")]
+    {
+        assert!(objects::client(lacking).unwrap_err().to_string().contains("AWS_ACCESS_KEY_ID"));
+    }
+}
+
+#[test]
+fn a_place_is_a_folder_or_a_bucket_with_a_plain_prefix() {
+    for good in ["s3://runs", "s3://runs/", "s3://runs/ana/basin 2/", "/mnt/runs"] {
+        assert_eq!(good.parse::<Place>().unwrap().to_string(), good);
+    }
+    assert_eq!("here".parse::<Place>().unwrap().folder(), std::path::absolute("here").ok());
+    for bad in [
+        "",
+        "s3://",
+        "s3:/runs",
+        "gs://runs",
+        "s3://key:secret@runs/a",
+        "s3://runs/../b",
+        "s3://runs/a//b",
+        "s3://../a",
+    ] {
+        assert!(bad.parse::<Place>().is_err(), "{bad}");
+    }
+}

@@ -1,0 +1,112 @@
+//! What the registry keeps of a run's [store outside the cluster](ledgerline_outside), and what machines do for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use ledgerline_blobs::Blob;
+use ledgerline_coordinator::Record;
+use ledgerline_core::{NodeId, SaveId};
+use ledgerline_outside::{Claim, File, Generation, Place};
+use serde::{Deserialize, Serialize};
+
+use crate::{Run, session};
+
+/// A run's store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunStore {
+    /// Where it is.
+    pub place: Place,
+    /// The time from one stored save to the next.
+    pub every: Duration,
+    /// With which the run's submission took it over.
+    pub claim: Claim,
+    /// Whether the run must fetch work from there before its nodes start.
+    pub must_fetch: bool,
+    /// What the run has last stored there, or fetched.
+    pub stored: Option<Stored>,
+    /// Why the run stores no more, if so.
+    pub closed: Option<String>,
+}
+
+/// A manifest that is known to be whole.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stored {
+    /// Its generation.
+    pub generation: Generation,
+    /// Its save, or `None` if it has the results.
+    pub save: Option<SaveId>,
+    /// How many tasks it has.
+    pub tasks: u64,
+    /// When it was stored or fetched.
+    pub at: SystemTime,
+}
+
+/// A change to a [`RunStore`].
+#[derive(Serialize, Deserialize)]
+pub enum StoreEdit {
+    /// An upload has succeeded.
+    Stored(Stored),
+    /// The machines have these early parts of a manifest, and its save where this record says.
+    Fetched(Stored, BTreeSet<Blob>, Option<Box<Record>>),
+    /// Sets [`RunStore::must_fetch`].
+    MustFetch(bool),
+    /// Sets [`RunStore::closed`].
+    Closed(String),
+}
+
+impl Run {
+    /// What its store is known to have.
+    pub fn stored(&self) -> Option<Stored> {
+        self.store.as_ref()?.stored
+    }
+
+    pub(crate) fn edit_store(&mut self, edit: StoreEdit) -> Option<()> {
+        let is_under_way = self.is_under_way();
+        let store = self.store.as_mut()?;
+        match edit {
+            StoreEdit::Stored(new) => {
+                store.stored = store.stored.filter(|old| old.tasks > new.tasks).or(Some(new));
+            }
+            StoreEdit::Fetched(stored, early_parts, record) if is_under_way => {
+                // Results count as fetched only when the run ends with them.
+                (store.stored, store.must_fetch) = (Some(stored), record.is_none());
+                self.unsaved_parts.retain(|part| !early_parts.contains(part));
+                self.early_parts.extend(early_parts);
+                record.into_iter().for_each(|record| self.set_record(record));
+            }
+            StoreEdit::Fetched(..) => {}
+            StoreEdit::MustFetch(must) => store.must_fetch = must,
+            StoreEdit::Closed(why) => store.closed = Some(why),
+        }
+        Some(())
+    }
+}
+
+/// One node's part of a stored save: the files of a folder of saves that holds nothing else, by name.
+pub type Part = BTreeMap<String, File>;
+
+/// What a machine does for one generation of a run's store. Parts pass through its *dock*, a folder beside its nodes'.
+#[derive(Serialize, Deserialize)]
+pub enum Errand {
+    /// Copy `owner`'s part of a save from the folder of the node `disk` to the dock, and check it.
+    SetAside {
+        /// The save.
+        save: SaveId,
+        /// Whose part.
+        owner: NodeId,
+        /// The owner itself, or a node that backs it up.
+        disk: NodeId,
+    },
+    /// Store this node's part from the dock, and delete it there. Answered by [`session::Answer::Uploaded`].
+    PutPart(NodeId),
+    /// Store this file of results, which the machine holds.
+    PutFile(Blob),
+    /// Fetch this node's part to the dock. It may be answered by [`session::Answer::Torn`].
+    GetPart(NodeId, Part),
+    /// Fetch this file of results, and hold it. It may be answered by [`session::Answer::Torn`].
+    GetFile(File, session::Claim),
+    /// Move these nodes' parts from the dock to their folders, for the run that has this secret.
+    Install(Vec<NodeId>, [u8; 32]),
+    /// Empty the dock.
+    Clear,
+}
