@@ -6,7 +6,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import launches, modelers, nemesis, record, storm
+from . import launches, modelers, nemesis, record, stores, storm
 from .client import Client
 from .jobs import KINDS, LONG_KINDS, ROOT, Build
 from .stand_in import StandIn
@@ -50,6 +50,10 @@ def parse() -> argparse.Namespace:
     alone.add_argument("--seed", required=True)
     alone.add_argument("--seconds", type=float, default=60, help="how long new runs are started")
     alone.add_argument("--power", action="store_true", help="a killed launcher loses its unsynced writes. Needs root")
+    lost = actions.add_parser("stores", help="hand runs from cluster to cluster through stores, and tear those")
+    lost.add_argument("folder", type=Path, help="a new folder for the clusters, the stores and the record")
+    lost.add_argument("--seed", required=True)
+    lost.add_argument("--seconds", type=float, default=60, help="how long new runs are started")
     actions.add_parser("judge", help="hold records against each promise").add_argument("records", type=Path, nargs="+")
     return parser.parse_args()
 
@@ -106,6 +110,9 @@ def main() -> bool:
     if args.action == "launches":
         args.folder.mkdir(parents=True)
         args.records = [launches.round_of(build, args.folder.resolve(), args.seed, args.seconds, args.power)]
+    if args.action == "stores":
+        args.folder.mkdir(parents=True)
+        args.records = [stores.round_of(build, args.folder.resolve(), args.seed, args.seconds)]
     verdicts = [pass_judgement(path, build) for path in args.records]
     return all(verdicts)
 

@@ -85,6 +85,10 @@ def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
         case "flood":
             (folder / "basin.toml").write_text(BASIN.format(seed=job["seed"], water=WATERS[job["seed"] % 2]))
             return ["flood", "basin.toml"]
+        case "snapshots":
+            basin = BASIN.format(seed=job["seed"], water=WATERS[job["seed"] % 2])
+            (folder / "basin.toml").write_text(basin.replace("duration_s = 3600", "duration_s = 72000"))
+            return ["flood", "basin.toml"]
         case "rust":
             return [build.programs, "random", str(job["seed"])]
         case "paced-rust":

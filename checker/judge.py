@@ -64,6 +64,19 @@ def tasks_saved_never_falls(run: Run) -> Iterator[str]:
             yield f"it fell from {most} to {view['tasks_saved']}"
 
 
+def stored_work_outlasts_its_cluster_unless_it_is_torn(run: Run) -> Iterator[str]:
+    # The most that each cluster has called stored, since the store was last torn.
+    stored: dict[int, int] = {}
+    for event in run.ops("store", "fault"):
+        if event.get("tears"):
+            stored.clear()
+        elif event["op"] == "store":
+            promised = max((tasks for cluster, tasks in stored.items() if cluster < event["cluster"]), default=0)
+            if event["resumed"] is not None and event["resumed"] < promised:
+                yield f"{promised} tasks were stored, and cluster {event['cluster']} went on from {event['resumed']}"
+            stored[event["cluster"]] = max(event["stored"], stored.get(event["cluster"], 0))
+
+
 def an_end_is_final(run: Run) -> Iterator[str]:
     """A complete run is shown as lost while the machines with its results are down."""
     ends = [(event, view) for event, view in run.sights if view["state"] in ENDED]
@@ -222,6 +235,7 @@ def after_the_faults_it_ends_and_can_be_fetched(run: Run) -> Iterator[str]:
 PROMISES: list[Callable[[Run], Iterator[str]]] = [
     a_confirmed_run_is_never_lost,
     tasks_saved_never_falls,
+    stored_work_outlasts_its_cluster_unless_it_is_torn,
     an_end_is_final,
     results_are_lost_only_while_their_machines_are_down,
     results_are_bit_identical_with_right_stamps,

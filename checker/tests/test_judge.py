@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from .. import jobs, judge, launches, modelers, nemesis, network, record, storm
+from .. import jobs, judge, launches, modelers, nemesis, network, record, stores, storm
 from ..jobs import KINDS, LONG_KINDS, ROOT, Build
 from ..lists import Json
 from ..stand_in import StandIn, wait_for
@@ -50,6 +50,12 @@ def test_launches_that_are_harmed_and_resumed_keep_every_promise(build: Build, t
     assert all(seen[f"runs: {kind}, complete"] for kind in LONG_KINDS), seen
 
 
+def test_runs_whose_clusters_vanish_and_whose_stores_are_torn_keep_every_promise(build: Build, tmp_path: Path) -> None:
+    broken, seen = judge.judge(record.load(stores.round_of(build, tmp_path, "ci", 0)), build)
+    assert broken == {}
+    assert all(seen[f"runs: {kind}, complete"] for kind in stores.KINDS), seen
+
+
 def pick(events: list[Json], op: str, run: int) -> Json:
     return [event for event in events if event["op"] == op and event.get("run") == run][-1]
 
@@ -80,6 +86,11 @@ def put_on_one_machine(view: Json) -> None:
     view.update(state="running", tasks_saved=1, short_of_copies=0, nodes=nodes)
 
 
+def go_on_from_less(events: list[Json]) -> None:
+    looks = [{"cluster": 1, "stored": 9, "resumed": 0}, {"cluster": 2, "stored": 8, "resumed": 8}]
+    events.extend({"op": "store", "run": LIST} | look for look in looks)
+
+
 def lose_a_copy(event: Json) -> None:
     # A save that the cancel interrupted, or one that was being deleted, may have no part for node 0.
     for save in event["saves"].values():
@@ -92,6 +103,7 @@ DOCTORINGS: list[tuple[Callable[..., object], Callable[[list[Json]], object]]] =
     (judge.a_submission_is_one_run, lambda e: e.append(e[0] | {"reply": {"run": 99}})),
     (judge.a_confirmed_run_is_never_lost, lambda e: last_list(e).pop(0)),
     (judge.tasks_saved_never_falls, lambda e: add_to(pick(e, "ps", LIST)["reply"], "tasks_saved", 1)),
+    (judge.stored_work_outlasts_its_cluster_unless_it_is_torn, go_on_from_less),
     (judge.an_end_is_final, lambda e: last_list(e)[0].update(state="running")),
     *(
         (judge.results_are_bit_identical_with_right_stamps, doctor)
