@@ -152,7 +152,7 @@ pub(super) fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Re
             shared: Vec::new(),
             python: None,
             variables: Named::holding_back_all(),
-            out: None,
+            written: Vec::new(),
         };
         let here = std::env::current_dir()?;
         std::env::set_current_dir(&package.folder).map_err(about(&package.folder))?;

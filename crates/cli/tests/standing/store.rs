@@ -187,7 +187,7 @@ fn another_command_is_refused_and_a_program_must_be_told_what_to_do() {
 fn a_flood_or_a_list_needs_no_word_to_go_on_and_is_refused_if_it_has_changed() {
     let scene = Scene::new();
     let cluster = cluster(&scene, 2, "");
-    let lists = [3, 4].map(|rounds| List::ring(4, 64, rounds).text());
+    let lists = [3, 4].map(|rounds| List::ring(4, 64, rounds).text().to_owned());
     for (kind, [text, changed]) in [("flood", [RIVER.into(), RIVER.replace("= 900\n", "= 901\n")]), ("tasks", lists)] {
         let submit = |file: &str, text: &str, nodes: u32| {
             fs::write(scene.path(file), text).unwrap();
@@ -202,7 +202,8 @@ fn a_flood_or_a_list_needs_no_word_to_go_on_and_is_refused_if_it_has_changed() {
 
 #[test]
 fn a_torn_save_costs_its_work_and_nothing_else() {
-    let tears: [(&str, fn(&PathBuf)); 3] = [
+    type Tear = fn(&PathBuf);
+    let tears: [(&str, Tear); 3] = [
         (".0", |piece| fs::remove_file(piece).unwrap()),
         (".0", |piece| fs::write(piece, vec![1; fs::read(piece).unwrap().len()]).unwrap()),
         (".manifest", |manifest| fs::write(manifest, &fs::read(manifest).unwrap()[..99]).unwrap()),

@@ -1,0 +1,48 @@
+# A store outside the cluster
+
+## The problem
+
+Saves lived only on the machines that made them. A pool of reclaimable machines can go all at once, and a Slurm job always does. Either lost the whole run,
+however long it had computed. `submit --store` now keeps one committed save, and then the results, in a folder or in S3.
+
+## Keeping a save still while it uploads
+
+A node keeps all versions in one file, and overwrites a save's room as soon as the next one commits. That is every few seconds, and an upload can take minutes.
+
+| option | why, or why not |
+| --- | --- |
+| Upload the live file, and check the digests | It never finishes if the store is slower than two save intervals |
+| Commit no save during an upload | A slow or absent store would stop the saves that guard against the common loss, that of one machine |
+| An order that makes a node keep a save | It needs the same disk room as a copy. The pin would have to outlast restarts, moves and reshards, and a stopped run has no nodes to obey it |
+| **The agent copies the part aside on its own disk, and uploads the copy** | Chosen. Commits wait only for the local copy. It works for stopped runs, and from a backup's folder |
+
+The copy is the conversation that a node has with its backup, run between two folders. So every version is checked, the copy holds one save where the live file has
+room for two, and the store's code knows nothing of the format of saves. The leader already held acknowledgements back for early exports, and holds them for this too.
+Neither the node nor the coordinator got a new rule.
+
+## Who may write
+
+A cluster that seems lost may only be cut off, and so may a cluster's last leader. A lock would need a time-out, and so clocks. The first design had a generation for each
+cluster, with numbered manifests inside. On paper that failed twice: an old leader's late delete could remove a file that the new one had just written again under the same name,
+and so could a delete that had timed out. Making *every upload* a generation removed both cases and one of the two counters. The three rules that remain are in
+[the crate's documentation](../crates/outside/src/lib.rs).
+
+Files are cut into objects of 32 MiB. A multipart upload on a machine that is reclaimed would leave parts that no listing shows.
+
+## Going on
+
+Two ways were weighed. The coordinator can search the disks with no record at all, but the record also has the run's Python packages and its totals. So the manifest carries the record,
+and the new cluster gives it its own machines and a new epoch. From there it is an ordinary resume, with a reshard if the node count differs.
+
+Each part is fetched once, and its node then copies it to a backup. Fetching it twice would close the short time in which it has one copy in the cluster, at twice the traffic from the store.
+Instead, a run that stalls for the very save that is stored fetches it again.
+
+A torn save is passed over, and is not a reason to refuse the run, since a job script has nobody to ask. It stays until a save with as many tasks replaces it, in case the store was only half copied.
+
+## Smaller decisions
+
+- The results are stored before the run is called complete, because a user who sees `complete` may release the machines. That wait ends at the first failure or after `--stall-timeout`, and the leader then keeps trying.
+- A notice asks for two uploads: the save that exists, at once, and the last one when it has committed. Waiting for the last alone would store nothing if that save hung.
+- A failed upload deletes its own pieces. The first version left that to the next upload, which a full store would never have let begin.
+- Inputs are not stored. The next `submit` has to read them in any case, to show that it is the same run.
+- `object_store` asks a metadata address for keys if it is given none. We build no client without keys, so instance roles don't work.
