@@ -53,6 +53,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |
 | [zones](zones.md) | keeping copies and votes in different racks |
 | [notices](notices.md) | moving a node with no work redone |
+| [outside-store](outside-store.md) | going on after the loss of a whole cluster, from a folder or from S3 |
 | [saves-during-a-replay](saves-during-a-replay.md) | why losses every few seconds starved saves, and the cut that allows for a replay |
 
 ## The standing cluster
