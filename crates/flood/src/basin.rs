@@ -17,9 +17,12 @@ use crate::ground::{self, Ground};
 use crate::kernel::culverts::{Part, PartTiles};
 use crate::kernel::{self, Tiles, records, sections};
 use crate::passed::{Depths, Passed};
-use crate::survey::{self, Pending, Survey, Tree};
+use crate::survey::{self, Pending, Survey, Surveyor};
 use crate::tally::Tally;
 use crate::{Model, restart_copy, stock};
+
+/// What the tiles that a block gets as it wakes are called.
+const KINDS: [&str; 7] = ["ground", "records", "tally", "rain", "readings", "discharges", "passed"];
 
 /// A block's tiles other than its water.
 #[derive(Clone, Copy)]
@@ -48,16 +51,19 @@ struct Kept {
 /// The whole grid.
 pub struct Basin {
     model: Arc<Model>,
-    water: Grid<f32>,
+    /// The blocks that are awake.
+    pub water: Grid<f32>,
     /// For each block, its other tiles once it is awake.
     companions: Vec<Option<Companions>>,
     /// The tallies of the blocks that are awake, in the order in which they woke.
-    tallies: Vec<(Tile<Tally>, Group)>,
+    tallies: Vec<Tile<Tally>>,
+    /// How many of those blocks have a part in the restart point.
+    kept_blocks: usize,
     culverts: Culverts,
     passed: Passed,
     /// Chooses the blocks' nodes.
     pub dealer: Dealer,
-    tree: Tree,
+    surveyor: Surveyor,
     spell: Option<usize>,
     time_s: f64,
     /// The time of the restart point.
@@ -76,10 +82,11 @@ impl Basin {
                 .reaching(&kernel::reach(model.settings.steps_per_task)),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
+            kept_blocks: 0,
             culverts: Culverts::new(model),
             passed: Passed::new(&model.edges, layout),
             dealer: Dealer::new(model),
-            tree: Tree::new("survey"),
+            surveyor: Surveyor::new("survey", model),
             spell: None,
             time_s: model.start_s(),
             kept_s: model.start_s(),
@@ -103,11 +110,13 @@ impl Basin {
             basin.dealer.expect(index, f64::from(model.settings.rains));
         }
         basin.wake_blocks(flow);
-        basin.for_blocks(flow, |flow, model, block, water, tiles| {
-            let accesses = (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update());
-            flow.task_with("open", model.fingerprint, accesses, move |_, (ground, water, records, tally)| {
-                stock::open(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
-            });
+        let accesses = |block: &Block, water: Tile<f32>| {
+            let tiles = basin.tiles(block);
+            (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update())
+        };
+        let (model, fingerprint) = (Arc::clone(model), model.fingerprint);
+        basin.water.for_each(flow, "open", fingerprint, accesses, move |_, block, (ground, water, records, tally)| {
+            stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
         Ok(basin)
     }
@@ -124,7 +133,7 @@ impl Basin {
         for steps in batch.parts(self.model.settings.steps_per_task) {
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
-                let tiles = self.companions[block.index].expect("a block in the grid is awake");
+                let tiles = awake(&self.companions, block);
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
                 let (near, own) = self.culverts.accesses(block);
@@ -157,22 +166,22 @@ impl Basin {
 
     /// Makes the water as it is now the restart point.
     pub fn keep(&mut self, flow: &mut Flow) {
-        for block in self.model.settings.layout.blocks() {
-            let (Some((water, group)), Some(tiles)) = (self.water.tile(&block), &mut self.companions[block.index])
-            else {
-                continue;
-            };
-            let name = |part: &str| self.model.own(&format!("kept {part} {},{}", block.row, block.col));
-            let kept = *tiles.kept.get_or_insert_with(|| Kept {
-                cells: flow.tile(&name("water"), restart_copy::len(&block), group),
-                tally: flow.tile(&name("tally"), 1, group),
-            });
-            let from = (water.read(), tiles.records.read(), tiles.tally.read());
-            flow.task("keep", (from, kept.cells.fill(), kept.tally.fill()), move |(from, cells, tally)| {
-                restart_copy::pack(&block, from.0, from.1, cells);
-                tally.copy_from_slice(from.2);
-            });
+        let [cells, tally] = ["kept water", "kept tally"].map(|kind| self.model.own(kind));
+        for block in self.water.blocks_after(std::mem::replace(&mut self.kept_blocks, self.tallies.len())) {
+            if let (Some((_, group)), Some(tiles)) = (self.water.tile(&block), &mut self.companions[block.index]) {
+                let cells = flow.tile(block.label(&cells), restart_copy::len(&block), group);
+                tiles.kept = Some(Kept { cells, tally: flow.tile(block.label(&tally), 1, group) });
+            }
         }
+        let accesses = |block: &Block, water: Tile<f32>| {
+            let tiles = self.tiles(block);
+            let kept = tiles.kept.expect("it has been declared");
+            ((water.read(), tiles.records.read(), tiles.tally.read()), kept.cells.fill(), kept.tally.fill())
+        };
+        self.water.for_each(flow, "keep", (), accesses, |(), block, (from, cells, tally)| {
+            restart_copy::pack(block, from.0, from.1, cells);
+            tally.copy_from_slice(from.2);
+        });
         self.culverts.keep(flow);
         self.passed.keep(flow, &self.model.own("kept passed"));
         self.kept_s = self.time_s;
@@ -182,12 +191,13 @@ impl Basin {
     pub fn restore(&mut self, flow: &mut Flow) {
         let model = Arc::clone(&self.model);
         let others = |block: &Block| {
-            let tiles = self.companions[block.index].expect("a block in the grid is awake");
+            let tiles = awake(&self.companions, block);
             let kept = tiles.kept.map(|kept| (kept.cells.read(), kept.tally.read()));
             (tiles.ground.read(), kept, tiles.records.update(), tiles.tally.update())
         };
         // A sweep, so that the rims go back too.
-        self.water.sweep(flow, "restore", (), others, move |(), block, water, (ground, kept, records, tally)| {
+        self.water.sweep_keyed(flow, "restore", (), self.kept_blocks, others, move |(), block, water, others| {
+            let (ground, kept, records, tally) = others;
             if let Some((cells, kept_tally)) = kept {
                 restart_copy::unpack(block, cells, water, records, model.scenario.arrival_depth_m as f32);
                 tally.copy_from_slice(kept_tally);
@@ -207,19 +217,21 @@ impl Basin {
 
     /// Adds the tasks that survey the water as it is now.
     pub fn survey(&mut self, flow: &mut Flow) -> Pending {
-        self.tree.gather(flow, &self.model, &self.tallies, self.time_s)
+        self.surveyor.gather(flow, &self.tallies, self.time_s)
     }
 
     /// Adds the tasks that measure the stored water, and survey it. The sums don't depend on when blocks woke.
     pub fn measure(&self, flow: &mut Flow) -> Pending {
-        self.for_blocks(flow, |flow, model, block, water, tiles| {
-            let accesses = (tiles.ground.read(), water.read(), tiles.records.read(), tiles.tally.update());
-            flow.task("measure", accesses, move |(ground, water, records, tally)| {
-                stock::measure(&model, &block, Ground::of(&block, ground), water, records, &mut tally[0])
-            });
+        let accesses = |block: &Block, water: Tile<f32>| {
+            let tiles = self.tiles(block);
+            (tiles.ground.read(), water.read(), tiles.records.read(), tiles.tally.update())
+        };
+        let model = Arc::clone(&self.model);
+        self.water.for_each(flow, "measure", (), accesses, move |(), block, (ground, water, records, tally)| {
+            stock::measure(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
-        let tallies = Vec::from_iter(self.tallies().into_iter().map(|(_, tally)| (tally, flow.group(tally))));
-        Tree::new("last survey").gather(flow, &self.model, &tallies, self.time_s)
+        let tallies = Vec::from_iter(self.companions.iter().flatten().map(|tiles| tiles.tally));
+        Surveyor::new("last survey", &self.model).gather(flow, &tallies, self.time_s)
     }
 
     /// Waits for the parts of the culverts. No two calls have the same `name`.
@@ -270,12 +282,15 @@ impl Basin {
     }
 
     fn wake_blocks(&mut self, flow: &mut Flow) {
-        self.dealer.deal(flow, &self.water).into_iter().for_each(|(block, group)| self.wake(flow, block, group));
+        let kinds = KINDS.map(|kind| self.model.own(kind));
+        for (block, group) in self.dealer.deal(flow, &self.water) {
+            self.wake(flow, block, group, &kinds);
+        }
     }
 
-    fn wake(&mut self, flow: &mut Flow, block: Block, group: Group) {
+    fn wake(&mut self, flow: &mut Flow, block: Block, group: Group, kinds: &[String; KINDS.len()]) {
         let (scenario, index) = (&self.model.scenario, block.index);
-        let name = |part: &str| self.model.own(&format!("{part} {},{}", block.row, block.col));
+        let [ground, records, tally, rain, of_gauges, of_sections, passed] = kinds.each_ref().map(|it| block.label(it));
 
         let model = Arc::clone(&self.model);
         self.water.add_with_halos(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));
@@ -285,42 +300,47 @@ impl Basin {
         let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
         let discharges = sections::meters(&self.model, &block).count() * self.model.gauge_times_s.len();
         let tiles = Companions {
-            ground: flow.tile_with(&name("ground"), Ground::tile_len(scenario, &block), group, read_ground),
-            records: flow.tile_with(&name("records"), records::tile_len(&block), group, move |tile: &mut [f32]| {
+            ground: flow.tile_with(ground, Ground::tile_len(scenario, &block), group, read_ground),
+            records: flow.tile_with(records, records::tile_len(&block), group, move |tile: &mut [f32]| {
                 records::clear(&block, tile);
             }),
-            tally: flow.tile(&name("tally"), 1, group),
-            rain: gridded.then(|| flow.tile(&name("rain"), ground::window(&block).cells(), group)),
-            readings: readings.map(|len| flow.tile(&name("readings"), len, group)),
-            discharges: (discharges > 0).then(|| flow.tile(&name("discharges"), discharges, group)),
+            tally: flow.tile(tally, 1, group),
+            rain: gridded.then(|| flow.tile(rain, ground::window(&block).cells(), group)),
+            readings: readings.map(|len| flow.tile(of_gauges, len, group)),
+            discharges: (discharges > 0).then(|| flow.tile(of_sections, discharges, group)),
             kept: None,
         };
         self.companions[index] = Some(tiles);
         self.culverts.wake(flow, &block, group);
-        self.passed.wake(flow, &name("passed"), &block, group);
-        self.tallies.push((tiles.tally, group));
+        self.passed.wake(flow, passed, &block, group);
+        self.tallies.push(tiles.tally);
     }
 
     /// Loads a new spell's rates, where rain comes from rasters.
     fn change_rain(&mut self, flow: &mut Flow, spell: Option<usize>) {
         let before = std::mem::replace(&mut self.spell, spell);
         let Some(spell) = spell.filter(|_| spell != before) else { return };
-        self.for_blocks(flow, |flow, model, block, _, tiles| {
-            let Some(rain) = tiles.rain else { return };
-            let accesses = (tiles.ground.read(), rain.fill(), tiles.tally.update());
-            flow.task_with("load rain", spell, accesses, move |spell, (ground, rain, tally)| {
-                stock::load_rain(&model, spell, &block, Ground::of(&block, ground), rain, &mut tally[0])
-            });
+        // All blocks have a tile for the rain, or none has.
+        if self.water.blocks_after(0).next().is_none_or(|block| self.tiles(&block).rain.is_none()) {
+            return;
+        }
+        let accesses = |block: &Block, _| {
+            let tiles = self.tiles(block);
+            (tiles.ground.read(), tiles.rain.expect("the first block has one").fill(), tiles.tally.update())
+        };
+        let model = Arc::clone(&self.model);
+        self.water.for_each(flow, "load rain", spell, accesses, move |spell, block, (ground, rain, tally)| {
+            stock::load_rain(&model, spell, block, Ground::of(block, ground), rain, &mut tally[0])
         });
     }
 
-    fn for_blocks(&self, flow: &mut Flow, add: impl Fn(&mut Flow, Arc<Model>, Block, Tile<f32>, Companions)) {
-        for block in self.model.settings.layout.blocks() {
-            if let (Some((water, _)), Some(tiles)) = (self.water(&block), self.companions[block.index]) {
-                add(flow, Arc::clone(&self.model), block, water, tiles);
-            }
-        }
+    fn tiles(&self, block: &Block) -> &Companions {
+        awake(&self.companions, block)
     }
+}
+
+fn awake<'a>(companions: &'a [Option<Companions>], block: &Block) -> &'a Companions {
+    companions[block.index].as_ref().expect("a block in the grid is awake")
 }
 
 /// Surveys the water at time 0 without keeping any, so that blocks far from it can stay asleep.
@@ -328,13 +348,11 @@ fn probe(flow: &mut Flow, model: &Arc<Model>) -> Result<Survey> {
     let probe = |block: Block| {
         let (model, group) =
             (Arc::clone(model), Group::from((model.settings.layout.blocks().len() + block.index) as u64));
-        let tile =
-            flow.tile_with(&format!("probe {},{}", block.row, block.col), 1, group, move |tally: &mut [Tally]| {
-                let mut water = vec![0.0; block.tile_len()];
-                stock::pour(&model, &block, &mut water).map(|()| kernel::locate(&block, &water, &mut tally[0]))
-            });
-        (tile, group)
+        flow.tile_with(block.label("probe"), 1, group, move |tally: &mut [Tally]| {
+            let mut water = vec![0.0; block.tile_len()];
+            stock::pour(&model, &block, &mut water).map(|()| kernel::locate(&block, &water, &mut tally[0]))
+        })
     };
     let probes: Vec<_> = model.settings.layout.blocks().map(probe).collect();
-    Tree::new("first survey").gather(flow, model, &probes, 0.0).read(flow)
+    Surveyor::new("first survey", model).gather(flow, &probes, 0.0).read(flow)
 }

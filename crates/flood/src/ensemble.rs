@@ -25,13 +25,13 @@ pub fn solve(flow: &mut Flow, scenario: &Scenario, members: Vec<Model>, watch: i
     let openings = members.into_iter().zip(&names).map(open).collect::<Result<Vec<_>>>()?;
     let start = |(opening, name): (Opening, &String)| opening.start(flow).map_err(named(name));
     let mut solves = openings.into_iter().zip(&names).map(start).collect::<Result<Vec<_>>>()?;
-    advance(flow, scenario, &mut solves, watch)?;
+    advance(flow, &mut solves, watch)?;
     finish(flow, scenario, solves)
 }
 
 /// Takes all members to their ends.
-fn advance(flow: &mut Flow, scenario: &Scenario, solves: &mut [Solve], mut watch: impl FnMut(f64)) -> Result<()> {
-    let mut shown = EnsembleWatch::new(scenario, solves);
+fn advance(flow: &mut Flow, solves: &mut [Solve], mut watch: impl FnMut(f64)) -> Result<()> {
+    let mut shown = EnsembleWatch::new(solves);
     // The surveys of this round and of the last, each with its members' places. One that followed a broken batch has none.
     let mut rounds: [(Bundle, Vec<Option<usize>>); 2] = Default::default();
     loop {

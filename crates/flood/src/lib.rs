@@ -25,6 +25,7 @@ mod state;
 mod stock;
 mod survey;
 mod tally;
+mod tree;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -87,13 +88,13 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
     if !model.members.is_empty() {
         return ensemble::solve(flow, &model.scenario, model.members, watch);
     }
-    let (mut shown, duration_s) = (watch::Watch::new(&model.scenario), model.scenario.duration_s);
+    let (mut shown, duration_s) = (watch::Watch::new(&model), model.scenario.duration_s);
     let mut solve = Opening::new(flow, model)?.start(flow)?;
     while let Some(time_s) = solve.advance(flow, |flow, survey| {
         shown.ledger(flow, survey);
         watch(survey.time_s / duration_s);
     })? {
-        shown.glance(flow, &solve.model, &solve.basin, time_s);
+        shown.glance(flow, &solve.basin, time_s);
     }
     let terrain = solve.model.last_terrain();
     let (figures, maps) = solve.finish(flow)?;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline::grid::{Block, Layout};
-use ledgerline::{Flow, Group, Result, Tile};
+use ledgerline::{Flow, Group, Label, Result, Tile};
 
 use crate::edges::{Edges, Face, Owner};
 
@@ -55,7 +55,7 @@ impl Passed {
     }
 
     /// Declares a block's tile, if it needs one.
-    pub fn wake(&mut self, flow: &mut Flow, name: &str, block: &Block, group: Group) {
+    pub fn wake(&mut self, flow: &mut Flow, name: impl Label, block: &Block, group: Group) {
         if let Some(part) = self.0.get_mut(&block.index) {
             part.tile = Some(flow.tile(name, part.owners.len(), group));
         }

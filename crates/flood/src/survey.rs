@@ -1,18 +1,17 @@
 //! Gathering the blocks' tallies into one small tile that every node reads.
 //!
-//! The tasks form the tree of a reduction, whose shape depends on the blocks alone, so the sums have the same bits on
-//! any number of nodes. A subtree's tile lists only its own blocks, and the root alone has a byte for every block.
+//! A subtree's tile lists only its own blocks, and the root alone has a byte for every block.
 
 use std::sync::Arc;
 
 use ledgerline::grid::Layout;
-use ledgerline::raw::{FAN_IN, Join, joins};
-use ledgerline::{Flow, Group, Read, Result, Tile};
+use ledgerline::{Flow, Result, Tile};
 use ledgerline_flood_io::Window;
 
 use crate::Model;
 use crate::settings::MOST_READ_BYTES;
 use crate::tally::Tally;
+use crate::tree::{Children, Tree};
 
 const LOAD_STEPS: f64 = 254.0;
 const TALLY_WORDS: usize = size_of::<Tally>() / size_of::<u64>();
@@ -124,94 +123,44 @@ pub fn blocks_over(layout: Layout, window: Window) -> impl Iterator<Item = usize
 /// [`Survey::near`]. A list of them ends at the first whose byte is 0.
 type Spot = [u32; 5];
 
-/// The tree's tiles. Each begins with a tally. In the root the bytes of [`Survey::near`] follow, and in the others a list
+/// The tiles of the surveys. Each begins with a tally. In the root the bytes of [`Survey::near`] follow, and in the others a list
 /// of [`Spot`]s.
-pub struct Tree {
+pub struct Surveyor {
     name: &'static str,
-    /// How many blocks it has grown to.
-    blocks: usize,
-    /// Its joins, from the bottom up.
-    shape: Vec<Join>,
-    /// The tile of each join but the root.
-    joined: Vec<(Tile<u64>, Group)>,
-    /// The same tiles by their height and index, which stay as it grows.
-    levels: Vec<Vec<Tile<u64>>>,
+    model: Arc<Model>,
+    tree: Tree,
     /// Two, used in turn, since one survey is read after the next has been added.
     roots: [Option<Tile<u64>>; 2],
     surveys: usize,
 }
 
-impl Tree {
-    /// A tree whose tiles' names start with `name`.
-    pub fn new(name: &'static str) -> Self {
-        Self {
-            name,
-            blocks: 0,
-            shape: Vec::new(),
-            joined: Vec::new(),
-            levels: Vec::new(),
-            roots: [None; 2],
-            surveys: 0,
-        }
+impl Surveyor {
+    /// One whose tiles' names start with `name`.
+    pub fn new(name: &'static str, model: &Arc<Model>) -> Self {
+        let tree = Tree::new(name, model.settings.layout.blocks().len());
+        Self { name, model: Arc::clone(model), tree, roots: [None; 2], surveys: 0 }
     }
 
     /// Adds the tasks that merge the blocks' tallies. There is at least one block, and blocks are only ever appended.
-    pub fn gather(
-        &mut self,
-        flow: &mut Flow,
-        model: &Arc<Model>,
-        tallies: &[(Tile<Tally>, Group)],
-        time_s: f64,
-    ) -> Pending {
-        let all = model.settings.layout.blocks().len();
-        if self.blocks < tallies.len() {
-            self.grow(flow, all, tallies);
-        }
-        let children = |join: &Join| match join.children.start.checked_sub(tallies.len()) {
-            None => (reads(&tallies[join.children.clone()]), reads(&[])),
-            Some(first) => (reads(&[]), reads(&self.joined[first..][..join.children.len()])),
-        };
-        let (root, below) = self.shape.split_last().expect("there is a block");
-        for (level, tiles) in below.chunk_by(|a, b| a.height == b.height).zip(&self.levels) {
-            let accesses = |index: usize| (children(&level[index]), tiles[index].write());
-            flow.sweep("survey", self.blocks, level.len(), accesses, |(children, words)| merge(None, children, words));
-        }
-        let (turn, model) = (self.surveys % 2, Arc::clone(model));
-        let declare = || flow.tile(&format!("{} {turn}", self.name), words(all), tallies[0].1);
-        let tile = *self.roots[turn].get_or_insert_with(declare);
-        flow.task("whole survey", (children(root), tile.write()), move |(children, words)| {
+    pub fn gather(&mut self, flow: &mut Flow, tallies: &[Tile<Tally>], time_s: f64) -> Pending {
+        let len = |blocks| words(blocks * size_of::<Spot>());
+        let children = self.tree.climb(flow, tallies, len, |children, words| merge(None, children, words));
+        let (turn, model) = (self.surveys % 2, Arc::clone(&self.model));
+        let tile = *self.roots[turn].get_or_insert_with(|| {
+            let group = flow.group(tallies[0]);
+            flow.tile(&format!("{} {turn}", self.name), words(model.settings.layout.blocks().len()), group)
+        });
+        flow.task("whole survey", (children, tile.write()), move |(children, words)| {
             merge(Some(&model), children, words);
         });
         self.surveys += 1;
         Pending { time_s, tile, words: tile.len() }
-    }
-
-    /// Declares the tiles that more blocks need. The grid has `all`.
-    fn grow(&mut self, flow: &mut Flow, all: usize, tallies: &[(Tile<Tally>, Group)]) {
-        (self.blocks, self.shape, self.joined) = (tallies.len(), joins(tallies.len()).collect(), Vec::new());
-        for &Join { height, index, ref children, .. } in self.shape.iter().filter(|join| !join.is_root) {
-            // A parent lives with its first child.
-            let group =
-                tallies.get(children.start).map_or_else(|| self.joined[children.start - self.blocks].1, |it| it.1);
-            self.levels.resize_with(self.levels.len().max(height as usize + 1), Vec::new);
-            let (level, most) = (&mut self.levels[height as usize], FAN_IN.pow(height + 1));
-            if index == level.len() {
-                let bytes = most.min(all - index * most) * size_of::<Spot>();
-                level.push(flow.tile(&format!("{} {height}.{index}", self.name), words(bytes), group));
-            }
-            self.joined.push((level[index], group));
-        }
     }
 }
 
 /// The length of a tile that has so many bytes after its tally.
 fn words(bytes: usize) -> usize {
     TALLY_WORDS + bytes.div_ceil(size_of::<u64>())
-}
-
-/// An array, so that a node that skips the task allocates nothing.
-fn reads<T: bytemuck::Pod>(children: &[(Tile<T>, Group)]) -> [Option<Read<T>>; FAN_IN] {
-    std::array::from_fn(|child| children.get(child).map(|child| child.0.read()))
 }
 
 fn split(words: &mut [u64]) -> (&mut Tally, &mut [u64]) {
@@ -228,10 +177,8 @@ fn spots(list: &[u64]) -> impl Iterator<Item = Spot> {
     bytemuck::cast_slice(list).as_chunks().0.iter().copied().take_while(|&[.., mark]: &Spot| mark > 0)
 }
 
-type Children<'a, T> = [Option<&'a [T]>; FAN_IN];
-
 /// Fills a join's tile of zeros from its blocks or its subtrees. Only the root is given the model.
-fn merge(root_of: Option<&Model>, (blocks, subtrees): (Children<Tally>, Children<u64>), words: &mut [u64]) {
+fn merge(root_of: Option<&Model>, (blocks, subtrees): Children<Tally>, words: &mut [u64]) {
     let blocks = blocks.into_iter().flatten().map(|block| &block[0]);
     let subtrees = subtrees.into_iter().flatten().map(|words| words.split_at(TALLY_WORDS));
     let (total, rest) = split(words);
@@ -261,7 +208,7 @@ mod tests {
         let mut scenario = Scenario::new(Raster::from_fn(Grid::new(70 * 32, 70 * 32, 1.0), |_| 0.0), 1.0);
         scenario.solver.block = Some(32);
         let (model, flow) = (Arc::new(Model::new(scenario).unwrap()), &mut Flow::sequential(None));
-        let (layout, mut tree, mut tallies) = (model.settings.layout, Tree::new("survey"), Vec::new());
+        let (layout, mut surveyor, mut tallies) = (model.settings.layout, Surveyor::new("survey", &model), Vec::new());
         let blocks = layout.blocks().len();
         let mut near = vec![0; blocks.next_multiple_of(8)];
         for awake in [1, 16, 17, 256, 257, 300, 4097, blocks] {
@@ -274,12 +221,12 @@ mod tests {
                     blocks_near(&model, tally.wet().unwrap()).for_each(|block| near[block] = near[block].max(1));
                     near[block.index] = 128;
                 }
-                tallies.push((flow.tile_with("tally", 1, 0, move |tile: &mut [Tally]| tile[0] = tally), 0.into()));
+                tallies.push(flow.tile_with("tally", 1, 0, move |tile: &mut [Tally]| tile[0] = tally));
             }
-            let survey = tree.gather(flow, &model, &tallies, 0.0).read(flow).unwrap();
+            let survey = surveyor.gather(flow, &tallies, 0.0).read(flow).unwrap();
             assert!(survey.near == near && survey.tally.cell_updates == awake as u64, "with {awake} blocks");
         }
-        for level in &tree.levels {
+        for level in &surveyor.tree.levels {
             let bytes: usize = level.iter().map(|tile| 8 * (tile.len() - TALLY_WORDS)).sum();
             assert_eq!(bytes, blocks * size_of::<Spot>());
         }

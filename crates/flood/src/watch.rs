@@ -1,14 +1,15 @@
 //! What the page and `ps` show of a flood while it runs.
 
-use ledgerline::Flow;
-use ledgerline_flood_io::{Glances, Scenario};
+use ledgerline::grid::Block;
+use ledgerline::{Flow, Tile};
+use ledgerline_flood_io::Glance;
 
-use crate::Model;
 use crate::basin::Basin;
 use crate::kernel::DEPTH;
-use crate::recorder::water_map;
 use crate::solve::Solve;
 use crate::survey::Survey;
+use crate::tree::{Children, Tree};
+use crate::{Model, ground};
 
 /// The gauges and the map are shown afresh this many times in a run, at most.
 const GLANCES: f64 = 25.0;
@@ -22,9 +23,8 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(scenario: &Scenario) -> Self {
-        let glances = Glances::new(scenario.terrain.grid(), &scenario.gauges);
-        Self { duration_s: scenario.duration_s, glances, glanced: 0 }
+    pub fn new(model: &Model) -> Self {
+        Self { duration_s: model.scenario.duration_s, glances: Glances::new(model), glanced: 0 }
     }
 
     /// Shows the time and the volume ledger.
@@ -35,12 +35,11 @@ impl Watch {
     }
 
     /// Shows the gauges and the map, if they are due. The basin is at `time_s`.
-    pub fn glance(&mut self, flow: &mut Flow, model: &Model, basin: &Basin, time_s: f64) {
+    pub fn glance(&mut self, flow: &mut Flow, basin: &Basin, time_s: f64) {
         let due = (time_s / self.duration_s * GLANCES) as u32;
         if due > self.glanced {
             self.glanced = due;
-            let depths = water_map(model, basin, String::new(), DEPTH, time_s).planes;
-            self.glances.take(flow, &depths, clock(time_s));
+            self.glances.take(flow, basin, clock(time_s));
         }
     }
 }
@@ -56,9 +55,8 @@ pub struct EnsembleWatch {
 }
 
 impl EnsembleWatch {
-    pub fn new(scenario: &Scenario, members: &[Solve]) -> Self {
-        let glances =
-            members.iter().map(|it| Glances::new(scenario.terrain.grid(), &it.model.scenario.gauges)).collect();
+    pub fn new(members: &[Solve]) -> Self {
+        let glances = members.iter().map(|it| Glances::new(&it.model)).collect();
         Self { surveys: members.iter().map(|_| None).collect(), glances, glanced: None }
     }
 
@@ -91,11 +89,10 @@ impl EnsembleWatch {
             let stored = |place: &usize| self.surveys[*place].as_ref().map_or(0.0, stored_m3);
             let place = (0..members.len()).max_by(|a, b| stored(a).total_cmp(&stored(b))).unwrap_or(0);
             let (Solve { model, basin, .. }, time_s) = (&members[place], members[place].time_s());
-            let depths = water_map(model, basin, String::new(), DEPTH, time_s).planes;
             if let Some((before, _)) = self.glanced {
-                self.glances[before].give_way_to(&self.glances[place], flow);
+                self.glances[before].glance.give_way_to(&self.glances[place].glance, flow);
             }
-            self.glances[place].take(flow, &depths, format!("{} in {}", clock(time_s), model.name()));
+            self.glances[place].take(flow, basin, format!("{} in {}", clock(time_s), model.name()));
             flow.show("wettest member", model.name());
             self.glanced = Some((place, due));
         }
@@ -104,6 +101,51 @@ impl EnsembleWatch {
         }
         share
     }
+}
+
+/// Adds the tasks that show a flood's gauges and map. Nothing is read, so no node waits for them.
+struct Glances {
+    glance: Glance,
+    /// The list of each block's sights, in the order in which they woke. Each glance overwrites those of the last.
+    lists: Vec<Tile<u64>>,
+    /// For each block that has a list, its place among them.
+    places: Vec<u32>,
+    tree: Tree,
+    /// Holds nothing, but a task must have an output.
+    shown: Option<Tile<u8>>,
+}
+
+impl Glances {
+    fn new(Model { scenario, settings, .. }: &Model) -> Self {
+        let glance = Glance::new(scenario.terrain.grid(), &scenario.gauges);
+        let tree = Tree::new("glances", settings.layout.blocks().len());
+        Self { glance, lists: Vec::new(), places: Vec::new(), tree, shown: None }
+    }
+
+    /// Shows the basin as it is now, which is at `time`.
+    fn take(&mut self, flow: &mut Flow, Basin { water, .. }: &Basin, time: String) {
+        let (glance, size) = (self.glance.clone(), water.layout().block);
+        self.places.resize(water.layout().blocks().len(), 0);
+        for block in water.blocks_after(self.lists.len()) {
+            let (_, group) = water.tile(&block).expect("it has been added");
+            self.places[block.index] = self.lists.len() as u32;
+            self.lists.push(flow.tile(block.label("glance"), glance.most_sights(1, size), group));
+        }
+        let accesses =
+            |block: &Block, water: Tile<f32>| (water.read(), self.lists[self.places[block.index] as usize].write());
+        water.for_each(flow, "glance", (), accesses, move |(), block, (water, list)| {
+            glance.shrink(ground::own_window(block), &water[block.at(DEPTH, 0, 0)..], block.pitch(), list);
+        });
+        let len = |blocks| self.glance.most_sights(blocks, size);
+        let children = self.tree.climb(flow, &self.lists, len, |children, list| Glance::merge(lists(children), list));
+        let (group, screen, glance) = (flow.group(self.lists[0]), flow.screen(), self.glance.clone());
+        let shown = *self.shown.get_or_insert_with(|| flow.tile("glance", 8, group));
+        flow.task("show", (children, shown.write()), move |(children, _)| glance.show(&screen, lists(children), &time));
+    }
+}
+
+fn lists((blocks, joins): Children<'_, u64>) -> impl Iterator<Item = &[u64]> {
+    blocks.into_iter().chain(joins).flatten()
 }
 
 fn show_volumes(flow: &mut Flow, survey: &Survey) {

@@ -18,7 +18,7 @@ use crate::kernel::{Kernel, Outcome};
 use crate::raw::{Access, View};
 use crate::reduce::Totals;
 use crate::sequential::Sequential;
-use crate::{Accesses, Arg, Error, Group, Result, Tile};
+use crate::{Accesses, Arg, Error, Group, Label, Result, Tile};
 
 /// A program's one sequential list of tiles and tasks.
 ///
@@ -124,8 +124,8 @@ impl Flow {
     }
 
     /// Declares a tile of `len` zeros. It takes no memory until a task uses it.
-    pub fn tile<T: Pod>(&mut self, name: &str, len: usize, group: impl Into<Group>) -> Tile<T> {
-        self.declare(name.fold(0), len, group.into(), || (name.to_owned(), None))
+    pub fn tile<T: Pod>(&mut self, name: impl Label, len: usize, group: impl Into<Group>) -> Tile<T> {
+        self.declare(self.fold_label(&name, 0), len, group.into(), || (name.spelt(), None))
     }
 
     /// Declares a tile whose first value `recipe` writes into a zeroed slice, on the owner: the way to get data in.
@@ -133,12 +133,12 @@ impl Flow {
     /// The value is never saved. The recipe runs again whenever the value is needed after a restart.
     pub fn tile_with<T: Pod, R: Outcome>(
         &mut self,
-        name: &str,
+        name: impl Label,
         len: usize,
         group: impl Into<Group>,
         recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
     ) -> Tile<T> {
-        self.declare(name.fold(1), len, group.into(), || (name.to_owned(), Some(Kernel::recipe(recipe))))
+        self.declare(self.fold_label(&name, 1), len, group.into(), || (name.spelt(), Some(Kernel::recipe(recipe))))
     }
 
     /// Adds a task. It runs at the home of its first output's group, and that node then owns all its outputs.
@@ -223,6 +223,11 @@ impl Flow {
     /// Fails the run with `error`, unless it has failed already. For helpers that return no `Result`.
     pub fn refuse(&mut self, error: Error) {
         self.error.get_or_insert(error);
+    }
+
+    #[inline]
+    fn fold_label(&self, name: &impl Label, hash: u64) -> u64 {
+        if self.hashes_each_task { name.spelt().fold(hash) } else { name.fold_into(hash) }
     }
 
     /// Declares a typed tile. `local` gives its name and recipe, on the owner alone.

@@ -26,6 +26,7 @@ mod error;
 mod exports;
 mod flow;
 pub mod grid;
+mod label;
 mod moves;
 mod node;
 pub mod npy;
@@ -53,6 +54,7 @@ pub use bytemuck::{Pod, Zeroable};
 pub use error::{Error, Result, bad_input};
 pub use flow::Flow;
 pub use kernel::{DEFAULT_AUDIT, Outcome};
+pub use label::{BlockLabel, Label};
 pub use ledgerline_core::walk::Group;
 use ledgerline_node_io::kernel;
 #[doc(hidden)]

@@ -1,37 +1,34 @@
 //! A look at a flood while it runs: its gauges and a small map, for the page and `ps`.
 //!
-//! Each block's owner shrinks its depths, and one task shows them all. Nothing is read, so no node waits for a glance.
+//! Each block's depths shrink to a list of *sights*, and lists are merged until one task can show them all. A sight is a
+//! word: the number of a pixel or a gauge, from 1, above the bits of its depth. A list ends at the first word that is 0.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline::{Flow, Screen, Tile};
+use ledgerline::{Flow, Screen};
 
-use super::maps::Plane;
 use super::render::{deeper, depth_class};
 use crate::{Gauge, Grid, Window};
 
 /// A run shows only so many figures, and the ledger needs some of them.
 const GAUGES_SHOWN: usize = 48;
 
-/// Adds the tasks that show a flood. Each glance overwrites the tiles of the last.
-pub struct Glances {
-    grid: Grid,
+/// What is shown of a flood.
+#[derive(Clone)]
+pub struct Glance {
     gauges: Arc<[Gauge]>,
     /// Cells along a pixel's side.
     factor: usize,
-    /// By its block's first row and column, the tile with a block's pixels and then its gauges' depths.
-    tiles: BTreeMap<(isize, isize), Tile<f32>>,
-    /// Holds nothing, but a task must have an output.
-    shown: Option<Tile<u8>>,
+    /// The whole map.
+    pixels: Window,
 }
 
-impl Glances {
-    /// Those of a flood on `grid`.
+impl Glance {
+    /// That of a flood on `grid`.
     pub fn new(grid: &Grid, gauges: &[Gauge]) -> Self {
         let factor = grid.rows.max(grid.cols).div_ceil(Screen::MAP_SIDE_MAX);
         let gauges = gauges.iter().take(GAUGES_SHOWN).cloned().collect();
-        Self { grid: *grid, gauges, factor, tiles: BTreeMap::new(), shown: None }
+        Self { gauges, factor, pixels: pixels_of(grid.window(), factor) }
     }
 
     /// Takes back the readings of the gauges that `next`, which is shown in their place, doesn't have.
@@ -41,62 +38,78 @@ impl Glances {
         }
     }
 
-    /// Shows the planes' present values, which are the depths at `time`. Cells that no plane covers are dry.
-    pub fn take(&mut self, flow: &mut Flow, planes: &[Plane], time: String) {
-        let (factor, mut parts, mut inputs) = (self.factor, Vec::new(), Vec::new());
-        for &plane in planes {
-            let Some(cells) = plane.cells.overlap(self.grid.window()) else { continue };
-            let (pixels, gauges) = (pixels_of(cells, factor), self.gauges.clone());
-            let length = pixels.cells() + gauges_in(&gauges, cells).count();
-            let declare = || flow.tile(&format!("glance {} {}", cells.row, cells.col), length, plane.group);
-            let tile = *self.tiles.entry((cells.row, cells.col)).or_insert_with(declare);
-            flow.task("glance", (plane.tile.read(), tile.write()), move |(values, out)| {
-                let (values, (deepest, readings)) = (&values[plane.start..], out.split_at_mut(pixels.cells()));
-                // Down the columns first, which the compiler can do in vectors.
-                let mut columns = vec![0.0; cells.cols];
-                for (row, span) in cells.row_range().zip(plane.cells.spans(cells, plane.stride)) {
-                    columns.iter_mut().zip(&values[span]).for_each(|(most, depth)| *most = deeper(*most, depth));
-                    if !(row as usize + 1).is_multiple_of(factor) && row + 1 < cells.row_range().end {
-                        continue;
-                    }
-                    // The block may begin partway through a pixel.
-                    let (first, rest) = columns.split_at(cells.cols.min(factor - cells.col as usize % factor));
-                    let line = &mut deepest[(row as usize / factor - pixels.row as usize) * pixels.cols..];
-                    for (pixel, depths) in line.iter_mut().zip([first].into_iter().chain(rest.chunks(factor))) {
-                        *pixel = depths.iter().fold(0.0, deeper);
-                    }
-                    columns.fill(0.0);
-                }
-                for (reading, (_, Gauge { cell, .. })) in readings.iter_mut().zip(gauges_in(&gauges, cells)) {
-                    let place = plane.cells.index_of(*cell).expect("the gauge is in the block");
-                    *reading = values[place / plane.cells.cols * plane.stride + place % plane.cells.cols];
-                }
-            });
-            parts.push(cells);
-            inputs.push(tile.read());
-        }
-        let Some(first) = planes.first() else { return };
-        let shown = *self.shown.get_or_insert_with(|| flow.tile("glance", 8, first.group));
-        let (screen, gauges, all) = (flow.screen(), self.gauges.clone(), pixels_of(self.grid.window(), factor));
-        flow.task("show", (inputs, shown.write()), move |(inputs, _)| {
-            let (mut shades, mut depths_m) = (vec![0; all.cells()], vec![0.0; gauges.len()]);
-            for (&cells, input) in parts.iter().zip(inputs) {
-                let pixels = pixels_of(cells, factor);
-                let (deepest, readings) = input.split_at(pixels.cells());
-                for (place, &depth_m) in all.spans(pixels, all.cols).flatten().zip(deepest) {
-                    shades[place] = depth_class(depth_m).max(shades[place]);
-                }
-                gauges_in(&gauges, cells).zip(readings).for_each(|((gauge, _), depth_m)| depths_m[gauge] = *depth_m);
-            }
-            screen.show_map(&format!("Depth at {time}, from 5 cm (light) to over 10 m (dark)"), all.cols, &shades);
-            if !gauges.is_empty() {
-                screen.show("gauges read at", &time);
-            }
-            for (gauge, depth_m) in gauges.iter().zip(depths_m) {
-                screen.show(&format!("gauge {}", gauge.name), format_args!("{depth_m:.2} m"));
-            }
-        });
+    /// The most sights that so many blocks of these rows and columns can have.
+    pub fn most_sights(&self, blocks: usize, (rows, cols): (usize, usize)) -> usize {
+        let pixels = |cells: usize| (cells - 1).div_ceil(self.factor) + 1;
+        self.pixels.cells().min(blocks * pixels(rows) * pixels(cols)) + self.gauges.len()
     }
+
+    /// Lists the sights of some cells in a list of zeros. The rows of their `depths_m` are `stride` apart.
+    pub fn shrink(&self, cells: Window, depths_m: &[f32], stride: usize, list: &mut [u64]) {
+        let (factor, mut list) = (self.factor, list.iter_mut());
+        let mut add = |place: usize, depth_m: f32| {
+            if depth_m > 0.0 {
+                *list.next().expect("it has room for all") = (place as u64 + 1) << 32 | u64::from(depth_m.to_bits());
+            }
+        };
+        // Down the columns first, which the compiler can do in vectors.
+        let mut columns = vec![0.0; cells.cols];
+        for (row, line) in cells.row_range().zip(depths_m.chunks(stride)) {
+            columns.iter_mut().zip(line).for_each(|(most, depth)| *most = deeper(*most, depth));
+            if !(row as usize + 1).is_multiple_of(factor) && row + 1 < cells.row_range().end {
+                continue;
+            }
+            // The block may begin partway through a pixel.
+            let (first, rest) = columns.split_at(cells.cols.min(factor - cells.col as usize % factor));
+            let places = row as usize / factor * self.pixels.cols + cells.col as usize / factor..;
+            for (place, depths) in places.zip([first].into_iter().chain(rest.chunks(factor))) {
+                add(place, depths.iter().fold(0.0, deeper));
+            }
+            columns.fill(0.0);
+        }
+        for (place, gauge) in (self.pixels.cells()..).zip(&*self.gauges) {
+            if let Some(cell) = cells.index_of(gauge.cell) {
+                add(place, depths_m[cell / cells.cols * stride + cell % cells.cols]);
+            }
+        }
+    }
+
+    /// Fills a list of zeros with the deepest sight of each pixel and gauge in `lists`.
+    pub fn merge<'a>(lists: impl Iterator<Item = &'a [u64]>, merged: &mut [u64]) {
+        let mut all = Vec::from_iter(sights(lists));
+        // The bits of depths above 0 sort as the depths do.
+        all.sort_unstable_by(|a, b| b.cmp(a));
+        all.dedup_by_key(|sight| *sight >> 32);
+        merged[..all.len()].copy_from_slice(&all);
+    }
+
+    /// Shows the sights in `lists`, which are those at `time`. All else is dry.
+    pub fn show<'a>(&self, screen: &Screen, lists: impl Iterator<Item = &'a [u64]>, time: &str) {
+        let depths_m = self.depths_m(lists);
+        let (pixels, readings) = depths_m.split_at(self.pixels.cells());
+        let shades = Vec::from_iter(pixels.iter().copied().map(depth_class));
+        screen.show_map(&format!("Depth at {time}, from 5 cm (light) to over 10 m (dark)"), self.pixels.cols, &shades);
+        if !self.gauges.is_empty() {
+            screen.show("gauges read at", time);
+        }
+        for (gauge, depth_m) in self.gauges.iter().zip(readings) {
+            screen.show(&format!("gauge {}", gauge.name), format_args!("{depth_m:.2} m"));
+        }
+    }
+
+    /// The depth of each pixel, and then of each gauge.
+    fn depths_m<'a>(&self, lists: impl Iterator<Item = &'a [u64]>) -> Vec<f32> {
+        let mut depths_m = vec![0.0; self.pixels.cells() + self.gauges.len()];
+        for sight in sights(lists) {
+            let most_m = &mut depths_m[(sight >> 32) as usize - 1];
+            *most_m = deeper(*most_m, &f32::from_bits(sight as u32));
+        }
+        depths_m
+    }
+}
+
+fn sights<'a>(lists: impl Iterator<Item = &'a [u64]>) -> impl Iterator<Item = u64> {
+    lists.flat_map(|list| list.iter().copied().take_while(|&sight| sight > 0))
 }
 
 /// The pixels that hold any of these cells.
@@ -106,6 +119,40 @@ fn pixels_of(cells: Window, factor: usize) -> Window {
     Window::new(row, col, rows.div_ceil(factor) - row, cols.div_ceil(factor) - col)
 }
 
-fn gauges_in(gauges: &[Gauge], cells: Window) -> impl Iterator<Item = (usize, &Gauge)> {
-    gauges.iter().enumerate().filter(move |(_, gauge)| cells.index_of(gauge.cell).is_some())
+#[cfg(test)]
+mod tests {
+    use ledgerline::grid::Layout;
+
+    use super::*;
+    use crate::Cell;
+
+    #[test]
+    fn merged_lists_give_each_pixels_greatest_depth_and_each_gauges_own() {
+        let (rows, cols) = (300_usize, 700_usize);
+        let depths_m = Vec::from_iter((0..rows * cols).map(|cell| (cell * 7919 % 1013).saturating_sub(900) as f32));
+        let gauged =
+            [0, 17 * cols + 3, rows * cols - 1].map(|from| (0..=from).rfind(|&at| depths_m[at] > 0.0).unwrap_or(0));
+        let gauges = gauged.map(|at| Gauge { name: at.to_string(), cell: Cell { row: at / cols, col: at % cols } });
+        let glance = Glance::new(&Grid::new(rows, cols, 1.0), &gauges);
+        let mut right = vec![0.0_f32; glance.pixels.cells()];
+        for (cell, &depth_m) in depths_m.iter().enumerate() {
+            let pixel = cell / cols / glance.factor * glance.pixels.cols + cell % cols / glance.factor;
+            right[pixel] = right[pixel].max(depth_m);
+        }
+        right.extend(gauged.map(|at| depths_m[at]));
+        for size in [(4, 4), (13, 50), (rows, cols)] {
+            let lists = Vec::from_iter(Layout::new(rows, cols).block(size.0, size.1).blocks().map(|block| {
+                let mut list = vec![0; glance.most_sights(1, size)];
+                let cells = Window::new(block.row, block.col, block.rows, block.cols);
+                glance.shrink(cells, &depths_m[block.row * cols + block.col..], cols, &mut list);
+                list
+            }));
+            let merged = Vec::from_iter(lists.chunks(16).map(|lists| {
+                let mut merged = vec![0; glance.most_sights(lists.len(), size)];
+                Glance::merge(lists.iter().map(Vec::as_slice), &mut merged);
+                merged
+            }));
+            assert!(glance.depths_m(merged.iter().map(Vec::as_slice)) == right, "with blocks of {size:?}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ mod rounding;
 mod stretches;
 mod tables;
 
-pub use glance::Glances;
+pub use glance::Glance;
 pub use maps::{Convert, Map, Plane, snapshot_file, write_map_sets, write_maps};
 pub use rounding::Rounding;
 pub use stretches::OpenStretch;

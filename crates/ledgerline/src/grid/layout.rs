@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::patches::Tiles;
-use crate::{Group, Placement, Result, Shares};
+use crate::{BlockLabel, Group, Placement, Result, Shares};
 
 /// The directions of a block's eight neighbours, in rows and columns. Direction `7 - d` is opposite to `d`.
 pub(super) const DIRECTIONS: [(isize, isize); 8] =
@@ -95,12 +95,15 @@ impl Layout {
             .then(|| format!("its halo of {halo} is wider than its blocks of {} by {}; enlarge them", block.0, block.1))
     }
 
-    /// The block next to `block` in a direction.
-    pub(super) fn neighbour(&self, block: &Block, direction: usize) -> Option<Block> {
-        let ((down, across), (by_rows, by_cols)) = (self.counts(), DIRECTIONS[direction]);
-        let row = (block.index / across).checked_add_signed(by_rows).filter(|&row| row < down)?;
-        let col = (block.index % across).checked_add_signed(by_cols).filter(|&col| col < across)?;
-        Some(self.nth(row * across + col))
+    /// The number of the block next to a block in each direction.
+    #[inline]
+    pub(super) fn neighbours(&self, index: usize) -> [Option<usize>; 8] {
+        let (down, across) = self.counts();
+        DIRECTIONS.map(|(by_rows, by_cols)| {
+            let row = (index / across).checked_add_signed(by_rows).filter(|&row| row < down)?;
+            let col = (index % across).checked_add_signed(by_cols).filter(|&col| col < across)?;
+            Some(row * across + col)
+        })
     }
 }
 
@@ -128,6 +131,12 @@ pub struct Block {
 }
 
 impl Block {
+    /// A name for one of its tiles: `kind`, and then its first row and column. Unlike a formatted name, it costs next
+    /// to nothing on the nodes that don't own the tile.
+    pub fn label<'a>(&self, kind: &'a str) -> BlockLabel<'a> {
+        BlockLabel { kind, corner: (self.row, self.col), rim: None }
+    }
+
     /// The length of its tile.
     pub fn tile_len(&self) -> usize {
         (self.rows + 2 * self.halo) * self.pitch()

@@ -28,10 +28,11 @@ use std::sync::Arc;
 use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
 use ledgerline_core::walk::Sweep;
+use smallvec::SmallVec;
 
 use crate::flow::sweeps::Visits;
 use crate::raw::{Access, Rows, TileId};
-use crate::{Accesses, Arg, Flow, Group, Outcome, Placement, Read, Result, Tile, npy};
+use crate::{Accesses, Arg, BlockLabel, Flow, Group, Outcome, Placement, Read, Result, Tile, npy};
 use layout::RimLine;
 pub use layout::{Block, Layout};
 use member::{BlockAccesses, Member};
@@ -136,19 +137,20 @@ impl<T: Pod> Grid<T> {
         recipe: impl Fn(&mut [T]) -> R + Send + Sync + 'static,
         is_introduced: bool,
     ) {
-        let name = format!("{} {},{}", self.name, block.row, block.col);
+        let name = block.label(&self.name);
         if self.places[block.index].is_some() {
             return flow.refuse(anyhow!("block `{name}` is added twice; add each block once"));
         }
-        let tile = flow.tile_with(&name, block.tile_len(), group, recipe);
-        let mut sides = 0;
+        let tile = flow.tile_with(name, block.tile_len(), group, recipe);
+        let (neighbours, reach) = (self.layout.neighbours(block.index), self.reach.as_deref().unwrap_or_default());
+        let directions = (0..8).filter(|&direction| neighbours[direction].is_some());
+        let lens = SmallVec::<[usize; 8]>::from_iter(directions.clone().map(|side| block.rim_len(side, reach)));
         for turn in 0..2 {
-            for direction in (0..8).filter(|&direction| self.layout.neighbour(&block, direction).is_some()) {
-                let len = block.rim_len(direction, self.reach.as_deref().unwrap_or_default());
-                flow.tile::<T>(&format!("{name} rim {direction}.{turn}"), len, group);
-                sides |= 1 << direction;
+            for (direction, &len) in directions.clone().zip(&lens) {
+                flow.tile::<T>(BlockLabel { rim: Some((direction, turn)), ..name }, len, group);
             }
         }
+        let sides = directions.map(|direction| 1 << direction).sum();
         self.places[block.index] = Some(self.members.len());
         self.members.push(Member::new(block.index, group, tile, is_introduced, sides));
     }
@@ -156,6 +158,11 @@ impl<T: Pod> Grid<T> {
     /// How it is cut.
     pub fn layout(&self) -> Layout {
         self.layout
+    }
+
+    /// The blocks that have been added, in that order, without the first `skipped`.
+    pub fn blocks_after(&self, skipped: usize) -> impl ExactSizeIterator<Item = Block> {
+        self.members[skipped..].iter().map(|member| self.block(member))
     }
 
     /// A block's tile, for tasks of your own, and its group. Between sweeps the halo in it is out of date, and changes
@@ -242,6 +249,36 @@ impl<T: Pod> Grid<T> {
         self.end_sweep(flow, visits, name, arg, |_, block| with(block), kernel);
     }
 
+    /// Adds one task for each block, with just the accesses that `with` gives for the block and its [tile](Grid::tile).
+    /// It fills no halo, so it suits work on the tiles beside the grid, such as taking a copy.
+    ///
+    /// As in [`Grid::sweep_keyed`], a node mostly calls `with` for its own blocks alone. So for one `name`, it must always
+    /// give a block the same accesses.
+    pub fn for_each<P: Arg + Clone + Send + Sync + 'static, A: Accesses, R: Outcome>(
+        &self,
+        flow: &mut Flow,
+        name: &'static str,
+        arg: P,
+        with: impl Fn(&Block, Tile<T>) -> A,
+        kernel: impl for<'a> Fn(P, &Block, A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
+    ) {
+        let accesses = |place: usize| with(&self.block(&self.members[place]), self.members[place].tile);
+        let sweep = self.as_sweep(arg.fold(name.fold(0)), name.fold(2));
+        let mut visits = flow.begin_sweep(sweep, &mut |place, list| {
+            accesses(place as usize).list(&mut |access| list.push(access));
+        });
+        while let Some(place) = visits.next(flow) {
+            let (block, kernel) = (self.block(&self.members[place]), kernel.clone());
+            flow.task_with(name, arg.clone(), accesses(place), move |arg, slices| kernel(arg, &block, slices));
+        }
+    }
+
+    /// All of a grid's sweeps are of one series, so that they may write the same tiles.
+    fn as_sweep(&self, fingerprint: u64, key: u64) -> Sweep {
+        let series = self.members.first().map_or(0, |first| first.tile.id().into());
+        Sweep { series, key, fingerprint, tasks: self.members.len() as u32 }
+    }
+
     /// Introduces the new blocks, and begins a sweep. `others` lists the accesses that a member has beside the grid's.
     fn begin_sweep(
         &mut self,
@@ -257,8 +294,7 @@ impl<T: Pod> Grid<T> {
         }
         self.link_new(|place, member| place < new.start || member.is_introduced);
         // The links follow from how many members there are, and how many of those are new.
-        let (series, key) = (self.members.first().map_or(0, |first| first.tile.id().into()), (turn, new).fold(key));
-        flow.begin_sweep(Sweep { series, key, fingerprint, tasks: self.members.len() as u32 }, &mut |place, list| {
+        flow.begin_sweep(self.as_sweep(fingerprint, (turn, new).fold(key)), &mut |place, list| {
             let member = &self.members[place as usize];
             let (halo, (), tile, rims) = member.accesses(1 - turn, (), turn);
             halo.list(&mut |access| list.push(access));
@@ -407,8 +443,7 @@ impl<T: Pod> Grid<T> {
     }
 
     fn neighbours(&self, place: usize) -> [Option<usize>; 8] {
-        let block = &self.block(&self.members[place]);
-        std::array::from_fn(|direction| self.places[self.layout.neighbour(block, direction)?.index])
+        self.layout.neighbours(self.members[place].index).map(|index| self.places[index?])
     }
 
     /// Lets the new members and their neighbours read each other's rims, as far as those have been written.
@@ -428,9 +463,9 @@ impl<T: Pod> Grid<T> {
 }
 
 fn fill_halo<T: Pod>(layout: &Layout, block: &Block, reach: &[usize], rims: [Option<&[T]>; 8], cells: &mut [T]) {
-    for (direction, rim) in rims.into_iter().enumerate() {
-        if let (Some(mut rim), Some(neighbour)) = (rim, layout.neighbour(block, direction)) {
-            neighbour.rim(7 - direction, block, reach, |RimLine { all, sent }| {
+    for (direction, pair) in rims.into_iter().zip(layout.neighbours(block.index)).enumerate() {
+        if let (Some(mut rim), Some(neighbour)) = pair {
+            layout.nth(neighbour).rim(7 - direction, block, reach, |RimLine { all, sent }| {
                 prefetch_below(block, cells, &all);
                 clear_line(&mut cells[all.start..sent.start]);
                 clear_line(&mut cells[sent.end..all.end]);
