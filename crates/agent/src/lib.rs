@@ -203,7 +203,9 @@ impl Agent {
         let (group, leader) = (self.group.borrow().clone(), self.leader.borrow().clone());
         let role = link.peer().clone();
         match (service, group, leader) {
-            (Service::Blobs, ..) => self.revoked.unless_revoked(&role, self.store.serve(link)).await,
+            (Service::Blobs, ..) => {
+                self.revoked.unless_revoked(&role, self.store.serve_with(link, parts::excerpt)).await
+            }
             (Service::Client, ..) => self.serve_client(link).await,
             (Service::Http, ..) => {
                 let site = ledgerline_web::Site::new(self.client(ledgerline_web::PATIENCE));

@@ -51,7 +51,8 @@ pub async fn read<T: Send + 'static>(
     patience: Duration,
     consume: impl FnOnce(&mut dyn Read) -> T + Clone + Send + 'static,
 ) -> io::Result<T> {
-    download(dialer, sources, blob, None, patience, |link| stream::consume(link, blob, patience, consume.clone())).await
+    let get = Request::Get { blob, relay: None };
+    download(dialer, sources, blob, get, patience, |link| stream::consume(link, blob, patience, consume.clone())).await
 }
 
 /// Calls `receive` with links on which `blob` is arriving, until a call succeeds or every source has failed.
@@ -59,7 +60,7 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
     dialer: &Dialer,
     sources: &[SocketAddr],
     blob: Blob,
-    relay: Option<SocketAddr>,
+    request: Request,
     patience: Duration,
     receive: impl Fn(Link) -> F,
 ) -> io::Result<T> {
@@ -68,7 +69,7 @@ pub(crate) async fn download<T, F: Future<Output = Result<T, Fault>>>(
         for &source in sources {
             let mut address = source;
             for _ in 0..REFERRALS_MAX {
-                let error = match ask(dialer, address, Request::Get { blob, relay }, patience).await {
+                let error = match ask(dialer, address, request.clone(), patience).await {
                     Ok((Reply::Go, link)) => match receive(link).await {
                         Ok(received) => return Ok(received),
                         Err(Fault::Disk(error)) => return Err(error),

@@ -5,6 +5,7 @@
 //! This crate knows nothing of runs, or of which machines ought to hold what.
 
 mod client;
+mod excerpt;
 mod labels;
 mod protocol;
 mod spans;
@@ -21,6 +22,7 @@ use ledgerline_files::{Hashes, about};
 use serde::{Deserialize, Serialize};
 
 pub use client::{put, read};
+pub use excerpt::{Excerpter, read_excerpt};
 pub use spans::Spans;
 pub use store::{Offer, Store};
 pub use stream::Disk;

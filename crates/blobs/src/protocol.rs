@@ -12,7 +12,7 @@ pub(crate) const FRAME_LIMIT: usize = 4096;
 /// How long a transfer may make no progress.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// A machine gives its address as `relay`, offering to pass the bytes on as they arrive.
     Get {
@@ -22,6 +22,10 @@ pub(crate) enum Request {
     Put(Blob),
     /// The one request that may be followed by another of its kind.
     GetSpan(Span),
+    GetExcerpt {
+        blob: Blob,
+        query: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -21,6 +21,7 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, watch};
 
+use crate::excerpt::{self, Excerpter};
 use crate::labels::Labels;
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request};
 use crate::stream::{self, Fault};
@@ -251,13 +252,20 @@ impl Store {
         let mut sources: Vec<_> = sources.iter().copied().filter(|&source| source != self.0.address).collect();
         fastrand::shuffle(&mut sources);
         let relay = (blob.bytes >= RELAYED_BYTES_MIN).then_some(self.0.address);
-        client::download(&self.0.dialer, &sources, blob, relay, IDLE_TIMEOUT, |mut link| async move {
-            let draft = self.drafts().and_then(|drafts| stream::draft(drafts, blob)).map_err(Fault::Disk)?;
-            let (written, progress) = watch::channel(0);
-            *activity.arriving.lock() = Some((draft.path().to_owned(), progress));
-            let whole = stream::receive(&mut link, draft, blob, &written).await?;
-            self.publish(whole, blob).await.map_err(Fault::Disk)
-        })
+        client::download(
+            &self.0.dialer,
+            &sources,
+            blob,
+            Request::Get { blob, relay },
+            IDLE_TIMEOUT,
+            |mut link| async move {
+                let draft = self.drafts().and_then(|drafts| stream::draft(drafts, blob)).map_err(Fault::Disk)?;
+                let (written, progress) = watch::channel(0);
+                *activity.arriving.lock() = Some((draft.path().to_owned(), progress));
+                let whole = stream::receive(&mut link, draft, blob, &written).await?;
+                self.publish(whole, blob).await.map_err(Fault::Disk)
+            },
+        )
         .await
     }
 
@@ -311,13 +319,19 @@ impl Store {
     }
 
     /// Answers the requests of a [`Service::Blobs`](ledgerline_wire::link::Service::Blobs) link.
-    pub async fn serve(&self, mut link: Link) -> io::Result<()> {
+    pub async fn serve(&self, link: Link) -> io::Result<()> {
+        self.serve_with(link, excerpt::none).await
+    }
+
+    /// Like [`Store::serve`], and makes excerpts too.
+    pub async fn serve_with(&self, mut link: Link, excerpter: Excerpter) -> io::Result<()> {
         let served = match within(IDLE_TIMEOUT, link.recv(FRAME_LIMIT)).await? {
             Request::Get { blob, relay } => {
                 let relay = relay.filter(|_| *link.peer() == Role::Machine);
                 return self.serve_get(link, blob, relay).await;
             }
             Request::GetSpan(span) => return self.serve_spans(link, span).await,
+            Request::GetExcerpt { blob, query } => return self.serve_excerpt(link, blob, query, excerpter).await,
             Request::Put(blob) => self.serve_put(&mut link, blob).await,
         };
         link.send(&served.map_or_else(|error| Reply::Failed(error.to_string()), |()| Reply::Held)).await
@@ -347,6 +361,29 @@ impl Store {
         self.publish(stream::receive(link, draft, blob, &watch::Sender::new(0)).await?, blob).await
     }
 
+    async fn serve_excerpt(&self, mut link: Link, blob: Blob, query: String, excerpter: Excerpter) -> io::Result<()> {
+        let file = match File::open(self.path(blob)) {
+            Ok(file) => file,
+            Err(error) => return self.refuse(link, blob, error).await,
+        };
+        link.send(&Reply::Go).await?;
+        let sent = excerpt::send(link, file, blob, query, excerpter).await;
+        if sent.is_err() {
+            self.verify(blob).await?;
+        }
+        sent
+    }
+
+    /// Answers for a blob whose file can't be opened.
+    async fn refuse(&self, mut link: Link, blob: Blob, error: io::Error) -> io::Result<()> {
+        if error.kind() == ErrorKind::NotFound {
+            self.0.missed.notify_one();
+            return link.send(&Reply::Absent).await;
+        }
+        let _ = self.verify(blob).await;
+        link.send(&Reply::Failed(error.to_string())).await
+    }
+
     async fn serve_get(&self, mut link: Link, blob: Blob, relay: Option<SocketAddr>) -> io::Result<()> {
         let activity = self.activity(blob);
         let arriving = activity.arriving.lock().clone();
@@ -355,14 +392,7 @@ impl Store {
             Some((file, written)) => (file, Some(written)),
             None => match File::open(self.path(blob)) {
                 Ok(file) => (file, None),
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    self.0.missed.notify_one();
-                    return link.send(&Reply::Absent).await;
-                }
-                Err(error) => {
-                    let _ = self.verify(blob).await;
-                    return link.send(&Reply::Failed(error.to_string())).await;
-                }
+                Err(error) => return self.refuse(link, blob, error).await,
             },
         };
         let _place = match relay.map(|relay| activity.admit(relay)).transpose() {

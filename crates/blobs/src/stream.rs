@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 use crate::protocol::IDLE_TIMEOUT;
 use crate::{Blob, blocking};
 
-const CHUNK_BYTES: u64 = 512 << 10;
+pub(crate) const CHUNK_BYTES: u64 = 512 << 10;
 /// How often the disk is told to begin on a file that is arriving, so that it works while the link does.
 const WRITE_BEHIND_BYTES: u64 = 16 * CHUNK_BYTES;
 /// Of every blob's file.
@@ -161,13 +161,13 @@ pub(crate) async fn consume<T: Send + 'static>(
     patience: Duration,
     work: impl FnOnce(&mut dyn Read) -> T + Send + 'static,
 ) -> Result<T, Fault> {
-    let (caller, _waiting) = oneshot::channel();
-    let mut arriving = Arriving { link, blob, patience, hasher: blake3::Hasher::new(), failure: None, caller };
+    let (incoming, _waiting) = Incoming::new(link, patience);
+    let mut arriving = Arriving { incoming, blob, hasher: blake3::Hasher::new() };
     let consume = move || {
         let outcome = work(&mut arriving);
         // A failure is kept in `arriving`.
         let _ = io::copy(&mut arriving, &mut io::sink());
-        match arriving.failure {
+        match arriving.incoming.failure {
             None if Blob::hashed(&arriving.hasher) == blob => Ok(outcome),
             failure => Err(failure.unwrap_or_else(mismatch)),
         }
@@ -176,20 +176,23 @@ pub(crate) async fn consume<T: Send + 'static>(
 }
 
 /// A link as a blocking reader, so that each stream is decrypted, hashed and used on a thread of its own.
-struct Arriving {
+pub(crate) struct Incoming {
     link: Link,
-    blob: Blob,
     patience: Duration,
-    hasher: blake3::Hasher,
-    failure: Option<io::Error>,
+    /// Why it has stopped, if it has.
+    pub failure: Option<io::Error>,
     /// Closed once nobody waits for the outcome.
     caller: oneshot::Sender<()>,
 }
 
-impl Read for Arriving {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let bytes = (self.blob.bytes - self.hasher.count()).min(CHUNK_BYTES).min(buffer.len() as u64);
-        let chunk = &mut buffer[..bytes as usize];
+impl Incoming {
+    /// It fails once the second result is dropped.
+    pub fn new(link: Link, patience: Duration) -> (Self, oneshot::Receiver<()>) {
+        let (caller, waiting) = oneshot::channel();
+        (Self { link, patience, failure: None, caller }, waiting)
+    }
+
+    pub fn fill(&mut self, chunk: &mut [u8]) -> io::Result<()> {
         if self.failure.is_none() {
             let read = async {
                 tokio::select! {
@@ -200,9 +203,22 @@ impl Read for Arriving {
             };
             self.failure = Handle::current().block_on(read).err();
         }
-        if self.failure.is_some() {
-            return Err(ErrorKind::BrokenPipe.into());
-        }
+        if self.failure.is_some() { Err(ErrorKind::BrokenPipe.into()) } else { Ok(()) }
+    }
+}
+
+/// The bytes of one blob.
+struct Arriving {
+    incoming: Incoming,
+    blob: Blob,
+    hasher: blake3::Hasher,
+}
+
+impl Read for Arriving {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = (self.blob.bytes - self.hasher.count()).min(CHUNK_BYTES).min(buffer.len() as u64);
+        let chunk = &mut buffer[..bytes as usize];
+        self.incoming.fill(chunk)?;
         self.hasher.update(chunk);
         Ok(chunk.len())
     }
@@ -216,6 +232,6 @@ pub(crate) fn publish(draft: TempPath, path: &Path) -> io::Result<()> {
     sync_parent(path)
 }
 
-fn mismatch() -> io::Error {
+pub(crate) fn mismatch() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "the bytes don't match their hash: the file has changed, or is damaged")
 }

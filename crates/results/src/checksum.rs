@@ -12,7 +12,7 @@ use crc32fast::Hasher;
 use ledgerline_files::{in_parallel, uncache};
 use serde::{Deserialize, Serialize};
 
-use crate::staged::CACHED_BYTES;
+use crate::staged::{CACHED_BYTES, WRITE_BEHIND_BYTES};
 
 /// How much of a file one thread checks at a time.
 const STRETCH_BYTES: u64 = 8 << 20;
@@ -25,7 +25,7 @@ pub struct Checksum {
     /// The length.
     pub bytes: u64,
     /// The CRC, written as 8 hex digits.
-    #[serde(with = "crate::report::hex")]
+    #[serde(with = "crate::hex")]
     pub crc32: u32,
 }
 
@@ -102,6 +102,9 @@ impl Summed {
 impl Write for Summed {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = self.file.write(bytes)?;
+        if self.checksum.bytes as usize % WRITE_BEHIND_BYTES + written >= WRITE_BEHIND_BYTES {
+            ledgerline_files::begin_sync(&self.file);
+        }
         self.checksum = self.checksum.followed_by(Checksum::of(&bytes[..written]));
         Ok(written)
     }

@@ -9,6 +9,14 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// Why results could not be written or read.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// A pattern of [`Only`](crate::Only) chooses nothing.
+    #[error("{pattern:?} matches none of the run's files: {files}")]
+    Unmatched {
+        /// The pattern.
+        pattern: String,
+        /// The first of the files.
+        files: String,
+    },
     /// The file system refused.
     #[error("{}: {cause}", path.display())]
     Io {
@@ -68,7 +76,7 @@ impl From<Error> for io::Error {
         let kind = match &error {
             Error::Io { cause, .. } => cause.kind(),
             Error::Busy(_) => io::ErrorKind::ResourceBusy,
-            Error::Name { .. } | Error::Displaced(_) => io::ErrorKind::InvalidInput,
+            Error::Name { .. } | Error::Unmatched { .. } | Error::Displaced(_) => io::ErrorKind::InvalidInput,
             Error::Damaged { .. } | Error::Lost(_) | Error::Misfit(_) | Error::Changed(_) => io::ErrorKind::InvalidData,
         };
         Self::new(kind, error)

@@ -15,12 +15,15 @@ use crate::earlier::{Earlier, file_list};
 use crate::error::At;
 use crate::gather::{Gathered, Intake, Part, Piece, checksum};
 use crate::names::{FILE_LIST, PENDING_REPORT, PENDING_TILES, TRACE_FILE, TRACE_SHARES, folders_of, sidecars};
+use crate::tiles::write_tiles;
 use crate::{
     Checksum, Error, FIRST_RELEASE, Provenance, REPORT_FILE, Report, Result, START_ENV, Start, Status, TILES_FILE, sync,
 };
 
 /// Where files are built. It is inside the output folder, so that publishing one is a rename.
 const STAGING: &str = ".ledgerline-staging";
+
+type Checksums = BTreeMap<String, Checksum>;
 
 /// An output folder that one run holds. Dropping it removes whatever was staged and not published. Dropped before
 /// [`Folder::begin`], it leaves the folder as it was.
@@ -214,27 +217,24 @@ impl Folder {
     pub fn complete(&self, intake: &Intake, parts: Vec<Part>, report: &Report) -> Result<Report> {
         let began = Instant::now();
         self.begun().start.check_pins()?;
-        let Gathered { tiles, fields, files, release, .. } = intake.gather(parts, report)?;
+        let Gathered { tiles, fields, files, release, omitted, .. } = intake.gather(parts, report)?;
         let (shares, files): (Vec<_>, Vec<_>) =
             files.iter().partition(|(file, _)| Path::new(file).starts_with(TRACE_SHARES));
         let mut checksums: BTreeMap<_, _> =
             files.into_iter().map(|(file, pieces)| (file.clone(), checksum(pieces))).collect();
-        if !shares.is_empty() {
+        let not_fetched = checksums.extract_if(.., |file, _| omitted.contains(file)).collect();
+        let not_fetched = self.stage_fetched(not_fetched, report, &mut checksums)?;
+        if shares.iter().any(|(share, _)| !omitted.contains(*share)) {
             checksums.insert(TRACE_FILE.into(), self.join_trace(&shares)?);
         }
         let files = Vec::from_iter(checksums.keys().cloned());
-        let of_tiles = self.stage(TILES_FILE, |file| {
-            tiles.iter().try_for_each(|(_, line)| {
-                serde_json::to_writer(&mut *file, line)?;
-                file.write_all(b"\n")
-            })
-        })?;
-        checksums.insert(TILES_FILE.into(), of_tiles);
+        checksums.insert(TILES_FILE.into(), self.stage(TILES_FILE, |file| write_tiles(&tiles, file))?);
         in_parallel(&Vec::from_iter(checksums.keys()), |file| self.sync_path(&self.staging.join(file)))?;
 
         let provenance =
             Provenance { release: release.unwrap_or(FIRST_RELEASE.into()), ..self.start().provenance.clone() };
-        let mut report = Report { status: Status::Complete, error: None, provenance, checksums, ..report.clone() };
+        let mut report =
+            Report { status: Status::Complete, error: None, provenance, checksums, not_fetched, ..report.clone() };
         report.extra.extend(fields);
         let is_pending = self.start().held.is_some();
         if is_pending {
@@ -253,6 +253,28 @@ impl Folder {
             self.confirm();
         }
         Ok(report)
+    }
+
+    /// Stages those of the `omitted` files that an earlier fetch of the same run has left, so that they are not deleted
+    /// with it, and adds them to `checksums`. Returns the others.
+    fn stage_fetched(&self, mut omitted: Checksums, run: &Report, checksums: &mut Checksums) -> Result<Checksums> {
+        let aside = &self.earlier.aside;
+        if omitted.is_empty() || !Report::read(aside).is_ok_and(|earlier| earlier.list_hash == run.list_hash) {
+            return Ok(omitted);
+        }
+        let names = Vec::from_iter(omitted.keys().map(String::as_str));
+        for ((name, &right), found) in omitted.iter().zip(Checksum::of_files(aside, &names)) {
+            if found.is_ok_and(|found| found == right) {
+                let (from, to) = (aside.join(name), self.staging.join(name));
+                to.parent().map_or(Ok(()), fs::create_dir_all).at(&to)?;
+                if_present(fs::remove_file(&to)).at(&to)?;
+                // Not every file system has links.
+                fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop)).at(&to)?;
+                checksums.insert(name.clone(), right);
+            }
+        }
+        omitted.retain(|name, _| !checksums.contains_key(name));
+        Ok(omitted)
     }
 
     /// Completes a sequential run with the results of its last flow, and returns its report. `None` means that no flow

@@ -1,6 +1,6 @@
 //! Puts the parts' pieces in their places as they are read, and checks that they make one whole result.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
 use crate::error::At;
+use crate::names::check_piece_name;
 use crate::part::{PartEntry, PartReader, Span};
 use crate::staged::StagedFiles;
 use crate::{Checksum, Error, Report, Result, TileLine, check_field_name};
@@ -23,16 +24,23 @@ pub(crate) struct Gathered {
     pub fields: Map<String, Value>,
     pub files: BTreeMap<String, Vec<Piece>>,
     pub release: Option<String>,
+    /// The files whose bytes have been left out.
+    pub omitted: BTreeSet<String>,
     /// The files that were exported early, and how many bytes each one's pieces must have.
     whole: BTreeMap<String, u64>,
 }
 
 impl Gathered {
     fn add(&mut self, part: Self) {
-        self.tiles.extend(part.tiles);
+        if self.tiles.is_empty() {
+            self.tiles = part.tiles
+        } else {
+            self.tiles.extend(part.tiles)
+        }
         self.fields.extend(part.fields);
         self.release = part.release;
         self.whole.extend(part.whole);
+        self.omitted.extend(part.omitted);
         for (file, spans) in part.files {
             self.files.entry(file).or_default().extend(spans);
         }
@@ -70,6 +78,14 @@ pub struct Part {
     contents: Gathered,
 }
 
+impl Part {
+    /// The one part of a sequential run that has these tiles, in order, and no files.
+    pub fn of_tiles(lines: impl Iterator<Item = TileLine>) -> Self {
+        let (tiles, release) = ((0..).zip(lines).collect(), Some(crate::RELEASE.into()));
+        Self { node: 0, contents: Gathered { tiles, release, ..Gathered::default() } }
+    }
+}
+
 impl Intake {
     pub(crate) fn new(staging: &Path) -> Self {
         let (settled, hasher, early) = Default::default();
@@ -85,7 +101,7 @@ impl Intake {
         loop {
             match reader.next()? {
                 PartEntry::Tile { tile, name, version, stamp, digest } => {
-                    part.tiles.push((tile, TileLine { tile: name, version, stamp, xxh3: digest.to_string(), node }));
+                    part.tiles.push((tile, TileLine { tile: name, version, stamp, xxh3: digest, node }));
                 }
                 PartEntry::Field { key, json } => {
                     check_field_name(&key)?;
@@ -93,10 +109,12 @@ impl Intake {
                 }
                 PartEntry::Piece { file, span, staged } => {
                     let checksum = reader.settle(&self.files, &file, span, staged)?;
-                    if span.bytes > 0 {
-                        self.settled.lock().insert(self.hasher.hash_one((&file, span)));
-                    }
-                    part.files.entry(file).or_default().push((span, checksum.crc32));
+                    self.note(&mut part, file, (span, checksum.crc32));
+                }
+                PartEntry::Omitted { file, span, crc32 } => {
+                    check_piece_name(&file)?;
+                    part.omitted.insert(file.clone());
+                    self.note(&mut part, file, (span, crc32));
                 }
                 PartEntry::Whole { file, bytes } => _ = part.whole.insert(file, bytes),
                 PartEntry::Owner { tile, node } => _ = owners.insert(tile, node),
@@ -107,6 +125,21 @@ impl Intake {
         }
         part.tiles.iter_mut().for_each(|(tile, line)| line.node = owners.get(tile).copied().unwrap_or(node));
         Ok(Part { node, contents: part })
+    }
+
+    fn note(&self, part: &mut Gathered, file: String, (span, crc32): Piece) {
+        if span.bytes > 0 {
+            self.settled.lock().insert(self.hasher.hash_one((&file, span)));
+        }
+        part.files.entry(file).or_default().push((span, crc32));
+    }
+
+    /// The files of which these parts, or the early ones, have a piece.
+    pub fn files<'a>(&self, parts: impl Iterator<Item = &'a Part>) -> Vec<String> {
+        let early = self.early.lock();
+        let mut names = BTreeSet::from_iter(early.files.keys());
+        parts.for_each(|part| names.extend(part.contents.files.keys()));
+        names.into_iter().cloned().collect()
     }
 
     /// Like [`Intake::read`], for an early part that is known to be the run's. A run has any number, and those of work
@@ -140,7 +173,7 @@ impl Intake {
     pub(crate) fn ready_files(&self) -> Vec<String> {
         let mut early = self.early.lock().clone();
         early.files.retain(|file, spans| check_disjoint(file, spans).is_ok());
-        early.files.keys().filter(|file| early.is_whole(file)).cloned().collect()
+        early.files.keys().filter(|&file| early.is_whole(file) && !early.omitted.contains(file)).cloned().collect()
     }
 
     /// Joins one part for each of the report's nodes. The tiles and each file's spans come back in order.

@@ -23,12 +23,15 @@ mod earlier;
 mod error;
 mod folder;
 mod gather;
+mod hex;
 mod names;
+mod only;
 mod part;
 mod partial;
 mod provenance;
 mod report;
 mod staged;
+mod tiles;
 
 pub use arguments::path_in;
 pub use checksum::Checksum;
@@ -40,9 +43,11 @@ pub use names::{
     EARLIER_FOLDER, PARTIAL_FOLDER, READS_FILE, REPLACED_FOLDER, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name,
     dump_file, trace_share,
 };
+pub use only::Only;
 pub use part::{Found, PartWriter, check_part};
 pub use provenance::{FIRST_RELEASE, Provenance, RELEASE, START_ENV, Source, Start};
-pub use report::{Report, Status, TileLine, check_field_name, read_tiles};
+pub use report::{Report, Status, check_field_name};
+pub use tiles::{TileLine, read_tiles};
 
 fn sync(path: &std::path::Path) -> Result<()> {
     error::At::at(ledgerline_files::sync(path), path)

@@ -28,7 +28,7 @@ const MAGIC_2: &[u8; 8] = b"LLPART\0\x02";
 const MAGIC_1: &[u8; 8] = b"LLPART\0\x01";
 const FRAMING: Framing = Framing { magic: b"", length_bytes: 4 };
 /// Longer pieces are split, so that a reader holds no more than this at a time.
-const PIECE_BYTES_MAX: usize = 4 << 20;
+pub(crate) const PIECE_BYTES_MAX: usize = 4 << 20;
 const ENTRY_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -66,6 +66,12 @@ pub(crate) enum PartEntry {
         file: String,
         bytes: u64,
     },
+    /// A piece whose bytes are left out. Only an [excerpt](crate::Only::excerpt) has these, and none is stored.
+    Omitted {
+        file: String,
+        span: Span,
+        crc32: u32,
+    },
 }
 
 /// Where a piece lies in its file, and what it holds.
@@ -92,21 +98,41 @@ impl fmt::Display for Span {
 pub struct PartWriter {
     path: PathBuf,
     staging: Option<StagedFiles>,
-    output: Mutex<Output>,
+    output: Mutex<Output<BufWriter<File>>>,
 }
 
-struct Output {
-    file: BufWriter<File>,
+/// Where a part's entries go.
+pub(crate) struct Output<W> {
+    pub file: W,
     entries: u64,
+    /// That of the last entry, kept for its room.
+    body: Vec<u8>,
+}
+
+impl<W: Write> Output<W> {
+    pub fn begin(mut file: W) -> io::Result<Self> {
+        file.write_all(MAGIC).map(|()| Self { file, entries: 0, body: Vec::new() })
+    }
+
+    /// Errors call the part `path`.
+    pub fn append(&mut self, path: &Path, entry: &PartEntry, payload: &[u8]) -> Result<()> {
+        self.body.clear();
+        self.body = postcard::to_extend(entry, std::mem::take(&mut self.body)).expect("postcard can encode any entry");
+        if self.body.len() > ENTRY_BYTES_MAX {
+            return Err(Error::Misfit("a tile's name or a field of the report is longer than 64 MiB".into()));
+        }
+        let header = FRAMING.header(self.entries, &[&self.body]);
+        self.entries += 1;
+        [&header[..], &self.body, payload].into_iter().try_for_each(|slice| self.file.write_all(slice)).at(path)
+    }
 }
 
 impl PartWriter {
     /// Starts the part at `path`, replacing any older one. With a `staging` folder, which all nodes must share,
     /// pieces go straight into their files there, and the part holds only their checksums.
     pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
-        let mut file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
-        file.write_all(MAGIC).at(path)?;
-        let output = Mutex::new(Output { file, entries: 0 });
+        let file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
+        let output = Mutex::new(Output::begin(file).at(path)?);
         let writer = Self { path: path.into(), staging: staging.map(StagedFiles::new), output };
         writer.append(&PartEntry::Begin { node }, &[])?;
         writer.append(&PartEntry::Release(RELEASE.into()), &[])?;
@@ -159,15 +185,7 @@ impl PartWriter {
     }
 
     fn append(&self, entry: &PartEntry, payload: &[u8]) -> Result<()> {
-        let body = postcard::to_stdvec(entry).expect("an entry has no part that postcard can't encode");
-        if body.len() > ENTRY_BYTES_MAX {
-            return Err(Error::Misfit("a tile's name or a field of the report is longer than 64 MiB".into()));
-        }
-        let output = &mut *self.output.lock();
-        let header = FRAMING.header(output.entries, &[&body]);
-        output.entries += 1;
-        let slices = [&header[..], &body, payload];
-        slices.into_iter().try_for_each(|slice| output.file.write_all(slice)).at(&self.path)
+        self.output.lock().append(&self.path, entry, payload)
     }
 }
 
@@ -246,7 +264,7 @@ impl<'a, R: Read> PartReader<'a, R> {
     }
 
     /// The bytes that follow the entry of a piece that is not staged.
-    fn payload(&mut self, file: &str, span: Span) -> Result<&[u8]> {
+    pub fn payload(&mut self, file: &str, span: Span) -> Result<&[u8]> {
         let (path, bytes) = (self.path, self.take(span.bytes as usize)?);
         if XxHash3_64::oneshot(bytes) != span.checksum {
             return Err(Error::damaged(path, format!("{span} of {file} fail their checksum")));

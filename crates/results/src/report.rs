@@ -1,16 +1,15 @@
-//! The forms of `report.json` and `tiles.jsonl`.
+//! The form of `report.json`.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use ledgerline_core::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::error::At;
-use crate::{Checksum, Error, Provenance, REPORT_FILE, Result, TILES_FILE};
+use crate::{Checksum, Error, Provenance, REPORT_FILE, Result};
 
 /// The version of the output folder's format.
 const FORMAT: u32 = 1;
@@ -44,7 +43,7 @@ pub struct Report {
     /// How many tasks it has.
     pub tasks: u64,
     /// The hash of the whole walk, written as 16 hex digits.
-    #[serde(with = "hex")]
+    #[serde(with = "crate::hex")]
     pub list_hash: u64,
     /// Kernel runs, those redone after a fault included.
     pub tasks_executed: u64,
@@ -70,6 +69,9 @@ pub struct Report {
     pub provenance: Provenance,
     /// For each file that it published, but this one. [`Folder`](crate::Folder) sets them.
     pub checksums: BTreeMap<String, Checksum>,
+    /// The same for the files that `fetch --only` has left out.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub not_fetched: BTreeMap<String, Checksum>,
     /// Further fields, such as the program's own.
     #[serde(flatten)]
     pub extra: Map<String, Value>,
@@ -106,7 +108,8 @@ impl Report {
 /// Refuses a name for a program's field of the report that one of the runtime's own fields has.
 pub fn check_field_name(name: &str) -> Result<()> {
     static OURS: LazyLock<Value> = LazyLock::new(|| {
-        let report = Report { error: Some(String::new()), ..Report::default() };
+        let not_fetched = [Default::default()].into();
+        let report = Report { error: Some(String::new()), not_fetched, ..Report::default() };
         serde_json::from_str(&report.to_json()).expect("a report is JSON")
     });
     match OURS.get(name) {
@@ -116,43 +119,5 @@ pub fn check_field_name(name: &str) -> Result<()> {
             what: "a field of the report",
             why: "Ledgerline writes that field itself, so choose another",
         }),
-    }
-}
-
-/// A line of `tiles.jsonl`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TileLine {
-    /// The tile's name.
-    pub tile: String,
-    /// The number of the task that last wrote it, or 0.
-    pub version: u64,
-    /// That version's stamp, written as 16 hex digits.
-    #[serde(with = "hex")]
-    pub stamp: u64,
-    /// The XXH3-128 of its bytes, as 32 hex digits.
-    pub xxh3: String,
-    /// Its owner.
-    pub node: NodeId,
-}
-
-/// Reads the tiles in the output folder `out`, in tile order.
-pub fn read_tiles(out: &Path) -> Result<Vec<TileLine>> {
-    let path = out.join(TILES_FILE);
-    let text = fs::read(&path).at(&path)?;
-    let lines = serde_json::Deserializer::from_slice(&text);
-    lines.into_iter().collect::<Result<_, _>>().map_err(|why| Error::damaged(&path, why))
-}
-
-/// Many JSON readers round integers past 2^53, so hashes are written as text.
-pub(crate) mod hex {
-    use serde::{Deserialize, Deserializer, Serializer, de};
-
-    pub fn serialize<T: std::fmt::LowerHex, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&format_args!("{value:0digits$x}", digits = 2 * size_of::<T>()))
-    }
-
-    pub fn deserialize<'de, T: TryFrom<u64>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
-        let value = u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(de::Error::custom)?;
-        value.try_into().map_err(|_| de::Error::custom("too many hex digits"))
     }
 }

@@ -16,7 +16,7 @@ use crate::error::At;
 /// An array's rows are a piece each, and opening the file for each would cost more than writing it.
 const OPEN_FILES_MAX: usize = 16;
 /// How much of a file is written before the disk is told to begin on it, so that the last sync has little left to do.
-const WRITE_BEHIND_BYTES: usize = 8 << 20;
+pub(crate) const WRITE_BEHIND_BYTES: usize = 8 << 20;
 /// A file that is larger than this only passes through the page cache.
 pub(crate) const CACHED_BYTES: u64 = 64 << 20;
 /// Shorter pieces share most of their pages with others, so the disk would write those pages several times.

@@ -12,7 +12,8 @@ use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, RunId, RunView};
 use ledgerline_blobs::{Blob, Disk};
-use ledgerline_results::{Folder, Intake, Part, Report};
+use ledgerline_results::{Folder, Intake, Only, Part, Report};
+use ledgerline_wire::link::Dialer;
 
 use crate::connect::{call, unexpected};
 
@@ -26,6 +27,8 @@ pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// An output folder, and what has arrived in its staging folder.
 pub(super) struct Download {
     pub folder: Folder,
+    /// The files to get, unless all are wanted.
+    pub only: Option<Only>,
     intake: Arc<Intake>,
     /// Each node's part, and what it holds once it has arrived.
     parts: Vec<(Blob, Option<Part>)>,
@@ -39,6 +42,7 @@ impl Download {
         Self {
             intake: folder.intake().into(),
             folder,
+            only: None,
             parts: Vec::new(),
             early_parts: HashSet::new(),
             last_arrival: Instant::now(),
@@ -50,7 +54,7 @@ impl Download {
     /// that is damaged now will have been made again by then.
     pub async fn begin(&mut self, client: &mut Client, run: &RunView) {
         if run.early_parts > self.early_parts.len() {
-            let _ = super::early::get_missing(client, run.id, &self.intake, &mut self.early_parts, self.silence).await;
+            let _ = self.get_early(client, run.id).await;
         }
         if run.is_delivered
             && let Ok(Reply::Results(_, held)) = client.call(&Request::Results(run.id)).await
@@ -89,7 +93,10 @@ impl Download {
             }
             tokio::time::sleep(RETRY).await;
         }
-        let parts = self.parts.drain(..).filter_map(|(_, part)| part).collect();
+        let parts = Vec::from_iter(self.parts.drain(..).filter_map(|(_, part)| part));
+        if let Some(only) = &self.only {
+            only.check_against(&self.intake.files(parts.iter())).map_err(crate::exit::bad_input)?;
+        }
         // The program's own fields, such as its notes, come with the parts.
         report.extra = tokio::task::block_in_place(|| self.folder.complete(&self.intake, parts, report))?.extra;
         Ok(None)
@@ -98,7 +105,7 @@ impl Download {
     /// Like [`Download::get_missing`], for the early parts.
     async fn get_missing_early(&mut self, client: &mut Client, id: RunId) -> Result<Option<io::Error>> {
         let before = self.early_parts.len();
-        let trouble = super::early::get_missing(client, id, &self.intake, &mut self.early_parts, self.silence).await?;
+        let trouble = self.get_early(client, id).await?;
         if self.early_parts.len() > before {
             self.last_arrival = Instant::now();
         }
@@ -106,6 +113,11 @@ impl Download {
             self.silence = LONGEST_SILENCE.min(2 * self.silence);
         }
         Ok(trouble)
+    }
+
+    async fn get_early(&mut self, client: &mut Client, id: RunId) -> Result<Option<io::Error>> {
+        super::early::get_missing(client, id, self.only.as_ref(), &self.intake, &mut self.early_parts, self.silence)
+            .await
     }
 
     fn missing(&self) -> Vec<usize> {
@@ -123,16 +135,15 @@ impl Download {
             }
             let (bytes, free) =
                 (held.iter().map(|(blob, _)| blob.bytes).sum::<u64>(), Disk::of(self.folder.staging())?.free);
-            ensure!(bytes <= free, "can't write the results: no room for {bytes} bytes: {free} are free");
+            let may_fit = bytes <= free || self.only.is_some();
+            ensure!(may_fit, "can't write the results: no room for {bytes} bytes: {free} are free");
             self.parts = held.iter().map(|(blob, _)| (*blob, None)).collect();
         }
-        let (silence, held) = (self.silence, &spread(held));
+        let (silence, only, held) = (self.silence, self.only.as_ref(), &spread(held));
         let get = |node: usize| {
             let (intake, name) = (self.intake.clone(), PathBuf::from(format!("node {node}'s part of the results")));
             let take_in = move |bytes: &mut dyn Read| intake.read(&name, bytes);
-            async move {
-                (node, ledgerline_blobs::read(client.dialer(), &held[node].1, held[node].0, silence, take_in).await)
-            }
+            async move { (node, read_part(client.dialer(), &held[node], only, silence, take_in).await) }
         };
         let (mut gets, mut trouble) = (stream::iter(self.missing()).map(get).buffer_unordered(DOWNLOADS_AT_ONCE), None);
         while let Some((node, result)) = gets.next().await {
@@ -145,6 +156,20 @@ impl Download {
             }
         }
         Ok(trouble)
+    }
+}
+
+/// Hands `consume` a part from one of its holders, with the bytes of `only` some files, or of all.
+pub(super) async fn read_part<T: Send + 'static>(
+    dialer: &Dialer,
+    (part, holders): &(Blob, Vec<SocketAddr>),
+    only: Option<&Only>,
+    silence: Duration,
+    consume: impl FnOnce(&mut dyn Read) -> T + Clone + Send + 'static,
+) -> io::Result<T> {
+    match only {
+        Some(only) => ledgerline_blobs::read_excerpt(dialer, holders, (*part, &only.query()), silence, consume).await,
+        None => ledgerline_blobs::read(dialer, holders, *part, silence, consume).await,
     }
 }
 

@@ -13,19 +13,19 @@ use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::Blob;
-use ledgerline_results::{Folder, Intake};
+use ledgerline_results::{Folder, Intake, Only};
 
-use super::download::{DOWNLOADS_AT_ONCE, FIRST_SILENCE, LONGEST_SILENCE, RETRY};
+use super::download::{DOWNLOADS_AT_ONCE, FIRST_SILENCE, LONGEST_SILENCE, RETRY, read_part};
 use crate::connect::{call, unexpected};
 
 /// Leaves the files that are ready of a run that is not complete, and says what became of them.
-pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) -> String {
+pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder, only: Option<&Only>) -> String {
     let show = async {
         folder.clear_staging()?;
         let intake = Arc::new(folder.intake());
         let (mut arrived, mut silence) = (HashSet::new(), FIRST_SILENCE);
         let trouble = loop {
-            match get_missing(client, id, &intake, &mut arrived, silence).await? {
+            match get_missing(client, id, only, &intake, &mut arrived, silence).await? {
                 Some(_) if silence < LONGEST_SILENCE => silence = LONGEST_SILENCE.min(2 * silence),
                 trouble => break trouble,
             }
@@ -40,6 +40,7 @@ pub(super) async fn show_ready(client: &mut Client, id: RunId, folder: &Folder) 
 pub(super) async fn get_missing(
     client: &mut Client,
     id: RunId,
+    only: Option<&Only>,
     intake: &Arc<Intake>,
     arrived: &mut HashSet<Blob>,
     silence: Duration,
@@ -61,7 +62,7 @@ pub(super) async fn get_missing(
         };
         async move {
             let began = Instant::now();
-            let held = ledgerline_blobs::read(dialer, &sources, part, silence, hold).await;
+            let held = read_part(dialer, &(part, sources.clone()), only, silence, hold).await;
             slow.borrow_mut().extend(sources.first().copied().filter(|_| began.elapsed() >= silence));
             let take_in = move |file: io::Result<File>| {
                 anyhow::Ok(intake.read_early(Path::new("an early part of the results"), file?)?)

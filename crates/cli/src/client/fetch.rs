@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use ledgerline_api::client::Client;
 use ledgerline_api::{Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
-use ledgerline_results::{Folder, Provenance, Report, Start};
+use ledgerline_results::{Folder, Only, Provenance, Report, Start};
 
 use super::download::{Download, RETRY};
 use super::{early, run_view};
@@ -23,6 +23,9 @@ pub(crate) struct Args {
     /// The folder for the results. An earlier run's results in it are replaced if this run is complete
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
+    /// Get only the files that match, such as max_depth.tif or '*.csv', and what `verify` needs. May be repeated
+    #[arg(long, value_name = "GLOB")]
+    only: Vec<String>,
     /// Print the run as a JSON object
     #[arg(long)]
     json: bool,
@@ -31,6 +34,8 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args) -> Result<()> {
+    let only = (!args.only.is_empty()).then(|| Only::new(args.only.iter().map(String::as_str)));
+    let only = only.transpose().map_err(exit::bad_input)?;
     let mut client = args.connect.client()?;
     let run = run_view(&mut client, Request::Run(args.run)).await?;
     if run.outcome.is_none() {
@@ -38,17 +43,19 @@ pub(super) async fn run(args: Args) -> Result<()> {
         let mut ready = String::new();
         if run.early_parts > 0 {
             let folder = begin(Folder::hold(&args.out)?, &run)?;
-            ready = format!(", and {}", early::show_ready(&mut client, id, &folder).await);
+            ready = format!(", and {}", early::show_ready(&mut client, id, &folder, only.as_ref()).await);
         }
         bail!("run {id} is {state}{ready}. `ledgerline wait {id} --out {out}` fetches it when it ends");
     }
     let folder = begin(Folder::hold(&args.out)?, &run)?;
-    conclude(&mut client, &run, Some(Download::new(folder)), &args.connect, args.json).await
+    let mut download = Download::new(folder);
+    download.only = only;
+    conclude(&mut client, &run, Some(download), &args.connect, args.json).await
 }
 
 /// Does what `ledgerline fetch RUN --out OUT` does.
 pub(crate) async fn fetch(connect: &Connect, id: RunId, out: PathBuf) -> Result<()> {
-    run(Args { run: id, out, json: false, connect: connect.clone() }).await
+    run(Args { run: id, out, only: Vec::new(), json: false, connect: connect.clone() }).await
 }
 
 /// Makes `folder` the run's.
@@ -88,14 +95,17 @@ pub(super) async fn conclude(
     let (outcome, mut report) = run.outcome.as_ref().zip(run.report()).context("the run has not ended")?;
     let mut ready = String::new();
     if let Some(download) = download.as_ref().filter(|_| *outcome != Outcome::Complete && run.early_parts > 0) {
-        ready = format!("\nnote: {}", early::show_ready(client, run.id, &download.folder).await);
+        ready =
+            format!("\nnote: {}", early::show_ready(client, run.id, &download.folder, download.only.as_ref()).await);
     }
     match (download, outcome) {
         (Some(mut download), Outcome::Complete) => {
             if let Some(lost) = download.finish(client, run.id, &mut report, connect.patience).await? {
                 return Box::pin(conclude(client, &lost, Some(download), connect, json)).await;
             }
-            fetched::note(connect, run.id);
+            if download.only.is_none() {
+                fetched::note(connect, run.id);
+            }
         }
         (Some(download), Outcome::Cancelled) => {
             download.folder.fail(&Report { error: Some("the run was cancelled".into()), ..report.clone() })?;

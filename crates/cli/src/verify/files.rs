@@ -40,7 +40,7 @@ fn check_results_without_checksums(dir: &Path, found: &Results) -> Result<Findin
     }
     let dumps = (0..).zip(&found.tiles).filter_map(|(tile, line)| Some((files.take(&dump_file(tile))?, line)));
     let damaged = in_parallel(&Vec::from_iter(dumps), |(file, line)| {
-        std::fs::read(dir.join(file)).map(|bytes| (Digest::of(&bytes).to_string() != line.xxh3).then(|| file.clone()))
+        std::fs::read(dir.join(file)).map(|bytes| (Digest::of(&bytes) != line.xxh3).then(|| file.clone()))
     })?;
     damaged.into_iter().flatten().for_each(|file| findings.add(|| format!("{file} has other bytes than its tile")));
     let release = &found.report.provenance.release;

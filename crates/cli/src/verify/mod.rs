@@ -96,6 +96,9 @@ pub fn run(args: Args) -> Result<()> {
             "verified {size}: the list hash, versions and stamps are right, and {files}. --recompute checks the kernels and the report's fields too"
         ),
     })?;
+    if !report.not_fetched.is_empty() {
+        say(format!("this is a subset: `fetch --only` left out {}", count(report.not_fetched.len() as u64, "file")))?;
+    }
     for what in findings.unchecked.iter().filter(|_| !args.recompute) {
         say(format!("not checked: {what}"))?;
     }
@@ -168,10 +171,16 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     if args.recompute {
         findings.fields(&found.report, &right.report);
         let files = BTreeSet::from_iter(published_files(reference)?);
-        files.iter().try_for_each(|name| findings.files(name, dir, reference))?;
+        for name in &files {
+            match found.report.not_fetched.get(name) {
+                None => findings.files(name, dir, reference)?,
+                recorded if recorded == right.report.checksums.get(name) => {}
+                _ => findings.add(|| format!("{name}, which was not fetched, has another checksum than it should")),
+            }
+        }
         // The runtime's own files depend on the run's options.
-        for extra in published_files(dir)?.iter().filter(|name| !files.contains(*name) && check_file_name(name).is_ok())
-        {
+        let all = published_files(dir)?.into_iter().chain(found.report.not_fetched.keys().cloned());
+        for extra in all.filter(|name| !files.contains(name) && check_file_name(name).is_ok()) {
             findings.add(|| format!("{extra} is among its results, and a sequential run gives no such file"));
         }
     }

@@ -15,6 +15,7 @@ mod machines;
 mod network;
 mod no_room;
 mod notices;
+mod only;
 mod own_folder;
 mod ports;
 mod printed;
