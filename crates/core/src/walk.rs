@@ -255,7 +255,9 @@ pub struct Walk {
     shifts_passed: usize,
     layout: RunLayout,
     spillover: Spillover,
+    /// Whether [`Walk::skip`] passes no task, and whether no task of a sweep is jumped over.
     skips_nothing: bool,
+    jumps_nothing: bool,
     tiles: Vec<TileState>,
     groups: Groups,
     /// For each tile, [`Use::walk`] of its [`TileState::version`].
@@ -331,6 +333,7 @@ impl Walk {
             layout: RunLayout::equal(nodes),
             spillover: Spillover::new(&RunLayout::equal(nodes)),
             skips_nothing: false,
+            jumps_nothing: false,
             tiles: Vec::new(),
             groups: Groups::default(),
             written_by: Vec::new(),
@@ -391,6 +394,11 @@ impl Walk {
 
     /// An observer whose caller wants to see every task.
     pub fn skipping_nothing(nodes: NodeId) -> Self {
+        Self { jumps_nothing: true, ..Self::skipping_only_in_sweeps(nodes) }
+    }
+
+    /// An observer whose caller wants to see every task that is not in a sweep.
+    pub fn skipping_only_in_sweeps(nodes: NodeId) -> Self {
         Self { skips_nothing: true, ..Self::observer(nodes) }
     }
 

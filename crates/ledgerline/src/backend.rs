@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ledgerline_core::control::Values;
-use ledgerline_core::walk::{Group, Step, Walk};
-use ledgerline_core::{Position, TileId};
+use ledgerline_core::walk::{Group, Step, Sweep, Walk};
+use ledgerline_core::{Access, Position, TileId};
 pub use ledgerline_node_io::{VariableLog, WaitWrapper};
 
 use crate::exports::Exports;
@@ -36,6 +36,11 @@ pub(crate) trait Backend: Send {
 
     /// Takes a task that the walk can't skip.
     fn task(&mut self, walk: &mut Walk, step: Step, kernel: &mut dyn FnMut() -> Kernel) -> Result<()>;
+
+    /// See [`Walk::begin_sweep`].
+    fn begin_sweep(&mut self, walk: &mut Walk, sweep: Sweep, list: &mut dyn FnMut(u32, &mut Vec<Access>)) {
+        walk.begin_sweep(sweep, list);
+    }
 
     /// The tasks and recipes from here to [`Backend::end_call`] must run on this thread.
     fn begin_call(&mut self) {}

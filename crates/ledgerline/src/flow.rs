@@ -59,7 +59,7 @@ impl Flow {
 
     fn alone(mut sequential: Sequential) -> Self {
         let error = sequential.claim().err();
-        Self { error, ..Self::with(Walk::new(0, 1, None), 0, 1, Box::new(sequential)) }
+        Self { error, ..Self::with(sequential.walk(), 0, 1, Box::new(sequential)) }
     }
 
     pub(crate) fn with(walk: Walk, node: NodeId, nodes: NodeId, backend: Box<dyn Backend>) -> Self {

@@ -42,6 +42,7 @@ mod screen;
 mod sequential;
 mod shares;
 mod spool;
+mod stamps;
 mod tiling;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use ledgerline_core::engine::log_read;
 use ledgerline_core::job::{Job, Operand, Outputs, Writer};
-use ledgerline_core::walk::{Batch, Step, Walk};
+use ledgerline_core::walk::{Batch, Step, Sweep, Walk};
 use ledgerline_core::{Access, Buffer, Digest, Mode, TileId, stamp};
 use ledgerline_node_io::crash;
-use ledgerline_results::{Folder, PartWriter, READS_FILE, Report};
+use ledgerline_results::{Folder, Part, PartWriter, READS_FILE, Report, TileLine};
 
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
@@ -22,6 +22,7 @@ use crate::flow::early::EarlyParts;
 use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
 use crate::only_flow::Mark;
 use crate::spool::Spool;
+use crate::stamps::Stamps;
 use crate::{Error, Result};
 
 /// Names the folder for a sequential run's results.
@@ -66,8 +67,8 @@ pub(crate) struct Sequential {
 enum Values {
     /// Every tile's bytes. A tile of zeros has none until it is used.
     Computed { tiles: Vec<Option<Arc<Buffer>>>, runner: Runner },
-    /// Every tile's stamp, and the folder that has the log of reads.
-    Dry { stamps: Vec<u64>, earlier: PathBuf },
+    /// Every tile's stamp, the last task of the newest sweep, and the folder that has the log of reads.
+    Dry { stamps: Stamps, swept: u64, earlier: PathBuf },
 }
 
 impl Sequential {
@@ -90,7 +91,7 @@ impl Sequential {
 
     /// Tracks versions and stamps alone. It can't answer a read.
     pub fn without_kernels() -> Self {
-        Self { values: Values::Dry { stamps: Vec::new(), earlier: PathBuf::new() }, ..Self::new(None) }
+        Self { values: Values::Dry { stamps: Stamps::default(), swept: 0, earlier: PathBuf::new() }, ..Self::new(None) }
     }
 
     pub fn from_env() -> Self {
@@ -100,7 +101,7 @@ impl Sequential {
         }
         let audit = env::var(AUDIT_ENV).ok().and_then(|share| share.parse().ok()).unwrap_or(DEFAULT_AUDIT);
         let values = match env::var_os(DRY_ENV) {
-            Some(earlier) => Values::Dry { stamps: Vec::new(), earlier: earlier.into() },
+            Some(earlier) => Values::Dry { stamps: Stamps::default(), swept: 0, earlier: earlier.into() },
             None => Values::Computed { tiles: Vec::new(), runner: Runner::new(audit) },
         };
         let (out, dump) = (env::var_os(OUT_ENV).map(PathBuf::from), env::var_os(DUMP_ENV).is_some());
@@ -109,6 +110,14 @@ impl Sequential {
         // An earlier run's results there must not pass for this one's, however this one ends.
         let out = out.or_else(|| Path::new(DEFAULT_OUT).is_dir().then(|| DEFAULT_OUT.into()));
         Self { out, keep_files: true, dump, values, opened, mark: Mark::open(), ..Self::new(None) }
+    }
+
+    /// The walk that it needs.
+    pub fn walk(&self) -> Walk {
+        match self.values {
+            Values::Computed { .. } => Walk::new(0, 1, None),
+            Values::Dry { .. } => Walk::skipping_only_in_sweeps(1),
+        }
     }
 
     /// Takes hold of the output folder, if there is one, which clears it of earlier results.
@@ -193,7 +202,7 @@ impl Backend for Sequential {
         let (name, recipe) = local();
         self.names.push(name);
         match &mut self.values {
-            Values::Dry { stamps, .. } => stamps.push(stamp::first(tile)),
+            Values::Dry { stamps, .. } => stamps.declare(),
             Values::Computed { tiles, runner } => {
                 let made = recipe.map(|recipe| run(runner, &recipe, Job::recipe(tile, shape.bytes))).transpose()?;
                 tiles.push(made.and_then(|mut outputs| outputs.pop()));
@@ -208,11 +217,8 @@ impl Backend for Sequential {
         self.unused.clear();
         let outputs = step.accesses.iter().filter(|access| access.mode.is_output()).map(|access| access.tile as usize);
         match &mut self.values {
-            Values::Dry { stamps, .. } => {
-                let before: Vec<u64> = step.accesses.iter().map(|access| stamps[access.tile as usize]).collect();
-                let mut next_stamp = stamp::outputs(walk.tasks(), before);
-                outputs.for_each(|tile| stamps[tile] = next_stamp());
-            }
+            Values::Dry { swept, .. } if walk.tasks() <= *swept => {}
+            Values::Dry { stamps, .. } => stamps.task(walk.tasks(), step.accesses),
             Values::Computed { tiles, runner } => {
                 let operand = |&Access { tile, mode }: &Access| match mode {
                     Mode::Read => Operand::Read(value(tiles, walk, tile).clone()),
@@ -232,6 +238,13 @@ impl Backend for Sequential {
             }
         }
         Ok(())
+    }
+
+    fn begin_sweep(&mut self, walk: &mut Walk, sweep: Sweep, list: &mut dyn FnMut(u32, &mut Vec<Access>)) {
+        let Values::Dry { stamps, swept, .. } = &mut self.values else { return walk.begin_sweep(sweep, list) };
+        *swept = walk.tasks() + u64::from(sweep.tasks);
+        let pattern = stamps.sweep(walk.tasks(), sweep, list);
+        walk.begin_sweep(sweep, &mut |place, list| list.extend(pattern.task(place as usize)));
     }
 
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
@@ -271,23 +284,27 @@ impl Backend for Sequential {
             self.close_mark();
             return Ok(());
         };
-        let path = folder.staging().join(PART);
-        for (tile, label) in (0..).zip(&self.names) {
-            let name = walk.current(tile);
-            match &mut self.values {
-                Values::Dry { stamps, .. } => {
-                    part.tile(tile, label, name.version, stamps[tile as usize], Digest([0; 16]))?
-                }
-                Values::Computed { tiles, .. } => {
-                    exports.deliver_tile(&part, name, label, value(tiles, walk, tile), self.dump)?;
+        let (opened, names) = (self.opened, (0..).zip(std::mem::take(&mut self.names)));
+        let report = || Report { total_seconds: opened.elapsed().as_secs_f64(), ..summary };
+        match &mut self.values {
+            Values::Dry { stamps, .. } => {
+                let lines = names.map(|(number, tile)| {
+                    let (version, stamp) = (walk.current(number).version, stamps.of(number));
+                    TileLine { tile, version, stamp, xxh3: Digest([0; 16]), node: 0 }
+                });
+                folder.complete(&folder.intake(), vec![Part::of_tiles(lines)], &report())?
+            }
+            Values::Computed { tiles, .. } => {
+                for (tile, label) in names {
+                    exports.deliver_tile(&part, walk.current(tile), &label, value(tiles, walk, tile), self.dump)?;
                     tiles[tile as usize] = None;
                 }
+                exports.deliver_rest(&part)?;
+                self.reads.take().map_or(Ok(()), |mut log| log.deliver(log.all(), &part, READS_FILE, 0))?;
+                part.finish()?;
+                folder.assemble(&[folder.staging().join(PART)], &report())?
             }
-        }
-        exports.deliver_rest(&part)?;
-        self.reads.take().map_or(Ok(()), |mut log| log.deliver(log.all(), &part, READS_FILE, 0))?;
-        part.finish()?;
-        folder.assemble(&[path], &Report { total_seconds: self.opened.elapsed().as_secs_f64(), ..summary })?;
+        };
         self.close_mark();
         Ok(())
     }

@@ -39,6 +39,7 @@ pub use earlier::published_files;
 pub use error::{Error, Result};
 pub use folder::{Folder, prepare};
 pub use gather::{Intake, Part};
+pub use ledgerline_files::in_parallel;
 pub use names::{
     EARLIER_FOLDER, PARTIAL_FOLDER, READS_FILE, REPLACED_FOLDER, REPORT_FILE, TILES_FILE, TRACE_FILE, check_file_name,
     dump_file, trace_share,

@@ -253,7 +253,7 @@ impl Walk {
     /// `claim`. A tile that is going to come to this node counts as here already.
     fn is_idle(&self, accesses: &[Access], claim: Option<Claim>) -> bool {
         let first = accesses.iter().find(|access| access.mode.is_output());
-        let (Some(first), Some(own), false) = (first, claim, self.skips_nothing) else { return false };
+        let (Some(first), Some(own), false) = (first, claim, self.jumps_nothing) else { return false };
         let runner = self.home(first.tile);
         accesses.iter().all(|&Access { tile, mode }| {
             let state = self.tiles[tile as usize];

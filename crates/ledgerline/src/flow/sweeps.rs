@@ -72,7 +72,7 @@ impl Flow {
         if self.error.is_some() || self.hashes_each_task {
             return Visits::Each(0..sweep.tasks);
         }
-        self.walk.begin_sweep(sweep, list);
+        self.backend.begin_sweep(&mut self.walk, sweep, list);
         Visits::Chosen
     }
 
