@@ -27,6 +27,7 @@ mod moves;
 mod shift;
 mod split;
 mod sweep;
+mod table;
 
 use std::ops::Range;
 
@@ -34,6 +35,7 @@ use self::moves::{Groups, Moves};
 use self::split::Split;
 pub use self::sweep::Sweep;
 use self::sweep::Sweeps;
+use self::table::{Table, TileState};
 use crate::control::{RunLayout, Spillover, WalkEnd};
 use crate::engine::place_in_log;
 use crate::manifest::Cut;
@@ -124,6 +126,8 @@ pub enum WalkError {
     ReadTooBig(TileId, usize),
     #[error("its tiles are not those of an earlier sweep with the same key; change the key whenever they change")]
     NotAsKeyed,
+    #[error("tile {0} is one of a grid's rims, which only the grid's own tasks may write")]
+    PartOfSet(TileId),
 }
 
 /// A task's use of one version.
@@ -203,40 +207,6 @@ impl<K> Batch<K> {
     }
 }
 
-/// All that skipping a task touches for one tile: 16 bytes.
-#[derive(Clone, Copy)]
-struct TileState {
-    /// A sweep may have written a later one: see [`Walk::written`].
-    version: u64,
-    /// The tile's size, plus [`TileState::COPIED`].
-    size: u32,
-    /// The node that wrote the current version, or declared the tile.
-    owner: NodeId,
-    /// Its group's home.
-    home: NodeId,
-}
-
-impl TileState {
-    /// Set if the engine has a record of the current version, as a copy.
-    const COPIED: u32 = 1 << 31;
-
-    fn bytes(self) -> u32 {
-        self.size & !Self::COPIED
-    }
-
-    #[inline(always)]
-    fn is_copied(self) -> bool {
-        self.size >= Self::COPIED
-    }
-
-    /// Returns whether it was copied before.
-    fn set_copied(&mut self, copied: bool) -> bool {
-        let was = self.is_copied();
-        self.size = self.bytes() | if copied { Self::COPIED } else { 0 };
-        was
-    }
-}
-
 /// What the walk found at a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stop {
@@ -258,10 +228,8 @@ pub struct Walk {
     /// Whether [`Walk::skip`] passes no task, and whether no task of a sweep is jumped over.
     skips_nothing: bool,
     jumps_nothing: bool,
-    tiles: Vec<TileState>,
+    tiles: Table,
     groups: Groups,
-    /// For each tile, [`Use::walk`] of its [`TileState::version`].
-    written_by: Vec<u64>,
     moves: Moves,
     sweeps: Sweeps,
     /// See [`Walk::let_shifts_split_groups`].
@@ -334,9 +302,8 @@ impl Walk {
             spillover: Spillover::new(&RunLayout::equal(nodes)),
             skips_nothing: false,
             jumps_nothing: false,
-            tiles: Vec::new(),
+            tiles: Table::default(),
             groups: Groups::default(),
-            written_by: Vec::new(),
             moves: Moves::default(),
             sweeps: Sweeps::default(),
             split: None,
@@ -415,23 +382,30 @@ impl Walk {
         if bytes == 0 || bytes > MAX_TILE_BYTES {
             return Err(WalkError::BadSize(bytes));
         }
-        let count = TileId::try_from(self.tiles.len() + 1).map_err(|_| WalkError::TooManyTiles)?;
+        let count = self.tiles().checked_add(1).ok_or(WalkError::TooManyTiles)?;
         let (tile, owner) = (count - 1, self.moves.home_of(group.id).unwrap_or_else(|| self.node_of(group)));
-        self.tiles.push(TileState { version: 0, size: bytes as u32, owner, home: owner });
         self.groups.push(group.id);
         if let Some(split) = &mut self.split {
             split.declare(group);
         }
         self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
         self.placement_hash = absorb(self.placement_hash, owner.into());
-        let walk = self.running_hash();
-        self.written_by.push(walk);
+        let walk = self.tiles.push(bytes as u32, owner, self.running_hash());
         if owner == self.me {
             self.delivered.push(tile);
             batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane, walk });
         }
         batch.reached.tiles = count;
         Ok(tile)
+    }
+
+    /// Makes a *set* of the next tiles, which must be of one group and have these sizes. A task that writes one of them
+    /// must list them all as outputs, in a row. Each node then keeps one record for all, in place of up to eight.
+    pub fn tie(&mut self, sizes: &[usize]) {
+        // Such a shift would give them different homes.
+        if self.split.is_none() {
+            self.tiles.tie(sizes);
+        }
     }
 
     /// Makes the node that `group` names its new home, for the tiles that it has and those declared in it later. No
@@ -450,15 +424,14 @@ impl Walk {
 
     /// Gives a declared tile's later versions one byte. The next task must overwrite it without reading it.
     pub fn shrink(&mut self, tile: TileId) {
-        let state = &mut self.tiles[tile as usize];
-        state.size = state.size & TileState::COPIED | 1;
+        self.tiles.shrink(tile);
     }
 
     /// No later task or read uses this tile, so this node's copy can go, as it would at the list's end. That of a
     /// tile which it delivers stays, for the results.
     pub fn let_go<K>(&mut self, tile: TileId, batch: &mut Batch<K>) {
-        if self.tiles[tile as usize].is_copied() && !self.delivers(tile) {
-            self.tiles[tile as usize].set_copied(false);
+        if self.tiles.is_copied(tile) && !self.delivers(tile) {
+            self.tiles.set_copied(tile, false);
             batch.ops.push(Op::Retire(self.current(tile)));
         }
     }
@@ -470,7 +443,7 @@ impl Walk {
         for access in step.accesses {
             let state = self.state(access.tile)?;
             concerned |=
-                (state.owner == self.me) | (((state.home == self.me) | state.is_copied()) & access.mode.is_output());
+                (state.owner == self.me) | (((state.home == self.me) | state.has_copy()) & access.mode.is_output());
         }
         if !concerned {
             self.advance(step)?;
@@ -503,7 +476,7 @@ impl Walk {
             for used in batch.uses.drain(first..).filter(|used| used.mode.is_output()) {
                 if used.owner == self.me {
                     batch.ops.push(Op::HandOver { name: used.name, writer: runner, position });
-                } else if self.tiles[used.name.tile as usize].set_copied(false) {
+                } else if self.tiles.set_copied(used.name.tile, false) {
                     batch.ops.push(Op::Retire(used.name));
                 }
             }
@@ -608,7 +581,7 @@ impl Walk {
         (self.position >= self.saved_walked).then(|| WalkEnd {
             position: self.position,
             tasks: self.tasks,
-            tiles: self.tiles.len() as u32,
+            tiles: self.tiles(),
             list_hash: self.list_hash,
             walk_hash: self.walk_hash(),
         })
@@ -626,7 +599,7 @@ impl Walk {
 
     /// How many tiles have been declared.
     pub fn tiles(&self) -> TileId {
-        self.tiles.len() as TileId
+        self.tiles.len()
     }
 
     /// The node that `group` names, whether or not it has been moved since.
@@ -647,12 +620,12 @@ impl Walk {
 
     /// The home of a declared tile's group.
     pub fn home(&self, tile: TileId) -> NodeId {
-        self.tiles[tile as usize].home
+        self.tiles[tile].home
     }
 
     /// The owner of a declared tile's current version.
     pub fn owner(&self, tile: TileId) -> NodeId {
-        self.tiles[tile as usize].owner
+        self.tiles[tile].owner
     }
 
     /// A tile's group.
@@ -662,7 +635,7 @@ impl Walk {
 
     /// A declared tile's size.
     pub fn bytes(&self, tile: TileId) -> usize {
-        self.tiles[tile as usize].bytes() as usize
+        self.tiles.bytes(tile) as usize
     }
 
     /// A declared tile's current version.
@@ -693,11 +666,12 @@ impl Walk {
     /// Gives the next task's outputs their new version and owner. Returns that node, and `hash` with the accesses.
     #[inline(always)]
     fn write_outputs(&mut self, accesses: &[Access], mut hash: u64) -> Result<(NodeId, u64), WalkError> {
+        self.tiles.check_sets(accesses)?;
         let (number, mut runner) = (self.tasks + 1, None);
         for access in accesses {
             hash = absorb_access(hash, access);
-            if access.mode.is_output() {
-                let state = &mut self.tiles[access.tile as usize];
+            if access.mode.is_output() && self.tiles.is_first(access.tile) {
+                let state = &mut self.tiles[access.tile];
                 if std::mem::replace(&mut state.version, number) == number {
                     return Err(WalkError::OutputTwice(access.tile));
                 }
@@ -715,7 +689,8 @@ impl Walk {
     fn count_task(&mut self, accesses: &[Access], list_hash: u64) {
         self.list_hash = list_hash;
         for access in accesses.iter().filter(|access| access.mode.is_output()) {
-            self.written_by[access.tile as usize] = self.running_hash();
+            let record = self.tiles.record(access.tile);
+            self.tiles.written_by[record] = self.running_hash();
         }
         self.position += 1;
         self.tasks += 1;
@@ -724,22 +699,28 @@ impl Walk {
     /// A declared tile's current version, and the running hash just after its writer or declaration.
     #[inline]
     fn written(&self, tile: TileId) -> (u64, u64) {
-        let state = &self.tiles[tile as usize];
+        self.written_in(self.tiles.record(tile))
+    }
+
+    /// The same for all tiles of a record.
+    #[inline]
+    fn written_in(&self, record: usize) -> (u64, u64) {
+        let state = &self.tiles.states[record];
         // The walk visits all of this node's tasks.
-        let swept = if state.owner == self.me { None } else { self.sweeps.newest(tile, self.tasks) };
-        swept.filter(|swept| swept.0 > state.version).unwrap_or((state.version, self.written_by[tile as usize]))
+        let swept = if state.owner == self.me { None } else { self.sweeps.newest(record, self.tasks) };
+        swept.filter(|swept| swept.0 > state.version).unwrap_or((state.version, self.tiles.written_by[record]))
     }
 
     #[inline(always)]
     fn state(&self, tile: TileId) -> Result<&TileState, WalkError> {
-        self.tiles.get(tile as usize).ok_or(WalkError::Undeclared(tile))
+        self.tiles.get(tile).ok_or(WalkError::Undeclared(tile))
     }
 
     #[inline]
     fn used(&self, Access { tile, mode }: Access) -> Result<Use, WalkError> {
         let state = self.state(tile)?;
         let (version, walk) = self.written(tile);
-        Ok(Use { name: Name { tile, version }, bytes: state.bytes(), owner: state.owner, mode, walk })
+        Ok(Use { name: Name { tile, version }, bytes: self.tiles.bytes(tile), owner: state.owner, mode, walk })
     }
 
     /// Whether the restored save includes this node's own `position`. Positions must be asked for in order.

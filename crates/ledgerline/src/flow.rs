@@ -225,6 +225,13 @@ impl Flow {
         self.error.get_or_insert(error);
     }
 
+    /// Makes [a set](Walk::tie) of the next tiles, unless they will be discarded, which takes a task for each.
+    pub(crate) fn tie(&mut self, sizes: &[usize]) {
+        if self.error.is_none() && !self.scratch.is_open {
+            self.walk.tie(sizes);
+        }
+    }
+
     #[inline]
     fn fold_label(&self, name: &impl Label, hash: u64) -> u64 {
         if self.hashes_each_task { name.spelt().fold(hash) } else { name.fold_into(hash) }

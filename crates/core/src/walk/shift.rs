@@ -47,13 +47,13 @@ impl Walk {
     fn loads(&self) -> Vec<Load> {
         let (mut loads, mut places) = (Vec::new(), HashMap::default());
         for (group, id) in self.groups.runs(0).flat_map(|(group, tiles)| tiles.map(move |id| (group, id))) {
-            let tile = self.tiles[id as usize];
+            let tile = self.tiles[id];
             let place = *places.entry(group).or_insert_with(|| {
                 let (home, origin) = (tile.home.into(), self.moves.origin_of(group).unwrap_or(tile.home).into());
                 loads.push(Load { group, home, origin, bytes: 0.0, is_in_use: false });
                 loads.len() - 1
             });
-            loads[place].bytes += f64::from(tile.bytes());
+            loads[place].bytes += f64::from(self.tiles.bytes(id));
             loads[place].is_in_use |= self.current(id).version > self.tasks / 2;
         }
         loads

@@ -30,7 +30,7 @@ impl Walk {
     /// Lets shifts give the tiles of one group different homes. Call it before any tile is declared, and only in a
     /// program that moves no group itself.
     pub fn let_shifts_split_groups(&mut self) {
-        assert!(self.tiles.is_empty(), "a tile has been declared");
+        assert!(self.tiles() == 0, "a tile has been declared");
         self.split = Some(Split { nodes: self.nodes, spillover: self.spillover.clone(), origins: Vec::new() });
     }
 

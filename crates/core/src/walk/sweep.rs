@@ -10,7 +10,7 @@
 
 use foldhash::HashMap;
 
-use super::{Step, Walk, WalkError, absorb, absorb_access};
+use super::{Step, Table, Walk, WalkError, absorb, absorb_access};
 use crate::stamp::GOLDEN;
 use crate::{Access, NodeId, TileId};
 
@@ -121,7 +121,7 @@ pub(super) struct Sweeps {
     series: Vec<Series>,
     /// Each series' place in `series`.
     places: HashMap<u64, usize>,
-    /// For each tile, up to the last that was declared before a pattern was learnt.
+    /// For each record of the [`Table`], up to the last that was declared before a pattern was learnt.
     claims: Vec<Claim>,
     /// How often a tile that sweeps use has come to this node. Its readers are not known, so all tasks turn busy.
     arrivals: u64,
@@ -136,8 +136,8 @@ impl Sweeps {
 
     /// The last of the first `tasks` tasks to write a tile by its claim, and the running hash just after that.
     #[inline]
-    pub fn newest(&self, tile: TileId, tasks: u64) -> Option<(u64, u64)> {
-        let claim = self.claim(tile);
+    pub fn newest(&self, record: usize, tasks: u64) -> Option<(u64, u64)> {
+        let claim = self.claim(record);
         let passes =
             claim.patterns().flat_map(|pattern| &self.series[usize::from(claim.series)].patterns[pattern].passes);
         let writers = passes.flatten().map(|pass| (pass.base + u64::from(claim.place) + 1, pass));
@@ -146,13 +146,13 @@ impl Sweeps {
     }
 
     #[inline]
-    fn claim(&self, tile: TileId) -> Claim {
-        self.claims.get(tile as usize).copied().unwrap_or(Claim::UNUSED)
+    fn claim(&self, record: usize) -> Claim {
+        self.claims.get(record).copied().unwrap_or(Claim::UNUSED)
     }
 
     /// Has the walk visit the tasks that claim a tile, and every task if the tile `has_arrived` on this node.
-    fn disturb(&mut self, tile: TileId, has_arrived: bool) {
-        let claim = self.claim(tile);
+    fn disturb(&mut self, record: usize, has_arrived: bool) {
+        let claim = self.claim(record);
         for pattern in claim.patterns() {
             self.series[usize::from(claim.series)].patterns[pattern].set_busy(claim.place, true);
         }
@@ -160,15 +160,18 @@ impl Sweeps {
     }
 
     /// Notes the tiles that a new pattern's task uses, and claims its outputs. Says whether it got each, once.
-    fn stake(&mut self, accesses: &[Access], wanted: Option<Claim>) -> bool {
+    fn stake(&mut self, tiles: &Table, accesses: &[Access], wanted: Option<Claim>) -> bool {
         let mut has_all = true;
         for &Access { tile, mode } in accesses {
-            let Some(claim) = self.claims.get_mut(tile as usize) else { return false };
+            if tile >= tiles.len() {
+                return false;
+            }
+            let claim = &mut self.claims[tiles.record(tile)];
             if *claim == Claim::UNUSED {
                 *claim = Claim::FREE;
             }
             match wanted {
-                _ if !mode.is_output() => {}
+                _ if !mode.is_output() || !tiles.is_first(tile) => {}
                 Some(wanted) if claim.patterns == 0 => {
                     *claim = wanted;
                     self.series[usize::from(wanted.series)].claimed.push(tile);
@@ -180,7 +183,7 @@ impl Sweeps {
                 _ => has_all = false,
             }
         }
-        has_all
+        has_all && tiles.check_sets(accesses).is_ok()
     }
 }
 
@@ -256,13 +259,13 @@ impl Walk {
         let (Some(first), Some(own), false) = (first, claim, self.jumps_nothing) else { return false };
         let runner = self.home(first.tile);
         accesses.iter().all(|&Access { tile, mode }| {
-            let state = self.tiles[tile as usize];
+            let state = self.tiles[tile];
             let is_claimed = || {
-                let claim = self.sweeps.claim(tile);
+                let claim = self.sweeps.claim(self.tiles.record(tile));
                 Claim { patterns: claim.patterns & own.patterns, ..claim } == own
             };
             let is_elsewhere = state.owner != self.me && state.home != self.me;
-            is_elsewhere && (!mode.is_output() || (state.owner == runner && !state.is_copied() && is_claimed()))
+            is_elsewhere && (!mode.is_output() || (state.owner == runner && !state.has_copy() && is_claimed()))
         })
     }
 
@@ -272,7 +275,7 @@ impl Walk {
         if known.len() == u16::BITS as usize || known.first().is_some_and(|known| known.digests.len() != tasks) {
             self.forget(series);
         }
-        self.sweeps.claims.resize(self.tiles.len(), Claim::UNUSED);
+        self.sweeps.claims.resize(self.tiles.states.len(), Claim::UNUSED);
         let (index, mut accesses) = (self.sweeps.series[series].patterns.len(), Vec::new());
         let mut pattern = Pattern {
             key: sweep.key,
@@ -289,7 +292,8 @@ impl Walk {
             pattern.hash = absorb(pattern.hash, digest);
             pattern.digests.push(digest as u32);
             // A task that breaks the rules is busy, so every node refuses it.
-            pattern.set_busy(place, !(self.sweeps.stake(&accesses, claim) && self.is_idle(&accesses, claim)));
+            pattern
+                .set_busy(place, !(self.sweeps.stake(&self.tiles, &accesses, claim) && self.is_idle(&accesses, claim)));
         }
         self.sweeps.series[series].patterns.push(pattern);
         index
@@ -298,31 +302,32 @@ impl Walk {
     /// Stores the versions that a series' patterns stand for, and drops those.
     fn forget(&mut self, series: usize) {
         for tile in std::mem::take(&mut self.sweeps.series[series].claimed) {
-            (self.tiles[tile as usize].version, self.written_by[tile as usize]) = self.written(tile);
-            self.sweeps.claims[tile as usize] = Claim::FREE;
+            let record = self.tiles.record(tile);
+            (self.tiles.states[record].version, self.tiles.written_by[record]) = self.written_in(record);
+            self.sweeps.claims[record] = Claim::FREE;
         }
         self.sweeps.series[series].patterns.clear();
     }
 
     /// Has a tile's later versions written at `home`.
     pub(super) fn set_home(&mut self, tile: TileId, home: NodeId) {
-        if std::mem::replace(&mut self.tiles[tile as usize].home, home) != home {
-            self.sweeps.disturb(tile, home == self.me);
+        if std::mem::replace(&mut self.tiles[tile].home, home) != home {
+            self.sweeps.disturb(self.tiles.record(tile), home == self.me);
         }
     }
 
     /// A task has given a tile another owner. If that is its home, its readers have been busy since it moved.
     #[cold]
     pub(super) fn note_new_owner(&mut self, tile: TileId) {
-        self.sweeps.disturb(tile, self.owner(tile) == self.me && self.home(tile) != self.me);
+        self.sweeps.disturb(self.tiles.record(tile), self.owner(tile) == self.me && self.home(tile) != self.me);
     }
 
     /// This node uses a tile's current version, and so has a copy unless it is the owner.
     #[inline]
     pub(super) fn note_copy(&mut self, tile: TileId) {
-        let state = &mut self.tiles[tile as usize];
-        if !state.set_copied(state.owner != self.me) && state.is_copied() {
-            self.sweeps.disturb(tile, false);
+        let is_copy = self.owner(tile) != self.me;
+        if !self.tiles.set_copied(tile, is_copy) && is_copy {
+            self.sweeps.disturb(self.tiles.record(tile), false);
         }
     }
 }

@@ -145,7 +145,9 @@ impl<T: Pod> Grid<T> {
         let (neighbours, reach) = (self.layout.neighbours(block.index), self.reach.as_deref().unwrap_or_default());
         let directions = (0..8).filter(|&direction| neighbours[direction].is_some());
         let lens = SmallVec::<[usize; 8]>::from_iter(directions.clone().map(|side| block.rim_len(side, reach)));
+        let sizes = SmallVec::<[usize; 8]>::from_iter(lens.iter().map(|len| len.saturating_mul(size_of::<T>())));
         for turn in 0..2 {
+            flow.tie(&sizes);
             for (direction, &len) in directions.clone().zip(&lens) {
                 flow.tile::<T>(BlockLabel { rim: Some((direction, turn)), ..name }, len, group);
             }

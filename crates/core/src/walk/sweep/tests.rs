@@ -1,4 +1,4 @@
-//! Random lists, walked three ways by each node: with jumps, through every task of each sweep, and without sweeps.
+//! Random lists, walked three ways by each node: with jumps, through every task of each sweep, and without sweeps or sets.
 
 use super::super::{Batch, Group, Op, Stop, Use};
 use super::*;
@@ -21,6 +21,7 @@ impl Dice {
 }
 
 enum Call {
+    /// The tiles of a place.
     Declare(u64),
     Place(u64, usize),
     Task(Vec<Access>),
@@ -30,21 +31,29 @@ enum Call {
     Sweep(Sweep, Vec<Vec<Access>>),
 }
 
-/// Each place has three tiles in a group of its own. Tasks mostly write those, and read tiles nearby.
+/// How many tiles a place has. The last three are a set.
+const TILES: usize = 5;
+
+/// Each place has its tiles in a group of its own. Tasks mostly write those, and read tiles nearby.
 fn draw_task(dice: &mut Dice, place: usize, places: usize, odd_one_in: usize) -> Vec<Access> {
     let mut accesses = Vec::new();
     for _ in 0..dice.below(4) {
         let near = if dice.below(odd_one_in) == 0 { dice.below(places) } else { (place + dice.below(2)) % places };
-        accesses.push(Access { tile: (3 * near + dice.below(3)) as TileId, mode: Mode::Read });
+        accesses.push(Access { tile: (TILES * near + dice.below(TILES)) as TileId, mode: Mode::Read });
     }
     for _ in 0..1 + dice.below(3) {
         let own = if dice.below(odd_one_in) == 0 { dice.below(places) } else { place };
-        let (tile, mode) = ((3 * own + dice.below(3)) as TileId, dice.pick(&[Mode::Update, Mode::Write, Mode::Fill]));
+        let (tile, mode) =
+            ((TILES * own + dice.below(3)) as TileId, dice.pick(&[Mode::Update, Mode::Write, Mode::Fill]));
         if !accesses.iter().any(|access: &Access| access.tile == tile && access.mode.is_output()) {
             accesses.insert(dice.below(accesses.len() + 1), Access { tile, mode });
         }
     }
-    accesses
+    let with_its_set = |Access { tile, mode }| {
+        let count = if mode.is_output() && tile as usize % TILES == 2 { 3 } else { 1 };
+        (tile..tile + count).map(move |tile| Access { tile, mode })
+    };
+    accesses.into_iter().flat_map(with_its_set).collect()
 }
 
 fn draw_list(dice: &mut Dice) -> Vec<Call> {
@@ -53,10 +62,10 @@ fn draw_list(dice: &mut Dice) -> Vec<Call> {
     let (series, mut waking) = (dice.pick(&[1, 1, 3]), dice.pick(&[1, 5, 20, 70, 130]));
     for index in 0..dice.pick(&[20, 60]) {
         for _ in 0..std::mem::take(&mut waking) {
-            calls.extend([0; 3].map(|_| Call::Declare(places as u64)));
+            calls.push(Call::Declare(places as u64));
             places += 1;
         }
-        let (place, tile) = (dice.below(places), dice.below(3 * places) as TileId);
+        let (place, tile) = (dice.below(places), dice.below(TILES * places) as TileId);
         match dice.below(calm) {
             0 | 1 => calls.push(Call::Place(place as u64, dice.below(8))),
             2..=4 => calls.push(Call::Task(draw_task(dice, place, places, 3))),
@@ -153,7 +162,7 @@ impl Walker {
         for tile in 0..self.walk.tiles() {
             let (used, walk) = (self.walk.used(Access { tile, mode: Mode::Read }).unwrap(), &self.walk);
             assert!(self.way == Way::Jumping || used.walk == self.written_by[tile as usize]);
-            let is_copied = walk.tiles[tile as usize].is_copied();
+            let is_copied = walk.tiles.is_copied(tile);
             let words = [used.name.version, used.owner.into(), walk.home(tile).into(), is_copied.into()];
             state = words.into_iter().fold(state, absorb);
             self.record.hashes.push(used.walk);
@@ -180,8 +189,15 @@ fn walk(walk: Walk, calls: &[Call], way: Way) -> Record {
     for call in calls {
         match *call {
             Call::Declare(id) => {
-                it.walk.declare(8, Group::on(id, id as usize / 4), 0, &mut it.batch, || None).unwrap();
-                it.written_by.push(it.walk.running_hash());
+                let (sizes, ties) = ([8, 16, 24, 32, 1 + id as usize % 3], way != Way::WithoutSweeps);
+                for (place, bytes) in sizes.into_iter().enumerate() {
+                    if ties && place == 2 {
+                        it.walk.tie(&sizes[2..]);
+                    }
+                    it.walk.declare(bytes, Group::on(id, id as usize / 4), 0, &mut it.batch, || None).unwrap();
+                    let of_set = it.written_by.last().copied().filter(|_| ties && place > 2 && it.walk.split.is_none());
+                    it.written_by.push(of_set.unwrap_or(it.walk.running_hash()));
+                }
             }
             Call::Place(group, node) => it.walk.place(Group::on(group, node)),
             Call::Task(ref accesses) => it.task(0, accesses),
