@@ -41,22 +41,24 @@ def growth(froude: float, degrees: float, stopping: float, courant: float, ahead
     flow, drag = speed * along, 1 / stopping
     phase = np.stack(np.meshgrid(PHASES, PHASES[24:]), -1).reshape(-1, 2)
     half = np.exp(0.5j * phase)
-    slope, kept = half - 1 / half, 1 - (1 - half**-2) @ flow
+    slope, carried = half - 1 / half, (1 - half**-2) @ flow
 
-    # Each of these is a row of the step's matrix, which acts on the old depth and the two old velocities.
-    old = np.eye(3)
-    depth = np.column_stack([kept, -slope])
-    change = depth - old[0]
-    level = depth + ahead * flow.sum() * change
-    easing = np.clip(2.5 - 5 * flow.sum(), 0, 5 / 3) * change
+    # Each of these is a row of the step's matrix. That acts on the old depth, the two old velocities, and the depth for
+    # which their fluxes were found.
+    old = np.eye(4)
+    gain = np.column_stack([np.zeros_like(carried), -slope, -carried])
+    depth = old[0] + gain
+    level = depth + ahead * flow.sum() * gain
+    # `lead` of crates/flood/src/kernel/mass.rs.
+    middle = depth + 0.5 * gain * np.clip(1.5 - 10 / 3 * flow.sum() - 4 * celerity**2 * min(1, stopping**0.75), 0, 1)
     rows = [depth]
     for own, other in [(0, 1), (1, 0)]:
-        driven = kept[:, None] * old[1 + own] - celerity**2 * slope[:, [own]] * level
+        driven = (1 - carried)[:, None] * old[1 + own] - celerity**2 * slope[:, [own]] * level
         across = np.cos(phase / 2).prod(1)[:, None] * old[1 + other]
         sideways = (along[own] - 1) * old[1 + own] + along[other] * across
-        rougher = -(4 / 3 * depth + easing) / half[:, [own]]
+        rougher = -4 / 3 * middle / half[:, [own]]
         rows.append((driven - drag * flow[own] * (sideways + speed * rougher)) / (1 + drag * (speed + flow[own])))
-    return 100 * (float(np.abs(np.linalg.eigvals(np.stack(rows, 1))).max()) - 1)
+    return 100 * (float(np.abs(np.linalg.eigvals(np.stack([*rows, middle], 1))).max()) - 1)
 
 
 def main() -> int:

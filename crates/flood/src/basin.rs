@@ -78,8 +78,7 @@ impl Basin {
         let (scenario, layout) = (&model.scenario, model.settings.layout);
         let mut basin = Self {
             model: Arc::clone(model),
-            water: Grid::empty(flow, &model.own("water"), layout)
-                .reaching(&kernel::reach(model.settings.steps_per_task)),
+            water: Grid::empty(flow, &model.own("water"), layout).reaching(&vec![kernel::REACH; layout.layers]),
             companions: vec![None; layout.blocks().len()],
             tallies: Vec::new(),
             kept_blocks: 0,
@@ -130,7 +129,7 @@ impl Basin {
     /// Adds the tasks that take every block through a batch of steps.
     pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
         self.change_rain(flow, batch.spell(&self.model.scenario));
-        for steps in batch.parts(self.model.settings.steps_per_task) {
+        for steps in batch.parts(kernel::CYCLE) {
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
                 let tiles = awake(&self.companions, block);

@@ -36,7 +36,18 @@ impl<T> ByRow<T> {
     /// Those in one row, in their first order.
     #[inline(always)]
     pub fn row(&self, row: usize) -> &[T] {
-        self.starts.get(row + 1).map_or(&[], |&end| &self.items[self.starts[row]..end])
+        &self.items[self.places(row)]
+    }
+
+    /// Their places among [all](Self::all).
+    #[inline(always)]
+    pub fn places(&self, row: usize) -> std::ops::Range<usize> {
+        self.starts.get(row + 1).map_or(0..0, |&end| self.starts[row]..end)
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.items.len()
     }
 
     /// Whether there are none.

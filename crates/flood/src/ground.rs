@@ -23,7 +23,7 @@ pub struct Ground<'a> {
     /// Manning's n squared, likewise. Empty if it is uniform.
     pub n2: &'a [f32],
     /// The soil's three parameters, likewise, one after another. Empty if its rate is uniform.
-    soil: &'a [f32],
+    pub soil: &'a [f32],
 }
 
 /// The cells that a block's tiles cover, halo and padding included.

@@ -171,7 +171,7 @@ pub struct Gauge {
 pub struct Settings {
     /// Cells along a block's side.
     pub block: Option<usize>,
-    /// Time steps in one task.
+    /// It has no effect: a task is always one cycle of steps.
     pub steps_per_task: Option<usize>,
     /// The Courant number to aim for.
     pub alpha: Option<f64>,

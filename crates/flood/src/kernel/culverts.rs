@@ -7,7 +7,7 @@ use bytemuck::{Pod, Zeroable};
 use ledgerline::grid::Block;
 use serde::{Deserialize, Serialize};
 
-use super::sheet::Sheet;
+use super::sheet::{Field, Sheet};
 use super::{FILM_M, Work, sections};
 use crate::boundary::ByRow;
 use crate::culverts::chains::Chain;
@@ -121,6 +121,11 @@ impl Sites {
         self.mouths.all().map(|(row, site)| (row, site.col))
     }
 
+    /// Whether some rows have any.
+    pub fn has_mouths_in(&self, rows: &std::ops::Range<usize>) -> bool {
+        self.mouths.any_in(rows)
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.sources.is_empty()
@@ -191,30 +196,32 @@ impl<'a> Barrels<'a> {
         self.parts[site.slot].moved_m3(self.dt_s) - inward * self.parts[link].moved_m3(self.dt_s)
     }
 
-    /// Takes the nodes of the row below through a step, once the depths there have been, and then the row's links,
-    /// unless it is the row before the step's first.
+    /// Moves the water of a step that has ended into a row's nodes, and counts what its links have carried.
     #[inline(never)]
-    pub fn step(
-        &mut self,
-        step: usize,
-        row: usize,
-        has_links: bool,
-        (sheet, bed): (&Sheet<'_>, &[f32]),
-        readings: &mut [i64],
-    ) {
-        let (block, sites) = (&self.work.block, &self.work.boundary.culverts);
-        for mouths in sites.mouths.row(row + 1).chunk_by(|one, next| one.col == next.col) {
-            let depth_m = sheet.depth(row + 1, mouths[0].col);
-            self.share(mouths, bed[(row + 1) * block.stride + mouths[0].col].into(), depth_m.into());
+    pub fn carry(&mut self, step: usize, row: usize, readings: &mut [i64]) {
+        let sites = &self.work.boundary.culverts;
+        for &Site { slot, .. } in sites.nodes.row(row) {
+            let [brought_m3, taken_m3] = [slot - 1, slot + 1].map(|link| self.parts[link].moved_m3(self.dt_s));
+            self.parts[slot].m3 = (self.parts[slot].m3 + brought_m3 - taken_m3).max(0.0);
         }
-        sites.nodes.row(row + 1).iter().for_each(|site| self.fill(site));
-        for (site, counted) in sites.links.row(row).iter().filter(|_| has_links) {
+        for (site, counted) in sites.links.row(row) {
             for &(place, sign) in counted {
                 let m3_s = sign * self.parts[site.slot].moved_m3(self.dt_s) / self.dt_s;
                 sections::add_one(self.model, self.work, step, place, m3_s, readings);
             }
-            self.drive(site);
         }
+    }
+
+    /// Reads the water at a row's mouths and nodes, and then finds the next step's flows in the links of the row above.
+    #[inline(never)]
+    pub fn step(&mut self, row: usize, sheet: &Sheet<'_>) {
+        let sites = &self.work.boundary.culverts;
+        for mouths in sites.mouths.row(row).chunk_by(|one, next| one.col == next.col) {
+            let [bed_m, depth_m] = [Field::Bed, Field::Depth].map(|field| sheet.get(field, row, mouths[0].col).into());
+            self.share(mouths, bed_m, depth_m);
+        }
+        sites.nodes.row(row).iter().for_each(|site| self.read(site));
+        sites.links.row(row - 1).iter().for_each(|(site, _)| self.drive(site));
     }
 
     /// Writes the block's own parts.
@@ -252,11 +259,10 @@ impl<'a> Barrels<'a> {
         }
     }
 
-    /// Takes a node between two links through a step.
-    fn fill(&mut self, site: &Site) {
+    /// Reads a node between two links.
+    fn read(&mut self, site: &Site) {
         let (chain, before, after) = (self.chain(site), self.parts[site.slot - 1], self.parts[site.slot + 1]);
-        let m3 = (self.parts[site.slot].m3 + before.moved_m3(self.dt_s) - after.moved_m3(self.dt_s)).max(0.0);
-        self.parts[site.slot].m3 = m3;
+        let m3 = self.parts[site.slot].m3;
         let ((depth_m, area_m2), floor_m) = (chain.head_and_area(m3), chain.floor_m(site.part / 2));
         let claims = [claim(-before.m3_s), claim(after.m3_s)];
         self.heads[site.slot] = Head {

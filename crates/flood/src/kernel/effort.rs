@@ -1,27 +1,50 @@
 //! Counting a task's work, and finding where its water is. Neither depends on the vectors' width.
 
+use std::ops::Range;
+
 use ledgerline::grid::Block;
 
-use super::schedule::Spot;
+use super::bits;
+use super::vector::{CELLS, SIDE};
+use crate::ground;
 use crate::tally::Tally;
 
 /// What a task has done to its block's own cells.
 #[derive(Default)]
 pub struct Count {
-    /// The depths that it has updated.
-    pub cells: u64,
-    /// The first and last row and column that the last step updated.
+    /// The cells whose faces it has updated.
+    cells: u64,
+    /// For each row of patches, the columns of those with cells outside the terrain, and how many they have.
+    outside: Vec<Vec<(usize, u32)>>,
+    /// The patches that it has stored.
+    stored: usize,
+    /// Their first and last row and column of cells.
     bounds: Option<[u32; 4]>,
 }
 
 impl Count {
-    /// Notes the vectors whose depths the last step updates.
-    pub fn end_with(&mut self, block: &Block, spots: &[Spot]) {
-        for spot in spots.iter().filter(|spot| spot.due & spot.own != 0) {
-            let (lanes, row, col) =
-                (spot.due & spot.own, spot.place.cell / block.stride as u32, spot.place.cell % block.stride as u32);
-            self.include(row, col + lanes.trailing_zeros(), col + lanes.ilog2());
+    /// Notes that a patch has some cells outside the terrain.
+    pub fn note_outside(&mut self, row: usize, col: usize, cells: u32) {
+        self.outside.resize(self.outside.len().max(row + 1), Vec::new());
+        self.outside[row].push((col, cells));
+    }
+
+    /// Counts the patches that are `due` in the block's `own` columns of a row.
+    #[inline(always)]
+    pub fn add(&mut self, row: usize, due: &[u64], own: &Range<usize>) {
+        let patches = due.iter().enumerate().map(|(word, due)| (due & bits::within(own, word)).count_ones());
+        let is_counted = |&&(col, _): &&(usize, u32)| own.contains(&col) && due[col / 64] >> (col % 64) & 1 == 1;
+        let outside = self.outside.get(row).into_iter().flatten().filter(is_counted).map(|(_, cells)| cells);
+        self.cells += u64::from(patches.sum::<u32>() * CELLS as u32 - outside.sum::<u32>());
+    }
+
+    /// Notes that some patches of a row have been stored, which lie within some columns.
+    pub fn end_with(&mut self, block: &Block, row: usize, cols: Range<usize>, patches: usize) {
+        let last_col = (cols.end * SIDE).min(ground::own_cols(block).end) - 1;
+        for row in [row * SIDE, ((row + 1) * SIDE).min(ground::own_rows(block).end) - 1] {
+            self.include(row as u32, (cols.start * SIDE) as u32, last_col as u32);
         }
+        self.stored += patches;
     }
 
     /// Notes that there is water in a row of the tile, from one column to another.
@@ -34,8 +57,9 @@ impl Count {
     /// Puts it in the tally of a task of some steps.
     pub fn report(&self, block: &Block, steps: usize, tally: &mut Tally) {
         tally.cell_updates += self.cells;
-        // Where few cells are due, each takes a whole vector.
-        tally.load = (self.cells as f64 / (block.rows * block.cols * steps) as f64).sqrt();
+        // Loading, judging and storing a patch cost about as much as a step of it.
+        let work = self.cells + (self.stored * CELLS) as u64;
+        tally.load = (work as f64 / (block.rows * block.cols * (steps + 1)) as f64).min(1.0);
         tally.wet = self.bounds.map_or([0; 4], |bounds| {
             let ([north, south, west, east], halo) = (bounds.map(i64::from), block.halo as i64);
             [block.row as i64 + north - halo, block.col as i64 + west - halo, south - north + 1, east - west + 1]

@@ -1,292 +1,274 @@
-//! Taking a list of vectors' east and south faces through a step.
+//! Finding new flows for the east and south faces of a row of patches.
 //!
-//! One face is a chain of operations too long for a CPU to overlap with the next by itself. So a few vectors at a time
-//! go through one stage after another, and sources and weirs have their say in between.
-
-use std::ops::Range;
+//! One face is a chain of operations too long for a CPU to overlap with the next by itself. So a few patches at a time
+//! are driven, and then slowed by friction. Sources and weirs have their say in between.
 
 use fearless_simd::prelude::*;
 
-use super::momentum::{self, Advected, Faces};
-use super::prefetch::Coming;
-use super::schedule::{Beat, Place, Timer};
-use super::sheet::{Shape, Sheet, TIMER};
-use super::vector::{all, apart, store};
+use super::hooks::Hooks;
+use super::momentum::{self, Driven, Flows, Sill, Trend};
+use super::schedule::Schedule;
+use super::sheet::{self, Extra, Field, Part, PartMut, Sheet};
+use super::vector::{all, apart, east, north, parts, south, west};
 use super::{Constants, U, V};
-use crate::GRAVITY;
-use crate::boundary::Boundary;
-use crate::ground::Ground;
+use crate::ground::OUTSIDE;
 
-/// So many vectors' stages fit in the L1 cache.
-const AT_ONCE: usize = 16;
+/// So many parts' stages fit in the L1 cache.
+const AT_ONCE: usize = 8;
 
-/// A vector's new velocities and fluxes, for its east faces and for its south faces.
-type Flows<S> = [[<S as Simd>::f32s; 2]; 2];
-
-/// New flows that wait until the faces around them have been computed from the old ones.
-pub struct Waiting<S: Simd> {
-    places: Vec<Place>,
-    flows: Vec<Flows<S>>,
-}
-
-impl<S: Simd> Waiting<S> {
-    /// With none.
-    pub fn new() -> Self {
-        Self { places: Vec::new(), flows: Vec::new() }
-    }
-
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
-    }
-
-    /// Puts those above a row in the sheet, after all that `earlier` has, and leaves the rest to `earlier`.
-    pub fn commit(&mut self, simd: S, sheet: &mut Sheet<'_>, row: usize, earlier: &mut Self) {
-        let ready = self.places.partition_point(|place| (place.water as usize) < sheet.at(0, row, 0));
-        apart!(simd, {
-            let (shape, (water, flux)) = (Shape::of(simd, &sheet.block), sheet.arrays());
-            for (places, flows) in [(&earlier.places[..], &earlier.flows), (&self.places[..ready], &self.flows)] {
-                for (place, flows) in places.iter().zip(flows) {
-                    write(shape, water, flux, place, flows);
-                }
-            }
-        });
-        self.places[ready..].clone_into(&mut earlier.places);
-        self.flows[ready..self.places.len()].clone_into(&mut earlier.flows);
-        self.places.clear();
-    }
-}
-
-#[inline(always)]
-fn write<S: Simd>(shape: Shape<S>, water: &mut [f32], flux: &mut [f32], place: &Place, flows: &Flows<S>) {
-    let (water, flux) = (shape.layers(water, place.water as usize), shape.layers(flux, place.water as usize));
-    for layer in [U, V] {
-        store::<S>(flows[layer][0], water, layer * shape.stride);
-        store::<S>(flows[layer][1], flux, layer * shape.stride);
-    }
-}
-
-/// Gives some vectors the fluxes that go with the tile's velocities.
-pub fn resume<S: Simd>(simd: S, spread: f32, sheet: &mut Sheet<'_>, bed: &[f32], places: &[Place]) {
+/// Gives the patches in some columns of a row the fluxes that go with their velocities.
+pub fn resume<S: Simd>(simd: S, spread: f32, sheet: &mut Sheet<'_>, row: usize, cols: &[u32]) {
     apart!(simd, {
-        let (shape, (water, flux)) = (Shape::of(simd, &sheet.block), sheet.arrays());
-        for place in places {
-            let (near, (bed, after)) =
-                (shape.after(water, place.water as usize), shape.beside(bed, place.cell as usize));
-            let east = momentum::resume::<S, U>(simd, spread, &near, after[U] - bed);
-            let south = momentum::resume::<S, V>(simd, spread, &near, after[V] - bed);
-            write(shape, water, flux, place, &[east, south]);
+        let (lines, values) = (sheet.lines::<S>(row), &mut *sheet.values);
+        for &col in cols {
+            for part in 0..parts::<S>() {
+                let [cells, after] = Part::several(simd, values, lines[part + 1] + col);
+                let sills = sills(simd, [cells, after, Part::of(simd, values, lines[part + 2] + col)]);
+                let east = sills[U].resume(simd, spread, cells.get(Field::East));
+                let south = sills[V].resume(simd, spread, cells.get(Field::South));
+                let mut cells = PartMut::of(simd, values, lines[part + 1] + col);
+                cells.set(Field::East, east[0]);
+                cells.set(Field::EastFlux, east[1]);
+                cells.set(Field::South, south[0]);
+                cells.set(Field::SouthFlux, south[1]);
+            }
         }
     });
 }
 
-/// What one step of the faces needs of a task.
+/// The patches of one row that are due at a step.
 #[derive(Clone, Copy)]
-pub struct Step<'a> {
-    /// The water, with the depths at the step's end.
-    pub sheet: &'a Sheet<'a>,
-    /// Its ground.
-    pub ground: Ground<'a>,
-    /// Its sources and weirs.
-    pub boundary: &'a Boundary,
-    /// Which levels are due.
-    pub beat: Beat,
-    /// When the step ends.
-    pub time_s: f64,
+pub struct Due<'a> {
+    /// The row.
+    pub row: usize,
+    /// How many of the task's steps have ended.
+    pub step: usize,
+    /// Their columns.
+    pub cols: &'a [u32],
 }
 
-/// Room for the vectors that are on their way.
-pub struct Stages<S: Simd> {
-    faces: [[Faces<S>; 2]; AT_ONCE],
-    /// What to ask for meanwhile.
-    pub coming: Coming,
+/// Room for the faces that are on their way. Each entry is a part's east faces and then its south faces.
+pub struct Faces<S: Simd> {
+    driven: [[Driven<S>; 2]; AT_ONCE],
+    /// New velocities and fluxes, which wait until all the row has been found from the old ones.
+    new: Vec<[[S::f32s; 2]; 2]>,
 }
 
-impl<S: Simd> Stages<S> {
-    /// With none.
-    pub fn new(simd: S) -> Self {
-        Self { faces: [[Faces::new(simd); 2]; AT_ONCE], coming: Coming::default() }
+impl<S: Simd> Faces<S> {
+    /// For rows of some patches.
+    pub fn new(simd: S, across: usize) -> Self {
+        Self { driven: [[Driven::none(simd); 2]; AT_ONCE], new: vec![[[all(simd, 0.0); 2]; 2]; across * parts::<S>()] }
     }
 
-    /// Finds some vectors' new flows.
-    pub fn step(&mut self, simd: S, constants: &Constants, step: Step<'_>, places: &[Place], waiting: &mut Waiting<S>) {
-        waiting.places.extend_from_slice(places);
-        if waiting.flows.len() < places.len() {
-            waiting.flows.resize(places.len(), [[all(simd, 0.0); 2]; 2]);
-        }
-        let Boundary { fed, levels, weirs, .. } = step.boundary;
-        for (places, flows) in places.chunks(AT_ONCE).zip(waiting.flows.chunks_mut(AT_ONCE)) {
-            let faces = &mut self.faces[..places.len()];
-            if !levels.is_empty() && levels.any_in(&step.rows(places)) {
-                step.drive::<S, true>(simd, *constants, places, faces, &mut self.coming);
+    /// Gives them new flows. The `hooks` may limit them. `meanwhile` is called for every few patches.
+    pub fn update(
+        &mut self,
+        simd: S,
+        constants: &Constants,
+        (sheet, schedule): (&mut Sheet<'_>, &mut Schedule),
+        due: Due<'_>,
+        hooks: Option<&Hooks<'_, '_>>,
+        mut meanwhile: impl FnMut(),
+    ) {
+        for (cols, new) in due.cols.chunks(AT_ONCE / parts::<S>()).zip(self.new.chunks_mut(AT_ONCE)) {
+            let (due, driven) = (Due { cols, ..due }, &mut self.driven[..cols.len() * parts::<S>()]);
+            if constants.has_n2_map || constants.has_levels || constants.has_openings {
+                apart!(simd, drive::<S, false>(simd, *constants, (sheet, schedule), due, driven));
             } else {
-                step.drive::<S, false>(simd, *constants, places, faces, &mut self.coming);
+                apart!(simd, drive::<S, true>(simd, *constants, (sheet, schedule), due, driven));
             }
-            if !fed.is_empty() || !weirs.is_empty() {
-                step.limit(constants, places, faces);
-            }
-            step.finish(simd, *constants, places, faces, flows);
-        }
-    }
-}
-
-impl Step<'_> {
-    fn drive<S: Simd, const IS_HELD: bool>(
-        &self,
-        simd: S,
-        constants: Constants,
-        places: &[Place],
-        faces: &mut [[Faces<S>; 2]],
-        coming: &mut Coming,
-    ) {
-        apart!(simd, {
-            let (shape, water, bed) = (Shape::of(simd, &self.sheet.block), &*self.sheet.water, self.ground.bed);
-            let (flux, beat, constants) = (&self.sheet.flux[..water.len()], self.beat, constants);
-            let rows = self.rows(places);
-            let is_open = self.boundary.openings.any_in(&(rows.start - 1..rows.end));
-            for (place, faces) in places.iter().zip(faces) {
-                let beds = is_open.then_some((bed, shape.stride, place.cell as usize));
-                coming.ask([water, flux], bed);
-                let (water, flux) =
-                    (shape.around(water, place.water as usize), shape.around(flux, place.water as usize));
-                let (bed, after) = shape.beside(bed, place.cell as usize);
-                let (mut east, mut south, timer) = (Faces::new(simd), Faces::new(simd), Timer(flux.get(TIMER, 0, 0)));
-                let timers = [[timer, Timer(flux.get(TIMER, 0, 1))], [timer, Timer(flux.get(TIMER, 1, 0))]];
-                (east.steps, south.steps) = (beat.steps(simd, timers[U]), beat.steps(simd, timers[V]));
-                let beside = [momentum::beside::<S, U>(simd, &flux, beds), momentum::beside::<S, V>(simd, &flux, beds)];
-                let mut advected = [
-                    east.advect::<U>(simd, constants.spread, &water, &flux, beside[U]),
-                    south.advect::<V>(simd, constants.spread, &water, &flux, beside[V]),
-                ];
-                if IS_HELD {
-                    self.start_from_rest(place, &mut advected);
+            meanwhile();
+            hooks.iter().for_each(|hooks| hooks.limit(sheet, schedule, due, driven));
+            apart!(simd, {
+                let constants = *constants;
+                for ([east, south], new) in driven.iter().zip(new) {
+                    *new = [east.resist(simd, &constants), south.resist(simd, &constants)];
                 }
-                let (gain, gain_after) = shape.beside(self.sheet.gain, place.cell as usize);
-                let across = [[after[U] - bed, gain_after[U] - gain], [after[V] - bed, gain_after[V] - gain]];
-                east.drive::<U>(simd, &constants, &water, across[U], timers[U], advected[U]);
-                south.drive::<V>(simd, &constants, &water, across[V], timers[V], advected[V]);
-                *faces = [east, south];
-            }
-        });
-    }
-
-    fn finish<S: Simd>(
-        &self,
-        simd: S,
-        constants: Constants,
-        places: &[Place],
-        faces: &mut [[Faces<S>; 2]],
-        flows: &mut [Flows<S>],
-    ) {
+            });
+        }
         apart!(simd, {
-            let (shape, water, n2) = (Shape::of(simd, &self.sheet.block), &*self.sheet.water, self.ground.n2);
-            let (flux, constants, uniform) = (&self.sheet.flux[..water.len()], constants, all(simd, constants.n2));
-            for (place, [east, south]) in places.iter().zip(&mut *faces) {
-                let (n2, after) =
-                    if n2.is_empty() { (uniform, [uniform; 2]) } else { shape.beside(n2, place.cell as usize) };
-                east.resist(simd, &constants, n2 + after[U]);
-                south.resist(simd, &constants, n2 + after[V]);
-            }
-            for ((place, [east, south]), flows) in places.iter().zip(&*faces).zip(flows) {
-                let (water, flux) = (shape.after(water, place.water as usize), shape.after(flux, place.water as usize));
-                let old = [[water.get(U, 0, 0), flux.get(U, 0, 0)], [water.get(V, 0, 0), flux.get(V, 0, 0)]];
-                *flows = [east.finish(&constants, old[U]), south.finish(&constants, old[V])];
+            let (lines, across, mut replaced) =
+                (sheet.lines::<S>(due.row), sheet.across, sheet.first_replaced(due.step));
+            let (values, slots) = (&mut *sheet.values, &mut sheet.slots[due.step * across..][..across]);
+            let last_due = &mut schedule.last_due[due.row * across..][..across];
+            for ((&col, new), slot) in due.cols.iter().zip(self.new.chunks_exact(parts::<S>())).zip(0..) {
+                let last = Part::of(simd, values, lines[parts::<S>()] + col);
+                let (u, p, v, q) = (
+                    last.get(Field::East),
+                    last.get(Field::EastFlux),
+                    last.get(Field::South),
+                    last.get(Field::SouthFlux),
+                );
+                let mut old = PartMut::flows(simd, values, replaced);
+                old.set(Field::East, u);
+                old.set(Field::EastFlux, p);
+                old.set(Field::South, v);
+                old.set(Field::SouthFlux, q);
+                for (part, new) in new.iter().enumerate() {
+                    let mut cells = PartMut::of(simd, values, lines[part + 1] + col);
+                    cells.set(Field::East, new[U][0]);
+                    cells.set(Field::EastFlux, new[U][1]);
+                    cells.set(Field::South, new[V][0]);
+                    cells.set(Field::SouthFlux, new[V][1]);
+                }
+                (last_due[col as usize], slots[col as usize]) = (due.step as u8, slot);
+                replaced += sheet::FLOWS * S::f32s::LEN;
             }
         });
     }
+}
 
-    /// The rows of some vectors, and the one below.
-    fn rows(&self, places: &[Place]) -> Range<usize> {
-        let row = |place: &Place| (place.cell / self.sheet.block.stride as u32) as usize;
-        row(&places[0])..row(&places[places.len() - 1]) + 2
-    }
-
-    /// The faces of the cells in some rows that have a source.
-    fn fed(&self, rows: Range<usize>) -> impl Iterator<Item = FedFace> {
-        let cells = rows.flat_map(|row| self.boundary.fed.row(row).iter().map(move |&cell| (row, cell)));
-        cells.flat_map(|(row, (col, is_held))| {
-            let faces = [
-                (U, row, col, true),
-                (V, row, col, true),
-                (U, row, col.wrapping_sub(1), false),
-                (V, row - 1, col, false),
-            ];
-            faces.into_iter().filter(move |face| face.2 <= col).map(move |(layer, row, col, forward)| FedFace {
-                layer,
-                row,
-                col,
-                forward,
-                is_held,
-            })
-        })
-    }
-
-    /// The water of a level boundary starts from rest. If it took the speed of what passes, a current along a slanting
-    /// boundary would drive itself.
-    #[inline(never)]
-    fn start_from_rest<S: Simd>(&self, place: &Place, advected: &mut [Advected<S>; 2]) {
-        for FedFace { layer, row, col, forward, .. } in self.fed(self.rows(&[*place])).filter(|face| face.is_held) {
-            let (at, lane) =
-                (self.sheet.at(layer, row, col), self.sheet.at(0, row, col).wrapping_sub(place.water as usize));
-            if lane < S::f32s::LEN && (self.sheet.water[at] > 0.0) == forward {
-                advected[layer].brought.as_mut_slice()[lane] = -self.sheet.water[at] * self.sheet.flux[at].abs();
+#[inline(always)]
+fn drive<S: Simd, const IS_PLAIN: bool>(
+    simd: S,
+    constants: Constants,
+    (sheet, schedule): (&Sheet<'_>, &Schedule),
+    Due { row, step, cols }: Due<'_>,
+    driven: &mut [[Driven<S>; 2]],
+) {
+    let (lines, values, across) = (sheet.lines::<S>(row), &*sheet.values, sheet.across);
+    let (replaced, slots) = (sheet.first_replaced(step), &sheet.slots[step * across..][..across]);
+    for (&col, driven) in cols.iter().zip(driven.chunks_exact_mut(parts::<S>())) {
+        let span = schedule.span(row * across + col as usize, step);
+        // The row above has taken this step already.
+        let old_above = |col: u32| {
+            let kept = replaced + slots[col as usize] as usize * sheet::FLOWS * S::f32s::LEN;
+            let was_due = schedule.was_due((row - 1) * across + col as usize, step);
+            std::hint::select_unpredictable(was_due, kept, sheet::start::<S>(lines[0] + col))
+        };
+        let mut above = [old_above(col), old_above(col + 1)];
+        for (part, driven) in driven.iter_mut().enumerate() {
+            let (number, under) = (lines[part + 1] + col, lines[part + 2] + col);
+            let [before, cells, after] = Part::several(simd, values, number - 1);
+            let [below_before, below] = Part::several(simd, values, under - 1);
+            let tops = [Part::flows(simd, values, above[0]), Part::flows(simd, values, above[1])];
+            let mut flows = flows([before, cells, after], tops, [below_before, below]);
+            if !IS_PLAIN && constants.has_openings {
+                hide_openings(simd, values, [lines[part] + col, number, under], &mut flows);
             }
-        }
-    }
+            above = [sheet::start::<S>(number), sheet::start::<S>(number + 1)];
 
-    /// Like a reservoir, a source gives no more than critical flow. Otherwise its water would take the speed of that
-    /// which left before, and make a jet out of nothing. Weirs have their own limits.
-    #[inline(never)]
-    fn limit<S: Simd>(&self, constants: &Constants, places: &[Place], faces: &mut [[Faces<S>; 2]]) {
-        let (sheet, stride, rows) = (self.sheet, self.sheet.block.stride, self.rows(places));
-        let mut lookup = Lookup { places, faces, stride };
-        for FedFace { layer, row, col, forward, is_held } in self.fed(rows.clone()) {
-            let Some((faces, lane)) = lookup.find(layer, row, col) else { continue };
-            let depth = faces.depth.as_slice()[lane];
-            if depth > 0.0 && (faces.velocity.as_slice()[lane] > 0.0) == forward {
-                let (bed, sign) = (&self.ground.bed[row * stride + col..], if forward { 1.0 } else { -1.0 });
-                let behind = (sign * sheet.in_line(layer, row, col)[usize::from(!forward)]).max(0.0);
-                let fall = (sign * (bed[0] - bed[if layer == U { 1 } else { stride }])).max(0.0);
-                let energy = depth + if is_held { 0.0 } else { behind * behind * (0.5 / GRAVITY) as f32 + fall };
-                let most2 = &mut faces.most2.as_mut_slice()[lane];
-                *most2 = most2.min(constants.weir * energy * energy * energy);
+            let near = [cells, after, below];
+            let (sills, gains, leads) = (sills(simd, near), beside(near, Field::Gain), beside(near, Field::Lead));
+            let (mut n2, mut held) = ([all(simd, 2.0 * constants.n2); 2], None);
+            if !IS_PLAIN {
+                let extras = |number| Part::extras(simd, sheet.extras, number);
+                let near = [extras(number), extras(number + 1), extras(under)];
+                if constants.has_n2_map {
+                    let [east, south] =
+                        pairs::<S>([near[0].extra(Extra::N2), near[1].extra(Extra::N2), near[2].extra(Extra::N2)]);
+                    n2 = [east[0] + east[1], south[0] + south[1]];
+                }
+                if constants.has_levels {
+                    held = Some(pairs::<S>([
+                        near[0].extra(Extra::Held),
+                        near[1].extra(Extra::Held),
+                        near[2].extra(Extra::Held),
+                    ]));
+                }
             }
-        }
-        for row in rows.start..rows.end - 1 {
-            for crest in self.boundary.weirs.row(row) {
-                let Some((faces, lane)) = lookup.find(crest.layer, row, crest.col) else { continue };
-                let steps = faces.steps.as_slice()[lane];
-                let limits = crest.limit((sheet, self.ground.bed), row, self.time_s, constants.spread, steps);
-                let most2 = &mut faces.most2.as_mut_slice()[lane];
-                *most2 = most2.min(limits[usize::from(faces.velocity.as_slice()[lane] > 0.0)]);
+            // A loop here would not be unrolled.
+            macro_rules! drive {
+                ($layer:expr) => {{
+                    let (flows, sill) = (&flows[$layer], &sills[$layer]);
+                    let mut advected = momentum::advect(simd, &constants, flows, sill);
+                    // The water of a level boundary starts from rest. If it took the speed of what passes, a current
+                    // along a slanting boundary would drive itself.
+                    if let Some(held) = held {
+                        let is_held = flows.own.simd_gt(0.0).select(held[$layer][0], held[$layer][1]).simd_gt(0.0);
+                        advected.brought = is_held.select(-flows.own * flows.own_flux.abs(), advected.brought);
+                    }
+                    let trend = Trend { gain: gains[$layer], lead: leads[$layer] };
+                    momentum::drive(simd, &constants, (flows, advected), (sill, trend), n2[$layer], span)
+                }};
             }
+            driven[U] = drive!(U);
+            driven[V] = drive!(V);
         }
     }
 }
 
-/// A face of a cell that has an inflow, a level or a culvert's mouth.
-struct FedFace {
-    layer: usize,
-    row: usize,
-    col: usize,
-    /// Whether that cell is before it.
-    forward: bool,
-    /// Whether the cell has a level.
-    is_held: bool,
+/// The flows around a part's east faces and its south faces. It is the middle one of a `row`, and the others are those to
+/// its north and north-east, and to its south-west and south.
+#[inline(always)]
+fn flows<S: Simd>(
+    [before, cells, after]: [Part<'_, S>; 3],
+    [above, above_after]: [Part<'_, S>; 2],
+    [below_before, below]: [Part<'_, S>; 2],
+) -> [Flows<S>; 2] {
+    use Field::{East, EastFlux, South, SouthFlux};
+    let near = [cells, before, after, above, below];
+    let ([u, uw, ue, un, us], [p, pw, pe, pn, ps]) = (cross(near, East), cross(near, EastFlux));
+    let ([v, vw, ve, vn, vs], [q, qw, qe, qn, qs]) = (cross(near, South), cross(near, SouthFlux));
+    // The crosswise faces at the far corners.
+    let v_ne = north::<S>(ve, east::<S>(above.get(South), above_after.get(South)));
+    let q_ne = north::<S>(qe, east::<S>(above.get(SouthFlux), above_after.get(SouthFlux)));
+    let u_sw = south::<S>(uw, west::<S>(below.get(East), below_before.get(East)));
+    let p_sw = south::<S>(pw, west::<S>(below.get(EastFlux), below_before.get(EastFlux)));
+    [
+        Flows {
+            own: u,
+            own_flux: p,
+            parallel: [uw, ue, un, us],
+            carried: [pw, pe, pn, ps],
+            crosswise: [vn + v, v_ne + ve],
+            crossing: [qn + q_ne, q + qe],
+        },
+        Flows {
+            own: v,
+            own_flux: q,
+            parallel: [vn, vs, vw, ve],
+            carried: [qn, qs, qw, qe],
+            crosswise: [uw + u, u_sw + us],
+            crossing: [pw + p_sw, p + ps],
+        },
+    ]
 }
 
-/// The vectors that are on their way, for finding single faces among them.
-struct Lookup<'a, S: Simd> {
-    places: &'a [Place],
-    stride: usize,
-    faces: &'a mut [[Faces<S>; 2]],
-}
-
-impl<S: Simd> Lookup<'_, S> {
-    /// A face's vector and lane, if it is there and is due.
-    fn find(&mut self, layer: usize, row: usize, col: usize) -> Option<(&mut Faces<S>, usize)> {
-        let lane = col % S::f32s::LEN;
-        let place = self.places.binary_search_by_key(&(row * self.stride + col - lane), |place| place.cell as usize);
-        Some((&mut self.faces[place.ok()?][layer], lane)).filter(|(faces, _)| faces.steps.as_slice()[lane] > 0.0)
+/// Takes away the flux of each open face that lies to the side of a part's faces, given the numbers of the parts above,
+/// here and below.
+///
+/// That flux goes by the current along the edge in the same step. So to read it from the side would reach further than one
+/// cell in a step, which is all that a halo allows.
+#[inline(always)]
+fn hide_openings<S: Simd>(simd: S, values: &[f32], numbers: [u32; 3], flows: &mut [Flows<S>; 2]) {
+    let mut rows = [[all(simd, 0.0); 3]; 3];
+    for (row, number) in rows.iter_mut().zip(numbers) {
+        let [before, cells, after] = Part::several(simd, values, number - 1);
+        let bed = cells.get(Field::Bed);
+        *row = [west::<S>(bed, before.get(Field::Bed)), bed, east::<S>(bed, after.get(Field::Bed))];
     }
+    let [above, [w, own, e], below] = rows;
+    let (n, ne) = (north::<S>(own, above[1]), north::<S>(e, above[2]));
+    let (sw, s, se) = (south::<S>(w, below[0]), south::<S>(own, below[1]), south::<S>(e, below[2]));
+    for (layer, side, before, after) in [(U, 2, n, ne), (U, 3, s, se), (V, 2, w, sw), (V, 3, e, se)] {
+        let flux = &mut flows[layer].carried[side];
+        *flux = (before.simd_lt(OUTSIDE) & after.simd_lt(OUTSIDE)).select(*flux, all(simd, 0.0));
+    }
+}
+
+/// A field in a part, and one cell to the west, east, north and south, given the parts there.
+#[inline(always)]
+fn cross<S: Simd>([cells, before, after, above, below]: [Part<'_, S>; 5], field: Field) -> [S::f32s; 5] {
+    let own = cells.get(field);
+    let (before, after) = (west::<S>(own, before.get(field)), east::<S>(own, after.get(field)));
+    [own, before, after, north::<S>(own, above.get(field)), south::<S>(own, below.get(field))]
+}
+
+/// The water at a part's east faces and its south faces, given the parts to its east and south.
+#[inline(always)]
+fn sills<S: Simd>(simd: S, near: [Part<'_, S>; 3]) -> [Sill<S>; 2] {
+    let (beds, depths) = (beside(near, Field::Bed), beside(near, Field::Depth));
+    [Sill::new(simd, beds[U], depths[U]), Sill::new(simd, beds[V], depths[V])]
+}
+
+/// A field before and after those faces, likewise.
+#[inline(always)]
+fn beside<S: Simd>([cells, after, below]: [Part<'_, S>; 3], field: Field) -> [[S::f32s; 2]; 2] {
+    pairs::<S>([cells.get(field), after.get(field), below.get(field)])
+}
+
+#[inline(always)]
+fn pairs<S: Simd>([own, after, below]: [S::f32s; 3]) -> [[S::f32s; 2]; 2] {
+    [[own, east::<S>(own, after)], [own, south::<S>(own, below)]]
 }

@@ -1,18 +1,30 @@
 //! The kernel that takes one block through several steps.
 //!
-//! A step reaches one cell, and a cell's east and south faces need the depth beyond them. So with a halo of k + 1 a
-//! block can take k steps alone, computing its neighbours' outer cells just as they do, in a region that shrinks to its
-//! own by the last step. Slow cells take several steps at once: see `schedule`.
+//! A step reaches one cell. So with a [halo](HALO) a block can take a cycle of steps alone, computing its neighbours' outer
+//! cells just as they do, in a region that shrinks towards its own.
+//!
+//! The cells are computed in *patches* of 4 by 4, which line up across all blocks.
+//!
+//! | job | modules |
+//! | --- | --- |
+//! | the formulas, as pure functions of lanes | `momentum`, `mass`, `soil`, `pace` |
+//! | the patches, and which are due | `sheet`, `copy`, `schedule` |
+//! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
+//! | single cells and faces that need more | `hooks`, which calls the rest |
 
+mod bits;
+mod coming;
+mod copy;
 pub mod culverts;
+mod depths;
 mod effort;
 mod faces;
 mod gauges;
+mod hooks;
 mod mass;
 mod momentum;
 mod openings;
 mod pace;
-mod prefetch;
 pub mod records;
 mod schedule;
 pub mod sections;
@@ -26,10 +38,10 @@ pub mod weirs;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use fearless_simd::{Simd, dispatch};
+use fearless_simd::dispatch;
 use ledgerline::Result;
 use ledgerline::grid::Block;
-use ledgerline_flood_io::Field;
+use ledgerline_flood_io::{Field, SoilLaw};
 
 pub(crate) use crate::FILM_M;
 use crate::boundary::Boundary;
@@ -42,8 +54,8 @@ pub use effort::locate;
 use gauges::Traces;
 use pace::Pace;
 pub use schedule::CYCLE;
-use sheet::{Room, Sheet};
-pub use vector::CHUNK;
+use sheet::Room;
+pub use vector::SIDE;
 use wavefront::Wavefront;
 
 /// The water tile's layer of velocities through east faces, positive eastward.
@@ -57,12 +69,11 @@ pub const LAYERS: usize = 3;
 /// A step drains a cell no lower than this by any face. It is just under the film, so that the face does shut.
 const DRAINED_M: f32 = 0.999 * FILM_M;
 
-/// How far into each layer's halo a task of this many steps depends on.
-pub fn reach(steps: usize) -> [usize; LAYERS] {
-    let mut reach = [steps; LAYERS];
-    reach[DEPTH] += 1;
-    reach
-}
+/// How far into its halo a task depends on: a cell for each step, the patches that those hear from, and the depths beyond
+/// their faces.
+pub const REACH: usize = CYCLE + SIDE + 1;
+/// The halo, in whole patches.
+pub const HALO: usize = REACH.next_multiple_of(SIDE);
 
 /// What is the same for every cell during one step.
 #[derive(Clone, Copy)]
@@ -85,12 +96,20 @@ struct Constants {
     /// Manning's n squared, if it is uniform.
     n2: f32,
     pace: Pace,
-    /// The speed that would drain a metre of level through a film in a step.
-    film: f32,
+    /// The speed that crosses a cell in a step.
+    crossing_m_s: f32,
+    /// The soil's law, unless its rate is uniform.
+    soil: Option<SoilLaw>,
+    rains_everywhere: bool,
+    has_rain_map: bool,
+    has_n2_map: bool,
+    /// Whether levels hold any of the tile's cells.
+    has_levels: bool,
+    has_openings: bool,
 }
 
 impl Constants {
-    fn new(model: &Model, work: &Work<'_>) -> Self {
+    fn new(model: &Model, work: &Work<'_>, tiles: &Tiles<'_>) -> Self {
         let dt_s = work.batch.dt_s();
         Self {
             gravity: (GRAVITY * dt_s / model.cell_m()) as f32,
@@ -101,19 +120,22 @@ impl Constants {
             soak: if model.scenario.soil.is_some() { 0.0 } else { (model.scenario.infiltration_m_s * dt_s) as f32 },
             arrival_depth: model.scenario.arrival_depth_m as f32,
             rain: (work.uniform_rain_m_s * dt_s) as f32,
-            film: (model.cell_m() / dt_s) as f32 / FILM_M,
             n2: model.uniform_n2(),
-            pace: Pace::new(model, &work.batch, work.rains),
+            pace: Pace::new(model, work),
+            crossing_m_s: (model.cell_m() / dt_s) as f32,
+            soil: model.scenario.soil.as_ref().map(|soil| soil.law),
+            rains_everywhere: work.uniform_rain_m_s > 0.0,
+            has_rain_map: tiles.rain.is_some(),
+            has_n2_map: !tiles.ground.n2.is_empty(),
+            has_openings: !work.boundary.openings.is_empty(),
+            has_levels: !work.boundary.levels.is_empty(),
         }
     }
 
-    /// The depth of a step's rain on the vector from a cell on, given its rates if they come from a raster.
+    /// Whether any water soaks away.
     #[inline(always)]
-    fn rain_on<S: Simd>(&self, simd: S, rates: Option<&[f32]>, cell: usize) -> S::f32s {
-        match rates {
-            Some(rates) => vector::load(simd, rates, cell) * self.dt,
-            None => vector::all(simd, self.rain),
-        }
+    fn soaks(&self) -> bool {
+        self.soil.is_some() || self.soak > 0.0
     }
 }
 
@@ -126,8 +148,6 @@ pub struct Work<'a> {
     steps: Range<usize>,
     /// The rate of rain, unless it comes from rasters.
     uniform_rain_m_s: f64,
-    /// Whether any rain falls on the tile.
-    rains: bool,
 }
 
 /// One block's tiles.
@@ -152,9 +172,9 @@ pub struct Tiles<'a> {
     pub tally: &'a mut Tally,
 }
 
-/// Takes a block through some of a batch's steps. They start with a cycle, and end with one or with the batch.
+/// Takes a block through some of a batch's steps. They are one cycle, or the rest of the batch.
 pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
-    assert!(steps.start.is_multiple_of(CYCLE), "a task starts with a cycle of steps");
+    assert!(steps.start.is_multiple_of(CYCLE) && steps.len() <= CYCLE, "a task is one cycle of steps");
     let boundary = model.boundary(block, tiles.ground);
     let bed = tiles.ground.bed_at(&model.scenario, block, batch.end_s);
     if steps.start == 0 && matches!(bed, Cow::Owned(_)) {
@@ -174,22 +194,20 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         tiles.tally.signal_m_s = 0.0;
     }
     let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(|rain| !is_dry(rain));
-    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s, rains };
-    let water = std::mem::take(&mut tiles.water);
-    let mut traces = Traces::new(&work, water);
+    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s };
+    let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, &work, discharges);
     }
-    if rains || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(water) {
-        let mut room = Room::new(block);
-        let sheet = Sheet::new(block, water, &mut room);
-        dispatch!(model.level, simd => Wavefront::new(simd, model, &work, sheet, (&mut tiles, &mut traces)).run());
+    if rains || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(tiles.water) {
+        let mut room = Room::take();
+        dispatch!(model.level, simd => Wavefront::new(simd, model, &work, &mut room, (&mut tiles, &mut traces)).run());
     } else {
         tiles.tally.deepest_m = 0.0;
         effort::Count::default().report(block, work.steps.len(), tiles.tally);
     }
     if let Some(readings) = &mut tiles.readings {
-        traces.finish(model, water, readings);
+        traces.finish(model, tiles.water, readings);
     }
     // Water past either limit has a signal past this one.
     if work.steps.end == batch.steps && tiles.tally.signal_m_s > MOST_SPEED_M_S {

@@ -1,16 +1,13 @@
 //! The momentum equation, which is where most of the time goes. The crate's README has its terms.
 //!
 //! The same code serves east faces and south faces: *before* and *after* are the cells on a face's two sides, in the
-//! direction of positive flow.
+//! direction of positive flow. All here is a pure function of lanes, and knows nothing of patches or their levels.
 
 use fearless_simd::prelude::*;
 
-use super::schedule::Timer;
-use super::sheet::Near;
-use super::vector::{all, larger, load, smaller};
-use super::{Constants, DEPTH, DRAINED_M, FILM_M, U, V};
+use super::vector::{all, larger, smaller};
+use super::{Constants, DRAINED_M, FILM_M};
 use crate::GRAVITY;
-use crate::ground::OUTSIDE;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 pub const ROUNDING: f32 = 2.4e-7;
@@ -22,10 +19,57 @@ const MOST_DRAWN: f32 = 2.0;
 const AHEAD: f32 = 0.5;
 /// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
 const MOST_SLANT: f32 = 1e4;
+/// A speed that is as good as none, and can be divided by.
+const LEAST_SPEED_M_S: f32 = 1e-20;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
 const GUESS: f32 = 0x54a2_3000 as f32;
 /// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.
 const CUBIC: [f32; 4] = [-1.724_248_4, 6.748_001_6, -9.656_696, 5.632_917_4];
+
+/// The flows around a vector of faces, from before their step. A flux is the depth that one basic step moves.
+#[derive(Clone, Copy)]
+pub struct Flows<S: Simd> {
+    /// The faces' own velocities.
+    pub own: S::f32s,
+    /// And their fluxes.
+    pub own_flux: S::f32s,
+    /// The velocities of the four parallel faces: behind, ahead, and to each side.
+    pub parallel: [S::f32s; 4],
+    /// And their fluxes.
+    pub carried: [S::f32s; 4],
+    /// For the cells before and after, the sum of the velocities of the two crosswise faces.
+    pub crosswise: [S::f32s; 2],
+    /// For each side, the sum of the two cells' crosswise fluxes there.
+    pub crossing: [S::f32s; 2],
+}
+
+/// The water on both sides of a vector of faces.
+#[derive(Clone, Copy)]
+pub struct Sill<S: Simd> {
+    depth: [S::f32s; 2],
+    /// The levels over the higher bed. They are never taken above the datum, which would lose the depths' low bits.
+    level: [S::f32s; 2],
+    /// How much higher the bed is after each face.
+    step: S::f32s,
+}
+
+/// How the depths on both sides are changing, in metres a basic step.
+#[derive(Clone, Copy)]
+pub struct Trend<S: Simd> {
+    /// As the last fluxes have it.
+    pub gain: [S::f32s; 2],
+    /// As far as a flux may allow for it. See [`lead`](super::mass::lead).
+    pub lead: [S::f32s; 2],
+}
+
+/// The time that a vector of faces takes at once, in basic steps.
+#[derive(Clone, Copy)]
+pub struct Span {
+    /// For how long they will keep their new flows.
+    pub wait: f32,
+    /// From the middle of their last wait to the middle of that one.
+    pub kick: f32,
+}
 
 /// What the flows around a vector of faces give them.
 #[derive(Clone, Copy)]
@@ -37,239 +81,158 @@ pub struct Advected<S: Simd> {
     entering: S::f32s,
 }
 
-/// A vector of faces on its way through a step. Each method is one stage, and fills in some fields.
+/// A vector of faces before friction.
 #[derive(Clone, Copy)]
-pub struct Faces<S: Simd> {
-    /// The steps that each takes at once, or 0 if it is not due.
-    pub steps: S::f32s,
-    /// Half of what the crosswise flow adds to its speed.
-    sideways: S::f32s,
-    /// Its velocity, first before friction and then after.
+pub struct Driven<S: Simd> {
+    /// Their velocities.
     pub velocity: S::f32s,
     /// The depth that flows.
     pub depth: S::f32s,
-    /// For how many steps friction acts, once it is eased.
-    rubbed: S::f32s,
     /// The square of the greatest flux that can pass.
     pub most2: S::f32s,
+    /// Half of what the crosswise flow adds to their speed.
+    sideways: S::f32s,
+    /// n² times the steps for which friction acts.
+    rubbed: S::f32s,
     /// The greatest speed that leaves the film in the cell upstream.
     fastest: S::f32s,
 }
 
-/// A layer's values at some faces ahead of a vector of east or south faces, and some to its side.
-#[inline(always)]
-fn turned<S: Simd, const LAYER: usize>(near: &Near<'_, S>, layer: usize, ahead: isize, aside: isize) -> S::f32s {
-    if LAYER == U { near.get(layer, aside, ahead) } else { near.get(layer, ahead, aside) }
-}
-
-/// The fluxes of the parallel faces to each side of a vector of east or south faces.
-///
-/// An open face of the outline counts as having none. Its flux goes by the current along the edge in the same step, so
-/// to read it from the side would reach further than one cell in a step, which is all that a halo allows. Where there
-/// may be such a face, `beds` has the tile's beds, their stride, and the vector's first cell.
-#[inline(always)]
-pub fn beside<S: Simd, const LAYER: usize>(
-    simd: S,
-    flux: &Near<'_, S>,
-    beds: Option<(&[f32], usize, usize)>,
-) -> [S::f32s; 2] {
-    let mut fluxes = [turned::<S, LAYER>(flux, LAYER, 0, -1), turned::<S, LAYER>(flux, LAYER, 0, 1)];
-    if let Some((beds, stride, cell)) = beds {
-        let (ahead, aside) = if LAYER == U { (1, stride) } else { (stride, 1) };
-        for (flux, before) in fluxes.iter_mut().zip([cell - aside, cell + aside]) {
-            let higher = larger::<S>(load(simd, beds, before), load(simd, beds, before + ahead));
-            *flux = higher.simd_lt(OUTSIDE).select(*flux, all(simd, 0.0));
-        }
-    }
-    fluxes
-}
-
-/// The water on both sides of a vector of faces.
-#[derive(Clone, Copy)]
-struct Sill<S: Simd> {
-    depth: [S::f32s; 2],
-    /// The levels over the higher bed. They are never taken above the datum, which would lose the depths' low bits.
-    level: [S::f32s; 2],
-}
-
 impl<S: Simd> Sill<S> {
-    /// `step` is how much higher the bed is after each face.
+    /// From the beds and the depths before and after.
     #[inline(always)]
-    fn new<const LAYER: usize>(simd: S, water: &Near<'_, S>, step: S::f32s) -> Self {
-        let (zero, depth) = (all(simd, 0.0), [water.get(DEPTH, 0, 0), turned::<S, LAYER>(water, DEPTH, 1, 0)]);
-        Self { depth, level: [depth[0] - larger::<S>(step, zero), depth[1] + smaller::<S>(step, zero)] }
+    pub fn new(simd: S, bed: [S::f32s; 2], depth: [S::f32s; 2]) -> Self {
+        let (zero, step) = (all(simd, 0.0), bed[1] - bed[0]);
+        Self { depth, level: [depth[0] - larger::<S>(step, zero), depth[1] + smaller::<S>(step, zero)], step }
     }
 
-    /// The upwind level over the sill, and the depth that flows, which is 0 where the face is shut.
+    /// The upwind level over the sill, once that has risen by `more`, and the depth that flows, which is 0 where the face
+    /// is shut.
     #[inline(always)]
-    fn upwind(self, simd: S, forward: S::mask32s) -> [S::f32s; 2] {
-        let level = forward.select(self.level[0], self.level[1]);
-        let flowing = smaller::<S>(forward.select(self.depth[0], self.depth[1]), level + level);
+    fn upwind(self, simd: S, forward: S::mask32s, more: S::f32s) -> [S::f32s; 2] {
+        let level = forward.select(self.level[0], self.level[1]) + more;
+        let flowing = smaller::<S>(forward.select(self.depth[0], self.depth[1]) + more, level + level);
         [level, level.simd_gt(FILM_M).select(flowing, all(simd, 0.0))]
     }
-}
 
-/// The share of friction to take off the faces by which water leaves a cell that has just gained `change`, and given `given`.
-///
-/// A face keeps its flux until it is next due, so it should carry that of the middle of its wait. By then the depth has
-/// changed by half as much again. Where friction rules, the flux goes as depth^(5/3) / √friction, so easing friction
-/// gives just that, and elsewhere it does nothing. Looking ahead would be unstable as the cell's Courant number nears 1, so it fades out.
-#[inline(always)]
-pub fn easing<S: Simd>(simd: S, depth: S::f32s, change: S::f32s, given: S::f32s) -> S::f32s {
-    let (depth, zero) = (larger::<S>(depth, all(simd, FILM_M)), all(simd, 0.0));
-    let (per_depth, per_freed) = (all(simd, 1.0) / depth, all(simd, 1.0) / (depth - DRAINED_M));
-    // The flux of water that clings also goes as its depth over the film.
-    let per_freed = per_freed.simd_gt(1.0 / FILM_M).select(per_freed, zero);
-    let mut sum = zero;
-    for (per, power) in [(per_depth, 5.0 / 3.0), (per_freed, 1.0)] {
-        let fading = (given * per).mul_add_precise(-3.0, 1.5);
-        sum += per * power * smaller::<S>(larger::<S>(fading, zero), all(simd, 1.0));
-    }
-    smaller::<S>(change * sum, all(simd, 0.5))
-}
-
-/// The velocities and fluxes of faces from a water tile. They are those that the step before computed.
-#[inline(always)]
-pub fn resume<S: Simd, const LAYER: usize>(simd: S, spread: f32, water: &Near<'_, S>, step: S::f32s) -> [S::f32s; 2] {
-    let velocity = water.get(LAYER, 0, 0);
-    let [_, depth] = Sill::new::<LAYER>(simd, water, step).upwind(simd, velocity.simd_gt(0.0));
-    let velocity = depth.simd_gt(0.0).select(velocity, all(simd, 0.0));
-    [velocity, velocity * (depth * spread)]
-}
-
-impl<S: Simd> Faces<S> {
-    /// Before any stage.
+    /// The velocities and fluxes with which a cycle starts, given the velocities with which the last one ended.
     #[inline(always)]
-    pub fn new(simd: S) -> Self {
+    pub fn resume(self, simd: S, spread: f32, velocity: S::f32s) -> [S::f32s; 2] {
+        let [_, depth] = self.upwind(simd, velocity.simd_gt(0.0), all(simd, 0.0));
+        let velocity = depth.simd_gt(0.0).select(velocity, all(simd, 0.0));
+        [velocity, velocity * (depth * spread)]
+    }
+}
+
+/// Finds what the flows around some faces give them.
+#[inline(always)]
+pub fn advect<S: Simd>(simd: S, constants: &Constants, flows: &Flows<S>, sill: &Sill<S>) -> Advected<S> {
+    let (Flows { own, own_flux, parallel, carried, crosswise, crossing }, zero) = (*flows, all(simd, 0.0));
+    // The two fluxes between each parallel face and this one.
+    let entering = [
+        larger::<S>(carried[0] + own_flux, zero),
+        smaller::<S>(own_flux + carried[1], zero),
+        larger::<S>(crossing[0], zero),
+        smaller::<S>(crossing[1], zero),
+    ];
+    // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
+    // would make every bank that is at an angle to the grid rough.
+    let rounded = smaller::<S>(own.abs(), larger::<S>(crosswise[0].abs(), crosswise[1].abs())).copysign(own);
+    // The speed that may be drawn for each unit of a parallel face's flux. To a side, the shallower cell counts.
+    let most = all(simd, MOST_DRAWN / constants.spread);
+    let first = most / larger::<S>(sill.depth[0], all(simd, FILM_M));
+    let second = most / larger::<S>(sill.depth[1], all(simd, FILM_M));
+    let per_flux = [first, second, larger::<S>(first, second), larger::<S>(first, second)];
+    let (mut gained, mut beyond) = ([zero; 4], [zero; 4]);
+    for side in 0..4 {
+        let (speed, size) = (parallel[side].abs(), carried[side].abs());
+        let drawn = smaller::<S>(speed, larger::<S>(size * per_flux[side], own.abs()));
+        // Water that clings to a bank for hours would make it rough too. An inlet has a speed but no flux.
+        let is_open = size.simd_gt(speed * (2.0 * FILM_M * constants.spread));
+        let is_open = if side < 2 { is_open | size.simd_eq(0.0) & speed.simd_ne(0.0) } else { is_open };
+        gained[side] = is_open.select(drawn.copysign(parallel[side]), rounded) - own;
+        beyond[side] = speed - drawn;
+    }
+    // A stream in line still brings all of its own momentum, so a hydraulic jump keeps its balance.
+    let streams = larger::<S>(carried[0], zero).mul_add_precise(beyond[0], smaller::<S>(carried[1], zero) * beyond[1]);
+    let forward = entering[2].mul_add_precise(gained[2], entering[0].mul_add_precise(gained[0], streams + streams));
+    Advected {
+        brought: forward - entering[3].mul_add_precise(gained[3], entering[1] * gained[1]),
+        entering: (entering[0] - entering[1]) + (entering[2] - entering[3]),
+    }
+}
+
+/// Adds the pull of the water's slope, and finds what can flow in the direction that results. The depth that flows is that
+/// of the middle of the wait. `n2` is the sum of the two cells' n².
+#[inline(always)]
+pub fn drive<S: Simd>(
+    simd: S,
+    constants: &Constants,
+    (flows, advected): (&Flows<S>, Advected<S>),
+    (sill, trend): (&Sill<S>, Trend<S>),
+    n2: S::f32s,
+    Span { wait, kick }: Span,
+) -> Driven<S> {
+    let (own, zero, one) = (flows.own, all(simd, 0.0), all(simd, 1.0));
+    let both = sill.depth[0] + sill.depth[1];
+    // However many steps it takes, a face can't gain more speed than its neighbours have.
+    let volume = larger::<S>(larger::<S>(both, all(simd, FILM_M)), advected.entering * (2.0 * kick - 2.0));
+    let per_volume = all(simd, kick) / volume;
+    let ahead = smaller::<S>(advected.entering * per_volume, one) * (AHEAD * kick);
+    let rise = (trend.gain[1] - trend.gain[0]).mul_add_precise(ahead, sill.level[1] - sill.level[0]);
+    let rise = rise.abs().simd_gt(both * ROUNDING).select(rise, zero);
+    let velocity = advected.brought.mul_add_precise(per_volume, rise.mul_add_precise(-constants.gravity * kick, own));
+    let forward = velocity.simd_gt(0.0);
+    let [level, depth] = sill.upwind(simd, forward, forward.select(trend.lead[0], trend.lead[1]) * (0.5 * wait));
+
+    // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
+    let behind = forward.select(flows.parallel[0], flows.parallel[1]);
+    let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
+    let climbs = (sill.step * velocity).simd_gt(0.0);
+    let most2 = climbs.select((energy * constants.weir) * (energy * energy), all(simd, f32::INFINITY));
+
+    let (across, speed) = ((flows.crosswise[0] + flows.crosswise[1]) * 0.25, own.abs());
+    let whole = own.mul_add_precise(own, across * across).sqrt();
+    // Within a film's depth of the film, the speed rises from nothing to Manning's. Such water can double in a step, so
+    // the old velocities give only the flow's direction. A face that was shut takes a step to find that, and hardly moves.
+    let freed = (larger::<S>(level, all(simd, FILM_M)) - DRAINED_M) * (1.0 / FILM_M);
+    let (clings, was_shut) = (freed.simd_lt(1.0), own.simd_eq(0.0));
+    let least = larger::<S>(larger::<S>(speed, whole * (1.0 / MOST_SLANT)), all(simd, LEAST_SPEED_M_S));
+    let clinging = was_shut.select(least, larger::<S>(whole, least)) / (least * (freed * freed));
+    Driven {
+        velocity,
+        depth,
+        most2,
+        sideways: clings.select(was_shut.select(one, zero), (whole - speed) * 0.5),
+        rubbed: clings.select(clinging, one) * (n2 * kick),
+        fastest: freed * (constants.crossing_m_s / wait),
+    }
+}
+
+impl<S: Simd> Driven<S> {
+    /// With nothing to flow.
+    #[inline(always)]
+    pub fn none(simd: S) -> Self {
         let zero = all(simd, 0.0);
-        Self { steps: zero, sideways: zero, velocity: zero, depth: zero, rubbed: zero, most2: zero, fastest: zero }
+        Self { velocity: zero, depth: zero, most2: zero, sideways: zero, rubbed: zero, fastest: zero }
     }
 
-    /// Finds what the flows around the faces give them. `beside` has the fluxes of the parallel faces to each side.
-    #[inline(always)]
-    pub fn advect<const LAYER: usize>(
-        &mut self,
-        simd: S,
-        spread: f32,
-        water: &Near<'_, S>,
-        flux: &Near<'_, S>,
-        beside: [S::f32s; 2],
-    ) -> Advected<S> {
-        let (at, crosswise, zero) = (turned::<S, LAYER>, if LAYER == U { V } else { U }, all(simd, 0.0));
-        let (own, own_flux) = (water.get(LAYER, 0, 0), flux.get(LAYER, 0, 0));
-        let before = at(water, crosswise, 0, -1) + at(water, crosswise, 0, 0);
-        let after = at(water, crosswise, 1, -1) + at(water, crosswise, 1, 0);
-        // The four parallel faces, behind, ahead and to each side, and the two fluxes between each and this one.
-        let parallel =
-            [at(water, LAYER, -1, 0), at(water, LAYER, 1, 0), at(water, LAYER, 0, -1), at(water, LAYER, 0, 1)];
-        let (behind, ahead) = (at(flux, LAYER, -1, 0), at(flux, LAYER, 1, 0));
-        let entering = [
-            larger::<S>(behind + own_flux, zero),
-            smaller::<S>(own_flux + ahead, zero),
-            larger::<S>(at(flux, crosswise, 0, -1) + at(flux, crosswise, 1, -1), zero),
-            smaller::<S>(at(flux, crosswise, 0, 0) + at(flux, crosswise, 1, 0), zero),
-        ];
-        // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
-        // would make every bank that is at an angle to the grid rough.
-        let rounded = smaller::<S>(own.abs(), larger::<S>(before.abs(), after.abs())).copysign(own);
-        let carried = [behind, ahead, beside[0], beside[1]];
-        // The speed that may be drawn for each unit of those fluxes. To a side, the shallower cell counts.
-        let [first, second] = [water.get(DEPTH, 0, 0), at(water, DEPTH, 1, 0)];
-        let first = all(simd, MOST_DRAWN / spread) / larger::<S>(first, all(simd, FILM_M));
-        let second = all(simd, MOST_DRAWN / spread) / larger::<S>(second, all(simd, FILM_M));
-        let per_flux = [first, second, larger::<S>(first, second), larger::<S>(first, second)];
-        let (mut gained, mut beyond) = ([zero; 4], [zero; 4]);
-        for side in 0..4 {
-            let (speed, size) = (parallel[side].abs(), carried[side].abs());
-            let drawn = smaller::<S>(speed, larger::<S>(size * per_flux[side], own.abs()));
-            // Water that clings to a bank for hours would make it rough too.
-            let is_shut = speed.simd_eq(0.0) | size.simd_lt(speed * (2.0 * FILM_M * spread)) & size.simd_ne(0.0);
-            gained[side] = is_shut.select(rounded, drawn.copysign(parallel[side])) - own;
-            beyond[side] = speed - drawn;
-        }
-        // A stream in line still brings all of its own momentum, so a hydraulic jump keeps its balance.
-        let streams = larger::<S>(behind, zero).mul_add_precise(beyond[0], smaller::<S>(ahead, zero) * beyond[1]);
-        let forward = entering[2].mul_add_precise(gained[2], entering[0].mul_add_precise(gained[0], streams + streams));
-        let across = (before + after) * 0.25;
-        self.sideways = (own.mul_add_precise(own, across * across).sqrt() - own.abs()) * 0.5;
-        Advected {
-            brought: forward - entering[3].mul_add_precise(gained[3], entering[1] * gained[1]),
-            entering: (entering[0] - entering[1]) + (entering[2] - entering[3]),
-        }
-    }
-
-    /// Adds the pull of the water's slope, and finds what can flow in the direction that results. `step` is how much
-    /// higher the bed is after each face, and `filling` how much more depth the cell there gains in a step.
-    #[inline(always)]
-    pub fn drive<const LAYER: usize>(
-        &mut self,
-        simd: S,
-        constants: &Constants,
-        water: &Near<'_, S>,
-        [step, filling]: [S::f32s; 2],
-        timers: [Timer<S>; 2],
-        advected: Advected<S>,
-    ) {
-        let (sill, steps) = (Sill::new::<LAYER>(simd, water, step), self.steps);
-        let (both, rise) = (sill.depth[0] + sill.depth[1], sill.level[1] - sill.level[0]);
-        let courant = smaller::<S>(advected.entering * steps / larger::<S>(both, all(simd, FILM_M)), all(simd, 1.0));
-        let rise = (filling * steps).mul_add_precise(courant * AHEAD, rise);
-        let rise = rise.abs().simd_gt(both * ROUNDING).select(rise * steps, all(simd, 0.0));
-        // However many steps it takes, a face can't gain more speed than its neighbours have.
-        let volume = larger::<S>(both, advected.entering * steps.mul_add_precise(2.0, -2.0));
-        let velocity =
-            rise.mul_add_precise(-constants.gravity, water.get(LAYER, 0, 0)) + advected.brought * steps / volume;
-        let forward = velocity.simd_gt(0.0);
-        let [level, depth] = sill.upwind(simd, forward);
-
-        // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
-        let behind = forward.select(turned::<S, LAYER>(water, LAYER, -1, 0), turned::<S, LAYER>(water, LAYER, 1, 0));
-        let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
-        let climbs = (step * velocity).simd_gt(0.0);
-        self.most2 = climbs.select((energy * constants.weir) * (energy * energy), all(simd, f32::INFINITY));
-        self.fastest = (level - DRAINED_M) * constants.film;
-        let eased = Timer::<S>(forward.select(timers[0].0, timers[1].0)).easing().mul_add_precise(-steps, steps);
-        self.rubbed = eased * self.cling(simd, level, water.get(LAYER, 0, 0));
-        (self.velocity, self.depth) = (velocity, depth);
-    }
-
-    /// How many times its friction a face has, given its level over the sill and its `old` velocity.
+    /// The new velocities and fluxes, held to their limits.
     ///
-    /// Within a film's depth of the film, its speed rises from nothing to Manning's. Such water can double in a step, so
-    /// the old velocities give only the flow's direction. A face that was shut takes a step to find that, and hardly moves.
-    #[inline(always)]
-    fn cling(&mut self, simd: S, level: S::f32s, old: S::f32s) -> S::f32s {
-        let (one, was_shut) = (all(simd, 1.0), old.simd_eq(0.0));
-        let freed = (larger::<S>(level, all(simd, FILM_M)) - DRAINED_M) * (1.0 / FILM_M);
-        let clings = freed.simd_lt(1.0);
-        let slant = self.sideways * 2.0 / was_shut.select(one, old.abs()) + 1.0;
-        let slant = was_shut.select(one, smaller::<S>(larger::<S>(slant, one), all(simd, MOST_SLANT)));
-        self.sideways = clings.select(was_shut.select(one, all(simd, 0.0)), self.sideways);
-        clings.select(slant / (freed * freed), one)
-    }
-
     /// Friction is implicit in the face's own velocity u, which solves u·(1 + drag·(|u| + 2·sideways)) = driven. The
-    /// drag is g·Δt·n² / depth^(4/3), and `n2` is the sum of the two cells' n².
+    /// drag is g·Δt·n² / depth^(4/3).
     #[inline(always)]
-    pub fn resist(&mut self, simd: S, constants: &Constants, n2: S::f32s) {
-        let drag = power(simd, self.depth, 0.5 * constants.friction) * (n2 * self.rubbed);
-        let half = drag.mul_add_precise(self.sideways, 0.5);
-        let slowed = self.velocity / (half + half.mul_add_precise(half, drag * self.velocity.abs()).sqrt());
-        let slowed = smaller::<S>(slowed.abs(), self.fastest).copysign(slowed);
-        self.velocity = self.depth.simd_gt(0.0).select(slowed, all(simd, 0.0));
-    }
-
-    /// The velocities and fluxes, held to their limit. Faces that are not due keep the `old` ones.
-    #[inline(always)]
-    pub fn finish(&self, constants: &Constants, old: [S::f32s; 2]) -> [S::f32s; 2] {
-        let (per_velocity, due) = (self.depth * constants.spread, self.steps.simd_gt(0.0));
-        let (mut velocity, mut flux) = (self.velocity, self.velocity * per_velocity);
-        let choked = (flux * flux).simd_gt(self.most2) & self.depth.simd_gt(0.0) & due;
+    pub fn resist(&self, simd: S, constants: &Constants) -> [S::f32s; 2] {
+        let drag = power(simd, self.depth, 0.5 * constants.friction) * self.rubbed;
+        let (half, size) = (drag.mul_add_precise(self.sideways, 0.5), self.velocity.abs());
+        let mut speed = smaller::<S>(size / (half + half.mul_add_precise(half, drag * size).sqrt()), self.fastest);
+        let (is_open, per_speed) = (self.depth.simd_gt(0.0), self.depth * constants.spread);
+        let choked = ((speed * per_speed) * (speed * per_speed)).simd_gt(self.most2) & is_open;
         if choked.any_true() {
-            velocity = choked.select((self.most2.sqrt() / per_velocity).copysign(velocity), velocity);
-            flux = velocity * per_velocity;
+            speed = choked.select(self.most2.sqrt() / per_speed, speed);
         }
-        [due.select(velocity, old[0]), due.select(flux, old[1])]
+        let velocity = is_open.select(speed.copysign(self.velocity), all(simd, 0.0));
+        [velocity, velocity * per_speed]
     }
 }
 

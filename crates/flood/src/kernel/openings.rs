@@ -1,46 +1,100 @@
 //! Applying the laws of the outline's open faces to a tile. Rows and columns are the tile's.
 
-use super::sheet::Sheet;
-use super::{DRAINED_M, FILM_M, U, V};
+use super::sheet::{Field, Sheet};
+use super::{DRAINED_M, FILM_M, SIDE, U, V};
 use crate::Model;
 use crate::boundary::Opening;
 use crate::edges::{Beside, is_row, outward};
 
-/// Where the velocity and the flux of one of a cell's faces are in the sheet: the open one, or the one opposite.
-fn face(sheet: &Sheet<'_>, opening: &Opening, row: usize, is_opposite: bool) -> usize {
+/// What an open face has during a task. Its patch knows it as a wall, so its flows are kept here too.
+#[derive(Clone, Copy, Default)]
+pub struct Open {
+    /// Its velocity and flux, once it has any.
+    flows: Option<[f32; 2]>,
+    /// The step from which it has had them.
+    since: usize,
+    /// The depth that it let out before.
+    left_m: f64,
+    /// The depth in the next cell inward, as it was before later steps got to that.
+    inner_depth: f32,
+}
+
+/// The layer, row and column of one of a cell's faces: the open one, or the one opposite.
+fn face(opening: &Opening, row: usize, is_opposite: bool) -> (usize, usize, usize) {
     let (down, right) = outward(opening.facing);
     let back = |step: isize| usize::from(if is_opposite { step > 0 } else { step < 0 });
-    sheet.at(if is_row(opening.facing) { V } else { U }, row - back(down), opening.col - back(right))
+    (if is_row(opening.facing) { V } else { U }, row - back(down), opening.col - back(right))
 }
 
-/// The depth that a step takes out of an open face's cell.
-pub fn leaving_m(sheet: &Sheet<'_>, opening: &Opening, row: usize) -> f64 {
-    sheet.flux[face(sheet, opening, row, false)].abs().into()
+fn inner_depth(sheet: &Sheet<'_>, opening: &Opening, row: usize) -> f32 {
+    let (down, right) = outward(opening.facing);
+    sheet.get(Field::Depth, row.wrapping_add_signed(-down), opening.col.wrapping_add_signed(-right))
 }
 
-/// Sets the flow through an open face. `spread` is Δt / Δx, and `piped_m3_s` what culverts bring into its cell.
-pub fn open(model: &Model, sheet: &mut Sheet<'_>, opening: &Opening, row: usize, spread: f32, piped_m3_s: f64) {
-    let (col, (down, right)) = (opening.col, outward(opening.facing));
-    let (depth, sign) = (sheet.depth(row, col), (down + right) as f32);
-    if depth <= FILM_M {
-        return;
+/// Whether the next cell inward from an opening is in the row of patches above.
+fn looks_north(opening: &Opening, row: usize) -> bool {
+    outward(opening.facing).0 > 0 && row.is_multiple_of(SIDE)
+}
+
+impl Open {
+    /// Notes the depth in the next cell inward, if that is in the row of patches above.
+    pub fn look_north(&mut self, sheet: &Sheet<'_>, opening: &Opening, row: usize) {
+        if looks_north(opening, row) {
+            self.inner_depth = inner_depth(sheet, opening, row);
+        }
     }
-    let flanks =
-        if is_row(opening.facing) { [(U, row, col - 1), (U, row, col)] } else { [(V, row - 1, col), (V, row, col)] };
-    let flanks = flanks.into_iter().zip(opening.has_flanks).filter(|(_, is_there)| *is_there);
-    let flanks = flanks.map(|((layer, row, col), _)| sheet.water[sheet.at(layer, row, col)]);
-    let beside = Beside {
-        depth,
-        inner_depth: sheet.depth(row.wrapping_add_signed(-down), col.wrapping_add_signed(-right)),
-        arriving_m_s: if opening.has_inner { sign * sheet.water[face(sheet, opening, row, true)] } else { 0.0 },
-        passing_m_s: flanks.clone().map(f32::abs).fold(0.0, f32::max),
-        along_m_s: (right - down) as f32 * flanks.clone().sum::<f32>() / flanks.count().max(1) as f32,
-        piped_m2_s: (piped_m3_s / model.cell_m()) as f32,
-        freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
-        manning: opening.manning,
-        cell_m: model.cell_m() as f32,
-    };
-    let ((m_s, m2_s), at) = (opening.law.flow(beside, &model.edges.ratings), face(sheet, opening, row, false));
-    // A shut face has a velocity of +0.
-    (sheet.water[at], sheet.flux[at]) = (sign * m_s + 0.0, sign * (m2_s * spread).min(depth - DRAINED_M));
+
+    /// The depth that it has let out of its cell by a step.
+    pub fn left_m(&self, step: usize) -> f64 {
+        self.left_m + self.flows.map_or(0.0, |[_, flux]| f64::from(flux.abs()) * (step - self.since) as f64)
+    }
+
+    /// Finds its flows for a `wait` from a step on. `spread` is Δt / Δx, and `piped_m3_s` what culverts bring into its cell.
+    pub fn update(
+        &mut self,
+        (model, sheet): (&Model, &Sheet<'_>),
+        (opening, row): (&Opening, usize),
+        (step, wait): (usize, f32),
+        spread: f32,
+        piped_m3_s: f64,
+    ) {
+        let (col, (down, right)) = (opening.col, outward(opening.facing));
+        let (now, more) = (sheet.get(Field::Depth, row, col), 0.5 * wait * sheet.get(Field::Lead, row, col));
+        let (depth, sign) = (now + more, (down + right) as f32);
+        (self.left_m, self.since, self.flows) = (self.left_m(step), step, Some([0.0; 2]));
+        if depth <= FILM_M {
+            return;
+        }
+        let velocity = |(layer, row, col)| sheet.get(Field::velocity(layer), row, col);
+        let flanks = if is_row(opening.facing) {
+            [(U, row, col - 1), (U, row, col)]
+        } else {
+            [(V, row - 1, col), (V, row, col)]
+        };
+        let flanks = flanks.into_iter().zip(opening.has_flanks).filter(|(_, is_there)| *is_there);
+        let flanks = flanks.map(|(flank, _)| velocity(flank));
+        let inner = if looks_north(opening, row) { self.inner_depth } else { inner_depth(sheet, opening, row) };
+        let beside = Beside {
+            depth,
+            inner_depth: inner + more,
+            arriving_m_s: if opening.has_inner { sign * velocity(face(opening, row, true)) } else { 0.0 },
+            passing_m_s: flanks.clone().map(f32::abs).fold(0.0, f32::max),
+            along_m_s: (right - down) as f32 * flanks.clone().sum::<f32>() / flanks.count().max(1) as f32,
+            piped_m2_s: (piped_m3_s / model.cell_m()) as f32,
+            freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
+            manning: opening.manning,
+            cell_m: model.cell_m() as f32,
+        };
+        let (m_s, m2_s) = opening.law.flow(beside, &model.edges.ratings);
+        // A shut face has a velocity of +0.
+        self.flows = Some([sign * m_s + 0.0, sign * (m2_s * spread).min((depth - DRAINED_M) / wait)]);
+    }
+
+    /// Puts them in the sheet.
+    pub fn write(&self, sheet: &mut Sheet<'_>, opening: &Opening, row: usize) {
+        if let (Some([velocity, flux]), (layer, row, col)) = (self.flows, face(opening, row, false)) {
+            sheet.set(Field::velocity(layer), row, col, velocity);
+            sheet.set(Field::flux(layer), row, col, flux);
+        }
+    }
 }

@@ -1,12 +1,12 @@
 //! What a block keeps for its own cells alone: the greatest depth, speed and hazard, the arrival time, and the carry.
 //!
-//! The tile has the block's own rows, and the water tile's columns, so that their vectors line up.
+//! The tile has the rows of the block's own patches, and the water tile's columns.
 
 use std::ops::Range;
 
-use ledgerline::grid::{Block, prefetch};
+use ledgerline::grid::Block;
 
-use super::prefetch::ROWS_AHEAD;
+use super::SIDE;
 use crate::ground;
 
 /// The line of each row that holds the greatest depths.
@@ -34,15 +34,9 @@ pub fn pitch(block: &Block) -> usize {
     LINES * block.stride
 }
 
-/// Asks for some lines of the records below those that start a slice.
-#[inline(always)]
-pub fn prefetch_below(records: &[f32], stride: usize, lines: [usize; 2]) {
-    lines.into_iter().for_each(|line| prefetch(records, (ROWS_AHEAD * LINES + line) * stride));
-}
-
 /// The length of a block's tile.
 pub fn tile_len(block: &Block) -> usize {
-    block.rows * pitch(block)
+    block.rows.next_multiple_of(SIDE) * pitch(block)
 }
 
 /// Where a line's value is for a cell, by its row and column in the water tile.

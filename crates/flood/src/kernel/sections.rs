@@ -7,9 +7,9 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
-use ledgerline_flood_io::{Cell, Edge, Face, Scenario};
+use ledgerline_flood_io::{Cell, Edge, Face, Scenario, Window};
 
-use super::sheet::Sheet;
+use super::sheet::{Field, Sheet};
 use super::{U, V, Work};
 use crate::Model;
 use crate::boundary::ByRow;
@@ -19,21 +19,24 @@ use crate::{edges, ground};
 /// A reading counts in these.
 pub const UNIT_M3_S: f64 = 1.0 / (1_u64 << 32) as f64;
 
-/// A face of one of the block's own cells that is part of a section.
+/// A face of one of the block's own cells that is part of a section. Its row and column are those of the cell before it.
 pub struct Metered {
     col: usize,
     layer: usize,
-    /// Whether it is the cell's north face, which the row above has.
-    is_north: bool,
     is_rightward: bool,
     /// The section's place among those that cross the block.
     place: usize,
 }
 
-/// The places in the scenario of the sections that cross a block.
+/// Whether a window has either of a face's cells.
+fn touches(face: &Face, window: Window) -> bool {
+    face.between().iter().any(|[col, row]| window.row_range().contains(row) && window.col_range().contains(col))
+}
+
+/// The places in the scenario of the sections that cross or touch a block.
 fn crossing<'a>(scenario: &'a Scenario, block: &Block) -> impl Iterator<Item = usize> + use<'a> {
     let own = ground::own_window(block);
-    let is_own = move |face: &Face| own.index_of(face.cell()).is_some();
+    let is_own = move |face: &Face| touches(face, own);
     (0..scenario.sections.len()).filter(move |&section| scenario.sections[section].faces.iter().any(is_own))
 }
 
@@ -64,12 +67,12 @@ pub fn of_links(model: &Model, block: &Block) -> impl Fn(&Chain, usize) -> Vec<(
     }
 }
 
-/// For a cell that a level holds from an edge, gives the places among a block's [`meters`] that count its face towards
+/// For an own cell that a level holds from an edge, gives the places among a block's [`meters`] that count its face towards
 /// that edge, each with the sign of water that comes in. No flux crosses that face: the level sets the cell's depth.
 pub fn of_outer_faces(scenario: &Scenario, block: &Block) -> impl Fn(Cell, Edge) -> Vec<(usize, f64)> + use<> {
     let (own, mut counted) = (ground::own_window(block), HashMap::<_, Vec<_>>::new());
     for (place, section) in crossing(scenario, block).enumerate().filter(|_| !scenario.levels.is_empty()) {
-        for face in scenario.sections[section].faces.iter().filter(|face| own.index_of(face.cell()).is_some()) {
+        for face in scenario.sections[section].faces.iter().filter(|face| touches(face, own)) {
             counted.entry((face.row, face.col, face.is_south)).or_default().push((place, face.is_rightward));
         }
     }
@@ -77,7 +80,7 @@ pub fn of_outer_faces(scenario: &Scenario, block: &Block) -> impl Fn(Cell, Edge)
         let (down, right) = edges::outward(edge);
         let face = (cell.row as isize + down.min(0), cell.col as isize + right.min(0), edges::is_row(edge));
         let signed = |&(place, is_rightward): &_| (place, if is_rightward == (down + right < 0) { 1.0 } else { -1.0 });
-        counted.get(&face).into_iter().flatten().map(signed).collect()
+        counted.get(&face).filter(|_| own.index_of(cell).is_some()).into_iter().flatten().map(signed).collect()
     }
 }
 
@@ -88,7 +91,7 @@ pub fn faces(scenario: &Scenario, block: &Block) -> ByRow<Metered> {
         scenario.sections[section].faces.iter().filter(|face| own.index_of(face.cell()).is_some()).map(move |face| {
             let &Face { row, col, is_south, is_rightward, .. } = face;
             let (col, layer) = ((col - window.col) as usize, if is_south { V } else { U });
-            ((row.max(0) - window.row) as usize, Metered { col, layer, is_north: row < 0, is_rightward, place })
+            ((row - window.row) as usize, Metered { col, layer, is_rightward, place })
         })
     };
     crossing(scenario, block).enumerate().flat_map(of_section).collect()
@@ -101,12 +104,12 @@ pub fn clear(model: &Model, work: &Work<'_>, readings: &mut [i64]) {
     readings.chunks_mut(model.gauge_times_s.len()).for_each(|readings| readings[times.clone()].fill(0));
 }
 
-/// Adds what a step moves through a row's faces to the readings that fall within that step.
-pub fn add(model: &Model, work: &Work<'_>, step: usize, row: usize, sheet: &Sheet<'_>, readings: &mut [i64]) {
+/// Adds what a step moves through some rows' faces to the readings that fall within that step.
+pub fn add(model: &Model, work: &Work<'_>, step: usize, rows: Range<usize>, sheet: &Sheet<'_>, readings: &mut [i64]) {
     let m3_s_a_metre = model.cell_m2() / work.batch.dt_s();
-    for time in due(model, work, step..step + 1) {
+    for (time, row) in due(model, work, step..step + 1).flat_map(|time| rows.clone().map(move |row| (time, row))) {
         for face in work.boundary.sections.row(row) {
-            let flux = sheet.flux[sheet.at(face.layer, row - usize::from(face.is_north), face.col)];
+            let flux = sheet.get(Field::flux(face.layer), row, face.col);
             let m3_s = f64::from(if face.is_rightward { flux } else { -flux }) * m3_s_a_metre;
             count(&mut readings[face.place * model.gauge_times_s.len() + time], m3_s);
         }

@@ -7,7 +7,7 @@ use ledgerline::Arg;
 use ledgerline_flood_io::{Scenario, SoilLaw};
 
 use super::LAYERS;
-use super::vector::{all, larger, load, smaller, store};
+use super::vector::{all, larger, smaller};
 
 /// The water tile's layer of what has soaked in. It has none unless a law needs it.
 pub const SOAKED: usize = LAYERS;
@@ -21,21 +21,24 @@ pub fn layer(scenario: &Scenario) -> Option<&'static str> {
     }
 }
 
-/// The most that a vector of cells can take in a time `dt`, and how much of that the law does not count as soaked. If it
-/// has a [`SOAKED`] layer, that is `at` a place in `water`.
+/// The soil under a vector of cells.
+#[derive(Clone, Copy)]
+pub struct Soil<S: Simd> {
+    /// Its law.
+    pub law: SoilLaw,
+    /// The law's parameters.
+    pub parameters: [S::f32s; 3],
+    /// What has soaked in, as the law counts it.
+    pub soaked: S::f32s,
+}
+
+/// The most that a vector of cells can take in a time `dt`, and how much of that the law does not count as soaked.
 #[inline(always)]
-pub fn capacity<S: Simd>(
-    simd: S,
-    law: SoilLaw,
-    parameters: [&[f32]; 3],
-    dt: S::f32s,
-    (water, at): (&[f32], usize),
-) -> (S::f32s, S::f32s) {
-    let (zero, first) = (all(simd, 0.0), load(simd, parameters[0], 0));
+pub fn capacity<S: Simd>(simd: S, soil: Soil<S>, dt: S::f32s) -> (S::f32s, S::f32s) {
+    let (Soil { law, parameters: [first, second, third], soaked }, zero) = (soil, all(simd, 0.0));
     if matches!(law, SoilLaw::Rate) {
         return (first * dt, zero);
     }
-    let (second, third, soaked) = (load(simd, parameters[1], 0), load(simd, parameters[2], 0), load(simd, water, at));
     if matches!(law, SoilLaw::Horton) {
         // The capacity falls in proportion to what has soaked in beyond the final rate, which under standing water
         // gives Horton's exponential.
@@ -56,26 +59,15 @@ pub fn dither(time_s: f64) -> f32 {
     (time_s.fold(0) >> 40) as f32 / (1 << 24) as f32 - 0.5
 }
 
-/// What they take of the water that is `there`.
+/// What they take of the water that is `there`, and what has then soaked in.
 ///
 /// A short step's water may be less than the last bit of the total. So the step's [`dither`] moves it by up to half of
 /// that bit, and the sum is rounded up as often as it should be.
 #[inline(always)]
-pub fn soak<S: Simd>(
-    simd: S,
-    law: SoilLaw,
-    parameters: [&[f32]; 3],
-    (dt, dither): (S::f32s, f32),
-    there: S::f32s,
-    (water, at): (&mut [f32], usize),
-) -> S::f32s {
-    let (most, uncounted) = capacity(simd, law, parameters, dt, (water, at));
+pub fn soak<S: Simd>(simd: S, soil: Soil<S>, (dt, dither): (S::f32s, f32), there: S::f32s) -> [S::f32s; 2] {
+    let ((most, uncounted), soaked) = (capacity(simd, soil, dt), soil.soaked);
     let taken = smaller::<S>(there, most);
-    if !matches!(law, SoilLaw::Rate) {
-        let (soaked, counted) = (load(simd, water, at), taken - uncounted);
-        let last_bit = S::f32s::from_bits(soaked.to_bits() & f32::INFINITY.to_bits()) * f32::EPSILON;
-        let more = larger::<S>(counted + last_bit * dither, all(simd, 0.0));
-        store::<S>(counted.simd_gt(0.0).select(soaked + more, soaked), water, at);
-    }
-    taken
+    let (counted, last_bit) = (taken - uncounted, S::f32s::from_bits(soaked.to_bits() & f32::INFINITY.to_bits()));
+    let more = larger::<S>(counted + last_bit * (f32::EPSILON * dither), all(simd, 0.0));
+    [taken, counted.simd_gt(0.0).select(soaked + more, soaked)]
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::sheet::Sheet;
-use super::{DEPTH, Work, sections};
+use super::sheet::{Field, Sheet};
+use super::{Work, sections};
 use crate::Model;
 use crate::ground;
 use crate::inlets::Spread;
@@ -45,24 +45,25 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// Gives a row's cells on a level boundary their depth at the step's end, and a gain that cancels their fluxes and
-    /// the `rain` of a column.
+    /// Takes a row's cells on a level boundary through a step, which ends with the depth that the level gives them. Rain
+    /// and other sources have `brought` a column some depth in it.
     pub fn hold(
         &self,
         step: usize,
         row: usize,
-        (bed, rain): (&[f32], impl Fn(usize) -> f32),
-        (sheet, added): (&mut Sheet<'_>, &mut [f32]),
+        (sheet, mut brought): (&mut Sheet<'_>, impl FnMut(usize) -> f32),
         (tally, passed, readings): (&mut Tally, &mut [Depths], &mut [i64]),
     ) {
-        let Work { boundary, batch, .. } = self.work;
-        for held in boundary.levels.row(row) {
+        let Work { boundary, batch, steps, .. } = self.work;
+        // The tile's first column has no west face, and is too far away to matter.
+        for held in boundary.levels.row(row).iter().filter(|held| held.col > 0) {
             let (level, col) = (&self.model.scenario.levels[held.level], held.col);
-            let imposed = (level.level_m.at(batch.time_s(step + 1)) - f64::from(bed[col])).max(0.0) as f32;
-            let gain = sheet.net_flux(row, col) + rain(col);
-            let unheld = f64::from(sheet.depth(row, col)) + f64::from(gain) + f64::from(added[col]);
-            let at = sheet.at(DEPTH, row, col);
-            (sheet.water[at], added[col]) = (imposed, -gain);
+            let bed_m = f64::from(sheet.get(Field::Bed, row, col));
+            let imposed = (level.level_m.at(batch.time_s(step + 1)) - bed_m).max(0.0) as f32;
+            let unheld =
+                f64::from(sheet.get(Field::Depth, row, col)) + f64::from(sheet.net_flux(row, col) + brought(col));
+            sheet.set(Field::Depth, row, col, imposed);
+            sheet.set(Field::Since, row, col, (step + 1 - steps.start) as f32);
             let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
             for &(place, sign) in &held.counted {
                 sections::add_one(self.model, self.work, step, place, sign * added_m3 / batch.dt_s(), readings);

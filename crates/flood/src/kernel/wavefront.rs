@@ -1,61 +1,59 @@
-//! The order in which a task's rows and steps are computed.
+//! The order in which a task's rows of patches and its steps are computed.
 //!
-//! All the steps move down the block together, a band of rows at a time, and update the water in place. So a row is
-//! fetched from memory once for the whole task, however large the block is. Within a step, the depths lead, the faces are
-//! one row behind, and the cells are judged one row behind those. Rows and columns here are the tile's.
+//! All the steps move down the block together, each one row behind the last, and update the water in place. So a row is
+//! fetched from memory once for the whole task, however large the block is. Within a step, the depths catch up, and the
+//! faces of the row above then get the flows that they will keep until they are next due.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
 
-use super::culverts::Barrels;
-use super::faces::{self, Stages, Waiting};
+use super::bits::{self, Bits};
+use super::coming::Coming;
+use super::copy::{self, Stored};
+use super::depths::{Depths, job};
+use super::faces::{self, Due, Faces};
 use super::gauges::Traces;
-use super::mass::{self, Balance};
-use super::pace::{Judge, is_turn};
-use super::prefetch::Coming;
-use super::schedule::{self, Agenda, Beat, LEVELS, Schedule};
-use super::sheet::{Sheet, TIMER};
-use super::sources::Sources;
-use super::vector::{CHUNK, Lanes, apart, load, vectors};
-use super::{Constants, DEPTH, LAYERS, Tiles, U, V, Work, effort, openings, sections};
-use crate::{GRAVITY, Model, ground, passed};
+use super::hooks::Hooks;
+use super::schedule::{PHASE, Schedule};
+use super::sheet::{self, Room, Sheet};
+use super::vector::{SIDE, apart};
+use super::{Constants, Tiles, Work, effort};
+use crate::{GRAVITY, Model, ground};
 
-/// A step computes this many rows before the next one takes its turn.
-const BAND: usize = 8;
-/// How many rows each step is behind the one before it.
-const LAG: usize = 3;
-
-/// What a step has left of its last band for the next.
-struct Stage<S: Simd> {
-    beat: Beat,
-    /// The vectors that have not been judged, and those whose faces have not been computed.
-    agenda: Agenda,
-    waiting: Waiting<S>,
-}
-
-/// One task on its way down the block. Stage 0 takes up the tile's velocities, and each later stage is a step.
+/// One task on its way down the block. Rows and columns are those of patches.
 pub struct Wavefront<'a, 't, 'w, S: Simd> {
     simd: S,
-    model: &'a Model,
     work: &'a Work<'a>,
-    sheet: Sheet<'a>,
-    tiles: &'a mut Tiles<'t>,
-    traces: &'a mut Traces<'w>,
     constants: Constants,
+    cell_m2: f64,
+    tiles: &'a mut Tiles<'t>,
+    sheet: Sheet<'a>,
     schedule: Schedule,
-    sources: Sources<'a>,
-    barrels: Option<Barrels<'a>>,
-    /// The depth that sources add to each cell of the current band.
-    poured: Vec<f32>,
-    stages: Stages<S>,
-    /// The current band's.
-    waiting: Waiting<S>,
-    soaked_m: [f64; CHUNK],
+    hooks: Hooks<'a, 'w>,
+    faces: Faces<S>,
+    /// The rows and columns of the tile.
+    size: (usize, usize),
+    /// Those that are the block's own.
+    own: [Range<usize>; 2],
+    /// The patches that may change by themselves, or have been due.
+    awake: Bits,
+    /// Those that have water to flow, a velocity or rain.
+    stirring: Bits,
+    /// Each step's last row, with the patches that were due there, as bits and as a list.
+    above: Bits,
+    cols_above: Vec<Vec<u32>>,
+    /// When each step starts, and when the last one ends.
+    times_s: Vec<f64>,
+    coming: Coming,
+    /// For each step, whether any were due in the row before that.
+    was_busy: Vec<bool>,
+    /// Room for a row, as bits and as a list.
+    bits: Vec<u64>,
+    cols: Vec<u32>,
     /// The bits of the fastest signal, by which a NaN is above every speed.
     signal: u32,
-    /// Likewise the greatest depth, if the task ends its batch.
-    deepest: u32,
+    stored: Stored,
     effort: effort::Count,
 }
 
@@ -65,256 +63,251 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         simd: S,
         model: &'a Model,
         work: &'a Work<'a>,
-        sheet: Sheet<'a>,
+        room: &'a mut Room,
         (tiles, traces): (&'a mut Tiles<'t>, &'a mut Traces<'w>),
     ) -> Self {
+        let (block, steps, constants) = (&work.block, work.steps.len(), Constants::new(model, work, tiles));
+        let size @ (down, across) = sheet::patches(block);
         Self {
             simd,
-            model,
             work,
-            sheet,
-            barrels: Barrels::new(model, work, &tiles.culverts),
+            constants,
+            cell_m2: model.cell_m2(),
+            hooks: Hooks::new(model, work, constants, (tiles, traces)),
             tiles,
-            traces,
-            constants: Constants::new(model, work),
-            schedule: Schedule::new(&work.block),
-            sources: Sources::new(model, work),
-            poured: Vec::new(),
-            stages: Stages::new(simd),
-            waiting: Waiting::new(),
-            soaked_m: [0.0; CHUNK],
+            sheet: Sheet::new(block, S::f32s::LEN, room),
+            schedule: Schedule::new(size, steps, constants.pace.slowest),
+            faces: Faces::new(simd, across),
+            size,
+            own: [ground::own_rows(block), ground::own_cols(block)].map(|it| it.start / SIDE..it.end.div_ceil(SIDE)),
+            awake: Bits::new(down, across),
+            stirring: Bits::new(down, across),
+            cols_above: vec![Vec::new(); steps],
+            times_s: (work.steps.start..=work.steps.end).map(|step| work.batch.time_s(step)).collect(),
+            coming: Coming::default(),
+            above: Bits::new(steps, across),
+            was_busy: vec![false; steps],
+            bits: vec![0; across.div_ceil(64)],
+            cols: Vec::with_capacity(across),
             signal: 0,
-            deepest: 0,
+            stored: Stored::default(),
             effort: effort::Count::default(),
         }
     }
 
     /// Takes the steps, and brings the tally up to date.
     pub fn run(mut self) {
-        let Work { block, batch, steps, .. } = self.work;
-        let (last, all_rows) = (steps.len(), 0..ground::window(block).rows);
-        let stage = |stage| Stage {
-            beat: Beat::new(batch, steps.start + stage),
-            agenda: Agenda::new((BAND + 2) * block.stride / S::f32s::LEN),
-            waiting: Waiting::new(),
-        };
-        let mut stages = Vec::from_iter((0..=last).map(stage));
-        for front in (0..all_rows.end + LAG * (last + 1)).step_by(BAND) {
-            let behind = |rows: usize, within: &Range<usize>| {
-                let clamp = |row: usize| row.saturating_sub(rows).clamp(within.start, within.end);
-                clamp(front)..clamp(front + BAND)
-            };
-            self.scan(behind(0, &all_rows));
-            self.stages.coming = Coming::new(block, front + BAND..all_rows.end.min(front + 2 * BAND));
-            for (taken, stage) in stages.iter_mut().enumerate() {
-                let needed = grown(ground::own_rows(block), last - taken);
-                let depths = behind(LAG * taken + 1, &(needed.start..needed.end + usize::from(taken > 0)));
-                if !depths.is_empty() {
-                    self.update_depths(taken, stage, depths);
-                }
-                if let Some(barrels) = self.barrels.as_mut().filter(|_| taken > 0) {
-                    let readings = self.tiles.discharges.as_deref_mut().unwrap_or_default();
-                    for row in behind(LAG * taken + 2, &(needed.start - 1..needed.end)) {
-                        let water = (&self.sheet, self.tiles.ground.bed);
-                        barrels.step(steps.start + taken - 1, row, row >= needed.start, water, readings);
+        let (simd, steps) = (self.simd, self.work.steps.len());
+        let needed =
+            Vec::from_iter((0..steps).map(|step| self.around((steps.next_multiple_of(PHASE) - step).div_ceil(PHASE))));
+        apart!(simd, {
+            for front in 0..self.own[0].end + steps + 2 {
+                self.start(front);
+                self.coming = Coming::new(front + 2, front.saturating_sub(steps));
+                for (step, [rows, cols]) in needed.iter().enumerate().take(front) {
+                    let row = front - 1 - step;
+                    if (rows.start..=rows.end).contains(&row) {
+                        self.step(step, row, (row < rows.end).then_some(cols), row > rows.start);
                     }
                 }
-                let (faces, judged) = (behind(LAG * taken + 2, &needed), behind(LAG * taken + 3, &needed));
-                if !stage.agenda.faces.items().is_empty() || !stage.waiting.is_empty() {
-                    self.update_flows(taken, stage, faces, judged.end);
-                }
-                if !judged.is_empty() && !stage.agenda.cells.items().is_empty() {
-                    self.judge(taken, stage, judged.start.max(needed.start + 1)..judged.end, judged);
+                if let Some(row) = front.checked_sub(steps + 1) {
+                    self.end(row);
                 }
             }
-            for row in behind(LAG * (last + 1), &all_rows) {
-                self.leave(row);
-            }
-        }
-        self.barrels.iter().for_each(|barrels| barrels.finish(&mut self.tiles.culverts));
+        });
+        self.hooks.finish(self.tiles);
         let tally = &mut *self.tiles.tally;
-        self.effort.report(block, last, tally);
-        tally.infiltration_m3 += self.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
+        self.effort.report(&self.work.block, steps, tally);
+        tally.infiltration_m3 += self.stored.soaked_m.iter().sum::<f64>() * self.cell_m2;
         let [signal_m_s, deepest_m] =
-            [self.signal, self.deepest].map(|bits| f64::from(f32::from_bits(bits.min(f32::MAX.to_bits()))));
-        // No later step of the batch judges the last one's depths.
+            [self.signal, self.stored.deepest].map(|bits| f64::from(f32::from_bits(bits.min(f32::MAX.to_bits()))));
         tally.signal_m_s = tally.signal_m_s.max(signal_m_s).max((2.0 * GRAVITY * deepest_m).sqrt());
         tally.deepest_m = deepest_m;
     }
 
-    /// Finds the cells of some rows that are awake, and clears their fluxes.
-    fn scan(&mut self, rows: Range<usize>) {
-        let (simd, block, pace) = (self.simd, &self.work.block, self.constants.pace);
-        apart!(simd, {
-            let (stride, pace) = (block.stride, pace);
-            for row in rows.clone() {
-                let first = self.sheet.at(0, row, 0);
-                let line = |layer: usize| self.sheet.water[first + layer * stride..][..stride].chunks_exact(CHUNK);
-                let beds = self.tiles.ground.bed[row * stride..][..stride].chunks_exact(CHUNK);
-                let chunks = line(U).zip(line(V)).zip(line(DEPTH).zip(beds));
-                for (awake, ((east, south), (depth, bed))) in self.schedule.awake_mut(row).iter_mut().zip(chunks) {
-                    for lane in vectors::<S>(CHUNK) {
-                        let moving = load(simd, east, lane).to_bits() | load(simd, south, lane).to_bits();
-                        let lanes = pace.awake::<S>(load(simd, bed, lane), load(simd, depth, lane), moving);
-                        *awake |= (lanes.to_bitmask() as Lanes) << lane;
-                    }
-                }
-                self.sheet.flux[first..][..LAYERS * stride].fill(0.0);
-            }
-        });
-        self.pin(rows);
+    /// The block's own rows and columns, with some rings of patches around them. The tile's outermost are only read.
+    fn around(&self, rings: usize) -> [Range<usize>; 2] {
+        let grown = |own: &Range<usize>, len: usize| (own.start - rings).max(1)..(own.end + rings).min(len - 1);
+        [grown(&self.own[0], self.size.0), grown(&self.own[1], self.size.1)]
     }
 
-    /// Makes the cells of some rows that have sources due at every step.
-    fn pin(&mut self, rows: Range<usize>) {
-        for row in rows.clone().filter(|_| self.work.boundary.fed.any_in(&rows)) {
-            for &(col, _) in self.work.boundary.fed.row(row) {
-                let at = self.sheet.at(TIMER, row, col);
-                schedule::pin(&mut self.sheet.flux[at]);
-                self.schedule.pin(row, col);
-            }
-        }
-    }
-
-    fn update_depths(&mut self, taken: usize, stage: &mut Stage<S>, rows: Range<usize>) {
-        let (Work { block, boundary, batch, steps, .. }, known) = (self.work, stage.agenda.cells.items().len());
-        let cols = grown(ground::own_cols(block), steps.len() - taken + 1);
-        let cols = cols.start / CHUNK * CHUNK..cols.end.next_multiple_of(CHUNK);
-        self.schedule.pick(self.simd, stage.beat.level, [&rows, &cols], &mut stage.agenda);
-        if taken == 0 {
+    /// Loads the patches of a row that are awake, gives them their fluxes, and judges them.
+    #[inline(always)]
+    fn start(&mut self, row: usize) {
+        let (simd, block, across) = (self.simd, &self.work.block, self.size.1);
+        // The first step's patches hear from their neighbours, which need the fluxes through their west and north faces.
+        let [rows, cols] = self.around(self.work.steps.len().div_ceil(PHASE) + 1);
+        if !(rows.start - 1..rows.end).contains(&row) {
             return;
         }
-        let (spots, step) = (&stage.agenda.cells.items()[known..], steps.start + taken - 1);
-        if taken == steps.len() {
-            self.effort.end_with(block, spots);
+        copy::scan(simd, &self.constants, (block, self.tiles), row, self.stirring.row_mut(row));
+        // A patch's velocities also change the depths to its east and south.
+        let (stirring, above) = (self.stirring.row(row), self.stirring.row(row.saturating_sub(1)));
+        for (word, awake) in self.awake.row_mut(row).iter_mut().enumerate() {
+            *awake = stirring[word] | bits::eastward(stirring, word) | above[word];
         }
-        let is_fed = boundary.fed.any_in(&rows);
-        if is_fed {
-            self.pour(step, rows.clone());
+        let is_hooked = self.hooks.any_in(row);
+        if is_hooked {
+            self.hooks.fed(row).filter(|&col| col < across).for_each(|col| self.awake.add(row, col));
         }
-        let balance = Balance {
-            sheet: &mut self.sheet,
-            ground: self.tiles.ground,
-            soil: self.model.scenario.soil.as_ref().map(|soil| soil.law),
-            rain: self.tiles.rain,
-            poured: is_fed.then_some((rows.start * block.stride, &self.poured)),
-            records: self.tiles.records,
-            soaked_m: &mut self.soaked_m,
-            taken: taken as u32,
-            time_s: batch.time_s(step + 1),
-            is_turn: step + 1 == batch.steps && is_turn(self.model, batch.end_s),
-        };
-        self.effort.cells += balance.update(self.simd, &self.constants, spots);
-        if boundary.gauges.any_in(&rows) || boundary.sections.any_in(&rows) || boundary.openings.any_in(&rows) {
-            self.meter(taken, stage.beat, rows);
+        for (word, (bits, awake)) in self.bits.iter_mut().zip(self.awake.row(row)).enumerate() {
+            *bits = awake & bits::within(&(cols.start - 1..cols.end), word);
         }
+        if self.bits.iter().all(|&bits| bits == 0) {
+            return;
+        }
+        self.load_around(row);
+        list(&self.bits, &mut self.cols);
+        faces::resume(simd, self.constants.spread, &mut self.sheet, row, &self.cols);
+        if row < rows.start {
+            return;
+        }
+        if is_hooked {
+            self.hooks.start(row, &mut self.sheet, |col| cols.contains(&col) && self.awake.has(row, col));
+            self.hooks.fed(row).filter(|col| cols.contains(col)).for_each(|col| self.schedule.pin(row * across + col));
+        }
+        let judged = &self.cols[usize::from((self.cols[0] as usize) < cols.start)..];
+        let mut depths = Depths { sheet: &mut self.sheet, row, step: 0, time_s: 0.0, poured: &[] };
+        depths.update::<S, { job::JUDGE }>(simd, &self.constants, &mut self.schedule, judged, 0..0);
     }
 
-    /// Finds what the sources of some rows add in a step.
-    fn pour(&mut self, step: usize, rows: Range<usize>) {
-        let (stride, Tiles { ground, rain, tally, discharges, passed, .. }) =
-            (self.work.block.stride, &mut *self.tiles);
-        self.poured.clear();
-        self.poured.resize(rows.len() * stride, 0.0);
-        for (row, added) in rows.zip(self.poured.chunks_mut(stride)) {
-            self.sources.pour(step, row, added, tally);
-            self.barrels.iter_mut().for_each(|barrels| barrels.pour(row, added));
-            let rain = |col| rain.map_or(self.constants.rain, |rates| rates[row * stride + col] * self.constants.dt);
-            let counts = (&mut **tally, &mut **passed, discharges.as_deref_mut().unwrap_or_default());
-            self.sources.hold(step, row, (&ground.bed[row * stride..], rain), (&mut self.sheet, added), counts);
-        }
-    }
-
-    /// Reads a step's gauges, sections and outflows in some rows.
-    fn meter(&mut self, taken: usize, beat: Beat, rows: Range<usize>) {
-        let (Work { block, boundary, steps, .. }, sheet) = (self.work, &self.sheet);
-        for row in rows.filter(|row| ground::own_rows(block).contains(row)) {
-            for gauge in boundary.gauges.row(row) {
-                if beat.level == LEVELS - 1 || schedule::has_taken(sheet.flux[sheet.at(TIMER, row, gauge.col)], taken) {
-                    self.traces.note(gauge.place, taken, sheet.depth(row, gauge.col));
-                }
-            }
-            if let Some(readings) = self.tiles.discharges.as_mut().filter(|_| !boundary.sections.row(row).is_empty()) {
-                sections::add(self.model, self.work, steps.start + taken - 1, row, sheet, readings);
-            }
-            for (opening, place) in boundary.openings.row(row).iter().filter_map(|face| Some((face, face.passed?))) {
-                let left_m = openings::leaving_m(sheet, opening, row);
-                self.tiles.tally.outflow_m3[opening.side as usize] += left_m * self.model.cell_m2();
-                passed::count(&mut self.tiles.passed[place], left_m);
-            }
-        }
-    }
-
-    /// Computes the faces of some rows, and commits those above a row.
-    fn update_flows(&mut self, taken: usize, stage: &mut Stage<S>, rows: Range<usize>, above: usize) {
-        let (Work { boundary, batch, steps, .. }, end) = (self.work, self.sheet.at(0, rows.end, 0));
-        let count = stage.agenda.faces.items().partition_point(|place| (place.water as usize) < end);
-        let places = &stage.agenda.faces.items()[..count];
-        if taken == 0 {
-            faces::resume(self.simd, self.constants.spread, &mut self.sheet, self.tiles.ground.bed, places);
-        } else {
-            let (sheet, ground, time_s) = (&self.sheet, self.tiles.ground, batch.time_s(steps.start + taken));
-            let step = faces::Step { sheet, ground, boundary, beat: stage.beat, time_s };
-            self.stages.step(self.simd, &self.constants, step, places, &mut self.waiting);
-            self.waiting.commit(self.simd, &mut self.sheet, above, &mut stage.waiting);
-        }
-        stage.agenda.faces.drop_first(count);
-    }
-
-    /// Opens the edges of some rows, and judges those of them whose north faces are known.
-    fn judge(&mut self, taken: usize, stage: &mut Stage<S>, known: Range<usize>, rows: Range<usize>) {
-        let above = |row| {
-            stage.agenda.cells.items().partition_point(|spot| (spot.place.water as usize) < self.sheet.at(0, row, 0))
-        };
-        let (first, end) = (if known.start > rows.start { above(known.start) } else { 0 }, above(rows.end));
-        if taken < self.work.steps.len() {
-            if self.work.boundary.openings.any_in(&rows) {
-                self.open(stage.beat, rows);
-            }
-            let (sheet, ground, schedule) = (&mut self.sheet, self.tiles.ground, &mut self.schedule);
-            let (soil, rain) = (self.model.scenario.soil.as_ref().map(|soil| soil.law), self.tiles.rain);
-            let judge = Judge { sheet, ground, soil, rain, records: self.tiles.records, schedule };
-            self.signal = self.signal.max(judge.judge(
-                self.simd,
-                &self.constants,
-                stage.beat,
-                &stage.agenda.cells.items()[first..end],
-            ));
-            self.pin(known);
-        }
-        stage.agenda.cells.drop_first(end);
-    }
-
-    /// Sets the flows through those open faces of some rows that are due.
-    fn open(&mut self, beat: Beat, rows: Range<usize>) {
-        for row in rows {
-            for opening in self.work.boundary.openings.row(row) {
-                if self.schedule.has(beat.level, row, opening.col) {
-                    let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(row, opening.col));
-                    openings::open(self.model, &mut self.sheet, opening, row, self.constants.spread, piped_m3_s);
+    /// Loads those that are missing of the patches that [`Self::bits`] has in a row, and of their eight neighbours.
+    #[inline(always)]
+    fn load_around(&mut self, row: usize) {
+        let (tiles, across) = ((&self.work.block, &*self.tiles), self.size.1);
+        for word in 0..self.bits.len() {
+            let needed = bits::widened(&self.bits, word) & bits::within(&(0..across), word);
+            for row in row.saturating_sub(1)..row + 2 {
+                let loaded = &mut self.sheet.loaded.row_mut(row)[word];
+                let missing = needed & !*loaded;
+                if missing != 0 {
+                    *loaded |= missing;
+                    let into = (&mut self.sheet, &mut self.effort);
+                    copy::load_patches(self.simd, &self.constants, tiles, into, (row, word, missing));
                 }
             }
         }
     }
 
-    /// Ends the work on a row. What the steps have left in the halo depends on the vectors' width, so it is erased.
-    fn leave(&mut self, row: usize) {
-        let (Work { block, batch, steps, .. }, first) = (self.work, self.sheet.at(0, row, 0));
-        let is_own = ground::own_rows(block).contains(&row);
-        if is_own && steps.end == batch.steps {
-            let (water, records) = ((&mut self.sheet, &self.schedule), (row, &mut *self.tiles.records));
-            let (simd, constants) = (self.simd, self.constants);
-            let deepest = apart!(simd, mass::settle(simd, constants, water, records, batch.end_s as f32));
-            self.deepest = self.deepest.max(deepest);
+    /// Brings the depths that are due in some `cols` of a row up to a step, and then finds the flows of the row above.
+    #[inline(always)]
+    fn step(&mut self, step: usize, row: usize, cols: Option<&Range<usize>>, has_above: bool) {
+        self.bits.fill(0);
+        if let Some(cols) = cols {
+            if step > 0 && step.is_multiple_of(PHASE) {
+                self.schedule.enter(row, step);
+            }
+            self.schedule.due(self.simd, step, (row, cols), &mut self.bits);
         }
-        let own = if is_own { ground::own_cols(block) } else { 0..0 };
-        for line in self.sheet.water[first..][..block.pitch()].chunks_exact_mut(block.stride) {
-            line[..own.start].fill(0.0);
-            line[own.end..].fill(0.0);
+        let [is_busy, is_busy_above] = [&self.bits, self.above.row(step)].map(|row| row.iter().any(|&bits| bits != 0));
+        list(&self.bits, &mut self.cols);
+        if is_busy {
+            self.load_around(row);
+            self.awake.row_mut(row).iter_mut().zip(&self.bits).for_each(|(awake, due)| *awake |= due);
         }
+        if cols.is_some() && (is_busy || is_busy_above || self.hooks.always_in(row)) {
+            self.update_depths(step, row);
+        }
+        if has_above && (is_busy_above || self.was_busy[step] || self.hooks.always_in(row - 1)) {
+            self.update_flows(step, row - 1);
+        }
+        self.above.row_mut(step).copy_from_slice(&self.bits);
+        std::mem::swap(&mut self.cols_above[step], &mut self.cols);
+        self.was_busy[step] = is_busy_above;
+    }
+
+    #[inline(always)]
+    fn update_depths(&mut self, step: usize, row: usize) {
+        let (simd, is_hooked, own) = (self.simd, self.hooks.any_in(row), self.own_in(row));
+        if is_hooked && step > 0 {
+            self.hooks.pour(row, step, &mut self.sheet, self.tiles);
+        }
+        let (constants, schedule, cols) = (&self.constants, &mut self.schedule, &self.cols);
+        let time_s = self.times_s[step];
+        let mut depths = Depths { sheet: &mut self.sheet, row, step, time_s, poured: &self.hooks.poured };
+        const TAKE: u8 = job::CATCH_UP | job::FORESEE;
+        self.signal = self.signal.max(match step {
+            _ if cols.is_empty() => 0,
+            0 => depths.update::<S, { job::FORESEE }>(simd, constants, schedule, cols, own),
+            _ if step.is_multiple_of(PHASE) => {
+                depths.update::<S, { TAKE | job::JUDGE }>(simd, constants, schedule, cols, own)
+            }
+            _ => depths.update::<S, TAKE>(simd, constants, schedule, cols, own),
+        });
+        if step > 0 {
+            depths.touch(simd, constants, [&self.bits, self.above.row(step)]);
+        }
+        if is_hooked {
+            self.hooks.read_depths(row, step, &mut self.sheet);
+        }
+    }
+
+    #[inline(always)]
+    fn update_flows(&mut self, step: usize, row: usize) {
+        let (is_hooked, own) = (self.hooks.any_in(row), self.own_in(row));
+        if is_hooked && step > 0 {
+            self.hooks.meter(row, step, &self.sheet, self.tiles);
+        }
+        let cols = &self.cols_above[step];
+        if !cols.is_empty() {
+            let hooks = (is_hooked && self.hooks.limits(row)).then_some(&self.hooks);
+            let (water, due) = ((&mut self.sheet, &mut self.schedule), Due { row, step, cols });
+            let ask = || self.coming.ask(&self.work.block, self.tiles, &self.awake);
+            self.faces.update(self.simd, &self.constants, water, due, hooks, ask);
+            if !own.is_empty() {
+                self.effort.add(row, self.above.row(step), &self.own[1]);
+            }
+        }
+        if is_hooked && (!cols.is_empty() || self.was_busy[step]) {
+            self.hooks.open(row, step, &mut self.sheet, &self.schedule);
+        }
+    }
+
+    /// Brings a row's own patches up to the task's end, and stores them.
+    #[inline(always)]
+    fn end(&mut self, row: usize) {
+        let (simd, Work { block, batch, steps, .. }, own) = (self.simd, self.work, self.own_in(row));
+        let (step, time_s) = (steps.len(), batch.time_s(steps.end));
+        // A section's face may be the north one of the block's first row.
+        if (self.own[0].start..=self.own[0].end).contains(&row) && self.hooks.any_in(row - 1) {
+            self.hooks.meter(row - 1, step, &self.sheet, self.tiles);
+        }
+        if own.is_empty() {
+            return;
+        }
+        let (awake, above) = (self.awake.row(row), self.awake.row(row - 1));
+        for (word, bits) in self.bits.iter_mut().enumerate() {
+            *bits = (awake[word] | bits::eastward(awake, word) | above[word]) & bits::within(&self.own[1], word);
+        }
+        let is_hooked = self.hooks.any_in(row);
+        if is_hooked {
+            self.hooks.pour(row, step, &mut self.sheet, self.tiles);
+        }
+        list(&self.bits, &mut self.cols);
+        if let (Some(&first), Some(&last)) = (self.cols.first(), self.cols.last()) {
+            self.effort.end_with(block, row, first as usize..last as usize + 1, self.cols.len());
+            let mut depths = Depths { sheet: &mut self.sheet, row, step, time_s, poured: &self.hooks.poured };
+            let signal =
+                depths.update::<S, { job::CATCH_UP }>(simd, &self.constants, &mut self.schedule, &self.cols, own);
+            self.signal = self.signal.max(signal);
+            let from = (&self.sheet, &mut self.stored);
+            copy::store_patches(simd, &self.constants, (block, self.tiles), from, (row, &self.cols, time_s as f32));
+        }
+        if is_hooked {
+            self.hooks.read_depths(row, step, &mut self.sheet);
+        }
+    }
+
+    /// The columns of a row that are the block's own.
+    #[inline(always)]
+    fn own_in(&self, row: usize) -> Range<u32> {
+        if self.own[0].contains(&row) { self.own[1].start as u32..self.own[1].end as u32 } else { 0..0 }
     }
 }
 
-fn grown(range: Range<usize>, by: usize) -> Range<usize> {
-    range.start - by..range.end + by
+/// Lists the columns that a row of bits has.
+#[inline(always)]
+fn list(row: &[u64], cols: &mut Vec<u32>) {
+    cols.clear();
+    row.iter().enumerate().for_each(|(word, &bits)| cols.extend(bits::cols(word, bits)));
 }

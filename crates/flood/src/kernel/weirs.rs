@@ -8,7 +8,6 @@ use std::ops::Range;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Breach, Face};
 
-use super::sheet::Sheet;
 use super::{FILM_M, U, V};
 use crate::boundary::ByRow;
 use crate::ground::{self, Ground, OUTSIDE};
@@ -113,28 +112,31 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
     crests.into_iter().collect()
 }
 
+/// The water at one face, with the cell before it first.
+pub struct Passing {
+    /// The beds of its cells.
+    pub bed_m: [f32; 2],
+    /// Their depths.
+    pub depth_m: [f32; 2],
+    /// The last velocities of the parallel faces behind and ahead.
+    pub in_line_m_s: [f32; 2],
+    /// Its own last flux.
+    pub flux: f32,
+}
+
 impl Crest {
-    /// The squares of the greatest fluxes backward and forward, after some `steps` that end at a time. The `sheet` has
-    /// the depths of that time, and the flows from before. `spread` is Δt / Δx.
-    pub fn limit(
-        &self,
-        (sheet, bed): (&Sheet<'_>, &[f32]),
-        row: usize,
-        time_s: f64,
-        spread: f32,
-        steps: f32,
-    ) -> [f32; 2] {
-        let cells = [(row, self.col), if self.layer == U { (row, self.col + 1) } else { (row + 1, self.col) }];
-        let bed_m = cells.map(|(row, col)| f64::from(bed[row * sheet.block.stride + col]));
+    /// The squares of the greatest fluxes backward and forward, for some `steps` that start at a time. `spread` is Δt / Δx.
+    pub fn limit(&self, water: &Passing, time_s: f64, spread: f32, steps: f32) -> [f32; 2] {
+        let bed_m = water.bed_m.map(f64::from);
         let ground_m = bed_m[0].max(bed_m[1]);
         let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
         if self.crest_m <= ground_m || self.parts.iter().all(|part| is_cleared(&part.falls)) {
             return [f32::INFINITY; 2];
         }
-        let level_m = [0, 1].map(|side| bed_m[side] + f64::from(sheet.depth(cells[side].0, cells[side].1)));
-        let [behind, ahead] = sheet.in_line(self.layer, row, self.col);
+        let level_m = [0, 1].map(|side| bed_m[side] + f64::from(water.depth_m[side]));
+        let [behind, ahead] = water.in_line_m_s;
         let towards_m_s = [behind, -ahead];
-        let forward_m2_s = f64::from(sheet.flux[sheet.at(self.layer, row, self.col)] / spread);
+        let forward_m2_s = f64::from(water.flux / spread);
         let wait_s = f64::from(spread * steps) * self.cell_m;
         let has_begun = self.parts.iter().flat_map(|part| &part.falls).any(|fall| time_s >= fall.during_s.start);
         let parts = if has_begun { &self.parts } else { &self.intact }.iter().map(|part| {

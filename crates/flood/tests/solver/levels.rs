@@ -99,7 +99,7 @@ fn a_film_that_falls_into_a_pit_leaves_it_calm() {
 }
 
 #[test]
-fn a_calm_lake_on_an_uneven_bed_takes_every_step_and_stays_still() {
+fn a_calm_lake_on_an_uneven_bed_waits_and_stays_still() {
     const SIZE: [usize; 2] = [16, 32];
     let lake = |cell: Cell| {
         let depth = (64.0 * (0.3 * cell.col as f64 + 2.0 * noise(cell))).ceil() / 64.0;
@@ -108,7 +108,7 @@ fn a_calm_lake_on_an_uneven_bed_takes_every_step_and_stays_still() {
     let mut scenario = beside_a_well(SIZE, 1000.0, 400.0, lake);
     scenario.manning = Field::Uniform(0.001);
     let run = Run::of(&scenario);
-    assert!(mean_wait(&run, SIZE) <= 1.0, "{}", mean_wait(&run, SIZE));
+    assert!(mean_wait(&run, SIZE) > 2.0, "{}", mean_wait(&run, SIZE));
     assert_eq!(greatest(run.map("max_speed.tif")), 0.0);
 }
 

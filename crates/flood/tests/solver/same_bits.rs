@@ -152,14 +152,13 @@ fn skipping_dry_cells_changes_nothing_but_the_work() {
     let pond = |cell: Cell| if cell.row.abs_diff(100) < 9 && cell.col.abs_diff(190) < 9 { 1.0 } else { 0.0 };
     scenario.initial = Initial::Depth(Raster::from_fn(*scenario.terrain.grid(), pond));
     let skipping = Run::of(&scenario);
-    // A rate that is zero as a 32-bit float adds no water, and keeps every cell awake.
+    // A rate that is zero as a 32-bit float adds no water, and has every patch loaded and judged.
     scenario.rain = vec![rain(0.0, 1e-60)];
     let computing = Run::of(&scenario);
     assert_same(&skipping, &computing, &[], "no cell skipped");
     assert_eq!(skipping.m3("initial"), 17.0 * 17.0 * 100.0);
     let all = computing.number("report.json", "steps") * 330.0 * 250.0;
     let updates = [&computing, &skipping].map(|run| run.number("report.json", "cell_updates"));
-    assert!(updates[0] >= all / 8.0, "a cell that is awake is updated in every cycle");
-    assert!(updates[1] < 0.1 * all && updates[1] < 0.5 * updates[0], "{updates:?} of {all}");
+    assert!(updates[0] == updates[1] && updates[1] < 0.1 * all, "{updates:?} of {all}");
     assert!(skipping.number("report.json", "tasks") < 0.8 * computing.number("report.json", "tasks"));
 }

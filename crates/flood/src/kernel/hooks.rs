@@ -1,0 +1,275 @@
+//! All that single cells and faces need beyond the equations: sources, open faces, weirs, culverts, gauges and sections.
+//!
+//! A step calls each hook once for a row of patches, in the order in which they stand here. A row that has none of those
+//! things calls none. To add a kind of thing, give it a list in [`Boundary`], and a line in the hooks that it needs.
+
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+
+use super::culverts::Barrels;
+use super::faces::Due;
+use super::gauges::Traces;
+use super::momentum::Driven;
+use super::openings::Open;
+use super::schedule::Schedule;
+use super::sheet::{self, Extra, Field, Sheet};
+use super::sources::Sources;
+use super::vector::{SIDE, parts};
+use super::weirs::Passing;
+use super::{Constants, Tiles, U, V, Work, sections};
+use crate::boundary::Boundary;
+use crate::{GRAVITY, Model, passed};
+
+/// One task's hooks. Their `row` is one of patches, and their `step` is the number of the task's steps that have ended.
+pub struct Hooks<'a, 'w> {
+    model: &'a Model,
+    work: &'a Work<'a>,
+    constants: Constants,
+    /// For each row, whether it has anything.
+    is_hooked: Vec<bool>,
+    sources: Sources<'a>,
+    barrels: Option<Barrels<'a>>,
+    traces: &'a mut Traces<'w>,
+    /// In the order of [`Boundary::openings`].
+    opens: Vec<Open>,
+    /// The depth that the last [`Hooks::pour`] added to each cell of its row. It is empty if there was none.
+    pub poured: Vec<f32>,
+}
+
+/// The tile's rows in a row of patches.
+fn lines(row: usize) -> Range<usize> {
+    row * SIDE..(row + 1) * SIDE
+}
+
+impl<'a, 'w> Hooks<'a, 'w> {
+    /// Prepares them.
+    pub fn new(
+        model: &'a Model,
+        work: &'a Work<'a>,
+        constants: Constants,
+        (tiles, traces): (&Tiles<'_>, &'a mut Traces<'w>),
+    ) -> Self {
+        let Boundary { fed, gauges, sections, weirs, openings, culverts, .. } = work.boundary;
+        let is_hooked = (0..sheet::patches(&work.block).0).map(lines).map(|rows| {
+            // The north faces of a source are those of the row above.
+            fed.any_in(&(rows.start..rows.end + 1))
+                || gauges.any_in(&rows)
+                || sections.any_in(&rows)
+                || weirs.any_in(&rows)
+                || openings.any_in(&rows)
+                || !culverts.is_empty()
+        });
+        Self {
+            model,
+            work,
+            constants,
+            is_hooked: is_hooked.collect(),
+            sources: Sources::new(model, work),
+            barrels: Barrels::new(model, work, &tiles.culverts),
+            traces,
+            opens: vec![Open::default(); openings.len()],
+            poured: Vec::new(),
+        }
+    }
+
+    /// Whether a row needs any.
+    #[inline(always)]
+    pub fn any_in(&self, row: usize) -> bool {
+        self.is_hooked[row]
+    }
+
+    /// Whether it needs them at every step, even if none of its patches is due.
+    #[inline(always)]
+    pub fn always_in(&self, row: usize) -> bool {
+        self.is_hooked[row] && (self.barrels.is_some() || self.work.boundary.sections.any_in(&lines(row)))
+    }
+
+    /// The columns of the patches in a row that have a source.
+    pub fn fed(&self, row: usize) -> impl Iterator<Item = usize> + use<'a> {
+        let fed = &self.work.boundary.fed;
+        lines(row).flat_map(|line| fed.row(line)).map(|&(col, _)| col / SIDE)
+    }
+
+    /// Marks the cells that levels hold, and opens the outline, once a row's awake patches have their first fluxes.
+    pub fn start(&mut self, row: usize, sheet: &mut Sheet<'_>, is_awake: impl Fn(usize) -> bool) {
+        for line in lines(row) {
+            self.work
+                .boundary
+                .levels
+                .row(line)
+                .iter()
+                .for_each(|held| sheet.set_extra(Extra::Held, line, held.col, 1.0));
+        }
+        self.look_north(row, sheet);
+        self.open_with(row, 0, sheet, |col| is_awake(col).then_some(1.0));
+    }
+
+    /// Before a row's depths take the step that has just ended, finds what sources add to them.
+    pub fn pour(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>, tiles: &mut Tiles<'_>) {
+        let (Work { block, boundary, steps, .. }, Tiles { rain, tally, discharges, passed, .. }) = (self.work, tiles);
+        if !boundary.fed.any_in(&lines(row)) && self.barrels.is_none() {
+            return;
+        }
+        let (ended, readings) = (steps.start + step - 1, discharges.as_deref_mut().unwrap_or_default());
+        if boundary.inflows.any_in(&lines(row)) || boundary.culverts.has_mouths_in(&lines(row)) {
+            self.poured.resize(SIDE * block.stride, 0.0);
+        }
+        for (line, added) in lines(row).zip(self.poured.chunks_mut(block.stride)) {
+            self.sources.pour(ended, line, added, tally);
+            self.barrels.iter_mut().for_each(|barrels| barrels.pour(line, added));
+        }
+        for line in lines(row) {
+            self.barrels.iter_mut().for_each(|barrels| barrels.carry(ended, line, readings));
+            let added = self.poured.get_mut(line % SIDE * block.stride..).unwrap_or_default();
+            let falls =
+                |col| rain.map_or(self.constants.rain, |rates| rates[line * block.stride + col] * self.constants.dt);
+            let brought = |col| falls(col) + added.get_mut(col).map_or(0.0, std::mem::take);
+            self.sources.hold(ended, line, (sheet, brought), (tally, passed, readings));
+        }
+    }
+
+    /// Reads a row's new depths.
+    pub fn read_depths(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>) {
+        let Work { boundary, steps, .. } = self.work;
+        self.poured.clear();
+        let has_any = boundary.gauges.any_in(&lines(row)) || boundary.fed.any_in(&lines(row)) || self.barrels.is_some();
+        for line in lines(row).filter(|_| has_any) {
+            for gauge in
+                boundary.gauges.row(line).iter().filter(|it| sheet.get(Field::Since, line, it.col) == step as f32)
+            {
+                if step > 0 {
+                    self.traces.note(gauge.place, step, sheet.get(Field::Depth, line, gauge.col));
+                }
+            }
+            if step < steps.len() {
+                // A source's fluxes say nothing of how its depth will change.
+                for &(col, _) in boundary.fed.row(line) {
+                    [Field::Gain, Field::Lead].into_iter().for_each(|field| sheet.set(field, line, col, 0.0));
+                }
+                self.barrels.iter_mut().for_each(|barrels| barrels.step(line, sheet));
+            }
+        }
+        self.look_north(row, sheet);
+    }
+
+    /// Before a row's flows are replaced, adds what they moved in the step that has just ended to the sections.
+    pub fn meter(&mut self, row: usize, step: usize, sheet: &Sheet<'_>, tiles: &mut Tiles<'_>) {
+        let Work { boundary, steps, .. } = self.work;
+        if let Some(readings) = tiles.discharges.as_mut().filter(|_| boundary.sections.any_in(&lines(row))) {
+            sections::add(self.model, self.work, steps.start + step - 1, lines(row), sheet, readings);
+        }
+    }
+
+    /// Whether a row has faces that [`Hooks::limit`] may limit.
+    pub fn limits(&self, row: usize) -> bool {
+        let Boundary { fed, weirs, .. } = self.work.boundary;
+        fed.any_in(&(row * SIDE..(row + 1) * SIDE + 1)) || weirs.any_in(&lines(row))
+    }
+
+    /// Lowers the greatest fluxes of some patches' faces, before friction.
+    ///
+    /// Like a reservoir, a source gives no more than critical flow. Otherwise its water would take the speed of that
+    /// which left before, and make a jet out of nothing. Weirs have their own limits.
+    pub fn limit<S: Simd>(&self, sheet: &Sheet<'_>, schedule: &Schedule, due: Due<'_>, driven: &mut [[Driven<S>; 2]]) {
+        let (Work { boundary, batch, steps, .. }, rows) = (self.work, lines(due.row));
+        let cols = due.cols[0] as usize * SIDE..(due.cols[due.cols.len() - 1] as usize + 1) * SIDE;
+        // A face's part and lane, if it is among them.
+        let find = |line: usize, col: usize| {
+            let is_near = rows.contains(&line) && cols.contains(&col);
+            let patch = is_near.then(|| due.cols.binary_search(&((col / SIDE) as u32)).ok())??;
+            Some((patch * parts::<S>() + line % SIDE * SIDE / S::f32s::LEN, sheet.place(line, col).1))
+        };
+        for line in rows.start..=rows.end {
+            for &(col, is_held) in boundary.fed.row(line) {
+                let faces = [
+                    (U, line, col, true),
+                    (V, line, col, true),
+                    (U, line, col.wrapping_sub(1), false),
+                    (V, line - 1, col, false),
+                ];
+                for (layer, line, col, forward) in faces {
+                    let Some((part, lane)) = find(line, col) else { continue };
+                    let (faces, water) = (&mut driven[part][layer], passing(sheet, schedule, due, (layer, line, col)));
+                    let depth = faces.depth.as_slice()[lane];
+                    if depth > 0.0 && (faces.velocity.as_slice()[lane] > 0.0) == forward {
+                        let sign = if forward { 1.0 } else { -1.0 };
+                        let behind = (sign * water.in_line_m_s[usize::from(!forward)]).max(0.0);
+                        let fall = (sign * (water.bed_m[0] - water.bed_m[1])).max(0.0);
+                        let energy =
+                            depth + if is_held { 0.0 } else { behind * behind * (0.5 / GRAVITY) as f32 + fall };
+                        let most2 = &mut faces.most2.as_mut_slice()[lane];
+                        *most2 = most2.min(self.constants.weir * energy * energy * energy);
+                    }
+                }
+            }
+        }
+        for line in rows.clone() {
+            for crest in boundary.weirs.row(line) {
+                let Some((part, lane)) = find(line, crest.col) else { continue };
+                let (faces, water) =
+                    (&mut driven[part][crest.layer], passing(sheet, schedule, due, (crest.layer, line, crest.col)));
+                if faces.depth.as_slice()[lane] > 0.0 {
+                    let wait = schedule.wait(due.row * sheet.across + crest.col / SIDE, due.step) as f32;
+                    let limits = crest.limit(&water, batch.time_s(steps.start + due.step), self.constants.spread, wait);
+                    let most2 = &mut faces.most2.as_mut_slice()[lane];
+                    *most2 = most2.min(limits[usize::from(faces.velocity.as_slice()[lane] > 0.0)]);
+                }
+            }
+        }
+    }
+
+    /// Sets the flows through a row's open faces, after its other faces or those of the row above have got new ones.
+    pub fn open(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>, schedule: &Schedule) {
+        let first = row * sheet.across;
+        let wait = |col| schedule.was_due(first + col, step).then(|| schedule.wait(first + col, step) as f32);
+        self.open_with(row, step, sheet, wait);
+    }
+
+    /// Hands in what the task has counted.
+    pub fn finish(&self, tiles: &mut Tiles<'_>) {
+        self.barrels.iter().for_each(|barrels| barrels.finish(&mut tiles.culverts));
+        for ((_, opening), open) in self.work.boundary.openings.all().zip(&self.opens) {
+            if let Some(place) = opening.passed {
+                let left_m = open.left_m(self.work.steps.len());
+                tiles.tally.outflow_m3[opening.side as usize] += left_m * self.model.cell_m2();
+                passed::count(&mut tiles.passed[place], left_m);
+            }
+        }
+    }
+
+    fn look_north(&mut self, row: usize, sheet: &Sheet<'_>) {
+        let (openings, line) = (&self.work.boundary.openings, row * SIDE);
+        for (opening, open) in openings.row(line).iter().zip(&mut self.opens[openings.places(line)]) {
+            open.look_north(sheet, opening, line);
+        }
+    }
+
+    /// `wait` gives that of the patch in a column, if its openings are to get new flows.
+    fn open_with(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>, wait: impl Fn(usize) -> Option<f32>) {
+        let openings = &self.work.boundary.openings;
+        for line in lines(row) {
+            for (opening, open) in openings.row(line).iter().zip(&mut self.opens[openings.places(line)]) {
+                if let Some(wait) = wait(opening.col / SIDE) {
+                    let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(line, opening.col));
+                    open.update((self.model, sheet), (opening, line), (step, wait), self.constants.spread, piped_m3_s);
+                }
+                open.write(sheet, opening, line);
+            }
+        }
+    }
+}
+
+/// The water at a face of a patch that is due, given its layer and the tile's row and column.
+fn passing(sheet: &Sheet<'_>, schedule: &Schedule, due: Due<'_>, (layer, line, col): (usize, usize, usize)) -> Passing {
+    let (down, right) = if layer == U { (0, 1) } else { (1, 0) };
+    let both = |field| [sheet.get(field, line, col), sheet.get(field, line + down, col + right)];
+    let (field, is_above) = (Field::velocity(layer), (line - down) / SIDE < due.row);
+    let behind = if is_above && schedule.was_due((due.row - 1) * sheet.across + col / SIDE, due.step) {
+        sheet.get_replaced(due.step, field, line - down, col)
+    } else {
+        sheet.get(field, line - down, col - right)
+    };
+    let (in_line_m_s, flux) = ([behind, both(field)[1]], sheet.get(Field::flux(layer), line, col));
+    Passing { bed_m: both(Field::Bed), depth_m: both(Field::Depth), in_line_m_s, flux }
+}
