@@ -215,9 +215,9 @@ fn culverts_that_cross_and_share_cells_give_the_same_bits_at_every_cut() {
     scenario.solver.block = Some(400);
     let whole = Run::of(&scenario);
     whole.assert_balanced();
-    for (block, steps) in [(16, 7), (16, 1), (23, 4), (16, 15), (32, 28)] {
-        (scenario.solver.block, scenario.solver.steps_per_task) = (Some(block), Some(steps));
-        assert_same(&whole, &Run::of(&scenario), &["culverts.csv"], &format!("blocks of {block} and {steps} steps"));
+    for block in [24, 28, 32, 44] {
+        scenario.solver.block = Some(block);
+        assert_same(&whole, &Run::of(&scenario), &["culverts.csv"], &format!("blocks of {block}"));
     }
     let mut rest = scenario.clone();
     (scenario.duration_s, scenario.keep_state) = (150.0, true);

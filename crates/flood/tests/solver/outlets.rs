@@ -140,8 +140,8 @@ fn a_ragged_shore_has_the_same_bits_in_any_blocks_and_vectors() {
         let whole = Run::try_model(scalar).unwrap();
         whole.assert_balanced();
         assert!(whole.m3("outflow") > 0.0);
-        for (block, steps) in [(16, 8), (19, 8), (23, 16)] {
-            (scenario.solver.block, scenario.solver.steps_per_task) = (Some(block), Some(steps));
+        for block in [24, 28, 36] {
+            scenario.solver.block = Some(block);
             same_bits::assert_same(&whole, &Run::of(&scenario), &["culverts.csv"], &format!("blocks of {block}"));
         }
     }

@@ -54,3 +54,25 @@ fn an_uneven_pond_in_a_valley_never_passes_more_than_the_rain_above_it() {
         assert_within(greatest(m3_s), RAIN_MM_H / 3.6e6 * 210.0 * 90.0, 0.01);
     }
 }
+
+/// This shower on generated ground fills a pond three cells long, whose deepest face lies between two patches.
+#[test]
+fn a_calm_pond_across_two_patches_peaks_as_it_does_in_short_steps() {
+    const SIDE: usize = 96;
+    let bed = Raster::basin(912, 512, 512, 2.0).read(Window::new(62, 123, SIDE, SIDE)).unwrap();
+    let grid = Grid::new(SIDE, SIDE, 2.0);
+    let mut scenario = scenario(grid, 1800.0, move |cell| bed[cell.row * SIDE + cell.col]);
+    let lines = [48.0, 96.0, 144.0].map(|m| [[[m, 0.02], [m, 191.98]], [[0.02, m], [191.98, m]]]);
+    scenario.sections = lines.as_flattened().iter().map(|line| section(&grid, line)).collect();
+    (scenario.manning, scenario.output_every_s) = (Field::Uniform(0.035), 3.0);
+    (scenario.rain, scenario.solver.block) = (vec![rain(0.0, 39.36), rain(600.0, 0.0)], None);
+    let [usual, short] = [None, Some(0.04)].map(|max_dt_s| {
+        scenario.solver.max_dt_s = max_dt_s;
+        let rows = Run::of(&scenario).rows("sections.csv");
+        Vec::from_iter((1..=6).map(|line| greatest(rows.iter().map(|row| row[line].abs()))))
+    });
+    let highest_m3_s = greatest(short.iter().copied());
+    for (usual, short) in usual.into_iter().zip(short).filter(|&(_, m3_s)| m3_s > 0.1 * highest_m3_s) {
+        assert_within(usual, short, 0.05);
+    }
+}

@@ -108,10 +108,10 @@ fn every_cut_gives_the_same_maps() {
         let whole = Run::of(&scenario);
         whole.assert_balanced();
         assert!(whole.m3("outflow") > 0.0);
-        for (block, steps) in [(Some(16), 8), (Some(19), 1), (Some(37), 24), (Some(32), 15), (None, 8)] {
-            (scenario.solver.block, scenario.solver.steps_per_task) = (block, Some(steps));
+        for block in [Some(24), Some(28), Some(32), Some(37), None] {
+            scenario.solver.block = block;
             let cut = Run::of(&scenario);
-            assert_same(&whole, &cut, &[], &format!("blocks of {block:?} and {steps} steps a task"));
+            assert_same(&whole, &cut, &[], &format!("blocks of {block:?}"));
             cut.assert_balanced();
         }
     }

@@ -60,7 +60,6 @@ fn both_laws_hold_in_steps_whose_water_is_under_the_last_bit_of_the_total() {
         let mut scenario = scenario(Grid::new(2, 2, 10.0), time_s, |_| 0.0);
         scenario.soil = Some(Soil { law, parameters: parameters.map(Field::Uniform) });
         (scenario.initial, scenario.solver.max_dt_s) = (Initial::Level(0.2), Some(0.02));
-        scenario.solver.steps_per_task = Some(32);
         Run::of(&scenario).m3("infiltration") / 400.0
     };
     // This soil seals.
