@@ -1,7 +1,5 @@
 # The flood kernel on patches of 4 by 4 cells
 
-**This kernel is not the product's yet.** It is on the branch `kernel`, where it passes the solver's tests. It is short of its aim, and [some checks remain](#what-remains).
-
 ## The problem
 
 0.5.0 gave each cell its own level, and computed rows of 16 cells with the lanes that were not due masked. An update took 60 to 72 cycles of one vCPU.

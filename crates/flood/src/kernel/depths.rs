@@ -152,6 +152,9 @@ impl<S: Simd, const IS_PLAIN: bool> Pass<'_, S, IS_PLAIN> {
                     let water = self.water((part, col), [depth, gain], velocities);
                     haste = larger::<S>(haste, is_inside.select(self.constants.pace.haste(simd, water).abs(), zero));
                 }
+                if JOB == job::FORESEE {
+                    gain = self.constants.pace.first_gain(simd, depth, gain);
+                }
                 *found = [depth, gain, fluxes.leaving(simd)];
             }
             if JOB & job::JUDGE != 0 {

@@ -26,14 +26,17 @@ const CLINGING_MARGIN: f32 = 2.0;
 const MOST_CHANGE: [f32; 2] = [0.1, 0.02];
 /// On smoother ground than this, sheet flow is fast enough to grow its own ripples, and the first share falls as n².
 const SMOOTH_MANNING: f32 = 0.02;
-/// That depth counts as at least this.
-const LEAST_OVER_M: f32 = FILM_M;
+/// That depth counts as at least this, while it rises and while it falls. A face hardly moves in the wait in which it opens,
+/// so that wait has to be short.
+const LEAST_OVER_M: [f32; 2] = [0.01 * FILM_M, FILM_M];
 
 /// What gives patches their levels during a cycle.
 #[derive(Clone, Copy)]
 pub struct Pace {
     /// The slowest level that any may have.
     pub slowest: u8,
+    /// Whether the rain has just changed.
+    has_turned: bool,
     /// Water is deep if its depth to the power of 4/3 is more than this times n².
     deep: f32,
     /// The haste of a signal of 1 m/s.
@@ -67,11 +70,19 @@ impl Pace {
         let has_turned = steps.start == 0 && is_turn(model, batch.start_s);
         Self {
             slowest: (0..=SLOWEST).rfind(is_short).unwrap_or(0),
+            has_turned,
             deep: (FRICTION_CELLS * GRAVITY * model.cell_m()) as f32,
             per_m_s: (dt_s / (COURANT_SHARE * model.settings.alpha * model.cell_m())) as f32,
             // The last step's rain may have opened faces, which have yet to find their speed.
             clinging: if has_turned { 1e20 } else { CLINGING_MARGIN },
         }
+    }
+
+    /// As much of some cells' `gain` as a cycle's first fluxes may allow for. The flow of water that clings has a cusp where
+    /// the rain changes, and the flux of a step's middle would cut that off.
+    #[inline(always)]
+    pub fn first_gain<S: Simd>(&self, simd: S, depth: S::f32s, gain: S::f32s) -> S::f32s {
+        if self.has_turned { depth.simd_lt(2.0 * FILM_M).select(all(simd, 0.0), gain) } else { gain }
     }
 
     /// The *haste* of some cells: they may wait for as many basic steps as 1 over it. It is 0 if nothing stirs.
@@ -93,7 +104,8 @@ impl Pace {
         // Under the film nothing flows, so a cell may fill up to it, and dry out at any rate.
         let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
         let (over, share) = (depth - FILM_M, is_deep.select(all(simd, MOST_CHANGE[1]), rough * MOST_CHANGE[0]));
-        let allowed = larger::<S>(larger::<S>(over, all(simd, LEAST_OVER_M)) * share, -over);
+        let least = gain.simd_gt(0.0).select(all(simd, LEAST_OVER_M[0]), all(simd, LEAST_OVER_M[1]));
+        let allowed = larger::<S>(larger::<S>(over, least) * share, -over);
         let change = over.simd_gt(0.0).select(gain.abs(), larger::<S>(gain, all(simd, 0.0)));
         let stirs = over.simd_gt(0.0) | speed.simd_gt(0.0);
         larger::<S>(stirs.select(signal * self.per_m_s, all(simd, 0.0)), change / allowed)
