@@ -112,7 +112,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [continuing](continuing.md) | making a short run take the steps of a long one |
 | [continuing-checked](continuing-checked.md) | checking that a continued run is one longer run |
 | [flood-ensembles](flood-ensembles.md) | many floods in one list, and where their blocks go |
-| [flood-patches](flood-patches.md) | a kernel on patches of 4 by 4 cells, which is built but not yet the product's |
+| [flood-patches](flood-patches.md) | the kernel on patches of 4 by 4 cells |
 
 ## A flood's inputs and maps
 
