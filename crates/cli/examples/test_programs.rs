@@ -295,6 +295,11 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
         let ones = vec![1; WORDS];
         match what {
             "argument" => flow.task_with("step", ones, tile.update(), move |ones, big| step(big, &ones)),
+            // Noise, which a save can't pack.
+            "reread" => flow.task("step", tile.update(), |big| {
+                big.iter_mut().zip(0..).for_each(|(word, at)| *word = ledgerline_core::stamp::scramble(at));
+                big[WORDS - 1] = 1;
+            }),
             // As an allocator of the program's own would, this bypasses `malloc`.
             "mapping" => {
                 let mut mapping = memmap2::MmapMut::map_anon(8 * WORDS)?;

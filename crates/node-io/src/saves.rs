@@ -1,7 +1,6 @@
 //! Blocking connections between disks, each on a thread of its own. One lasts for one conversation, so an idle node has
 //! none.
 
-mod compression;
 mod send_file;
 mod stripes;
 
@@ -11,7 +10,6 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use compression::{Compressor, decompress};
 use ledgerline_core::control::Peer;
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_node::{ChannelId, Conversation, Input};
@@ -31,10 +29,8 @@ const FRAME_LIMIT: usize = 1 << 30;
 const STRIPE_AFTER: usize = 4 << 20;
 /// Networks choose a flow's path by a hash. With this many, two paths are nearly always both in use.
 const STRIPES: u8 = 6;
-/// With this much unacknowledged, the link is the limit, and there is time to compress.
-const COMPRESS_FROM: usize = 512 << 10;
 
-/// A message that may be followed by tiles' bytes. It is sent with their compressed length, if they are compressed.
+/// A message that may be followed by tiles' bytes.
 trait Message: Serialize + DeserializeOwned {
     fn payload(&mut self) -> Option<(&[Piece], &mut Vec<u8>)>;
 }
@@ -89,7 +85,6 @@ struct Connection {
     channel: ChannelId,
     end: End,
     stripes: Stripes,
-    compressor: Compressor,
     /// The payload so far, in both directions.
     carried: usize,
 }
@@ -189,7 +184,7 @@ impl Process {
 
 impl Connection {
     fn new(process: &'static Process, channel: ChannelId, end: End, stream: Stream) -> Self {
-        Self { process, channel, end, stripes: Stripes::new(stream), compressor: Compressor::default(), carried: 0 }
+        Self { process, channel, end, stripes: Stripes::new(stream), carried: 0 }
     }
 
     fn is_to(&self, node: NodeId) -> bool {
@@ -216,7 +211,7 @@ impl Connection {
             && !self.stripes.is_encrypted()
             && let Some((chunk, len)) = FileChunk::find(store, pieces).zip(chunk_len(pieces))
         {
-            let stream = self.stripes.send(&(&request, None::<usize>), len)?;
+            let stream = self.stripes.send(&request, len)?;
             self.process.gauges.add_backup_bytes(send_file(&chunk.file, &chunk.runs, stream.socket())?);
             self.carried += len;
             return Ok(());
@@ -248,11 +243,8 @@ impl Connection {
     fn send(&mut self, mut message: impl Message) -> io::Result<()> {
         let data = message.payload().map(|(_, data)| std::mem::take(data)).unwrap_or_default();
         let len = data.len();
-        let link_is_full = len > 0 && self.stripes.is_encrypted() && self.stripes.backlog() >= COMPRESS_FROM;
-        let packed = link_is_full.then(|| self.compressor.compress(&data)).flatten();
-        let payload = packed.as_ref().unwrap_or(&data);
-        let stream = self.stripes.send(&(message, packed.as_ref().map(Vec::len)), payload.len())?;
-        stream.write_all(payload)?;
+        let stream = self.stripes.send(&message, len)?;
+        stream.write_all(&data)?;
         self.process.gauges.add_backup_bytes(len as u64);
         self.carried += len;
         stream.flush()
@@ -265,14 +257,10 @@ impl Connection {
             let more = Vec::from_iter(channels.joined.remove(name).unwrap_or_default().into_values());
             channels.register(self.channel, &more).map(|()| more).unwrap_or_default()
         };
-        let ((mut message, packed), stream) = self.stripes.receive::<(M, Option<usize>)>(FRAME_LIMIT, joined)?;
+        let (mut message, stream) = self.stripes.receive::<M>(FRAME_LIMIT, joined)?;
         if let Some((pieces, data)) = message.payload() {
-            let len = chunk_len(pieces).filter(|&len| packed <= Some(len)).ok_or(ErrorKind::InvalidData)?;
-            *data = vec![0; packed.unwrap_or(len)];
+            *data = vec![0; chunk_len(pieces).ok_or(ErrorKind::InvalidData)?];
             stream.read_exact(data)?;
-            if packed.is_some() {
-                *data = decompress(data, len)?;
-            }
             self.carried += data.len();
         }
         Ok(message)

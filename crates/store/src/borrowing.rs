@@ -2,6 +2,7 @@
 //!
 //! A node without its save gets the log of `flow.read` values this way, since that is the same on every node.
 
+use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{Digest, NodeId, SaveId};
 
 use crate::exchange::{Chunks, read_chunk};
-use crate::{Exchange, Key, Request, Response, Step, Store};
+use crate::{Exchange, Key, Request, Response, Step, Store, packing};
 
 /// Logs in one save differ only by the last few reads, so a few nodes are enough to ask.
 const ASKED: usize = 8;
@@ -88,6 +89,12 @@ impl Fetching {
     pub fn new(from: NodeId, key: Key) -> Self {
         Self { from, key, chunks: Chunks::new(vec![key]), asked: false, bytes: Vec::new() }
     }
+
+    fn unpacked(&self) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; self.key.bytes as usize];
+        packing::unpack(self.bytes.len(), |start, into| (&self.bytes[start..]).read_exact(into), &mut bytes).ok()?;
+        (Digest::of(&bytes) == self.key.digest).then_some(bytes)
+    }
 }
 
 impl Exchange for Fetching {
@@ -104,9 +111,7 @@ impl Exchange for Fetching {
         }
         match self.chunks.next() {
             Some(pieces) => Step::Send(self.from, Request::OwnRead(pieces)),
-            None => {
-                Step::Done(Some(std::mem::take(&mut self.bytes)).filter(|bytes| Digest::of(bytes) == self.key.digest))
-            }
+            None => Step::Done(self.unpacked()),
         }
     }
 

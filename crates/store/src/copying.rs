@@ -64,7 +64,8 @@ impl Copying {
         if let Some(kept) = self.kept.as_ref().filter(|_| !store.rules.on(Rule::DiskHoldsAll)) {
             lacking.retain(|key| kept.fresh.contains(key));
         }
-        Chunks::new(lacking)
+        let shelf = store.shelf(store.me.node);
+        Chunks::stored_in(lacking, |key| shelf.likeliest(key).map_or(key.bytes, |blob| blob.stored()))
     }
 
     /// Bytes that arrive damaged were most likely damaged here.

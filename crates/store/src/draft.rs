@@ -9,7 +9,8 @@ use ledgerline_core::manifest::{Entry, Manifest};
 use ledgerline_core::{Rule, Rules};
 
 use crate::exchange::Piece;
-use crate::heap::{Blob, Hasher};
+use crate::heap::{Blob, CHUNK};
+use crate::packing::{Check, Packing, TRAILER};
 use crate::record::stored_keys;
 use crate::shelf::{Blobs, Kept, Shelf};
 use crate::writer::Writer;
@@ -27,7 +28,7 @@ const SYNC_AHEAD: usize = 8 << 20;
 struct Arriving {
     blob: Blob,
     filled: u32,
-    hasher: Hasher,
+    check: Check,
 }
 
 /// The bytes gathered so far for one manifest. Dropping it gives back the room of those that it wrote.
@@ -83,17 +84,45 @@ impl Draft {
         };
         let entry = Entry { name: item.name, stamp: item.stamp, bytes: item.bytes, digest };
         let Some(key) = Key::of(&entry).filter(|key| !self.holds(*key)) else { return Ok(entry) };
-        let blob = self.shelf.heap.allocate(key);
         let written = match &item.content {
-            Content::Memory(buffer) => self.writer.write(&blob, 0, buffer.bytes()),
+            Content::Memory(buffer) => self.write(key, buffer.bytes()),
             Content::Spilled(spilled) => {
-                spilled.blob().stream(&mut self.scratch, |start, chunk| self.writer.write(&blob, start, chunk))
+                let blob = self.shelf.heap.allocate(key, key.bytes);
+                let copy = |start, chunk: &[u8]| self.writer.write(&blob, start, chunk);
+                spilled.blob().stream(&mut self.scratch, copy).map(|()| blob)
             }
             Content::Stamp => return Err(StoreError::Damaged),
         };
-        written.map_err(|error| self.fail(error))?;
+        let blob = written.map_err(|error| self.fail(error))?;
         self.add(blob);
         Ok(entry)
+    }
+
+    fn write(&mut self, key: Key, bytes: &[u8]) -> io::Result<Blob> {
+        if let Some(packing) = Packing::best(bytes)
+            && let Some(blob) = self.write_packed(key, bytes, packing)?
+        {
+            return Ok(blob);
+        }
+        let blob = self.shelf.heap.allocate(key, key.bytes);
+        self.writer.write(&blob, 0, bytes).map(|()| blob)
+    }
+
+    /// Writes a frame at a time, while it is in the core's cache. Gives up if the whole would be no shorter.
+    fn write_packed(&mut self, key: Key, bytes: &[u8], packing: Packing) -> io::Result<Option<Blob>> {
+        let (mut blob, mut hasher, mut stored) = (self.shelf.heap.allocate(key, 0), Check::for_trailer(key), 0);
+        for chunk in bytes.chunks(CHUNK) {
+            let frame = packing.frame(chunk, &mut self.scratch);
+            if stored + frame.len() + TRAILER >= bytes.len() {
+                return self.give_up(blob).map(|()| None);
+            }
+            hasher.write(frame);
+            blob.grow(frame.len() as u32);
+            self.writer.write(&blob, stored, frame)?;
+            stored += frame.len();
+        }
+        blob.grow(TRAILER as u32);
+        self.writer.write(&blob, stored, &hasher.digest().0).map(|()| Some(blob))
     }
 
     /// Takes in what the disk already has of `manifest`, and returns the rest.
@@ -134,7 +163,7 @@ impl Draft {
     }
 
     /// Writes pieces from another disk, whose bytes are `data` end to end. A blob counts once all of its pieces have
-    /// come in order and match its digest; any other is dropped, and is then still lacking.
+    /// come in order and passed their check; any other is dropped, and is then still lacking.
     pub(crate) fn receive(&mut self, pieces: &[Piece], mut data: &[u8]) -> Result<(), StoreError> {
         self.unsynced += data.len();
         if self.unsynced >= SYNC_AHEAD {
@@ -149,30 +178,36 @@ impl Draft {
     }
 
     fn receive_piece(&mut self, piece: &Piece, bytes: &[u8]) -> io::Result<()> {
-        let follows = |arriving: &mut Arriving| arriving.blob.key == piece.key && arriving.filled == piece.start;
+        let follows = |arriving: &mut Arriving| {
+            (arriving.blob.key, arriving.blob.stored(), arriving.filled) == (piece.key, piece.stored, piece.start)
+        };
         if let Some(broken_off) = self.arriving.take_if(|arriving| !follows(arriving)) {
-            self.give_up(broken_off)?;
+            self.give_up(broken_off.blob)?;
         }
         let mut arriving = match self.arriving.take() {
             Some(arriving) => arriving,
             None if piece.start > 0 || self.blobs.contains_key(&piece.key) => return Ok(()),
-            None => Arriving { blob: self.shelf.heap.allocate(piece.key), filled: 0, hasher: Hasher::default() },
+            None => Arriving {
+                blob: self.shelf.heap.allocate(piece.key, piece.stored),
+                filled: 0,
+                check: Check::new(piece.key, piece.stored),
+            },
         };
-        arriving.hasher.write(bytes);
+        arriving.check.write(bytes);
         arriving.filled += piece.len;
         self.writer.write(&arriving.blob, piece.start as usize, bytes)?;
-        if arriving.filled < piece.key.bytes {
+        if arriving.filled < piece.stored {
             self.arriving = Some(arriving);
-        } else if arriving.hasher.digest() == piece.key.digest {
+        } else if arriving.check.is_right() {
             self.add(arriving.blob);
         } else {
-            self.give_up(arriving)?;
+            self.give_up(arriving.blob)?;
         }
         Ok(())
     }
 
     /// Frees a blob's room, once no gathered bytes could land in it later.
-    fn give_up(&mut self, _arriving: Arriving) -> io::Result<()> {
+    fn give_up(&mut self, _blob: Blob) -> io::Result<()> {
         self.writer.flush()
     }
 

@@ -31,11 +31,13 @@ pub struct Caller {
     pub incarnation: Incarnation,
 }
 
-/// Part of a version's bytes.
+/// Part of a version's stored bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     /// The whole.
     pub key: Key,
+    /// The whole's stored length. Whoever asks for a version can't know that, and gives its full length.
+    pub stored: u32,
     /// Where the part starts.
     pub start: u32,
     /// Its length.
@@ -46,7 +48,14 @@ impl Piece {
     /// Whether it lies within its whole, and that could be a tile.
     pub(crate) fn is_sound(&self) -> bool {
         self.key.bytes as usize <= MAX_TILE_BYTES
-            && u64::from(self.start) + u64::from(self.len) <= self.key.bytes.into()
+            && self.stored <= self.key.bytes
+            && u64::from(self.start) + u64::from(self.len) <= self.stored.into()
+    }
+
+    /// The same share of a whole that is stored in another length.
+    fn within(self, stored: u32) -> Self {
+        let scale = |at: u32| (u64::from(at) * u64::from(stored) / u64::from(self.stored.max(1))) as u32;
+        Self { stored, start: scale(self.start), len: scale(self.start + self.len) - scale(self.start), ..self }
     }
 }
 
@@ -132,14 +141,21 @@ pub trait Exchange {
 /// Cuts a list of keys into chunks of pieces.
 #[derive(Default)]
 pub(crate) struct Chunks {
-    keys: VecDeque<Key>,
+    /// Each with its stored length.
+    keys: VecDeque<(Key, u32)>,
     /// How much of the first key has gone into earlier chunks.
     start: u32,
 }
 
 impl Chunks {
+    /// Chunks to ask for.
     pub fn new(keys: Vec<Key>) -> Self {
-        Self { keys: keys.into(), start: 0 }
+        Self::stored_in(keys, |key| key.bytes)
+    }
+
+    /// Chunks of versions whose stored lengths are known.
+    pub fn stored_in(keys: Vec<Key>, stored: impl Fn(Key) -> u32) -> Self {
+        Self { keys: keys.into_iter().map(|key| (key, stored(key))).collect(), start: 0 }
     }
 }
 
@@ -148,12 +164,12 @@ impl Iterator for Chunks {
 
     fn next(&mut self) -> Option<Vec<Piece>> {
         let (mut pieces, mut room) = (Vec::new(), CHUNK as u32);
-        while let Some(&key) = self.keys.front().filter(|_| room > 0 && pieces.len() < MAX_PIECES) {
-            let len = room.min(key.bytes - self.start);
-            pieces.push(Piece { key, start: self.start, len });
+        while let Some(&(key, stored)) = self.keys.front().filter(|_| room > 0 && pieces.len() < MAX_PIECES) {
+            let len = room.min(stored - self.start);
+            pieces.push(Piece { key, stored, start: self.start, len });
             room -= len;
             self.start += len;
-            if self.start == key.bytes {
+            if self.start == stored {
                 self.keys.pop_front();
                 self.start = 0;
             }
@@ -177,14 +193,17 @@ impl Store {
     }
 }
 
-/// Reads a chunk, and removes the pieces that can't be read. Whoever receives the bytes checks them.
+/// Reads a chunk as it is stored. It fits the pieces to that, and removes those that can't be read. Whoever receives the
+/// bytes checks them.
 pub(crate) fn read_chunk(shelf: &Shelf, pieces: &mut Vec<Piece>) -> Result<Vec<u8>, StoreError> {
     let mut data = vec![0; chunk_len(pieces).ok_or(StoreError::OutOfPlace)?];
     let mut filled = 0;
-    pieces.retain(|piece| {
-        let into = &mut data[filled..][..piece.len as usize];
-        let read = shelf.likeliest(piece.key).is_some_and(|blob| blob.read(piece.start as usize, into).is_ok());
-        filled += if read { into.len() } else { 0 };
+    pieces.retain_mut(|piece| {
+        let Some(blob) = shelf.likeliest(piece.key) else { return false };
+        *piece = piece.within(blob.stored());
+        let into = data[filled..].get_mut(..piece.len as usize).filter(|into| !into.is_empty());
+        let read = into.is_some_and(|into| blob.read(piece.start as usize, into).is_ok());
+        filled += if read { piece.len as usize } else { 0 };
         read
     });
     data.truncate(filled);

@@ -24,7 +24,8 @@ impl FileChunk {
     /// Finds pieces of the node's own saves, if they are all there, in few runs of a real file.
     pub fn find(store: &Store, pieces: &[Piece]) -> Option<Self> {
         let shelf = store.shelf(store.me.node);
-        let blobs: Vec<_> = pieces.iter().map(|piece| shelf.likeliest(piece.key)).collect::<Option<_>>()?;
+        let blob = |piece: &Piece| shelf.likeliest(piece.key).filter(|blob| blob.stored() == piece.stored);
+        let blobs: Vec<_> = pieces.iter().map(blob).collect::<Option<_>>()?;
         let parts = pieces.iter().zip(&blobs).flat_map(|(piece, blob)| blob.runs(piece.start as _, piece.len as _));
         let mut runs: Vec<Range<u64>> = Vec::new();
         for (offset, part) in parts {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::Fs;
+use crate::packing::{self, Check};
 use crate::space::{Extent, Extents, Space};
 
 /// Bytes are streamed in chunks of this size, which stay in a core's own cache from one copy or hash to the next.
@@ -90,9 +91,9 @@ impl Heap {
         Ok(())
     }
 
-    /// Room for the bytes of `key`.
-    pub fn allocate(self: &Arc<Self>, key: Key) -> Blob {
-        let extents = self.space.lock().allocate(key.bytes);
+    /// Room for `stored` bytes of `key`.
+    pub fn allocate(self: &Arc<Self>, key: Key, stored: u32) -> Blob {
+        let extents = self.space.lock().allocate(stored);
         Blob { heap: self.clone(), key, extents, damaged: AtomicBool::new(false) }
     }
 
@@ -116,8 +117,8 @@ impl Heap {
     }
 }
 
-/// The room of one version's bytes. Nothing else is written there until it is dropped, so holding one is all that a
-/// reader or a manifest needs to do to keep the bytes.
+/// The room of one version's bytes, which may be [packed](packing). Nothing else is written there until it is dropped, so
+/// holding one is all that a reader or a manifest needs to do to keep the bytes.
 pub(crate) struct Blob {
     heap: Arc<Heap>,
     pub key: Key,
@@ -126,6 +127,21 @@ pub(crate) struct Blob {
 }
 
 impl Blob {
+    /// How many bytes it takes in the file.
+    pub fn stored(&self) -> u32 {
+        self.extents.iter().map(|extent| extent.len).sum()
+    }
+
+    /// Adds room at its end.
+    pub fn grow(&mut self, bytes: u32) {
+        for extent in self.heap.space.lock().allocate(bytes) {
+            match self.extents.last_mut() {
+                Some(last) if last.end() == extent.offset => last.len += extent.len,
+                _ => self.extents.push(extent),
+            }
+        }
+    }
+
     /// Where `len` of the blob's bytes from `start` lie: each run's offset in the file, and its part of the `len`.
     pub fn runs(&self, start: usize, len: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
         let mut passed = 0;
@@ -149,30 +165,30 @@ impl Blob {
         self.runs(start, into.len()).try_for_each(|(offset, part)| fs.read_at(name, offset, &mut into[part]))
     }
 
-    /// Reads and checks all of its bytes.
+    /// Reads, unpacks and checks the version.
     pub fn load(&self, stamp: u64) -> io::Result<Buffer> {
         let mut buffer = Buffer::scratch(self.key.bytes as usize, stamp);
-        self.read(0, buffer.bytes_mut())?;
-        self.judge(buffer.digest())?;
+        packing::unpack(self.stored() as usize, |start, into| self.read(start, into), buffer.bytes_mut())?;
+        self.judge(buffer.digest() == self.key.digest)?;
         Ok(buffer)
     }
 
-    /// Hands each chunk and its start to `each`, and then fails unless together they match the digest.
+    /// Hands each stored chunk and its start to `each`, and then fails unless together they are right.
     pub fn stream(
         &self,
         scratch: &mut Vec<u8>,
         mut each: impl FnMut(usize, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let len = self.key.bytes as usize;
+        let len = self.stored() as usize;
         scratch.resize(scratch.len().max(len.min(CHUNK)), 0);
-        let mut hasher = Hasher::default();
+        let mut check = Check::new(self.key, self.stored());
         for start in (0..len).step_by(CHUNK) {
             let chunk = &mut scratch[..(len - start).min(CHUNK)];
             self.read(start, chunk)?;
-            hasher.write(chunk);
+            check.write(chunk);
             each(start, chunk)?;
         }
-        self.judge(hasher.digest())
+        self.judge(check.is_right())
     }
 
     /// Whether the disk still has the right bytes. A blob that fails once is never trusted again.
@@ -187,8 +203,8 @@ impl Blob {
         self.damaged.load(Ordering::Relaxed)
     }
 
-    fn judge(&self, found: Digest) -> io::Result<()> {
-        if found == self.key.digest {
+    fn judge(&self, is_right: bool) -> io::Result<()> {
+        if is_right {
             return Ok(());
         }
         let message = format!("{} is damaged: a tile's bytes don't match their checksum", self.heap.name);

@@ -19,6 +19,7 @@ mod file_chunk;
 mod fs;
 mod gathering;
 mod heap;
+mod packing;
 mod record;
 mod restoring;
 mod session;

@@ -18,7 +18,7 @@ use crate::space::Extents;
 
 const ENVELOPE: Envelope = Envelope { magic: b"LLSAVE\r\n", trailer: Trailer::Xxh3 };
 /// The version of the manifest file, and of the tiles file that it describes.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// No file is this long, and sums of offsets below it can't overflow.
 const MAX_OFFSET: u64 = 1 << 60;
 
@@ -77,7 +77,8 @@ impl ManifestFile {
     pub fn decode(file: &[u8]) -> Result<Self, Unreadable> {
         let (version, body) = ENVELOPE.open(file).and_then(<[u8]>::split_first_chunk).ok_or(Unreadable::Damaged)?;
         let record = match u32::from_le_bytes(*version) {
-            VERSION => postcard::from_bytes(body).ok(),
+            // Version 4 differs only in that nothing was packed.
+            4 | VERSION => postcard::from_bytes(body).ok(),
             3 => version_3::decode(body),
             2 => version_2::decode(body),
             1 => version_1::decode(body),
@@ -89,7 +90,7 @@ impl ManifestFile {
     fn is_sound(&self) -> bool {
         let fits = |(key, extents): &(Key, Extents)| {
             extents.iter().all(|extent| extent.len > 0 && extent.offset < MAX_OFFSET)
-                && extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() == u64::from(key.bytes)
+                && extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>() <= u64::from(key.bytes)
         };
         self.serial < u64::MAX && is_plausible(&self.manifest) && self.places.iter().all(fits)
     }
@@ -146,7 +147,7 @@ mod tests {
 
         #[test]
         fn another_version_is_not_taken_for_damage(record in record()) {
-            prop_assert_eq!(ManifestFile::decode(&forge(&record, |file| file[8] = 5)), Err(Unreadable::Version(5)));
+            prop_assert_eq!(ManifestFile::decode(&forge(&record, |file| file[8] = 6)), Err(Unreadable::Version(6)));
         }
 
         #[test]

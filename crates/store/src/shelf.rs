@@ -28,7 +28,7 @@ pub(crate) struct Kept {
 
 impl Kept {
     pub fn bytes(&self) -> u64 {
-        self.blobs.keys().map(|key| u64::from(key.bytes)).sum()
+        self.blobs.values().map(|blob| u64::from(blob.stored())).sum()
     }
 }
 

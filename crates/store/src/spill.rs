@@ -28,7 +28,8 @@ impl Spill {
 
     /// Writes a version out.
     pub fn put(&self, buffer: &Buffer) -> io::Result<Spilled> {
-        let blob = self.0.allocate(Key { digest: buffer.digest(), bytes: buffer.bytes().len() as u32 });
+        let bytes = buffer.bytes().len() as u32;
+        let blob = self.0.allocate(Key { digest: buffer.digest(), bytes }, bytes);
         blob.write(buffer.bytes())?;
         Ok(Spilled { blob, stamp: buffer.stamp() })
     }

@@ -49,11 +49,6 @@ impl Stripes {
         self.streams[0].is_encrypted()
     }
 
-    /// The bytes that the other machine has yet to acknowledge.
-    pub fn backlog(&self) -> usize {
-        self.streams.iter().map(|stream| unacknowledged(stream.socket())).sum()
-    }
-
     /// Adds stripes that the other end has acknowledged.
     pub fn add(&mut self, more: Vec<Stream>) {
         self.streams.extend(more);

@@ -73,7 +73,12 @@ fn inflict(fault: &Fault, node: &mut Node, old: &MemFs) {
 fn request() -> impl Strategy<Value = Request> {
     let piece = (0..3u8, prop_oneof![0..20u32, any::<u32>()], 0..20u32, prop_oneof![0..20u32, any::<u32>()]);
     let pieces = prop::collection::vec(piece, 0..4).prop_map(|pieces| {
-        let piece = |(id, bytes, start, len)| Piece { key: Key { digest: Digest::of(&[id]), bytes }, start, len };
+        let piece = |(id, bytes, start, len)| Piece {
+            key: Key { digest: Digest::of(&[id]), bytes },
+            stored: bytes >> (id % 2),
+            start,
+            len,
+        };
         pieces.into_iter().map(piece).collect::<Vec<_>>()
     });
     prop_oneof![

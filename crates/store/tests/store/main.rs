@@ -2,5 +2,6 @@
 
 mod crashes;
 mod disks;
+mod packed;
 mod pair;
 mod spill;
