@@ -36,6 +36,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [coordinator](coordinator.md) | what is durable before an order goes out, when to save, and where a node restarts |
 | [enough-machines](enough-machines.md) | why a save needs its copies on different machines, and what a run does with too few |
 | [save-files](save-files.md) | one reused tiles file, against pack files and direct writes |
+| [cheap-saves](cheap-saves.md) | what a flood's save costs against the least possible: packing, and the restart copy |
 | [replay-cost](replay-cost.md) | replay against roll-back, the replay budget, and cheaper saves |
 | [save-interval](save-interval.md) | pricing a save, keeping half of the work saved, and faster copies |
 | [backup-placement](backup-placement.md) | why machines back each other up in groups of three |

@@ -87,7 +87,8 @@ impl Restarts {
         progress.taken < self.alarmed_until
     }
 
-    /// Whether the restart point should move up. Rain alone does not break steps that `have_room`.
+    /// Whether the restart point should move up. Rain alone changes the flow so gradually that it is not worth a copy
+    /// before the first alarm, nor while the steps `have_room`. See journal/cheap-saves.md.
     pub fn is_due(&self, progress: Progress, have_room: bool) -> bool {
         let least = progress.share(WHILE_ALARMED);
         if self.is_alarmed(progress) {
@@ -95,7 +96,8 @@ impl Restarts {
         }
         let most = progress.share(MOST_LOST).saturating_sub(progress.redone).max(least).max(FEWEST_STEPS);
         let is_nearly_over = 4 * progress.left < progress.at_stake;
-        progress.at_stake >= most && !is_nearly_over && !(have_room && self.is_only_rain)
+        let is_gentle = self.is_only_rain && (have_room || self.alarmed_until == 0);
+        progress.at_stake >= most && !is_nearly_over && !is_gentle
     }
 }
 

@@ -154,10 +154,18 @@ fn a_storm_on_paving_wastes_few_steps() {
 }
 
 #[test]
-fn a_storm_makes_no_copy_if_its_steps_are_capped_well_below_the_limit() {
+fn a_storm_makes_no_copy_before_its_first_alarm() {
     let mut scenario = generated(1, 10.0, 0.05, &[rain(0.0, 90.0)]);
+    assert!(!has_a_copy(&Run::of(&scenario)));
+    scenario.rain = vec![rain(0.0, 20.0), rain(1000.0, 90.0)];
     assert!(has_a_copy(&Run::of(&scenario)));
-    scenario.solver.max_dt_s = Some(0.3);
+}
+
+#[test]
+fn a_storm_makes_no_copy_if_its_steps_are_capped_well_below_the_limit() {
+    let mut scenario = generated(1, 10.0, 0.013, &[rain(0.0, 90.0)]);
+    assert!(has_a_copy(&Run::of(&scenario)));
+    scenario.solver.max_dt_s = Some(0.2);
     assert!(!has_a_copy(&Run::of(&scenario)));
 }
 
