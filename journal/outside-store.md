@@ -44,5 +44,8 @@ A torn save is passed over, and is not a reason to refuse the run, since a job s
 - The results are stored before the run is called complete, because a user who sees `complete` may release the machines. That wait ends at the first failure or after `--stall-timeout`, and the leader then keeps trying.
 - A notice asks for two uploads: the save that exists, at once, and the last one when it has committed. Waiting for the last alone would store nothing if that save hung.
 - A failed upload deletes its own pieces. The first version left that to the next upload, which a full store would never have let begin.
+- The first identity hashed only the inputs' contents, as that of `run` did. The same storm one Zarr chunk later would have been given the first one's results. Names count now, in one definition for both commands.
+- A script's stored results were first handed out with no node started, and so with no look at its packages. The run now starts a node, learns them, and then fetches or is refused.
+- An early part is written again every sixth upload, and with the results. Written only once, a part that had rotted would have spoilt every later save. Reading them all back each time grows with the square of the run's length.
 - Inputs are not stored. The next `submit` has to read them in any case, to show that it is the same run.
 - `object_store` asks a metadata address for keys if it is given none. We build no client without keys, so instance roles don't work.

@@ -192,6 +192,25 @@ def test_a_clusters_resume_keeps_the_submitted_values_and_packages(scene, script
     assert ll.load("out")["y"].tolist() == [2_000_000] * 2
 
 
+def test_neither_a_stored_save_nor_stored_results_pass_under_other_packages(scene, script, cluster):
+    site = Path(os.environ["PYTHONPATH"])
+    submit = ["submit", "--store", "store", "--resume", "--nodes", 2, "--save-every", 0.05, "--out", "out", script]
+    interrupt(scene, submit, ["ps", "1"])
+    scene.command("cancel", 1)
+    deadline = time.monotonic() + PATIENCE
+    while not json.loads(scene.command("ps", 1, "--json"))["tasks_stored"]:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    (scene.folder / ".brake").rmdir()
+    for refusal in ["the run began with friction", "They differ in friction"]:
+        install(site, 2, None)
+        assert refusal in scene.command(*submit, code=1)
+        install(site, 1, None)
+        assert "fetching the work" in scene.command(*submit)
+        assert ll.load("out")["y"].tolist() == [2000] * 2
+    assert json.loads(Path("out/report.json").read_text())["tasks_executed"] == 0
+
+
 def test_a_clusters_early_exports_hold_it_to_its_packages_before_any_save(scene, script, cluster):
     wait = f"while not os.path.exists({str(scene.folder / 'go')!r}): time.sleep(0.05)"
     failing = "\n    ".join(["flow.export_now(y, 'first')", "flow.read(y[0])", wait, "1 / (friction.FACTOR - 1)"])

@@ -11,6 +11,7 @@ mod credentials;
 mod environment;
 mod exit;
 mod fetched;
+mod identity;
 mod imports;
 mod inputs;
 mod job;

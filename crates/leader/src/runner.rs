@@ -140,7 +140,8 @@ pub fn launch(
         gives_way: false,
         is_cancelled: false,
         has_store: run.store.is_some(),
-        fetches_again: false,
+        must_probe: !repairs && run.store.as_ref().is_some_and(|store| store.must_probe),
+        before_fetch: None,
         awaited: if places_nodes { allotment.keys().copied().collect() } else { HashSet::new() },
         sessions: HashMap::new(),
         opened: HashSet::new(),
@@ -197,8 +198,9 @@ struct Runner {
     gives_way: bool,
     is_cancelled: bool,
     has_store: bool,
-    /// Whether it gives way so as to fetch its save from its store.
-    fetches_again: bool,
+    must_probe: bool,
+    /// What to commit, if it gives way so as to fetch from its store.
+    before_fetch: Option<StoreEdit>,
     /// The allotted machines not yet known to be up or lost. The nodes are placed once there are none.
     awaited: HashSet<MachineId>,
     /// The session in which the coordinator last heard each machine's inventory.
@@ -298,6 +300,9 @@ impl Runner {
             Input::Events(machine, events) => {
                 for event in events {
                     match event.for_coordinator(machine) {
+                        Ok(Event::Spawned(_, process)) if self.must_probe => {
+                            self.stop_to_fetch(StoreEdit::Probed(process.software))
+                        }
                         Ok(event) => self.gate.pass(event).into_iter().for_each(|event| self.handle(event)),
                         Err((source, line)) => self.printed(source, &line),
                     }
@@ -328,12 +333,20 @@ impl Runner {
         }
     }
 
+    fn stop_to_fetch(&mut self, edit: StoreEdit) {
+        (self.gives_way, self.before_fetch) = (true, Some(edit));
+        self.handle(Event::Cancel);
+    }
+
     fn machine_up(
         &mut self,
         session: Arc<Session>,
         Presence { folders, last_starts, processes, mut output, clock, .. }: Presence,
     ) {
         let (id, name) = (session.id, session.profile.name.clone());
+        if let Some((process, _)) = processes.first().filter(|_| self.must_probe) {
+            self.stop_to_fetch(StoreEdit::Probed(process.software.clone()));
+        }
         if !processes.is_empty() {
             self.with_processes.insert(id);
         }
@@ -499,8 +512,7 @@ impl Runner {
         let view = self.view();
         if self.has_store && !self.repairs && self.leader.with(|live, it| live.can_fetch_again(it, self.id, &view)) {
             self.note("its machines have lost its save, so it is fetched from its store again".into());
-            (self.gives_way, self.fetches_again) = (true, true);
-            self.handle(Event::Cancel);
+            self.stop_to_fetch(StoreEdit::MustFetch(true));
         }
         let mut placed = Some(Allotment::new());
         for node in view.nodes.iter().take(self.spec.options.nodes.into()) {
@@ -560,8 +572,8 @@ impl Runner {
             return self.leader.repair_ended(self.id, &outcome);
         }
         OptionFuture::from(self.logging.take()).await;
-        if self.fetches_again {
-            self.leader.commit(Edit::Store(self.id, StoreEdit::MustFetch(true))).await;
+        if let Some(edit) = self.before_fetch.take() {
+            self.leader.commit(Edit::Store(self.id, edit)).await;
         }
         if let Some(redone) = self.early.redone().filter(|_| outcome == Outcome::Complete) {
             self.leader.commit(redone).await;

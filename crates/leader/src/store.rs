@@ -42,8 +42,8 @@ struct Contents {
 enum Work {
     /// With each node's part, in order.
     Save { record: Box<Record>, parts: Vec<Part> },
-    /// With the two options that change what the parts hold.
-    Results { ending: Box<Ending>, dump: bool, trace: bool },
+    /// With the two options that change what the parts hold, and the Python packages that computed them.
+    Results { ending: Box<Ending>, dump: bool, trace: bool, software: Vec<String> },
 }
 
 /// What is to be stored.
@@ -89,7 +89,7 @@ impl Keeper {
 
 /// What the run has that its store lacks.
 fn unstored(run: &Run) -> Option<Load> {
-    let store = run.store.as_ref().filter(|store| store.closed.is_none() && !store.must_fetch)?;
+    let store = run.store.as_ref().filter(|store| store.is_open())?;
     if let Some(finding) = run.record().and_then(Record::finding) {
         return Some(Load::Finding(finding.into()));
     }
@@ -171,7 +171,7 @@ impl Application {
     pub async fn take_over(&self) -> Result<RunStore, Error> {
         let Storing { place, every, .. } = self.storing.clone();
         let (claim, must_fetch) = Outside::open(&place).await?.take_over(&self.applicant).await?;
-        Ok(RunStore { place, every, claim, must_fetch, stored: None, closed: None })
+        Ok(RunStore { place, every, claim, must_fetch, stored: None, closed: None, software: None, must_probe: false })
     }
 
     /// What to tell the client of an error.
@@ -281,7 +281,7 @@ impl Leader {
         let load = Load::Results(ending.into(), early_parts);
         let begun = self.with(|live, registry| {
             let run = registry.runs.get(&id)?;
-            let store = RunStore::clone(run.store.as_ref().filter(|store| store.closed.is_none())?);
+            let store = RunStore::clone(run.store.as_ref().filter(|store| store.is_open())?);
             let is_over = self.begin_upload(live.keeper(id), id, store, load, BTreeSet::new());
             Some(timeout(run.spec.options.stall_timeout, is_over))
         });

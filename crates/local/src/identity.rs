@@ -56,6 +56,11 @@ impl Identity {
         differences.into_iter().find_map(|(differs, what)| differs.then_some(what))
     }
 
+    /// Hashes of its program, its arguments and its inputs, which all commands with this result share.
+    pub fn hashes(&self) -> [Hash; 3] {
+        [hash(&self.build()), hash(&self.args), hash(&self.inputs)].map(Into::into)
+    }
+
     /// A name that all commands with this result share.
     pub(super) fn run_name(&self) -> String {
         name(&(self.build(), &self.args, &self.inputs))
@@ -68,5 +73,9 @@ impl Identity {
 }
 
 fn name(value: &impl Serialize) -> String {
-    blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise")).to_hex()[..16].into()
+    hash(value).to_hex()[..16].into()
+}
+
+fn hash(value: &impl Serialize) -> blake3::Hash {
+    blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise"))
 }

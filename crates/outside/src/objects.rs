@@ -24,6 +24,7 @@ use crate::{Error, Generation, Place, Result};
 
 /// Nothing outside this folder of a store is ever written or deleted.
 const OWN_FOLDER: &str = "ledgerline-store";
+const SECRETS: [&str; 4] = ["AWS_SESSION_TOKEN", "AWS_TOKEN", "AWS_SECRET_ACCESS_KEY", "AWS_ACCESS_KEY_ID"];
 /// How long a listing or a look at one object may take.
 const SHORT: Duration = Duration::from_secs(60);
 /// The same for whatever moves many bytes. It allows for 1 Mbit/s a machine.
@@ -48,11 +49,17 @@ impl From<object_store::Error> for Error {
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
         let (said, cause) = (error.to_string(), causes.last().map(ToString::to_string).unwrap_or_default());
         let text = if said.contains(&cause) { said } else { format!("{said}: {cause}") }.replace('\n', " ");
+        let text = without(text, SECRETS.iter().flat_map(std::env::var));
         match error {
             NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Self::Refused(text),
             _ => Self::Failed(text),
         }
     }
+}
+
+/// A server's refusal may quote the request, and errors go to the run's log, which every user can read.
+fn without(text: String, secrets: impl Iterator<Item = String>) -> String {
+    secrets.filter(|secret| !secret.is_empty()).fold(text, |text, secret| text.replace(&secret, "…"))
 }
 
 impl Outside {

@@ -196,6 +196,9 @@ impl Run {
 
     /// Replaces that record. If the new one names another save, that may have the tasks of every early part so far.
     pub(crate) fn set_record(&mut self, new: Box<Record>) {
+        if let Some(store) = self.store.as_mut().filter(|_| !new.software().is_empty()) {
+            store.software = Some(new.software().into());
+        }
         if self.record().and_then(Record::save) != new.save() {
             self.unsaved_parts.clear();
         }

@@ -22,10 +22,23 @@ pub struct RunStore {
     pub claim: Claim,
     /// Whether the run must fetch work from there before its nodes start.
     pub must_fetch: bool,
+    /// Whether it must first start a node to learn its software, since the store has results that depend on that.
+    #[serde(default)]
+    pub must_probe: bool,
+    /// Its [software](ledgerline_coordinator::Process::software), once that is known. This outlasts its record.
+    #[serde(default)]
+    pub software: Option<Vec<String>>,
     /// What the run has last stored there, or fetched.
     pub stored: Option<Stored>,
     /// Why the run stores no more, if so.
     pub closed: Option<String>,
+}
+
+impl RunStore {
+    /// Whether the run may write there now.
+    pub fn is_open(&self) -> bool {
+        self.closed.is_none() && !self.must_fetch && !self.must_probe
+    }
 }
 
 /// A manifest that is known to be whole.
@@ -50,6 +63,10 @@ pub enum StoreEdit {
     Fetched(Stored, BTreeSet<Blob>, Option<Box<Record>>),
     /// Sets [`RunStore::must_fetch`].
     MustFetch(bool),
+    /// The run must learn its software before it fetches.
+    MustProbe,
+    /// It has this software, and must now fetch.
+    Probed(Vec<String>),
     /// Sets [`RunStore::closed`].
     Closed(String),
 }
@@ -76,6 +93,10 @@ impl Run {
             }
             StoreEdit::Fetched(..) => {}
             StoreEdit::MustFetch(must) => store.must_fetch = must,
+            StoreEdit::MustProbe => (store.must_probe, store.must_fetch, store.software) = (true, false, None),
+            StoreEdit::Probed(software) => {
+                (store.must_probe, store.must_fetch, store.software) = (false, true, Some(software))
+            }
             StoreEdit::Closed(why) => store.closed = Some(why),
         }
         Some(())

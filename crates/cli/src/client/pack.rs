@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, bail};
-use ledgerline_api::package::{Arg, Folders, Input, MAX_FILES, Package, normalized};
+use ledgerline_api::package::{Arg, Folders, HELD_BACK, Input, MAX_FILES, Package, normalized};
 use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
 use ledgerline_chunks::{Commit, Contents, hash_chunks};
@@ -32,6 +32,7 @@ pub(super) struct Packed {
     /// For the folder that gets its results.
     pub start: Start,
     pub size: JobSize,
+    pub identity: ledgerline_local::Identity,
 }
 
 /// What the user has given to `submit`.
@@ -106,18 +107,22 @@ impl Parcel {
             let hash = item.tree.as_ref().map_or_else(|| blobs[&item.path].hash, |tree| tree.hash(hashes));
             Hashed { path: item.path.clone(), hash, tree: item.tree.clone() }
         });
-        let start = Start { reads_others: false, ..job.start(&self.words, &Vec::from_iter(hashed))? };
+        let hashed = Vec::from_iter(hashed);
+        let start = Start { reads_others: false, ..job.start(&self.words, &hashed)? };
 
         let folders = folders(&items, &self.declared.output)?;
         let argument = |text| argument(text, &folders, |path| numbers.get(&place(path).ok()?).copied());
         let args = job.args.iter().map(argument).collect::<Result<_>>()?;
         let env = self.variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
+        let sent =
+            env.iter().filter(|(name, _)| name != HELD_BACK).map(|(name, value)| (name.clone(), Some(value.into())));
+        let identity = job.identity(1, &self.words, &hashed, sent);
         // Its links are not followed: an environment's Python is a link to the system's.
         let python = self.python.as_deref().map(normalized).transpose()?;
         let package =
             Package { files, args, folder, env, python, provenance: start.provenance.clone(), folders, chunk_files };
         package.check().map_err(bad_input)?;
-        Ok(Packed { package, files: local, start, size: job.size()? })
+        Ok(Packed { package, files: local, start, size: job.size()?, identity })
     }
 
     /// The program comes first, and the shared inputs last.

@@ -1,12 +1,10 @@
-//! `submit --store`: its options, and what makes two submissions the same run.
+//! `submit --store`: its options, and how a store is shown.
 
 use std::ffi::OsString;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline_api::package::{HELD_BACK, Package};
 use ledgerline_api::store::{Identity, Place, Start, StoreView, Storing};
-use serde::Serialize;
 
 use crate::options::positive_seconds;
 use crate::program::BuiltIn;
@@ -36,39 +34,20 @@ impl Args {
         self.store.as_ref()?.folder()
     }
 
-    pub fn storing(&self, words: &[OsString], package: &Package) -> Option<Storing> {
+    pub fn storing(&self, words: &[OsString], identity: &ledgerline_local::Identity) -> Option<Storing> {
         let start = match BuiltIn::named(&words[0]) {
             _ if self.fresh => Start::Fresh,
             None if !self.resume => Start::Unsaid,
             _ => Start::Resume,
         };
-        Some(Storing { place: self.store.clone()?, every: self.store_every, identity: identity(words, package), start })
+        let [program, args, inputs] = identity.hashes();
+        Some(Storing {
+            place: self.store.clone()?,
+            every: self.store_every,
+            identity: Identity { program, args, inputs },
+            start,
+        })
     }
-}
-
-/// It leaves out where the files lie, since the next cluster may be reached from another machine.
-fn identity(words: &[OsString], package: &Package) -> Identity {
-    let sources = package.provenance.inputs.iter();
-    match BuiltIn::named(&words[0]) {
-        // A task list's result is fixed by the list, whichever build runs it.
-        Some(BuiltIn::Tasks) => {
-            let files = Vec::from_iter(package.files[1..].iter().map(|file| file.blob));
-            Identity { program: hash(&"tasks"), args: hash(&()), inputs: hash(&files) }
-        }
-        Some(BuiltIn::Flood) => {
-            let files = Vec::from_iter(sources.map(|source| &source.blake3));
-            Identity { program: hash(&env!("FLOOD_SOLVER")), args: hash(&()), inputs: hash(&files) }
-        }
-        None => {
-            let files = Vec::from_iter(sources.map(|source| (Path::new(&source.path).file_name(), &source.blake3)));
-            let variables = Vec::from_iter(package.env.iter().filter(|(name, _)| name != HELD_BACK));
-            Identity { program: package.files[0].blob.hash, args: hash(&words), inputs: hash(&(files, variables)) }
-        }
-    }
-}
-
-fn hash(value: &impl Serialize) -> [u8; 32] {
-    blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise")).into()
 }
 
 /// A line that says what a store has.

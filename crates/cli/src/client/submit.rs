@@ -129,7 +129,7 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
         priority: args.priority,
         options,
         package: packed.package.clone(),
-        store: args.store.storing(&args.words, &packed.package),
+        store: args.store.storing(&args.words, &packed.identity),
         sources: Vec::new(),
     };
     // Asking first means that a refusal, or a repeat of a confirmed submission, uploads nothing.

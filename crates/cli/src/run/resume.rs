@@ -13,12 +13,12 @@ use super::Args;
 use super::admit::Checked;
 use crate::exit::bad_input;
 use crate::inputs::Hashed;
-use crate::program::BuiltIn;
 
 /// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it may not use.
 pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Result<(Saves, Identity)> {
     let place = args.state.as_ref().unwrap_or(&args.out).display();
-    let mut identity = identity(args, checked);
+    let variables = args.env.iter().map(|name| (name.clone(), env::var_os(name)));
+    let mut identity = checked.job.identity(checked.options.nodes, &args.words, &checked.hashed, variables);
     if let Some(old) = OldSaves::find(args, state, checked) {
         match old.doubt {
             _ if args.fresh => state.saves(&old.identity).forget(),
@@ -54,34 +54,9 @@ pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Res
     Ok((saves, identity))
 }
 
-fn identity(args: &Args, checked: &Checked) -> Identity {
-    let (program, inputs) = checked.hashed.split_last().expect("the program is hashed");
-    match checked.job.built_in {
-        Some(BuiltIn::Flood) => by_contents(checked, blake3::hash(env!("FLOOD_SOLVER").as_bytes()).into(), inputs),
-        Some(BuiltIn::Tasks) => by_contents(checked, program.hash, inputs),
-        None => {
-            let mut variables = Vec::from_iter(args.env.iter().map(|name| variable_hash(name)));
-            variables.sort();
-            variables.dedup();
-            let hashes = inputs.iter().map(|input| input.hash).chain(variables).collect();
-            Identity::of_program(checked.options.nodes, &args.words, program.hash, hashes)
-        }
-    }
-}
-
 fn by_contents(checked: &Checked, program: [u8; 32], inputs: &[Hashed]) -> Identity {
     let inputs = Vec::from_iter(inputs.iter().map(|input| (input.path.clone(), input.hash)));
     Identity::by_contents(checked.options.nodes, &Exec::of(&checked.job.command()), program, &inputs)
-}
-
-/// A variable that is not set differs from one that is empty.
-fn variable_hash(name: &str) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(name.as_bytes());
-    if let Some(value) = env::var_os(name) {
-        hasher.update(b"=").update(value.as_encoded_bytes());
-    }
-    hasher.finalize().into()
 }
 
 /// Saves of a user's program from a release up to 0.5, whose identity covered less.

@@ -1,6 +1,8 @@
 //! `submit --store`: runs that outlast their whole cluster.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::PathBuf;
 
 use serde_json::Value;
@@ -8,7 +10,7 @@ use serde_json::Value;
 use crate::notices::{give_notice, until};
 use crate::s3::S3;
 use crate::stand_in::StandIn;
-use crate::support::{List, MIB, Scene, SmallDisks, signal, wait_for};
+use crate::support::{List, MIB, Scene, SmallDisks, example, signal, wait_for};
 
 const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 5000\n\
                      snapshots_s = [500, 1500, 4800]\nedges = 'closed'\n\
@@ -198,6 +200,62 @@ fn a_flood_or_a_list_needs_no_word_to_go_on_and_is_refused_if_it_has_changed() {
         scene.ledgerline(&format!("verify out {kind} renamed")).says(0, &[]);
         submit("first", &changed, 4).says(2, &["another input"]);
     }
+}
+
+#[test]
+fn the_same_bytes_under_another_name_are_another_input() {
+    let scene = Scene::new();
+    let cluster = cluster(&scene, 2, "");
+    let write = |file: &str, text: &str| {
+        fs::create_dir_all(scene.path(file).parent().unwrap()).and_then(|()| fs::write(scene.path(file), text)).unwrap()
+    };
+    write("a/basin.toml", "terrain = 'tiles/*.asc'\nduration_s = 60\nrain_mm_h = 10\n");
+    write("a/tiles/0.asc", "ncols 3\nnrows 3\nxllcorner 0\nyllcorner 0\ncellsize 10\n1 2 3\n1 2 3\n1 2 3\n");
+    let submit = |words: &str| cluster.ask("ana", &format!("submit --wait --resume --store {words}"));
+    submit("first flood a/basin.toml").says(0, &[]);
+    submit("second --input a/tiles/0.asc ./program sum").says(0, &[]);
+    fs::rename(scene.path("a"), scene.path("b")).unwrap();
+    submit("first flood b/basin.toml").says(0, &["fetching the work"]);
+    submit("second --input b/tiles/0.asc ./program sum").says(2, &["another input"]);
+    fs::rename(scene.path("b/tiles/0.asc"), scene.path("b/tiles/1.asc")).unwrap();
+    submit("first flood b/basin.toml").says(2, &["another input"]);
+}
+
+#[test]
+fn exports_that_rot_in_the_store_are_written_again() {
+    let scene = Scene::new();
+    let cluster = cluster(&scene, 2, "");
+    scene.script("frames", &format!("exec {} 4 64 {}", example("frames").display(), scene.path("").display()));
+    fs::write(scene.path("brake-3"), "").unwrap();
+    let submit = "submit --store store --store-every 0.2 --save-every 0.1 --resume --nodes 2";
+    cluster.json("ana", &format!("{submit} ./frames"));
+    let exported = until(&cluster, |run| number(run, "tasks_done") > 30 && number(run, "early_parts") > 0);
+    until(&cluster, |run| number(run, "tasks_stored") >= number(&exported, "tasks_done"));
+    let parts = Vec::from_iter(scene.files("store").into_iter().filter(|(_, bytes)| bytes.starts_with(b"LLPART")));
+    assert!(!parts.is_empty());
+    parts.iter().for_each(|(name, bytes)| fs::write(scene.path("store").join(name), vec![1; bytes.len()]).unwrap());
+    fs::remove_file(scene.path("brake-3")).unwrap();
+    cluster.ask("ana", "wait 1").says(0, &[]);
+    assert_eq!(cluster.ask("ana", &format!("{submit} --out out ./frames")).complete().count("tasks_executed"), 0);
+}
+
+#[test]
+fn a_server_that_quotes_the_request_shows_no_user_the_agents_keys() {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let keys = "AWS_ACCESS_KEY_ID=hidden-name AWS_SECRET_ACCESS_KEY=hidden-key AWS_SESSION_TOKEN=hidden-token";
+    let env = format!("{keys} AWS_ENDPOINT_URL=http://{}", server.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut client in server.incoming().flatten() {
+            let head =
+                String::from_iter(BufReader::new(&client).lines().map_while(|it| it.ok().filter(|it| !it.is_empty())));
+            let status = if head.starts_with("HEAD") { 404 } else { 400 };
+            let _ = write!(client, "HTTP/1.1 {status} No\r\nConnection: close\r\n\r\n{head}");
+        }
+    });
+    let scene = Scene::new();
+    let cluster = cluster(&scene, 2, &env);
+    let said = || Some(cluster.ask("ana", "submit --patience 2 --store s3://runs ./program sum").output);
+    assert!(!wait_for("the server's words", || said().filter(|it| it.contains("security-token"))).contains("hidden"));
 }
 
 #[test]

@@ -28,6 +28,11 @@ impl Record {
         self.save.is_some() && self.tasks_in_save() == self.floor()
     }
 
+    /// The [software](crate::Process::software) that the run is held to.
+    pub fn software(&self) -> &[String] {
+        &self.software
+    }
+
     /// What the audit has found, if that rules the run's saves out.
     pub fn finding(&self) -> Option<&str> {
         self.finding.as_deref()

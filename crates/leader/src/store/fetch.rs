@@ -11,9 +11,9 @@ use futures_util::future::{join_all, try_join_all};
 use ledgerline_api::RunId;
 use ledgerline_api::options::random;
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{Outcome, Record, State, View};
+use ledgerline_coordinator::{Cause, Outcome, Record, State, View};
 use ledgerline_core::NodeId;
-use ledgerline_outside::{Error, Manifest, Outside, Result};
+use ledgerline_outside::{Error, Manifest, Outside, Place, Result};
 use ledgerline_queue::Allotment;
 use ledgerline_registry::session::Claim;
 use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit, Stored};
@@ -30,7 +30,7 @@ use crate::{Leader, Live};
 /// Stored work that is on the machines, and not yet in the registry.
 struct Fetched {
     edit: StoreEdit,
-    /// How the run ends, if it was the results.
+    /// How the run ends, if the store has results.
     ending: Option<Box<Ending>>,
     files: Vec<Pinned>,
 }
@@ -44,6 +44,8 @@ struct Fetch<'a> {
     leader: &'a Arc<Leader>,
     errands: Errands<'a>,
     spec: &'a Spec,
+    /// The run's own, if that is known.
+    software: Option<&'a [String]>,
     manifest: &'a Manifest,
     /// A machine for each of the run's nodes.
     machines: &'a [Arc<Session>],
@@ -122,8 +124,9 @@ impl Leader {
     /// It fails only if the run is gone.
     async fn fetch_patiently(self: &Arc<Self>, id: RunId, allotment: &Allotment) -> Result<Fetched> {
         loop {
-            let (store, spec, own) =
-                self.look(id, |run| Some((run.store.clone()?, run.spec.clone(), run.record().cloned())))?;
+            let (store, spec, own) = self.look(id, |run| {
+                Some((run.store.clone()?, run.spec.clone(), run.record().filter(|it| it.save().is_some()).cloned()))
+            })?;
             let error = match self.fetch_best(id, &store, &spec, own.as_ref(), allotment).await {
                 Ok(fetched) => return Ok(fetched),
                 Err(error) => error,
@@ -154,8 +157,14 @@ impl Leader {
         manifests.retain(|it| own.is_none() || store.stored.is_some_and(|stored| stored.generation == it.generation));
         for manifest @ &Manifest { generation, tasks, .. } in &manifests {
             self.log_for(id, format!("fetching the work of {tasks} tasks from {place}"));
-            let fetch =
-                Fetch { leader: self, errands: Errands { run: id, place, generation }, spec, manifest, machines };
+            let fetch = Fetch {
+                leader: self,
+                errands: Errands { run: id, place, generation },
+                spec,
+                software: store.software.as_deref(),
+                manifest,
+                machines,
+            };
             let fetched = fetch.run(own).await;
             self.clear_docks(&fetch.errands).await;
             match fetched {
@@ -180,6 +189,18 @@ impl Leader {
     }
 }
 
+/// How a run ends whose store has results of other Python packages. For a save, its coordinator finds that.
+fn refusal(own: &[String], stored: &[String], place: &Place) -> Box<Ending> {
+    let [own, stored] = [own, stored].map(|lines| BTreeSet::from_iter(lines.iter().map(String::as_str)));
+    let error = format!(
+        "the results in {place} come from another Python environment than this cluster's. They differ in {}. \
+         Restore that environment, or choose another --store, or give --fresh",
+        Vec::from_iter(&own ^ &stored).join(", ")
+    );
+    let outcome = Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() };
+    Ending::new(outcome, View::default(), Vec::new()).into()
+}
+
 impl Fetch<'_> {
     async fn run(&self, own: Option<&Record>) -> Result<Fetched> {
         let &Manifest { generation, tasks, ref contents, .. } = self.manifest;
@@ -191,7 +212,11 @@ impl Fetch<'_> {
                 (record, parts) = (Some(own.cloned().unwrap_or_else(|| stored.resumed())), of_nodes);
             }
             Work::Save { .. } => return Err(Error::Damaged("the run has a later save".into())),
-            Work::Results { ending: mut stored, dump, trace } if (dump, trace) == (options.dump, options.trace) => {
+            Work::Results { software, .. } if !software.is_empty() && self.software != Some(&software) => {
+                let ending = self.software.map(|own| refusal(own, &software, self.errands.place));
+                return Ok(Fetched { edit: StoreEdit::MustProbe, ending, files: Vec::new() });
+            }
+            Work::Results { ending: mut stored, dump, trace, .. } if (dump, trace) == (options.dump, options.trace) => {
                 blobs.extend(&stored.parts);
                 (stored.view.tasks_resumed, stored.view.counters.tasks_executed) = (tasks, 0);
                 ending = Some(stored);

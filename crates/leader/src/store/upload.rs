@@ -23,6 +23,9 @@ use crate::sessions::Session;
 /// The longest that a commit waits for the save before it to be set aside. A copy that is then overtaken fails its checks.
 const LONGEST_PIN: Duration = Duration::from_secs(60);
 
+/// After this many generations an early part is written again, so that rot in the store can't spoil every later save.
+const REUSED_FOR: u64 = 6;
+
 /// A save whose parts are in their machines' docks.
 struct SetAside {
     record: Box<Record>,
@@ -70,8 +73,14 @@ impl Leader {
             let (spec, submitted) = self.look(id, |run| Some((run.spec.clone(), run.submitted)))?;
             ending.view.earlier_seconds += ending.at.duration_since(submitted).unwrap_or_default().as_secs_f64();
             (save, tasks) = (None, ending.view.tasks_done);
-            files = self.put_files(errands, early_parts.iter().chain(&ending.parts).copied().collect(), &known).await?;
-            let work = Work::Results { ending, dump: spec.options.dump, trace: spec.options.trace };
+            files =
+                self.put_files(errands, early_parts.iter().chain(&ending.parts).copied().collect(), &known, 0).await?;
+            let work = Work::Results {
+                ending,
+                dump: spec.options.dump,
+                trace: spec.options.trace,
+                software: store.software.clone().unwrap_or_default(),
+            };
             contents = Contents { early_parts, work };
         } else {
             let SetAside { record, early_parts, machines } = self.set_aside(errands).await?;
@@ -83,7 +92,7 @@ impl Leader {
                 _ => Err(Error::Failed(format!("{} has named no files", machine.profile.name))),
             };
             let parts = join_all((0..).zip(machines).map(put_part));
-            let (parts, early) = tokio::join!(parts, self.put_files(errands, early_parts.clone(), &known));
+            let (parts, early) = tokio::join!(parts, self.put_files(errands, early_parts.clone(), &known, REUSED_FOR));
             let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
             (save, tasks, files) = (record.save(), record.floor(), early?);
             files.extend(parts.iter().flat_map(|part| part.values()));
@@ -156,15 +165,18 @@ impl Leader {
         join_all(machines.iter().map(|machine| errands.ask(machine, Errand::Clear))).await;
     }
 
-    /// Stores those of these parts of the results that are not `known` to be there.
+    /// Stores these parts of the results. One that is `known` to be there is `reused_for` so many generations, or for as long
+    /// as no machine can give it.
     async fn put_files(
         &self,
         errands: &Errands<'_>,
         blobs: BTreeSet<Blob>,
         known: &HashMap<Blob, File>,
+        reused_for: u64,
     ) -> Result<Vec<File>> {
         let put = async |blob: Blob| {
-            if let Some(&file) = known.get(&blob) {
+            let known = known.get(&blob).copied();
+            if let Some(file) = known.filter(|file| errands.generation < file.generation + reused_for) {
                 return Ok(file);
             }
             let mut holders =
@@ -177,7 +189,7 @@ impl Leader {
                     Err(why) => error = why,
                 }
             }
-            Err(error)
+            known.ok_or(error)
         };
         join_all(blobs.into_iter().map(put)).await.into_iter().collect()
     }
