@@ -111,7 +111,7 @@ impl Policy {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let hosting = signals::runtime()?;
+    let hosting = signals::runtime(args.cores.unwrap_or(Size::of_this_machine().cores) as usize)?;
     let result = signals::block_on(async {
         let mut stop = Stop::new()?;
         let config = configure(args).await?;

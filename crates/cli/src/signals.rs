@@ -17,15 +17,15 @@ pub const NOTICE_SIGNAL: &str = "SIGTERM";
 /// How long that may take by default. Slurm and some clouds kill after 30 s.
 pub const NOTICE: Duration = Duration::from_secs(25);
 
-/// A new runtime.
-pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+/// A new runtime, with at most this many threads that don't block.
+pub fn runtime(most: usize) -> std::io::Result<tokio::runtime::Runtime> {
     // A parent that ignores SIGCHLD passes that on. The kernel would then neither tell of a child's end nor keep its status.
     if is_ignored(libc::SIGCHLD) {
         // SAFETY: restoring a signal's default action touches no memory.
         unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     }
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(THREADS)
+        .worker_threads(most.clamp(1, THREADS))
         .thread_keep_alive(IDLE_THREAD)
         .enable_all()
         .build()
@@ -33,7 +33,7 @@ pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
 
 /// Runs `work`, and returns without waiting for the blocking work that it has abandoned.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = runtime()?;
+    let runtime = runtime(THREADS)?;
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
