@@ -211,6 +211,8 @@ def test_the_page_shows_a_scripts_figures_as_text_and_a_floods_map(cluster, page
         expect(page.locator("#figures")).to_contain_text(re.compile(r"simulated\d+:\d\d:\d\d of 100:00:00"))
         expect(page.locator("#figures")).to_contain_text(re.compile(r"gauge inlet\d+\.\d\d m"))
         expect(page.locator("#caption")).to_contain_text("Depth at")
+        expect(page.locator("#shades span").nth(8)).to_have_text("from 10 m")
+        expect(page.locator("#shades i").nth(8)).to_have_css("background-color", "rgb(62, 12, 84)")
         colour = "([x, y]) => [...document.querySelector('canvas').getContext('2d').getImageData(x, y, 1, 1).data]"
         (red, _, blue, _), land = (page.evaluate(colour, pixel) for pixel in ([0, 32], [0, 0]))
         assert blue > red and land == [0xDA, 0xD6, 0xB0, 255]
@@ -269,3 +271,35 @@ def test_a_removed_run_is_shown_as_removed(cluster, page):
         expect(page.locator("#absent")).to_have_text("run 1 has been removed")
         expect(page.locator("#run")).to_be_hidden()
         expect(page.locator("#trouble")).to_be_hidden()
+
+
+def test_the_page_keeps_its_run_and_its_focus_and_reaches_older_runs(cluster, page):
+    cluster.submit("watched", nodes=3)
+    with started("web") as address:
+        page.goto(address)
+        expect(page.locator("#standing bdi")).to_have_text("watched")
+        link = page.get_by_role("link", name="watched")
+        link.focus()
+        cluster.submit("other", nodes=3)
+        cluster.scene.command("cancel", 1)
+        expect(page.locator("#runs a")).to_have_text(["other", "watched"])
+        expect(page.locator("#standing h2")).to_have_text("Run 1: watched cancelled")
+        expect(link).to_be_focused()
+
+        for _ in range(10):
+            cluster.submit("short", nodes=3, hold_seconds=0)
+        expect(link).to_have_count(0)
+        page.get_by_role("button", name="Show older runs (1)").click()
+        expect(link).to_have_count(1)
+
+
+def test_without_a_majority_every_open_page_blames_the_cluster(cluster, page):
+    pages = [page, *(page.context.browser.new_page() for _ in range(2))]
+    with started("web") as address:
+        for one in pages:
+            one.goto(address)
+            expect(one.locator("#summary")).to_contain_text("3 of 3 machines up")
+        for machine in cluster.machines[:2]:
+            os.kill(machine["pid"], signal.SIGKILL)
+        for one in pages:
+            expect(one.locator("#trouble")).to_contain_text("the registry has no leader")

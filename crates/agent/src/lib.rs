@@ -204,7 +204,10 @@ impl Agent {
         let role = link.peer().clone();
         match (service, group, leader) {
             (Service::Blobs, ..) => {
-                self.revoked.unless_revoked(&role, self.store.serve_with(link, parts::excerpt)).await
+                let serve = self
+                    .store
+                    .serve_with(link, |query, part, to| Ok(ledgerline_results::Query::answer(query, part, to)?));
+                self.revoked.unless_revoked(&role, serve).await
             }
             (Service::Client, ..) => self.serve_client(link).await,
             (Service::Http, ..) => {

@@ -8,7 +8,7 @@ use ledgerline_files::{create_durably, sync};
 use ledgerline_host::disk::{blocking, numbered};
 use ledgerline_registry::session::{Answer, Claim, Wanted};
 use ledgerline_registry::{Contents, Coverage};
-use ledgerline_results::{Found, Only};
+use ledgerline_results::Found;
 
 /// In a run's folder. Each receipt is the name of an empty file, which a power loss can't tear.
 const RECEIPTS: &str = "receipts";
@@ -47,11 +47,6 @@ pub async fn adopt(store: &Store, offer: Offer, claim: Claim, wanted: Wanted) ->
     // The held copy is what is checked, since the hash vouches for those bytes from here on.
     let (contents, coverage) = check(store, blob, wanted).await?;
     Ok(Answer::Adopted(blob, contents, coverage))
-}
-
-/// Copies a part for `fetch --only`, without the bytes of the other files.
-pub fn excerpt(query: &str, part: &mut dyn io::Read, to: &mut dyn io::Write) -> io::Result<()> {
-    Ok(Only::new(query.lines())?.excerpt(part, to)?)
 }
 
 /// Says what is in an early part. A damaged copy is removed, so that a sound one can take its place.

@@ -53,6 +53,14 @@ impl Client {
         Self { search: Search::new(dialer, seeds), link: None, patience }
     }
 
+    /// A client with a connection of its own, which knows the agents that this one knows.
+    #[must_use]
+    pub fn another(&self) -> Self {
+        let mut other = Self::new(self.search.dialer.clone(), self.search.seeds.clone(), self.patience);
+        other.search.known.clone_from(&self.search.known);
+        other
+    }
+
     /// Its dialer, for moving files.
     pub fn dialer(&self) -> &Dialer {
         &self.search.dialer

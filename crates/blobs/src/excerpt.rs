@@ -1,10 +1,10 @@
 //! Getting an excerpt of a blob, which its holder makes, so that the rest need not travel.
 //!
 //! It is sent in stretches, each after its length. A length of 0 ends it, and says that the holder has read its whole
-//! copy and found the blob's hash.
+//! copy and found the blob's hash. An excerpter that seeks spares the holder that reading, and needs checksums of its own.
 
 use std::fs::File;
-use std::io::{self, BufWriter, ErrorKind, Read, Write};
+use std::io::{self, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,13 +18,13 @@ use crate::stream::{CHUNK_BYTES, Fault, Incoming, mismatch};
 use crate::{Blob, blocking};
 
 /// Writes the excerpt that a query asks for, given a blob's bytes. It must flush now and then, or the client gives up.
-pub type Excerpter = fn(&str, &mut dyn Read, &mut dyn Write) -> io::Result<()>;
+pub type Excerpter = fn(&[u8], &mut Original, &mut dyn Write) -> io::Result<()>;
 
 /// Like [`read`](crate::read), for what the holder's [`Excerpter`] makes of `query`.
 pub async fn read_excerpt<T: Send + 'static>(
     dialer: &Dialer,
     sources: &[SocketAddr],
-    (blob, query): (Blob, &str),
+    (blob, query): (Blob, &[u8]),
     patience: Duration,
     consume: impl FnOnce(&mut dyn Read) -> T + Clone + Send + 'static,
 ) -> io::Result<T> {
@@ -42,23 +42,39 @@ pub async fn read_excerpt<T: Send + 'static>(
 }
 
 /// Sends an excerpt of `file`, which should be `blob`.
-pub(crate) async fn send(link: Link, file: File, blob: Blob, query: String, excerpter: Excerpter) -> io::Result<()> {
+pub(crate) async fn send(link: Link, file: File, blob: Blob, query: Vec<u8>, excerpter: Excerpter) -> io::Result<()> {
     blocking(move || {
-        let mut source = Hashed(file, blake3::Hasher::new());
+        let mut source = Original { file, hasher: Some(blake3::Hasher::new()) };
         let mut sink = BufWriter::with_capacity(CHUNK_BYTES as usize, Outgoing(link));
         excerpter(&query, &mut source, &mut sink)?;
-        io::copy(&mut source, &mut io::sink())?;
         sink.flush()?;
-        if Blob::hashed(&source.1) == blob { sink.get_mut().send(&[]) } else { Err(mismatch()) }
+        if let Some(mut hasher) = source.hasher
+            && Blob::hashed(hasher.update_reader(source.file)?) != blob
+        {
+            return Err(mismatch());
+        }
+        sink.get_mut().send(&[])
     })
     .await
 }
 
-struct Hashed(File, blake3::Hasher);
+/// The holder's copy of a blob, as an [`Excerpter`] reads it.
+pub struct Original {
+    file: File,
+    /// Of all that has been read, until the first seek.
+    hasher: Option<blake3::Hasher>,
+}
 
-impl Read for Hashed {
+impl Read for Original {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|&bytes| _ = self.1.update(&buffer[..bytes]))
+        self.file.read(buffer).inspect(|&bytes| _ = self.hasher.as_mut().map(|hasher| hasher.update(&buffer[..bytes])))
+    }
+}
+
+impl Seek for Original {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.hasher = None;
+        self.file.seek(to)
     }
 }
 
@@ -107,6 +123,6 @@ impl Read for Stretches {
 }
 
 /// The excerpter of a store whose owner gives none.
-pub(crate) fn none(_: &str, _: &mut dyn Read, _: &mut dyn Write) -> io::Result<()> {
+pub(crate) fn none(_: &[u8], _: &mut Original, _: &mut dyn Write) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }

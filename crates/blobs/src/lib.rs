@@ -22,7 +22,7 @@ use ledgerline_files::{Hashes, about};
 use serde::{Deserialize, Serialize};
 
 pub use client::{put, read};
-pub use excerpt::{Excerpter, read_excerpt};
+pub use excerpt::{Excerpter, Original, read_excerpt};
 pub use spans::Spans;
 pub use store::{Offer, Store};
 pub use stream::Disk;

@@ -24,7 +24,7 @@ pub(crate) enum Request {
     GetSpan(Span),
     GetExcerpt {
         blob: Blob,
-        query: String,
+        query: Vec<u8>,
     },
 }
 

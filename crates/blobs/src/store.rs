@@ -361,7 +361,7 @@ impl Store {
         self.publish(stream::receive(link, draft, blob, &watch::Sender::new(0)).await?, blob).await
     }
 
-    async fn serve_excerpt(&self, mut link: Link, blob: Blob, query: String, excerpter: Excerpter) -> io::Result<()> {
+    async fn serve_excerpt(&self, mut link: Link, blob: Blob, query: Vec<u8>, excerpter: Excerpter) -> io::Result<()> {
         let file = match File::open(self.path(blob)) {
             Ok(file) => file,
             Err(error) => return self.refuse(link, blob, error).await,

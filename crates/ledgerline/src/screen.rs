@@ -28,9 +28,14 @@ impl Screen {
 
     /// Shows a map in place of the last. `shades` go row by row from the top, from 0 for nothing to 9 for the most.
     pub fn show_map(&self, caption: &str, cols: usize, shades: &[u8]) {
+        self.show_map_with_key(caption, cols, shades, Vec::new());
+    }
+
+    /// The same with a colour key, which says what each shade stands for, from 0 up.
+    pub fn show_map_with_key(&self, caption: &str, cols: usize, shades: &[u8], key: Vec<String>) {
         if let Some(gauges) = &self.0 {
             let digits = |row: &[u8]| row.iter().map(|&shade| char::from(b'0' + shade.min(9))).collect();
-            let map = SmallMap { caption: caption.into(), rows: shades.chunks(cols.max(1)).map(digits).collect() };
+            let map = SmallMap { caption: caption.into(), rows: shades.chunks(cols.max(1)).map(digits).collect(), key };
             gauges.show(Readout { figures: Vec::new(), map: Some(map) });
         }
     }

@@ -61,6 +61,12 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn written_twice(file: &str, byte: u64) -> Self {
+        Self::Misfit(format!(
+            "the program writes byte {byte} of {file} twice. Give each export its own range of the file"
+        ))
+    }
+
     /// Whether it says that this file can't be read, or is damaged.
     pub fn is_about(&self, file: &Path) -> bool {
         matches!(self, Self::Io { path, .. } | Self::Damaged { path, .. } if path == file)

@@ -222,9 +222,6 @@ fn check_disjoint(file: &str, spans: &mut Vec<Piece>) -> Result<()> {
     spans.dedup();
     match spans.windows(2).find(|pair| pair[0].0.end() > pair[1].0.offset) {
         None => Ok(()),
-        Some(pair) => Err(Error::Misfit(format!(
-            "the program writes byte {} of {file} twice. Give each export its own range of the file",
-            pair[1].0.offset
-        ))),
+        Some(pair) => Err(Error::written_twice(file, pair[1].0.offset)),
     }
 }

@@ -19,6 +19,7 @@
 
 mod arguments;
 mod checksum;
+mod contents;
 mod earlier;
 mod error;
 mod folder;
@@ -35,6 +36,7 @@ mod tiles;
 
 pub use arguments::path_in;
 pub use checksum::Checksum;
+pub use contents::{Contents, Piece, Query};
 pub use earlier::published_files;
 pub use error::{Error, Result};
 pub use folder::{Folder, prepare};

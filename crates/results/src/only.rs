@@ -8,7 +8,7 @@ use glob::{MatchOptions, Pattern};
 use crate::error::At;
 use crate::names::TRACE_SHARES;
 use crate::part::{Output, PIECE_BYTES_MAX, PartEntry, PartReader};
-use crate::{Checksum, Error, READS_FILE, REPORT_FILE, Result, TILES_FILE, TRACE_FILE};
+use crate::{Checksum, Error, Query, READS_FILE, REPORT_FILE, Result, TILES_FILE, TRACE_FILE};
 
 /// All patterns travel in one small request.
 const QUERY_BYTES_MAX: usize = 4000;
@@ -36,9 +36,9 @@ impl Only {
         patterns.into_iter().map(parse).collect::<Result<_>>().map(Self)
     }
 
-    /// Its patterns, one a line.
-    pub fn query(&self) -> String {
-        Vec::from_iter(self.0.iter().map(Pattern::as_str)).join("\n")
+    /// What to ask a part's holder.
+    pub fn query(&self) -> Vec<u8> {
+        Query::Files(self.0.iter().map(Pattern::to_string).collect()).encode()
     }
 
     /// Copies a part. For a piece of any file that is not chosen, the copy has only the checksum.
@@ -107,7 +107,7 @@ mod tests {
             ("*/state", &[2, 5]),
             ("trace.json", &[4, 5]),
         ] {
-            let only = Only::new(Only::new([pattern, "other"]).unwrap().query().lines()).unwrap();
+            let only = Only::new([pattern, "other"]).unwrap();
             assert_eq!(Vec::from_iter((0..6).filter(|&at| only.takes(files[at]))), right, "{pattern}");
         }
         for bad in ["a[", "a\nb", &"a".repeat(QUERY_BYTES_MAX)] {

@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -292,5 +292,13 @@ impl<'a, R: Read> PartReader<'a, R> {
             }
             result => result.map(|()| &self.buffer[..bytes]).at(self.path),
         }
+    }
+}
+
+impl<R: Read + Seek> PartReader<'_, R> {
+    /// Passes over the bytes that [`PartReader::payload`] would read, and says where in the part they begin.
+    pub fn skip(&mut self, span: Span) -> Result<u64> {
+        let at = self.file.stream_position().at(self.path)?;
+        self.file.seek_relative(span.bytes.into()).map(|()| at).at(self.path)
     }
 }

@@ -1,12 +1,14 @@
-//! The read-only page and the Prometheus metrics. Both are made from what a [`Client`] may ask the leader.
+//! The read-only page, the runs' files and the Prometheus metrics. All are made from what a [`Client`] may ask for.
 //!
 //! Nothing here checks who is asking. An agent serves it only on links whose peer has shown credentials, and
 //! `ledgerline web` only under a secret path, which is why the page's addresses are all relative.
 
+mod files;
 mod metrics;
+mod results;
+mod source;
 
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Path, State};
@@ -16,30 +18,37 @@ use axum::routing::get;
 use axum::{Json, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use ledgerline_api::client::{self, Client};
-use ledgerline_api::{ClusterView, Reply, Request, RunId, RunView, unix_seconds};
+use ledgerline_api::client::Client;
+use ledgerline_api::{Reply, Request, RunId, RunView, unix_seconds};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Mutex;
+
+use source::{Answer, Source, unexpected};
 
 /// The patience for a site's client: longer than a change of leader, and shorter than Prometheus's time-out.
 pub const PATIENCE: Duration = Duration::from_secs(6);
-/// How many of the runs that have ended are listed.
+/// How many of the runs that have ended are listed, unless the page asks for more.
 const ENDED_SHOWN: usize = 10;
 
-const FILES: [(&str, &str, &str); 6] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("page.css")),
     ("/page.js", JAVASCRIPT, include_str!("page.js")),
     ("/nodes.js", JAVASCRIPT, include_str!("nodes.js")),
     ("/readout.js", JAVASCRIPT, include_str!("readout.js")),
+    ("/results.js", JAVASCRIPT, include_str!("results.js")),
+    ("/chart.js", JAVASCRIPT, include_str!("chart.js")),
+    ("/server.js", JAVASCRIPT, include_str!("server.js")),
     ("/show.js", JAVASCRIPT, include_str!("show.js")),
 ];
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The page runs no inline script and loads nothing from elsewhere, and its address may be a secret.
 const HEADERS: [(header::HeaderName, &str); 4] = [
-    (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"),
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'",
+    ),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (header::REFERRER_POLICY, "no-referrer"),
     (header::CACHE_CONTROL, "no-store"),
@@ -54,7 +63,10 @@ impl Site {
     pub fn new(client: Client) -> Self {
         let mut router = Router::new()
             .route("/metrics", get(scrape))
-            .route("/api/cluster", get(overview))
+            .route("/api/cluster", get(|source| overview(source, Path(ENDED_SHOWN))))
+            .route("/api/cluster/{ended}", get(overview))
+            .route("/api/runs/{run}/files", get(files::list))
+            .route("/files/{run}/{*name}", get(files::send))
             .route("/api/runs/{run}", get(run))
             .route("/api/runs/{run}/events/{from}", get(events))
             .route("/api/runs/{run}/names/{tiles}", get(names));
@@ -65,7 +77,7 @@ impl Site {
             response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
             response
         };
-        Self(router.layer(axum::middleware::map_response(add_headers)).with_state(Source(Arc::new(client.into()))))
+        Self(router.layer(axum::middleware::map_response(add_headers)).with_state(Source::new(client)))
     }
 
     /// Moves the site under a path that can't be guessed, such as `/1f…9c/`, and gives that path.
@@ -83,42 +95,16 @@ impl Site {
     }
 }
 
-/// An answer, or a status with a message for people.
-type Answer<T> = Result<T, (StatusCode, String)>;
-
-#[derive(Clone)]
-struct Source(Arc<Mutex<Client>>);
-
-impl Source {
-    async fn ask(&self, request: Request) -> Answer<Reply> {
-        self.0.lock().await.call(&request).await.map_err(|error| match error {
-            client::Error::Refused(why) => (StatusCode::NOT_FOUND, why),
-            client::Error::Unanswered { .. } => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
-        })
-    }
-
-    async fn everything(&self) -> Answer<(ClusterView, Vec<RunView>)> {
-        match (self.ask(Request::Cluster).await?, self.ask(Request::Runs).await?) {
-            (Reply::Cluster(cluster), Reply::Runs(runs)) => Ok((*cluster, runs)),
-            _ => unexpected(),
-        }
-    }
-}
-
-fn unexpected<T>() -> Answer<T> {
-    Err((StatusCode::BAD_GATEWAY, "the leader's reply makes no sense here, so it may run another release".into()))
-}
-
 async fn scrape(State(source): State<Source>) -> Answer<impl IntoResponse> {
     let (cluster, runs) = source.everything().await?;
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(&cluster, &runs)))
 }
 
 /// The machines, the runs under way, the queue, and the runs that ended last.
-async fn overview(State(source): State<Source>) -> Answer<Json<Value>> {
+async fn overview(State(source): State<Source>, Path(ended): Path<usize>) -> Answer<Json<Value>> {
     let (cluster, mut runs) = source.everything().await?;
     runs.sort_by_key(|run| (run.ended.map(std::cmp::Reverse), run.started.is_none(), run.id));
-    let shown = runs.partition_point(|run| run.ended.is_none()) + ENDED_SHOWN;
+    let shown = runs.partition_point(|run| run.ended.is_none()).saturating_add(ended);
     Ok(Json(json!({
         "now": unix_seconds(SystemTime::now()),
         "cluster": cluster,

@@ -3,29 +3,18 @@
 
 import { showNodes, tilesShown } from "./nodes.js";
 import { showReadout } from "./readout.js";
+import { showResults } from "./results.js";
+import { Absent, get } from "./server.js";
 import { badge, byId, bytes, count, duration, element, fill, note, number, percent, table } from "./show.js";
 
 const REFRESH_MS = 1500;
-// Longer than the server waits for a leader, so that its own message comes first.
-const ANSWER_MS = 8000;
 const EVENTS_SHOWN = 12;
 const MISSING_SHOWN = 10;
 
 // What has been learnt of the run on show.
 let known = {};
-
-// The cluster has answered, and has no such thing.
-class Absent extends Error {}
-
-async function get(path) {
-  const lost = () => {
-    throw new Error("there is no connection. Is `ledgerline web` still running?");
-  };
-  const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(ANSWER_MS) }).catch(lost);
-  const text = await response.text().catch(lost);
-  if (!response.ok) throw new (response.status === 404 ? Absent : Error)(text);
-  return JSON.parse(text);
-}
+// How many of the runs that have ended are listed.
+let endedShown = 10;
 
 function say(id, text) {
   fill(id, text);
@@ -51,18 +40,20 @@ function showRuns({ runs, older_runs, now }, chosen) {
     `${run.run}`,
     element("a", { href: `#${run.run}` }, run.name || "(no name)"),
     run.owner,
+    run.priority,
     badge(run.state),
     number(run.node_count),
     run.inputs_lost ?? run.waiting ?? (run.fraction !== null && element("span", {}, bar(run), percent(run.fraction))),
     duration((run.ended ?? now) - (run.started ?? run.submitted)),
     timeLeft(run),
   ];
-  const headings = ["run", "name", "owner", "state", "nodes", "progress", "time", "left"];
-  const index = runs.findIndex((run) => run.run === chosen);
+  const headings = ["run", "name", "owner", "priority", "state", "nodes", "progress", "time", "left"];
+  const properties = (at) => ({ id: `run ${runs[at].run}`, className: runs[at].run === chosen ? "chosen" : "" });
   const list = runs.length
-    ? table(headings, runs.map(row), index)
+    ? table(headings, runs.map(row), properties)
     : note("There are no runs. `ledgerline submit` adds one.");
-  fill("runs", list, older_runs && note(`\`ledgerline ps\` also lists ${count(older_runs, "older run")}.`));
+  fill("runs", list);
+  say("older", older_runs && `Show older runs (${number(older_runs)})`);
 }
 
 function showCluster({ cluster: { machines, short_of_copies }, runs }) {
@@ -79,14 +70,16 @@ function showCluster({ cluster: { machines, short_of_copies }, runs }) {
   const row = (machine) => [
     machine.name,
     machine.address,
-    badge(machine.up ? machine.standing : machine.awaited ? "awaited" : "down"),
+    machine.zone,
+    badge(machine.on_notice ? "leaving" : machine.up ? machine.standing : machine.awaited ? "awaited" : "down"),
     machine.leader ? "leader" : machine.voter && "voter",
     `${machine.used.cores} of ${machine.size.cores}`,
     `${bytes(machine.used.memory)} of ${bytes(machine.size.memory)}`,
     machine.disk_free !== null && bytes(machine.disk_free),
   ];
   const downFirst = [...machines.filter((machine) => !machine.up), ...up];
-  fill("machines", table(["machine", "address", "state", "registry", "cores", "memory", "free disk"], downFirst.map(row)));
+  const headings = ["machine", "address", "zone", "state", "registry", "cores", "memory", "free disk"];
+  fill("machines", table(headings, downFirst.map(row)));
 }
 
 function showStanding(run) {
@@ -130,16 +123,18 @@ async function showRun(id, node) {
   }
   showStanding(run);
   showReadout(run.readout);
+  fill("notes", ...run.notes.map((text) => element("li", {}, text)));
+  showResults(run);
   showNodes(run, node, known.names);
   const events = known.events.map(({ at, text }) => [new Date(1000 * at).toLocaleString(), text]);
-  fill("events", events.length ? table(["when", "what"], events) : note("Nothing of note."));
+  fill("events", events.length ? table(["when", "what"], events) : note("No losses, restarts or stalls."));
   byId("run").hidden = false;
 }
 
 async function refresh() {
-  const overview = await get("cluster");
+  const overview = await get(`cluster/${endedShown}`);
   const [run, node] = location.hash.match(/\d+/g)?.map(Number) ?? [];
-  const chosen = run ?? overview.runs[0]?.run;
+  const chosen = run ?? known.id ?? overview.runs[0]?.run;
   showCluster(overview);
   showRuns(overview, chosen);
   const absent = await showRun(chosen, node).catch((error) => {
@@ -154,6 +149,7 @@ async function refresh() {
 let [wake, due] = [() => {}, false];
 const refreshNow = () => ((due = true), wake());
 addEventListener("hashchange", refreshNow);
+byId("older").addEventListener("click", () => ((endedShown *= 5), refreshNow()));
 document.addEventListener("visibilitychange", refreshNow);
 for (;;) {
   due = false;

@@ -18,6 +18,9 @@ pub struct SmallMap {
     pub caption: String,
     /// From the top down, with a digit for each cell: from 0 for nothing to 9 for the most.
     pub rows: Vec<String>,
+    /// What each shade stands for, from 0 up. It may be empty.
+    #[serde(default)]
+    pub key: Vec<String>,
 }
 
 impl Readout {
@@ -39,9 +42,10 @@ impl Readout {
                 None => {}
             }
         }
-        if let Some(SmallMap { caption, rows }) = newer.map {
+        if let Some(SmallMap { caption, rows, key }) = newer.map {
             let rows = rows.iter().take(Self::MAP_SIDE_MAX).map(|row| cut(row, Self::MAP_SIDE_MAX)).collect();
-            self.map = Some(SmallMap { caption: cut(&caption, Self::CHARS_MAX), rows });
+            let key = key.iter().take(10).map(|text| cut(text, Self::CHARS_MAX)).collect();
+            self.map = Some(SmallMap { caption: cut(&caption, Self::CHARS_MAX), rows, key });
         }
     }
 }
@@ -53,7 +57,7 @@ mod tests {
     #[test]
     fn a_label_keeps_its_place_and_nothing_grows_past_the_limits() {
         let (mut readout, long) = (Readout::default(), "ü".repeat(500));
-        let map = SmallMap { caption: long.clone(), rows: vec!["1".repeat(500); 500] };
+        let map = SmallMap { caption: long.clone(), rows: vec!["1".repeat(500); 500], key: vec![long.clone(); 500] };
         let figures = (0..500).map(|label| (label.to_string(), long.clone())).collect();
         readout.update(Readout { figures, map: Some(map) });
         readout.update(Readout { figures: vec![("1".into(), "new".into())], map: None });
@@ -61,6 +65,9 @@ mod tests {
         let cut = "ü".repeat(Readout::CHARS_MAX);
         assert_eq!(readout.figures[..2], [("0".into(), cut.clone()), ("1".into(), "new".into())]);
         assert_eq!(readout.figures.len(), Readout::FIGURES_MAX);
-        assert_eq!(readout.map, Some(SmallMap { caption: cut, rows: vec!["1".repeat(128); 128] }));
+        assert_eq!(
+            readout.map,
+            Some(SmallMap { caption: cut.clone(), rows: vec!["1".repeat(128); 128], key: vec![cut; 10] })
+        );
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ledgerline::{Flow, Screen};
 
-use super::render::{deeper, depth_class};
+use super::render::{deeper, depth_class, depth_key};
 use crate::{Gauge, Grid, Window};
 
 /// A run shows only so many figures, and the ledger needs some of them.
@@ -88,7 +88,7 @@ impl Glance {
         let depths_m = self.depths_m(lists);
         let (pixels, readings) = depths_m.split_at(self.pixels.cells());
         let shades = Vec::from_iter(pixels.iter().copied().map(depth_class));
-        screen.show_map(&format!("Depth at {time}, from 5 cm (light) to over 10 m (dark)"), self.pixels.cols, &shades);
+        screen.show_map_with_key(&format!("Depth at {time}"), self.pixels.cols, &shades, depth_key());
         if !self.gauges.is_empty() {
             screen.show("gauges read at", time);
         }

@@ -45,6 +45,12 @@ pub(super) fn depth_class(depth_m: f32) -> u8 {
     CLASSES.iter().map(|(least, _)| u8::from(depth_m >= *least)).sum()
 }
 
+/// The depths that each [`depth_class`] stands for.
+pub(super) fn depth_key() -> Vec<String> {
+    let classes = CLASSES.iter().map(|(least, _)| format!("from {least} m"));
+    [format!("under {} m", CLASSES[0].0)].into_iter().chain(classes).collect()
+}
+
 /// Unlike `f32::max`, it is one instruction.
 pub(super) fn deeper(most_m: f32, &depth_m: &f32) -> f32 {
     if depth_m > most_m { depth_m } else { most_m }

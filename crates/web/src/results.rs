@@ -1,0 +1,179 @@
+//! Reading a run's files from the machines that hold its parts, without fetching the rest.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures_util::future::try_join_all;
+use futures_util::{Stream, StreamExt, stream};
+use ledgerline_api::{Reply, Request, RunId};
+use ledgerline_blobs::{Blob, read_excerpt};
+use ledgerline_results::{Contents, Piece, Query};
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::source::{Answer, Source, unexpected};
+
+/// For how many runs the tables of pieces are kept.
+const RUNS_KEPT: usize = 8;
+const TABLES_AT_ONCE: usize = 32;
+/// A long range is read in batches of about this many bytes, and of so few pieces that one request can name them.
+const BATCH_BYTES: u64 = 8 << 20;
+const BATCH_PIECES: usize = 128;
+const BATCHES_AT_ONCE: usize = 4;
+/// How long each holder may be silent in the first round of tries, and in the second.
+const SILENCES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
+
+/// What is remembered from one request to the next.
+#[derive(Default)]
+pub struct Recent {
+    /// The run that was read last comes first.
+    runs: Mutex<VecDeque<(RunId, Arc<tokio::sync::Mutex<Tables>>)>>,
+    /// The holders whose last answer was no good. They are asked last.
+    failed: Mutex<HashSet<SocketAddr>>,
+}
+
+#[derive(Default)]
+struct Tables {
+    parts: HashSet<Blob>,
+    contents: Contents<Blob>,
+}
+
+impl Recent {
+    fn tables(&self, id: RunId) -> Arc<tokio::sync::Mutex<Tables>> {
+        let mut runs = self.runs.lock();
+        let known = runs.iter().position(|(run, _)| *run == id).and_then(|at| runs.remove(at));
+        runs.push_front(known.unwrap_or((id, Arc::default())));
+        runs.truncate(RUNS_KEPT);
+        runs[0].1.clone()
+    }
+}
+
+/// The files that a run has now: all if it is complete, and otherwise those that it has exported early.
+pub struct Results {
+    holders: Holders,
+    tables: OwnedMutexGuard<Tables>,
+    is_complete: bool,
+}
+
+impl Results {
+    pub async fn of(source: &Source, id: RunId) -> Answer<Self> {
+        let Reply::Run(run) = source.ask(Request::Run(id)).await? else { return unexpected() };
+        let (is_complete, mut parts) = (run.state() == "complete", BTreeMap::new());
+        if is_complete {
+            let Reply::Results(_, held) = source.ask(Request::Results(id)).await? else { return unexpected() };
+            parts.extend(held);
+        }
+        if run.early_parts > 0 {
+            let Reply::EarlyParts(held) = source.ask(Request::EarlyParts(id)).await? else { return unexpected() };
+            parts.extend(held.into_iter().filter(|(_, holders)| is_complete || !holders.is_empty()));
+        }
+        let (holders, mut tables) =
+            (Holders { source: source.clone(), parts }, source.recent.tables(id).lock_owned().await);
+        if tables.parts.iter().any(|part| !holders.parts.contains_key(part)) {
+            *tables = Tables::default();
+        }
+        holders.complete(&mut tables).await.map_err(|error| {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("can't read the results of run {id} for now: {error}"))
+        })?;
+        Ok(Self { holders, tables, is_complete })
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.tables.contents.files(self.is_complete)
+    }
+
+    pub fn size(&self, name: &str) -> Option<u64> {
+        self.tables.contents.size(name, self.is_complete)
+    }
+
+    /// These bytes of a file, in order. None is given before it has passed its checksum.
+    pub fn read(self, name: &str, bytes: Range<u64>) -> io::Result<impl Stream<Item = io::Result<Vec<u8>>> + use<>> {
+        let mut pieces = self.tables.contents.pieces(name, bytes.clone())?.into_iter().peekable();
+        let (holders, mut from) = (Arc::new(self.holders), bytes.start);
+        let batches = std::iter::from_fn(move || {
+            let limit = bytes.end.min(from.saturating_add(BATCH_BYTES));
+            let batch = std::iter::from_fn(|| pieces.next_if(|piece| piece.in_file().start < limit));
+            let batch = Vec::from_iter(batch.take(BATCH_PIECES));
+            let to = batch.last().map_or(limit, |last| last.in_file().end.min(bytes.end));
+            (from < to).then(|| holders.clone().read_batch(batch, std::mem::replace(&mut from, to)..to))
+        });
+        Ok(stream::iter(batches).buffered(BATCHES_AT_ONCE))
+    }
+}
+
+/// The machines that have each of a run's parts.
+struct Holders {
+    source: Source,
+    parts: BTreeMap<Blob, Vec<SocketAddr>>,
+}
+
+impl Holders {
+    /// Adds the tables that are missing.
+    async fn complete(&self, tables: &mut Tables) -> io::Result<()> {
+        let all_of = |answer: &mut dyn Read| {
+            let mut table = Vec::new();
+            answer.read_to_end(&mut table).map(|_| table)
+        };
+        let missing = self.parts.keys().copied().filter(|part| !tables.parts.contains(part));
+        let gets =
+            Vec::from_iter(missing.map(|part| async move { (part, self.ask(part, Query::Table, all_of).await) }));
+        let mut gets = stream::iter(gets).buffer_unordered(TABLES_AT_ONCE);
+        while let Some((part, table)) = gets.next().await {
+            tables.contents.add(part, &table?)?;
+            tables.parts.insert(part);
+        }
+        Ok(())
+    }
+
+    async fn read_batch(self: Arc<Self>, pieces: Vec<Piece<Blob>>, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut by_part = HashMap::<Blob, Vec<_>>::new();
+        pieces.into_iter().for_each(|piece| by_part.entry(piece.part).or_default().push(piece));
+        let get = |(part, pieces): (Blob, Vec<Piece<Blob>>)| {
+            let query = Query::Bytes(pieces.iter().map(Piece::in_part).collect());
+            self.ask(part, query, move |answer| {
+                pieces.iter().map(|piece| Ok((piece.in_file(), piece.read(answer)?))).collect::<io::Result<Vec<_>>>()
+            })
+        };
+        let arrived = try_join_all(by_part.into_iter().map(get)).await?;
+        let mut batch = vec![0; (range.end - range.start) as usize];
+        for (own, bytes) in arrived.into_iter().flatten() {
+            let shared =
+                |start: u64| (own.start.max(range.start) - start) as usize..(own.end.min(range.end) - start) as usize;
+            batch[shared(range.start)].copy_from_slice(&bytes[shared(own.start)]);
+        }
+        Ok(batch)
+    }
+
+    /// Asks one holder after the other, until `take` accepts an answer.
+    async fn ask<T: Send + 'static>(
+        &self,
+        part: Blob,
+        query: Query,
+        take: impl FnOnce(&mut dyn Read) -> io::Result<T> + Clone + Send + 'static,
+    ) -> io::Result<T> {
+        let (failed, query, mut holders) = (&self.source.recent.failed, query.encode(), self.parts[&part].clone());
+        holders.sort_by_cached_key(|holder| failed.lock().contains(holder));
+        let mut trouble = io::Error::other("no machine that is up holds one of their parts");
+        for silence in SILENCES {
+            for &holder in &holders {
+                match read_excerpt(&self.source.dialer, &[holder], (part, &query), silence, take.clone())
+                    .await
+                    .flatten()
+                {
+                    Ok(taken) => {
+                        failed.lock().remove(&holder);
+                        return Ok(taken);
+                    }
+                    Err(error) => trouble = error,
+                }
+                failed.lock().insert(holder);
+            }
+        }
+        Err(trouble)
+    }
+}
