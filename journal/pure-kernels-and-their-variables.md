@@ -22,11 +22,24 @@ would do for it, and it also carries `decimal`'s precision. NumPy 1 needs the se
 The price is that the verdict depends on timing. A script that breaks the rule can pass with the right result, and be refused on another day, for instance when a restarted node races past
 reads whose values it knows. It is never wrong.
 
-The tasks already digested their variables before and after, so only the call's digest is new. Arrays over 256 KiB are digested around only some tasks. For those the rule is stricter: one
-digest is made at the first call, and must still hold at the end of the flow.
+The tasks already digested their variables before and after, so only the call's digest is new.
 
 The first idea for telling the script's changes from a task's own cache was timing: a change during a task is the task's. That is wrong here, since the script runs while the tasks do, and nearly
 every change of its would have been excused. So the code decides. A new object is the tasks' doing if their code assigns that name, and a change in place is if the script never names the variable.
+
+## Large arrays
+
+Arrays over 256 KiB are digested around only some tasks, so the rule above doesn't cover them.
+
+| option | outcome |
+| --- | --- |
+| Digest at the first call and at the flow's end | A rain field that went from dry to wet and back gave a wrong result |
+| Also at every few calls, within 0.5 ms a call | It missed a brief change to an array of over 4 MiB, and any change that was undone before the next call. 5,000 calls with 40 MB took 6.0 s of CPU for 2.7 |
+| At every call, and around every task | Not built. A kernel that copies one slice of a large array would pay for all of it three times |
+| Make the array read-only | Not built. Earlier views would still write to it, and Cython and Numba functions with fixed signatures refuse such an array |
+| **Run the kernel's tasks at their call, if the script names the array** | Chosen. Nothing is digested and nothing is refused. The kernel loses its node's other workers |
+
+An array that only tasks name leaves the kernel pure. If a variable becomes large later, the call that finds that out has already chosen to wait, so its tasks compare all of it.
 
 ## Three refusals of correct scripts
 

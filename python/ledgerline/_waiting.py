@@ -13,9 +13,6 @@ from ._reads import Reads
 from ._trials import Finding
 from ._variables import Outer, Variable
 
-# What a call spends on a large value, on average, as a multiple of what a task does. It covers an array of 4 MiB.
-_AT_A_CALL = 16
-
 
 def in_this_context(function: Callable[..., Any]) -> Callable[..., Any]:
     """The function, under this thread's present context variables and NumPy error state, on any thread."""
@@ -42,34 +39,39 @@ class Seen(NamedTuple):
 
 
 class AsCalled:
-    """Refuses a change by the script to a variable that a waiting task of the pure kernel `name` reads."""
+    """Refuses a change by the script to a variable that a waiting task of the pure kernel `name` reads.
+
+    A large value can't be compared around every task. So if the script names one, the tasks must not wait at all.
+    """
 
     def __init__(self, name: str, reads: Reads) -> None:
         self._name, self._reads = name, reads
-        # A large value is not digested at every call, so it must stay the same until the flow ends.
+        self.may_wait = True
+        # A large value is digested at its first call and at the flow's end.
         self._large: dict[Variable, Seen] = {}
-        # The script may change one and put it back. So one that it names is digested again, every so many calls.
-        self._periods: dict[Variable, int] = {}
-        self._calls = 0
         self._filled_by_tasks: set[Variable] = set()
+
+    def allows_waiting(self, outers: Iterable[Outer]) -> bool:
+        """Looks again at what the script names, when more of its code or the kernel's may have come into view."""
+        if self.may_wait:
+            large = [seen.outer for seen in self.note(outers) if seen.outer.variable in self._large]
+            self.may_wait &= not any(map(self._reads.may_fill, large))
+        return self.may_wait
 
     def note(self, outers: Iterable[Outer]) -> list[Seen]:
         """At a call."""
-        self._calls += 1
         return [self._see(outer) for outer in outers]
 
     def _see(self, outer: Outer) -> Seen:
         value = outer.slot.value()
         if (seen := self._large.get(outer.variable)) and seen.value is value:
-            if (period := self._periods[outer.variable]) and self._calls % period == 0:
-                self._compare(seen, outer.slot.survey()[0])
             return seen._replace(outer=outer)
-        digest, cost = outer.slot.survey()
+        digest, is_large = outer.slot.survey()
         seen = Seen(outer, value, digest)
-        if cost:
-            is_named = self._periods.get(outer.variable) or self._reads.may_fill(outer)
+        if is_large and self._reads.may_fill(outer):
+            self.may_wait = False
+        elif is_large:
             self._large[outer.variable] = seen
-            self._periods[outer.variable] = cost // _AT_A_CALL + 1 if is_named else 0
         return seen
 
     def check(self, at_call: Iterable[Seen], just_looked_at: Container[Slot]) -> None:
@@ -78,7 +80,7 @@ class AsCalled:
             slot = seen.outer.slot
             if slot in just_looked_at:
                 self._compare(seen, slot.at_last_look())
-            elif slot.value() is not seen.value:
+            elif slot.value() is not seen.value or seen.outer.variable not in self._large:
                 self._compare(seen, slot.survey()[0])
 
     def finish(self) -> None:

@@ -95,6 +95,8 @@ class Watcher:
         for outer in self._outers.values():
             outer.variable.latest = outer
         self._note_callers()
+        if self._pure and _process.ON_NODE and not self._function.as_called.allows_waiting(self._subject.read):
+            self.native.forbid_waiting()
         # A function that is defined anew for each call must not pay for large arrays each time.
         if _process.ON_NODE and (is_first or not self._pure) and (calls or _is_power(self._function.calls)):
             for outer in self._subject.read:
@@ -161,12 +163,12 @@ class Watcher:
 
     def for_later(self) -> Callable[..., Any]:
         """At a call of a pure kernel: what runs that call's tasks."""
-        if not _process.ON_NODE:
+        if not _process.ON_NODE or not self.native.may_wait():
             return self.run
-        try:
-            at_call = self._function.as_called.note(self._subject.read)
-        except Finding as finding:
-            self._state.refuse(finding)
+        at_call = self._function.as_called.note(self._subject.read)
+        if not self._function.as_called.may_wait:
+            # That holds from the next call on. This one's tasks compare the whole value.
+            self.native.forbid_waiting()
         return in_this_context(functools.partial(self.run, at_call=at_call))
 
     def run(self, *args: Any, at_call: Sequence[Seen] = ()) -> Any:

@@ -24,7 +24,6 @@ def pure(body):
 CHANGES = {
     **{name: STATE[name] for name in ("global", "module", "class", "dict with a file", "array", "method")},
     **{name: STATE[name] for name in ("name in text", "environment")},
-    "large array": ("rates = np.zeros(1 << 20)", "rates[77] = t", "rates[77]"),
     "new large array": ("", "rates = np.full(1 << 20, t)", "rates[77]"),
     "object": ("clock = types.SimpleNamespace()", "clock.dt = t", "clock.dt"),
     "through a function": ("def tick(t):\n    global dt\n    dt = t", "tick(t)", "dt"),
@@ -42,10 +41,18 @@ def test_a_change_to_what_a_waiting_task_reads_fails_the_run(scene, change, call
     assert "changed after a call of step, which reads it" in error
 
 
-@pytest.mark.parametrize(("items", "wet"), [(100_000, "t == 7"), (1 << 21, "7 <= t < 14")])
-def test_a_large_array_that_is_changed_and_put_back_fails_the_run(scene, items, wet):
-    block = f"hold.map(y)\nfor t in range(20):\n    rain[77] = {wet}\n    step.map(y)\ngo.set()"
-    error = scene.fail(*NODES, program(scene, HOLD + f"rain = np.zeros({items})" + pure("h += rain[77]"), block))
+@pytest.mark.parametrize("items", [100_000, 1 << 21])
+@pytest.mark.parametrize("calls", ["step.map(y)", "for tile in y: step(tile)"], ids=["map", "single calls"])
+def test_a_task_sees_a_large_array_as_it_was_at_the_call_however_briefly(scene, items, calls):
+    block = f"for t in range(20):\n    rain[77] = t == 8\n    {calls}\n    rain[77] = 0"
+    before = f"import time\nrain = np.zeros({items})" + pure("time.sleep(0.002); h += rain[77]")
+    assert (scene.run(*NODES, program(scene, before, block))["y"] == 1).all()
+
+
+def test_an_array_that_becomes_large_is_compared_for_the_call_that_still_waits(scene):
+    block = "step.map(y)\nflow.read(y)\nrain = np.zeros(1 << 21)\nhold.map(y)\nstep.map(y)\nrain[77] = 1\ngo.set()"
+    before = HOLD + "rain = np.zeros(100)" + pure("h += rain[77]")
+    error = scene.fail(*NODES, program(scene, before, f"{block}\nflow.read(y)\nrain[77] = 0"))
     assert "`rain` changed after a call of step, which reads it" in error
 
 
@@ -68,9 +75,9 @@ def test_a_change_after_the_tasks_have_ended_is_fine(scene, change, way):
         ("dt = 2.0", "h += dt", "dt = 1.0 + t / t"),
         ("known = {}", "h += known.setdefault(h[0], 2)", "pass"),
         ("table = None", "global table; table = table or [2]; h += table[0]", "pass"),
-        ("rates = np.full(1 << 20, 2.0)", "h += rates[77]", "rates.sum()"),
+        ("rates = np.full(1 << 20, 2.0)", "h += rates[77]", "pass"),
     ],
-    ids=["an equal value", "a cache", "a table made at first use", "a large array that is only read"],
+    ids=["an equal value", "a cache", "a table made at first use", "a large array that only tasks name"],
 )
 def test_what_changes_no_result_is_fine(scene, setup, body, meanwhile):
     block = f"hold.map(y)\nfor t in range(1, 4):\n    step.map(y)\n    {meanwhile}\ngo.set()"

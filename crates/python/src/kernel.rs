@@ -29,7 +29,7 @@ pub struct Kernel {
     parameters: Vec<(String, Option<Mode>)>,
     /// A pure Python kernel's function is called at each call, and returns the function that its tasks run.
     body: Body,
-    pub code: Foreign,
+    code: Foreign,
     /// Turns keywords and defaults into positional arguments.
     bind: Py<PyAny>,
     /// The outer variables that a Python function names.
@@ -64,14 +64,14 @@ impl Kernel {
         let (py, mut accesses, mut operands) = (args.py(), Accesses::new(), Operands::new());
         self.parse(args, keywords, 0, false, &mut operands)?;
         let walker = self.walker(&operands, None)?.clone();
-        self.pass_call(py, &operands, 1)?;
+        let code = self.pass_call(py, &operands, 1)?;
         let fingerprint = describe(&operands, 0, self.fingerprint, &mut accesses);
         let kernel = || {
             let call = self.call(operands).map_err(|error| error.to_string());
             raw::Kernel::new(self.name, move |views| call.as_ref()?.run(0, None, views))
         };
         walker.add_one(py, |flow| {
-            flow.call_foreign(self.code, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel))
+            flow.call_foreign(code, |flow| flow.task_raw(self.name, fingerprint, &accesses, kernel))
         })
     }
 
@@ -81,12 +81,12 @@ impl Kernel {
         let (py, mut operands) = (args.py(), Operands::new());
         self.parse(args, keywords, 0, true, &mut operands)?;
         let (walker, count) = (self.walker(&operands, None)?.clone(), self.count(&operands, None)?);
-        self.pass_call(py, &operands, count)?;
+        let code = self.pass_call(py, &operands, count)?;
         let call = Arc::new(self.call(operands)?);
         let add = |flow: &mut Flow, at| self.add(flow, &call, at);
         for first in (0..count).step_by(TASKS_BETWEEN_SIGNALS) {
             let mut tasks = first..count.min(first + TASKS_BETWEEN_SIGNALS);
-            walker.patiently(py, |flow| flow.call_foreign(self.code, |flow| tasks.try_for_each(|at| add(flow, at))))?;
+            walker.patiently(py, |flow| flow.call_foreign(code, |flow| tasks.try_for_each(|at| add(flow, at))))?;
             py.check_signals()?;
         }
         Ok(())
@@ -135,12 +135,13 @@ impl Kernel {
         }
     }
 
-    /// Takes note of a call that adds `count` tasks, whichever nodes run them.
+    /// Takes note of a call that adds `count` tasks, whichever nodes run them. Returns how they are to be run.
     #[inline]
-    pub fn pass_call(&self, py: Python, operands: &[Operand], count: usize) -> PyResult<()> {
+    pub fn pass_call(&self, py: Python, operands: &[Operand], count: usize) -> PyResult<Foreign> {
         let watch = self.watch.as_ref().map(Py::get);
         give(py, operands, count, watch)?;
-        watch.map_or(Ok(()), |watch| watch.pass_call(py))
+        watch.map_or(Ok(()), |watch| watch.pass_call(py))?;
+        Ok(Foreign { pure: self.code.pure && watch.is_none_or(Watch::may_wait), ..self.code })
     }
 
     /// Adds task `at` of a call.

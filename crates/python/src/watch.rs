@@ -130,9 +130,9 @@ impl Slot {
         self.last.load(Relaxed)
     }
 
-    /// What a look would see now, and its cost in tasks' allowances. That is 0 unless the value is large.
-    fn survey(&self, py: Python) -> PyResult<(u64, u64)> {
-        self.appearance(py).map(|(digest, cost)| (digest, cost / AT_A_TASK))
+    /// What a look would see now, and whether it would find the value large.
+    fn survey(&self, py: Python) -> PyResult<(u64, bool)> {
+        self.appearance(py).map(|(digest, cost)| (digest, cost >= AT_A_TASK))
     }
 
     /// Whether it is too large to look at around every task.
@@ -204,13 +204,15 @@ pub struct Watch {
     due: AtomicU64,
     /// The time of the last call, by [`CALLS`].
     last_call: AtomicU64,
+    may_wait: AtomicBool,
 }
 
 #[pymethods]
 impl Watch {
     #[new]
     fn new(at_call: Py<PyAny>, at_code: Py<PyAny>) -> Self {
-        Self { slots: Mutex::default(), at_call, at_code, calls: 0.into(), due: 0.into(), last_call: 0.into() }
+        let (slots, calls, due, last_call) = Default::default();
+        Self { slots, at_call, at_code, calls, due, last_call, may_wait: true.into() }
     }
 
     /// The time of the script's latest call of any function.
@@ -223,6 +225,15 @@ impl Watch {
         self.last_call.load(Relaxed)
     }
 
+    /// Whether a pure kernel's tasks may run after their call.
+    pub fn may_wait(&self) -> bool {
+        self.may_wait.load(Relaxed)
+    }
+
+    fn forbid_waiting(&self) {
+        self.may_wait.store(false, Relaxed);
+    }
+
     fn set_slots(&self, slots: Vec<Py<Slot>>) {
         let old = std::mem::replace(&mut *self.slots.lock(), slots);
         drop(old);
@@ -233,6 +244,7 @@ impl Watch {
         self.set_slots(Vec::new());
         self.calls.store(0, Relaxed);
         self.due.store(0, Relaxed);
+        self.may_wait.store(true, Relaxed);
     }
 
     /// The script makes a call of the function. Every node passes every call, whichever runs its tasks.
