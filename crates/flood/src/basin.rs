@@ -13,6 +13,7 @@ use crate::clock::Batch;
 use crate::culverts::Culverts;
 use crate::dealer::Dealer;
 use crate::edges::Owner;
+use crate::gains::Gains;
 use crate::ground::{self, Ground};
 use crate::kernel::culverts::{Part, PartTiles};
 use crate::kernel::{self, Tiles, records, sections};
@@ -61,6 +62,7 @@ pub struct Basin {
     kept_blocks: usize,
     culverts: Culverts,
     passed: Passed,
+    gains: Gains,
     /// Chooses the blocks' nodes.
     pub dealer: Dealer,
     surveyor: Surveyor,
@@ -84,6 +86,7 @@ impl Basin {
             kept_blocks: 0,
             culverts: Culverts::new(model),
             passed: Passed::new(&model.edges, layout),
+            gains: Gains::new(model),
             dealer: Dealer::new(model),
             surveyor: Surveyor::new("survey", model),
             spell: None,
@@ -129,11 +132,12 @@ impl Basin {
     /// Adds the tasks that take every block through a batch of steps.
     pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
         self.change_rain(flow, batch.spell(&self.model.scenario));
+        self.gains.find(flow, &self.model, &self.water);
         for steps in batch.parts(kernel::CYCLE) {
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
                 let tiles = awake(&self.companions, block);
-                let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read));
+                let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read), self.gains.tile(block).map(Tile::read));
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
                 let (near, own) = self.culverts.accesses(block);
                 (
@@ -150,11 +154,12 @@ impl Basin {
                 self.culverts.turn(),
                 others,
                 move |(batch, steps), block, water, others| {
-                    let (((ground, rain), near), records, ((readings, discharges), own, passed), tally) = others;
+                    let (((ground, rain, gains), near), records, ((readings, discharges), own, passed), tally) = others;
                     let culverts = PartTiles { near, own: own.unwrap_or_default() };
                     let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
-                    let passed = passed.unwrap_or_default();
-                    let tiles = Tiles { ground, rain, water, records, readings, discharges, culverts, passed, tally };
+                    let (gains, passed) = (gains.unwrap_or_default(), passed.unwrap_or_default());
+                    let tiles =
+                        Tiles { ground, rain, gains, water, records, readings, discharges, culverts, passed, tally };
                     kernel::advance(&model, block, tiles, batch, steps)
                 },
             );

@@ -10,6 +10,7 @@ mod dealer;
 mod edges;
 mod effort;
 mod ensemble;
+mod gains;
 mod ground;
 mod inlets;
 mod kernel;

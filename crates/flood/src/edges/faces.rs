@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::claims::Owner;
 use super::compass::{ALL, across, dot, heading, step};
 use super::laws::Law;
-use super::rating::{Rating, behind_a_bank};
+use super::rating::Rating;
 use super::rules;
 use super::site::Site;
 use super::slopes::{FITTED_CELLS, FLAT, fitted};
@@ -143,10 +143,6 @@ impl Edges {
             let (faces, rating) = (site.outline.runs(site.faces(owner)).concat(), self.ratings.len());
             let beds_m = Vec::from_iter(faces.iter().map(|&at| site.outline[at].bed_m));
             let Some(floor_m) = beds_m.iter().copied().reduce(f64::min) else { continue };
-            let cut_off = behind_a_bank(&beds_m, floor_m, table[table.len() - 1][0]).map(|at| site.place(faces[at]));
-            let fix = "If that stays dry, the river stands too high: end the stretch at the bank";
-            let note = |place| format!("{owner} shares its `rating` with low ground behind a bank, at {place}. {fix}");
-            self.notes.extend(cut_off.map(note));
             let shared = Rating::new(table, &beds_m, site.grid().cell_m());
             self.ratings.push(shared.map_err(|what| refusal(format!("{owner}: {what}")))?);
             laws.extend(

@@ -80,7 +80,7 @@ impl Law {
     /// The next row reads the velocity, where a halo's last row knows nothing of the one before it. So the velocity goes
     /// by the water in line with the face alone. The discharge also goes by the current along the edge, so the next row
     /// must not read it: see `hide_openings` in the kernel's `faces`.
-    pub fn flow(self, water: Beside, ratings: &[Rating]) -> (f32, f32) {
+    pub fn flow(self, water: Beside, ratings: &[Rating], gains: &[f64]) -> (f32, f32) {
         // Water that clings to the film follows the same law, with all its speeds less by one share.
         let Beside { freed, depth, .. } = water;
         let (arriving_m_s, passing_m_s) = (water.arriving_m_s / freed, water.passing_m_s / freed);
@@ -92,7 +92,7 @@ impl Law {
                 [water.in_line(), water].map(|it| it.drawn_m_s(it.over_m_s(pool_m), Some(f32::MAX))).into()
             }
             Law::Rated { rating, bed_m } => {
-                let m_s = ratings[rating].m2_s(bed_m.into(), depth.into()) as f32 / depth;
+                let m_s = (gains[rating] * ratings[rating].m2_s(bed_m.into(), depth.into())) as f32 / depth;
                 [m_s.min(critical(depth).max(water.arriving_m_s)); 2].into()
             }
             // Supercritical flow knows nothing of what lies ahead.

@@ -1,15 +1,13 @@
 //! Sharing a rating's discharge among the faces of its stretch.
 //!
-//! Each face goes by the level in its own cell, so it needs nothing from other blocks. It takes the share that its depth
-//! to the power of 5/3 has among all the faces at that level. If the water is level along the stretch, they add up to the
-//! rating.
+//! Each face reads the rating at its own cell's level, so a step needs nothing from other blocks. It takes a share that
+//! goes by its depth to the power of 5/3. One factor for the whole stretch, its *gain*, makes the shares add up. That is
+//! found before each batch of steps, from the water that is there. So dry ground takes no share, however low it lies.
 
 use serde::{Deserialize, Serialize};
 
-use crate::GRAVITY;
+use crate::{FILM_M, GRAVITY};
 
-/// The shares are worked out at so many stages.
-const KNOTS: usize = 512;
 /// A face's discharge may grow with the level this many times as fast as waves travel. Beyond that it would chatter.
 const STEEPEST: f64 = 2.5;
 
@@ -18,8 +16,6 @@ const STEEPEST: f64 = 2.5;
 pub struct Rating {
     /// Stages, each with the discharge over the side of a cell.
     rows: Vec<[f64; 2]>,
-    /// Stages, each with the depth at which one face would take as much as all do.
-    knots: Vec<[f64; 2]>,
 }
 
 impl Rating {
@@ -49,27 +45,36 @@ impl Rating {
                 ));
             }
         }
-        // They are closest near the bed, and go on past the rating's end.
-        let stages = (0..=KNOTS).map(|knot| 2.0 * (top_m - floor_m) * (knot * knot) as f64 / (KNOTS * KNOTS) as f64);
-        let knots = stages.map(|stage_m| [stage_m, libm::pow(depths(stage_m).map(five_thirds).sum(), 0.6)]).collect();
-        Ok(Self { rows, knots })
+        Ok(Self { rows })
     }
 
-    /// The discharge for each metre of a face, given its bed's stage and the depth over that.
+    /// The discharge for each metre of a face at a gain of 1, given its bed's stage and the depth over that.
     pub fn m2_s(&self, bed_m: f64, depth_m: f64) -> f64 {
         let stage_m = bed_m + depth_m;
-        linear(&self.rows, stage_m).max(0.0) * five_thirds((depth_m / linear(&self.knots, stage_m)).min(1.0))
+        linear(&self.rows, stage_m).max(0.0) * five_thirds(depth_m / stage_m)
     }
-}
 
-/// The place of a bed that is a metre under both a level and a bank that parts it from the stretch's floor.
-pub fn behind_a_bank(beds_m: &[f64], floor_m: f64, level_m: f64) -> Option<usize> {
-    let (foot, mut banks_m) = (beds_m.iter().position(|&bed_m| bed_m == floor_m)?, [floor_m; 2]);
-    (0..foot).rev().chain(foot..beds_m.len()).find(|&at| {
-        let bank_m = &mut banks_m[usize::from(at < foot)];
-        *bank_m = bank_m.max(beds_m[at]);
-        beds_m[at] + 1.0 < bank_m.min(level_m)
-    })
+    /// The gain at which the faces pass what the rating gives for their level, from each one's bed and depth.
+    pub fn gain(&self, faces: &[[f64; 2]]) -> f64 {
+        // While none flows, it is that of level water at the first row that has a discharge.
+        let first_m = self.rows.iter().find(|row| row[0] > 0.0 && row[1] > 0.0).map_or(0.0, |row| row[0]);
+        let level = || self.gain_of(faces.iter().map(|&[bed_m, _]| [bed_m, first_m - bed_m]));
+        self.gain_of(faces.iter().copied()).or_else(level).unwrap_or(1.0)
+    }
+
+    fn gain_of(&self, faces: impl Iterator<Item = [f64; 2]>) -> Option<f64> {
+        let wet = faces.filter(|&[_, depth_m]| depth_m > FILM_M.into());
+        let mut flows = Vec::from_iter(wet.map(|[bed_m, depth_m]| [bed_m + depth_m, self.m2_s(bed_m, depth_m)]));
+        flows.sort_by(|a, b| a[0].total_cmp(&b[0]));
+        // Their level is the mean for the middle half of the discharge. So a stream on a hillside doesn't move it.
+        let (all, mut below, mut stage_m) = (flows.iter().map(|flow| flow[1]).sum::<f64>(), 0.0, 0.0);
+        let middle = |m2_s: f64| 2.0 * (m2_s / all).clamp(0.25, 0.75);
+        for [own_m, m2_s] in flows {
+            stage_m += own_m * (middle(below + m2_s) - middle(below));
+            below += m2_s;
+        }
+        (all > 0.0).then(|| linear(&self.rows, stage_m).max(0.0) / all)
+    }
 }
 
 fn five_thirds(value: f64) -> f64 {

@@ -252,7 +252,8 @@ impl<'a, 'w> Hooks<'a, 'w> {
             for (opening, open) in openings.row(line).iter().zip(&mut self.opens[openings.places(line)]) {
                 if let Some(wait) = wait(opening.col / SIDE) {
                     let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(line, opening.col));
-                    open.update((self.model, sheet), (opening, line), (step, wait), self.constants.spread, piped_m3_s);
+                    let all = (self.model, self.work.gains, &*sheet);
+                    open.update(all, (opening, line), (step, wait), self.constants.spread, piped_m3_s);
                 }
                 open.write(sheet, opening, line);
             }

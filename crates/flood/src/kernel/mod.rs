@@ -148,6 +148,8 @@ pub struct Work<'a> {
     steps: Range<usize>,
     /// The rate of rain, unless it comes from rasters.
     uniform_rain_m_s: f64,
+    /// As in [`Tiles`].
+    gains: &'a [f64],
 }
 
 /// One block's tiles.
@@ -156,6 +158,8 @@ pub struct Tiles<'a> {
     pub ground: Ground<'a>,
     /// Rain in metres a second, in the shape of the bed, where it comes from rasters.
     pub rain: Option<&'a [f32]>,
+    /// The ratings' gains, if it has a rated face. See [`crate::gains`].
+    pub gains: &'a [f64],
     /// The water, with a fresh halo.
     pub water: &'a mut [f32],
     /// See [`records`].
@@ -194,7 +198,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         tiles.tally.signal_m_s = 0.0;
     }
     let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some_and(|rain| !is_dry(rain));
-    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s };
+    let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s, gains: tiles.gains };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, &work, discharges);

@@ -52,7 +52,7 @@ impl Open {
     /// Finds its flows for a `wait` from a step on. `spread` is Δt / Δx, and `piped_m3_s` what culverts bring into its cell.
     pub fn update(
         &mut self,
-        (model, sheet): (&Model, &Sheet<'_>),
+        (model, gains, sheet): (&Model, &[f64], &Sheet<'_>),
         (opening, row): (&Opening, usize),
         (step, wait): (usize, f32),
         spread: f32,
@@ -85,7 +85,7 @@ impl Open {
             manning: opening.manning,
             cell_m: model.cell_m() as f32,
         };
-        let (m_s, m2_s) = opening.law.flow(beside, &model.edges.ratings);
+        let (m_s, m2_s) = opening.law.flow(beside, &model.edges.ratings, gains);
         // A shut face has a velocity of +0.
         self.flows = Some([sign * m_s + 0.0, sign * (m2_s * spread).min((depth - DRAINED_M) / wait)]);
     }
