@@ -83,7 +83,21 @@ their sections wobbled in the last tenth of that. The two worst of 0.5.0 fell fr
 The basic step is of first order in time: with no waiting at all, one such tip was 2.8% high
 and not 3.1%. The manual states this error.
 
+## Three ponds that still ring
+
 In 3 of 180 later showers, from seed 9000, a pond rang for the rest of the run once runoff had reached it, with a swing of 70 to 100. In two of them the crests were about twice the mean flow. The ringing dies away slowly, and
-is as strong with short steps. I don't know how much of it a finer grid would keep.
+is as strong with short steps.
+
+Each pond has four to six cells, and starts to ring as it spills onto one more. To tell the equations from the scheme, I cut two of them out as rows of terraces, fed them a hydrograph, and split each terrace into more cells.
+I also solved the whole showers on a bed that was interpolated between the cells' centres.
+
+| cells for each one, along a side | 1 | 2 | 4 | 16 |
+| --- | --- | --- | --- | --- |
+| terraces of seed 9062: the highest crest, l/s | 14.0 | 16.1 | 17.1 | 18.2 |
+| terraces of seed 9096 | 144 | 143 | 133 | 132 |
+| smooth bed: the swing of 9062, 9096 and 9177 | 79, 101, 51 | 7, 17, 24 | 5, 7, 9 | |
+
+So it is a true seiche of the terrain as given: far smaller cells keep it. A smooth bed loses it, so the real pond would hardly ring. That is an error of the terrain's resolution, which the manual states, and
+damping it would damp real seiches too. Splitting the cells of the whole catchment showed nothing, since flat terraces delay the runoff by many minutes.
 
 **The tests** are `ponds` in crates/flood/tests/solver. They hold a pond's discharge to the rain that falls above it.

@@ -22,6 +22,8 @@ process in time. The kernel's list of watches in `/proc` needs neither. A move t
 **A write through a mapping on a tmpfs** moves no time, since its pages are never clean. Such an input is now hashed whenever something is to outlive a node. A write that is undone between
 two hashes leaves no trace at all. It could be ruled out only by refusing any file that is open for writing, and so the usual way to share an array in memory. That was tried, with a read lease, which
 Linux denies while a writer has the file. It refused the undone write, and also the last case of `a_write_through_an_old_mapping_fails_the_run`, where the mapping is held and nothing is written.
+Where `/tmp` is a tmpfs, it would also refuse a temporary file that a script still has open, and a Fortran program, which opens its inputs for writing by default. Looking for mappings in `/proc` would miss one that
+comes and goes between two looks. So this stays a known issue.
 
 ## Cost
 

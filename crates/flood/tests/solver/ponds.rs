@@ -1,4 +1,4 @@
-//! A stream that falls into a pond passes through it, and does not make it slosh.
+//! A stream that falls into a pond passes through it, and makes it slosh no more than the equations do.
 
 use crate::turned::Turned;
 use crate::*;
@@ -75,4 +75,23 @@ fn a_calm_pond_across_two_patches_peaks_as_it_does_in_short_steps() {
     for (usual, short) in usual.into_iter().zip(short).filter(|&(_, m3_s)| m3_s > 0.1 * highest_m3_s) {
         assert_within(usual, short, 0.05);
     }
+}
+
+#[test]
+fn a_pond_that_spills_onto_a_terrace_rocks_as_much_in_far_smaller_cells() {
+    let terraces_m = [1.8, 0.0, 0.16, 0.32, 0.45, 0.55, 0.63];
+    let [coarse, fine] = [1, 16].map(|parts| {
+        let cell_m = 10.0 / parts as f64;
+        let turned = Turned::each(terraces_m.len() * parts, 1, cell_m)[0];
+        let mut scenario = turned.scenario(700.0, 0.013, move |x, _| terraces_m[x as usize / 10]);
+        scenario.inflows = vec![turned.point(5.1, cell_m / 2.0, 0.015 * cell_m)];
+        scenario.sections = vec![Section { name: "pond".into(), faces: turned.faces(&[[20.0, 0.0], [20.0, cell_m]]) }];
+        (scenario.edges, scenario.output_every_s) = (Edges::Closed, 2.0);
+        let m2_s =
+            Vec::from_iter(Run::of(&scenario).rows("sections.csv")[100..].iter().map(|row| row[1].abs() / cell_m));
+        let mean = m2_s.iter().sum::<f64>() / m2_s.len() as f64;
+        rmse(m2_s.iter().map(|m2_s| m2_s / mean - 1.0))
+    });
+    assert!(fine > 0.2, "{fine}");
+    assert_within(coarse, fine, 0.25);
 }
