@@ -26,13 +26,34 @@ A staircase at 30° has faces that add up to 1.37 times its width.
 | Give the cell Manning's speed V, and let out √(V² − t²), where t is the current along the face | Uniform flow in any direction solves it exactly, with no geometry. A parabolic river 3 m deep was up to 3.04 m deep, 100 m before the outlet. On a face that the river grazes, t is nearly V, so its wiggles count in full |
 | The same, with t along the smoothed outline | Chosen. That river is 2.997 to 3.016 m deep at five angles |
 
-A channel ten cells wide between vertical walls is still 3% too shallow to 4% too deep at a slant, with either. That is about what half a cell of its width would do.
+A narrow channel between vertical walls needed more, which [has its own page](channels-at-a-slant.md).
 
-## A rating without a sum
+## A rating needs a sum
 
-The discharge of a whole stretch seems to need its mean level at every step, which would be a reduction across blocks inside a task. But the share of each face at a given
-level is known beforehand. So each face reads the rating at its own level and takes its share. A face that stands higher lets out more, which levels the water. On an uneven bed
-it gave 20.50 and 21.25 m for 20.5 and 21.25. The law is explicit, so a rating that is much steeper than waves are fast would chatter, and is refused.
+The discharge of a whole stretch seems to need its mean level at every step, which would be a reduction across blocks inside a task. The first design did without. Each face read the rating at its own level, and took the share
+that it would have if the water were level along the stretch. A face that stands higher lets out more, which levels the water. The law is explicit, so a rating that is much steeper than waves are fast would chatter, and is refused.
+
+That was wrong wherever low ground stayed dry, since its share never left. These are the errors in the level of a river 3.6 m deep, in metres.
+
+| beside the river | shares of level water | with a gain |
+| --- | --- | --- |
+| a second arm, or a hillside under rain | 0.00 | 0.00 |
+| a dry polder 190 m wide, 1 m above the river's bed | 1.59 | 0.00 |
+| the same, 3 m under it | 2.92 | 0.00 |
+| one 1.3 km wide and level with it, dry and under 20 mm/h | 3.66, 3.64 | 0.00, 0.05 |
+| a bumpy flood plain 1.3 km wide, while it fills | 1.15 | −0.02 |
+
+| option | verdict |
+| --- | --- |
+| Warn, as at first | The flood is still wrong |
+| Refuse low ground behind a bank | That refuses every river with an island at its outlet, and misses the last row, which has no bank |
+| Share only among the faces that join the lowest | Two arms would each pass the whole rating |
+| Keep the shares of level water, and scale them | Not built. A face's share falls as wide, dry ground goes under its level, so by my estimate its discharge could fall as it rises, which is unstable |
+| Sum in the survey | Not built. It is read a batch late, so kept states and restart points would have to hold it |
+| **Before each batch, gather the stretch's depths and find one gain** | Chosen. It holds no state, and takes the faces in one order on any blocks. It costs a small task for each block of the stretch, and one more |
+
+The stretch's level is the mean over the middle half of its discharge. A plain mean would be moved half a metre by 1% of the flow on a hillside 50 m up, and a median would jump between two arms.
+The gain is up to a batch old. While that river rose by 3.6 m in 50 minutes, this cost 2 cm, and 11 cm with two arms.
 
 ## An outlet with no slope
 
@@ -46,9 +67,14 @@ It also refused a plane whose four sides were all free, since a side shares the 
 
 ## Ground that rises to a free edge
 
-0.5.0 made it a wall, and needed a search of the whole outline to except the outlets with a pool before them. With no wall at all, a pond would spill out of the upper end of a valley
-as soon as it got there. The first try was a sill as high as the fitted rise over 16 cells. A pool 0.6 m deep before an outlet then held back over half of a storm.
-The sill is now the height of the face over the *highest* ground from 16 to 31 cells inward. That is the same on a steady rise, and nothing behind a pool.
+0.5.0 made it a wall, and needed a search of the whole outline to except the outlets with a pool before them. With no wall at all, a pond would spill out of the upper end of a valley as soon as it got there.
+
+| option | verdict |
+| --- | --- |
+| A sill as high as the fitted rise over 16 cells | A pool 0.6 m deep before an outlet held back over half of a storm |
+| A sill as high as the face is over the highest ground from 16 to 31 cells inward | 2 of 500 old scenarios differed from 0.5.0 by 0.06 m, which looked small. With six times their inflow it was 2.5 m: three quarters of a reservoir ran out uphill |
+| Refuse a run once water tops such a sill | Not built. The refusal would come at the end of a long run |
+| **A wall again, except at the terrain's low end** | Chosen. Under rain, the next 16 cells inward also except a pool or an embankment |
 
 ## What a second look found
 
@@ -86,15 +112,6 @@ the distance between the gap's ends, looks diagonally too, and wants the gap to 
 Asking only that three quarters of the faces have terrain across them missed a quarter of the slanting seams, since the faces of their steps look along the gap.
 A continued run is now checked too. It can't change its nodata, but its flood would be wrong.
 
-**A rating is shared with dry ground.** Each face takes its share as if the water were level along the whole stretch. If the stretch runs on over a dike into a dry polder, the polder's share
-never leaves, and a river 3 m deep stood 1.1 m too high. Sharing only among the faces that join the lowest would be as wrong for a river with two arms, and on the unsafe side. Only a sum over
-the wet faces at every step tells them apart. For now the summary has a note, and it is a known issue.
-
-**A narrow channel at a slant** was not mended. With vertical walls ten cells apart and a normal depth of 2.61 m, three errors add up 1 km before the outlet.
-The bed of the last cells is off the mean by up to 0.1 m, at any angle. The wet part of the outlet ends at corners of cells, so its width is up to a cell off: the depth there is 2.53 to 2.73 m
-on a plain bed. And the walls' steps drag: at 10°, with 2.61 m at the outlet, the river is 2.66 m deep 1 km upstream and 2.72 m at 2.5 km. That last part is not the outlet's.
-The width could be mended only by fitting lines to the walls, which is a guess. Sloping banks have no such error: the parabolic river is within 2.2% at all the random angles.
-
 **What held.** Of 30 ways of saving a rating, 23 gave the same level and 6 a message with the cause. A repeated row was refused, and is now read.
 The ledger and `boundaries.geojson` were right with random laws on all four sides of ragged, steep and one-cell terrains.
 
@@ -125,6 +142,8 @@ An island may lie anywhere in the nodata outside, so the task reads all of that 
 A generated terrain of 4.3 billion cells takes 0.7 s and 125 MB up to its refusal. A round one of a billion cells in a GeoTIFF takes 7.8 s, with the check of all its cells, where 0.5.0 took 10.7 s.
 Each was timed once, on a busy machine.
 
-## What changed under rain alone
+## What still differs from 0.5.0
 
-On the Missoula valley, 242 of 696,150 cells differ from 0.5.0 by over 0.1 m in their greatest depth, and by 2.2 m at most. The outflow is 1.6% less. That includes the other changes to the scheme.
+@@DIFF@@
+
+At a free outlet under rain alone, 0.5.0 took the valley's direction from meanders up to 48 cells upstream. In six storms its outlet cell was up to 12% off that of the same terrain carried on for 60 cells. The local law is within 1.2%.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use ledgerline::Result;
 
-use super::compass::{centre, distance, dot};
+use super::compass::centre;
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
 use super::slopes::{FLAT, Reach};
 use super::words;
@@ -36,7 +36,7 @@ pub fn edges(site: &Site<'_>, touched: &[usize]) -> Result<String> {
 fn mouth(site: &Site<'_>, foot: usize, passes: impl Fn(usize) -> bool) -> Vec<usize> {
     let (outline, floor) = (&site.outline, site.valley(foot, LEVEL_M, &passes));
     let way = outline.normal(&floor);
-    let faces_it = |index: usize| dot(outline[index].normal, way) > FACES;
+    let faces_it = |index: usize| outline[index].normal.dot(way) > FACES;
     let seed = outline.lowest(floor.into_iter().filter(|&index| faces_it(index))).unwrap_or(foot);
     let is_low = |index: usize| outline[index].bed_m < outline[foot].bed_m + HIGHEST_RIVER_M;
     outline.run_around(seed, |index| passes(index) && faces_it(index) && is_low(index))
@@ -45,8 +45,8 @@ fn mouth(site: &Site<'_>, foot: usize, passes: impl Fn(usize) -> bool) -> Vec<us
 /// The `slope` to write for a reach that ends at a face: its own, or else that from the highest inflow.
 pub fn slope(site: &Site<'_>, foot: usize, reach: &Reach) -> String {
     let (post, cell_m) = (site.outline[foot], site.grid().cell_m());
-    let from = |it: Inlet| (it.bed_m - post.bed_m) / (cell_m * distance(centre(it.cell()), centre(post.cell)).max(1.0));
-    let slopes = [Some(reach.slope), highest_inflow(site).map(from)];
+    let far_m = |inlet: Inlet| cell_m * centre(inlet.cell()).distance(centre(post.cell)).max(1.0);
+    let slopes = [Some(reach.slope), highest_inflow(site).map(|inlet| (inlet.bed_m - post.bed_m) / far_m(inlet))];
     words::slope(slopes.into_iter().flatten().find(|&slope| slope > FLAT).unwrap_or(LOWLAND))
 }
 
@@ -63,8 +63,8 @@ fn outlet(site: &Site<'_>) -> Result<Option<(Vec<usize>, String)>> {
     let is_spare = |index: usize| site.is_rest(index) && !entry.contains(&index);
     // Of equally low faces, the furthest from the inflow.
     let spare = || outline.all().filter(|&index| is_spare(index));
-    let floor_m = outline.lowest(spare()).map_or(f64::NAN, |index| outline[index].bed_m);
-    let far = |index: usize| inflow.map_or(0.0, |inlet| distance(centre(inlet.cell()), centre(outline[index].cell)));
+    let floor_m = outline.floor_m(spare());
+    let far = |index: usize| inflow.map_or(0.0, |inlet| centre(inlet.cell()).distance(centre(outline[index].cell)));
     let lowest = spare().filter(|&index| outline[index].bed_m == floor_m);
     let Some(foot) = lowest.max_by(|&a, &b| far(a).total_cmp(&far(b))) else { return Ok(None) };
     let is_still = site.pool_m(foot)? > 0.0;

@@ -1,80 +1,71 @@
 //! Reading a raster one cell at a time, along the outline.
 
-use std::collections::HashMap;
-use std::rc::Rc;
+use std::cell::RefCell;
+use std::collections::{HashMap, HashSet};
 
 use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Raster, Window};
 
-use super::compass::{opposite, step};
+use super::compass::step;
 
 /// The side of the squares in which a raster is read.
 const SQUARE: usize = 64;
 /// So many squares with values are kept, which take 64 MB.
 const MOST_KEPT: usize = 2048;
 
-/// The values of a square, or `None` if it is all nodata.
-type Square = Option<Rc<[f64]>>;
-
 /// Reads a raster where it is asked about, and keeps some of what it has read.
 pub struct Cells<'a> {
     raster: &'a Raster,
-    squares: HashMap<(usize, usize), Square>,
-    kept: usize,
-    last: Option<((usize, usize), Square)>,
+    /// Squares with values, by their first cells.
+    kept: RefCell<HashMap<Cell, Vec<f64>>>,
+    /// Those that are all nodata.
+    empty: RefCell<HashSet<Cell>>,
 }
 
 impl<'a> Cells<'a> {
-    /// Reads nothing yet.
     pub fn new(raster: &'a Raster) -> Self {
-        Self { raster, squares: HashMap::new(), kept: 0, last: None }
+        Self { raster, kept: RefCell::default(), empty: RefCell::default() }
     }
 
     /// A cell's value. It is NaN for nodata, and off the grid.
-    pub fn at(&mut self, cell: Cell) -> Result<f64> {
-        if cell.row >= self.raster.grid().rows || cell.col >= self.raster.grid().cols {
-            return Ok(f64::NAN);
-        }
-        Ok(self.square(cell)?.map_or(f64::NAN, |values| values[cell.row % SQUARE * SQUARE + cell.col % SQUARE]))
+    pub fn at(&self, cell: Cell) -> Result<f64> {
+        Ok(self.look_east(cell, |values| Some(values[0]))?.unwrap_or(f64::NAN))
     }
 
     /// The first cell with a value, from one on eastward.
-    pub fn first_from(&mut self, mut cell: Cell) -> Result<Option<Cell>> {
+    pub fn first_from(&self, mut cell: Cell) -> Result<Option<Cell>> {
         while cell.col < self.raster.grid().cols {
-            if !self.at(cell)?.is_nan() {
-                return Ok(Some(cell));
+            if let Some(steps) = self.look_east(cell, |values| values.iter().position(|value| !value.is_nan()))? {
+                return Ok(Some(step(cell, Edge::East, steps as isize)));
             }
-            cell.col = if self.square(cell)?.is_some() { cell.col + 1 } else { (cell.col / SQUARE + 1) * SQUARE };
+            cell.col = (cell.col + 1).next_multiple_of(SQUARE);
         }
         Ok(None)
     }
 
     /// The values of at most so many cells from a face inward, up to any nodata.
-    pub fn inward(&mut self, cell: Cell, facing: Edge, most: usize) -> Result<Vec<f64>> {
-        let values = (0..most as isize).map(|steps| self.at(step(cell, opposite(facing), steps)));
+    pub fn inward(&self, cell: Cell, facing: Edge, most: usize) -> Result<Vec<f64>> {
+        let values = (0..most as isize).map(|steps| self.at(step(cell, facing, -steps)));
         values.take_while(|value| !value.as_ref().is_ok_and(|value| value.is_nan())).collect()
     }
 
-    fn square(&mut self, cell: Cell) -> Result<Option<&[f64]>> {
-        let key = (cell.row / SQUARE, cell.col / SQUARE);
-        if self.last.as_ref().is_none_or(|(last, _)| *last != key) {
-            if !self.squares.contains_key(&key) {
-                self.read(key)?;
+    /// Looks at the values from a cell to the east side of its square, unless it is off the grid or that square is empty.
+    fn look_east<T>(&self, cell: Cell, look: impl Fn(&[f64]) -> Option<T>) -> Result<Option<T>> {
+        let (grid, mut kept, mut empty) = (self.raster.grid(), self.kept.borrow_mut(), self.empty.borrow_mut());
+        let first = Cell { row: cell.row / SQUARE * SQUARE, col: cell.col / SQUARE * SQUARE };
+        if cell.row >= grid.rows || cell.col >= grid.cols || empty.contains(&first) {
+            return Ok(None);
+        }
+        if !kept.contains_key(&first) {
+            let values = self.raster.read(Window::new(first.row, first.col, SQUARE, SQUARE))?;
+            if values.iter().all(|value| value.is_nan()) {
+                empty.insert(first);
+                return Ok(None);
+            } else if kept.len() == MOST_KEPT {
+                kept.clear();
             }
-            self.last = Some((key, self.squares[&key].clone()));
+            kept.insert(first, values);
         }
-        Ok(self.last.as_ref().and_then(|(_, values)| values.as_deref()))
-    }
-
-    fn read(&mut self, (row, col): (usize, usize)) -> Result<()> {
-        if self.kept == MOST_KEPT {
-            self.squares.retain(|_, values| values.is_none());
-            self.kept = 0;
-        }
-        let values = self.raster.read(Window::new(row * SQUARE, col * SQUARE, SQUARE, SQUARE))?;
-        let has_values = values.iter().any(|value| !value.is_nan());
-        self.kept += usize::from(has_values);
-        self.squares.insert((row, col), has_values.then(|| values.into()));
-        Ok(())
+        Ok(look(&kept[&first][cell.row % SQUARE * SQUARE..][cell.col % SQUARE..SQUARE]))
     }
 }

@@ -8,7 +8,7 @@ use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Scenario, Stretch, Window};
 use serde::{Deserialize, Serialize};
 
 use super::cells::Cells;
-use super::compass::{ALL, centre, dot, heading, place};
+use super::compass::{ALL, centre, heading, place};
 use super::lines::{Finder, REACH};
 use super::outline::Outline;
 use super::words::{self, refusal};
@@ -58,7 +58,7 @@ impl Display for Owner {
 }
 
 /// Each face's owner. Levels come before boundaries, and those before `edges`.
-pub fn owners(scenario: &Scenario, outline: &Outline, beds: &mut Cells<'_>) -> Result<Vec<Owner>> {
+pub fn owners(scenario: &Scenario, outline: &Outline, beds: &Cells<'_>) -> Result<Vec<Owner>> {
     let mut owners = Vec::from_iter(outline.posts.iter().map(|post| Owner::Rest(post.side as usize)));
     let (grid, mut finder) = (scenario.terrain.grid(), None);
     let levels = (0..scenario.levels.len()).map(Owner::Level);
@@ -113,7 +113,7 @@ fn abreast(outline: &Outline, edge: Edge, cells: Window) -> impl Iterator<Item =
 
 /// The first face that is seen from each of some cells on an edge.
 fn first_seen(outline: &Outline, edge: Edge, cells: Window) -> Vec<usize> {
-    let (mut firsts, outward) = (BTreeMap::new(), |index: usize| dot(centre(outline[index].cell), heading(edge)));
+    let (mut firsts, outward) = (BTreeMap::new(), |index: usize| centre(outline[index].cell).dot(heading(edge)));
     for index in abreast(outline, edge, cells).filter(|&at| outline[at].facing == edge) {
         let first = firsts.entry(place(edge, outline[index].cell)).or_insert(index);
         *first = if outward(index) > outward(*first) { index } else { *first };

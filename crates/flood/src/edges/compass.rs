@@ -6,7 +6,7 @@ use ledgerline_flood_io::{Cell, Edge};
 pub const ALL: [Edge; 4] = [Edge::North, Edge::South, Edge::West, Edge::East];
 
 /// Cells east and south of the grid's north-west corner, or a step of so many.
-pub type Point = [f64; 2];
+pub type Point = glam::DVec2;
 
 /// The step in rows and columns that leads out through an edge.
 pub fn outward(edge: Edge) -> (isize, isize) {
@@ -16,7 +16,7 @@ pub fn outward(edge: Edge) -> (isize, isize) {
 /// That step as a [`Point`].
 pub fn heading(edge: Edge) -> Point {
     let (down, right) = outward(edge);
-    [right as f64, down as f64]
+    Point::new(right as f64, down as f64)
 }
 
 /// Whether an edge runs along a row.
@@ -49,42 +49,20 @@ pub fn step(cell: Cell, edge: Edge, steps: isize) -> Cell {
 }
 
 pub fn centre(cell: Cell) -> Point {
-    [cell.col as f64 + 0.5, cell.row as f64 + 0.5]
+    Point::new(cell.col as f64, cell.row as f64) + 0.5
 }
 
 /// The cell that has a point. Likewise, it may be on no grid.
-pub fn cell_at([east, south]: Point) -> Cell {
-    Cell { row: south.floor() as isize as usize, col: east.floor() as isize as usize }
+pub fn cell_at(point: Point) -> Cell {
+    Cell { row: point.y.floor() as isize as usize, col: point.x.floor() as isize as usize }
 }
 
-/// The ends of one of a cell's faces, clockwise.
+/// The middle of one of a cell's faces.
+pub fn middle(cell: Cell, facing: Edge) -> Point {
+    centre(cell) + heading(facing) / 2.0
+}
+
+/// Its ends, clockwise.
 pub fn ends(cell: Cell, facing: Edge) -> [Point; 2] {
-    let middle = along(centre(cell), heading(facing), 0.5);
-    [-0.5, 0.5].map(|half| along(middle, heading(clockwise(facing)), half))
-}
-
-/// A point, moved some times by a step.
-pub fn along(point: Point, step: Point, times: f64) -> Point {
-    [point[0] + times * step[0], point[1] + times * step[1]]
-}
-
-pub fn dot(one: Point, other: Point) -> f64 {
-    one[0] * other[0] + one[1] * other[1]
-}
-
-pub fn distance(one: Point, other: Point) -> f64 {
-    let between = along(other, one, -1.0);
-    dot(between, between).sqrt()
-}
-
-/// The direction of the sum of some steps, with a length of 1, unless they cancel.
-pub fn direction(steps: impl IntoIterator<Item = Point>) -> Option<Point> {
-    let sum = steps.into_iter().fold([0.0; 2], |sum, step| along(sum, step, 1.0));
-    let length = dot(sum, sum).sqrt();
-    (length > 0.0).then(|| sum.map(|part| part / length))
-}
-
-/// A direction, turned by a right angle.
-pub fn across([east, south]: Point) -> Point {
-    [-south, east]
+    [-0.5, 0.5].map(|half| middle(cell, facing) + half * heading(facing).perp())
 }

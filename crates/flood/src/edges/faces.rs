@@ -7,12 +7,12 @@ use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Scenario, Stretch, Win
 use serde::{Deserialize, Serialize};
 
 use super::claims::Owner;
-use super::compass::{ALL, across, dot, heading, step};
+use super::compass::{ALL, heading, opposite, step};
 use super::laws::Law;
 use super::rating::Rating;
 use super::rules;
-use super::site::Site;
-use super::slopes::{FITTED_CELLS, FLAT, fitted};
+use super::site::{LEVEL_M, Site};
+use super::slopes::{FILLED_M, FITTED_CELLS, FLAT, Reach, fitted};
 use super::words::{self, refusal};
 use crate::inlets::Inlet;
 
@@ -24,6 +24,13 @@ const MOST_VALLEYS: usize = 8;
 const GRAZING: f64 = 0.1;
 /// So many faces before one, and so many after it, give the direction of an outlet's staircase.
 const STAIRS: isize = 12;
+/// A river is at a slant to the grid if the sine of its angle to each axis is over this.
+const SLANT: f64 = 0.005;
+/// The outline then shows its width only to within so many cells.
+const WIDTH_DOUBT: f64 = 1.5;
+
+/// Some faces' laws, by the faces' indices on the outline.
+type Laws = HashMap<usize, Law>;
 
 /// One face.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,8 +94,18 @@ impl Edges {
 
     fn add_outline(&mut self, site: &Site<'_>) -> Result<()> {
         let (scenario, outline) = (site.scenario, &site.outline);
-        let mut laws = if site.has_sources() { self.river_laws(site)? } else { HashMap::new() };
-        laws.extend(self.rated_laws(site)?);
+        let mut laws = if site.has_sources() { self.river_laws(site)? } else { Laws::new() };
+        for (owner, boundary) in (0..).map(Owner::Boundary).zip(&scenario.boundaries) {
+            match boundary.kind {
+                Beyond::Slope(slope) => laws.extend(uniform_laws(site, owner, slope)?),
+                Beyond::Rating(ref table) => laws.extend(self.rated_laws(site, owner, table)?),
+                Beyond::Free | Beyond::Closed => (),
+            }
+        }
+        // The terrain's low end is within a valley's height of its lowest place, and under all of the opposite side.
+        let floors_m = ALL.map(|side| outline.floor_m(outline.all().filter(|&at| outline[at].side == side)));
+        let low_end_m =
+            ALL.map(|side| floors_m[opposite(side) as usize].min(outline.floor_m(outline.all()) + VALLEY_M));
         let held = outline.all().filter(|&at| matches!(site.owners[at], Owner::Level(_))).map(|at| outline[at].cell);
         let sources: HashSet<Cell> = site.inflows.iter().flatten().map(Inlet::cell).chain(held).collect();
         for (index, (post, &owner)) in outline.posts.iter().zip(&site.owners).enumerate() {
@@ -97,10 +114,9 @@ impl Edges {
                 None => Some(Law::Held),
                 Some(Beyond::Closed) => None,
                 _ if sources.contains(&post.cell) => None,
-                Some(&Beyond::Slope(slope)) => Some(uniform_law(site, index, slope)),
                 Some(Beyond::Free) if lake_m > 0.0 => Some(Law::Lake(lake_m as f32)),
                 _ if laws.contains_key(&index) => laws.remove(&index),
-                _ => local_law(site, index)?,
+                _ => local_law(site, index, site.is_rest(index) && post.bed_m >= low_end_m[post.side as usize])?,
             };
             let side = if let Some(&Stretch::Edge { edge, .. }) = owner.stretch(scenario) { edge } else { post.side };
             self.faces.extend(law.map(|law| Face { cell: post.cell, facing: post.facing, side, owner, law }));
@@ -108,10 +124,10 @@ impl Edges {
         Ok(())
     }
 
-    /// The laws of the lowest valleys of each free stretch, by their faces' indices. One slope holds for all of a valley,
+    /// The laws of the lowest valleys of each free stretch. One slope holds for all of a valley,
     /// so that the depth of a river doesn't depend on where its bed happens to be cut.
-    fn river_laws(&mut self, site: &Site<'_>) -> Result<HashMap<usize, Law>> {
-        let (outline, mut laws) = (&site.outline, HashMap::new());
+    fn river_laws(&mut self, site: &Site<'_>) -> Result<Laws> {
+        let (outline, mut laws) = (&site.outline, Laws::new());
         // All sides of the rest are one stretch.
         let stretch = |index: usize| if site.is_rest(index) { Owner::Rest(0) } else { site.owners[index] };
         for owner in site.free_tables().chain((site.scenario.edges == io::Edges::Free).then_some(Owner::Rest(0))) {
@@ -123,7 +139,7 @@ impl Edges {
                 }
                 for index in valley {
                     // Only this share of the river's speed crosses the face.
-                    let share = dot(reach.downstream, heading(outline[index].facing));
+                    let share = reach.downstream.dot(heading(outline[index].facing));
                     let law = Law::Falling((reach.slope * share * share) as f32, site.pool_m(index)? as f32);
                     laws.extend((share > GRAZING).then_some((index, law)));
                 }
@@ -136,20 +152,13 @@ impl Edges {
         Ok(laws)
     }
 
-    fn rated_laws(&mut self, site: &Site<'_>) -> Result<Vec<(usize, Law)>> {
-        let mut laws = Vec::new();
-        for (owner, boundary) in (0..).map(Owner::Boundary).zip(&site.scenario.boundaries) {
-            let Beyond::Rating(table) = &boundary.kind else { continue };
-            let (faces, rating) = (site.outline.runs(site.faces(owner)).concat(), self.ratings.len());
-            let beds_m = Vec::from_iter(faces.iter().map(|&at| site.outline[at].bed_m));
-            let Some(floor_m) = beds_m.iter().copied().reduce(f64::min) else { continue };
-            let shared = Rating::new(table, &beds_m, site.grid().cell_m());
-            self.ratings.push(shared.map_err(|what| refusal(format!("{owner}: {what}")))?);
-            laws.extend(
-                faces.iter().zip(beds_m).map(|(&at, m)| (at, Law::Rated { rating, bed_m: (m - floor_m) as f32 })),
-            );
-        }
-        Ok(laws)
+    fn rated_laws(&mut self, site: &Site<'_>, owner: Owner, table: &[[f64; 2]]) -> Result<Laws> {
+        let (outline, rating) = (&site.outline, self.ratings.len());
+        let Some(floor_m) = outline.lowest(site.faces(owner)).map(|at| outline[at].bed_m) else { return Ok([].into()) };
+        let stage_m = |index: usize| outline[index].bed_m - floor_m;
+        let new = Rating::new(table, floor_m, &Vec::from_iter(site.faces(owner).map(stage_m)), site.grid().cell_m());
+        self.ratings.push(new.map_err(|what| refusal(format!("{owner}: {what}")))?);
+        Ok(site.faces(owner).map(|at| (at, Law::Rated { rating, bed_m: stage_m(at) as f32 })).collect())
     }
 
     /// The faces between an inflow's cells and nodata or the border, where the bed falls away from them.
@@ -157,8 +166,8 @@ impl Edges {
         let mut taken: HashSet<Cell> = self.faces.iter().filter(|it| it.law == Law::Held).map(|it| it.cell).collect();
         for cell in site.inflows.iter().flatten().map(Inlet::cell).filter(|&cell| taken.insert(cell)) {
             for facing in ALL {
-                if site.bed_m(step(cell, facing, 1))?.is_nan() {
-                    let slope = -fitted(&site.beds_inward(cell, facing, FITTED_CELLS)?) / site.grid().cell_m();
+                if site.beds.at(step(cell, facing, 1))?.is_nan() {
+                    let slope = -fitted(&site.beds.inward(cell, facing, FITTED_CELLS)?) / site.grid().cell_m();
                     let (owner, law) = (Owner::Rest(facing as usize), Law::Inlet(slope as f32));
                     self.faces.extend((slope > FLAT).then_some(Face { cell, facing, side: facing, owner, law }));
                 }
@@ -168,23 +177,44 @@ impl Edges {
     }
 }
 
-/// The law of a face with a `slope`. On a staircase, the faces of its own stretch around it give the outline's direction.
-fn uniform_law(site: &Site<'_>, index: usize, slope: f64) -> Law {
-    let (post, near) = (site.outline[index], (-STAIRS..=STAIRS).map(|by| site.outline.moved(index, by)));
-    let near = Vec::from_iter(near.filter(|&other| site.owners[other] == site.owners[index]));
-    let (own, way) = (heading(post.facing), if post.is_on_border { post.normal } else { site.outline.normal(&near) });
-    Law::Uniform { slope: slope as f32, normal: [own, across(own)].map(|axis| dot(way, axis) as f32) }
+/// The laws of the faces with a `slope`. A flat floor between walls carries what its mean cross-section would, so that
+/// its depth doesn't depend on where the outline happens to cut its bed and its walls.
+fn uniform_laws(site: &Site<'_>, owner: Owner, slope: f64) -> Result<Laws> {
+    let (outline, is_own) = (&site.outline, |index: usize| site.owners[index] == owner);
+    let law = |index: usize, share: Option<f64>, crest_m: f32| {
+        let near = Vec::from_iter((-STAIRS..=STAIRS).map(|by| outline.moved(index, by)).filter(|&at| is_own(at)));
+        let own = heading(outline[index].facing);
+        let way = if outline[index].is_on_border { own } else { outline.normal(&near) };
+        let normal = share.is_none().then_some([own.dot(way) as f32, own.perp_dot(way) as f32]);
+        (index, Law::Uniform { slope: share.map_or(slope, |it| slope * it * it) as f32, normal, crest_m })
+    };
+    let mut laws = Laws::from_iter(site.faces(owner).map(|index| law(index, None, 0.0)));
+    if let Some((foot, floor)) = site.valleys(FILLED_M, is_own).next()
+        && let filled = (|at: usize| 1.0 - (outline[at].bed_m - outline[foot].bed_m) / FILLED_M)
+        && floor.iter().all(|&at| filled(at) > 0.75)
+    {
+        let Reach { downstream, width, crest_m, .. } = site.reach(foot, is_own)?;
+        let crossing = |at: usize| heading(outline[at].facing).dot(downstream).max(0.0);
+        let cut: f64 = floor.iter().map(|&at| filled(at) * crossing(at)).sum();
+        let is_channel = downstream.abs().min_element() > SLANT && (width - cut).abs() < WIDTH_DOUBT.min(cut);
+        laws.extend(
+            floor.into_iter().map(|at| law(at, is_channel.then(|| crossing(at) * width / cut), crest_m as f32)),
+        );
+    }
+    Ok(laws)
 }
 
-/// The law of a free face, from the beds inward of it. A face with terrain only one cell deep is a wall.
-fn local_law(site: &Site<'_>, index: usize) -> Result<Option<Law>> {
-    let beds_m = site.beds_inward(site.outline[index].cell, site.outline[index].facing, 2 * FITTED_CELLS)?;
+/// The law of a free face, from the beds inward of it. It is a wall if the terrain is only one cell deep, or if it is on
+/// high ground that rises towards it.
+fn local_law(site: &Site<'_>, index: usize, is_high: bool) -> Result<Option<Law>> {
+    let beds_m = site.beds.inward(site.outline[index].cell, site.outline[index].facing, 2 * FITTED_CELLS)?;
     let (near_m, far_m) = beds_m.split_at(FITTED_CELLS.min(beds_m.len()));
     let (&[own_m, inner_m, ..], slope) = (near_m, fitted(near_m) / site.grid().cell_m()) else { return Ok(None) };
-    // Ground that rises to the outline is taken to rise as much again beyond it, unless a table opens it. A pool
-    // before an outlet is no such rise: the ground beyond the pool is higher.
-    let rise_m = far_m.iter().map(|bed_m| own_m - bed_m).reduce(f64::min).unwrap_or(0.0);
-    let sill_m = if site.is_rest(index) && slope < -FLAT { rise_m.max(0.0) as f32 } else { 0.0 };
-    let flat = Law::Flat { fall_m: inner_m as f32 - own_m as f32, sill_m };
-    Ok(Some(if slope > FLAT { Law::Falling(slope as f32, site.pool_m(index)? as f32) } else { flat }))
+    if slope > FLAT {
+        return Ok(Some(Law::Falling(slope as f32, site.pool_m(index)? as f32)));
+    }
+    let rises = slope < -FLAT && near_m.iter().all(|&bed_m| bed_m < own_m + LEVEL_M);
+    // Rain runs down every valley, so a pool or an embankment at the end of one must not pass for a rise.
+    let is_valley = site.scenario.has_rain() && (fitted(far_m) > 0.0 || far_m.iter().any(|&bed_m| bed_m > own_m));
+    Ok(if is_high && rises && !is_valley { None } else { Some(Law::Flat(inner_m as f32 - own_m as f32)) })
 }

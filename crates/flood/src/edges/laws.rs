@@ -11,6 +11,8 @@ const STILL_M_S: f32 = 1e-3;
 const UNCARRIED: f32 = 0.25;
 /// Water leaves a flat bed at least this many times as fast as it arrives. At 1 it would pond without limit.
 const FLAT_GAIN: f32 = 1.1;
+/// A crest or a trough at an outlet is evened out up to this share of the depth.
+const BED_FORMS: f32 = 0.1;
 
 /// What happens at a face that is no plain wall.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,19 +25,17 @@ pub enum Law {
     Falling(f32, f32),
     /// It is free, and a lake of this depth stands outside it.
     Lake(f32),
-    /// It is free, and the bed does not fall towards it.
-    Flat {
-        /// The fall from the next cell inward to the face's own.
-        fall_m: f32,
-        /// The height over the bed that water has to top.
-        sill_m: f32,
-    },
+    /// It is free, and the bed does not fall towards it. The next cell inward is this much higher than its own.
+    Flat(f32),
     /// The water in its cell has this friction slope.
     Uniform {
         /// The slope.
         slope: f32,
         /// The way that the outline faces there: the part that crosses the face, and the part that runs clockwise along it.
-        normal: [f32; 2],
+        /// There is none if the river's own way is known. The slope is then that of the speed which crosses the face.
+        normal: Option<[f32; 2]>,
+        /// How far its bed is above the river's mean bed.
+        crest_m: f32,
     },
     /// It takes its share of a rating.
     Rated {
@@ -96,12 +96,12 @@ impl Law {
                 [m_s.min(critical(depth).max(water.arriving_m_s)); 2].into()
             }
             // Supercritical flow knows nothing of what lies ahead.
-            Law::Falling(..) | Law::Uniform { .. } | Law::Flat { sill_m: 0.0, .. } if water.is_supercritical() => {
-                (water.arriving_m_s, water.arriving_m_s)
+            Law::Falling(..) | Law::Uniform { .. } | Law::Flat(_) if arriving_m_s >= critical(depth) => {
+                (arriving_m_s, arriving_m_s)
             }
-            Law::Uniform { slope, normal } => uniform(water, slope, normal),
+            Law::Uniform { slope, normal, crest_m } => uniform(water, slope, normal, crest_m),
             Law::Falling(slope, pool_m) => [water.in_line(), water].map(|it| falling(it, slope, pool_m)).into(),
-            Law::Flat { fall_m, sill_m } => (flat(water.in_line(), fall_m, sill_m), flat(water, fall_m, sill_m)),
+            Law::Flat(fall_m) => [water.in_line(), water].map(|it| flat(it, fall_m)).into(),
         };
         (freed * in_line, freed * leaving * depth)
     }
@@ -110,10 +110,6 @@ impl Law {
 impl Beside {
     fn in_line(self) -> Self {
         Self { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..self }
-    }
-
-    fn is_supercritical(self) -> bool {
-        self.arriving_m_s >= critical(self.depth)
     }
 
     /// Manning's speed.
@@ -145,8 +141,10 @@ fn critical(depth: f32) -> f32 {
 
 /// The cell's water has Manning's speed, and what it doesn't have along the outline crosses it. So the faces of a
 /// staircase, or of an edge that a river meets at a slant, pass what the true width would.
-fn uniform(water: Beside, slope: f32, [cos, sin]: [f32; 2]) -> (f32, f32) {
-    let speed = water.uniform(slope).min(critical(water.depth));
+fn uniform(water: Beside, slope: f32, normal: Option<[f32; 2]>, crest_m: f32) -> (f32, f32) {
+    let depth = water.depth + crest_m.abs().min(BED_FORMS * water.depth).copysign(crest_m);
+    let speed = (Beside { depth, ..water }.uniform(slope) * (depth / water.depth)).min(critical(water.depth));
+    let Some([cos, sin]) = normal else { return (speed, speed) };
     let along = (water.along_m_s * cos - water.arriving_m_s * sin).clamp(-speed, speed);
     ((speed * cos).max(0.0), ((speed * speed - along * along).sqrt() * cos - along * sin).max(0.0))
 }
@@ -162,13 +160,10 @@ fn falling(water: Beside, slope: f32, pool_m: f32) -> f32 {
     water.drawn_m_s(free_m_s, is_due.then(|| if pool_m > 0.0 { water.over_m_s(pool_m) } else { free_m_s }))
 }
 
-/// Flow down the water's own slope, a little faster than it arrives, and at most critical over the sill.
-fn flat(water: Beside, fall_m: f32, sill_m: f32) -> f32 {
-    let (fed_m_s, over) = (water.fed_m_s(), (water.depth - sill_m).max(0.0));
+/// Flow down the water's own slope, a little faster than it arrives, and at most critical.
+fn flat(water: Beside, fall_m: f32) -> f32 {
+    let fed_m_s = water.fed_m_s();
     let sloping = water.uniform((fall_m + (water.inner_depth - water.depth)) / water.cell_m);
     let free_m_s = if fed_m_s < STILL_M_S { fed_m_s } else { sloping.max(FLAT_GAIN * fed_m_s) };
-    water.drawn_m_s(
-        free_m_s.min(critical(over) * (over / water.depth)),
-        (fed_m_s > water.passing_m_s).then_some(free_m_s),
-    )
+    water.drawn_m_s(free_m_s.min(critical(water.depth)), (fed_m_s > water.passing_m_s).then_some(free_m_s))
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use ledgerline::Result;
 
 use super::cells::Cells;
-use super::compass::{Point, across, along, cell_at, centre, direction, distance, dot, heading};
-use super::outline::{Outline, Post};
+use super::compass::{Point, cell_at, heading, middle};
+use super::outline::Outline;
 
 /// A line may be so many cells from the outline.
 pub const REACH: f64 = 10.0;
@@ -20,6 +20,7 @@ const STEP: f64 = 0.5;
 /// The outline's faces, by the square of side [`REACH`] that they are in.
 pub struct Finder<'a> {
     outline: &'a Outline,
+    middles: Vec<Point>,
     squares: HashMap<[i64; 2], Vec<usize>>,
 }
 
@@ -29,12 +30,13 @@ type Sample = (Point, Point);
 impl<'a> Finder<'a> {
     pub fn new(outline: &'a Outline) -> Self {
         let mut squares = HashMap::<_, Vec<_>>::new();
-        outline.all().for_each(|index| squares.entry(square(middle(outline[index]))).or_default().push(index));
-        Self { outline, squares }
+        let middles = Vec::from_iter(outline.posts.iter().map(|post| middle(post.cell, post.facing)));
+        outline.all().for_each(|index| squares.entry(square(middles[index])).or_default().push(index));
+        Self { outline, middles, squares }
     }
 
     /// A line's faces, or else a point where it strays from the outline. Its ends may run on into the outside.
-    pub fn faces(&self, line: &[Point], beds: &mut Cells<'_>) -> Result<Result<Vec<usize>, Point>> {
+    pub fn faces(&self, line: &[[f64; 2]], beds: &Cells<'_>) -> Result<Result<Vec<usize>, Point>> {
         let samples = samples(line);
         // For each face near the line, its distance from the nearest sample, and that sample's place.
         let mut nearest = BTreeMap::<usize, (f64, usize)>::new();
@@ -58,7 +60,7 @@ impl<'a> Finder<'a> {
 
         let is_open = line[0] != line[line.len() - 1];
         nearest.retain(|&index, &mut (apart, place)| {
-            let ahead = dot(along(middle(self.outline[index]), samples[place].0, -1.0), samples[place].1);
+            let ahead = (self.middles[index] - samples[place].0).dot(samples[place].1);
             let is_past_an_end = place == 0 && ahead < 0.0 || place == samples.len() - 1 && ahead > 0.0;
             gaps[place].0.is_finite() && apart <= gaps[place].0 + BAND && !(is_open && is_past_an_end)
         });
@@ -74,11 +76,11 @@ impl<'a> Finder<'a> {
     }
 
     fn is_under(&self, index: usize, (point, direction): Sample) -> bool {
-        dot(heading(self.outline[index].facing), direction) == 0.0 && distance(middle(self.outline[index]), point) < 0.6
+        heading(self.outline[index].facing).dot(direction) == 0.0 && self.middles[index].distance(point) < 0.6
     }
 
     fn is_along(&self, index: usize, sample: Sample) -> bool {
-        self.is_under(index, sample) || dot(self.outline[index].normal, across(sample.1)).abs() > ALONG
+        self.is_under(index, sample) || self.outline[index].normal.perp_dot(sample.1).abs() > ALONG
     }
 
     /// The faces within [`REACH`] of a point, with their distances.
@@ -86,24 +88,20 @@ impl<'a> Finder<'a> {
         let [col, row] = square(point);
         let squares = (col - 1..=col + 1).flat_map(move |col| (row - 1..=row + 1).map(move |row| [col, row]));
         let faces = squares.filter_map(|square| self.squares.get(&square)).flatten();
-        faces.map(move |&at| (at, distance(middle(self.outline[at]), point))).filter(|(_, apart)| *apart <= REACH)
+        faces.map(move |&at| (at, self.middles[at].distance(point))).filter(|(_, apart)| *apart <= REACH)
     }
 }
 
-fn middle(post: Post) -> Point {
-    along(centre(post.cell), heading(post.facing), 0.5)
-}
-
 fn square(point: Point) -> [i64; 2] {
-    point.map(|at| (at / REACH).floor() as i64)
+    point.to_array().map(|at| (at / REACH).floor() as i64)
 }
 
-fn samples(line: &[Point]) -> Vec<Sample> {
+fn samples(line: &[[f64; 2]]) -> Vec<Sample> {
     let mut samples = Vec::new();
-    for &[from, to] in line.array_windows() {
-        let (length, Some(direction)) = (distance(from, to), direction([along(to, from, -1.0)])) else { continue };
-        let steps = (length / STEP).ceil();
-        samples.extend((0..=steps as usize).map(|at| (along(from, direction, length * at as f64 / steps), direction)));
+    for [from, to] in line.array_windows().map(|ends| ends.map(Point::from)) {
+        let Some(direction) = (to - from).try_normalize() else { continue };
+        let steps = (from.distance(to) / STEP).ceil();
+        samples.extend((0..=steps as usize).map(|at| (from + (to - from) * at as f64 / steps, direction)));
     }
     samples
 }

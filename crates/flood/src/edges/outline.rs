@@ -10,7 +10,7 @@ use ledgerline::Result;
 use ledgerline_flood_io::{Cell, Edge, Grid};
 
 use super::cells::Cells;
-use super::compass::{ALL, Point, clockwise, direction, dot, heading, opposite, step};
+use super::compass::{ALL, Point, clockwise, heading, opposite, step};
 
 /// So many faces before a face, and so many after it, give the direction of a staircase.
 const SMOOTHED: isize = 4;
@@ -52,7 +52,7 @@ impl Index<usize> for Outline {
 
 impl Outline {
     /// Reads the outside, and the terrain along it.
-    pub fn trace(grid: &Grid, beds: &mut Cells<'_>) -> Result<Self> {
+    pub fn trace(grid: &Grid, beds: &Cells<'_>) -> Result<Self> {
         // Each row enters the outside at the west border, and wherever it leaves a ring.
         let mut outline = Self::default();
         let mut entries = VecDeque::from_iter((0..grid.rows).map(|row| Cell { row, col: 0 }));
@@ -67,7 +67,7 @@ impl Outline {
     }
 
     /// Follows the outline from a cell's west face until it comes back.
-    fn add_ring(&mut self, grid: &Grid, beds: &mut Cells<'_>, first: Cell) -> Result<Range<usize>> {
+    fn add_ring(&mut self, grid: &Grid, beds: &Cells<'_>, first: Cell) -> Result<Range<usize>> {
         let (start, ring, mut cell, mut facing) = (self.posts.len(), self.rings.len(), first, Edge::West);
         while self.find(cell, facing).is_none() {
             let is_on_border = grid.window().index_of(step(cell, facing, 1)).is_none();
@@ -91,8 +91,9 @@ impl Outline {
     fn smooth(&mut self, index: usize) {
         let Post { facing, is_on_border, .. } = self[index];
         let near = (-SMOOTHED..=SMOOTHED).map(|by| self[self.moved(index, by)]).filter(|post| !post.is_on_border);
-        if let Some(normal) = direction(near.map(|post| heading(post.facing))).filter(|_| !is_on_border) {
-            let weight = |side: Edge| dot(heading(side), normal) + if side == facing { 1e-9 } else { 0.0 };
+        let sum: Point = near.map(|post| heading(post.facing)).sum();
+        if let Some(normal) = sum.try_normalize().filter(|_| !is_on_border) {
+            let weight = |side: Edge| heading(side).dot(normal) + if side == facing { 1e-9 } else { 0.0 };
             let side = ALL.into_iter().max_by(|&a, &b| weight(a).total_cmp(&weight(b))).unwrap_or(facing);
             self.posts[index] = Post { normal, side, ..self[index] };
         }
@@ -124,9 +125,14 @@ impl Outline {
         faces.into_iter().min_by(|&a, &b| self[a].bed_m.total_cmp(&self[b].bed_m))
     }
 
+    /// That bed, or infinity if there are no faces.
+    pub fn floor_m(&self, faces: impl IntoIterator<Item = usize>) -> f64 {
+        self.lowest(faces).map_or(f64::INFINITY, |index| self[index].bed_m)
+    }
+
     /// The way that some faces face as a whole.
     pub fn normal(&self, faces: &[usize]) -> Point {
-        direction(faces.iter().map(|&index| heading(self[index].facing))).unwrap_or(self[faces[0]].normal)
+        faces.iter().map(|&index| heading(self[index].facing)).sum::<Point>().normalize_or(self[faces[0]].normal)
     }
 
     /// The faces to both sides of one, clockwise, as far as they pass a test. A few in between may fail it.

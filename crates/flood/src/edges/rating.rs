@@ -19,9 +19,9 @@ pub struct Rating {
 }
 
 impl Rating {
-    /// From rows of a level and m³/s, and the beds of the faces. The error ends a sentence that begins with the table.
-    pub fn new(table: &[[f64; 2]], beds_m: &[f64], cell_m: f64) -> Result<Self, String> {
-        let (floor_m, [top_m, _]) = (beds_m.iter().copied().fold(f64::INFINITY, f64::min), table[table.len() - 1]);
+    /// From rows of a level and m³/s, the lowest bed, and the stages of all beds. The error follows the table's name.
+    pub fn new(table: &[[f64; 2]], floor_m: f64, beds_m: &[f64], cell_m: f64) -> Result<Self, String> {
+        let [top_m, _] = table[table.len() - 1];
         let mut rows = Vec::from_iter(table.iter().map(|[level_m, m3_s]| [level_m - floor_m, m3_s / cell_m]));
         if top_m <= floor_m {
             return Err(format!(
@@ -32,7 +32,7 @@ impl Rating {
         if rows[0][0] > 0.0 {
             rows.insert(0, [0.0, 0.0]);
         }
-        let depths = |stage_m: f64| beds_m.iter().map(move |bed_m| (floor_m + stage_m - bed_m).max(0.0));
+        let depths = |stage_m: f64| beds_m.iter().map(move |bed_m| (stage_m - bed_m).max(0.0));
         for &[[low_m, least], [high_m, most]] in rows.array_windows() {
             let waves = || depths(low_m.midpoint(high_m)).map(|depth_m| (depth_m, (GRAVITY * depth_m).sqrt()));
             let is_subcritical = least.midpoint(most) < waves().map(|(depth_m, m_s)| depth_m * m_s).sum();
@@ -56,24 +56,18 @@ impl Rating {
 
     /// The gain at which the faces pass what the rating gives for their level, from each one's bed and depth.
     pub fn gain(&self, faces: &[[f64; 2]]) -> f64 {
-        // While none flows, it is that of level water at the first row that has a discharge.
-        let first_m = self.rows.iter().find(|row| row[0] > 0.0 && row[1] > 0.0).map_or(0.0, |row| row[0]);
-        let level = || self.gain_of(faces.iter().map(|&[bed_m, _]| [bed_m, first_m - bed_m]));
-        self.gain_of(faces.iter().copied()).or_else(level).unwrap_or(1.0)
-    }
-
-    fn gain_of(&self, faces: impl Iterator<Item = [f64; 2]>) -> Option<f64> {
-        let wet = faces.filter(|&[_, depth_m]| depth_m > FILM_M.into());
+        let wet = faces.iter().copied().filter(|&[_, depth_m]| depth_m > FILM_M.into());
         let mut flows = Vec::from_iter(wet.map(|[bed_m, depth_m]| [bed_m + depth_m, self.m2_s(bed_m, depth_m)]));
         flows.sort_by(|a, b| a[0].total_cmp(&b[0]));
         // Their level is the mean for the middle half of the discharge. So a stream on a hillside doesn't move it.
         let (all, mut below, mut stage_m) = (flows.iter().map(|flow| flow[1]).sum::<f64>(), 0.0, 0.0);
         let middle = |m2_s: f64| 2.0 * (m2_s / all).clamp(0.25, 0.75);
-        for [own_m, m2_s] in flows {
+        for [own_m, m2_s] in &flows {
             stage_m += own_m * (middle(below + m2_s) - middle(below));
             below += m2_s;
         }
-        (all > 0.0).then(|| linear(&self.rows, stage_m).max(0.0) / all)
+        // Until any flows, as behind a weir, the wet faces share alike.
+        if all > 0.0 { linear(&self.rows, stage_m).max(0.0) / all } else { 1.0 / flows.len().max(1) as f64 }
     }
 }
 

@@ -52,7 +52,7 @@ pub fn stretches(scenario: &Scenario, edges: &Edges, passed: impl Fn(Owner) -> (
         let (lines, [from, to]) = (all.entry(face.owner).or_default(), ends(face.cell, face.facing));
         match lines.last_mut().filter(|line| line.last() == Some(&from)) {
             Some(line) => match &mut line[..] {
-                [.., before, last] if before[0] == to[0] || before[1] == to[1] => *last = to,
+                [.., before, last] if before.x == to.x || before.y == to.y => *last = to,
                 _ => line.push(to),
             },
             None => lines.push(vec![from, to]),

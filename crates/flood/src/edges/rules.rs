@@ -4,7 +4,7 @@ use ledgerline::Result;
 use ledgerline_flood_io::{Beyond, Edges, Initial, Stretch};
 
 use super::claims::Owner;
-use super::compass::{centre, dot, heading, name};
+use super::compass::{centre, heading, name};
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
 use super::slopes::FLAT;
 use super::words::{self, refusal};
@@ -36,7 +36,7 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
         )));
     }
     let Stretch::Edge { edge, is_whole: true, .. } = level.stretch else { return Ok(()) };
-    let outward = |at: usize| dot(centre(outline[at].cell), heading(edge));
+    let outward = |at: usize| centre(outline[at].cell).dot(heading(edge));
     let front = site.faces(owner).map(outward).fold(f64::NEG_INFINITY, f64::max);
     let is_low = |at: &usize| outline[*at].bed_m < peak_m;
     let set_back = site.faces(owner).filter(|at| is_low(at) && outward(*at) < front);

@@ -1,6 +1,5 @@
 //! A scenario laid onto its terrain's outline: what the rules, the advice and the faces' laws all go by.
 
-use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
 
 use ledgerline::Result;
@@ -8,9 +7,9 @@ use ledgerline_flood_io::{Beyond, Cell, Edge, Grid, Initial, Scenario};
 
 use super::cells::Cells;
 use super::claims::{self, Owner};
-use super::compass::{ALL, centre, opposite, step};
+use super::compass::{ALL, centre, step};
 use super::outline::Outline;
-use super::slopes::{Reach, fitted};
+use super::slopes::{Reach, fitted, mean};
 use super::words;
 use crate::inlets::{self, Inlet};
 
@@ -32,22 +31,22 @@ pub struct Site<'a> {
     pub owners: Vec<Owner>,
     /// Each inflow's cells.
     pub inflows: Vec<Vec<Inlet>>,
-    beds: RefCell<Cells<'a>>,
-    depths: Option<RefCell<Cells<'a>>>,
+    pub beds: Cells<'a>,
+    depths: Option<Cells<'a>>,
 }
 
 impl<'a> Site<'a> {
     /// Reads the terrain along its outline and under the inflows.
     pub fn of(scenario: &'a Scenario) -> Result<Self> {
-        let mut beds = Cells::new(&scenario.terrain);
+        let beds = Cells::new(&scenario.terrain);
         let inflows = scenario.inflows.iter().map(|inflow| inlets::of(scenario, inflow)).collect::<Result<Vec<_>>>()?;
         if let Some((number, _)) = (1..).zip(&inflows).find(|(_, inlets)| inlets.is_empty()) {
             return Err(claims::on_nodata(format_args!("[[inflow]] number {number}")));
         }
-        let outline = Outline::trace(scenario.terrain.grid(), &mut beds)?;
-        let owners = claims::owners(scenario, &outline, &mut beds)?;
-        let depths = if let Initial::Depth(it) = &scenario.initial { Some(Cells::new(it).into()) } else { None };
-        Ok(Self { scenario, outline, owners, inflows, beds: beds.into(), depths })
+        let outline = Outline::trace(scenario.terrain.grid(), &beds)?;
+        let owners = claims::owners(scenario, &outline, &beds)?;
+        let depths = if let Initial::Depth(it) = &scenario.initial { Some(Cells::new(it)) } else { None };
+        Ok(Self { scenario, outline, owners, inflows, beds, depths })
     }
 
     pub fn grid(&self) -> &Grid {
@@ -88,7 +87,7 @@ impl<'a> Site<'a> {
     /// The lowest bed by which the scenario lets water out, of the faces that pass a test.
     pub fn lowest_open_m(&self, counts: impl Fn(usize) -> bool) -> f64 {
         let open = self.outline.all().filter(|&at| self.owners[at].beyond(self.scenario) != Some(&Beyond::Closed));
-        open.filter(|&at| counts(at)).map(|at| self.outline[at].bed_m).fold(f64::INFINITY, f64::min)
+        self.outline.floor_m(open.filter(|&at| counts(at)))
     }
 
     /// The faces that some cells touch.
@@ -101,20 +100,11 @@ impl<'a> Site<'a> {
         Vec::from_iter(BTreeSet::from_iter(faces))
     }
 
-    /// At most so many beds from a face inward.
-    pub fn beds_inward(&self, cell: Cell, facing: Edge, most: usize) -> Result<Vec<f64>> {
-        self.beds.borrow_mut().inward(cell, facing, most)
-    }
-
-    pub fn bed_m(&self, cell: Cell) -> Result<f64> {
-        self.beds.borrow_mut().at(cell)
-    }
-
     /// The depth of a cell's first water.
     pub fn first_depth_m(&self, cell: Cell) -> Result<f64> {
         Ok(match (&self.scenario.initial, &self.depths) {
-            (Initial::Level(level_m), _) => (level_m - self.bed_m(cell)?).max(0.0),
-            (_, Some(depths)) => depths.borrow_mut().at(cell)?.max(0.0),
+            (Initial::Level(level_m), _) => (level_m - self.beds.at(cell)?).max(0.0),
+            (_, Some(depths)) => depths.at(cell)?.max(0.0),
             (_, None) => 0.0,
         })
     }
@@ -131,8 +121,8 @@ impl<'a> Site<'a> {
     pub fn pool_m(&self, index: usize) -> Result<f64> {
         let (post, mut beds_m, mut levels_m) = (self.outline[index], Vec::new(), Vec::new());
         let own_m @ f64::MIN_POSITIVE.. = self.first_depth_m(post.cell)? else { return Ok(0.0) };
-        for (steps, bed_m) in (0..).zip(self.beds_inward(post.cell, post.side, STILL_CELLS)?) {
-            let depth_m = self.first_depth_m(step(post.cell, opposite(post.side), steps))?;
+        for (steps, bed_m) in (0..).zip(self.beds.inward(post.cell, post.side, STILL_CELLS)?) {
+            let depth_m = self.first_depth_m(step(post.cell, post.side, -steps))?;
             if depth_m < PUDDLE_M.min(own_m / 2.0) {
                 break;
             }
@@ -178,12 +168,12 @@ impl<'a> Site<'a> {
     /// How a valley runs to the outline.
     pub fn reach(&self, foot: usize, passes: impl Fn(usize) -> bool) -> Result<Reach> {
         let outward = self.outline.normal(&self.valley(foot, 4.0 * LEVEL_M, passes));
-        Reach::measure(&mut self.beds.borrow_mut(), self.grid().cell_m(), self.outline[foot].cell, outward)
+        Reach::measure(&self.beds, self.grid().cell_m(), self.outline[foot].cell, outward)
     }
 }
 
 /// The standard deviation.
 fn scatter(values: &[f64]) -> f64 {
-    let mean = values.iter().sum::<f64>() / values.len() as f64;
-    (values.iter().map(|value| (value - mean) * (value - mean)).sum::<f64>() / values.len() as f64).sqrt()
+    let middle = mean(values);
+    mean(&Vec::from_iter(values.iter().map(|value| (value - middle) * (value - middle)))).sqrt()
 }

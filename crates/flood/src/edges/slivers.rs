@@ -5,7 +5,7 @@
 use ledgerline::Result;
 
 use super::cells::Cells;
-use super::compass::{along, cell_at, centre, clockwise, distance, opposite, step};
+use super::compass::{cell_at, centre, clockwise, opposite, step};
 use super::site::Site;
 use super::words::{self, refusal};
 
@@ -24,7 +24,7 @@ pub fn check(site: &Site<'_>) -> Result<()> {
         let beyond = |(forward, aside)| step(step(cell, facing, forward), clockwise(facing), aside);
         ACROSS.into_iter().find_map(|steps| outline.find(beyond(steps), opposite(facing)))
     };
-    let mut unclipped = Cells::new(site.scenario.unclipped_terrain.as_ref().unwrap_or(&site.scenario.terrain));
+    let unclipped = Cells::new(site.scenario.unclipped_terrain.as_ref().unwrap_or(&site.scenario.terrain));
     let mut is_seen = vec![false; outline.posts.len()];
     for index in outline.all().filter(|&index| !outline[index].is_on_border) {
         let Some(other) = across(index).filter(|_| !is_seen[index]) else { continue };
@@ -38,16 +38,16 @@ pub fn check(site: &Site<'_>) -> Result<()> {
         }
         let (Some(&from), Some(&last)) = (run.first(), run.last()) else { continue };
         // If it ends inside the terrain, the run goes up one side of it and back down the other.
-        let (sides, to) = if is_one && distance(from, last) < 4.0 { (2, run[run.len() / 2]) } else { (1, last) };
+        let (sides, to) = if is_one && from.distance(last) < 4.0 { (2, run[run.len() / 2]) } else { (1, last) };
         let least = match (is_one, sides) {
-            (true, 2) if site.bed_m(cell_at(along(to, along(to, from, -1.0), 1.0)))?.is_nan() => LEAST[0],
+            (true, 2) if site.beds.at(cell_at(2.0 * to - from))?.is_nan() => LEAST[0],
             (true, _) => LONG,
             _ => {
                 LEAST[1 + usize::from(outline.ring_len(index).min(outline.ring_len(other)) >= 2 * LONG)].min(narrowest)
             }
         };
         // A ragged outline has many short gaps in a row. A seam is straight, or else has hardly a break.
-        let (length, tenths) = (distance(from, to) as usize + 1, 10 * run.len() / shore.len());
+        let (length, tenths) = (from.distance(to) as usize + 1, 10 * run.len() / shore.len());
         if length >= least && (tenths >= 9 || tenths >= 5 && shore.len() <= 2 * sides * length + 2) {
             let [from, to] = [from, to].map(|point| words::point(grid, point));
             return Err(refusal(format!(

@@ -4,7 +4,7 @@ use ledgerline::Result;
 use ledgerline_flood_io::Cell;
 
 use super::cells::Cells;
-use super::compass::{Point, across, along, cell_at, centre, direction, dot};
+use super::compass::{Point, cell_at, centre};
 
 /// How many cells inward the slope beside a face is fitted over. Two would take a sill or noise for the slope.
 pub const FITTED_CELLS: usize = 16;
@@ -22,8 +22,10 @@ const RULED_SECTIONS: usize = 24;
 const RULED: f64 = 0.002;
 /// So many sections give a valley's direction at its outlet.
 const AIMING_SECTIONS: usize = 48;
-/// Each section is filled this deep to find its middle, for at most [`MOST_ASIDE`] cells to each side of its floor.
-const FILLED_M: f64 = 1.0;
+/// So many give its mean width and its mean floor there.
+const MEAN_SECTIONS: usize = 96;
+/// Each section is filled this deep to measure it, for at most [`MOST_ASIDE`] cells to each side of its floor.
+pub const FILLED_M: f64 = 1.0;
 const MOST_ASIDE: isize = 512;
 /// The next section's floor is sought under that water, and so many cells beside it.
 const MOST_SHIFT: isize = 3;
@@ -33,6 +35,16 @@ pub fn fitted(values: &[f64]) -> f64 {
     let offsets = || (0..values.len()).map(|index| index as f64 - (values.len() - 1) as f64 / 2.0);
     let moment: f64 = offsets().zip(values).map(|(offset, value)| offset * (value - values[0])).sum();
     if values.len() < 2 { 0.0 } else { moment / offsets().map(|offset| offset * offset).sum::<f64>() }
+}
+
+pub fn mean(values: &[f64]) -> f64 {
+    values.iter().sum::<f64>() / values.len() as f64
+}
+
+/// How far each value is above the fitted line.
+fn residuals(values: &[f64]) -> Vec<f64> {
+    let (mean, rise, middle) = (mean(values), fitted(values), (values.len() - 1) as f64 / 2.0);
+    values.iter().enumerate().map(|(at, value)| value - mean - rise * (at as f64 - middle)).collect()
 }
 
 /// The median of the rises between all pairs of values, which a sill, a pit or an embankment does not move.
@@ -53,63 +65,66 @@ pub struct Reach {
     pub downstream: Point,
     /// How far it was followed.
     pub length_m: f64,
+    /// The width in cells of a rectangle that holds as much as it does, up to [`FILLED_M`] over its floor.
+    pub width: f64,
+    /// How far its floor ends above its mean floor, as on the crest of a dune.
+    pub crest_m: f64,
 }
 
 impl Reach {
     /// Follows the valley inward from its lowest cell on the outline, which faces `outward` there.
-    pub fn measure(beds: &mut Cells<'_>, cell_m: f64, foot: Cell, outward: Point) -> Result<Self> {
-        let (floors_m, middles) = sections(beds, foot, outward)?;
+    pub fn measure(beds: &Cells<'_>, cell_m: f64, foot: Cell, outward: Point) -> Result<Self> {
+        let [floors_m, middles, widths] = sections(beds, foot, outward)?;
         let first = |values: &[f64], count: usize| values[..count.min(values.len())].to_vec();
         let shift = median_rise(&first(&middles, AIMING_SECTIONS));
-        let downstream = direction([along(outward, across(outward), -shift)]).unwrap_or(outward);
-        let slope_of = |rise_m: f64| rise_m / cell_m * dot(downstream, outward);
+        let downstream = (outward - shift * outward.perp()).normalize();
+        let slope_of = |rise_m: f64| rise_m / cell_m * downstream.dot(outward);
         let [all, half] = [1, 2].map(|part| slope_of(median_rise(&first(&floors_m, floors_m.len().div_ceil(part)))));
         let ratio = all.clamp(-STEEP, STEEP) / half.clamp(-STEEP, STEEP);
         let agree = all.abs().max(half.abs()) <= FLAT || (1.0 / AGREES..=AGREES).contains(&ratio);
-        let (slope, doubt) = match ruled(&first(&floors_m, RULED_SECTIONS)).map(slope_of) {
-            // A flat end may be one step of a terrain whose heights are rounded.
-            Some(ruled) if ruled > FLAT || all <= FLAT => (ruled, None),
-            _ => (all, (!agree).then_some(half)),
-        };
-        Ok(Self { slope, doubt, downstream, length_m: floors_m.len() as f64 * cell_m })
+        let last_m = first(&floors_m, RULED_SECTIONS);
+        let (rise_m, rough_m) = (fitted(&last_m), residuals(&last_m).into_iter().map(f64::abs).fold(0.0, f64::max));
+        let ruled_m = RULED * rise_m.abs() * last_m.len() as f64 + 2.0 * f64::from(f32::EPSILON) * last_m[0].abs();
+        // A flat end may be one step of a terrain whose heights are rounded.
+        let is_ruled = rough_m <= ruled_m && (slope_of(rise_m) > FLAT || all <= FLAT);
+        let (slope, doubt) = if is_ruled { (slope_of(rise_m), None) } else { (all, (!agree).then_some(half)) };
+        let width = mean(&first(&widths, MEAN_SECTIONS)) * downstream.dot(outward);
+        // A change of slope further up makes no crest: that is no higher than the floor is rough near the outlet.
+        let crest_m = residuals(&first(&floors_m, MEAN_SECTIONS))[0].clamp(-rough_m, rough_m);
+        Ok(Self { slope, doubt, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
     }
 }
 
-/// The rise of some heights, if they lie on a straight line.
-fn ruled(floors_m: &[f64]) -> Option<f64> {
-    let (rise_m, rounding_m) = (fitted(floors_m), 2.0 * f64::from(f32::EPSILON) * floors_m[0].abs());
-    let most_m = RULED * rise_m.abs() * floors_m.len() as f64 + rounding_m;
-    let is_on_it = |(at, floor_m): (usize, &f64)| (floor_m - floors_m[0] - rise_m * at as f64).abs() <= most_m;
-    floors_m.iter().enumerate().all(is_on_it).then_some(rise_m)
-}
-
-/// The lowest bed of each cross-section, a cell apart, and how many cells aside the middle of its water is.
-fn sections(beds: &mut Cells<'_>, foot: Cell, outward: Point) -> Result<(Vec<f64>, Vec<f64>)> {
-    let (mut floors_m, mut middles, mut wet) = (Vec::new(), Vec::new(), [0, 0]);
+/// The lowest bed of each cross-section, a cell apart, how many cells aside the middle of its water is, and its width.
+fn sections(beds: &Cells<'_>, foot: Cell, outward: Point) -> Result<[Vec<f64>; 3]> {
+    let (mut floors_m, mut middles, mut widths, mut wet) = (Vec::new(), Vec::new(), Vec::new(), [0, 0]);
     while floors_m.len() < MOST_SECTIONS {
-        let origin = along(centre(foot), outward, -(floors_m.len() as f64));
-        let mut bed = |aside: isize| beds.at(cell_at(along(origin, across(outward), aside as f64)));
+        // Each section is sampled a little aside of the last, or all would miscount a diagonal channel alike.
+        let inward = floors_m.len() as f64;
+        let origin = centre(foot) - outward * inward + outward.perp() * ((0.618 * inward + 0.5).fract() - 0.5);
+        let cell = |aside: isize| cell_at(origin + outward.perp() * aside as f64);
         let (mut floor_m, mut lowest) = (f64::INFINITY, 0);
         for aside in wet[0] - MOST_SHIFT..=wet[1] + MOST_SHIFT {
-            let bed_m = bed(aside)?;
+            let bed_m = beds.at(cell(aside))?;
             (floor_m, lowest) = if bed_m < floor_m { (bed_m, aside) } else { (floor_m, lowest) };
         }
         if floor_m.is_infinite() || floors_m.len() >= FITTED_CELLS && floor_m > floors_m[0] + MOST_RISE_M {
             break;
         }
-        let (mut area, mut moment) = (FILLED_M, FILLED_M * lowest as f64);
+        let (mut area, mut moment) = (FILLED_M, FILLED_M * (centre(cell(lowest)) - centre(foot)));
         wet = [lowest; 2];
         for (end, way) in wet.iter_mut().zip([-1, 1]) {
             while (*end - lowest).abs() < MOST_ASIDE
-                && let depth_m = floor_m + FILLED_M - bed(*end + way)?
+                && let depth_m = floor_m + FILLED_M - beds.at(cell(*end + way))?
                 && depth_m > 0.0
             {
                 *end += way;
-                (area, moment) = (area + depth_m, moment + depth_m * *end as f64);
+                (area, moment) = (area + depth_m, moment + depth_m * (centre(cell(*end)) - centre(foot)));
             }
         }
         floors_m.push(floor_m);
-        middles.push(moment / area);
+        middles.push(outward.perp_dot(moment) / area);
+        widths.push(area / FILLED_M);
     }
-    Ok((floors_m, middles))
+    Ok([floors_m, middles, widths])
 }

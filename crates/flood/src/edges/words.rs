@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ledgerline_flood_io::{Edge, Grid};
 
-use super::compass::{Point, across, along, direction, distance, dot, ends, is_row, name, place};
+use super::compass::{Point, ends, is_row, name, place};
 use super::outline::Outline;
 
 /// A printed line stays within so many cells of its faces.
@@ -20,8 +20,8 @@ pub fn refusal(message: String) -> ledgerline::Error {
 }
 
 /// A point's map coordinates.
-pub fn on_map(grid: &Grid, [east, south]: Point) -> [f64; 2] {
-    [grid.west + east * grid.cell_width, grid.north - south * grid.cell_height]
+pub fn on_map(grid: &Grid, point: Point) -> [f64; 2] {
+    [grid.west + point.x * grid.cell_width, grid.north - point.y * grid.cell_height]
 }
 
 /// Where a point is, for a message.
@@ -32,7 +32,7 @@ pub fn point(grid: &Grid, point: Point) -> String {
 
 /// The axis that runs along a side, and the outer ends of some places on it, the lesser first.
 pub fn span(grid: &Grid, side: Edge, places: Range<usize>) -> (char, [f64; 2]) {
-    let [[west, north], [east, south]] = [places.start, places.end].map(|at| on_map(grid, [at as f64; 2]));
+    let [[west, north], [east, south]] = [places.start, places.end].map(|at| on_map(grid, Point::splat(at as f64)));
     if is_row(side) { ('x', [west, east]) } else { ('y', [south, north]) }
 }
 
@@ -55,8 +55,8 @@ pub fn stretch(grid: &Grid, outline: &Outline, run: &[usize]) -> String {
 /// A line with fewer points, by the method of Douglas and Peucker.
 fn simplified(points: &[Point], most_aside: f64) -> Vec<Point> {
     let &[from, _, .., to] = points else { return points.to_vec() };
-    let (normal, apart) = (direction([along(to, from, -1.0)]).map(across), |at: usize| along(points[at], from, -1.0));
-    let aside = |at: usize| normal.map_or(distance(points[at], from), |normal| dot(apart(at), normal).abs());
+    let way = (to - from).try_normalize();
+    let aside = |at: usize| way.map_or(points[at].distance(from), |way| way.perp_dot(points[at] - from).abs());
     match (1..points.len() - 1).max_by(|&a, &b| aside(a).total_cmp(&aside(b))).filter(|&at| aside(at) > most_aside) {
         Some(at) => [&simplified(&points[..=at], most_aside), &simplified(&points[at..], most_aside)[1..]].concat(),
         None => vec![from, to],

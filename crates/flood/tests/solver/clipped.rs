@@ -12,7 +12,7 @@ const CLOSED: &str = "edges = 'closed'\n";
 /// A [`river`] is 3 m deep with this discharge.
 const RIVER_M3_S: f64 = 272.0;
 
-/// A folder with a terrain of 10 m cells. Places in the rectangle are given along it and across it.
+/// A folder with a terrain. Places in the rectangle are given along it and across it.
 struct Site {
     folder: TempDir,
     grid: Grid,
@@ -22,16 +22,25 @@ struct Site {
 }
 
 impl Site {
-    /// The rectangle is turned anticlockwise from the east.
-    fn new(degrees: f64, size_m @ [length_m, width_m]: [f64; 2], bed: impl Fn(f64, f64) -> f64) -> Site {
+    /// The rectangle is turned anticlockwise from the east, and has cells of 10 m.
+    fn new(degrees: f64, size_m: [f64; 2], bed: impl Fn(f64, f64) -> f64) -> Site {
+        Site::with_cells(10.0, degrees, size_m, bed)
+    }
+
+    fn with_cells(
+        cell_m: f64,
+        degrees: f64,
+        size_m @ [length_m, width_m]: [f64; 2],
+        bed: impl Fn(f64, f64) -> f64,
+    ) -> Site {
         let (sin, cos) = degrees.to_radians().sin_cos();
         let [sin, cos] = [sin, cos].map(|ratio| (ratio * 1e12).round() / 1e12);
         let sides = [[length_m * cos, -width_m * sin], [length_m * sin, width_m * cos]];
         let origin = sides.map(|[a, b]| -a.min(0.0) - b.min(0.0));
-        let [cols, rows] = sides.map(|[a, b]| ((a.abs() + b.abs()) / 10.0).ceil() as usize);
+        let [cols, rows] = sides.map(|[a, b]| ((a.abs() + b.abs()) / cell_m).ceil() as usize);
         let site = Site {
             folder: tempfile::tempdir().unwrap(),
-            grid: Grid::new(rows, cols, 10.0),
+            grid: Grid::new(rows, cols, cell_m),
             origin,
             turn: (sin, cos),
             size_m,
@@ -51,9 +60,10 @@ impl Site {
     }
 
     fn write(&self, file: &str, value: impl Fn(f64, f64) -> f64) {
-        let Grid { rows, cols, .. } = self.grid;
-        let mut text =
-            format!("ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize 10\nNODATA_value -9999\n");
+        let Grid { rows, cols, cell_width, .. } = self.grid;
+        let mut text = format!(
+            "ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {cell_width}\nNODATA_value -9999\n"
+        );
         for value in self.places().map(|place| place.map_or(f64::NAN, |[along, across]| value(along, across))) {
             write!(text, "{:.5} ", if value.is_nan() { -9999.0 } else { value }).unwrap();
         }
@@ -209,27 +219,53 @@ fn a_rating_sets_the_level_of_its_whole_stretch() {
     }
 }
 
-/// The level at the end of a [`river`] whose rating is for 23 m and reaches some way across the valley, and the notes.
-fn rated_as_far_as(across: f64) -> (f64, String) {
-    let (site, flood) = river(30.0);
+/// Checks the level at the end of a [`river`] whose rating is for 23 m and takes in all the ground beyond its left dike.
+#[track_caller]
+fn assert_rated(degrees: f64, keys: &str, ground_m: impl Fn(f64, f64) -> f64) -> Run {
+    let bed = |along: f64, across: f64| 20.0 - 0.0005 * along + ground_m(along, across);
+    let (site, flood) = river(degrees);
+    site.write("bed.asc", bed);
     let rating = "kind = 'rating'\nrating = [[19.4, 0], [22, 128], [23.5, 344]]";
-    let run = site.run(&format!("{CLOSED}{flood}[[boundary]]\n{}{rating}", site.line(1200.0, [0.0, across])));
-    let bed = |along: f64, across| 20.0 - 0.0005 * along + banks_m(across);
-    (site.level_m(&run, bed, |along, across| along > 1192.0 && (across - 100.0).abs() < 55.0), run.notes())
+    let run = site.run(&format!("{CLOSED}{keys}\n{flood}[[boundary]]\n{}{rating}", site.line(1200.0, [0.0, 320.0])));
+    let level_m = site.level_m(&run, bed, |along, across| along > 1192.0 && (across - 100.0).abs() < 55.0);
+    assert!((level_m - 23.0).abs() < 0.04, "the river stands at {level_m} m at {degrees}°");
+    run.assert_balanced();
+    run
 }
 
 #[test]
-fn a_rating_that_takes_in_a_polder_has_a_note() {
-    let has_note =
-        |across| rated_as_far_as(across).1.contains("shares its `rating` with low ground behind a bank, at x");
-    assert_eq!([190.0, 320.0].map(has_note), [false, true]);
+fn ground_that_the_river_does_not_reach_takes_no_share_of_its_rating() {
+    for degrees in [0.0, 30.0, 287.0] {
+        // A polder, one that is under the river's bed, and a hillside.
+        for beyond_m in [|_| 1.0, |_| -3.0, |across: f64| 0.3 * (across - 190.0)] {
+            for keys in ["", "rain_mm_h = 10"] {
+                assert_rated(
+                    degrees,
+                    keys,
+                    |_, across| if across < 210.0 { banks_m(across) } else { beyond_m(across) },
+                );
+            }
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_dry_ground_behind_a_bank_takes_a_share_of_a_rating() {
-    let (level_m, _) = rated_as_far_as(320.0);
-    assert!((level_m - 23.0).abs() < 0.04, "known issue: the river stands at {level_m} m");
+fn two_arms_or_a_bumpy_flood_plain_share_one_rating() {
+    for degrees in [0.0, 30.0, 287.0] {
+        let has_gap = |along: f64, across: f64| (100.0..1000.0).contains(&along) && across > 100.0;
+        assert_rated(degrees, "", |along, across| banks_m(across).min(if has_gap(along, across) { 1.0 } else { 6.0 }));
+        let bumps_m = |along: f64, across: f64| 1.5 * noise(Cell { row: along as usize, col: across as usize });
+        assert_rated(degrees, "", |along, across| banks_m(across.min(200.0)).min(2.2 + bumps_m(along, across)));
+    }
+}
+
+#[test]
+fn a_rating_has_the_same_bits_however_blocks_cut_it() {
+    for degrees in [0.0, 135.0] {
+        let [cut, whole] = [24, 512]
+            .map(|block| assert_rated(degrees, &format!("solver.block = {block}"), |_, across| banks_m(across)));
+        assert!(["depth.tif", "max_speed.tif", "boundaries.geojson"].iter().all(|it| cut.bytes(it) == whole.bytes(it)));
+    }
 }
 
 #[test]
@@ -278,21 +314,67 @@ fn a_rivers_depth_does_not_depend_on_where_its_bed_is_clipped() {
     for (length_m, slope) in
         [2890.0, 3000.0, 3020.0, 3090.0].into_iter().flat_map(|it| [(it, ""), (it, "slope = 0.0002")])
     {
-        assert_within(over_bed_forms(length_m, slope).unwrap(), 2.61, 0.05);
+        assert_within(over_bed_forms(length_m, slope).unwrap(), 2.61, if slope.is_empty() { 0.05 } else { 0.01 });
+    }
+}
+
+/// Solves a channel 100 m wide between vertical walls, whose normal depth is 2.61 m. Returns the mean depths over its mean
+/// bed in the 200 m that end at each of some distances before its outlet.
+fn between_walls<const N: usize>(
+    cell_m: f64,
+    degrees: f64,
+    length_m: f64,
+    forms_m: f64,
+    before_m: [f64; N],
+) -> [f64; N] {
+    let (forms, is_wall) = (|along: f64, _| forms_m * (along / 40.0).sin(), |across: f64| (across - 80.0).abs() > 50.0);
+    let bed = |along, across| 20.0 - 0.0002 * along + forms(along, across) + 8.0 * f64::from(is_wall(across));
+    let site = Site::with_cells(cell_m, degrees, [length_m, 160.0], bed);
+    let inflow = format!("[[inflow]]\n{}m3_s = 200\n", site.line(cell_m, [30.0, 130.0]));
+    let outlet = format!("[[boundary]]\n{}kind = 'free'\nslope = 0.0002", site.line(length_m, [0.0, 160.0]));
+    let run = site.run(&format!("{CLOSED}duration_s = 12000\n{inflow}{outlet}"));
+    before_m.map(|before_m| {
+        site.level_m(&run, forms, |along, across| {
+            (0.0..200.0).contains(&(length_m - before_m - along)) && !is_wall(across)
+        })
+    })
+}
+
+#[test]
+fn a_narrow_channel_leaves_at_its_normal_depth_at_any_angle() {
+    for degrees in [2.0, 15.0, 26.565, 43.0, 45.0, 110.0, 135.0, 200.0, 300.0] {
+        // On the exact diagonal, the cells make a channel that is 106 m wide all along.
+        let normal_m = if degrees == 45.0 { 2.52 } else { 2.61 };
+        // It is clipped on a crest, in a trough and between them.
+        for length_m in [1320.0, 1195.0, 1260.0] {
+            let [depth_m] = between_walls(10.0, degrees, length_m, 0.1, [0.0]);
+            assert!((depth_m - normal_m).abs() < 0.06, "{depth_m} m at {degrees}° and {length_m} m");
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_narrow_channel_with_vertical_walls_is_too_deep_at_a_slant() {
-    let bed = |along: f64, across: f64| 20.0 - 0.0002 * along + 8.0 * f64::from((across - 80.0).abs() > 50.0);
-    let site = Site::new(110.0, [3020.0, 160.0], bed);
-    let inflow = format!("[[inflow]]\n{}m3_s = 200\n", site.line(5.0, [30.0, 130.0]));
-    let outlet = format!("[[boundary]]\n{}kind = 'free'\nslope = 0.0002", site.line(3020.0, [0.0, 160.0]));
-    let run = site.run(&format!("{CLOSED}duration_s = 24000\n{inflow}{outlet}"));
-    let is_upstream = |along: f64, across: f64| (along - 2025.0).abs() <= 5.0 && (across - 80.0).abs() < 50.0;
-    let depth_m = site.level_m(&run, |_, _| 0.0, is_upstream);
-    assert!((depth_m - 2.61).abs() < 0.05, "known issue: it is {depth_m} m deep");
+fn sloping_banks_are_not_taken_for_walls() {
+    for degrees in [24.0, 140.0, 333.0] {
+        let ((site, flood), v_m) = (river(degrees), |_, across: f64| ((across - 100.0).abs() / 30.3).min(6.0));
+        site.write("bed.asc", |along, across| 20.0 - 0.0005 * along + v_m(along, across));
+        let outlet = format!("[[boundary]]\n{}kind = 'free'\nslope = 0.0005", site.line(1200.0, [0.0, 320.0]));
+        let run = site.run(&format!("{CLOSED}{flood}{outlet}"));
+        assert_within(site.level_m(&run, v_m, |along, across| along > 1100.0 && v_m(along, across) < 1.0), 3.0, 0.01);
+    }
+}
+
+#[test]
+fn the_drag_of_walls_at_a_slant_shrinks_with_the_cells() {
+    let too_deep = [20.0, 10.0, 5.0].map(|cell_m| {
+        let [lower_m, upper_m] = between_walls(cell_m, 20.0, 1800.0, 0.0, [200.0, 1000.0]);
+        let depth_m = lower_m.midpoint(upper_m);
+        let friction_slope = 0.0002 + (upper_m - lower_m) / 800.0 * (1.0 - 4.0 / 9.81 / depth_m.powi(3));
+        // By how much it is deeper than smooth walls would leave it on that slope.
+        depth_m / (2.0 * 0.035 / friction_slope.sqrt()).powf(0.6) - 1.0
+    });
+    assert!((0.0..0.13).contains(&too_deep[1]), "{too_deep:?}");
+    assert!(too_deep.array_windows().all(|[coarse, fine]| *fine < 0.75 * coarse), "{too_deep:?}");
 }
 
 #[test]

@@ -78,13 +78,29 @@ fn a_pool_or_a_rise_before_the_outlet_does_not_dam_it() {
 }
 
 #[test]
-fn ground_that_rises_towards_a_free_edge_goes_on_rising_for_sixteen_cells() {
-    for turned in Turned::each(70, 4, 10.0) {
+fn a_pond_does_not_spill_over_ground_that_rises_towards_a_free_edge() {
+    for (turned, rains) in Turned::each(70, 4, 10.0).into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut scenario = turned.scenario(20_000.0, 0.035, |x, _| 0.002 * (x - 350.0).abs());
-        scenario.rain = vec![rain(0.0, 200.0)];
+        scenario.edges = Edges::Free;
+        scenario.rain = Vec::from_iter(rains.then(|| rain(0.0, 200.0)));
+        scenario.inflows = Vec::from_iter((!rains).then(|| turned.point(355.0, 15.0, 5.0)));
         scenario.boundaries = along(&scenario, &[turned.side, turned.far_side()], Beyond::Closed);
-        // The edge's bed is at 0.69 m, and the sill 0.32 m above that. The rain tops it by 3.4 cm.
-        assert_within(turned.map(&Run::of(&scenario), "depth.tif")(355.0, 15.0), 1.034, 0.01);
+        let run = Run::of(&scenario);
+        assert!(run.m3("outflow") == 0.0 && turned.map(&run, "depth.tif")(5.0, 15.0) > 0.7);
+    }
+}
+
+#[test]
+fn rain_runs_over_an_embankment_at_the_end_of_a_high_valley() {
+    for turned in Turned::each(100, 4, 10.0) {
+        // It falls both ways from a divide, to its start by far the most.
+        let bed = |x: f64, _| (0.05 * (x - 400.0)).min(0.001 * (400.0 - x)) + if x > 970.0 { 0.5 } else { 0.0 };
+        let mut scenario = turned.scenario(20_000.0, 0.035, bed);
+        (scenario.edges, scenario.rain) = (Edges::Free, vec![rain(0.0, 200.0)]);
+        scenario.boundaries = along(&scenario, &[turned.side, turned.far_side()], Beyond::Closed);
+        let run = Run::of(&scenario);
+        // Three fifths of the rain fall on that side, and a third of that fills the pond.
+        assert_within(left_m3(&run, turned.end), 0.4 * run.m3("rain"), 0.15);
     }
 }
 
