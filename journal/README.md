@@ -101,6 +101,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-edges](flood-edges.md) | free edges, where rivers enter, the sides of seas, and holes of nodata |
 | [flood-mouths](flood-mouths.md) | a rule for a river's mouth, in place of a guess |
 | [stated-boundaries](stated-boundaries.md) | boundaries that the scenario states, in place of the last two pages' guesses; slopes, ratings and lines |
+| [channels-at-a-slant](channels-at-a-slant.md) | a narrow channel's outlet, and why the drag of its staircase walls stays |
 | [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
 | [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that braked it |
 | [flood-kernel](flood-kernel.md) | the kernel's layout, and each step of its tuning |

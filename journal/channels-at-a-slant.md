@@ -23,7 +23,7 @@ At exactly 45° the cells make a channel 106 m wide, whose normal depth is 2.52 
 About 0.01 m of what remains is the walls' own backwater. The worst case, 2.67 m, runs one cell aside for every two, where the cells make it 98 m wide.
 
 I first applied this to every valley, and all tests passed. A sweep of other shapes then showed a V-shaped river up to 0.20 m too shallow, where the old law was within 0.01 m: a sloping bank has no error of width to mend, and measuring one adds noise.
-So only a flat floor between walls is corrected.
+So only a flat floor between walls is corrected. A channel in a flood plain was up to 11 cm off, and is now within 4 cm. Banks that are one cell wide pass for walls at some angles, and gain nothing: the worst of 13 angles was 9 cm off, and is now 14 cm, at exactly 45°.
 
 The corrections are also bounded, so that a stated slope still means what it says on ground that is no channel. The width counts only if the outline's is within 1.5 cells of it. The floor moves by no more than its last 24 cells are rough,
 so a change of slope further up moves nothing, and by at most a tenth of the depth, so a trough dams no trickle.

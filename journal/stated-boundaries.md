@@ -144,6 +144,17 @@ Each was timed once, on a busy machine.
 
 ## What still differs from 0.5.0
 
-@@DIFF@@
+Under rain on the Missoula valley, these many of 696,150 cells differ from 0.5.0 by over 0.1 m in their greatest depth.
+
+| rising ground | cells | the most, m | outflow |
+| --- | --- | --- | --- |
+| a sill | 230 | 2.2 | 1.6% less |
+| a wall | 567 | 2.1 | 3.3% less |
+| a wall, unless a cell within 16 is 0.5 m above the face (chosen) | 24 | 0.7 | 0.4% less |
+
+The first two dammed gullies that lie behind a ridge.
+
+A river that leaves rough ground by an outlet with no `slope` can still differ by up to 3 m there, since both releases estimate that slope, each in its own way. I cut 80 windows from two real terrains, and compared each with a window 30 cells larger on all sides.
+Neither is closer: the worst cell is off by a mean of 2.29 m in 0.5.0, and 2.26 m now. In 71 of them those errors are within 0.4 m of each other.
 
 At a free outlet under rain alone, 0.5.0 took the valley's direction from meanders up to 48 cells upstream. In six storms its outlet cell was up to 12% off that of the same terrain carried on for 60 cells. The local law is within 1.2%.

@@ -221,10 +221,11 @@ fn a_rating_sets_the_level_of_its_whole_stretch() {
 
 /// Checks the level at the end of a [`river`] whose rating is for 23 m and takes in all the ground beyond its left dike.
 #[track_caller]
-fn assert_rated(degrees: f64, keys: &str, ground_m: impl Fn(f64, f64) -> f64) -> Run {
+fn assert_rated(degrees: f64, duration_s: &str, keys: &str, ground_m: impl Fn(f64, f64) -> f64) -> Run {
     let bed = |along: f64, across: f64| 20.0 - 0.0005 * along + ground_m(along, across);
     let (site, flood) = river(degrees);
     site.write("bed.asc", bed);
+    let flood = flood.replacen("7200", duration_s, 1);
     let rating = "kind = 'rating'\nrating = [[19.4, 0], [22, 128], [23.5, 344]]";
     let run = site.run(&format!("{CLOSED}{keys}\n{flood}[[boundary]]\n{}{rating}", site.line(1200.0, [0.0, 320.0])));
     let level_m = site.level_m(&run, bed, |along, across| along > 1192.0 && (across - 100.0).abs() < 55.0);
@@ -238,13 +239,9 @@ fn ground_that_the_river_does_not_reach_takes_no_share_of_its_rating() {
     for degrees in [0.0, 30.0, 287.0] {
         // A polder, one that is under the river's bed, and a hillside.
         for beyond_m in [|_| 1.0, |_| -3.0, |across: f64| 0.3 * (across - 190.0)] {
-            for keys in ["", "rain_mm_h = 10"] {
-                assert_rated(
-                    degrees,
-                    keys,
-                    |_, across| if across < 210.0 { banks_m(across) } else { beyond_m(across) },
-                );
-            }
+            let ground_m = |_, across| if across < 210.0 { banks_m(across) } else { beyond_m(across) };
+            assert_rated(degrees, "7200", "", ground_m);
+            assert_rated(degrees, "7200", "rain_mm_h = 10", ground_m);
         }
     }
 }
@@ -253,17 +250,22 @@ fn ground_that_the_river_does_not_reach_takes_no_share_of_its_rating() {
 fn two_arms_or_a_bumpy_flood_plain_share_one_rating() {
     for degrees in [0.0, 30.0, 287.0] {
         let has_gap = |along: f64, across: f64| (100.0..1000.0).contains(&along) && across > 100.0;
-        assert_rated(degrees, "", |along, across| banks_m(across).min(if has_gap(along, across) { 1.0 } else { 6.0 }));
+        assert_rated(degrees, "21600", "", |along, across| {
+            banks_m(across).min(if has_gap(along, across) { 1.0 } else { 6.0 })
+        });
         let bumps_m = |along: f64, across: f64| 1.5 * noise(Cell { row: along as usize, col: across as usize });
-        assert_rated(degrees, "", |along, across| banks_m(across.min(200.0)).min(2.2 + bumps_m(along, across)));
+        assert_rated(degrees, "21600", "", |along, across| {
+            banks_m(across.min(200.0)).min(2.2 + bumps_m(along, across))
+        });
     }
 }
 
 #[test]
 fn a_rating_has_the_same_bits_however_blocks_cut_it() {
     for degrees in [0.0, 135.0] {
-        let [cut, whole] = [24, 512]
-            .map(|block| assert_rated(degrees, &format!("solver.block = {block}"), |_, across| banks_m(across)));
+        let [cut, whole] = [24, 512].map(|block| {
+            assert_rated(degrees, "7200", &format!("solver.block = {block}"), |_, across| banks_m(across))
+        });
         assert!(["depth.tif", "max_speed.tif", "boundaries.geojson"].iter().all(|it| cut.bytes(it) == whole.bytes(it)));
     }
 }
