@@ -154,6 +154,9 @@ Under rain on the Missoula valley, these many of 696,150 cells differ from 0.5.0
 
 The first two dammed gullies that lie behind a ridge.
 
+Of 500 fresh old scenarios, two run unrefused and differ by 0.05 m or more. In both, a sea pours out of a side that a table frees, and the depth beside it differs for a while, by up to 0.15 m.
+Of 126 that were aimed at free edges, two differ by over 0.05 m, and by 0.11 m at most. In those a reservoir spills over a ragged margin in both releases.
+
 A river that leaves rough ground by an outlet with no `slope` can still differ by up to 3 m there, since both releases estimate that slope, each in its own way. I cut 80 windows from two real terrains, and compared each with a window 30 cells larger on all sides.
 Neither is closer: the worst cell is off by a mean of 2.29 m in 0.5.0, and 2.26 m now. In 71 of them those errors are within 0.4 m of each other.
 
