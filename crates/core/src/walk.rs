@@ -76,7 +76,8 @@ impl Group {
     }
 
     fn node_among(self, nodes: NodeId, spillover: &Spillover) -> NodeId {
-        let node = (self.node % u64::from(nodes)) as NodeId;
+        // A division takes as long as the rest of a declaration.
+        let node = if self.node < nodes.into() { self.node } else { self.node % u64::from(nodes) } as NodeId;
         if self.exact { node } else { spillover.node_of(self.id, node) }
     }
 }
@@ -379,24 +380,48 @@ impl Walk {
         batch: &mut Batch<K>,
         recipe: impl FnOnce() -> Option<K>,
     ) -> Result<TileId, WalkError> {
+        let owner = self.home_of(group);
+        let (tile, walk) = self.add_tile(bytes, group, fingerprint, owner)?;
+        if owner == self.me {
+            self.delivered.push(tile);
+            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane, walk });
+        }
+        batch.reached.tiles = self.tiles();
+        Ok(tile)
+    }
+
+    /// Declares the next tile if it is another node's and breaks no rule. If not, call [`Walk::declare`].
+    #[inline]
+    pub fn skip_tile(&mut self, bytes: usize, group: Group, fingerprint: u64) -> Option<TileId> {
+        let owner = Some(self.home_of(group)).filter(|&home| home != self.me)?;
+        self.add_tile(bytes, group, fingerprint, owner).ok().map(|(tile, _)| tile)
+    }
+
+    #[inline]
+    fn home_of(&self, group: Group) -> NodeId {
+        self.moves.home_of(group.id).unwrap_or_else(|| self.node_of(group))
+    }
+
+    /// Returns the new tile, and the hash that travels with its first version.
+    #[inline]
+    fn add_tile(
+        &mut self,
+        bytes: usize,
+        group: Group,
+        fingerprint: u64,
+        owner: NodeId,
+    ) -> Result<(TileId, u64), WalkError> {
         if bytes == 0 || bytes > MAX_TILE_BYTES {
             return Err(WalkError::BadSize(bytes));
         }
-        let count = self.tiles().checked_add(1).ok_or(WalkError::TooManyTiles)?;
-        let (tile, owner) = (count - 1, self.moves.home_of(group.id).unwrap_or_else(|| self.node_of(group)));
+        let tile = Some(self.tiles()).filter(|&tile| tile < TileId::MAX).ok_or(WalkError::TooManyTiles)?;
         self.groups.push(group.id);
         if let Some(split) = &mut self.split {
             split.declare(group);
         }
         self.list_hash = absorb(self.list_hash, absorb(absorb(!fingerprint, bytes as u64), group.id));
         self.placement_hash = absorb(self.placement_hash, owner.into());
-        let walk = self.tiles.push(bytes as u32, owner, self.running_hash());
-        if owner == self.me {
-            self.delivered.push(tile);
-            batch.ops.push(Op::Declare { tile, bytes: bytes as u32, recipe: recipe(), lane: batch.lane, walk });
-        }
-        batch.reached.tiles = count;
-        Ok(tile)
+        Ok((tile, self.tiles.push(bytes as u32, owner, self.running_hash())))
     }
 
     /// Makes a *set* of the next tiles, which must be of one group and have these sizes. A task that writes one of them
@@ -577,7 +602,7 @@ impl Walk {
         let elsewhere = finals.filter(|input| input.owner != self.me);
         batch.ops.extend((self.position + 1..).zip(elsewhere).map(|(position, input)| Op::Fetch { position, input }));
         batch.reached.ended = true;
-        batch.reached.tasks = self.tasks;
+        (batch.reached.tasks, batch.reached.tiles) = (self.tasks, self.tiles());
         (self.position >= self.saved_walked).then(|| WalkEnd {
             position: self.position,
             tasks: self.tasks,

@@ -23,8 +23,8 @@ pub use error::{Error, Result};
 pub use files::read as read_input;
 pub use grid::{Cell, Edge, Grid, Window};
 pub use output::{
-    ByEdge, Convert, Glance, Map, OpenStretch, Plane, Readings, Rounding, Volume, snapshot_file, write_map_sets,
-    write_maps,
+    ByEdge, Convert, Glance, Map, OpenStretch, Plane, Planes, Readings, Rounding, Volume, snapshot_file,
+    write_map_sets, write_maps,
 };
 pub use raster::{Field, Raster};
 pub use scenario::{

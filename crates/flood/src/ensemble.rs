@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline::{Error, Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Rounding, Scenario, Window, write_map_sets};
+use ledgerline::{Error, Flow, Result, Tile};
+use ledgerline_flood_io::{Convert, Map, Plane, Planes, Rounding, Scenario, Window, write_map_sets};
 
 use crate::clock::Verdict;
 use crate::kernel::records;
@@ -104,21 +104,22 @@ struct Envelope {
     count: usize,
     /// By its first row and column, each piece that a member's block touches. It has three layers: the depths, the
     /// counts, and those as shares.
-    pieces: BTreeMap<(usize, usize), (Tile<f32>, Group)>,
+    pieces: BTreeMap<(usize, usize), Tile<f32>>,
 }
 
 impl Envelope {
-    fn add(&mut self, flow: &mut Flow, depths: Vec<Plane>, flooded_m: f32) {
+    fn add(&mut self, flow: &mut Flow, depths: Planes, flooded_m: f32) {
         let count = self.count as f32;
-        for plane in depths {
+        for plane in depths.iter() {
             let firsts =
                 |cells: std::ops::Range<isize>| (cells.start as usize / SIDE * SIDE..cells.end as usize).step_by(SIDE);
             for (row, col) in firsts(plane.cells.row_range())
                 .flat_map(|row| firsts(plane.cells.col_range()).map(move |col| (row, col)))
             {
-                let new = || (flow.tile(&format!("envelope {row},{col}"), 3 * SIDE * SIDE, plane.group), plane.group);
+                let group = flow.group(plane.tile);
+                let new = || flow.tile(&format!("envelope {row},{col}"), 3 * SIDE * SIDE, group);
                 let (piece, cells) =
-                    (self.pieces.entry((row, col)).or_insert_with(new).0, Window::new(row, col, SIDE, SIDE));
+                    (*self.pieces.entry((row, col)).or_insert_with(new), Window::new(row, col, SIDE, SIDE));
                 let part = plane.cells.overlap(cells).expect("the piece was chosen for it");
                 flow.task("add to envelope", (plane.tile.read(), piece.update()), move |(records, piece)| {
                     let (depths, rest) = piece.split_at_mut(SIDE * SIDE);
@@ -137,9 +138,8 @@ impl Envelope {
 
     fn maps(self, time_s: f64, rounding: Option<Rounding>) -> Vec<Map> {
         let map = |file: &str, layer: usize, unit, picture| {
-            let plane = |(&(row, col), &(tile, group))| Plane {
+            let plane = |(&(row, col), &tile)| Plane {
                 tile,
-                group,
                 cells: Window::new(row, col, SIDE, SIDE),
                 start: layer * SIDE * SIDE,
                 stride: SIDE,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Readings, Rounding, snapshot_file, write_maps};
+use ledgerline_flood_io::{Convert, Map, Plane, Planes, Readings, Rounding, snapshot_file, write_maps};
 
 use crate::basin::Basin;
 use crate::kernel::{DEPTH, records};
@@ -79,31 +79,33 @@ pub fn write_maps_now(flow: &mut Flow, model: &Model, maps: &[Map]) -> Result<()
 
 /// A map in metres of one layer of the water.
 pub fn water_map(model: &Model, basin: &Basin, file: String, layer: usize, time_s: f64) -> Map {
-    map(model, basin, file, time_s, |block, water| Some((water, block.at(layer, 0, 0), block.pitch())))
+    let place = move |block: &Block| (block.at(layer, 0, 0), block.pitch());
+    map(model, file, time_s, |block| Some(basin.water(block)?.0), place)
 }
 
 /// A map in metres of one line of the records. An infinite record is nodata.
 pub fn record_map(model: &Model, basin: &Basin, file: String, line: usize, time_s: f64) -> Map {
-    let place = |block: &Block, _| {
-        Some((basin.records(block)?, records::at(block, line, block.halo, block.halo), records::pitch(block)))
-    };
-    Map { absent: records::blank(line), convert: Convert::Finite, ..map(model, basin, file, time_s, place) }
+    let place = move |block: &Block| (records::at(block, line, block.halo, block.halo), records::pitch(block));
+    let tile = |block: &Block| basin.records(block);
+    Map { absent: records::blank(line), convert: Convert::Finite, ..map(model, file, time_s, tile, place) }
 }
 
-/// A map with a plane for each block that is awake. From a block and its water, `place` gives the tile, start and stride.
+/// A map with a plane for each block that has a `tile`. `place` gives the plane's start and stride there.
 fn map(
     model: &Model,
-    basin: &Basin,
     file: String,
     time_s: f64,
-    place: impl Fn(&Block, Tile<f32>) -> Option<(Tile<f32>, usize, usize)>,
+    tile: impl Fn(&Block) -> Option<Tile<f32>>,
+    place: impl Fn(&Block) -> (usize, usize) + Send + Sync + 'static,
 ) -> Map {
-    let plane = |block: Block| {
-        let (water, group) = basin.water(&block)?;
-        let (tile, start, stride) = place(&block, water)?;
-        Some(Plane { tile, group, cells: ground::own_window(&block), start, stride })
-    };
-    let planes = model.settings.layout.blocks().filter_map(plane).collect();
+    let layout = model.settings.layout;
+    let tiles = Vec::from_iter(layout.blocks().filter_map(|block| Some((block.index as u32, tile(&block)?))));
+    let planes = Planes::new(tiles.len(), move |number| {
+        let (index, tile) = tiles[number];
+        let block = layout.nth(index as usize);
+        let (start, stride) = place(&block);
+        Plane { tile, cells: ground::own_window(&block), start, stride }
+    });
     Map {
         file: model.own(&file),
         planes,

@@ -108,8 +108,6 @@ struct Glances {
     glance: Glance,
     /// The list of each block's sights, in the order in which they woke. Each glance overwrites those of the last.
     lists: Vec<Tile<u64>>,
-    /// For each block that has a list, its place among them.
-    places: Vec<u32>,
     tree: Tree,
     /// Holds nothing, but a task must have an output.
     shown: Option<Tile<u8>>,
@@ -119,20 +117,19 @@ impl Glances {
     fn new(Model { scenario, settings, .. }: &Model) -> Self {
         let glance = Glance::new(scenario.terrain.grid(), &scenario.gauges);
         let tree = Tree::new("glances", settings.layout.blocks().len());
-        Self { glance, lists: Vec::new(), places: Vec::new(), tree, shown: None }
+        Self { glance, lists: Vec::new(), tree, shown: None }
     }
 
     /// Shows the basin as it is now, which is at `time`.
     fn take(&mut self, flow: &mut Flow, Basin { water, .. }: &Basin, time: String) {
         let (glance, size) = (self.glance.clone(), water.layout().block);
-        self.places.resize(water.layout().blocks().len(), 0);
         for block in water.blocks_after(self.lists.len()) {
             let (_, group) = water.tile(&block).expect("it has been added");
-            self.places[block.index] = self.lists.len() as u32;
             self.lists.push(flow.tile(block.label("glance"), glance.most_sights(1, size), group));
         }
-        let accesses =
-            |block: &Block, water: Tile<f32>| (water.read(), self.lists[self.places[block.index] as usize].write());
+        let accesses = |block: &Block, tile: Tile<f32>| {
+            (tile.read(), self.lists[water.place(block.index).expect("it has been added")].write())
+        };
         water.for_each(flow, "glance", (), accesses, move |(), block, (water, list)| {
             glance.shrink(ground::own_window(block), &water[block.at(DEPTH, 0, 0)..], block.pitch(), list);
         });

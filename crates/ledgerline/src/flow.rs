@@ -36,6 +36,8 @@ pub struct Flow {
     pub(crate) scratch: scratch::Scratch,
     pub(crate) totals: Totals,
     pub(crate) node: NodeId,
+    /// Whether the backend has no use for other nodes' tiles.
+    pub(crate) skips_tiles: bool,
     nodes: usize,
     hashes_each_task: bool,
     accesses: Vec<Access>,
@@ -75,6 +77,7 @@ impl Flow {
             scratch: Default::default(),
             totals: Totals::default(),
             node,
+            skips_tiles: false,
             nodes: nodes.into(),
             hashes_each_task: false,
             accesses: Vec::new(),

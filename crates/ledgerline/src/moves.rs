@@ -57,9 +57,15 @@ impl Flow {
         tile: &dyn Fn(usize) -> Option<TileId>,
         costs: &[f64],
     ) -> Result<Vec<usize>> {
-        check_count(costs.len(), "costs", grid).and_then(|()| total_cost(costs)).context(REFUSED)?;
+        let total = check_count(costs.len(), "costs", grid).and_then(|()| total_cost(costs)).context(REFUSED)?;
         let homes = self.homes((0..costs.len()).map(tile)).context(REFUSED)?;
         let (shares, now) = (self.shares(), |index: usize| homes[index].map(|(_, node)| node));
+        // No cut can do better than an even deal.
+        let least = total / (0..shares.nodes()).map(|node| time(&shares, node, 1.0).recip()).sum::<f64>();
+        let has_all = costs.iter().zip(&homes).all(|(&cost, home)| cost == 0.0 || home.is_some());
+        if has_all && WORTHWHILE * longest(&shares, costs, |index| now(index).unwrap_or(0)) < least {
+            return Ok((0..costs.len()).map(|index| now(index).unwrap_or(0)).collect());
+        }
         let next = Tiles { grid, cost: &|index| costs[index], shape }.owners_near(&shares, &now);
         let unmoved = longest(&shares, costs, |index| now(index).unwrap_or(next[index]));
         if longest(&shares, costs, |index| next[index]) < WORTHWHILE * unmoved {

@@ -21,7 +21,10 @@ use crate::{Error, Flow, Result, Screen};
 pub(crate) fn join() -> Option<Flow> {
     let (walk, program, courier) = ledgerline_node_io::join()?;
     let (node, nodes) = (program.launch().node, walk.layout().nodes());
-    Some(Flow::with(walk, node, nodes, Box::new(OnNode { program, courier, outbox: None })))
+    let skips_tiles = !program.lists_all_tiles();
+    let mut flow = Flow::with(walk, node, nodes, Box::new(OnNode { program, courier, outbox: None }));
+    flow.skips_tiles = skips_tiles;
+    Some(flow)
 }
 
 struct OnNode {

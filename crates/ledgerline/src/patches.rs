@@ -50,8 +50,8 @@ impl Tiles<'_> {
     ) -> Vec<usize> {
         let [rows, cols] = self.grid;
         let by_rows = Vec::from_iter((0..rows * cols).filter(|&tile| counts(tile)));
-        let mut by_cols = by_rows.clone();
-        by_cols.sort_by_key(|tile| tile % cols);
+        let down_each = (0..cols).flat_map(|col| (col..rows * cols).step_by(cols));
+        let by_cols = Vec::from_iter(down_each.filter(|&tile| counts(tile)));
         let total = by_rows.iter().map(|&tile| (self.cost)(tile)).sum();
         let mut cutter = Cutter { tiles: self, shares, now, slack, total, owners: vec![0; rows * cols] };
         cutter.share([by_rows, by_cols], 0..shares.nodes(), 0.0);
@@ -118,7 +118,13 @@ impl Cutter<'_> {
 
     /// The length of the rim between `first` and the tiles of `middle`.
     fn length(&self, first: &[usize], middle: usize) -> usize {
-        let sides = first.iter().flat_map(|&tile| later_sides(self.tiles.grid, tile, (self.tiles.shape)(tile)));
+        // Few tiles are on the cut, and this test is far quicker than asking for a shape.
+        let may_touch =
+            |&&tile: &&usize| [1, self.tiles.grid[1]].iter().any(|by| self.owners.get(tile + by) == Some(&middle));
+        let sides = first
+            .iter()
+            .filter(may_touch)
+            .flat_map(|&tile| later_sides(self.tiles.grid, tile, (self.tiles.shape)(tile)));
         sides.filter(|&(neighbour, _)| self.owners[neighbour] == middle).map(|(_, length)| length).sum()
     }
 }

@@ -33,7 +33,15 @@ impl Flow {
 
     /// Declares a tile. `local` gives its name and the recipe for its first value (`None` for zeros). A recipe gets
     /// one zeroed output.
+    #[inline]
     pub fn declare_raw(&mut self, shape: Shape, local: impl FnOnce() -> (String, Option<Kernel>)) -> Result<TileId> {
+        // Every node may have to run a recipe in another language.
+        let may_skip = self.skips_tiles && self.calls.current.is_none();
+        let skipped = may_skip.then(|| self.walk.skip_tile(shape.bytes, shape.group, shape.fingerprint));
+        skipped.flatten().map_or_else(|| self.declare_slowly(shape, local), Ok)
+    }
+
+    fn declare_slowly(&mut self, shape: Shape, local: impl FnOnce() -> (String, Option<Kernel>)) -> Result<TileId> {
         let (number, foreign, mut local) = (self.walk.tiles(), self.calls.current, once(local));
         let mut local = || {
             let (name, recipe) = local();

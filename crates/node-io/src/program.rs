@@ -74,6 +74,11 @@ impl Program {
         &self.process.launch
     }
 
+    /// See [`Walker::lists_all_tiles`].
+    pub fn lists_all_tiles(&self) -> bool {
+        self.walker.lists_all_tiles()
+    }
+
     /// Declares a tile of this size, group and fingerprint. `local` gives its name and recipe, on its owner alone.
     pub fn declare(
         &mut self,

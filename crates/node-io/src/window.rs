@@ -4,14 +4,15 @@
 //! are, so the heap is measured instead. When it has grown too much, the walk waits for its tasks, and the memory that
 //! they give back shows how many fit. Tiles are not on the heap, and don't count.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ledgerline_node::WIDEST_WINDOW;
 use rustix::time::{ClockId, Timespec, clock_gettime};
 
 /// How much the heap may grow under the window.
 const BUDGET: i64 = 32 << 20;
-/// Measuring a fragmented heap is slow, so the next measurement waits this many times as long as the last took.
+/// Measuring a fragmented heap is slow, so the next measurement waits until the process has used this many times as
+/// much CPU time as the last took.
 const REST: u32 = 200;
 /// It comes sooner if the process's peak memory has grown by this many KiB.
 const PEAK_GROWTH: i64 = 4 << 10;
@@ -33,7 +34,8 @@ pub struct Window {
     heap: i32,
     peak: i64,
     tick: Timespec,
-    due: Instant,
+    /// In the process's CPU time.
+    due: Duration,
 }
 
 impl Window {
@@ -44,7 +46,7 @@ impl Window {
             heap: heap_bytes(),
             peak: 0,
             tick: Timespec::default(),
-            due: Instant::now(),
+            due: Duration::ZERO,
         }
     }
 
@@ -60,12 +62,14 @@ impl Window {
         if std::mem::replace(&mut self.tick, tick) == tick {
             return Verdict::Keep;
         }
-        let (began, peak) = (Instant::now(), peak_kib());
-        if began < self.due && peak < self.peak + PEAK_GROWTH {
+        let (used, peak) = usage();
+        if used < self.due && peak < self.peak + PEAK_GROWTH {
             return Verdict::Keep;
         }
+        let began = clock_gettime(ClockId::ThreadCPUTime);
         self.growth = (self.growth + self.measure()).max(0);
-        (self.peak, self.due) = (peak, began + (began.elapsed() * REST).min(Duration::from_secs(1)));
+        let took = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - began).unwrap_or_default();
+        (self.peak, self.due) = (peak, used + (took * REST).min(Duration::from_secs(1)));
         if self.growth > BUDGET {
             Verdict::Drain
         } else if self.growth < BUDGET / 4 && self.size < WIDEST_WINDOW {
@@ -99,11 +103,14 @@ fn heap_bytes() -> i32 {
     heap.uordblks.wrapping_add(heap.hblkhd)
 }
 
-fn peak_kib() -> i64 {
+/// The CPU time that the process has used, and its peak memory in KiB.
+fn usage() -> (Duration, i64) {
     // SAFETY: the struct is plain numbers, and `getrusage` only fills it.
-    unsafe {
+    let usage = unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
         libc::getrusage(libc::RUSAGE_SELF, &raw mut usage);
-        usage.ru_maxrss
-    }
+        usage
+    };
+    let times = [usage.ru_utime, usage.ru_stime].map(|it| Duration::new(it.tv_sec as u64, 1000 * it.tv_usec as u32));
+    (times[0] + times[1], usage.ru_maxrss)
 }

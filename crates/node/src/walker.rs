@@ -107,6 +107,11 @@ impl Walker {
         Self { lists_outputs: true, ..Self::computing(me, false) }
     }
 
+    /// Whether it needs the names of other nodes' tiles. If not, those may go straight to the walk.
+    pub fn lists_all_tiles(&self) -> bool {
+        self.lists_outputs
+    }
+
     /// Declares the next tile. `local` gives its name and recipe, and is called only if this node needs them.
     pub fn declare<K>(
         &mut self,

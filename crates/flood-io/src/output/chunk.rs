@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 
 use super::codec::encode;
 use super::layout::{CHUNK_SIDE, Level, NODATA, OVERVIEW_FACTOR};
-use super::maps::{Convert, Map, Plane};
+use super::maps::{Convert, Map};
 use super::picture::Thumbnail;
+use super::planes::{Plane, Planes};
 use super::rounding::Rounding;
 use crate::{Raster, Window};
 
@@ -83,8 +84,10 @@ struct Heights {
 pub(super) struct Chunk {
     pub level: Level,
     pub number: usize,
-    /// For each of the task's inputs, the map that it belongs to and its place.
-    pub planes: Vec<(usize, Plane)>,
+    /// Each map's planes at this level.
+    pub sources: Arc<[Planes]>,
+    /// For each of the task's inputs, its map and the number of its plane there.
+    pub inputs: Vec<(u32, u32)>,
     pub rules: Arc<[Rule]>,
     /// It is read once for all maps. An overview has its nodata cells from the level below instead.
     pub terrain: Option<Raster>,
@@ -104,12 +107,17 @@ impl Chunk {
         self.level.cells(self.number)
     }
 
+    /// The map and the plane of each input.
+    pub fn planes(&self) -> impl Iterator<Item = (usize, Plane)> {
+        self.inputs.iter().map(|&(map, number)| (map as usize, self.sources[map as usize].nth(number as usize)))
+    }
+
     /// For each map, its layer of the tile with the chunk's cells in the next overview. Maps that have no plane here
     /// need none if they are nodata, and share one if they are equal, so dry land takes one layer for all.
     pub fn overview_layers(&self) -> Vec<Option<usize>> {
         let mut layers = Vec::new();
         let layer = |(map, rule): (usize, &Rule)| {
-            let is_absent = self.planes.iter().all(|(of, _)| *of != map);
+            let is_absent = self.inputs.iter().all(|&(of, _)| of as usize != map);
             let content = is_absent.then(|| (rule.value(rule.absent), rule.on_terrain));
             if content.is_some_and(|(value, _)| value == NODATA) {
                 return None;
@@ -182,7 +190,7 @@ impl Chunk {
     fn values(&self, map: usize, inputs: &[&[f32]], heights: &Heights) -> Values {
         let (rule, cells) = (self.rules[map], self.cells());
         let absent = rule.value(rule.absent);
-        let mut planes = self.planes.iter().zip(inputs).filter(|((of, _), _)| *of == map).peekable();
+        let mut planes = self.planes().zip(inputs).filter(|((of, _), _)| *of == map).peekable();
         let is_plain = cells.cells() == self.padded_cells() && !heights.has_gaps && !rule.on_terrain;
         if planes.peek().is_none() && (is_plain || absent == NODATA) {
             return Values::Uniform(absent);
@@ -269,8 +277,16 @@ mod tests {
             rounding: None,
         };
         let rules = [rule(4.0, true), rule(f32::NAN, false)];
-        let (planes, rules, terrain) = (Vec::new(), rules.into(), Some(terrain));
-        let chunk = Chunk { level, number: 0, planes, rules, terrain, cache: Arc::new(Cache::within(u64::MAX).into()) };
+        let (sources, inputs, rules, terrain) = (Arc::default(), Vec::new(), rules.into(), Some(terrain));
+        let chunk = Chunk {
+            level,
+            number: 0,
+            sources,
+            inputs,
+            rules,
+            terrain,
+            cache: Arc::new(Cache::within(u64::MAX).into()),
+        };
         let mut lengths = [0; 2];
         chunk
             .measure(&[], lengths.iter_mut().map(|length| Measures { length, overview: None, thumbnail: None }))

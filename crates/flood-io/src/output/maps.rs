@@ -9,26 +9,12 @@ use parking_lot::Mutex;
 use super::chunk::{Cache, Chunk, Measures, Rule};
 use super::layout::{Layout, OVERVIEW_FACTOR};
 use super::picture::{Drawing, Picture};
+use super::planes::{Plane, Planes};
 use super::rounding::Rounding;
-use crate::{Raster, Window};
+use crate::Raster;
 
 /// As many as fit in the 1 MiB that a program may read at once.
 const LENGTHS_A_READ: usize = 1 << 18;
-
-/// One block's values of one quantity. The block's cell (r, c) is at `start + r * stride + c` of the tile.
-#[derive(Debug, Clone, Copy)]
-pub struct Plane {
-    /// The tile, which may hold other things too.
-    pub tile: Tile<f32>,
-    /// The tile's group.
-    pub group: Group,
-    /// The block's cells. Any that are off the grid are ignored.
-    pub cells: Window,
-    /// Where the first cell is in the tile.
-    pub start: usize,
-    /// How far apart the rows are in the tile.
-    pub stride: usize,
-}
 
 /// How a stored value becomes the one to write. NaN is written as nodata.
 #[derive(Debug, Clone, Copy)]
@@ -60,7 +46,7 @@ pub struct Map {
     /// Its name in the results.
     pub file: String,
     /// Where its values are. Planes must not overlap.
-    pub planes: Vec<Plane>,
+    pub planes: Planes,
     /// The stored value of the cells that no plane covers.
     pub absent: f32,
     /// Turns a stored value into the one to write.
@@ -151,7 +137,7 @@ struct Measured {
 }
 
 fn inputs(chunk: &Chunk) -> Vec<ledgerline::Read<f32>> {
-    chunk.planes.iter().map(|(_, plane)| plane.tile.read()).collect()
+    chunk.planes().map(|(_, plane)| plane.tile.read()).collect()
 }
 
 /// Adds a task for each chunk, in the order of their numbers. What one level's tasks leave are the next one's planes.
@@ -166,23 +152,24 @@ fn measure(
     let (mut measured, name) = (Vec::new(), &maps[0].file);
     let cache = Arc::new(Mutex::new(cache));
     let (mut terrain, mut rules) = (Some(terrain), Arc::from_iter(maps.iter().map(Rule::of)));
-    let planes = maps.iter().enumerate().flat_map(|(index, map)| map.planes.iter().map(move |plane| (index, *plane)));
-    let mut planes = Vec::from_iter(planes);
+    let mut sources = Arc::<[Planes]>::from_iter(maps.iter().map(|map| map.planes.clone()));
     for &level in &layout.levels {
-        let mut by_chunk = vec![Vec::new(); level.chunks().len()];
-        for (map, plane) in planes.drain(..) {
-            level.chunks_of(plane.cells).for_each(|chunk| by_chunk[chunk - level.chunks().start].push((map, plane)));
+        let (mut by_chunk, mut overviews) = (vec![Vec::new(); level.chunks().len()], vec![Vec::new(); maps.len()]);
+        for (map, planes) in (0..).zip(&*sources) {
+            for (number, Plane { cells, .. }) in (0..).zip(planes.iter()) {
+                level.chunks_of(cells).for_each(|chunk| by_chunk[chunk - level.chunks().start].push((map, number)));
+            }
         }
         for (number, own) in level.chunks().zip(by_chunk) {
             let (rules, terrain, cache) = (rules.clone(), terrain.cloned(), Arc::clone(&cache));
-            let chunk = Arc::new(Chunk { level, number, planes: own, rules, terrain, cache });
-            let (group, cells) = (group_of(&chunk), chunk.cells().shrunk(OVERVIEW_FACTOR));
+            let chunk = Arc::new(Chunk { level, number, sources: sources.clone(), inputs: own, rules, terrain, cache });
+            let (group, cells) = (group_of(flow, &chunk), chunk.cells().shrunk(OVERVIEW_FACTOR));
             let lengths = flow.tile::<u32>(&format!("{name}[{number}] lengths"), maps.len(), group);
             let layers = chunk.overview_layers();
             let overview = level.next().and(layers.iter().flatten().max()).map(|last| {
                 let tile = flow.tile::<f32>(&format!("{name}[{number}] overview"), (last + 1) * cells.cells(), group);
-                let plane = |layer| Plane { tile, group, cells, start: layer * cells.cells(), stride: cells.cols };
-                planes.extend(layers.iter().enumerate().filter_map(|(map, layer)| Some((map, plane((*layer)?)))));
+                let plane = |layer| Plane { tile, cells, start: layer * cells.cells(), stride: cells.cols };
+                overviews.iter_mut().zip(&layers).for_each(|(planes, layer)| planes.extend(layer.map(plane)));
                 tile.fill()
             });
             let mut part = |picture: &mut Picture| picture.part(flow, chunk.cells(), group).fill();
@@ -200,18 +187,19 @@ fn measure(
                 chunk.measure(&inputs, lengths.iter_mut().zip(thumbnails).zip(&layers).map(measures))
             });
         }
+        sources = overviews.into_iter().map(Planes::from_iter).collect();
         (terrain, rules) = (None, rules.iter().map(Rule::for_overviews).collect());
     }
     measured
 }
 
-fn group_of(chunk: &Chunk) -> Group {
-    let shared = |plane: &&Plane| plane.cells.overlap(chunk.cells()).map_or(0, |part| part.cells());
-    let largest = chunk.planes.iter().map(|(_, plane)| plane).max_by_key(shared);
+fn group_of(flow: &mut Flow, chunk: &Chunk) -> Group {
+    let shared = |plane: &Plane| plane.cells.overlap(chunk.cells()).map_or(0, |part| part.cells());
+    let largest = chunk.planes().map(|(_, plane)| plane).max_by_key(shared);
     // A chunk that no block touches joins the others under the same chunk of the next overview, so that their cells
     // need not travel. Such groups are from the end that programs don't number from.
     let above = chunk.level.above(chunk.number);
-    largest.map_or(Group::from(u64::MAX - above.unwrap_or(chunk.number) as u64), |plane| plane.group)
+    largest.map_or(Group::from(u64::MAX - above.unwrap_or(chunk.number) as u64), |plane| flow.group(plane.tile))
 }
 
 /// Copies the chunks' lengths into as few tiles as can be read, since every read stops every node.

@@ -7,13 +7,15 @@ mod glance;
 mod layout;
 mod maps;
 mod picture;
+mod planes;
 mod render;
 mod rounding;
 mod stretches;
 mod tables;
 
 pub use glance::Glance;
-pub use maps::{Convert, Map, Plane, snapshot_file, write_map_sets, write_maps};
+pub use maps::{Convert, Map, snapshot_file, write_map_sets, write_maps};
+pub use planes::{Plane, Planes};
 pub use rounding::Rounding;
 pub use stretches::OpenStretch;
 pub use tables::{ByEdge, Readings, Volume};

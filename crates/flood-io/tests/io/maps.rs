@@ -25,12 +25,12 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
                 all.row_range().flat_map(|row| all.col_range().map(move |col| stored(row, col))).collect();
             let tile =
                 flow.tile_with(&format!("{row} {col}"), all.cells(), group, move |tile| tile.copy_from_slice(&values));
-            planes.push(Plane { tile, group, cells, start: all.cols + 1, stride: all.cols });
+            planes.push(Plane { tile, cells, start: all.cols + 1, stride: all.cols });
         }
     }
     let map = Map {
         file: "d.tif".into(),
-        planes,
+        planes: planes.into_iter().collect(),
         absent: 0.0,
         convert: Convert::Root,
         on_terrain: false,

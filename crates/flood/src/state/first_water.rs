@@ -28,11 +28,11 @@ pub fn keep(flow: &mut Flow, model: &Model) -> Result<Option<String>> {
     let Initial::Depth(raster) = &model.scenario.initial else { return Ok(None) };
     let file = model.own(&KeptState::result_name(KeptState::INITIAL_DEPTH));
     let plane = |(index, cells): (usize, Window)| {
-        let (raster, group) = (raster.clone(), (FIRST_GROUP + index as u64).into());
+        let (raster, group) = (raster.clone(), FIRST_GROUP + index as u64);
         let tile = flow.tile_with(&format!("{file} {index}"), cells.cells(), group, move |depths: &mut [f32]| {
             raster.read(cells).map(|read| depths.iter_mut().zip(read).for_each(|(to, depth)| *to = depth as f32))
         });
-        Plane { tile, group, cells, start: 0, stride: cells.cols }
+        Plane { tile, cells, start: 0, stride: cells.cols }
     };
     let map = Map {
         planes: pieces(raster).enumerate().map(plane).collect(),

@@ -151,7 +151,7 @@ pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Map {
             let regraded = model.resumed.as_ref().and_then(|resumed| resumed.regraded.as_ref());
             regraded.expect("the run has them").merge(&model, &block, records, levels)
         });
-        Plane { tile, group, cells, start: 0, stride: block.cols }
+        Plane { tile, cells, start: 0, stride: block.cols }
     };
     Map { planes: basin.tallies().into_iter().map(plane).collect(), absent: f32::NAN, ..depths }
 }

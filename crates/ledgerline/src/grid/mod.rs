@@ -47,7 +47,7 @@ pub struct Grid<T> {
     /// The blocks that have been added, in that order.
     members: Vec<Member<T>>,
     /// For each block, its place in `members`.
-    places: Vec<Option<usize>>,
+    places: Vec<Option<u32>>,
     /// How many of `members` took part in the last sweep. The others are not linked to their neighbours yet.
     swept: usize,
     sweeps: usize,
@@ -153,7 +153,7 @@ impl<T: Pod> Grid<T> {
             }
         }
         let sides = directions.map(|direction| 1 << direction).sum();
-        self.places[block.index] = Some(self.members.len());
+        self.places[block.index] = Some(self.members.len() as u32);
         self.members.push(Member::new(block.index, group, tile, is_introduced, sides));
     }
 
@@ -167,10 +167,16 @@ impl<T: Pod> Grid<T> {
         self.members[skipped..].iter().map(|member| self.block(member))
     }
 
+    /// How many blocks were added before the one with this number, if that has been added.
+    #[inline]
+    pub fn place(&self, index: usize) -> Option<usize> {
+        self.places[index].map(|place| place as usize)
+    }
+
     /// A block's tile, for tasks of your own, and its group. Between sweeps the halo in it is out of date, and changes
     /// to its cells reach the neighbours only if they are made in a sweep or a [visit](Grid::visit).
     pub fn tile(&self, block: &Block) -> Option<(Tile<T>, Group)> {
-        self.places[block.index].map(|place| (self.members[place].tile, self.members[place].group))
+        self.place(block.index).map(|place| (self.members[place].tile, self.members[place].group))
     }
 
     /// Moves blocks between nodes to even out `costs`, which has one for each block of the layout. Blocks that have not
@@ -337,7 +343,7 @@ impl<T: Pod> Grid<T> {
         with: A,
         kernel: impl for<'a> Fn(P, &Block, &mut [T], A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
     ) {
-        let Some(place) = self.places[block.index] else {
+        let Some(place) = self.place(block.index) else {
             return flow.refuse(anyhow!(
                 "grid `{}` has no block at {},{}; add it first",
                 self.name,
@@ -441,11 +447,11 @@ impl<T: Pod> Grid<T> {
     }
 
     fn tile_id(&self, block: usize) -> Option<TileId> {
-        self.places[block].map(|place| self.members[place].tile.id())
+        self.place(block).map(|place| self.members[place].tile.id())
     }
 
     fn neighbours(&self, place: usize) -> [Option<usize>; 8] {
-        self.layout.neighbours(self.members[place].index).map(|index| self.places[index?])
+        self.layout.neighbours(self.members[place].index).map(|index| self.place(index?))
     }
 
     /// Lets the new members and their neighbours read each other's rims, as far as those have been written.

@@ -167,7 +167,9 @@ impl Driver {
                 let tile = &program.tiles[index];
                 let shape = (tile.bytes, Group::from(tile.group), 0);
                 let local = || (name_of(index), tile.has_recipe.then(|| kernel(None)));
-                walker.declare(walk, found, shape, local).expect("the tile is valid");
+                if walker.lists_all_tiles() || walk.skip_tile(shape.0, shape.1, shape.2).is_none() {
+                    walker.declare(walk, found, shape, local).expect("the tile is valid");
+                }
             }
             Call::Place(group, node) => walk.place(Group::on(group, node.into())),
             Call::Enter => {

@@ -194,7 +194,10 @@ fn walk(walk: Walk, calls: &[Call], way: Way) -> Record {
                     if ties && place == 2 {
                         it.walk.tie(&sizes[2..]);
                     }
-                    it.walk.declare(bytes, Group::on(id, id as usize / 4), 0, &mut it.batch, || None).unwrap();
+                    let group = Group::on(id, id as usize / 4);
+                    if way != Way::Jumping || it.walk.skip_tile(bytes, group, 0).is_none() {
+                        it.walk.declare(bytes, group, 0, &mut it.batch, || None).unwrap();
+                    }
                     let of_set = it.written_by.last().copied().filter(|_| ties && place > 2 && it.walk.split.is_none());
                     it.written_by.push(of_set.unwrap_or(it.walk.running_hash()));
                 }
