@@ -103,10 +103,15 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
 /// Checks the input that `words` name, before anything starts. A task list is compiled into the folder `scratch`,
 /// always under the same name, and to the same bytes for the same list.
 pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
+    prepare_with(words, scratch, |scenario| scenario.check().map_err(bad_input))
+}
+
+/// Like [`prepare`], with `check` in place of reading every cell of a flood's rasters.
+pub fn prepare_with(words: &[OsString], scratch: &Path, check: fn(&Scenario) -> Result<()>) -> Result<Job> {
     let (first, rest) = words.split_first().ok_or_else(|| bad_input(format!("say what to run: {HELP}")))?;
     match (BuiltIn::named(first), rest) {
         (Some(BuiltIn::Tasks), [list]) => tasks(list.as_ref(), scratch),
-        (Some(BuiltIn::Flood), [scenario]) => flood(scenario.as_ref()),
+        (Some(BuiltIn::Flood), [scenario]) => flood(scenario.as_ref(), check),
         (Some(_), _) => {
             let name = first.display();
             Err(bad_input(format!("`{name}` takes exactly one file, and options go before `{name}`")))
@@ -134,10 +139,10 @@ fn tasks(list: &Path, scratch: &Path) -> Result<Job> {
     built_in(BuiltIn::Tasks, &compiled, vec![compiled.clone()])
 }
 
-fn flood(path: &Path) -> Result<Job> {
+fn flood(path: &Path, check: fn(&Scenario) -> Result<()>) -> Result<Job> {
     let scenario = Scenario::open(path).map_err(bad_input)?;
     crate::kept::check(&scenario)?;
-    scenario.check().map_err(bad_input)?;
+    check(&scenario)?;
     let inputs = scenario.inputs().to_vec();
     Model::new(scenario).map_err(bad_input)?;
     built_in(BuiltIn::Flood, path, inputs)
