@@ -14,6 +14,9 @@ use super::{Step, Table, Walk, WalkError, absorb, absorb_access};
 use crate::stamp::GOLDEN;
 use crate::{Access, NodeId, TileId};
 
+/// A pattern knows which of its tasks use a tile only roughly: by *runs* of so many records, and by words of 64 tasks.
+const RECORDS_A_RUN: usize = 32;
+
 /// A sweep, as the walk sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct Sweep {
@@ -38,9 +41,7 @@ struct Claim {
 }
 
 impl Claim {
-    /// No sweep has used the tile.
-    const UNUSED: Self = Self { place: u32::MAX, series: 0, patterns: 0 };
-    /// A sweep has used it, and none claims it.
+    /// No sweep claims the tile.
     const FREE: Self = Self { place: 0, series: 0, patterns: 0 };
 
     fn patterns(self) -> impl Iterator<Item = usize> {
@@ -76,6 +77,8 @@ struct Pattern {
     digests: Vec<u32>,
     /// One bit for each task.
     busy: Vec<u64>,
+    /// Each word of `busy`, with each run of records that its tasks use.
+    uses: Vec<(u32, u32)>,
     /// [`Sweeps::arrivals`], as far as `busy` allows for them.
     arrivals: u64,
     /// Its newest pass, which may be under way, and the one before.
@@ -86,6 +89,15 @@ impl Pattern {
     fn set_busy(&mut self, place: u32, is_busy: bool) {
         let (word, bit) = (&mut self.busy[place as usize / 64], place % 64);
         *word = *word & !(1 << bit) | u64::from(is_busy) << bit;
+    }
+
+    /// Makes the tasks busy that may use a tile which has come to this node since the last call.
+    #[cold]
+    fn wake(&mut self, last_arrivals: &[u64], arrivals: u64) {
+        for &(word, _) in self.uses.iter().filter(|&&(_, run)| last_arrivals[run as usize] > self.arrivals) {
+            self.busy[word as usize] = !0;
+        }
+        self.arrivals = arrivals;
     }
 
     /// The first busy task from `place` on. It may lie past the last task.
@@ -123,8 +135,10 @@ pub(super) struct Sweeps {
     places: HashMap<u64, usize>,
     /// For each record of the [`Table`], up to the last that was declared before a pattern was learnt.
     claims: Vec<Claim>,
-    /// How often a tile that sweeps use has come to this node. Its readers are not known, so all tasks turn busy.
+    /// How often one of those has come to this node.
     arrivals: u64,
+    /// For each run of them, that count when the last of its records came.
+    last_arrivals: Vec<u64>,
     current: Option<Current>,
 }
 
@@ -147,19 +161,22 @@ impl Sweeps {
 
     #[inline]
     fn claim(&self, record: usize) -> Claim {
-        self.claims.get(record).copied().unwrap_or(Claim::UNUSED)
+        self.claims.get(record).copied().unwrap_or(Claim::FREE)
     }
 
-    /// Has the walk visit the tasks that claim a tile, and every task if the tile `has_arrived` on this node.
+    /// Has the walk visit the tasks that claim a tile, and all that use it if it `has_arrived` on this node.
     fn disturb(&mut self, record: usize, has_arrived: bool) {
         let claim = self.claim(record);
         for pattern in claim.patterns() {
             self.series[usize::from(claim.series)].patterns[pattern].set_busy(claim.place, true);
         }
-        self.arrivals += u64::from(has_arrived && claim != Claim::UNUSED);
+        if let Some(last) = self.last_arrivals.get_mut(record / RECORDS_A_RUN).filter(|_| has_arrived) {
+            self.arrivals += 1;
+            *last = self.arrivals;
+        }
     }
 
-    /// Notes the tiles that a new pattern's task uses, and claims its outputs. Says whether it got each, once.
+    /// Claims the outputs of a new pattern's task. Says whether it got each, once.
     fn stake(&mut self, tiles: &Table, accesses: &[Access], wanted: Option<Claim>) -> bool {
         let mut has_all = true;
         for &Access { tile, mode } in accesses {
@@ -167,9 +184,6 @@ impl Sweeps {
                 return false;
             }
             let claim = &mut self.claims[tiles.record(tile)];
-            if *claim == Claim::UNUSED {
-                *claim = Claim::FREE;
-            }
             match wanted {
                 _ if !mode.is_output() || !tiles.is_first(tile) => {}
                 Some(wanted) if claim.patterns == 0 => {
@@ -223,8 +237,8 @@ impl Walk {
     pub fn next_in_sweep(&mut self) -> Option<u32> {
         let Current { series, pattern, pass, last, .. } = self.sweeps.current?;
         let pattern = &mut self.sweeps.series[series].patterns[pattern];
-        if std::mem::replace(&mut pattern.arrivals, self.sweeps.arrivals) != self.sweeps.arrivals {
-            pattern.busy.fill(!0);
+        if pattern.arrivals != self.sweeps.arrivals {
+            pattern.wake(&self.sweeps.last_arrivals, self.sweeps.arrivals);
         }
         let to_busy = pattern.next_busy(self.tasks - pass.base).map(|place| pass.base + place - self.tasks);
         let to_stop = self.next_stop.checked_sub(self.position + 1);
@@ -275,13 +289,16 @@ impl Walk {
         if known.len() == u16::BITS as usize || known.first().is_some_and(|known| known.digests.len() != tasks) {
             self.forget(series);
         }
-        self.sweeps.claims.resize(self.tiles.states.len(), Claim::UNUSED);
+        self.sweeps.claims.resize(self.tiles.states.len(), Claim::FREE);
+        self.sweeps.last_arrivals.resize(self.tiles.states.len().div_ceil(RECORDS_A_RUN), 0);
+        let mut last_words = vec![u32::MAX; self.sweeps.last_arrivals.len()];
         let (index, mut accesses) = (self.sweeps.series[series].patterns.len(), Vec::new());
         let mut pattern = Pattern {
             key: sweep.key,
             hash: GOLDEN,
             digests: Vec::with_capacity(tasks),
             busy: vec![0; tasks.div_ceil(64)],
+            uses: Vec::new(),
             arrivals: self.sweeps.arrivals,
             passes: [None; 2],
         };
@@ -291,6 +308,11 @@ impl Walk {
             let (digest, claim) = (accesses.iter().fold(GOLDEN, absorb_access), claim_of(series, index, place));
             pattern.hash = absorb(pattern.hash, digest);
             pattern.digests.push(digest as u32);
+            for run in accesses.iter().map(|access| self.tiles.record(access.tile) / RECORDS_A_RUN) {
+                if last_words.get_mut(run).is_some_and(|last| std::mem::replace(last, place / 64) != place / 64) {
+                    pattern.uses.push((place / 64, run as u32));
+                }
+            }
             // A task that breaks the rules is busy, so every node refuses it.
             pattern
                 .set_busy(place, !(self.sweeps.stake(&self.tiles, &accesses, claim) && self.is_idle(&accesses, claim)));

@@ -59,7 +59,7 @@ fn draw_task(dice: &mut Dice, place: usize, places: usize, odd_one_in: usize) ->
 fn draw_list(dice: &mut Dice) -> Vec<Call> {
     let (mut calls, mut places, mut patterns) = (Vec::new(), 0, HashMap::default());
     let (keys, odd_one_in, calm) = (dice.pick(&[1, 2, 4, 24]), dice.pick(&[4, 30, 1000]), dice.pick(&[12, 30, 100]));
-    let (series, mut waking) = (dice.pick(&[1, 1, 3]), dice.pick(&[1, 5, 20, 70, 130]));
+    let (series, mut waking) = (dice.pick(&[1, 1, 3]), dice.pick(&[1, 5, 20, 70, 130, 260]));
     for index in 0..dice.pick(&[20, 60]) {
         for _ in 0..std::mem::take(&mut waking) {
             calls.push(Call::Declare(places as u64));
@@ -311,11 +311,11 @@ fn a_sweep_costs_a_node_only_its_own_blocks_and_their_neighbours() {
         let mut ring = Ring::new(blocks);
         ring.sweep(0, 0, 1).unwrap();
         assert!((0..5).all(|_| ring.sweep(0, 0, 1).unwrap() <= 12));
-        // A move between other nodes costs one more visit, and one to this node costs one whole pass.
+        // A move between other nodes costs one more visit, and one to this node a visit of the tasks around it.
         ring.walk.place(Group::on(500, 7));
         assert!(ring.sweep(0, 0, 1).unwrap() <= 13);
         ring.walk.place(Group::on(600, 1));
-        assert!(ring.sweep(0, 0, 1).unwrap() > blocks * 9 / 10);
+        assert!(ring.sweep(0, 0, 1).unwrap() <= 12 + 2 * 64);
         assert!((0..5).all(|_| ring.sweep(0, 0, 1).unwrap() <= 15));
     }
 }
