@@ -1,4 +1,4 @@
-//! Any headers and payloads between nodes, with right checksums, and any bytes as a save's compressed chunk. However the
+//! Any headers and payloads between nodes, with right checksums, and any bytes as a save's packed group. However the
 //! stream is cut it must give the same messages, and those must survive a round trip.
 #![no_main]
 
@@ -6,10 +6,11 @@
 #[path = "../../crates/node-io/src"]
 mod node_io {
     pub mod codec;
-    #[path = "saves/compression.rs"]
-    pub mod compression;
     pub mod packing;
 }
+
+#[path = "../../crates/store/src/packing/group.rs"]
+mod group;
 
 /// To the codec a loan is 16 bytes.
 mod sharing {
@@ -19,7 +20,7 @@ mod sharing {
 use ledgerline_core::Digest;
 use ledgerline_core::stamp::fold_bytes;
 use node_io::codec::{Frame, Inbox, Outbox};
-use node_io::{compression, packing};
+use node_io::packing;
 
 /// A kind, a detail, a tile, two numbers, a payload and how often it repeats.
 type Sent<'a> = (u8, u8, u8, u64, u64, &'a [u8], u8);
@@ -61,8 +62,10 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Sent>, &[u8])| {
         assert_eq!(write(read(&packed, 1 << 16), None), plain);
     }
 
-    drop(compression::decompress(tail, step.into()));
-    if let Some(chunk) = compression::Compressor::default().compress(&stream) {
-        assert_eq!(compression::decompress(&chunk, stream.len()).unwrap(), stream);
+    let (mut words, mut back, mut packed) = ([0; group::WORDS], [0; group::WORDS], [0; group::ROOM]);
+    if group::unpack(&mut &*tail, &mut words).is_some() {
+        let len = group::pack(&words, &mut packed);
+        let mut rest = &packed[..len];
+        assert!(group::unpack(&mut rest, &mut back).is_some() && rest.is_empty() && back == words);
     }
 });
