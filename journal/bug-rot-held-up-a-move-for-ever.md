@@ -10,3 +10,6 @@ Three more seeds went on from zero after a lost record. A part without tasks had
 made the simulator forget those losses.
 
 **Test.** `copies_that_are_never_made_hold_up_a_move_only_for_the_stall_timeout`, which failed before.
+
+**Later.** Another seed showed that this is too long. A run with three copies was on two machines, so it could not save, and the move to the third waited 90 s for a copy whose owner had said again and again that its disk was damaged.
+If the run can't save and only such copies are lacking, the move now waits for 5 s. The test is `an_owner_that_says_its_own_copy_is_damaged_holds_up_a_needed_move_only_briefly`.

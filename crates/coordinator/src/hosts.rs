@@ -109,6 +109,11 @@ impl Hosts {
         self.iter().filter(|(_, host)| host.is_member && !host.connected).map(|(id, _)| id)
     }
 
+    /// Whether one of them has never connected to this leader, and would take nodes.
+    pub fn expects_any(&self) -> bool {
+        self.absent().any(|machine| !self[machine].met && !self[machine].draining)
+    }
+
     pub fn is_connected(&self, machine: MachineId) -> bool {
         self.hosts.get(&machine).is_some_and(|host| host.connected)
     }

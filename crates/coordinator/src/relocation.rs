@@ -11,8 +11,9 @@ use crate::clock::doubled;
 use crate::pause::Pause;
 use crate::run::{Destination, Run};
 use crate::trouble::Trouble;
-use crate::{MachineId, Time, Zone, placement};
+use crate::{Instance, MachineId, Time, Zone, placement};
 
+const EMPTYING: &str = "to empty that machine";
 /// The reason for moves that only spread the load of backups, and the least pause after them. It doubles each time.
 const EVENING: &str = "to even out the zones";
 const EVENING_PAUSE: Duration = Duration::from_secs(1);
@@ -35,6 +36,8 @@ pub(crate) struct Relocation {
     saves_until: Option<Time>,
     /// Copies of the committed save that keep failing.
     trouble: Option<Trouble>,
+    /// The processes that can't make those copies, because their own disks fail them.
+    damaged: BTreeSet<Instance>,
 }
 
 impl Relocation {
@@ -92,13 +95,17 @@ impl Relocation {
         // Zones also come into use as their machines stop being avoided.
         self.changed |= !run.to_pause.is_empty() || !run.returning.is_empty() || !run.is_spread();
         let may_move = run.copies_are_made() || self.has_waited_in_vain(run);
-        self.trouble.take_if(|_| run.copies_are_made());
+        if run.copies_are_made() {
+            (self.trouble, self.damaged) = Default::default();
+        }
         self.waits_since.take_if(|_| may_move);
         if !self.changed {
             return;
         }
         self.changed = !may_move || run.all_computed();
         let (moves, why) = self.moves(run, may_move);
+        let may_move = may_move && !(why == EMPTYING && awaits_machine(run, &moves));
+        self.changed |= !may_move;
         let saving = self.saving_first(run, &moves, patience);
         let moves =
             moves.into_iter().filter(|(node, _)| !saving.contains(node) || run.nodes[*node].pause == Pause::Saved);
@@ -124,7 +131,7 @@ impl Relocation {
         let mut returning = std::mem::take(&mut run.returning);
         let off_machines = if goes_on { leaving(run) } else { Vec::new() };
         if !off_machines.is_empty() {
-            return (off_machines, "to empty that machine");
+            return (off_machines, EMPTYING);
         }
         let is_needed = goes_on || !run.all_computed() && !run.is_spread_where_it_is();
         let for_copies = if is_needed { self.spreading(run, may_move) } else { Vec::new() };
@@ -180,15 +187,22 @@ impl Relocation {
         leaving.into_iter().map(|node| (node, Destination::Elsewhere)).collect()
     }
 
-    /// A copy whose source has rotted is mended only by the next save, which may need the move.
+    /// A copy whose source has rotted is mended only by the next save, which may need the move. If the run can't
+    /// save and only such copies are lacking, their owners get a short while to mend their disks. Other copies may just be slow.
     fn has_waited_in_vain(&mut self, run: &mut Run) -> bool {
         let waits = self.changed && run.nodes.all_running() && !run.repairs;
         self.waits_since = waits.then(|| self.waits_since.unwrap_or(run.now()));
-        self.waits_since.is_some_and(|since| run.clock.due(since + run.config.stall_timeout))
+        let Some(since) = self.waits_since else { return false };
+        let is_done = |node| !run.nodes[node].short_of_copies || self.damaged.contains(&run.instance(node));
+        let is_stuck = !self.damaged.is_empty() && !run.is_spread() && run.nodes.ids().all(is_done);
+        run.clock.due(since + if is_stuck { run.config.patience } else { run.config.stall_timeout })
     }
 
     /// An `owner` has failed to copy the committed save to a backup. It mends its own disk by itself.
     pub fn copy_failed(&mut self, run: &mut Run, owner: NodeId, failure: &DiskFailure) {
+        if failure.disk == owner {
+            self.damaged.insert(run.instance(owner));
+        }
         let is_owed = run.nodes[owner].short_of_copies && run.assignment(owner).backups.contains(&failure.disk);
         if is_owed && run.nodes.all_running() && !run.all_computed() {
             let trouble = self.trouble.get_or_insert_with(|| Trouble::new(run, failure));
@@ -203,6 +217,16 @@ fn leaving(run: &Run) -> Moves {
     let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
     let nodes = emptied.flat_map(|(_, host)| &host.nodes).copied().filter(|&node| run.has_elsewhere(node));
     nodes.map(|node| (node, Destination::Elsewhere)).collect()
+}
+
+/// Whether these moves would leave the run on too few machines to save, while another machine has yet to dial this leader.
+/// The nodes would then have to move a second time, with no last save.
+fn awaits_machine(run: &mut Run, moves: &Moves) -> bool {
+    let mut usable = run.machines_of_keepers(|node| moves.iter().all(|&(moved, _)| moved != node));
+    usable.extend(run.hosts.iter().filter(|(_, host)| host.accepts_nodes(run.now())).map(|(id, _)| id));
+    let left = moves.iter().filter_map(|&(node, _)| run.machine_of(node));
+    let until = left.map(|machine| run.hosts[machine].saves_until).fold(run.taken_on + run.config.patience, Time::min);
+    usable.len() < run.machines_needed() && run.hosts.expects_any() && !run.clock.due(until)
 }
 
 fn keepers_by_zone(run: &Run) -> BTreeMap<Zone, Vec<NodeId>> {

@@ -95,7 +95,7 @@ pub(crate) struct Run {
     /// The parked nodes that are to move to free cores.
     pub returning: Vec<(NodeId, MachineId)>,
     /// When this coordinator took the run on, and how long it then took to begin, if it had not.
-    taken_on: Time,
+    pub taken_on: Time,
     pub start_took: Duration,
     /// How many nodes have yet to answer the newest probe.
     unprobed: u64,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
-use ledgerline_core::control::{Report, Role, RunLayout};
+use ledgerline_core::control::{DiskFailure, Obstacle, Report, Role, RunLayout};
 
 use crate::stage::{Stage, full};
 
@@ -281,6 +281,25 @@ fn copies_that_are_never_made_hold_up_a_move_only_for_the_stall_timeout() {
     assert_eq!(spread(&stage), 1);
     stage.wait(20);
     assert_eq!(spread(&stage), 2);
+}
+
+#[test]
+fn an_owner_that_says_its_own_copy_is_damaged_holds_up_a_needed_move_only_briefly() {
+    for damaged in [&[0, 1][..], &[0]] {
+        let mut stage = on_a_cluster(2, 2, 2);
+        stage.save(5);
+        stage.slow_to_copy = true;
+        stage.happen(Event::MachineLost(1));
+        stage.happen(spare(2));
+        for &disk in damaged {
+            stage.say(disk, Report::CopyFailed(DiskFailure { obstacle: Obstacle::Other, ..full(disk) }));
+        }
+        stage.wait(4);
+        assert_eq!(spread(&stage), 1);
+        stage.wait(2);
+        // A copy that is still on its way is waited for.
+        assert_eq!(spread(&stage), damaged.len());
+    }
 }
 
 /// Repairs a save on machines 0 and 1, which are drained. Machines 2 and 3 have no cores. Returns where its nodes end up.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_coordinator::{Action, Coordinator, Event, Outcome, SaveEvery};
+use ledgerline_coordinator::{Action, Coordinator, Event, Machine, Outcome, SaveEvery};
 use ledgerline_core::control::{Order, Report};
 
 use crate::stage::{Stage, full};
@@ -100,4 +100,23 @@ fn a_node_that_dies_of_the_signal_takes_all_unsaved_work_with_it() {
     stage.save(5);
     stage.say(1, Report::Terminated);
     assert_eq!((stage.incarnations(), stage.view().roll_backs), (vec![1; 3], 1));
+}
+
+#[test]
+fn under_a_new_leader_a_node_waits_a_moment_for_the_only_machine_on_which_it_could_save() {
+    for dials in [true, false] {
+        let mut stage = saved(2);
+        stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+        stage.run.name_machine(2, "m2");
+        stage.connect(2);
+        notice(&mut stage, 1);
+        stage.acknowledge(6);
+        assert_eq!((is_paused(&stage, 1), stage.incarnations()), (true, vec![0, 0]));
+        if dials {
+            stage.happen(Event::MachineUp(Machine { id: 2, ..Machine::default() }));
+        }
+        stage.wait(5);
+        let machines = if dials { vec![0, 2] } else { vec![0] };
+        assert_eq!((stage.incarnations(), stage.view().machines, stage.view().recoveries), (vec![0, 1], machines, 0));
+    }
 }
