@@ -32,6 +32,7 @@ use crate::shifts::Shifts;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
 use crate::timing::{Age, Timer};
+use crate::understudies::{Understudies, Understudy};
 use crate::values::Comparisons;
 use crate::vouching::Vouching;
 use crate::walks::Walks;
@@ -44,6 +45,7 @@ pub struct Coordinator {
     patient_until: Time,
     timer: Timer,
     recovery: Recovery,
+    understudies: Understudies,
     startup: Startup,
     relocation: Relocation,
     failures: Failures,
@@ -79,6 +81,7 @@ impl Coordinator {
             patient_until: now + run.config.patience * 2,
             timer: Timer::new(&mut run),
             recovery: Recovery::new(&run),
+            understudies: Understudies::default(),
             startup: Startup::default(),
             relocation: Relocation::default(),
             failures: Failures::default(),
@@ -135,6 +138,8 @@ impl Coordinator {
         run.clock.advance(now);
         match event {
             Event::MachineUp(machine) => self.machine_up(machine),
+            Event::MachineLate(machine) => self.understudies.machine_late(run, machine),
+            Event::MachineHeard(machine) => self.understudies.machine_heard(run, machine),
             Event::MachineLost(machine) => self.machine_lost(machine),
             Event::MachineDraining(machine) => self.drain(machine, self.saves.patience(&self.run)),
             // The other half is for a move without that save.
@@ -152,7 +157,7 @@ impl Coordinator {
                     // Such a machine need not have what the program needs.
                     true if run.lacks_cores(instance.node) => self.report(instance, Report::Broken(how)),
                     true => self.failures.exited(run, instance.node, signalled, &how, crash.as_deref()),
-                    false => {}
+                    false => self.understudies.exited(run, instance),
                 }
                 self.run.leavers.ended(instance);
             }
@@ -206,7 +211,10 @@ impl Coordinator {
             |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
-            |this| this.deadlock.poll(&mut this.run),
+            |this| match this.understudies.are_at_work() {
+                true => this.deadlock.disturb(),
+                false => this.deadlock.poll(&mut this.run),
+            },
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
             |this| {
@@ -217,8 +225,10 @@ impl Coordinator {
             Self::relocate,
             |this| leavers::poll(&mut this.run),
             |this| this.recovery.decide(&mut this.run),
+            Self::let_understudies_take_over,
             |this| this.recovery.spawn(&mut this.run),
             Self::start_nodes,
+            |this| this.understudies.poll(&mut this.run, this.shifts.is_under_way()),
             |this| startup::go(&mut this.run),
             |this| this.saves.confirm(&mut this.run),
             |this| this.search.delete_leftovers(&mut this.run),
@@ -227,6 +237,7 @@ impl Coordinator {
                 if this.relocation.prepare_reshard(&mut this.run)
                     && !this.shifts.is_under_way()
                     && this.run.leavers.is_empty()
+                    && !this.understudies.are_at_work()
                 {
                     this.saves.announce_if_due(&mut this.run);
                 }
@@ -330,6 +341,7 @@ impl Coordinator {
                     self.recovery.work_lost();
                     self.saves.await_replay(&self.run, node, prefix);
                 }
+                self.understudies.node_restarted(&mut self.run, node);
                 self.vouching.node_restarted(node);
                 self.collection.node_restarted();
                 self.saves.interrupt();
@@ -346,6 +358,7 @@ impl Coordinator {
                 self.crowding.look_again();
             }
             Change::Shifted(position) => {
+                self.understudies.dismiss(&mut self.run);
                 self.run.walks.forget_after(position);
                 self.saves.await_shift(&self.run, position);
             }
@@ -369,7 +382,10 @@ impl Coordinator {
                 self.search.save_announced();
                 self.values.save_announced();
             }
-            Change::SaveChosen => self.stall.forget_tries(),
+            Change::SaveChosen => {
+                self.stall.forget_tries();
+                self.understudies.dismiss(&mut self.run);
+            }
             Change::SaveCommitted => {
                 self.search.save_committed();
                 self.values.save_committed();
@@ -382,6 +398,7 @@ impl Coordinator {
                 }
             }
             Change::Resized => {
+                self.understudies.dismiss(&mut self.run);
                 self.recovery.reshaped();
                 self.relocation.look_again();
                 self.stall.forget_nodes_beyond(&self.run);
@@ -433,6 +450,25 @@ impl Coordinator {
         }
     }
 
+    fn let_understudies_take_over(&mut self) {
+        let Some(cast) = self.understudies.take_over(&mut self.run) else { return };
+        for &Understudy { instance, machine, .. } in &cast.members {
+            self.recovery.adopt(&mut self.run, instance, machine);
+            self.startup.taken_over(instance.node);
+        }
+        for Understudy { instance, machine, process, reports } in cast.members {
+            process.into_iter().for_each(|process| self.spawned(machine, process));
+            for report in reports {
+                self.report(instance, report);
+                if cast.has_started && self.run.nodes[instance.node].phase == Phase::Up {
+                    startup::note_start(&mut self.run, instance.node);
+                }
+            }
+        }
+        // By this number, a record from before now is found to be stale.
+        self.run.probe();
+    }
+
     fn start_nodes(&mut self) {
         let run = &mut self.run;
         let none_started = run.nodes.tally.of(Phase::Up) == run.nodes.count();
@@ -454,11 +490,14 @@ impl Coordinator {
     }
 
     fn machine_up(&mut self, machine: Machine) {
+        self.understudies.machine_heard(&mut self.run, machine.id);
+        self.understudies.host_changed(&mut self.run, machine.id);
         let arrival = self.run.hosts.connect(&machine, self.run.repairs);
         let mut absent = self.run.hosts[machine.id].nodes.clone();
         self.relocation.look_again();
         // Its nodes may have missed orders. Any other machine may come and go without holding up a save.
         if !absent.is_empty() {
+            self.understudies.dismiss(&mut self.run);
             self.startup.repeat_orders();
             self.shifts.repeat_orders();
             self.saves.interrupt();
@@ -530,6 +569,7 @@ impl Coordinator {
     fn machine_lost(&mut self, machine: MachineId) {
         let run = &mut self.run;
         let nodes = run.hosts.disconnect(machine);
+        self.understudies.host_changed(run, machine);
         run.leavers.give_up(machine);
         if nodes.iter().any(|&node| run.nodes[node].phase != Phase::Unplaced) {
             self.balance.machine_gone();
@@ -542,11 +582,14 @@ impl Coordinator {
 
     fn spawned(&mut self, machine: MachineId, process: Process) {
         let (run, instance) = (&mut self.run, process.instance);
+        if let Some(understudy) = self.understudies.member(instance) {
+            return understudy.process = Some(process);
+        }
         let ours = run.has_node(instance.node) && instance.epoch == run.record.epoch;
         let is_unknown = |assignment: &Assignment| match instance.incarnation.cmp(&assignment.incarnation) {
             Ordering::Less => false,
             Ordering::Equal => assignment.machine != Some(machine),
-            Ordering::Greater => true,
+            Ordering::Greater => instance.incarnation > assignment.last_understudy,
         };
         // Another epoch may be an earlier one or a later one, and only the disks can tell.
         let is_news =
@@ -569,6 +612,7 @@ impl Coordinator {
     fn report(&mut self, instance: Instance, report: Report) {
         self.pass_on_changes();
         let (run, node) = (&mut self.run, instance.node);
+        let Some(report) = self.understudies.hear(run, instance, report) else { return };
         // What a replaced process has sent may still be in use.
         if !run.is_current(instance) && !matches!(report, Report::Spoilt(_) | Report::Unchecked) {
             if let (Report::Saved(ack), false) = (report, run.config.rules.on(Rule::Fencing)) {

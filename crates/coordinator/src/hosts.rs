@@ -182,6 +182,10 @@ impl Hosts {
         host.nodes.iter().copied().collect()
     }
 
+    pub fn undo_disconnect(&mut self, machine: MachineId) {
+        self.entry(machine).connected = true;
+    }
+
     /// An earlier leader had the node on this machine.
     pub fn inherit(&mut self, node: NodeId, machine: MachineId) {
         self.assign(node, None, machine);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline_core::control::{Order, Report};
+use ledgerline_core::control::{Order, Peer, Report};
 use ledgerline_core::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,12 @@ pub struct Process {
     pub software: Vec<String>,
     /// The same for the last process that was started from a save, or from none, in its folder.
     pub software_of_folder: Vec<String>,
+}
+
+impl Process {
+    pub(crate) fn peer(&self) -> Peer {
+        Peer { node: self.instance.node, incarnation: self.instance.incarnation, address: self.address }
+    }
 }
 
 /// The latest report of each kind from one process. Its agent keeps them, to bring a new leader up to date.
@@ -87,6 +93,10 @@ pub enum Event {
     /// It ends any draining.
     /// Between two of these, actions must reach the agent in order, and its events must arrive in order.
     MachineUp(Machine),
+    /// A machine that is usually on time has missed a heartbeat. Its nodes stay in force, but may get understudies.
+    MachineLate(MachineId),
+    /// A machine that was late has been heard again, with no break in its connection.
+    MachineHeard(MachineId),
     /// A machine has been silent for too long, or has left. Its nodes restart elsewhere.
     MachineLost(MachineId),
     /// A machine is to be emptied. It is free once [`View::machines`](crate::View::machines) no longer lists it.
@@ -150,7 +160,7 @@ pub enum Action {
     },
     /// Kill this process, if it is alive.
     Kill(MachineId, Instance),
-    /// Delete this node's folder on this machine, where it no longer runs.
+    /// Delete this node's folder on this machine, where it is not to run. First kill any process in it.
     Discard(MachineId, NodeId),
     /// Pass an order to this process, if it is alive.
     Order(MachineId, Instance, Order),

@@ -57,6 +57,7 @@ mod startup;
 mod text;
 mod timing;
 mod trouble;
+mod understudies;
 mod values;
 mod view;
 mod vigil;

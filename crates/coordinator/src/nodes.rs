@@ -57,6 +57,11 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// How far any of its incarnations has got.
+    pub fn furthest_prefix(&self) -> Position {
+        self.lost_prefix.max(self.status.prefix)
+    }
+
     /// Whether peers may have heard from it, so that its loss is a loss of work.
     pub fn may_have_run(&self) -> bool {
         match self.phase {

@@ -110,6 +110,16 @@ pub(crate) struct Assignment {
     /// See [`Report::LateTiles`](ledgerline_core::control::Report::LateTiles).
     #[serde(default)]
     pub late_tiles: Vec<String>,
+    /// The incarnation of its last [understudy](crate::understudies), or 0.
+    #[serde(default)]
+    pub last_understudy: Incarnation,
+}
+
+impl Assignment {
+    /// No number is used twice, not even a dismissed understudy's.
+    pub fn next_incarnation(&self) -> Incarnation {
+        self.incarnation.max(self.last_understudy) + 1
+    }
 }
 
 /// How many [`Record::past_epochs`] are kept.

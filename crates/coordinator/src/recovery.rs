@@ -8,7 +8,7 @@ use ledgerline_core::NodeId;
 use crate::nodes::Phase;
 use crate::placement::{self, Home};
 use crate::run::{Change, Destination, Run};
-use crate::{Action, MachineId};
+use crate::{Action, Instance, MachineId};
 
 /// The nodes that are spawned together, by machine.
 type Batch = BTreeMap<MachineId, Vec<NodeId>>;
@@ -53,9 +53,8 @@ impl Recovery {
 
     /// Chooses between replay and roll-back.
     pub fn decide(&mut self, run: &mut Run) {
-        let can_replay = run.config.replay_budget > 0 && !run.config.force_roll_back;
         let lost = take(&mut self.work_lost);
-        let roll_back = take(&mut self.must_roll_back) || lost && (!can_replay || run.nodes.tally.replay_broken > 0);
+        let roll_back = take(&mut self.must_roll_back) || lost && !can_replay(run);
         if (lost || roll_back) && run.has_begun() {
             run.record.recoveries += u64::from(lost);
             run.record.roll_backs += u64::from(roll_back);
@@ -118,6 +117,15 @@ impl Recovery {
         }
     }
 
+    /// Makes a process that is already running the lost node's next one.
+    pub fn adopt(&mut self, run: &mut Run, Instance { node, incarnation, .. }: Instance, machine: MachineId) {
+        run.to_spawn.remove(&node);
+        run.assignment_mut(node).incarnation = incarnation;
+        run.record.left_folders.remove(&(node, machine));
+        self.assign(run, node, machine);
+        run.nodes.edit(node, |state| state.phase = Phase::Launching);
+    }
+
     fn assign(&mut self, run: &mut Run, node: NodeId, machine: MachineId) {
         let old = run.assignment_mut(node).machine.replace(machine);
         run.hosts.assign(node, old, machine);
@@ -143,6 +151,21 @@ impl Recovery {
             choose_backups(run, &homes, keepers);
         }
     }
+}
+
+/// Whether the other nodes hold all that a lost one would need again.
+pub(crate) fn can_replay(run: &Run) -> bool {
+    run.config.replay_budget > 0 && !run.config.force_roll_back && run.nodes.tally.replay_broken == 0
+}
+
+/// Where a machine's nodes would restart if it were lost now, apart from those that only keep copies.
+pub(crate) fn places_without(run: &mut Run, machine: MachineId) -> Option<Batch> {
+    let (nodes, mut batch) = (run.hosts.disconnect(machine), Batch::new());
+    let placed = nodes.into_iter().filter(|&node| run.is_in_layout(node)).try_for_each(|node| {
+        choose_machine(run, node, Destination::Here, &batch).map(|place| batch.entry(place).or_default().push(node))
+    });
+    run.hosts.undo_disconnect(machine);
+    placed.map(|()| batch)
 }
 
 /// Gives a machine to every node that has had none. Says whether there was a machine.

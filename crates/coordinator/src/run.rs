@@ -378,13 +378,13 @@ impl Run {
             }
         }
         let dir = self.nodes[node].dir.clone();
-        let lost_prefix = self.nodes[node].lost_prefix.max(self.nodes[node].status.prefix);
+        let lost_prefix = self.nodes[node].furthest_prefix();
         let mut next = Node { dir, lost_prefix, short_of_copies: self.has_part(node), ..Node::default() };
         next.status.counters.tasks_done = self.assignment(node).tasks;
         let old = self.nodes.edit(node, |state| std::mem::replace(state, next));
         add_counters(&mut self.record.retired, &old.status.counters);
         let assignment = self.assignment_mut(node);
-        assignment.incarnation += 1;
+        assignment.incarnation = assignment.next_incarnation();
         assignment.counters = Counters::default();
         let loses_work = had_run && old.pause != Pause::Saved;
         self.note(Change::Restarted { node, prefix: old.status.prefix, loses_work });

@@ -8,7 +8,7 @@ use ledgerline_core::control::{Order, Peer, Role, Start};
 
 use crate::nodes::Phase;
 use crate::run::{Change, Run};
-use crate::{Action, Outcome};
+use crate::{Action, Outcome, Process};
 
 #[derive(Default)]
 pub(crate) struct Startup {
@@ -16,11 +16,17 @@ pub(crate) struct Startup {
     need_backups: BTreeSet<NodeId>,
     /// Whether an agent has reconnected, so that its nodes may have missed broadcasts.
     must_repeat: bool,
+    /// The nodes whose understudies have taken over, which nobody has been told yet.
+    taken_over: BTreeSet<NodeId>,
 }
 
 impl Startup {
     pub fn needs_backups(&mut self, node: NodeId) {
         self.need_backups.insert(node);
+    }
+
+    pub fn taken_over(&mut self, node: NodeId) {
+        self.taken_over.insert(node);
     }
 
     pub fn repeat_orders(&mut self) {
@@ -33,21 +39,29 @@ impl Startup {
 
     /// Whether [`Startup::start_nodes`] has something to do.
     pub fn is_due(&self, run: &Run) -> bool {
-        run.nodes.tally.of(Phase::Up) > 0 || self.must_repeat
+        run.nodes.tally.of(Phase::Up) > 0 || self.must_repeat || !self.taken_over.is_empty()
     }
 
     /// Starts the nodes that are up. Call it once all are, so that each finds its save's holders and its peers.
     pub fn start_nodes(&mut self, run: &mut Run) {
         let repeat = take(&mut self.must_repeat);
-        let new: Vec<NodeId> = run.nodes.ids().filter(|&node| run.nodes[node].phase == Phase::Up).collect();
+        let (taken_over, is_up) = (take(&mut self.taken_over), |run: &Run, node| run.nodes[node].phase == Phase::Up);
+        let new = Vec::from_iter(run.nodes.ids().filter(|node| is_up(run, *node) || taken_over.contains(node)));
         introduce(run, &new, repeat);
         if repeat && run.record.save.is_some() {
             run.broadcast(Order::Probe(run.record.probe));
         }
-        new.iter().for_each(|&node| start(run, node));
+        for &node in &new {
+            if is_up(run, node) {
+                start(run, node);
+            }
+        }
         let has_new_backup =
             |&node: &NodeId| run.assignment(node).backups.iter().any(|backup| new.binary_search(backup).is_ok());
         self.need_backups.extend(run.nodes.ids().filter(has_new_backup));
+        if repeat && run.record.nodes.iter().any(|node| node.last_understudy > node.incarnation) {
+            run.broadcast(Order::Understudies(Vec::new()));
+        }
         if repeat && run.has_begun() {
             run.unpause_all();
         }
@@ -94,10 +108,7 @@ pub(crate) fn end_repair(run: &mut Run, may_tidy: bool) {
 
 /// Tells the new nodes where all are, and all where the new ones are.
 pub(crate) fn introduce(run: &mut Run, new: &[NodeId], to_all: bool) {
-    let peer = |node: NodeId| {
-        let process = run.nodes[node].process.as_ref()?;
-        Some(Peer { node, incarnation: process.instance.incarnation, address: process.address })
-    };
+    let peer = |node: NodeId| run.nodes[node].process.as_ref().map(Process::peer);
     let all: Vec<Peer> = run.nodes.ids().filter_map(peer).collect();
     if to_all || new.len() * 8 >= all.len() {
         return run.broadcast(Order::Peers(all));
@@ -111,8 +122,20 @@ fn start(run: &mut Run, node: NodeId) {
     if run.record.save.is_some() {
         run.begin();
     }
+    run.order(node, Order::Start(start_of(run, node)));
+    note_start(run, node);
+}
+
+/// The node's process has had its order to start.
+pub(crate) fn note_start(run: &mut Run, node: NodeId) {
+    let holders = run.assignment(node).holders.iter().map(|&holder| run.instance(holder)).collect();
+    run.nodes.edit(node, |state| (state.phase, state.holders) = (Phase::Restoring, holders));
+}
+
+/// Where a new process of the node begins.
+pub(crate) fn start_of(run: &Run, node: NodeId) -> Start {
     let assignment = run.assignment(node);
-    let start = Start {
+    Start {
         save: run.record.save,
         holders: assignment.holders.clone(),
         walked: assignment.walked,
@@ -120,13 +143,10 @@ fn start(run: &mut Run, node: NodeId) {
         first_reads: run.record.first_reads.clone(),
         announced: run.record.announced,
         wait_for_go: !run.has_begun(),
-        lost_prefix: run.nodes[node].lost_prefix,
+        lost_prefix: run.nodes[node].furthest_prefix(),
         layout: if run.record.save.is_some() { &run.record.saved_layout } else { run.layout() }.clone(),
         role: role(run, node),
-    };
-    let holders = start.holders.iter().map(|&holder| run.instance(holder)).collect();
-    run.order(node, Order::Start(start));
-    run.nodes.edit(node, |state| (state.phase, state.holders) = (Phase::Restoring, holders));
+    }
 }
 
 fn role(run: &Run, node: NodeId) -> Role {

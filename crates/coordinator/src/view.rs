@@ -121,7 +121,7 @@ pub struct NodeView {
     pub address: Option<SocketAddr>,
     /// The nodes that back it up.
     pub backups: Vec<NodeId>,
-    /// How many times it has been restarted.
+    /// It is 0 at first, and rises with each restart.
     pub incarnation: Incarnation,
     /// Where it stands. `Complete` means that its last task has finished.
     pub state: State,

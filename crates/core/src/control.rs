@@ -210,6 +210,9 @@ pub enum Order {
     Settled(Vec<SaveId>),
     /// Start no more tasks until [`Order::Go`], so that the next save has all of your work.
     Pause,
+    /// These processes redo the work of nodes that are late, and replace nobody until [`Order::Peers`] names them. Any earlier
+    /// understudies are dismissed.
+    Understudies(Vec<(NodeId, Incarnation)>),
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.

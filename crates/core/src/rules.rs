@@ -49,6 +49,8 @@ pub enum Rule {
     ShiftBeyondSavedCuts = 21,
     /// A cut includes the versions that are kept for a reader which is replaying.
     CutIncludesKept = 22,
+    /// An understudy only takes from other nodes: it tells them nothing, and fences nobody off.
+    UnderstudiesOnlyTake = 23,
 }
 
 /// The rules in force.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledgerline_api::{ClusterView, Load, MachineView, Standing};
 use ledgerline_coordinator::MachineId;
 use ledgerline_raft::{Member as Voter, Status};
+use ledgerline_registry::session::HEARTBEAT;
 use ledgerline_registry::{Edit, Registry};
 use tokio::time::sleep;
 
@@ -42,6 +43,8 @@ pub struct Member {
     calm: Duration,
     /// For how much longer it must be on time to count as punctual.
     probation: Duration,
+    /// Whether the runs have been told that it is late.
+    is_late: bool,
 }
 
 impl Member {
@@ -90,6 +93,13 @@ impl Member {
         if is_punctual && most_are_on_time { policy.least_silence } else { policy.silence }
     }
 
+    /// Says whether it has just missed a heartbeat and used up half of its time. Its runs may then begin to redo its work elsewhere.
+    fn turns_late(&mut self, silence: Duration) -> bool {
+        self.quiet >= (self.limit(silence) / 2).max(HEARTBEAT * 2)
+            && !self.is_lost()
+            && !std::mem::replace(&mut self.is_late, true)
+    }
+
     /// Counts one tick, and says whether the machine is lost from now on.
     fn tick(&mut self, silence: Duration) -> bool {
         if let Some(lost) = &mut self.lost {
@@ -134,7 +144,11 @@ impl Live {
     }
 
     pub fn heard_from(&mut self, machine: MachineId) {
-        self.members.get_mut(&machine).map(Member::heard);
+        let Some(member) = self.members.get_mut(&machine) else { return };
+        member.heard();
+        if std::mem::take(&mut member.is_late) {
+            self.runs.values().for_each(|run| run.tell(Input::Heard(machine)));
+        }
     }
 
     /// Whether most of the machines in session, other than the leader's own, have been heard lately.
@@ -202,12 +216,15 @@ impl Leader {
             self.with(|live, registry| {
                 let most_are_on_time = live.most_are_on_time(self.id);
                 for (&id, member) in &mut live.members {
-                    if member.tick(member.patience(&self.policy, most_are_on_time && member.session.is_some())) {
+                    let silence = member.patience(&self.policy, most_are_on_time && member.session.is_some());
+                    if member.tick(silence) {
                         let name = registry.machines.get(&id).map_or("a machine", |machine| &machine.profile.name);
                         log(format_args!("{name} is lost"));
                         live.runs.values().for_each(|run| run.tell(Input::Lost(id)));
                         live.files.touch();
                         self.requeue.notify_one();
+                    } else if member.turns_late(silence) {
+                        live.runs.values().for_each(|run| run.tell(Input::Late(id)));
                     }
                 }
             });
@@ -378,6 +395,15 @@ mod tests {
         assert_eq!([after(&[4; 10], false), after(&[4; 2], true)], [silence; 2]);
         let late_and_then = |gaps| after(&[vec![6], vec![4; gaps]].concat(), true);
         assert_eq!([late_and_then(200), late_and_then(300)], [silence, least_silence]);
+    }
+
+    #[test]
+    fn a_machine_turns_late_once_and_never_between_two_heartbeats() {
+        let late_at = |silence| {
+            let mut member = Member::default();
+            Vec::from_iter((1..40).filter(|_| !member.tick(TICK * silence) && member.turns_late(TICK * silence)))
+        };
+        assert_eq!([4, 8, 16].map(late_at), [[4], [4], [8]]);
     }
 
     #[test]

@@ -58,6 +58,8 @@ pub struct Active {
 
 pub enum Input {
     Up(Arc<Session>, Presence),
+    Late(MachineId),
+    Heard(MachineId),
     Lost(MachineId),
     Draining(MachineId),
     /// The machine goes at this time, or earlier if the run has left it.
@@ -289,6 +291,8 @@ impl Runner {
     fn take(&mut self, input: Input) {
         match input {
             Input::Up(session, presence) => self.machine_up(session, presence),
+            Input::Late(machine) => self.handle(Event::MachineLate(machine)),
+            Input::Heard(machine) => self.handle(Event::MachineHeard(machine)),
             Input::Lost(machine) => {
                 self.awaited.remove(&machine);
                 self.sessions.remove(&machine);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use ledgerline_core::control::Peer;
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_node::{ChannelId, Conversation, Input};
-use ledgerline_store::{Caller, Exchange, FileChunk, Piece, Request, Response, Session, Step, chunk_len};
+use ledgerline_store::{Exchange, FileChunk, Piece, Request, Response, Session, Step, chunk_len};
 use ledgerline_wire::frame;
 use ledgerline_wire::node::{self as wire, Hello, Identity, Purpose, Stream};
 use send_file::send_file;
@@ -116,7 +116,7 @@ impl Process {
             state.channels.joined.insert(name, BTreeMap::new());
             channel
         });
-        let session = Session::new(Caller { epoch: self.launch.epoch, node, incarnation });
+        let session = Session::new(self.lock().node.caller(node, incarnation));
         _ = Connection::new(self, channel, End::Answered(name), stream).answer(session);
         self.tell(Input::SessionEnded(channel));
     }

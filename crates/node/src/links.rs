@@ -4,6 +4,7 @@
 mod link;
 #[cfg(test)]
 mod tests;
+mod understudies;
 
 use std::net::SocketAddr;
 
@@ -53,6 +54,8 @@ pub(crate) struct Links {
     me: NodeId,
     rules: Rules,
     table: Vec<Link>,
+    /// While this process is an understudy: its node, and the others that have one.
+    cast: Vec<NodeId>,
     actions: Vec<LinkAction>,
     /// What has happened before the save was restored, when there was no engine to tell.
     early: Vec<News>,
@@ -63,7 +66,8 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(&engine::Config { me, nodes, rules, .. }: &engine::Config) -> Self {
         let table = (0..nodes).map(|_| Link::default()).collect();
-        Self { me, rules, table, actions: Vec::new(), early: Vec::new(), transfers: 0, transfer_bytes: 0 }
+        let (cast, actions, early) = Default::default();
+        Self { me, rules, table, cast, actions, early, transfers: 0, transfer_bytes: 0 }
     }
 
     /// Adds the links' part to the node's status.
@@ -75,11 +79,13 @@ impl Links {
     /// Sends or queues a message. Returns its pin if it is dropped.
     #[inline]
     fn send(&mut self, peer: NodeId, message: Message, pin: Option<Pin>) -> Option<Pin> {
-        let link = &mut self.table[usize::from(peer)];
-        if !link.takes(&message) {
+        let (is_withheld, link) = (self.withholds(peer, &message), &mut self.table[usize::from(peer)]);
+        if is_withheld || !link.takes(&message) {
             return pin;
         }
-        if let Message::Have(_, buffer, _) = &message {
+        if let Message::Have(_, buffer, _) = &message
+            && !link.is_lent()
+        {
             self.transfers += 1;
             self.transfer_bytes += buffer.bytes().len() as u64;
         }
@@ -113,6 +119,7 @@ impl<K: Named> Node<K> {
         match event {
             LinkEvent::Accepted(peer, incarnation, token) => {
                 if self.admit(peer, incarnation, None) {
+                    self.links.table[usize::from(peer)].called_by(incarnation);
                     self.links.add(peer, token);
                 } else {
                     self.links.actions.push(LinkAction::Close(token));
@@ -158,6 +165,9 @@ impl<K: Named> Node<K> {
 
     /// The coordinator says where a peer is.
     pub(crate) fn learn(&mut self, peer: Peer) {
+        if (peer.node, peer.incarnation) == (self.config.me.node, self.config.me.incarnation) {
+            self.take_over();
+        }
         if self.admit(peer.node, peer.incarnation, Some(peer.address)) {
             self.links.dial_if_needed(peer.node);
         }

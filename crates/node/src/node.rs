@@ -9,7 +9,7 @@ use ledgerline_core::engine::{self, Ticket, Work};
 use ledgerline_core::job::Outputs;
 use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
-use ledgerline_store::Store;
+use ledgerline_store::{Caller, Store};
 
 use crate::first_reads::FirstReads;
 use crate::hold::Hold;
@@ -162,6 +162,17 @@ impl<K: Named> Node<K> {
         self.saves.channels.open_session(peer, incarnation)
     }
 
+    /// Who the store is to take that peer for. An understudy counts as one of another epoch, which may read, but neither writes
+    /// nor fences anyone off.
+    pub fn caller(&self, node: NodeId, incarnation: Incarnation) -> Caller {
+        let epoch = self.config.me.epoch;
+        Caller {
+            epoch: if self.links.knows_as_understudy(node, incarnation) { !epoch } else { epoch },
+            node,
+            incarnation,
+        }
+    }
+
     /// Where a conversation is to dial `peer`, unless it is not to. From now on, it is hung up if that peer moves.
     pub fn route(&mut self, conversation: ChannelId, peer: NodeId) -> Option<Peer> {
         self.saves.channels.route(conversation, peer)
@@ -173,6 +184,7 @@ impl<K: Named> Node<K> {
                 self.saves.learn(&peers, &mut self.out);
                 peers.into_iter().for_each(|peer| self.learn(peer));
             }
+            Order::Understudies(cast) => self.learn_of_understudies(&cast),
             Order::Start(start) => self.begin(start),
             Order::Go => {
                 self.go = true;
@@ -224,6 +236,8 @@ impl<K: Named> Node<K> {
         match action {
             engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
+            // The run has gone on without it, and two processes must not both write a node's part of one save.
+            engine::Action::Save { .. } if self.links.is_understudy() => self.out.push(Action::Exit),
             engine::Action::Save { number, cut, items } => {
                 self.report_first_reads();
                 let (layout, variables) = (Some(self.started().layout.clone()), self.variables.clone());

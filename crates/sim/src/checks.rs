@@ -36,6 +36,8 @@ pub struct History {
     /// How many of those came with enough notice to cost no work, and how many tasks have been started.
     pub free_faults: u32,
     pub tasks_started: u64,
+    /// How many of the faults only made a machine late.
+    pub false_alarms: u32,
     /// Whether a node has been paused for a last save since the last commit.
     pub has_paused: bool,
     /// For each node, the last time at which a fault destroyed part of one of its folders, unless that has been mended.
@@ -502,6 +504,12 @@ impl World {
     pub fn check_log(&mut self, line: &str) {
         if let Some((_, shift)) = SHIFTS.iter().find(|(words, _)| line.contains(words)) {
             self.tally.note(shift);
+        }
+        if line.contains("so the understudies go") {
+            self.tally.note("understudies dismissed");
+        }
+        if line.starts_with("restarting") && self.history.false_alarms == self.history.faults {
+            self.violation(format!("no machine was more than late, and yet: {line}"));
         }
         if line.contains("even out the zones") {
             self.tally.note("moves to even out the zones");

@@ -96,6 +96,8 @@ pub struct Driver {
 #[derive(Default)]
 struct Seen {
     borrows_workers: bool,
+    /// While it is an understudy: the nodes that have one.
+    cast: Vec<NodeId>,
     start: Option<Start>,
     /// The newest incarnation of each node that an order has named.
     incarnations: BTreeMap<NodeId, Incarnation>,
@@ -233,8 +235,20 @@ impl Driver {
                 (start.layout, self.program) = (layout.clone(), world.program_in(layout));
                 self.seen.receive_bound = self.seen.receive_bound.max(self.program.largest_remote_inputs(self.me.node));
             }
+            Order::Understudies(cast) if cast.contains(&(self.me.node, self.me.incarnation)) => {
+                self.seen.cast = cast.iter().map(|&(node, _)| node).collect();
+            }
             Order::Peers(peers) => {
                 for peer in peers {
+                    let is_me = (peer.node, peer.incarnation) == (self.me.node, self.me.incarnation);
+                    if is_me && !std::mem::take(&mut self.seen.cast).is_empty() {
+                        let has_worked = self.node.engine().counters().tasks_executed > 0;
+                        world.tally.note(if has_worked {
+                            "understudies took over with work done"
+                        } else {
+                            "understudies took over"
+                        });
+                    }
                     let newest = self.seen.incarnations.entry(peer.node).or_default();
                     *newest = peer.incarnation.max(*newest);
                 }

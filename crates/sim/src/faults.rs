@@ -45,6 +45,8 @@ pub enum Cure {
     Space(usize),
     /// The leader looks at a machine on notice.
     Notice(usize),
+    /// The leader hears a late machine again.
+    Heard(usize),
 }
 
 /// A random live process, at which a fault is aimed.
@@ -59,7 +61,7 @@ pub struct Target {
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 36] = [
+const FAULTS: [Fault; 37] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -72,6 +74,7 @@ const FAULTS: [Fault; 36] = [
     ("fault: failed sync", World::fail_syncs),
     ("fault: pause", World::pause),
     ("fault: machine paused", World::pause_machine),
+    ("fault: machine late", World::make_late),
     ("fault: power loss", |world, target| world.cut_power(target.machine, target.until)),
     ("fault: power loss everywhere", World::blackout),
     ("fault: machine destroyed", |world, target| world.destroy_machine(target.machine)),
@@ -115,6 +118,8 @@ pub enum Focus {
     Notices,
     /// Zones that go, come back or drain, while nodes move.
     Zones,
+    /// Machines that are late, and then answer or are lost. A quarter of the seeds have only false alarms, and must restart no node.
+    Understudies,
 }
 
 impl Focus {
@@ -133,6 +138,9 @@ impl Focus {
             Focus::Speeds => ["slow machine", "slow machine", "lossy link", "destroyed"].map(named).into(),
             Focus::Shifts => ["shifted", "shifted", "shifted", "shifted", "crash", "leader change"].map(named).into(),
             Focus::Notices => ["notice", "notice", "notice", "and stop"].map(named).into(),
+            Focus::Understudies => {
+                ["machine late", "machine paused", "destroyed", "from the registry", "from all"].map(named).into()
+            }
             Focus::Zones => ["for good", "without power", "without power", "notice", "moved"].map(named).into(),
         }
     }
@@ -150,6 +158,9 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
             count = dice.pick(&[0, 0, 1]);
         }
         kinds.extend(focus.faults());
+        if focus == Focus::Understudies && dice.one_in(4) {
+            kinds = vec![focus.faults()[0]];
+        }
         // The coordinator needs a quiet stretch to measure in.
         count = if matches!(focus, Focus::Speeds | Focus::Notices) { 2 + count } else { 4 + 2 * count };
     }
@@ -205,6 +216,10 @@ impl World {
         match cure {
             Cure::Kill(pid) => self.kill(self.net.homes[pid], pid),
             Cure::PowerOff(machine) => self.cut_power(machine, self.clock.now + SECOND),
+            Cure::Heard(machine) if self.machines[machine].connected => {
+                self.inform(coordinator::Event::MachineHeard(machine as u64));
+            }
+            Cure::Heard(_) => {}
             Cure::Notice(machine) => self.watch_notice(machine),
             Cure::Space(index) => {
                 let machine = &self.machines[index];
@@ -317,6 +332,22 @@ impl World {
         }
         let until = target.until + self.dice.delay(100 * MS);
         self.disconnect(target.machine, until);
+    }
+
+    /// A false alarm. The machine's connection to the leader holds, and in half of the cases its nodes go on working.
+    fn make_late(&mut self, target: Target) {
+        let (index, until) = (target.machine, target.until.min(self.clock.now + SILENCE));
+        if self.dice.one_in(2) {
+            Vec::from_iter(self.machines[index].children.keys().copied())
+                .into_iter()
+                .for_each(|it| self.freeze(it, until));
+        }
+        if !self.dice.one_in(4) {
+            self.machines[index].reports_held_until = until.max(self.machines[index].reports_held_until);
+        }
+        self.inform(coordinator::Event::MachineLate(index as u64));
+        self.clock.at(until, Event::Cure(Cure::Heard(index)));
+        self.history.false_alarms += 1;
     }
 
     fn blackout(&mut self, target: Target) {

@@ -33,7 +33,7 @@ use rayon::prelude::*;
 pub use tally::Tally;
 
 /// The rules that can be switched off, in the order of their numbers.
-pub const RULES: [Rule; 22] = [
+pub const RULES: [Rule; 23] = [
     Rule::WindowCountsOnlyOpenWork,
     Rule::KeepOverwrittenStamp,
     Rule::ReadsAreOwed,
@@ -56,6 +56,7 @@ pub const RULES: [Rule; 22] = [
     Rule::SavesKeepTheirLayout,
     Rule::ShiftBeyondSavedCuts,
     Rule::CutIncludesKept,
+    Rule::UnderstudiesOnlyTake,
 ];
 
 /// What is not drawn from the seed.

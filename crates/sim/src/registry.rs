@@ -85,6 +85,8 @@ impl World {
     pub fn disconnect(&mut self, index: usize, until: Micros) {
         let machine = &mut self.machines[index];
         (machine.connected, machine.away_until) = (false, machine.away_until.max(until));
+        let late_after = self.dice.pick(&[MS, SILENCE / 2, SILENCE - self.conditions.disk.min(SILENCE / 2)]);
+        self.clock.after(late_after, Event::Late { machine: index, session: machine.session });
         self.clock.after(SILENCE, Event::Silent { machine: index, session: machine.session });
         self.clock.after(1, Event::Connect(index));
     }
@@ -199,6 +201,7 @@ impl World {
                 match *order {
                     Order::Save(number) => self.announced(epoch, number),
                     Order::Committed(_) => self.moment(Moment::Commit),
+                    Order::Understudies(_) => self.moment(Moment::Hold),
                     _ => {}
                 }
                 (0..self.machines.len()).for_each(|machine| self.tell_agent(machine, action.clone()));

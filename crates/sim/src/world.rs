@@ -42,6 +42,11 @@ pub enum Event {
     },
     /// An agent tries to connect to the leader.
     Connect(usize),
+    /// The leader finds a machine late that has not connected since this session.
+    Late {
+        machine: usize,
+        session: u64,
+    },
     /// The leader gives up on a machine that has not connected since this session.
     Silent {
         machine: usize,
@@ -158,6 +163,10 @@ impl World {
             Event::ToAgent { machine, session, action } => self.obey(machine, session, action),
             Event::ToLeader { machine, session, event } => self.hear(machine, session, event),
             Event::Connect(machine) => self.connect(machine),
+            Event::Late { machine, session } if self.machines[machine].session == session => {
+                self.inform(coordinator::Event::MachineLate(machine as u64));
+            }
+            Event::Late { .. } => {}
             Event::Silent { machine, session } => self.give_up_if_silent(machine, session),
             Event::Leader { term, event } => self.lead(term, event),
             Event::Cure(cure) => self.cure(cure),

@@ -59,6 +59,12 @@ fn seeds_pass_while_zones_go_and_machines_get_notice() {
 }
 
 #[test]
+fn seeds_pass_while_late_machines_answer_or_are_lost() {
+    let paths = ["understudies dismissed", "understudies took over", "understudies took over with work done"];
+    pass_and_reach(10_000, Some(Focus::Understudies), &paths);
+}
+
+#[test]
 fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
     let paths = [
         "shares changed for a slow machine",
@@ -85,6 +91,7 @@ fn each_rule_is_needed() {
         let focus = match rule {
             Rule::LongestLog | Rule::SavesKeepTheirLayout => Some(Focus::Layouts),
             Rule::ShiftBeyondSavedCuts => Some(Focus::Shifts),
+            Rule::UnderstudiesOnlyTake => Some(Focus::Understudies),
             _ => None,
         };
         let fails = |seed| simulate(seed, Setup { rules: Rules::without(rule), focus, ..Setup::default() }).is_err();

@@ -10,4 +10,5 @@ mod races;
 mod shares;
 mod stage;
 mod times;
+mod understudies;
 mod zones;

@@ -32,11 +32,11 @@ pub struct Dial {
 /// How an incarnation of the peer compares with the newest that is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// It has been replaced. Refuse it.
+    /// It has been replaced, or dismissed as an understudy. Refuse it.
     Older,
     /// It is that one, or the first heard of.
     Current,
-    /// It replaces that one. [`Link::reset`] before anything else.
+    /// It replaces that one, or the link passes to or from an understudy. [`Link::reset`] before anything else.
     Newer,
 }
 
@@ -57,6 +57,11 @@ pub struct Link {
     /// The newest incarnation heard of, from the coordinator or from the peer itself.
     incarnation: Option<Incarnation>,
     address: Option<SocketAddr>,
+    /// The later incarnations up to this one are only understudies.
+    last_understudy: Incarnation,
+    /// Whether that last one may call, and whether the connections are its.
+    is_welcome: bool,
+    is_lent: bool,
     connections: SmallVec<[Token; 2]>,
     /// Whether the one that is written to resends much.
     is_lossy: bool,
@@ -79,10 +84,43 @@ impl Link {
         }
         if incarnation == known {
             self.address = address.or(self.address);
+            // A late node that calls is alive. It has its link back even if the coordinator is out of reach.
+            if address.is_none() && self.is_lent {
+                self.is_welcome = false;
+                return Admission::Newer;
+            }
             return Admission::Current;
+        }
+        if address.is_none() && self.is_understudy(incarnation) {
+            return match (self.is_welcome && incarnation == self.last_understudy, self.is_lent) {
+                (false, _) => Admission::Older,
+                (true, true) => Admission::Current,
+                (true, false) => Admission::Newer,
+            };
         }
         (self.incarnation, self.address, self.failed_dials) = (Some(incarnation), address, 0);
         Admission::Newer
+    }
+
+    pub fn is_understudy(&self, incarnation: Incarnation) -> bool {
+        self.incarnation.is_some_and(|known| known < incarnation) && incarnation <= self.last_understudy
+    }
+
+    /// Lets this understudy call from now on, or none. Says whether an earlier one has the link, which must then be reset.
+    pub fn welcome(&mut self, understudy: Option<Incarnation>) -> bool {
+        (self.is_welcome, self.last_understudy) = (understudy.is_some(), understudy.unwrap_or(self.last_understudy));
+        self.is_lent
+    }
+
+    /// The connections are from this incarnation, which has been admitted.
+    pub fn called_by(&mut self, incarnation: Incarnation) {
+        self.is_lent = self.is_understudy(incarnation);
+    }
+
+    /// Whether the connections are an understudy's.
+    #[inline]
+    pub fn is_lent(&self) -> bool {
+        self.is_lent
     }
 
     /// Says whether to queue a message, and if so counts it. An answer belongs to the connection that its want came on,
@@ -149,6 +187,7 @@ impl Link {
     pub fn reset(&mut self) -> impl Iterator<Item = Token> + use<> {
         self.generation += 1;
         self.queued.clear();
+        self.is_lent = false;
         (self.dialling, self.is_lossy, self.sent, self.received) = (false, false, 0, 0);
         std::mem::take(&mut self.connections).into_iter()
     }

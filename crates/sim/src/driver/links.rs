@@ -46,6 +46,10 @@ impl Driver {
     }
 
     fn send(&mut self, world: &mut World, conn: Conn, mut message: Message, pin: Option<Pin>) {
+        let only_takes = !self.seen.cast.is_empty() && !self.seen.cast.contains(&self.links.open[&conn].0);
+        if only_takes && !matches!(message, Message::Want(..)) && world.rules.on(Rule::UnderstudiesOnlyTake) {
+            world.violation(format!("the understudy of node {} sends {message:?}", self.me.node));
+        }
         if let Message::Have(name, buffer, _) = &mut message {
             world.check_value(*name, buffer, "on the network");
             world.history.transfers.push((*name, self.links.open[&conn].0));

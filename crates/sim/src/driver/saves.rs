@@ -158,7 +158,12 @@ impl Driver {
 
     pub(super) fn accept_saves(&mut self, conn: Conn, caller: Caller) {
         let channel = self.node.open_session(caller.node, caller.incarnation);
-        let answering = Answering { conn, caller, session: Session::new(caller), held: None };
+        let answering = Answering {
+            conn,
+            caller,
+            session: Session::new(self.node.caller(caller.node, caller.incarnation)),
+            held: None,
+        };
         self.channels.sessions.insert(channel, answering);
     }
 
