@@ -15,7 +15,7 @@ const SPARE_ONE_IN: u32 = 8;
 const LEAST_FIT: f64 = 0.85;
 /// A machine with this many bytes of tiles gets two nodes, if its run takes this many seconds and has this many workers
 /// there. When it is lost, two machines restore, replay and hand on its work. journal/short-recoveries.md has the figures.
-const PAIRED_FROM: (u64, u64, u32) = (192 << 20, 10, 4);
+const PAIRED_FROM: (u64, u64, u32) = (192 << 20, 3, 4);
 
 /// What a job can put to use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +136,7 @@ mod tests {
         let storm = JobSize { core_seconds: 2500, memory: 4 * GIB, divisible: true, ..using(500) };
         let paired = |job: JobSize, nodes, workers| job.paired(Shape { nodes, workers }, 12);
         assert_eq!(paired(storm, 12, 7), Some(Shape { nodes: 24, workers: 4 }));
-        let (short, small) = (JobSize { core_seconds: 400, ..storm }, JobSize { memory: GIB, ..storm });
+        let (short, small) = (JobSize { core_seconds: 200, ..storm }, JobSize { memory: GIB, ..storm });
         assert_eq!([short, small, JobSize { divisible: false, ..storm }].map(|job| paired(job, 12, 7)), [None; 3]);
         assert_eq!([paired(storm, 12, 2), paired(storm, 16, 4), paired(storm, 2, 7)], [None; 3]);
     }
