@@ -22,3 +22,5 @@ The 76% is luck: that run's gap ended just as the script began to look.
 For a later loss, as a second reader pointed out, saving earlier by one recovery's length would hold it. I did not try that: the length is not known before a loss, and depends on the disks, the links and the replay.
 Nothing that was saved is lost, and the share is back at the first save after the recovery. The
 coordinator's README now says that a recovery is excepted. The test is `known_issue_half_of_the_work_stays_saved_during_an_early_recovery`.
+
+**Later.** A save can now [commit during a replay](saves-during-a-replay.md), so the pause for a replay ends when the rule of half calls for a save. What remains is the time until the lost node has its part again, in which no save can have all nodes.

@@ -39,7 +39,9 @@ pub(crate) struct Situation {
     /// How long the run had computed at the start of the last save, and for how long it has since.
     pub saved_time: Duration,
     pub unsaved_time: Duration,
-    /// The same in tasks.
+    /// How much of the latter it has stood still for a loss.
+    pub stood_still: Duration,
+    /// The tasks at the start of the last save, and since.
     pub saved_tasks: u64,
     pub unsaved_tasks: u64,
     /// How far the program says that it has got, from 0 to 1.
@@ -67,17 +69,18 @@ impl Situation {
     }
 
     fn by_default(&self) -> Duration {
-        let age = (self.saved_time + self.unsaved_time).as_secs_f64();
+        let age = (self.saved_time + self.unsaved_time - self.stood_still).as_secs_f64();
         let is_brief = self.progress.is_some_and(|done| age < done * BRIEF.as_secs_f64());
         let first = if is_brief { BRIEF } else { FIRST_AFTER };
         let usual = self.duration.map_or(first, |duration| {
             let affordable = (self.price * IN_PRICES).max(self.saved_time / IN_AGE);
             let affordable = affordable.min(self.keeping_replay_short(duration)).max(duration + PAUSE);
-            // A save that commits as the run ends protects nothing. Progress may be wrong, so the rule of half still holds.
-            let ends_soon =
-                self.progress.is_some_and(|done| age * (1.0 - done) < done * (duration + PAUSE).as_secs_f64());
-            let affordable = if ends_soon { LONGEST } else { affordable };
-            affordable.clamp(SHORTEST, LONGEST).min(self.keeping_half_saved(duration))
+            // A save that commits within half an interval of the end costs as much as any, and protects little. Progress
+            // may be wrong, so the rule of half still holds.
+            let soon = (duration + PAUSE.max(affordable / 2)).as_secs_f64();
+            let ends_soon = self.progress.is_some_and(|done| age * (1.0 - done) < done * soon);
+            let affordable = if ends_soon { LONGEST } else { affordable + self.stood_still };
+            affordable.clamp(SHORTEST, LONGEST).min(self.keeping_half_saved())
         });
         // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
         let often = (self.duration.unwrap_or_default() * IN_DURATIONS_REPLAY_HEAVY).max(SHORTEST_REPLAY_HEAVY);
@@ -92,11 +95,11 @@ impl Situation {
     }
 
     /// The longest interval with which the next save commits before the work done has doubled, in time or in tasks.
-    fn keeping_half_saved(&self, duration: Duration) -> Duration {
+    pub fn keeping_half_saved(&self) -> Duration {
         let seconds_a_task = self.unsaved_time.as_secs_f64() / self.unsaved_tasks.max(1) as f64;
         let doubling = self.saved_time.as_secs_f64().min(self.saved_tasks as f64 * seconds_a_task);
         let deadline = Duration::from_secs_f64(doubling / MARGIN).max(HALF_SAVED_FROM.saturating_sub(self.saved_time));
-        deadline.saturating_sub(duration.mul_f64(MARGIN))
+        deadline.saturating_sub(self.duration.unwrap_or_default().mul_f64(MARGIN))
     }
 }
 
@@ -157,6 +160,20 @@ mod tests {
             Situation { duration, saved_time, unsaved_time, progress, ..tasks }.interval(SaveEvery::Auto)
         };
         assert_eq!([None, Some(0.8), Some(0.95)].map(at), [5, 5, 31].map(|it| Some(seconds(it))));
+    }
+
+    #[test]
+    fn no_save_commits_within_half_an_interval_of_the_end_and_a_standstill_does_not_count() {
+        let seconds = Duration::from_secs;
+        let interval = |(progress, still)| {
+            let (duration, price, saved_time) = (Some(seconds(1)), seconds(1) / 4, seconds(80));
+            let (unsaved_time, stood_still, progress) = (seconds(10 + still), seconds(still), Some(progress));
+            let tasks = Situation { saved_tasks: 800, unsaved_tasks: 100, ..Situation::default() };
+            Situation { duration, price, saved_time, unsaved_time, stood_still, progress, ..tasks }
+                .by_default()
+                .as_secs()
+        };
+        assert_eq!([(0.93, 0), (0.93, 4), (0.94, 0), (0.94, 4)].map(interval), [10, 14, 62, 62]);
     }
 
     #[test]

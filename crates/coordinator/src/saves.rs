@@ -217,7 +217,10 @@ impl Saves {
             return;
         }
         let may_wait = run.config.save_every == SaveEvery::Auto && !self.is_urgent(run);
-        if !may_wait || self.lull.is_over(&mut run.clock) {
+        if !may_wait
+            || self.lull.is_over(&mut run.clock)
+            || run.clock.due(self.since + self.situation(run, None).keeping_half_saved())
+        {
             self.unsettled |= run.pause_nodes();
             if self.settle(run) {
                 self.announce(run);
@@ -279,22 +282,30 @@ impl Saves {
         if self.is_urgent(run) {
             return Some(Duration::ZERO);
         }
+        self.situation(run, progress).interval(run.config.save_every)
+    }
+
+    fn situation(&self, run: &Run, progress: Option<f64>) -> Situation {
         let tally = &run.nodes.tally;
         let (saved_tasks, replays) = (run.record.tasks_in_save(), tally.replay_broken == 0);
-        let situation = Situation {
+        let (unsaved_time, unsaved_tasks) = (self.unsaved_for(run.now()), tally.tasks_done.saturating_sub(saved_tasks));
+        let pace = run.record.times.seconds_a_task().filter(|_| self.has_lost_work);
+        let worked = pace.map_or(unsaved_time, |seconds| Duration::from_secs_f64(seconds * unsaved_tasks as f64));
+        Situation {
             duration: self.duration,
             price: tally.save_price(),
             saved_time: self.age_at_start + self.since.saturating_sub(self.started_at),
-            unsaved_time: self.unsaved_for(run.now()),
+            unsaved_time,
+            // The tasks may just have become longer.
+            stood_still: unsaved_time.saturating_sub(worked).min(run.config.patience),
             saved_tasks,
-            unsaved_tasks: tally.tasks_done.saturating_sub(saved_tasks),
+            unsaved_tasks,
             progress,
             length: self.length,
             replay_time: self.replay_time,
             replay_heavy: replays && tally.replay_heavy > 0,
             near_budget: replays && tally.near_budget > 0,
-        };
-        situation.interval(run.config.save_every)
+        }
     }
 
     fn announce(&mut self, run: &mut Run) {

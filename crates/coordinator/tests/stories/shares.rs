@@ -337,6 +337,19 @@ fn by_default_no_save_begins_until_a_lost_node_has_caught_up_or_is_overdue() {
     }
 }
 
+#[test]
+fn a_replay_holds_up_no_save_that_is_needed_to_keep_half_of_the_work_saved() {
+    let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Auto);
+    (0..12).for_each(|node| stage.set(node, |status| status.save_price_micros = Some(1_000_000)));
+    walk_and_compute(&mut stage, 12, 0.01, |_| (1.0, 1.0));
+    stage.kill(3, None);
+    // The node never gets back to its prefix.
+    compute(&mut stage, 1, 0.01, |_| (1.0, 1.0));
+    assert_eq!(stage.view().saves, 1);
+    compute(&mut stage, 2, 0.01, |_| (1.0, 1.0));
+    assert!(stage.view().tasks_saved * 2 >= stage.view().tasks_done);
+}
+
 /// Whether half of the work is saved at 16 s and at 20 s. A node that is lost at 6 s takes 10 s to get its copy.
 fn is_half_saved(loses_a_node: bool) -> [bool; 2] {
     let mut stage = Stage::new(12, 6, |config| config.save_every = SaveEvery::Auto);
