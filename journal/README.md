@@ -56,6 +56,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [notices](notices.md) | moving a node with no work redone |
 | [outside-store](outside-store.md) | going on after the loss of a whole cluster, from a folder or from S3 |
 | [saves-during-a-replay](saves-during-a-replay.md) | why losses every few seconds starved saves, and the cut that allows for a replay |
+| [cheap-losses](cheap-losses.md) | where the seconds of a loss go, and understudies against more nodes a machine |
 
 ## The standing cluster
 
@@ -414,3 +415,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Two folders on a cluster were not what the program was promised](bug-folders-on-a-cluster.md)
 - [An old record passed for checked](bug-an-old-record-passed-for-checked.md)
 - [New voters were shown before they could outvote the old ones](bug-voters-were-shown-too-early.md)
+- [A notice just after an election cost work](bug-a-notice-just-after-an-election.md)
