@@ -4,6 +4,7 @@
 //! while that member leads, so does this agent.
 
 mod copies;
+mod delivery;
 mod dock;
 mod executable;
 mod folder;
@@ -209,6 +210,7 @@ impl Agent {
                     .serve_with(link, |query, part, to| Ok(ledgerline_results::Query::answer(query, part, to)?));
                 self.revoked.unless_revoked(&role, serve).await
             }
+            (Service::Delivery, ..) => self.revoked.unless_revoked(&role, delivery::serve(&self, link)).await,
             (Service::Client, ..) => self.serve_client(link).await,
             (Service::Http, ..) => {
                 let site = ledgerline_web::Site::new(self.client(ledgerline_web::PATIENCE));

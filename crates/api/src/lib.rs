@@ -2,6 +2,7 @@
 
 mod cgroup;
 pub mod client;
+pub mod delivery;
 pub mod options;
 pub mod package;
 pub mod packing;

@@ -70,13 +70,18 @@ pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     ENVELOPE.seal(&[VERSION, &serde_json::to_vec(value).expect("these types always serialise")].concat())
 }
 
+/// `None` means that the file is damaged. A whole one that can't be read is refused, so that it is kept.
+pub(crate) fn open<T: DeserializeOwned>(file: &[u8]) -> Result<Option<T>> {
+    let Some(body) = ENVELOPE.open(file) else { return Ok(None) };
+    let value = body.strip_prefix(VERSION).and_then(|json| serde_json::from_slice(json).ok());
+    let why =
+        "another release has written it, in a format that this one can't read. Use that release, or another --store";
+    value.map(Some).ok_or_else(|| Error::Refused(why.into()))
+}
+
 impl Outside {
-    /// Reads a listed object. `None` means that it is damaged. A whole one that can't be read is refused, so that it is kept.
+    /// [Opens](open) an object that a listing has shown.
     pub(crate) async fn read<T: DeserializeOwned>(&self, name: Name) -> Result<Option<T>> {
-        let file = self.get(name).await?.ok_or_else(overtaken)?;
-        let Some(body) = ENVELOPE.open(&file) else { return Ok(None) };
-        let value = body.strip_prefix(VERSION).and_then(|json| serde_json::from_slice(json).ok());
-        let why = "another release has written it, in a format that this one can't read. Use that release, or another --store";
-        value.map(Some).ok_or_else(|| Error::Refused(why.into()))
+        open(&self.get(name).await?.ok_or_else(overtaken)?)
     }
 }

@@ -17,12 +17,15 @@
 //!
 //! A writer claims before it lists. So of two writers, either the later one sees the other's manifest and spares its
 //! files, or the earlier one sees the other's claim and does not count its manifest.
+//!
+//! An [`Outlet`] is something else: a place in a bucket for the finished files that people open.
 
 mod files;
 mod format;
 mod generations;
 mod listing;
 mod objects;
+mod outlet;
 mod place;
 #[cfg(test)]
 mod tests;
@@ -31,13 +34,14 @@ pub use files::File;
 pub use format::{Claim, Identity, Manifest};
 pub use generations::{Applicant, Start, Upload};
 pub use objects::Outside;
+pub use outlet::{Mark, Outlet, Step};
 pub use place::Place;
 
 /// The number of one upload to a store, from 1.
 pub type Generation = u64;
 
 /// Why something could not be done with a store.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum Error {
     /// It may work later, as when the store is full or out of reach.
     #[error("{0}")]

@@ -26,9 +26,9 @@ use crate::{Error, Generation, Place, Result};
 const OWN_FOLDER: &str = "ledgerline-store";
 const SECRETS: [&str; 4] = ["AWS_SESSION_TOKEN", "AWS_TOKEN", "AWS_SECRET_ACCESS_KEY", "AWS_ACCESS_KEY_ID"];
 /// How long a listing or a look at one object may take.
-const SHORT: Duration = Duration::from_secs(60);
+pub(crate) const SHORT: Duration = Duration::from_secs(60);
 /// The same for whatever moves many bytes. It allows for 1 Mbit/s a machine.
-const LONG: Duration = Duration::from_secs(1200);
+pub(crate) const LONG: Duration = Duration::from_secs(1200);
 
 /// Stores have threads of their own. A mount that hangs then takes none that a run needs, and TLS delays no heartbeat.
 static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
@@ -85,10 +85,7 @@ impl Outside {
                 Kind::Folder(path) => {
                     Arc::new(LocalFileSystem::new_with_prefix(path.join(OWN_FOLDER))?.with_fsync(true))
                 }
-                Kind::Bucket { name, prefix } => {
-                    let prefix = object_store::path::Path::parse(prefix).expect("a place has been checked");
-                    Arc::new(PrefixStore::new(bucket(name)?, prefix.join(OWN_FOLDER)))
-                }
+                Kind::Bucket { name, prefix } => Arc::new(PrefixStore::new(bucket(name, prefix)?, OWN_FOLDER)),
             };
             Ok(Self { objects, place })
         };
@@ -154,13 +151,16 @@ fn make_folder(store: &Path) -> io::Result<()> {
 }
 
 /// A bucket's client is kept, with its connections.
-fn bucket(name: &str) -> Result<AmazonS3> {
+pub(crate) fn bucket(name: &str, prefix: &str) -> Result<PrefixStore<AmazonS3>> {
     static CLIENTS: Mutex<BTreeMap<String, AmazonS3>> = Mutex::new(BTreeMap::new());
     let mut clients = CLIENTS.lock();
     if !clients.contains_key(name) {
         clients.insert(name.into(), client(AmazonS3Builder::from_env().with_bucket_name(name))?);
     }
-    Ok(clients[name].clone())
+    Ok(PrefixStore::new(
+        clients[name].clone(),
+        object_store::path::Path::parse(prefix).expect("a place has been checked"),
+    ))
 }
 
 /// Without keys the library would ask a metadata address for some, so no such client is ever built.
@@ -180,14 +180,14 @@ pub(crate) fn client(builder: AmazonS3Builder) -> Result<AmazonS3> {
     built.map_err(|error| Error::Refused(format!("{}. Check the agents' AWS_ variables", Error::from(error))))
 }
 
-fn if_present<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+pub(crate) fn if_present<T>(result: object_store::Result<T>) -> Result<Option<T>> {
     match result {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => Ok(Some(result?)),
     }
 }
 
-async fn within<T: Send + 'static>(
+pub(crate) async fn within<T: Send + 'static>(
     limit: Duration,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {

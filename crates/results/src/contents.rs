@@ -92,7 +92,7 @@ struct File<P> {
 }
 
 /// Some bytes of a file, and where they lie.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Piece<P> {
     /// The part that has them.
     pub part: P,

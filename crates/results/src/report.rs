@@ -99,7 +99,8 @@ impl Report {
         Ok(report)
     }
 
-    pub(crate) fn to_json(&self) -> String {
+    /// The text of its file.
+    pub fn to_json(&self) -> String {
         let json = serde_json::to_string_pretty(&Versioned { format: FORMAT, report: self });
         json.expect("a report's keys are all strings") + "\n"
     }

@@ -48,6 +48,8 @@ pub enum Service {
     Client,
     /// HTTP/1.1.
     Http,
+    /// Writing a run's results to a bucket.
+    Delivery,
 }
 
 impl Service {

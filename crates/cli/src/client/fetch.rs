@@ -10,6 +10,7 @@ use ledgerline_coordinator::Outcome;
 use ledgerline_results::{Folder, Only, Provenance, Report, Start};
 
 use super::download::{Download, RETRY};
+use super::out::{Destination, Out};
 use super::{early, run_view};
 use crate::connect::Connect;
 use crate::progress::summary;
@@ -20,9 +21,9 @@ use crate::{exit, fetched};
 pub(crate) struct Args {
     /// The run's number
     run: RunId,
-    /// The folder for the results. An earlier run's results in it are replaced if this run is complete
+    /// The folder for the results, where they replace an earlier run's. Or give s3://BUCKET/PREFIX
     #[arg(long, value_name = "DIR")]
-    pub out: PathBuf,
+    pub out: Destination,
     /// Get only the files that match, such as max_depth.tif or '*.csv', and what `verify` needs. May be repeated
     #[arg(long, value_name = "GLOB")]
     only: Vec<String>,
@@ -36,26 +37,31 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args) -> Result<()> {
     let only = (!args.only.is_empty()).then(|| Only::new(args.only.iter().map(String::as_str)));
     let only = only.transpose().map_err(exit::bad_input)?;
+    if args.out.folder().is_none() && only.is_some() {
+        return Err(exit::bad_input("a bucket gets all of a run's files: leave out --only, or fetch into a folder"));
+    }
     let mut client = args.connect.client()?;
     let run = run_view(&mut client, Request::Run(args.run)).await?;
     if run.outcome.is_none() {
-        let (id, state, out) = (run.id, run.state(), args.out.display());
+        let (id, state, out) = (run.id, run.state(), &args.out);
         let mut ready = String::new();
-        if run.early_parts > 0 {
-            let folder = begin(Folder::hold(&args.out)?, &run)?;
+        if let Some(out) = out.folder().filter(|_| run.early_parts > 0) {
+            let folder = begin(Folder::hold(&out)?, &run)?;
             ready = format!(", and {}", early::show_ready(&mut client, id, &folder, only.as_ref()).await);
         }
         bail!("run {id} is {state}{ready}. `ledgerline wait {id} --out {out}` fetches it when it ends");
     }
-    let folder = begin(Folder::hold(&args.out)?, &run)?;
-    let mut download = Download::new(folder);
+    let mut download = match args.out.hold()?.begin(&run)? {
+        Out::Folder(folder) => Download::new(*folder),
+        Out::Bucket(bucket) => return bucket.conclude(&mut client, run, &args.connect, args.json).await,
+    };
     download.only = only;
     conclude(&mut client, &run, Some(download), &args.connect, args.json).await
 }
 
 /// Does what `ledgerline fetch RUN --out OUT` does.
 pub(crate) async fn fetch(connect: &Connect, id: RunId, out: PathBuf) -> Result<()> {
-    run(Args { run: id, out, only: Vec::new(), json: false, connect: connect.clone() }).await
+    run(Args { run: id, out: Destination::Folder(out), only: Vec::new(), json: false, connect: connect.clone() }).await
 }
 
 /// Makes `folder` the run's.
@@ -71,7 +77,7 @@ pub(crate) fn begin_with(folder: Folder, provenance: Provenance) -> Result<Folde
 }
 
 /// The run, once machines that have its results are back, or `patience` has run out.
-async fn once_in_reach(client: &mut Client, mut run: RunView, patience: Duration) -> Result<RunView> {
+pub(super) async fn once_in_reach(client: &mut Client, mut run: RunView, patience: Duration) -> Result<RunView> {
     let deadline = Instant::now() + patience;
     if run.results_may_return {
         eprintln!("waiting for the machines that hold run {}'s results", run.id);

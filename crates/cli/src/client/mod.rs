@@ -1,10 +1,12 @@
 //! The commands with which modelers use a standing cluster.
 
+mod bucket;
 mod download;
 mod early;
 mod end;
 mod fetch;
 mod logs;
+mod out;
 mod pack;
 mod ps;
 mod resume;
@@ -54,6 +56,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Fetch(args) => Some(args.out.clone()),
         _ => None,
     };
+    let out = out.and_then(|out| out.folder());
     let result = block_on(async {
         match command {
             Command::Submit(args) => submit::run(*args).await,

@@ -4,11 +4,11 @@ use anyhow::Result;
 use ledgerline_api::client::Client;
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_core::NodeId;
-use ledgerline_results::Folder;
 use serde_json::json;
 
+use super::out::Destination;
 use super::upload::Upload;
-use super::{fetch, pack, run_view, wait};
+use super::{pack, run_view, wait};
 use crate::connect::{Connect, call, unexpected};
 use crate::exit::bad_input;
 use crate::options::node_count;
@@ -34,7 +34,7 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
-    let folder = args.then.out.as_deref().map(Folder::hold).transpose()?;
+    let out = args.then.out.as_ref().map(Destination::hold).transpose()?;
     send_lost_inputs(&mut client, &args).await?;
     let run = run_view(&mut client, Request::Resume(args.run, args.nodes)).await?;
     let (id, state) = (run.id, run.state());
@@ -43,8 +43,8 @@ pub(super) async fn run(args: Args) -> Result<()> {
         run.waiting.iter().for_each(|why| eprintln!("{}", printable(why)));
         return Ok(());
     }
-    let folder = folder.map(|folder| fetch::begin(folder, &run)).transpose()?;
-    wait::finish(&mut client, id, folder, &args.connect, args.json).await
+    let out = out.map(|out| out.begin(&run)).transpose()?;
+    wait::finish(&mut client, id, out, &args.connect, args.json).await
 }
 
 /// Sends the run's inputs that no machine which is up has, from where they were when it was submitted.

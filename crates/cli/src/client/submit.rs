@@ -8,9 +8,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ledgerline_api::client::Client;
 use ledgerline_api::options::{Priority, RunOptions, random};
 use ledgerline_api::{Reply, Request, RunId, Submission};
-use ledgerline_results::Folder;
 use serde_json::json;
 
+use super::out::{Destination, Out};
 use super::pack::{Packed, Parcel};
 use super::upload::Upload;
 use super::wait;
@@ -74,8 +74,13 @@ pub(super) async fn run(args: Args) -> Result<()> {
         packed = pack_aside(&args, scratch.path()) => packed?,
         signal = stop.heard() => bail!("stopped by {signal}. Nothing was submitted"),
     };
-    let folder = args.then.out.as_deref().map(Folder::hold).transpose()?;
-    folder.iter().try_for_each(|folder| folder.admits(&packed.start)).map_err(exit::bad_input)?;
+    let out = args.then.out.as_ref().map(Destination::hold).transpose()?;
+    if let Some(out) = &out {
+        tokio::select! {
+            admitted = out.admits(&mut client, &packed.start, &args.connect) => admitted?,
+            signal = stop.heard() => bail!("stopped by {signal}. Nothing was submitted"),
+        }
+    }
     let token = args.token.clone().unwrap_or_else(|| format!("{:032x}", u128::from_le_bytes(random())));
     let doubt =
         || format!("the run may be queued. To submit it at most once, repeat this command with --token {token}");
@@ -91,9 +96,11 @@ pub(super) async fn run(args: Args) -> Result<()> {
     if !args.then.waits() {
         return Ok(());
     }
-    folder.iter().try_for_each(|folder| folder.begin(packed.start.clone()))?;
+    if let Some(Out::Folder(folder)) = &out {
+        folder.begin(packed.start.clone())?;
+    }
     tokio::select! {
-        ended = wait::finish(&mut client, id, folder, &args.connect, args.json) => ended,
+        ended = wait::finish(&mut client, id, out, &args.connect, args.json) => ended,
         signal = stop.heard() => bail!("stopped by {signal}. Run {id} stays on the cluster: see `ledgerline ps`"),
     }
 }
@@ -105,7 +112,7 @@ async fn pack_aside(args: &Args, scratch: &Path) -> Result<Packed> {
         shared: args.shared.clone(),
         python: args.python.clone(),
         variables: args.variables.clone(),
-        written: args.then.out.clone().into_iter().chain(args.store.folder()).collect(),
+        written: args.then.out.iter().flat_map(Destination::folder).chain(args.store.folder()).collect(),
     };
     let scratch = scratch.to_owned();
     tokio::task::spawn_blocking(move || parcel.pack(&scratch)).await?

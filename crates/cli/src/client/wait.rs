@@ -1,15 +1,14 @@
 //! `ledgerline wait`: follows runs to their ends.
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ledgerline_api::client::{Client, Error};
 use ledgerline_api::{Line, Request, RunId, RunView};
-use ledgerline_results::Folder;
 
 use super::download::Download;
 use super::logs::Tail;
+use super::out::{Destination, Out};
 use super::{fetch, run_view};
 use crate::connect::Connect;
 use crate::exit;
@@ -27,7 +26,7 @@ pub(crate) struct Args {
     /// Then fetch the results into this folder, or with several runs into DIR/RUN. An earlier run's results there are
     /// replaced if the run is complete
     #[arg(long, value_name = "DIR")]
-    pub out: Option<PathBuf>,
+    pub out: Option<Destination>,
     /// Print each run as a JSON object when it has ended
     #[arg(long)]
     json: bool,
@@ -41,9 +40,9 @@ pub(crate) struct Then {
     /// Wait until the run ends, and exit with its exit code
     #[arg(long)]
     wait: bool,
-    /// Wait, and fetch the results into this folder. An earlier run's results in it are replaced if this run is complete
+    /// Wait, and fetch the results into this folder, where they replace an earlier run's. Or give s3://BUCKET/PREFIX
     #[arg(long, value_name = "DIR")]
-    pub out: Option<PathBuf>,
+    pub out: Option<Destination>,
 }
 
 impl Then {
@@ -63,13 +62,13 @@ pub(super) async fn run(args: Args) -> Result<()> {
     }
     let (is_one, mut failed) = (args.runs.len() == 1, Vec::new());
     for run in &runs {
-        let out = args.out.as_ref().map(|out| if is_one { out.clone() } else { out.join(run.id.to_string()) });
-        let folder = out.map(|out| fetch::begin(Folder::hold(&out)?, run)).transpose()?;
+        let out = args.out.as_ref().map(|out| if is_one { Ok(out.clone()) } else { out.of_run(run.id) });
+        let out = out.map(|out| out?.hold()?.begin(run)).transpose()?;
         if is_one {
-            return finish(&mut client, run.id, folder, &args.connect, args.json).await;
+            return finish(&mut client, run.id, out, &args.connect, args.json).await;
         }
         eprintln!("run {}: {}", run.id, printable(&run.name));
-        match finish(&mut client, run.id, folder, &args.connect, args.json).await {
+        match finish(&mut client, run.id, out, &args.connect, args.json).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Unanswered { .. })) => return Err(error),
             Err(error) => failed.push((run.id.to_string(), exit::code(Err(error)))),
             Ok(()) => {}
@@ -80,22 +79,29 @@ pub(super) async fn run(args: Args) -> Result<()> {
     Err(exit::with_code(code, format!("{} of {} runs did not end well: {}", ids.len(), runs.len(), ids.join(", "))))
 }
 
-/// Shows the run until it ends, fetches it if there is a folder, and gives its outcome as the command's.
+/// Shows the run until it ends, fetches it if there is a place for that, and gives its outcome as the command's.
 pub(super) async fn finish(
     client: &mut Client,
     id: RunId,
-    folder: Option<Folder>,
+    out: Option<Out>,
     connect: &Connect,
     json: bool,
 ) -> Result<()> {
-    let mut download = folder.map(Download::new);
+    let (mut download, bucket) = match out {
+        Some(Out::Folder(folder)) => (Some(Download::new(*folder)), None),
+        Some(Out::Bucket(bucket)) => (None, Some(bucket)),
+        None => (None, None),
+    };
     let run = follow(client, id, download.as_mut()).await;
     let run = run.with_context(|| format!("can't follow run {id}, which may still be going"))?;
     if let Some(store) = run.store.as_ref().filter(|store| !store.has_results) {
         let then = if store.tasks > 0 { ". The same `submit` goes on from there" } else { "" };
         eprintln!("note: {}{then}", super::store::describe(store));
     }
-    fetch::conclude(client, &run, download, connect, json).await
+    match bucket {
+        Some(bucket) => bucket.conclude(client, run, connect, json).await,
+        None => fetch::conclude(client, &run, download, connect, json).await,
+    }
 }
 
 async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Download>) -> Result<RunView> {

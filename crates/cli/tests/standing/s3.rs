@@ -37,20 +37,16 @@ impl<'a> S3<'a> {
             weed.arg(format!("-{service}.port.grpc={}", ports[1].address.port()));
         }
         let s3 = Self { server: Run::start(scene, weed), ports };
-        let mut make_bucket = Command::new("curl");
-        make_bucket.args([
-            "-sf",
-            "--noproxy",
-            "*",
-            "--aws-sigv4",
-            "aws:amz:us-east-1:s3",
-            "-u",
-            "key:open-sesame",
-            "-XPUT",
-        ]);
-        make_bucket.args(["-Hx-amz-content-sha256: UNSIGNED-PAYLOAD", &format!("http://{}/runs", s3.ports[0].address)]);
-        wait_for("the bucket", || make_bucket.status().unwrap().success().then_some(()));
+        wait_for("the bucket", || s3.curl("", &["-XPUT"]).then_some(()));
         s3
+    }
+
+    /// Makes a request about this path in the bucket, and says whether it has succeeded.
+    pub fn curl(&self, path: &str, options: &[&str]) -> bool {
+        let mut curl = Command::new("curl");
+        curl.args(["-sf", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "key:open-sesame"]);
+        curl.arg("-Hx-amz-content-sha256: UNSIGNED-PAYLOAD").args(options);
+        curl.arg(format!("http://{}/runs{path}", self.ports[0].address)).status().unwrap().success()
     }
 
     /// An agent's variables.

@@ -12,12 +12,12 @@ use crate::s3::S3;
 use crate::stand_in::StandIn;
 use crate::support::{List, MIB, Scene, SmallDisks, example, signal, wait_for};
 
-const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 5000\n\
+pub const RIVER: &str = "terrain = { seed = 1, rows = 300, cols = 900, cell_m = 20 }\nduration_s = 5000\n\
                      snapshots_s = [500, 1500, 4800]\nedges = 'closed'\n\
                      [[inflow]]\nx = 10\ny = 3000\nm3_s = 900\n";
 
 /// A cluster whose agents have these variables, and no others but `PATH`.
-fn cluster<'a>(scene: &'a Scene, machines: usize, env: &str) -> StandIn<'a> {
+pub fn cluster<'a>(scene: &'a Scene, machines: usize, env: &str) -> StandIn<'a> {
     let mut cluster = StandIn::founding(scene, machines, "--cores 2 --notice 9999");
     let path = format!("PATH={}", std::env::var("PATH").unwrap());
     for machine in 0..machines {
