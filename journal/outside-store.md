@@ -39,6 +39,34 @@ Instead, a run that stalls for the very save that is stored fetches it again.
 
 A torn save is passed over, and is not a reason to refuse the run, since a job script has nobody to ask. It stays until a save with as many tasks replaces it, in case the store was only half copied.
 
+## What it costs
+
+A storm of three hours on a terrain file of 2,048 x 2,048 cells, on four agents of two cores each, all on one machine. It stored every 5 s, which is 120 times as often as the default, so
+each run made three uploads. The S3 server was SeaweedFS on loopback, on other cores. These are release builds, timed in turn:
+
+| store | wall time, s | processor time, s |
+| --- | --- | --- |
+| none | 16.6, 16.0, 15.7 | 123, 118, 116 |
+| a folder | 18.1, 16.3, 16.2 | 122, 122, 123 |
+| S3 | 15.8, 16.5, 15.0 | 114, 120, 109 |
+
+The differences are about as large as those between runs. A real network and a save of many gigabytes have not been measured.
+
+## Finished files in a bucket
+
+A store holds the nodes' parts, which no GIS program opens. `--out s3://` writes the files themselves, and each map has pieces in every part.
+
+| option | why, or why not |
+| --- | --- |
+| The client fetches and uploads | All bytes pass one link, and the client needs keys |
+| One agent does that | It needs room for all the files, and is still one link |
+| The leader plans the upload | It would hold a table of every piece, and a new leader would have to take the plan over |
+| **The client plans, and the agents write stretches of 16 MiB** | Chosen. The client makes the same checks as in any fetch, and neither the leader nor the agents keep any state |
+
+Three files of 240 MB from six agents, in one try of a development build on a loaded machine: a fetch to a folder took 2.2 s and 2.1 s of the client's processor. To a bucket over TLS it took 6.0 s, and 0.12 s of the client's.
+
+A bucket can't rename, so earlier results can't be set aside as they are in a folder. So a prefix is marked with a hash of the results, and only those same results may add what is missing.
+
 ## Smaller decisions
 
 - The results are stored before the run is called complete, because a user who sees `complete` may release the machines. That wait ends at the first failure or after `--stall-timeout`, and the leader then keeps trying.
