@@ -6,7 +6,7 @@ use ledgerline::grid::Layout;
 use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Grid, Placement, Scenario};
 
-use crate::kernel::{CYCLE, HALO, LAYERS, SIDE, soil};
+use crate::kernel::{CYCLE, HALO, LAYERS, MOST_COLS, SIDE, soil};
 
 /// The default α. Past it a step leaves no room for the flow to quicken before the next one is chosen.
 const MOST_ALPHA: f64 = 0.9;
@@ -48,7 +48,9 @@ impl Settings {
         let (rows, cols) = given
             .block
             .map_or_else(|| if rains { block_for_rain(grid) } else { block_for_rivers(grid) }, |side| (side, side));
-        let block = [rows.min(grid.rows), cols.min(grid.cols)].map(|side| side.max(HALO).next_multiple_of(SIDE)).into();
+        let block = [rows.min(grid.rows), cols.min(grid.cols).min(MOST_COLS)]
+            .map(|side| side.max(HALO).next_multiple_of(SIDE))
+            .into();
         let layout = Layout {
             cells: (grid.rows, grid.cols),
             block,

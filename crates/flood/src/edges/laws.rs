@@ -79,7 +79,7 @@ impl Law {
     ///
     /// The next row reads the velocity, where a halo's last row knows nothing of the one before it. So the velocity goes
     /// by the water in line with the face alone. The discharge also goes by the current along the edge, so the next row
-    /// must not read it: see `hide_openings` in the kernel's `faces`.
+    /// must not read it: see `of_opening` in the kernel's `momentum`.
     pub fn flow(self, water: Beside, ratings: &[Rating], gains: &[f64]) -> (f32, f32) {
         // Water that clings to the film follows the same law, with all its speeds less by one share.
         let Beside { freed, depth, .. } = water;

@@ -3,55 +3,62 @@
 //! Loading and storing a row of patches is too quick to wait for main memory, and a burst of requests would stall the CPU
 //! as the misses do. So they are made a few at a time, between the loops that compute.
 
+use std::ops::Range;
+
 use ledgerline::grid::{Block, prefetch};
 
 use super::Tiles;
-use super::bits::Bits;
-use super::records::{self, CARRY, HAZARD2, SPEED2};
+use super::records::{self, ARRIVAL};
 use super::vector::{CELLS, SIDE};
-use crate::ground;
 
-/// The rows of patches that are next to be loaded and stored.
+/// The cache lines that are asked for at once.
+const AT_ONCE: usize = 12;
+const WATER: usize = 0;
+const RECORDS: usize = 1;
+
+/// What has yet to be asked for, as ranges in some of a block's [`arrays`]. The last is next.
 #[derive(Default)]
-pub struct Coming {
-    loaded: usize,
-    stored: usize,
-    /// The first column of cells that has not been asked for.
-    col: usize,
+pub struct Coming(Vec<(usize, Range<usize>)>);
+
+/// The water, the records, and then the maps that have the shape of the bed.
+#[inline(always)]
+fn arrays<'a>(tiles: &'a Tiles<'_>) -> [&'a [f32]; 6] {
+    [tiles.water, tiles.records, tiles.ground.bed, tiles.ground.n2, tiles.ground.soil, tiles.rain.unwrap_or_default()]
 }
 
 impl Coming {
-    /// With nothing of them asked for.
-    pub fn new(loaded: usize, stored: usize) -> Self {
-        Self { loaded, stored, col: 0 }
+    /// Starts again, with the rows of patches that are next to be `loaded` and `stored`.
+    pub fn expect(&mut self, block: &Block, tiles: &Tiles<'_>, loaded: usize, stored: Option<usize>) {
+        let band =
+            |first: usize, row: usize, pitch: usize| first + row * SIDE * pitch..first + (row + 1) * SIDE * pitch;
+        self.0.clear();
+        if let Some(stored) = stored {
+            for row in stored * SIDE..(stored + 1) * SIDE {
+                self.0.push((RECORDS, records::at(block, 0, row, 0)..records::at(block, ARRIVAL, row, 0)));
+            }
+            self.0.push((WATER, band(0, stored, block.pitch())));
+        }
+        if loaded * SIDE * block.stride < tiles.ground.bed.len() {
+            for (array, maps) in arrays(tiles).into_iter().enumerate().skip(RECORDS + 1) {
+                let firsts = (0..maps.len()).step_by(tiles.ground.bed.len());
+                self.0.extend(firsts.map(|first| (array, band(first, loaded, block.stride))));
+            }
+            self.0.push((WATER, band(0, loaded, block.pitch())));
+        }
     }
 
-    /// Asks for one more cache line of each of their lines. Only patches that are `awake` will be stored.
+    /// What asks for a few more cache lines at each call.
     #[inline(always)]
-    pub fn ask(&mut self, block: &Block, tiles: &Tiles<'_>, awake: &Bits) {
-        let Self { loaded, stored, col } = *self;
-        if col >= block.cols + 2 * block.halo {
-            return;
-        }
-        self.col += CELLS;
-        for line in loaded * SIDE * block.layers..(loaded + 1) * SIDE * block.layers {
-            prefetch(tiles.water, line * block.stride + col);
-        }
-        let maps = [tiles.ground.bed, tiles.ground.n2, tiles.rain.unwrap_or_default()];
-        for map in
-            maps.into_iter().chain(tiles.ground.soil.chunks(tiles.ground.bed.len())).filter(|map| !map.is_empty())
-        {
-            (loaded * SIDE..(loaded + 1) * SIDE).for_each(|row| prefetch(map, row * block.stride + col));
-        }
-        if ground::own_rows(block).contains(&(stored * SIDE))
-            && awake.row(stored)[col / SIDE / 64] >> (col / SIDE % 64) & 0xf != 0
-        {
-            for row in stored * SIDE..(stored + 1) * SIDE {
-                for line in [records::DEPTH, SPEED2, CARRY, HAZARD2] {
-                    prefetch(tiles.records, records::at(block, line, row, col));
-                }
-                (0..block.layers)
-                    .for_each(|layer| prefetch(tiles.water, row * block.pitch() + layer * block.stride + col));
+    pub fn asker(&mut self, tiles: &Tiles<'_>) -> impl FnMut() {
+        let arrays = arrays(tiles);
+        move || {
+            let Some((array, cells)) = self.0.last_mut() else { return };
+            for line in 0..AT_ONCE {
+                prefetch(arrays[*array], cells.start + line * CELLS);
+            }
+            cells.start += AT_ONCE * CELLS;
+            if cells.start >= cells.end {
+                self.0.pop();
             }
         }
     }

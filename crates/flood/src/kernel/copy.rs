@@ -1,118 +1,134 @@
-//! Copying patches from a block's tiles into the [`Sheet`], and back.
+//! Copying patches from a block's tiles into the [sheet](super::sheet), and back.
 
 use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
+use super::cols::Cols;
 use super::effort::Count;
+use super::lanes::Lanes;
+use super::pace::Roughness;
 use super::records::{self, ARRIVAL, CARRY, HAZARD2, SPEED2};
-use super::sheet::{Extra, Field, Part, PartMut, Sheet};
+use super::sheet::{Extra, Extras, Field, Rows};
 use super::soil::SOAKED;
-use super::vector::{CELLS, SIDE, all, apart, gather, larger, load, parts, scatter, short};
-use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, bits, mass};
+use super::vector::{Band, CELLS, Cells, Line, SIDE, apart, for_parts};
+use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, is_dry, mass};
 use crate::ground::OUTSIDE;
 
 /// Finds the patches of a row that may change by themselves.
-pub fn scan<S: Simd>(
-    simd: S,
-    constants: &Constants,
-    (block, tiles): (&Block, &Tiles<'_>),
-    row: usize,
-    awake: &mut [u64],
-) {
+pub fn scan<S: Simd>(simd: S, constants: &Constants, (block, tiles): (&Block, &Tiles<'_>), row: usize) -> Cols {
     apart!(simd, {
         let (stride, pitch, still_m) = (block.stride, block.pitch(), if constants.soaks() { 0.0 } else { FILM_M });
         let (water, bed) =
             (&tiles.water[row * SIDE * pitch..][..SIDE * pitch], &tiles.ground.bed[row * SIDE * stride..]);
-        for col in (0..stride).step_by(S::f32s::LEN) {
+        let (rain, rains_everywhere, mut awake) = (tiles.rain, constants.rains_everywhere, 0);
+        // Reading straight through is quicker, and much of a river's block is dry.
+        if !rains_everywhere
+            && is_dry(water)
+            && rain.is_none_or(|rain| is_dry(&rain[row * SIDE * stride..][..SIDE * stride]))
+        {
+            return Cols::default();
+        }
+        for col in (0..stride / S::f32s::LEN).rev().map(|vector| vector * S::f32s::LEN) {
             let mut lanes = S::mask32s::splat(simd, false);
             for line in 0..SIDE {
                 let (at, cell) = (line * pitch + col, line * stride + col);
-                let is_inside = load(simd, bed, cell).simd_lt(OUTSIDE);
-                if constants.rains_everywhere {
+                let is_inside = Lanes::load(simd, bed, cell).0[0].simd_lt(OUTSIDE);
+                if rains_everywhere {
                     lanes |= is_inside;
                     continue;
                 }
                 let mut stirs =
-                    load(simd, water, at + U * stride).to_bits() | load(simd, water, at + V * stride).to_bits();
-                if let Some(rain) = tiles.rain {
-                    stirs |= load(simd, rain, row * SIDE * stride + cell).to_bits();
+                    Lanes::load(simd, water, at + U * stride).bits() | Lanes::load(simd, water, at + V * stride).bits();
+                if let Some(rain) = rain {
+                    stirs |= Lanes::load(simd, rain, row * SIDE * stride + cell).bits();
                 }
-                lanes |= is_inside & (stirs.simd_ne(0) | !load(simd, water, at + DEPTH * stride).simd_le(still_m));
+                lanes |= is_inside
+                    & (stirs.simd_ne(0) | !Lanes::load(simd, water, at + DEPTH * stride).0[0].simd_le(still_m));
             }
+            // The first of each patch's four bits stands for it, and the product brings those together.
             let lanes = lanes.to_bitmask();
-            for patch in 0..S::f32s::LEN / SIDE {
-                if let Some(word) = awake.get_mut((col / SIDE + patch) / 64) {
-                    *word |= u64::from(lanes >> (patch * SIDE) & 0xf != 0) << ((col / SIDE + patch) % 64);
-                }
-            }
+            let patches = (((lanes | lanes >> 1 | lanes >> 2 | lanes >> 3) & 0x1111) * 0x1248) >> 12 & 0xf;
+            awake = awake << (S::f32s::LEN / SIDE) | u128::from(patches);
         }
-    });
+        Cols(awake)
+    })
 }
 
-/// Copies in the patches of one word of a row, and notes how many of their cells are outside the terrain.
+/// Copies in some patches of a row, and notes how many of their cells are outside the terrain.
 pub fn load_patches<S: Simd>(
     simd: S,
     constants: &Constants,
     (block, tiles): (&Block, &Tiles<'_>),
-    (sheet, count): (&mut Sheet<'_>, &mut Count),
-    (row, word, patches): (usize, usize, u64),
+    (Rows { here, extras, .. }, count): (Rows<'_>, &mut Count),
+    (row, cols): (usize, Cols),
 ) {
     apart!(simd, {
-        let (stride, pitch, zero, constants) = (short(block.stride), short(block.pitch()), all(simd, 0.0), *constants);
-        let (lines, water, ground) = (sheet.lines::<S>(row), &*tiles.water, tiles.ground);
-        let (values, extras) = (&mut *sheet.values, &mut *sheet.extras);
-        let has_extras = constants.has_rain_map || constants.has_n2_map || constants.has_levels || constants.soaks();
-        for col in bits::cols(word, patches) {
-            let mut inside = 0;
-            for part in 0..parts::<S>() {
-                let (number, line) = (lines[part + 1] + col, row * SIDE + part * S::f32s::LEN / SIDE);
-                let (cell, at) =
-                    (short(line * stride + col as usize * SIDE), short(line * pitch + col as usize * SIDE));
-                let (bed, mut cells) = (gather(simd, ground.bed, cell, stride), PartMut::of(simd, values, number));
-                let is_inside = bed.simd_lt(OUTSIDE);
-                inside += is_inside.to_bitmask().count_ones();
+        let (water, beds) =
+            (Band::of(tiles.water, row, block.layers, block.stride), Band::of(tiles.ground.bed, row, 1, block.stride));
+        let (zero, here) = (Lanes::splat(simd, 0.0), here);
+        for col in cols {
+            let (patch, mut inside) = (&mut here[col], 0);
+            for_parts!(part, {
+                let (bed, depth) = (beds.get(simd, 0, (col, part)), water.get(simd, DEPTH, (col, part)));
+                let is_inside = bed.under(OUTSIDE);
+                inside += is_inside.bits().count_ones();
                 // A face of the outline gets its velocity from its opening.
-                let east = is_inside.select(gather(simd, water, at + U * stride, pitch), zero);
-                let south = is_inside.select(gather(simd, water, at + V * stride, pitch), zero);
-                cells.set(Field::East, east);
-                cells.set(Field::South, south);
-                cells.set(Field::EastFlux, zero);
-                cells.set(Field::SouthFlux, zero);
-                cells.set(Field::Depth, gather(simd, water, at + DEPTH * stride, pitch));
-                cells.set(Field::Bed, bed);
-                cells.set(Field::Since, is_inside.select(zero, all(simd, f32::INFINITY)));
-                for field in [Field::Gain, Field::Lead, Field::Peak, Field::Carry, Field::Speed2, Field::Hazard2] {
-                    cells.set(field, zero);
-                }
-                if !has_extras {
-                    continue;
-                }
-                let mut extras = PartMut::extras(simd, extras, number);
-                if let Some(rain) = tiles.rain {
-                    extras.set_extra(Extra::Rain, gather(simd, rain, cell, stride) * constants.dt);
-                }
-                if constants.has_n2_map {
-                    extras.set_extra(Extra::N2, gather(simd, ground.n2, cell, stride));
-                }
-                if constants.has_levels {
-                    extras.set_extra(Extra::Held, zero);
-                }
-                if constants.soaks() {
-                    extras.set_extra(Extra::Taken, zero);
-                }
-                if constants.soil.is_some() {
-                    for (extra, values) in [Extra::Soil0, Extra::Soil1, Extra::Soil2].into_iter().zip(ground.soil(cell))
-                    {
-                        extras.set_extra(extra, gather(simd, values, 0, stride));
-                    }
-                }
-                if block.layers > LAYERS {
-                    extras.set_extra(Extra::Soaked, gather(simd, water, at + SOAKED * stride, pitch));
-                }
+                patch[Field::East].set(simd, part, is_inside.select(water.get(simd, U, (col, part)), zero));
+                patch[Field::South].set(simd, part, is_inside.select(water.get(simd, V, (col, part)), zero));
+                patch[Field::Depth].set(simd, part, depth);
+                patch[Field::Peak].set(simd, part, depth);
+                patch[Field::Bed].set(simd, part, bed);
+                patch[Field::Since].set(simd, part, is_inside.select(zero, Lanes::splat(simd, f32::INFINITY)));
+            });
+            use Field::{Carry, EastFlux, Gain, Hazard2, Lead, SouthFlux, Speed2};
+            for field in [EastFlux, SouthFlux, Gain, Lead, Carry, Speed2, Hazard2] {
+                patch[field] = Cells([0.0; _]);
             }
             if inside < CELLS as u32 {
-                count.note_outside(row, col as usize, CELLS as u32 - inside);
+                count.note_outside(row, col, CELLS as u32 - inside);
             }
+        }
+    });
+    let mut copy = |extra, band, layer, factor| copy_extra(simd, (band, layer, factor), (extras, extra), cols);
+    let map = |values| Band::of(values, row, 1, block.stride);
+    if let Some(rain) = tiles.rain {
+        copy(Extra::Rain, map(rain), 0, constants.dt);
+    }
+    if constants.has_n2_map {
+        copy(Extra::N2, map(tiles.ground.n2), 0, 1.0);
+    }
+    if constants.soil.is_some() {
+        for (extra, values) in [Extra::Soil0, Extra::Soil1, Extra::Soil2].into_iter().zip(tiles.ground.soil(0)) {
+            copy(extra, map(values), 0, 1.0);
+        }
+    }
+    if block.layers > LAYERS {
+        copy(Extra::Soaked, Band::of(tiles.water, row, block.layers, block.stride), SOAKED, 1.0);
+    }
+    if constants.has_n2_map {
+        apart!(simd, {
+            for col in cols {
+                for_parts!(part, {
+                    let roughness = Roughness::new(constants, extras[col][Extra::N2].get(simd, part));
+                    extras[col][Extra::PerStopped].set(simd, part, roughness.per_stopped);
+                    extras[col][Extra::MostChange].set(simd, part, roughness.most_change);
+                });
+            }
+        });
+    }
+    for (extra, is_used) in [(Extra::Held, constants.has_levels), (Extra::Taken, constants.soaks())] {
+        if is_used {
+            cols.for_each(|col| extras[col][extra] = Cells([0.0; _]));
+        }
+    }
+}
+
+/// Gives some patches an extra, which is a band's layer times a factor.
+fn copy_extra<S: Simd>(simd: S, from: (Band<&[Line]>, usize, f32), to: (&mut [Extras], Extra), cols: Cols) {
+    apart!(simd, {
+        let ((band, layer, factor), (extras, extra)) = (from, to);
+        for col in cols {
+            for_parts!(part, extras[col][extra].set(simd, part, band.get(simd, layer, (col, part)) * factor));
         }
     });
 }
@@ -126,7 +142,7 @@ pub struct Stored {
     pub soaked_m: [f64; CELLS],
 }
 
-/// Copies out the patches in some columns of a row that is the block's own, at the end of the task, which is at a time.
+/// Copies out some patches of a row that is the block's own, at the end of the task, which is at a time.
 ///
 /// Wet cells get the water that rounding has kept from them, so that drizzle on a deep lake adds up. This happens between
 /// tasks and not at each step, so no block needs its neighbours' carries.
@@ -134,64 +150,61 @@ pub fn store_patches<S: Simd>(
     simd: S,
     constants: &Constants,
     (block, tiles): (&Block, &mut Tiles<'_>),
-    (sheet, stored): (&Sheet<'_>, &mut Stored),
-    (row, cols, time_s): (usize, &[u32], f32),
+    (rows, stored): (&mut Rows<'_>, &mut Stored),
+    (row, cols, time_s): (usize, Cols, f32),
 ) {
     apart!(simd, {
-        let (stride, pitch, zero, constants) = (short(block.stride), short(block.pitch()), all(simd, 0.0), *constants);
-        let (lines, water, apart) = (sheet.lines::<S>(row), &mut *tiles.water, short(records::pitch(block)));
-        let (kept, mut deepest) = (&mut tiles.records[records::at(block, 0, row * SIDE, 0)..], zero);
-        let per_spread2 = 1.0 / (constants.spread * constants.spread);
-        for &col in cols {
-            for part in 0..parts::<S>() {
-                let (number, line) = (lines[part + 1] + col, part * S::f32s::LEN / SIDE);
-                let at = short((row * SIDE + line) * pitch + col as usize * SIDE);
-                let (cells, record) = (Part::of(simd, sheet.values, number), short(line * apart + col as usize * SIDE));
+        let (Rows { here, extras, .. }, zero, arrival_m) =
+            (rows.even(), Lanes::splat(simd, 0.0), constants.arrival_depth);
+        let mut water = Band::of_mut(tiles.water, row, block.layers, block.stride);
+        let mut kept = Band::of_mut(tiles.records, row - block.halo / SIDE, records::LINES, block.stride);
+        let mut deepest = zero;
+        for col in cols {
+            let patch = &here[col];
+            for_parts!(part, {
+                let (at, depth) = ((col, part), patch[Field::Depth].get(simd, part));
+                let (carry, is_wet) =
+                    (kept.get(simd, CARRY, at) + patch[Field::Carry].get(simd, part), depth.over(0.0));
+                let [depth, left] = mass::add(depth, is_wet.select(carry, zero));
+                kept.set(simd, CARRY, at, is_wet.select(left, carry));
+                deepest = deepest.max(depth.abs());
 
-                let carry = gather(simd, kept, record + CARRY * stride, apart) + cells.get(Field::Carry);
-                let is_wet = cells.get(Field::Depth).simd_gt(0.0);
-                let [depth, left] = mass::add(simd, cells.get(Field::Depth), is_wet.select(carry, zero));
-                scatter::<S>(is_wet.select(left, carry), kept, record + CARRY * stride, apart);
-                scatter::<S>(cells.get(Field::East), water, at + U * stride, pitch);
-                scatter::<S>(cells.get(Field::South), water, at + V * stride, pitch);
-                scatter::<S>(depth, water, at + DEPTH * stride, pitch);
-                deepest = larger::<S>(deepest, depth.abs());
-
-                let (before, peak) =
-                    (gather(simd, kept, record + records::DEPTH * stride, apart), cells.get(Field::Peak));
-                let greatest = larger::<S>(before, larger::<S>(peak, depth));
-                scatter::<S>(greatest, kept, record + records::DEPTH * stride, apart);
+                let (before, peak) = (kept.get(simd, records::DEPTH, at), patch[Field::Peak].get(simd, part));
+                let greatest = before.max(peak).max(depth);
+                kept.set(simd, records::DEPTH, at, greatest);
                 // Arrivals are rare, and their lines need not be fetched until one happens.
-                let arrives = greatest.simd_ge(constants.arrival_depth) & before.simd_lt(constants.arrival_depth);
-                if arrives.any_true() {
-                    let noted_s = Part::extras(simd, sheet.extras, number).extra(Extra::Arrival);
-                    let arrival_s = peak.simd_ge(constants.arrival_depth).select(noted_s, all(simd, time_s));
-                    let earlier_s = gather(simd, kept, record + ARRIVAL * stride, apart);
-                    scatter::<S>(arrives.select(arrival_s, earlier_s), kept, record + ARRIVAL * stride, apart);
+                let arrives = greatest.reaches(arrival_m) & before.under(arrival_m);
+                if arrives.any() {
+                    let is_noted = peak.reaches(arrival_m) & water.get(simd, DEPTH, at).under(arrival_m);
+                    let arrival_s =
+                        is_noted.select(extras[col][Extra::Arrival].get(simd, part), Lanes::splat(simd, time_s));
+                    kept.set(simd, ARRIVAL, at, arrives.select(arrival_s, kept.get(simd, ARRIVAL, at)));
                 }
-                if cells.get(Field::Hazard2).simd_ne(0.0).any_true() {
-                    for (line, field) in [(SPEED2, Field::Speed2), (HAZARD2, Field::Hazard2)] {
-                        let before = gather(simd, kept, record + line * stride, apart);
-                        scatter::<S>(
-                            larger::<S>(before, cells.get(field) * per_spread2),
-                            kept,
-                            record + line * stride,
-                            apart,
-                        );
-                    }
+                for (line, field) in [(SPEED2, Field::Speed2), (HAZARD2, Field::Hazard2)] {
+                    kept.set(
+                        simd,
+                        line,
+                        at,
+                        kept.get(simd, line, at).max(patch[field].get(simd, part) * constants.per_spread2),
+                    );
                 }
-                if constants.soaks() {
-                    let extras = Part::extras(simd, sheet.extras, number);
-                    let (sums, taken) = (&mut stored.soaked_m[part * S::f32s::LEN..], extras.extra(Extra::Taken));
-                    for (sum, &taken) in sums.iter_mut().zip(taken.as_slice()) {
-                        *sum += f64::from(taken);
-                    }
-                    if block.layers > LAYERS {
-                        scatter::<S>(extras.extra(Extra::Soaked), water, at + SOAKED * stride, pitch);
-                    }
+                water.set(simd, U, at, patch[Field::East].get(simd, part));
+                water.set(simd, V, at, patch[Field::South].get(simd, part));
+                water.set(simd, DEPTH, at, depth);
+            });
+        }
+        stored.deepest = stored.deepest.max(deepest.bits().reduce_max());
+        if constants.soaks() {
+            let mut sums = stored.soaked_m;
+            for col in cols {
+                for (sum, taken) in sums.iter_mut().zip(&extras[col][Extra::Taken].0) {
+                    *sum += f64::from(*taken);
+                }
+                if block.layers > LAYERS {
+                    for_parts!(part, water.set(simd, SOAKED, (col, part), extras[col][Extra::Soaked].get(simd, part)));
                 }
             }
+            stored.soaked_m = sums;
         }
-        stored.deepest = stored.deepest.max(deepest.to_bits().reduce_max());
     });
 }

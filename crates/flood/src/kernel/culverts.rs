@@ -214,7 +214,7 @@ impl<'a> Barrels<'a> {
 
     /// Reads the water at a row's mouths and nodes, and then finds the next step's flows in the links of the row above.
     #[inline(never)]
-    pub fn step(&mut self, row: usize, sheet: &Sheet<'_>) {
+    pub fn step(&mut self, row: usize, sheet: &Sheet) {
         let sites = &self.work.boundary.culverts;
         for mouths in sites.mouths.row(row).chunk_by(|one, next| one.col == next.col) {
             let [bed_m, depth_m] = [Field::Bed, Field::Depth].map(|field| sheet.get(field, row, mouths[0].col).into());

@@ -1,42 +1,47 @@
 //! Taking a row of patches through the mass balance, and judging them.
 
+use std::ops::Range;
+
 use fearless_simd::prelude::*;
 
+use super::Constants;
+use super::cols::{Cols, MOST};
+use super::lanes::Lanes;
 use super::mass::{self, Sides};
-use super::pace::{self, Water};
+use super::pace::{Fastest, Roughness, Water};
 use super::schedule::Schedule;
-use super::sheet::{Extra, Field, Part, PartMut, Sheet};
+use super::sheet::{Extra, Extras, Field, Patch, Rows, around_mut, with_next};
 use super::soil::{self, Soil};
-use super::vector::{CELLS, SIDE, all, apart, east, gather, larger, load, north, parts, smaller, south, west};
-use super::{Constants, bits};
-
-/// What is done to patches that are due, as bits.
-pub mod job {
-    /// Bring their depths up to the step, check their Courant numbers, and record their speeds.
-    pub const CATCH_UP: u8 = 1;
-    /// Find how long they may wait.
-    pub const JUDGE: u8 = 2;
-    /// Find how their depths will change while they do.
-    pub const FORESEE: u8 = 4;
-}
+use super::vector::{Band, CELLS, Cells, SIDE, apart, for_parts};
 
 /// 1 for the cells of a patch that touch none of its neighbours to the west and north, the west one, the north one, or both.
-const TOUCHING: [[f32; CELLS]; 4] = {
-    let (mut table, mut cell) = ([[0.0; CELLS]; 4], 0);
+static TOUCHING: [Cells; 4] = {
+    let (mut table, mut cell) = ([Cells([0.0; CELLS]); 4], 0);
     while cell < CELLS {
         let (is_west, is_north) = (cell % SIDE == 0, cell < SIDE);
-        table[1][cell] = is_west as u8 as f32;
-        table[2][cell] = is_north as u8 as f32;
-        table[3][cell] = (is_west || is_north) as u8 as f32;
+        table[1].0[cell] = is_west as u8 as f32;
+        table[2].0[cell] = is_north as u8 as f32;
+        table[3].0[cell] = (is_west || is_north) as u8 as f32;
         cell += 1;
     }
     table
 };
+const VELOCITIES: [Field; 2] = [Field::East, Field::South];
+const FLUXES: [Field; 2] = [Field::EastFlux, Field::SouthFlux];
 
-/// One row of patches at one step.
-pub struct Depths<'a, 's> {
-    /// The water.
-    pub sheet: &'a mut Sheet<'s>,
+/// What a task keeps from one row of depths to the next.
+pub struct Depths<'a, S: Simd> {
+    simd: S,
+    constants: &'a Constants,
+    /// That of all cells, unless it comes from a raster.
+    roughness: Roughness<S>,
+    /// The Courant numbers of the block's own cells.
+    pub fastest: Fastest<S>,
+}
+
+/// A step at one row.
+#[derive(Clone)]
+pub struct Moment<'a> {
     /// The row.
     pub row: usize,
     /// How many of the task's steps have ended.
@@ -45,255 +50,329 @@ pub struct Depths<'a, 's> {
     pub time_s: f64,
     /// The depth that sources add to each cell, in four rows. It is empty if there are none.
     pub poured: &'a [f32],
+    /// The row's columns that are the block's own.
+    pub own: Range<usize>,
 }
 
-/// What a loop over them keeps in registers.
+/// What patches do once they have caught up.
+pub mod then {
+    /// Nothing: the task ends.
+    pub const END: u8 = 0;
+    /// They find how their depths will change while they wait again.
+    pub const WAIT: u8 = 1;
+    /// They do that, and are judged again.
+    pub const JUDGE: u8 = 2;
+}
+
+/// One loop over a row. It `IS_PLAIN` if only uniform rain and friction act on the water.
 struct Pass<'a, S: Simd, const IS_PLAIN: bool> {
     simd: S,
-    constants: Constants,
-    values: &'a mut [f32],
-    extras: &'a mut [f32],
-    lines: [u32; SIDE + 2],
-    poured: &'a [f32],
-    time_s: f32,
-    dither: f32,
+    constants: &'a Constants,
+    roughness: Roughness<S>,
+    now: Moment<'a>,
 }
 
-impl Depths<'_, '_> {
-    /// Does a `JOB` to the patches in some columns. Returns the bits of the fastest signal in those that are the block's
-    /// `own`, by which a NaN is above every speed.
-    pub fn update<S: Simd, const JOB: u8>(
-        &mut self,
-        simd: S,
-        constants: &Constants,
-        schedule: &mut Schedule,
-        cols: &[u32],
-        own: std::ops::Range<u32>,
-    ) -> u32 {
-        let (first, step) = (self.row * self.sheet.across, self.step);
-        if self.is_plain(constants) {
-            apart!(simd, self.pass::<S, true>(simd, constants).update::<JOB>(schedule, (first, step), cols, own))
+/// Calls a loop of the [`Pass`] that suits some [`Depths`] at a moment.
+macro_rules! pass {
+    ($depths:expr, $now:expr, $($call:tt)*) => {{
+        let (simd, constants, roughness, now) = ($depths.simd, $depths.constants, &$depths.roughness, $now);
+        if !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map {
+            apart!(simd, Pass::<S, false> { simd, constants, roughness: *roughness, now: now.clone() }.$($call)*)
         } else {
-            apart!(simd, self.pass::<S, false>(simd, constants).update::<JOB>(schedule, (first, step), cols, own))
+            apart!(simd, Pass::<S, true> { simd, constants, roughness: *roughness, now: now.clone() }.$($call)*)
+        }
+    }};
+}
+
+impl<'a, S: Simd> Depths<'a, S> {
+    /// For a task.
+    pub fn new(simd: S, constants: &'a Constants) -> Self {
+        let roughness = Roughness::new(constants, Lanes::splat(simd, constants.n2));
+        Self { simd, constants, roughness, fastest: Fastest::none(simd) }
+    }
+
+    /// Judges some patches at the start of the cycle.
+    #[inline(always)]
+    pub fn start(&self, rows: &mut Rows<'_>, cols: Cols, now: &Moment<'_>, schedule: &mut Schedule) {
+        pass!(self, now, start(rows.even(), cols, schedule));
+    }
+
+    /// Brings some patches up to a moment, checks their Courant numbers, records their speeds, and [`then`] does more.
+    #[inline(always)]
+    pub fn catch_up<const THEN: u8>(
+        &mut self,
+        rows: &mut Rows<'_>,
+        cols: Cols,
+        now: &Moment<'_>,
+        schedule: &mut Schedule,
+    ) {
+        let fastest = &mut self.fastest;
+        let quickened = pass!(self, now, catch_up::<THEN>(rows.even(), cols, schedule, fastest));
+        if THEN == then::JUDGE && quickened.are_some() {
+            self.foresee(rows, quickened, now, schedule);
         }
     }
 
     /// Brings up to date those cells of the other patches whose west or north faces are about to change, given the patches
-    /// that are `due` in this row and in the one above.
-    pub fn touch<S: Simd>(&mut self, simd: S, constants: &Constants, due: [&[u64]; 2]) {
-        let step = self.step as f32;
-        if self.is_plain(constants) {
-            apart!(simd, self.pass::<S, true>(simd, constants).touch(step, due));
-        } else {
-            apart!(simd, self.pass::<S, false>(simd, constants).touch(step, due));
-        }
-    }
-
-    fn is_plain(&self, constants: &Constants) -> bool {
-        self.poured.is_empty() && !constants.soaks() && !constants.has_rain_map && !constants.has_n2_map
-    }
-
+    /// that are `due` in this row and in the one `above`. It checks their Courant numbers too.
     #[inline(always)]
-    fn pass<S: Simd, const IS_PLAIN: bool>(&mut self, simd: S, constants: &Constants) -> Pass<'_, S, IS_PLAIN> {
-        Pass {
-            simd,
-            constants: *constants,
-            lines: self.sheet.lines::<S>(self.row),
-            values: self.sheet.values,
-            extras: self.sheet.extras,
-            poured: self.poured,
-            time_s: self.time_s as f32,
-            dither: if IS_PLAIN { 0.0 } else { soil::dither(self.time_s) },
+    pub fn touch(&mut self, rows: &mut Rows<'_>, [due, above]: [Cols; 2], now: &Moment<'_>) {
+        let (beside, fastest) = ([due.eastward() - due, above - due], &mut self.fastest);
+        if (beside[0] | beside[1]).are_some() {
+            pass!(self, now, touch(rows.even(), beside, fastest));
         }
+    }
+
+    /// Finds how the depths of some patches will change while they wait.
+    #[inline(always)]
+    pub fn foresee(&self, rows: &mut Rows<'_>, cols: Cols, now: &Moment<'_>, schedule: &mut Schedule) {
+        pass!(self, now, foresee(rows.even(), cols, schedule));
     }
 }
 
 impl<S: Simd, const IS_PLAIN: bool> Pass<'_, S, IS_PLAIN> {
     #[inline(always)]
-    fn update<const JOB: u8>(
-        mut self,
+    fn start(&self, Rows { above, here, below, extras, .. }: Rows<'_>, cols: Cols, schedule: &mut Schedule) {
+        let (simd, mut hastes) = (self.simd, [0; MOST]);
+        for col in cols {
+            let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &extras[col]);
+            let mut haste = Lanes::splat(simd, 0.0);
+            for_parts!(part, {
+                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.rain(extras, part);
+                let (depth, is_inside) =
+                    (patch[Field::Depth].get(simd, part), patch[Field::Since].get(simd, part).under(f32::INFINITY));
+                let gain = is_inside.select(self.less_soil(extras, part, brought, depth), 0.0);
+                let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
+                let water = Water {
+                    depth,
+                    gain,
+                    velocities,
+                    rises: rises(simd, part, patch, [before, after, above, &below[col]]),
+                };
+                haste = haste
+                    .further(is_inside.select(self.constants.pace.haste(water, &self.roughness(extras, part)), 0.0));
+                patch[Field::Gain].set(simd, part, gain);
+            });
+            hastes[col] = haste.bits().reduce_max();
+        }
+        schedule.start(self.now.row, &hastes);
+    }
+
+    /// Returns the patches that may have quickened.
+    #[inline(always)]
+    fn catch_up<const THEN: u8>(
+        &self,
+        rows: Rows<'_>,
+        cols: Cols,
         schedule: &mut Schedule,
-        (first, step): (usize, usize),
-        cols: &[u32],
-        own: std::ops::Range<u32>,
-    ) -> u32 {
-        let (simd, zero, now) = (self.simd, all(self.simd, 0.0), all(self.simd, step as f32));
-        let mut fastest = zero;
-        for &col in cols {
-            let (mut haste, mut found) = (zero, [[zero; 3]; SIDE]);
-            for (part, found) in found.iter_mut().enumerate().take(parts::<S>()) {
-                let number = self.lines[part + 1] + col;
-                let [before, cells] = Part::several(simd, self.values, number - 1);
-                let above = Part::of(simd, self.values, self.lines[part] + col);
-                let fluxes = sides([cells, before, above], [Field::EastFlux, Field::SouthFlux]);
-                let velocities = sides([cells, before, above], [Field::East, Field::South]);
-                let (mut depth, mut gain) = (cells.get(Field::Depth), cells.get(Field::Gain));
-                let (since, lead) = (cells.get(Field::Since), cells.get(Field::Lead));
-                let (is_inside, steps) = (since.simd_lt(f32::INFINITY), larger::<S>(now - since, zero));
-                let brought = fluxes.net() + self.rain(number);
-                if JOB & job::CATCH_UP != 0 {
-                    let middle = (lead * 0.5).mul_add_precise(steps, depth);
-                    depth = self.catch_up((part, col), brought, [steps, larger::<S>(since, now)]);
-                    if own.contains(&col) {
-                        let signal = pace::signal_of(simd, depth, velocities).abs();
-                        fastest = larger::<S>(fastest, is_inside.select(signal, zero));
-                        let mut cells = PartMut::of(simd, self.values, number);
-                        let [speed2, hazard2] = mass::speeds2(simd, middle, &fluxes);
-                        cells.set(Field::Speed2, larger::<S>(cells.get(Field::Speed2), speed2));
-                        cells.set(Field::Hazard2, larger::<S>(cells.get(Field::Hazard2), hazard2));
+        so_far: &mut Fastest<S>,
+    ) -> Cols {
+        let (&Self { simd, constants, ref now, .. }, Rows { above, here, below, extras, .. }) = (self, rows);
+        let (until, mut fastest, mut quickened) = (Lanes::splat(simd, now.step as f32), *so_far, Cols::default());
+        let mut waits = schedule.waits(now.row, now.step);
+        for col in cols {
+            let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
+            let fading = &constants.fadings[if THEN == then::END { 0 } else { waits.of(col) }];
+            let mut haste = until.all(0.0);
+            for_parts!(part, {
+                let (fluxes, since) =
+                    (sides(simd, part, [patch, before, above], FLUXES), patch[Field::Since].get(simd, part));
+                let (is_inside, steps) = (since.under(f32::INFINITY), (until - since).max(0.0));
+                patch[Field::Since].set(simd, part, since.max(until));
+                let (old, brought) = (patch[Field::Depth].get(simd, part), fluxes.net() + self.rain(extras, part));
+                let depth = self.take((patch, extras), (col, part), brought, steps);
+                let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
+                if THEN == then::END || now.own.contains(&col) {
+                    fastest.note(is_inside, depth, velocities, steps);
+                    let middle = (patch[Field::Lead].get(simd, part) * 0.5).mul_add(steps, old);
+                    let [speed2, hazard2] = mass::speeds2(middle, &fluxes);
+                    raise(simd, &mut patch[Field::Speed2], part, speed2);
+                    raise(simd, &mut patch[Field::Hazard2], part, hazard2);
+                }
+                if THEN != then::END {
+                    let (gain, roughness) = (
+                        is_inside.select(self.less_soil(extras, part, brought, depth), 0.0),
+                        self.roughness(extras, part),
+                    );
+                    if THEN == then::JUDGE {
+                        let water = Water {
+                            depth,
+                            gain,
+                            velocities,
+                            rises: rises(simd, part, patch, [before, after, above, &below[col]]),
+                        };
+                        haste = haste.further(is_inside.select(constants.pace.haste(water, &roughness), 0.0));
                     }
+                    patch[Field::Gain].set(simd, part, gain);
+                    patch[Field::Lead].set(simd, part, mass::lead([depth, gain, fluxes.leaving()], &roughness, fading));
                 }
-                // The first step has the gains from when the cycle was judged.
-                if JOB != job::FORESEE && JOB != job::CATCH_UP {
-                    gain = is_inside.select(self.less_soil(number, brought, depth), zero);
-                    PartMut::of(simd, self.values, number).set(Field::Gain, gain);
-                }
-                if JOB & job::JUDGE != 0 {
-                    let water = self.water((part, col), [depth, gain], velocities);
-                    haste = larger::<S>(haste, is_inside.select(self.constants.pace.haste(simd, water).abs(), zero));
-                }
-                if JOB == job::FORESEE {
-                    gain = self.constants.pace.first_gain(simd, depth, gain);
-                }
-                *found = [depth, gain, fluxes.leaving(simd)];
-            }
-            if JOB & job::JUDGE != 0 {
-                schedule.hear(first + col as usize, step, haste.to_bits().reduce_max());
-            }
-            if JOB & job::FORESEE != 0 {
-                let wait = schedule.wait(first + col as usize, step) as f32;
-                for (part, &found) in found.iter().enumerate().take(parts::<S>()) {
-                    let number = self.lines[part + 1] + col;
-                    let lead = mass::lead(simd, &self.constants, found, self.n2(number), wait);
-                    PartMut::of(simd, self.values, number).set(Field::Lead, lead);
-                }
+            });
+            if THEN == then::JUDGE && haste.bits().simd_ge(waits.least_news(col)).any_true() {
+                schedule.hear((now.row, col), now.step, haste.bits().reduce_max());
+                waits = schedule.waits(now.row, now.step);
+                quickened.add(col);
             }
         }
-        fastest.to_bits().reduce_max()
+        *so_far = fastest;
+        quickened
     }
 
     #[inline(always)]
-    fn touch(mut self, step: f32, [due, above]: [&[u64]; 2]) {
-        let (simd, zero) = (self.simd, all(self.simd, 0.0));
-        for word in 0..due.len() {
-            let (beside, above) = (bits::eastward(due, word), above[word]);
-            for col in bits::cols(word, (beside | above) & !due[word]) {
-                let sides_due = (beside >> (col % 64) & 1 | (above >> (col % 64) & 1) << 1) as usize;
-                for part in 0..if sides_due == 2 { 1 } else { parts::<S>() } {
-                    let number = self.lines[part + 1] + col;
-                    let [before, cells] = Part::several(simd, self.values, number - 1);
-                    let above = Part::of(simd, self.values, self.lines[part] + col);
-                    let fluxes = sides([cells, before, above], [Field::EastFlux, Field::SouthFlux]);
-                    let until = load(simd, &TOUCHING[sides_due], part * S::f32s::LEN) * step;
-                    let (since, gain) = (cells.get(Field::Since), cells.get(Field::Gain));
-                    let (brought, steps) = (fluxes.net() + self.rain(number), larger::<S>(until - since, zero));
-                    let depth = self.catch_up((part, col), brought, [steps, larger::<S>(since, until)]);
-                    let gain = steps.simd_gt(0.0).select(self.less_soil(number, brought, depth), gain);
-                    PartMut::of(simd, self.values, number).set(Field::Gain, gain);
+    fn touch(&self, Rows { above, here, extras, .. }: Rows<'_>, [west, north]: [Cols; 2], so_far: &mut Fastest<S>) {
+        let (simd, step, mut fastest) = (self.simd, self.now.step as f32, *so_far);
+        for col in west | north {
+            let ([before, patch], above, extras) = (with_next(here, col - 1), &above[col], &mut extras[col]);
+            let touching = &TOUCHING[usize::from(west.has(col)) + 2 * usize::from(north.has(col))];
+            for_parts!(part, {
+                let (until, since) = (touching.get(simd, part) * step, patch[Field::Since].get(simd, part));
+                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.rain(extras, part);
+                let steps = (until - since).max(0.0);
+                let (depth, is_touched) = (self.take((patch, extras), (col, part), brought, steps), steps.over(0.0));
+                let gain =
+                    is_touched.select(self.less_soil(extras, part, brought, depth), patch[Field::Gain].get(simd, part));
+                patch[Field::Since].set(simd, part, since.max(until));
+                patch[Field::Gain].set(simd, part, gain);
+                if self.now.own.contains(&col) {
+                    fastest.note(is_touched, depth, sides(simd, part, [patch, before, above], VELOCITIES), steps);
                 }
-            }
+            });
+        }
+        *so_far = fastest;
+    }
+
+    #[inline(always)]
+    fn foresee(&self, Rows { above, here, extras, .. }: Rows<'_>, cols: Cols, schedule: &mut Schedule) {
+        let (&Self { simd, constants, ref now, .. }, waits) = (self, schedule.waits(self.now.row, self.now.step));
+        for col in cols {
+            let ([before, patch], fading) = (with_next(here, col - 1), &constants.fadings[waits.of(col)]);
+            for_parts!(part, {
+                let (depth, gain) = (patch[Field::Depth].get(simd, part), patch[Field::Gain].get(simd, part));
+                let gain = if now.step == 0 { constants.pace.first_gain(depth, gain) } else { gain };
+                let given = sides(simd, part, [patch, before, &above[col]], FLUXES).leaving();
+                patch[Field::Lead].set(
+                    simd,
+                    part,
+                    mass::lead([depth, gain, given], &self.roughness(&extras[col], part), fading),
+                );
+            });
         }
     }
 
     /// Takes each cell of a part through some `steps`, in each of which it is `brought` a depth, and returns the new
-    /// depths. Within the Courant limit no cell gives more than 60% of its water.
+    /// depths. Within the Courant limits no cell gives more water than it has.
     #[inline(always)]
-    fn catch_up(&mut self, (part, col): (usize, u32), brought: S::f32s, [steps, since]: [S::f32s; 2]) -> S::f32s {
-        let (simd, constants, number) = (self.simd, &self.constants, self.lines[part + 1] + col);
-        let (old, mut change) = (Part::of(simd, self.values, number).get(Field::Depth), brought * steps);
-        if !IS_PLAIN && !self.poured.is_empty() {
-            let pitch = self.poured.len() / SIDE;
-            change += gather(simd, self.poured, part * S::f32s::LEN / SIDE * pitch + col as usize * SIDE, pitch);
+    fn take(
+        &self,
+        (patch, extras): (&mut Patch, &mut Extras),
+        (col, part): (usize, usize),
+        brought: Lanes<S>,
+        steps: Lanes<S>,
+    ) -> Lanes<S> {
+        let &Self { simd, constants, ref now, .. } = self;
+        let (old, mut change) = (patch[Field::Depth].get(simd, part), brought * steps);
+        if !IS_PLAIN && !now.poured.is_empty() {
+            change = change + Band::of(now.poured, 0, 1, now.poured.len() / SIDE).get(simd, 0, (col, part));
         }
         if !IS_PLAIN && constants.soaks() {
-            let (soil, there) = (self.soil(number), larger::<S>(old + change, all(simd, 0.0)));
-            let mut extras = PartMut::extras(simd, self.extras, number);
-            let taken = if let Some(soil) = soil {
-                let [taken, soaked] = soil::soak(simd, soil, (steps * constants.dt, self.dither), there);
-                extras.set_extra(Extra::Soaked, soaked);
+            let there = (old + change).max(0.0);
+            let taken = if let Some(soil) = self.soil(extras, part) {
+                let [taken, soaked] = soil::soak(soil, (steps * constants.dt, soil::dither(now.time_s)), there);
+                extras[Extra::Soaked].set(simd, part, soaked);
                 taken
             } else {
-                smaller::<S>(there, steps * constants.soak)
+                there.min(steps * constants.soak)
             };
-            extras.set_extra(Extra::Taken, extras.view().extra(Extra::Taken) + taken);
-            change -= taken;
+            let all_taken = extras[Extra::Taken].get(simd, part) + taken;
+            extras[Extra::Taken].set(simd, part, all_taken);
+            change = change - taken;
         }
-        let ([new, carried], mut cells) = (mass::add(simd, old, change), PartMut::of(simd, self.values, number));
-        let peak = cells.get(Field::Peak);
-        cells.set(Field::Depth, new);
-        cells.set(Field::Since, since);
-        cells.set(Field::Carry, cells.get(Field::Carry) + carried);
-        cells.set(Field::Peak, larger::<S>(peak, new));
-        let arrives = new.simd_ge(constants.arrival_depth) & peak.simd_lt(constants.arrival_depth);
-        if arrives.any_true() {
-            let time_s = mass::arrival_s(simd, constants.arrival_depth, [old, new], steps * constants.dt, self.time_s);
-            let mut extras = PartMut::extras(simd, self.extras, number);
-            extras.set_extra(Extra::Arrival, arrives.select(time_s, extras.view().extra(Extra::Arrival)));
+        let ([new, carried], peak) = (mass::add(old, change), patch[Field::Peak].get(simd, part));
+        let carry = patch[Field::Carry].get(simd, part) + carried;
+        patch[Field::Depth].set(simd, part, new);
+        patch[Field::Carry].set(simd, part, carry);
+        patch[Field::Peak].set(simd, part, peak.max(new));
+        let arrives = new.reaches(constants.arrival_depth) & peak.under(constants.arrival_depth);
+        if arrives.any() {
+            let time_s = mass::arrival_s(constants.arrival_depth, [old, new], steps * constants.dt, now.time_s as f32);
+            let time_s = arrives.select(time_s, extras[Extra::Arrival].get(simd, part));
+            extras[Extra::Arrival].set(simd, part, time_s);
         }
         new
     }
 
     /// The depth of a step's rain on a part.
     #[inline(always)]
-    fn rain(&self, number: u32) -> S::f32s {
+    fn rain(&self, extras: &Extras, part: usize) -> Lanes<S> {
         if !IS_PLAIN && self.constants.has_rain_map {
-            Part::extras(self.simd, self.extras, number).extra(Extra::Rain)
+            extras[Extra::Rain].get(self.simd, part)
         } else {
-            all(self.simd, self.constants.rain)
+            Lanes::splat(self.simd, self.constants.rain)
+        }
+    }
+
+    /// Its roughness.
+    #[inline(always)]
+    fn roughness(&self, extras: &Extras, part: usize) -> Roughness<S> {
+        if IS_PLAIN || !self.constants.has_n2_map {
+            return self.roughness;
+        }
+        Roughness {
+            per_stopped: extras[Extra::PerStopped].get(self.simd, part),
+            most_change: extras[Extra::MostChange].get(self.simd, part),
         }
     }
 
     /// Its soil, unless the rate is uniform.
     #[inline(always)]
-    fn soil(&self, number: u32) -> Option<Soil<S>> {
-        let (law, extras) = (self.constants.soil?, Part::extras(self.simd, self.extras, number));
-        let parameters = [extras.extra(Extra::Soil0), extras.extra(Extra::Soil1), extras.extra(Extra::Soil2)];
-        Some(Soil { law, parameters, soaked: extras.extra(Extra::Soaked) })
+    fn soil(&self, extras: &Extras, part: usize) -> Option<Soil<S>> {
+        let (law, simd) = (self.constants.soil?, self.simd);
+        let parameters = [
+            extras[Extra::Soil0].get(simd, part),
+            extras[Extra::Soil1].get(simd, part),
+            extras[Extra::Soil2].get(simd, part),
+        ];
+        Some(Soil { law, parameters, soaked: extras[Extra::Soaked].get(simd, part) })
     }
 
     /// A step's gain, less what that soil can take.
     #[inline(always)]
-    fn less_soil(&self, number: u32, brought: S::f32s, depth: S::f32s) -> S::f32s {
+    fn less_soil(&self, extras: &Extras, part: usize, brought: Lanes<S>, depth: Lanes<S>) -> Lanes<S> {
         if IS_PLAIN {
             return brought;
         }
-        let most = match self.soil(number) {
-            Some(soil) => soil::capacity(self.simd, soil, all(self.simd, self.constants.dt)).0,
-            None => all(self.simd, self.constants.soak),
+        let most = match self.soil(extras, part) {
+            Some(soil) => soil::capacity(soil, depth.all(self.constants.dt)).0,
+            None => depth.all(self.constants.soak),
         };
-        brought - smaller::<S>(most, larger::<S>(depth + brought, all(self.simd, 0.0)))
-    }
-
-    /// What a part is judged by.
-    #[inline(always)]
-    fn water(&self, (part, col): (usize, u32), [depth, gain]: [S::f32s; 2], velocities: Sides<S>) -> Water<S> {
-        let (simd, number) = (self.simd, self.lines[part + 1] + col);
-        let [before, cells, after] = Part::several(simd, self.values, number - 1);
-        let above = Part::of(simd, self.values, self.lines[part] + col);
-        let (below, bed) = (Part::of(simd, self.values, self.lines[part + 2] + col), cells.get(Field::Bed));
-        let beds = Sides {
-            west: west::<S>(bed, before.get(Field::Bed)),
-            east: east::<S>(bed, after.get(Field::Bed)),
-            north: north::<S>(bed, above.get(Field::Bed)),
-            south: south::<S>(bed, below.get(Field::Bed)),
-        };
-        Water { depth, gain, velocities, bed, beds, n2: self.n2(number) }
-    }
-
-    /// Its Manning's n squared.
-    #[inline(always)]
-    fn n2(&self, number: u32) -> S::f32s {
-        if !IS_PLAIN && self.constants.has_n2_map {
-            Part::extras(self.simd, self.extras, number).extra(Extra::N2)
-        } else {
-            all(self.simd, self.constants.n2)
-        }
+        brought - most.min((depth + brought).max(0.0))
     }
 }
 
-/// The values of two fields at the faces of a part's cells, given the parts to its west and north.
+/// The values of two fields at the faces of a part's cells, given the patches to its west and north.
 #[inline(always)]
-fn sides<S: Simd>([cells, before, above]: [Part<'_, S>; 3], [eastward, southward]: [Field; 2]) -> Sides<S> {
-    let (east, south) = (cells.get(eastward), cells.get(southward));
-    Sides { west: west::<S>(east, before.get(eastward)), east, north: north::<S>(south, above.get(southward)), south }
+fn sides<S: Simd>(simd: S, part: usize, [patch, before, above]: [&Patch; 3], [east, south]: [Field; 2]) -> Sides<S> {
+    Sides {
+        west: patch[east].west(simd, part, &before[east]),
+        east: patch[east].get(simd, part),
+        north: patch[south].north(simd, part, above[south].last_line()),
+        south: patch[south].get(simd, part),
+    }
+}
+
+/// How much higher the bed is beyond those faces, given the patches to its west, east, north and south.
+#[inline(always)]
+fn rises<S: Simd>(simd: S, part: usize, patch: &Patch, [before, after, above, below]: [&Patch; 4]) -> Sides<S> {
+    let (beds, bed) = (&patch[Field::Bed], patch[Field::Bed].get(simd, part));
+    Sides {
+        west: beds.west(simd, part, &before[Field::Bed]) - bed,
+        east: beds.east(simd, part, &after[Field::Bed]) - bed,
+        north: beds.north(simd, part, above[Field::Bed].last_line()) - bed,
+        south: beds.south(simd, part, &below[Field::Bed]) - bed,
+    }
+}
+
+/// Keeps the greater values in a part of a record.
+#[inline(always)]
+fn raise<S: Simd>(simd: S, record: &mut Cells, part: usize, values: Lanes<S>) {
+    record.set(simd, part, record.get(simd, part).max(values));
 }

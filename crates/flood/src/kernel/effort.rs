@@ -1,10 +1,8 @@
 //! Counting a task's work, and finding where its water is. Neither depends on the vectors' width.
 
-use std::ops::Range;
-
 use ledgerline::grid::Block;
 
-use super::bits;
+use super::cols::Cols;
 use super::vector::{CELLS, SIDE};
 use crate::ground;
 use crate::tally::Tally;
@@ -29,22 +27,21 @@ impl Count {
         self.outside[row].push((col, cells));
     }
 
-    /// Counts the patches that are `due` in the block's `own` columns of a row.
+    /// Counts some of the block's own patches in a row, which are `due`.
     #[inline(always)]
-    pub fn add(&mut self, row: usize, due: &[u64], own: &Range<usize>) {
-        let patches = due.iter().enumerate().map(|(word, due)| (due & bits::within(own, word)).count_ones());
-        let is_counted = |&&(col, _): &&(usize, u32)| own.contains(&col) && due[col / 64] >> (col % 64) & 1 == 1;
-        let outside = self.outside.get(row).into_iter().flatten().filter(is_counted).map(|(_, cells)| cells);
-        self.cells += u64::from(patches.sum::<u32>() * CELLS as u32 - outside.sum::<u32>());
+    pub fn add(&mut self, row: usize, due: Cols) {
+        let outside = self.outside.get(row).into_iter().flatten().filter(|(col, _)| due.has(*col));
+        self.cells += (due.number() * CELLS) as u64 - outside.map(|&(_, cells)| u64::from(cells)).sum::<u64>();
     }
 
-    /// Notes that some patches of a row have been stored, which lie within some columns.
-    pub fn end_with(&mut self, block: &Block, row: usize, cols: Range<usize>, patches: usize) {
+    /// Notes that some patches of a row have been stored.
+    pub fn end_with(&mut self, block: &Block, row: usize, patches: Cols) {
+        let cols = patches.span();
         let last_col = (cols.end * SIDE).min(ground::own_cols(block).end) - 1;
         for row in [row * SIDE, ((row + 1) * SIDE).min(ground::own_rows(block).end) - 1] {
             self.include(row as u32, (cols.start * SIDE) as u32, last_col as u32);
         }
-        self.stored += patches;
+        self.stored += patches.number();
     }
 
     /// Notes that there is water in a row of the tile, from one column to another.

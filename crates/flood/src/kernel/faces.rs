@@ -1,274 +1,364 @@
 //! Finding new flows for the east and south faces of a row of patches.
 //!
-//! One face is a chain of operations too long for a CPU to overlap with the next by itself. So a few patches at a time
-//! are driven, and then slowed by friction. Sources and weirs have their say in between.
+//! One face is a chain of operations too long for a CPU to overlap with the next by itself. So a few patches at a time pass
+//! through four short loops: `advect`, `drive`, `rub` and `resist`. Sources and weirs have their say after the second.
 
+use std::ops::Index;
+
+use bytemuck::Zeroable;
 use fearless_simd::prelude::*;
 
+use super::cols::Cols;
 use super::hooks::Hooks;
-use super::momentum::{self, Driven, Flows, Sill, Trend};
-use super::schedule::Schedule;
-use super::sheet::{self, Extra, Field, Part, PartMut, Sheet};
-use super::vector::{all, apart, east, north, parts, south, west};
+use super::lanes::Lanes;
+use super::momentum::{self, Advected, Driven, Flows, Friction, Kick, Sill, Trend, Wait};
+use super::schedule::Waits;
+use super::sheet::{Extra, Field, Patch, Rows, Sheet, around, with_next};
+use super::vector::{Cells, Line, apart, east, for_parts, west};
 use super::{Constants, U, V};
-use crate::ground::OUTSIDE;
 
-/// So many parts' stages fit in the L1 cache.
-const AT_ONCE: usize = 8;
+/// So many patches' stages fit in the L1 cache.
+const AT_ONCE: usize = 24;
 
-/// Gives the patches in some columns of a row the fluxes that go with their velocities.
-pub fn resume<S: Simd>(simd: S, spread: f32, sheet: &mut Sheet<'_>, row: usize, cols: &[u32]) {
+/// Some [`Lanes`] of east faces and of south faces, given each layer's vector.
+macro_rules! both {
+    ($layer:ident, $vector:expr) => {{
+        let $layer = U;
+        let east = $vector;
+        let $layer = V;
+        east.and($vector)
+    }};
+}
+
+/// Those of a part's [`Stage`]s.
+macro_rules! staged {
+    ($simd:ident, $layers:ident, $part:ident, $($field:tt)+) => {
+        both!(layer, $layers[layer].$($field)+.get($simd, $part))
+    };
+}
+
+/// Puts some fields of a struct there.
+macro_rules! stage {
+    ($simd:ident, $layers:ident, $part:ident, $from:ident: $($field:ident),+) => {{
+        $($layers[U].$field.set($simd, $part, $from.$field.nth(U));
+        $layers[V].$field.set($simd, $part, $from.$field.nth(V));)+
+    }};
+}
+
+/// A patch that is due.
+#[derive(Clone, Copy, Default)]
+pub struct Due {
+    /// Its column.
+    pub col: usize,
+    /// The flows just north of it, which their row will have replaced by the time that it needs them: the velocities and
+    /// fluxes of east faces, of south faces, and of the south faces one patch further east.
+    pub above: [[Line; 2]; 3],
+}
+
+/// A patch whose faces are on their way through the loops.
+#[derive(Clone, Copy)]
+pub struct Staged<'a> {
+    /// Its column.
+    pub col: usize,
+    wait: &'a Wait,
+    kick: &'a Kick,
+    /// Its east faces and its south faces.
+    pub layers: [Stage; 2],
+}
+
+/// What the loops hand on. See [`momentum`].
+#[derive(Clone, Copy, Zeroable)]
+#[allow(missing_docs, reason = "they are the fields of `Advected`, `Driven` and `Friction`")]
+pub struct Stage {
+    in_line: [Cells; 2],
+    whole2: Cells,
+    brought: Cells,
+    entering: Cells,
+    pub velocity: Cells,
+    pub depth: Cells,
+    pub most2: Cells,
+    freed: Cells,
+    drag: Cells,
+    half: Cells,
+    fastest: Cells,
+}
+
+impl Stage {
+    /// The old velocities behind and ahead of the face at a place in the patch.
+    pub fn in_line(&self, place: usize) -> [f32; 2] {
+        [self.in_line[0].0[place], self.in_line[1].0[place]]
+    }
+}
+
+#[inline(always)]
+fn driven<S: Simd>(simd: S, layers: &[Stage; 2], part: usize) -> Driven<S, 2> {
+    Driven {
+        velocity: staged!(simd, layers, part, velocity),
+        depth: staged!(simd, layers, part, depth),
+        most2: staged!(simd, layers, part, most2),
+        freed: staged!(simd, layers, part, freed),
+    }
+}
+
+/// Lists the patches that are due in a row, before the row `above` gets the same step's flows.
+#[inline(always)]
+pub fn list(above: &[Patch], cols: Cols, list: &mut [Due]) {
+    for (col, due) in cols.zip(list) {
+        let [_, above, after] = around(above, col);
+        due.col = col;
+        for (flows, (patch, layer)) in due.above.iter_mut().zip([(above, U), (above, V), (after, V)]) {
+            flows[0] = *patch[Field::velocity(layer)].last_line();
+            flows[1] = *patch[Field::flux(layer)].last_line();
+        }
+    }
+}
+
+/// Gives some patches of a row the fluxes that go with their velocities.
+pub fn resume<S: Simd>(simd: S, constants: &Constants, rows: &mut Rows<'_>, cols: Cols) {
     apart!(simd, {
-        let (lines, values) = (sheet.lines::<S>(row), &mut *sheet.values);
-        for &col in cols {
-            for part in 0..parts::<S>() {
-                let [cells, after] = Part::several(simd, values, lines[part + 1] + col);
-                let sills = sills(simd, [cells, after, Part::of(simd, values, lines[part + 2] + col)]);
-                let east = sills[U].resume(simd, spread, cells.get(Field::East));
-                let south = sills[V].resume(simd, spread, cells.get(Field::South));
-                let mut cells = PartMut::of(simd, values, lines[part + 1] + col);
-                cells.set(Field::East, east[0]);
-                cells.set(Field::EastFlux, east[1]);
-                cells.set(Field::South, south[0]);
-                cells.set(Field::SouthFlux, south[1]);
-            }
+        let (Rows { here, below, .. }, constants) = (rows.even(), constants);
+        for col in cols {
+            let [patch, after] = with_next(here, col);
+            for_parts!(part, {
+                let sill = sill(simd, part, patch, [after, &below[col]]);
+                set_flows(simd, patch, part, sill.resume(constants, velocities(simd, patch, part)));
+            });
         }
     });
 }
 
-/// The patches of one row that are due at a step.
-#[derive(Clone, Copy)]
-pub struct Due<'a> {
-    /// The row.
-    pub row: usize,
-    /// How many of the task's steps have ended.
-    pub step: usize,
-    /// Their columns.
-    pub cols: &'a [u32],
+/// Room for the faces that are on their way.
+pub struct Faces<'a> {
+    constants: &'a Constants,
+    staged: [Staged<'a>; AT_ONCE + 1],
 }
 
-/// Room for the faces that are on their way. Each entry is a part's east faces and then its south faces.
-pub struct Faces<S: Simd> {
-    driven: [[Driven<S>; 2]; AT_ONCE],
-    /// New velocities and fluxes, which wait until all the row has been found from the old ones.
-    new: Vec<[[S::f32s; 2]; 2]>,
-}
-
-impl<S: Simd> Faces<S> {
-    /// For rows of some patches.
-    pub fn new(simd: S, across: usize) -> Self {
-        Self { driven: [[Driven::none(simd); 2]; AT_ONCE], new: vec![[[all(simd, 0.0); 2]; 2]; across * parts::<S>()] }
+impl<'a> Faces<'a> {
+    /// For a task.
+    pub fn new(constants: &'a Constants) -> Self {
+        let none = Staged { col: 0, wait: &constants.waits[1], kick: &constants.kicks[2], layers: Zeroable::zeroed() };
+        Self { constants, staged: [none; _] }
     }
 
-    /// Gives them new flows. The `hooks` may limit them. `meanwhile` is called for every few patches.
-    pub fn update(
+    /// Gives new flows to the patches that are due in a row at a step. The `hooks` may limit them. `meanwhile` is called
+    /// between the loops.
+    #[inline(always)]
+    pub fn update<S: Simd>(
         &mut self,
         simd: S,
-        constants: &Constants,
-        (sheet, schedule): (&mut Sheet<'_>, &mut Schedule),
-        due: Due<'_>,
+        (sheet, waits): (&mut Sheet, &mut Waits<'_>),
+        (row, step, due): (usize, usize, &[Due]),
         hooks: Option<&Hooks<'_, '_>>,
         mut meanwhile: impl FnMut(),
     ) {
-        for (cols, new) in due.cols.chunks(AT_ONCE / parts::<S>()).zip(self.new.chunks_mut(AT_ONCE)) {
-            let (due, driven) = (Due { cols, ..due }, &mut self.driven[..cols.len() * parts::<S>()]);
-            if constants.has_n2_map || constants.has_levels || constants.has_openings {
-                apart!(simd, drive::<S, false>(simd, *constants, (sheet, schedule), due, driven));
-            } else {
-                apart!(simd, drive::<S, true>(simd, *constants, (sheet, schedule), due, driven));
-            }
+        let (constants, rows, mut rubbed) = (self.constants, &mut sheet.rows(row), &due[..0]);
+        for some in due.chunks(AT_ONCE) {
+            let staged = &mut self.staged[..];
+            apart!(simd, advect(simd, constants, rows.even(), waits, some, staged));
             meanwhile();
-            hooks.iter().for_each(|hooks| hooks.limit(sheet, schedule, due, driven));
-            apart!(simd, {
-                let constants = *constants;
-                for ([east, south], new) in driven.iter().zip(new) {
-                    *new = [east.resist(simd, &constants), south.resist(simd, &constants)];
-                }
-            });
-        }
-        apart!(simd, {
-            let (lines, across, mut replaced) =
-                (sheet.lines::<S>(due.row), sheet.across, sheet.first_replaced(due.step));
-            let (values, slots) = (&mut *sheet.values, &mut sheet.slots[due.step * across..][..across]);
-            let last_due = &mut schedule.last_due[due.row * across..][..across];
-            for ((&col, new), slot) in due.cols.iter().zip(self.new.chunks_exact(parts::<S>())).zip(0..) {
-                let last = Part::of(simd, values, lines[parts::<S>()] + col);
-                let (u, p, v, q) = (
-                    last.get(Field::East),
-                    last.get(Field::EastFlux),
-                    last.get(Field::South),
-                    last.get(Field::SouthFlux),
-                );
-                let mut old = PartMut::flows(simd, values, replaced);
-                old.set(Field::East, u);
-                old.set(Field::EastFlux, p);
-                old.set(Field::South, v);
-                old.set(Field::SouthFlux, q);
-                for (part, new) in new.iter().enumerate() {
-                    let mut cells = PartMut::of(simd, values, lines[part + 1] + col);
-                    cells.set(Field::East, new[U][0]);
-                    cells.set(Field::EastFlux, new[U][1]);
-                    cells.set(Field::South, new[V][0]);
-                    cells.set(Field::SouthFlux, new[V][1]);
-                }
-                (last_due[col as usize], slots[col as usize]) = (due.step as u8, slot);
-                replaced += sheet::FLOWS * S::f32s::LEN;
+            // The last few patches get their new flows only now that these have read the old ones.
+            if !rubbed.is_empty() {
+                apart!(simd, resist(simd, constants, rows.here, rubbed, staged));
+                meanwhile();
             }
+            let staged = &mut staged[..some.len()];
+            if constants.has_levels && hooks.is_some() {
+                apart!(simd, hold(simd, rows.even(), staged));
+            }
+            apart!(simd, drive(simd, constants, rows.even(), staged));
+            meanwhile();
+            if let Some(hooks) = hooks {
+                hooks.limit(rows, waits, (row, step), staged);
+            }
+            apart!(simd, rub(simd, constants, rows.even(), staged));
+            meanwhile();
+            rubbed = some;
+        }
+        apart!(simd, resist(simd, constants, rows.here, rubbed, &self.staged));
+    }
+}
+
+#[inline(always)]
+fn advect<'a, S: Simd>(
+    simd: S,
+    constants: &'a Constants,
+    Rows { here, below, .. }: Rows<'_>,
+    waits: &mut Waits<'_>,
+    due: &[Due],
+    staged: &mut [Staged<'a>],
+) {
+    for (&Due { col, ref above }, staged) in due.iter().zip(staged) {
+        let (wait, kick) = waits.start(col);
+        (staged.col, staged.wait, staged.kick) = (col, &constants.waits[wait], &constants.kicks[kick]);
+        let (row, below) = (around(here, col), around(below, col));
+        // This formula needs too many registers to be done for both layers at once, and a loop would not be unrolled.
+        macro_rules! advect {
+            ($part:ident, $layer:ident) => {
+                let flows = flows(simd, ($part, $layer), above, row, below);
+                let depths = pair(simd, $part, &row[1], [&row[2], &below[1]], Field::Depth);
+                let depths = [depths[0].nth($layer), depths[1].nth($layer)];
+                let stage = &mut staged.layers[$layer];
+                stage.in_line[0].set(simd, $part, flows.parallel[0]);
+                stage.in_line[1].set(simd, $part, flows.parallel[1]);
+                stage.whole2.set(simd, $part, flows.whole2());
+                let advected = momentum::advect(constants, &flows, depths);
+                stage.brought.set(simd, $part, advected.brought);
+                stage.entering.set(simd, $part, advected.entering);
+            };
+        }
+        for_parts!(part, {
+            advect!(part, U);
+            advect!(part, V);
+        });
+    }
+}
+
+/// The water of a level boundary starts from rest. If it took the speed of what passes, a current along a slanting boundary
+/// would drive itself.
+#[inline(always)]
+fn hold<S: Simd>(simd: S, Rows { here, extras, extras_below, .. }: Rows<'_>, staged: &mut [Staged<'_>]) {
+    for &mut Staged { col, ref mut layers, .. } in staged {
+        for_parts!(part, {
+            let held = pair(simd, part, &extras[col], [&extras[col + 1], &extras_below[col]], Extra::Held);
+            let (own, flux) =
+                (velocities(simd, &here[col], part), both!(layer, here[col][Field::flux(layer)].get(simd, part)));
+            let is_held = own.over(0.0).select(held[0], held[1]).over(0.0);
+            let brought = is_held.select(-own * flux.abs(), staged!(simd, layers, part, brought));
+            let advected = Advected { brought, entering: staged!(simd, layers, part, entering) };
+            stage!(simd, layers, part, advected: brought);
         });
     }
 }
 
 #[inline(always)]
-fn drive<S: Simd, const IS_PLAIN: bool>(
-    simd: S,
-    constants: Constants,
-    (sheet, schedule): (&Sheet<'_>, &Schedule),
-    Due { row, step, cols }: Due<'_>,
-    driven: &mut [[Driven<S>; 2]],
-) {
-    let (lines, values, across) = (sheet.lines::<S>(row), &*sheet.values, sheet.across);
-    let (replaced, slots) = (sheet.first_replaced(step), &sheet.slots[step * across..][..across]);
-    for (&col, driven) in cols.iter().zip(driven.chunks_exact_mut(parts::<S>())) {
-        let span = schedule.span(row * across + col as usize, step);
-        // The row above has taken this step already.
-        let old_above = |col: u32| {
-            let kept = replaced + slots[col as usize] as usize * sheet::FLOWS * S::f32s::LEN;
-            let was_due = schedule.was_due((row - 1) * across + col as usize, step);
-            std::hint::select_unpredictable(was_due, kept, sheet::start::<S>(lines[0] + col))
-        };
-        let mut above = [old_above(col), old_above(col + 1)];
-        for (part, driven) in driven.iter_mut().enumerate() {
-            let (number, under) = (lines[part + 1] + col, lines[part + 2] + col);
-            let [before, cells, after] = Part::several(simd, values, number - 1);
-            let [below_before, below] = Part::several(simd, values, under - 1);
-            let tops = [Part::flows(simd, values, above[0]), Part::flows(simd, values, above[1])];
-            let mut flows = flows([before, cells, after], tops, [below_before, below]);
-            if !IS_PLAIN && constants.has_openings {
-                hide_openings(simd, values, [lines[part] + col, number, under], &mut flows);
-            }
-            above = [sheet::start::<S>(number), sheet::start::<S>(number + 1)];
-
-            let near = [cells, after, below];
-            let (sills, gains, leads) = (sills(simd, near), beside(near, Field::Gain), beside(near, Field::Lead));
-            let (mut n2, mut held) = ([all(simd, 2.0 * constants.n2); 2], None);
-            if !IS_PLAIN {
-                let extras = |number| Part::extras(simd, sheet.extras, number);
-                let near = [extras(number), extras(number + 1), extras(under)];
-                if constants.has_n2_map {
-                    let [east, south] =
-                        pairs::<S>([near[0].extra(Extra::N2), near[1].extra(Extra::N2), near[2].extra(Extra::N2)]);
-                    n2 = [east[0] + east[1], south[0] + south[1]];
-                }
-                if constants.has_levels {
-                    held = Some(pairs::<S>([
-                        near[0].extra(Extra::Held),
-                        near[1].extra(Extra::Held),
-                        near[2].extra(Extra::Held),
-                    ]));
-                }
-            }
-            // A loop here would not be unrolled.
-            macro_rules! drive {
-                ($layer:expr) => {{
-                    let (flows, sill) = (&flows[$layer], &sills[$layer]);
-                    let mut advected = momentum::advect(simd, &constants, flows, sill);
-                    // The water of a level boundary starts from rest. If it took the speed of what passes, a current
-                    // along a slanting boundary would drive itself.
-                    if let Some(held) = held {
-                        let is_held = flows.own.simd_gt(0.0).select(held[$layer][0], held[$layer][1]).simd_gt(0.0);
-                        advected.brought = is_held.select(-flows.own * flows.own_flux.abs(), advected.brought);
-                    }
-                    let trend = Trend { gain: gains[$layer], lead: leads[$layer] };
-                    momentum::drive(simd, &constants, (flows, advected), (sill, trend), n2[$layer], span)
-                }};
-            }
-            driven[U] = drive!(U);
-            driven[V] = drive!(V);
-        }
+fn drive<S: Simd>(simd: S, constants: &Constants, Rows { here, below, .. }: Rows<'_>, staged: &mut [Staged<'_>]) {
+    for &mut Staged { col, wait, kick, ref mut layers } in staged {
+        let [patch, after] = &*with_next(here, col);
+        let next = [after, &below[col]];
+        for_parts!(part, {
+            let trend = Trend {
+                gain: pair(simd, part, patch, next, Field::Gain),
+                lead: pair(simd, part, patch, next, Field::Lead),
+            };
+            let advected = Advected {
+                brought: staged!(simd, layers, part, brought),
+                entering: staged!(simd, layers, part, entering),
+            };
+            let in_line = [staged!(simd, layers, part, in_line[0]), staged!(simd, layers, part, in_line[1])];
+            let flows = (velocities(simd, patch, part), in_line, advected);
+            let driven = momentum::drive(constants, flows, (&sill(simd, part, patch, next), trend), (wait, kick));
+            stage!(simd, layers, part, driven: velocity, depth, most2, freed);
+        });
     }
 }
 
-/// The flows around a part's east faces and its south faces. It is the middle one of a `row`, and the others are those to
-/// its north and north-east, and to its south-west and south.
+#[inline(always)]
+fn rub<S: Simd>(simd: S, constants: &Constants, rows: Rows<'_>, staged: &mut [Staged<'_>]) {
+    let Rows { here, extras, extras_below, .. } = rows;
+    for &mut Staged { col, wait, kick, ref mut layers } in staged {
+        for_parts!(part, {
+            let speeds = [velocities(simd, &here[col], part), staged!(simd, layers, part, whole2)];
+            let mut n2 = speeds[0].all(2.0 * constants.n2);
+            if constants.has_n2_map {
+                let [before, after] = pair(simd, part, &extras[col], [&extras[col + 1], &extras_below[col]], Extra::N2);
+                n2 = before + after;
+            }
+            let friction = driven(simd, layers, part).rub(constants, speeds, n2 * kick.steps, wait);
+            stage!(simd, layers, part, friction: drag, half, fastest);
+        });
+    }
+}
+
+#[inline(always)]
+fn resist<S: Simd>(simd: S, constants: &Constants, here: &mut [Patch], due: &[Due], staged: &[Staged<'_>]) {
+    for (Due { col, .. }, Staged { layers, .. }) in due.iter().zip(staged) {
+        let patch = &mut here[*col];
+        for_parts!(part, {
+            let friction = Friction {
+                drag: staged!(simd, layers, part, drag),
+                half: staged!(simd, layers, part, half),
+                fastest: staged!(simd, layers, part, fastest),
+            };
+            set_flows(simd, patch, part, driven(simd, layers, part).resist(constants, friction));
+        });
+    }
+}
+
+/// The velocities through a part's faces.
+#[inline(always)]
+fn velocities<S: Simd>(simd: S, patch: &Patch, part: usize) -> Lanes<S, 2> {
+    both!(layer, patch[Field::velocity(layer)].get(simd, part))
+}
+
+/// Changes them, and their fluxes.
+#[inline(always)]
+fn set_flows<S: Simd>(simd: S, patch: &mut Patch, part: usize, [velocity, flux]: [Lanes<S, 2>; 2]) {
+    for layer in [U, V] {
+        patch[Field::velocity(layer)].set(simd, part, velocity.nth(layer));
+        patch[Field::flux(layer)].set(simd, part, flux.nth(layer));
+    }
+}
+
+/// The flows around one layer of a part's faces. Its patch is the middle one of a `row`.
 #[inline(always)]
 fn flows<S: Simd>(
-    [before, cells, after]: [Part<'_, S>; 3],
-    [above, above_after]: [Part<'_, S>; 2],
-    [below_before, below]: [Part<'_, S>; 2],
-) -> [Flows<S>; 2] {
-    use Field::{East, EastFlux, South, SouthFlux};
-    let near = [cells, before, after, above, below];
-    let ([u, uw, ue, un, us], [p, pw, pe, pn, ps]) = (cross(near, East), cross(near, EastFlux));
-    let ([v, vw, ve, vn, vs], [q, qw, qe, qn, qs]) = (cross(near, South), cross(near, SouthFlux));
-    // The crosswise faces at the far corners.
-    let v_ne = north::<S>(ve, east::<S>(above.get(South), above_after.get(South)));
-    let q_ne = north::<S>(qe, east::<S>(above.get(SouthFlux), above_after.get(SouthFlux)));
-    let u_sw = south::<S>(uw, west::<S>(below.get(East), below_before.get(East)));
-    let p_sw = south::<S>(pw, west::<S>(below.get(EastFlux), below_before.get(EastFlux)));
+    simd: S,
+    (part, layer): (usize, usize),
+    above: &[[Line; 2]; 3],
+    row: &[Patch; 3],
+    below: &[Patch; 3],
+) -> Flows<S, 1> {
+    let (own, parallel, near) = stencil(simd, (part, layer), (Field::velocity, 0), above, row, below);
+    let (own_flux, carried, far) = stencil(simd, (part, layer), (Field::flux, 1), above, row, below);
+    let crosswise = [near[0][0] + near[1][0], near[0][1] + near[1][1]];
+    Flows { own, own_flux, parallel, carried, crosswise, crossing: [far[0][0] + far[0][1], far[1][0] + far[1][1]] }
+}
+
+/// Likewise the velocities or the fluxes alone: the faces' own, those of the four parallel faces, and for each side those
+/// of the crosswise faces of the cells before and after.
+#[inline(always)]
+#[allow(clippy::type_complexity, reason = "they are taken apart at once")]
+fn stencil<S: Simd>(
+    simd: S,
+    (part, layer): (usize, usize),
+    (field, kind): (impl Fn(usize) -> Field, usize),
+    above: &[[Line; 2]; 3],
+    [before, patch, after]: &[Patch; 3],
+    [below_before, below, _]: &[Patch; 3],
+) -> (Lanes<S>, [Lanes<S>; 4], [[Lanes<S>; 2]; 2]) {
+    let (own, other) = (field(layer), field(U + V - layer));
+    let (w, e) = (patch[own].west(simd, part, &before[own]), patch[own].east(simd, part, &after[own]));
+    let (n, s) = (patch[own].north(simd, part, &above[layer][kind]), patch[own].south(simd, part, &below[own]));
+    let (own, beside) = (patch[own].get(simd, part), patch[other].get(simd, part));
+    if layer == U {
+        let north = patch[other].north(simd, part, &above[V][kind]);
+        let north_east = east::<S>(north, after[other].north(simd, part, &above[2][kind]));
+        (own, [w, e, n, s], [[north, north_east], [beside, patch[other].east(simd, part, &after[other])]])
+    } else {
+        let south = patch[other].south(simd, part, &below[other]);
+        let south_west = west::<S>(south, before[other].south(simd, part, &below_before[other]));
+        (own, [n, s, w, e], [[patch[other].west(simd, part, &before[other]), south_west], [beside, south]])
+    }
+}
+
+/// The water at a part's faces, given the next patches to the east and south.
+#[inline(always)]
+fn sill<S: Simd>(simd: S, part: usize, patch: &Patch, next: [&Patch; 2]) -> Sill<S, 2> {
+    Sill::new(pair(simd, part, patch, next, Field::Bed), pair(simd, part, patch, next, Field::Depth))
+}
+
+/// A field or an extra before and after those faces, likewise.
+#[inline(always)]
+fn pair<S: Simd, K: Copy, P: Index<K, Output = Cells>>(
+    simd: S,
+    part: usize,
+    own: &P,
+    next: [&P; 2],
+    key: K,
+) -> [Lanes<S, 2>; 2] {
+    let own = &own[key];
     [
-        Flows {
-            own: u,
-            own_flux: p,
-            parallel: [uw, ue, un, us],
-            carried: [pw, pe, pn, ps],
-            crosswise: [vn + v, v_ne + ve],
-            crossing: [qn + q_ne, q + qe],
-        },
-        Flows {
-            own: v,
-            own_flux: q,
-            parallel: [vn, vs, vw, ve],
-            carried: [qn, qs, qw, qe],
-            crosswise: [uw + u, u_sw + us],
-            crossing: [pw + p_sw, p + ps],
-        },
+        own.get(simd, part).and(own.get(simd, part)),
+        own.east(simd, part, &next[U][key]).and(own.south(simd, part, &next[V][key])),
     ]
-}
-
-/// Takes away the flux of each open face that lies to the side of a part's faces, given the numbers of the parts above,
-/// here and below.
-///
-/// That flux goes by the current along the edge in the same step. So to read it from the side would reach further than one
-/// cell in a step, which is all that a halo allows.
-#[inline(always)]
-fn hide_openings<S: Simd>(simd: S, values: &[f32], numbers: [u32; 3], flows: &mut [Flows<S>; 2]) {
-    let mut rows = [[all(simd, 0.0); 3]; 3];
-    for (row, number) in rows.iter_mut().zip(numbers) {
-        let [before, cells, after] = Part::several(simd, values, number - 1);
-        let bed = cells.get(Field::Bed);
-        *row = [west::<S>(bed, before.get(Field::Bed)), bed, east::<S>(bed, after.get(Field::Bed))];
-    }
-    let [above, [w, own, e], below] = rows;
-    let (n, ne) = (north::<S>(own, above[1]), north::<S>(e, above[2]));
-    let (sw, s, se) = (south::<S>(w, below[0]), south::<S>(own, below[1]), south::<S>(e, below[2]));
-    for (layer, side, before, after) in [(U, 2, n, ne), (U, 3, s, se), (V, 2, w, sw), (V, 3, e, se)] {
-        let flux = &mut flows[layer].carried[side];
-        *flux = (before.simd_lt(OUTSIDE) & after.simd_lt(OUTSIDE)).select(*flux, all(simd, 0.0));
-    }
-}
-
-/// A field in a part, and one cell to the west, east, north and south, given the parts there.
-#[inline(always)]
-fn cross<S: Simd>([cells, before, after, above, below]: [Part<'_, S>; 5], field: Field) -> [S::f32s; 5] {
-    let own = cells.get(field);
-    let (before, after) = (west::<S>(own, before.get(field)), east::<S>(own, after.get(field)));
-    [own, before, after, north::<S>(own, above.get(field)), south::<S>(own, below.get(field))]
-}
-
-/// The water at a part's east faces and its south faces, given the parts to its east and south.
-#[inline(always)]
-fn sills<S: Simd>(simd: S, near: [Part<'_, S>; 3]) -> [Sill<S>; 2] {
-    let (beds, depths) = (beside(near, Field::Bed), beside(near, Field::Depth));
-    [Sill::new(simd, beds[U], depths[U]), Sill::new(simd, beds[V], depths[V])]
-}
-
-/// A field before and after those faces, likewise.
-#[inline(always)]
-fn beside<S: Simd>([cells, after, below]: [Part<'_, S>; 3], field: Field) -> [[S::f32s; 2]; 2] {
-    pairs::<S>([cells.get(field), after.get(field), below.get(field)])
-}
-
-#[inline(always)]
-fn pairs<S: Simd>([own, after, below]: [S::f32s; 3]) -> [[S::f32s; 2]; 2] {
-    [[own, east::<S>(own, after)], [own, south::<S>(own, below)]]
 }

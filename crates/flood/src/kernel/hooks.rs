@@ -5,17 +5,15 @@
 
 use std::ops::Range;
 
-use fearless_simd::prelude::*;
-
+use super::cols::Cols;
 use super::culverts::Barrels;
-use super::faces::Due;
+use super::faces::Staged;
 use super::gauges::Traces;
-use super::momentum::Driven;
 use super::openings::Open;
-use super::schedule::Schedule;
-use super::sheet::{self, Extra, Field, Sheet};
+use super::schedule::Waits;
+use super::sheet::{self, Extra, Field, Rows, Sheet};
 use super::sources::Sources;
-use super::vector::{SIDE, parts};
+use super::vector::SIDE;
 use super::weirs::Passing;
 use super::{Constants, Tiles, U, V, Work, sections};
 use crate::boundary::Boundary;
@@ -25,7 +23,7 @@ use crate::{GRAVITY, Model, passed};
 pub struct Hooks<'a, 'w> {
     model: &'a Model,
     work: &'a Work<'a>,
-    constants: Constants,
+    constants: &'a Constants,
     /// For each row, whether it has anything.
     is_hooked: Vec<bool>,
     sources: Sources<'a>,
@@ -47,7 +45,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
     pub fn new(
         model: &'a Model,
         work: &'a Work<'a>,
-        constants: Constants,
+        constants: &'a Constants,
         (tiles, traces): (&Tiles<'_>, &'a mut Traces<'w>),
     ) -> Self {
         let Boundary { fed, gauges, sections, weirs, openings, culverts, .. } = work.boundary;
@@ -86,13 +84,13 @@ impl<'a, 'w> Hooks<'a, 'w> {
     }
 
     /// The columns of the patches in a row that have a source.
-    pub fn fed(&self, row: usize) -> impl Iterator<Item = usize> + use<'a> {
+    pub fn fed(&self, row: usize) -> Cols {
         let fed = &self.work.boundary.fed;
-        lines(row).flat_map(|line| fed.row(line)).map(|&(col, _)| col / SIDE)
+        Cols(lines(row).flat_map(|line| fed.row(line)).fold(0, |cols, &(col, _)| cols | 1 << (col / SIDE)))
     }
 
     /// Marks the cells that levels hold, and opens the outline, once a row's awake patches have their first fluxes.
-    pub fn start(&mut self, row: usize, sheet: &mut Sheet<'_>, is_awake: impl Fn(usize) -> bool) {
+    pub fn start(&mut self, row: usize, sheet: &mut Sheet, awake: Cols) {
         for line in lines(row) {
             self.work
                 .boundary
@@ -102,11 +100,11 @@ impl<'a, 'w> Hooks<'a, 'w> {
                 .for_each(|held| sheet.set_extra(Extra::Held, line, held.col, 1.0));
         }
         self.look_north(row, sheet);
-        self.open_with(row, 0, sheet, |col| is_awake(col).then_some(1.0));
+        self.open((row, 0), sheet, [awake, Cols::default()], |_| 1);
     }
 
     /// Before a row's depths take the step that has just ended, finds what sources add to them.
-    pub fn pour(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>, tiles: &mut Tiles<'_>) {
+    pub fn pour(&mut self, row: usize, step: usize, sheet: &mut Sheet, tiles: &mut Tiles<'_>) {
         let (Work { block, boundary, steps, .. }, Tiles { rain, tally, discharges, passed, .. }) = (self.work, tiles);
         if !boundary.fed.any_in(&lines(row)) && self.barrels.is_none() {
             return;
@@ -130,7 +128,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
     }
 
     /// Reads a row's new depths.
-    pub fn read_depths(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>) {
+    pub fn read_depths(&mut self, row: usize, step: usize, sheet: &mut Sheet) {
         let Work { boundary, steps, .. } = self.work;
         self.poured.clear();
         let has_any = boundary.gauges.any_in(&lines(row)) || boundary.fed.any_in(&lines(row)) || self.barrels.is_some();
@@ -154,7 +152,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
     }
 
     /// Before a row's flows are replaced, adds what they moved in the step that has just ended to the sections.
-    pub fn meter(&mut self, row: usize, step: usize, sheet: &Sheet<'_>, tiles: &mut Tiles<'_>) {
+    pub fn meter(&mut self, row: usize, step: usize, sheet: &Sheet, tiles: &mut Tiles<'_>) {
         let Work { boundary, steps, .. } = self.work;
         if let Some(readings) = tiles.discharges.as_mut().filter(|_| boundary.sections.any_in(&lines(row))) {
             sections::add(self.model, self.work, steps.start + step - 1, lines(row), sheet, readings);
@@ -171,59 +169,74 @@ impl<'a, 'w> Hooks<'a, 'w> {
     ///
     /// Like a reservoir, a source gives no more than critical flow. Otherwise its water would take the speed of that
     /// which left before, and make a jet out of nothing. Weirs have their own limits.
-    pub fn limit<S: Simd>(&self, sheet: &Sheet<'_>, schedule: &Schedule, due: Due<'_>, driven: &mut [[Driven<S>; 2]]) {
-        let (Work { boundary, batch, steps, .. }, rows) = (self.work, lines(due.row));
-        let cols = due.cols[0] as usize * SIDE..(due.cols[due.cols.len() - 1] as usize + 1) * SIDE;
-        // A face's part and lane, if it is among them.
-        let find = |line: usize, col: usize| {
-            let is_near = rows.contains(&line) && cols.contains(&col);
-            let patch = is_near.then(|| due.cols.binary_search(&((col / SIDE) as u32)).ok())??;
-            Some((patch * parts::<S>() + line % SIDE * SIDE / S::f32s::LEN, sheet.place(line, col).1))
-        };
-        for line in rows.start..=rows.end {
-            for &(col, is_held) in boundary.fed.row(line) {
-                let faces = [
-                    (U, line, col, true),
-                    (V, line, col, true),
-                    (U, line, col.wrapping_sub(1), false),
-                    (V, line - 1, col, false),
-                ];
-                for (layer, line, col, forward) in faces {
-                    let Some((part, lane)) = find(line, col) else { continue };
-                    let (faces, water) = (&mut driven[part][layer], passing(sheet, schedule, due, (layer, line, col)));
-                    let depth = faces.depth.as_slice()[lane];
-                    if depth > 0.0 && (faces.velocity.as_slice()[lane] > 0.0) == forward {
-                        let sign = if forward { 1.0 } else { -1.0 };
-                        let behind = (sign * water.in_line_m_s[usize::from(!forward)]).max(0.0);
-                        let fall = (sign * (water.bed_m[0] - water.bed_m[1])).max(0.0);
-                        let energy =
-                            depth + if is_held { 0.0 } else { behind * behind * (0.5 / GRAVITY) as f32 + fall };
-                        let most2 = &mut faces.most2.as_mut_slice()[lane];
+    pub fn limit(&self, rows: &Rows<'_>, waits: &Waits<'_>, (row, step): (usize, usize), staged: &mut [Staged<'_>]) {
+        let (Work { boundary, batch, steps, .. }, lines) = (self.work, lines(row));
+        let cols = staged[0].col * SIDE..(staged[staged.len() - 1].col + 1) * SIDE;
+        let find = |staged: &[Staged<'_>], col: usize| staged.iter().position(|patch| patch.col == col / SIDE);
+        for line in lines.start..=lines.end {
+            for &(col, is_held) in boundary.fed.row(line).iter().filter(|fed| (cols.start..=cols.end).contains(&fed.0))
+            {
+                let faces =
+                    [(U, line, col, true), (V, line, col, true), (U, line, col - 1, false), (V, line - 1, col, false)];
+                for (layer, line, col, forward) in faces.into_iter().filter(|face| lines.contains(&face.1)) {
+                    let Some(patch) = find(staged, col) else { continue };
+                    let (faces, place) = (&mut staged[patch].layers[layer], sheet::place(line, col));
+                    let mut energy = faces.depth.0[place];
+                    if energy > 0.0 && (faces.velocity.0[place] > 0.0) == forward {
+                        if !is_held {
+                            let (sign, bed_m) =
+                                (if forward { 1.0 } else { -1.0 }, rows.beside(Field::Bed, layer, line, col));
+                            let behind = (sign * faces.in_line(place)[usize::from(!forward)]).max(0.0);
+                            energy +=
+                                behind * behind * (0.5 / GRAVITY) as f32 + (sign * (bed_m[0] - bed_m[1])).max(0.0);
+                        }
+                        let most2 = &mut faces.most2.0[place];
                         *most2 = most2.min(self.constants.weir * energy * energy * energy);
                     }
                 }
             }
         }
-        for line in rows.clone() {
-            for crest in boundary.weirs.row(line) {
-                let Some((part, lane)) = find(line, crest.col) else { continue };
-                let (faces, water) =
-                    (&mut driven[part][crest.layer], passing(sheet, schedule, due, (crest.layer, line, crest.col)));
-                if faces.depth.as_slice()[lane] > 0.0 {
-                    let wait = schedule.wait(due.row * sheet.across + crest.col / SIDE, due.step) as f32;
-                    let limits = crest.limit(&water, batch.time_s(steps.start + due.step), self.constants.spread, wait);
-                    let most2 = &mut faces.most2.as_mut_slice()[lane];
-                    *most2 = most2.min(limits[usize::from(faces.velocity.as_slice()[lane] > 0.0)]);
+        for line in lines {
+            for crest in boundary.weirs.row(line).iter().filter(|crest| cols.contains(&crest.col)) {
+                let Some(patch) = find(staged, crest.col) else { continue };
+                let (faces, place) = (&mut staged[patch].layers[crest.layer], sheet::place(line, crest.col));
+                if faces.depth.0[place] > 0.0 {
+                    let both = |field| rows.beside(field, crest.layer, line, crest.col);
+                    let (in_line_m_s, [flux, _]) = (faces.in_line(place), both(Field::flux(crest.layer)));
+                    let water = Passing { bed_m: both(Field::Bed), depth_m: both(Field::Depth), in_line_m_s, flux };
+                    let wait = waits.of(crest.col / SIDE) as f32;
+                    let limits = crest.limit(&water, batch.time_s(steps.start + step), self.constants.spread, wait);
+                    let most2 = &mut faces.most2.0[place];
+                    *most2 = most2.min(limits[usize::from(faces.velocity.0[place] > 0.0)]);
                 }
             }
         }
     }
 
-    /// Sets the flows through a row's open faces, after its other faces or those of the row above have got new ones.
-    pub fn open(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>, schedule: &Schedule) {
-        let first = row * sheet.across;
-        let wait = |col| schedule.was_due(first + col, step).then(|| schedule.wait(first + col, step) as f32);
-        self.open_with(row, step, sheet, wait);
+    /// Sets the flows through a row's open faces, after its patches that were `due`, and those of the row `above`, have got
+    /// new ones. `wait` gives that of the patch in a column.
+    pub fn open(
+        &mut self,
+        (row, step): (usize, usize),
+        sheet: &mut Sheet,
+        [due, above]: [Cols; 2],
+        wait: impl Fn(usize) -> usize,
+    ) {
+        let (openings, shut) = (&self.work.boundary.openings, due | due.eastward() | above);
+        for line in lines(row) {
+            for (opening, open) in openings.row(line).iter().zip(&mut self.opens[openings.places(line)]) {
+                let col = opening.col / SIDE;
+                if due.has(col) {
+                    let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(line, opening.col));
+                    let wait = (step, wait(col) as f32);
+                    let all = (self.model, self.work.gains, &*sheet);
+                    open.update(all, (opening, line), wait, self.constants.spread, piped_m3_s);
+                }
+                if shut.has(col) {
+                    open.write(self.constants, sheet, opening, line);
+                }
+            }
+        }
     }
 
     /// Hands in what the task has counted.
@@ -238,39 +251,10 @@ impl<'a, 'w> Hooks<'a, 'w> {
         }
     }
 
-    fn look_north(&mut self, row: usize, sheet: &Sheet<'_>) {
+    fn look_north(&mut self, row: usize, sheet: &Sheet) {
         let (openings, line) = (&self.work.boundary.openings, row * SIDE);
         for (opening, open) in openings.row(line).iter().zip(&mut self.opens[openings.places(line)]) {
             open.look_north(sheet, opening, line);
         }
     }
-
-    /// `wait` gives that of the patch in a column, if its openings are to get new flows.
-    fn open_with(&mut self, row: usize, step: usize, sheet: &mut Sheet<'_>, wait: impl Fn(usize) -> Option<f32>) {
-        let openings = &self.work.boundary.openings;
-        for line in lines(row) {
-            for (opening, open) in openings.row(line).iter().zip(&mut self.opens[openings.places(line)]) {
-                if let Some(wait) = wait(opening.col / SIDE) {
-                    let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(line, opening.col));
-                    let all = (self.model, self.work.gains, &*sheet);
-                    open.update(all, (opening, line), (step, wait), self.constants.spread, piped_m3_s);
-                }
-                open.write(sheet, opening, line);
-            }
-        }
-    }
-}
-
-/// The water at a face of a patch that is due, given its layer and the tile's row and column.
-fn passing(sheet: &Sheet<'_>, schedule: &Schedule, due: Due<'_>, (layer, line, col): (usize, usize, usize)) -> Passing {
-    let (down, right) = if layer == U { (0, 1) } else { (1, 0) };
-    let both = |field| [sheet.get(field, line, col), sheet.get(field, line + down, col + right)];
-    let (field, is_above) = (Field::velocity(layer), (line - down) / SIDE < due.row);
-    let behind = if is_above && schedule.was_due((due.row - 1) * sheet.across + col / SIDE, due.step) {
-        sheet.get_replaced(due.step, field, line - down, col)
-    } else {
-        sheet.get(field, line - down, col - right)
-    };
-    let (in_line_m_s, flux) = ([behind, both(field)[1]], sheet.get(Field::flux(layer), line, col));
-    Passing { bed_m: both(Field::Bed), depth_m: both(Field::Depth), in_line_m_s, flux }
 }

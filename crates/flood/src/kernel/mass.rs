@@ -2,8 +2,9 @@
 
 use fearless_simd::prelude::*;
 
-use super::vector::{all, larger, smaller};
-use super::{Constants, DRAINED_M, FILM_M};
+use super::lanes::{Flags, Lanes};
+use super::pace::Roughness;
+use super::{DRAINED_M, FILM_M};
 use crate::GRAVITY;
 
 /// Speeds are recorded only in water this deep: in a film they are an artefact of the depth at which faces shut.
@@ -13,23 +14,23 @@ const SPEED_DEPTH_M: f32 = 0.01;
 #[derive(Clone, Copy)]
 #[allow(missing_docs, reason = "they are the faces")]
 pub struct Sides<S: Simd> {
-    pub west: S::f32s,
-    pub east: S::f32s,
-    pub north: S::f32s,
-    pub south: S::f32s,
+    pub west: Lanes<S>,
+    pub east: Lanes<S>,
+    pub north: Lanes<S>,
+    pub south: Lanes<S>,
 }
 
 impl<S: Simd> Sides<S> {
     /// What the faces bring in, less what they take out.
     #[inline(always)]
-    pub fn net(&self) -> S::f32s {
+    pub fn net(&self) -> Lanes<S> {
         (self.west - self.east) + (self.north - self.south)
     }
 
     /// The sum of the flows that lead out of the cells.
     #[inline(always)]
-    pub fn leaving(&self, simd: S) -> S::f32s {
-        let [west, east, north, south] = self.outward(simd);
+    pub fn leaving(&self) -> Lanes<S> {
+        let Self { west, east, north, south } = self.outward();
         (east - west) + (south - north)
     }
 
@@ -37,59 +38,78 @@ impl<S: Simd> Sides<S> {
     ///
     /// Inflows don't count: over the depth of a cell that they have just wetted, they would give Δx / Δt whatever the flow.
     #[inline(always)]
-    fn leaving2(&self, simd: S) -> S::f32s {
-        let [west, east, north, south] = self.outward(simd);
-        (east + west).mul_add_precise(east + west, (south + north) * (south + north))
+    fn leaving2(&self) -> Lanes<S> {
+        let Self { west, east, north, south } = self.outward();
+        (east + west).mul_add(east + west, (south + north) * (south + north))
     }
 
     #[inline(always)]
-    fn outward(&self, simd: S) -> [S::f32s; 4] {
-        let (Self { west, east, north, south }, zero) = (*self, all(simd, 0.0));
-        [smaller::<S>(west, zero), larger::<S>(east, zero), smaller::<S>(north, zero), larger::<S>(south, zero)]
+    fn outward(&self) -> Self {
+        Self {
+            west: self.west.min(0.0),
+            east: self.east.max(0.0),
+            north: self.north.min(0.0),
+            south: self.south.max(0.0),
+        }
     }
 }
 
 /// A depth after a change, and the part of that change which it has no bits for.
 #[inline(always)]
-pub fn add<S: Simd>(simd: S, depth: S::f32s, change: S::f32s) -> [S::f32s; 2] {
-    let new = larger::<S>(depth + change, all(simd, 0.0));
+pub fn add<S: Simd>(depth: Lanes<S>, change: Lanes<S>) -> [Lanes<S>; 2] {
+    let new = (depth + change).max(0.0);
     [new, change - (new - depth)]
+}
+
+/// What [`lead`] needs of a wait.
+#[derive(Clone, Copy)]
+pub struct Fading {
+    /// The share of the lead that goes for each unit of a step's Courant number of the flood.
+    flood: f32,
+    /// And for each metre of depth under waves.
+    waves: f32,
+}
+
+impl Fading {
+    /// For a wait of some steps, given Δt / Δx.
+    pub fn new(steps: f32, spread: f32) -> Self {
+        Self { flood: -2.0 * steps, waves: -2.0 * ((2.0 * GRAVITY) as f32 * (spread * steps) * (spread * steps)) }
+    }
+}
+
+/// The share by which the flow out of some cells grows with each metre of their depth, and which of them cling to the film.
+///
+/// A flux goes as depth^(5/3), and in water that clings also as the depth over the film.
+#[inline(always)]
+pub fn growth<S: Simd>(depth: Lanes<S>) -> (Lanes<S>, Flags<S>) {
+    let depth = depth.max(FILM_M);
+    let over = depth - DRAINED_M;
+    let clings = over.under(FILM_M);
+    (over.mul_add(5.0 / 3.0, clings.select(depth, 0.0)) / (depth * over), clings)
 }
 
 /// As much of a step's `gain` as the fluxes out of some cells may allow for, given what a step takes out now.
 ///
-/// A face keeps its flux for a `wait`, so it should carry that of the wait's middle. Looking ahead would be unstable as the
+/// A face keeps its flux for a wait, so it should carry that of the wait's middle. Looking ahead would be unstable as the
 /// Courant number of the wait nears 1, for the flood or for its waves, so it fades out. `bench/flood_stability.py` checks that.
 #[inline(always)]
-pub fn lead<S: Simd>(
-    simd: S,
-    constants: &Constants,
-    [depth, gain, given]: [S::f32s; 3],
-    n2: S::f32s,
-    wait: f32,
-) -> S::f32s {
-    let (depth, zero) = (larger::<S>(depth, all(simd, FILM_M)), all(simd, 0.0));
-    // A flux goes as depth^(5/3), and in water that clings also as the depth over the film.
-    let over = depth - DRAINED_M;
-    let flood = given * over.mul_add_precise(5.0 / 3.0, over.simd_lt(FILM_M).select(depth, zero)) / (depth * over);
-    let waves2 = (2.0 * GRAVITY) as f32 * (constants.spread * wait) * (constants.spread * wait);
-    // Friction stops water that is under (g·n²·Δx)^(3/4) deep within a cell, and its waves count for less.
-    let root = (n2 * (constants.friction / constants.spread)).sqrt();
-    let waving = depth * smaller::<S>(depth * (all(simd, 1.0) / (root * root.sqrt())), all(simd, 1.0));
-    let share = flood.mul_add_precise(-2.0 * wait, waving.mul_add_precise(-2.0 * waves2, 1.5));
-    gain * smaller::<S>(larger::<S>(share, zero), all(simd, 1.0))
+pub fn lead<S: Simd>([depth, gain, given]: [Lanes<S>; 3], roughness: &Roughness<S>, fading: &Fading) -> Lanes<S> {
+    // Waves count for less in water that friction stops within a cell.
+    let waving = depth * (depth * roughness.per_stopped).min(1.0);
+    let share = growth(depth).0.mul_add(given * fading.flood, waving.mul_add(fading.waves, 1.5));
+    gain * share.max(0.0).min(1.0)
 }
 
 /// The squares of some cells' speeds and hazards, both times Δt / Δx, given the `depth` for which their fluxes were found.
 #[inline(always)]
-pub fn speeds2<S: Simd>(simd: S, depth: S::f32s, fluxes: &Sides<S>) -> [S::f32s; 2] {
-    let (counts, hazard2, zero) = (depth.simd_ge(SPEED_DEPTH_M), fluxes.leaving2(simd), all(simd, 0.0));
-    [counts.select(hazard2 / (depth * depth), zero), counts.select(hazard2, zero)]
+pub fn speeds2<S: Simd>(depth: Lanes<S>, fluxes: &Sides<S>) -> [Lanes<S>; 2] {
+    let (counts, hazard2) = (depth.reaches(SPEED_DEPTH_M), fluxes.leaving2());
+    [counts.select(hazard2 / (depth * depth), 0.0), counts.select(hazard2, 0.0)]
 }
 
 /// When a change of depth that took `dt`, and ended at a time, passed the depth of arrival.
 #[inline(always)]
-pub fn arrival_s<S: Simd>(simd: S, arrival_m: f32, [old, new]: [S::f32s; 2], dt: S::f32s, time_s: f32) -> S::f32s {
-    let past = smaller::<S>(((new - arrival_m) / (new - old)).abs(), all(simd, 1.0));
-    larger::<S>(past.mul_add_precise(-dt, time_s), all(simd, 0.0))
+pub fn arrival_s<S: Simd>(arrival_m: f32, [old, new]: [Lanes<S>; 2], dt: Lanes<S>, time_s: f32) -> Lanes<S> {
+    let past = ((new - arrival_m) / (new - old)).abs().min(1.0);
+    past.mul_add(-dt, time_s).max(0.0)
 }

@@ -8,11 +8,12 @@
 //! | job | modules |
 //! | --- | --- |
 //! | the formulas, as pure functions of lanes | `momentum`, `mass`, `soil`, `pace` |
-//! | the patches, and which are due | `sheet`, `copy`, `schedule` |
+//! | those lanes, and how they lie in a patch | `lanes`, `vector` |
+//! | the patches, and which are due | `sheet`, `copy`, `coming`, `schedule`, `cols` |
 //! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
 //! | single cells and faces that need more | `hooks`, which calls the rest |
 
-mod bits;
+mod cols;
 mod coming;
 mod copy;
 pub mod culverts;
@@ -21,6 +22,7 @@ mod effort;
 mod faces;
 mod gauges;
 mod hooks;
+mod lanes;
 mod mass;
 mod momentum;
 mod openings;
@@ -35,6 +37,7 @@ mod vector;
 mod wavefront;
 pub mod weirs;
 
+use std::array::from_fn;
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -52,9 +55,10 @@ use crate::tally::{Fault, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model};
 pub use effort::locate;
 use gauges::Traces;
+use mass::Fading;
+use momentum::{Kick, Wait};
 use pace::Pace;
 pub use schedule::CYCLE;
-use sheet::Room;
 pub use vector::SIDE;
 use wavefront::Wavefront;
 
@@ -74,16 +78,28 @@ const DRAINED_M: f32 = 0.999 * FILM_M;
 pub const REACH: usize = CYCLE + SIDE + 1;
 /// The halo, in whole patches.
 pub const HALO: usize = REACH.next_multiple_of(SIDE);
+/// The most columns that a block may have.
+pub const MOST_COLS: usize = cols::MOST * SIDE - 2 * HALO;
 
 /// What is the same for every cell during one step.
-#[derive(Clone, Copy)]
 struct Constants {
-    /// g·Δt / Δx.
-    gravity: f32,
-    /// g·Δt.
-    friction: f32,
+    /// For each number of steps that a patch may wait.
+    waits: [Wait; CYCLE + 1],
+    fadings: [Fading; CYCLE + 1],
+    /// For each sum of two such waits.
+    kicks: [Kick; 2 * CYCLE + 1],
+    /// Multiplies by g·Δt / 2.
+    drag: [f32; 4],
+    /// g·Δx.
+    stopping: f32,
     /// Δt / Δx, which turns a discharge per unit width into a change of depth.
     spread: f32,
+    /// The flux of two films' depth at 1 m/s.
+    least_carrying: f32,
+    /// 1 over its square.
+    per_spread2: f32,
+    /// [`momentum::MOST_DRAWN`] over it.
+    most_drawn: f32,
     /// The square of the critical flux is this times the cube of the energy head.
     weir: f32,
     dt: f32,
@@ -96,8 +112,6 @@ struct Constants {
     /// Manning's n squared, if it is uniform.
     n2: f32,
     pace: Pace,
-    /// The speed that crosses a cell in a step.
-    crossing_m_s: f32,
     /// The soil's law, unless its rate is uniform.
     soil: Option<SoilLaw>,
     rains_everywhere: bool,
@@ -105,16 +119,22 @@ struct Constants {
     has_n2_map: bool,
     /// Whether levels hold any of the tile's cells.
     has_levels: bool,
-    has_openings: bool,
 }
 
 impl Constants {
     fn new(model: &Model, work: &Work<'_>, tiles: &Tiles<'_>) -> Self {
         let dt_s = work.batch.dt_s();
+        let [spread, friction] = [dt_s / model.cell_m(), GRAVITY * dt_s].map(|value| value as f32);
         Self {
-            gravity: (GRAVITY * dt_s / model.cell_m()) as f32,
-            friction: (GRAVITY * dt_s) as f32,
-            spread: (dt_s / model.cell_m()) as f32,
+            waits: from_fn(|steps| Wait::new(steps as f32, (model.cell_m() / dt_s) as f32)),
+            fadings: from_fn(|steps| Fading::new(steps as f32, spread)),
+            kicks: from_fn(|steps| Kick::new(0.5 * steps as f32, (GRAVITY * dt_s / model.cell_m()) as f32)),
+            drag: momentum::times(0.5 * friction),
+            stopping: friction / spread,
+            spread,
+            least_carrying: 2.0 * FILM_M * spread,
+            per_spread2: 1.0 / (spread * spread),
+            most_drawn: momentum::MOST_DRAWN / spread,
             weir: (8.0 / 27.0 * GRAVITY * dt_s * dt_s / model.cell_m2()) as f32,
             dt: dt_s as f32,
             soak: if model.scenario.soil.is_some() { 0.0 } else { (model.scenario.infiltration_m_s * dt_s) as f32 },
@@ -122,12 +142,10 @@ impl Constants {
             rain: (work.uniform_rain_m_s * dt_s) as f32,
             n2: model.uniform_n2(),
             pace: Pace::new(model, work),
-            crossing_m_s: (model.cell_m() / dt_s) as f32,
             soil: model.scenario.soil.as_ref().map(|soil| soil.law),
             rains_everywhere: work.uniform_rain_m_s > 0.0,
             has_rain_map: tiles.rain.is_some(),
             has_n2_map: !tiles.ground.n2.is_empty(),
-            has_openings: !work.boundary.openings.is_empty(),
             has_levels: !work.boundary.levels.is_empty(),
         }
     }
@@ -204,8 +222,8 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         sections::clear(model, &work, discharges);
     }
     if rains || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(tiles.water) {
-        let mut room = Room::take();
-        dispatch!(model.level, simd => Wavefront::new(simd, model, &work, &mut room, (&mut tiles, &mut traces)).run());
+        let constants = Constants::new(model, &work, &tiles);
+        dispatch!(model.level, simd => Wavefront::new(simd, model, &work, &constants, (&mut tiles, &mut traces)).run());
     } else {
         tiles.tally.deepest_m = 0.0;
         effort::Count::default().report(block, work.steps.len(), tiles.tally);
@@ -221,6 +239,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     Ok(())
 }
 
+#[inline(always)]
 fn is_dry(values: &[f32]) -> bool {
     values.chunks(256).all(|values| values.iter().fold(0, |bits, value| bits | value.to_bits()) == 0)
 }

@@ -5,22 +5,27 @@
 
 use fearless_simd::prelude::*;
 
-use super::vector::{all, larger, smaller};
+use super::lanes::Lanes;
 use super::{Constants, DRAINED_M, FILM_M};
 use crate::GRAVITY;
 
 /// A difference of level below this share of the two depths is rounding, and would stir a lake.
 pub const ROUNDING: f32 = 2.4e-7;
+/// The last bit of a flux is set if its face gives its speed to the faces in line with it. Water under two films deep doesn't,
+/// since it clings to a bank for hours, and would make that rough. Marking a flux once saves each neighbour the test.
+const IN_LINE: u32 = 1;
+/// The bit before says the same for the faces to each side.
+const ASIDE: u32 = 2;
 /// Water that a face takes from a neighbour is at most this many times as fast as the neighbour's flux would be in the
 /// face's own cells. Any more would make a pond slosh when a stream falls into it.
-const MOST_DRAWN: f32 = 2.0;
+pub const MOST_DRAWN: f32 = 2.0;
 /// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
 /// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
 const AHEAD: f32 = 0.5;
 /// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
 const MOST_SLANT: f32 = 1e4;
 /// A speed that is as good as none, and can be divided by.
-const LEAST_SPEED_M_S: f32 = 1e-20;
+const LEAST_SPEED_M_S: f32 = 1e-18;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
 const GUESS: f32 = 0x54a2_3000 as f32;
 /// With t = h·y³, h^(−4/3) is exactly y⁴·t^(−4/3). Over t's narrow range this cubic gives the last factor to 0.01%.
@@ -28,224 +33,274 @@ const CUBIC: [f32; 4] = [-1.724_248_4, 6.748_001_6, -9.656_696, 5.632_917_4];
 
 /// The flows around a vector of faces, from before their step. A flux is the depth that one basic step moves.
 #[derive(Clone, Copy)]
-pub struct Flows<S: Simd> {
+pub struct Flows<S: Simd, const N: usize> {
     /// The faces' own velocities.
-    pub own: S::f32s,
+    pub own: Lanes<S, N>,
     /// And their fluxes.
-    pub own_flux: S::f32s,
+    pub own_flux: Lanes<S, N>,
     /// The velocities of the four parallel faces: behind, ahead, and to each side.
-    pub parallel: [S::f32s; 4],
+    pub parallel: [Lanes<S, N>; 4],
     /// And their fluxes.
-    pub carried: [S::f32s; 4],
+    pub carried: [Lanes<S, N>; 4],
     /// For the cells before and after, the sum of the velocities of the two crosswise faces.
-    pub crosswise: [S::f32s; 2],
+    pub crosswise: [Lanes<S, N>; 2],
     /// For each side, the sum of the two cells' crosswise fluxes there.
-    pub crossing: [S::f32s; 2],
+    pub crossing: [Lanes<S, N>; 2],
 }
 
 /// The water on both sides of a vector of faces.
 #[derive(Clone, Copy)]
-pub struct Sill<S: Simd> {
-    depth: [S::f32s; 2],
+pub struct Sill<S: Simd, const N: usize> {
+    depth: [Lanes<S, N>; 2],
     /// The levels over the higher bed. They are never taken above the datum, which would lose the depths' low bits.
-    level: [S::f32s; 2],
+    level: [Lanes<S, N>; 2],
     /// How much higher the bed is after each face.
-    step: S::f32s,
+    step: Lanes<S, N>,
 }
 
 /// How the depths on both sides are changing, in metres a basic step.
 #[derive(Clone, Copy)]
-pub struct Trend<S: Simd> {
+pub struct Trend<S: Simd, const N: usize> {
     /// As the last fluxes have it.
-    pub gain: [S::f32s; 2],
+    pub gain: [Lanes<S, N>; 2],
     /// As far as a flux may allow for it. See [`lead`](super::mass::lead).
-    pub lead: [S::f32s; 2],
+    pub lead: [Lanes<S, N>; 2],
 }
 
-/// The time that a vector of faces takes at once, in basic steps.
+/// What depends on the basic steps for which faces will keep their new flows.
 #[derive(Clone, Copy)]
-pub struct Span {
-    /// For how long they will keep their new flows.
-    pub wait: f32,
-    /// From the middle of their last wait to the middle of that one.
-    pub kick: f32,
+pub struct Wait {
+    /// Half of them.
+    half: f32,
+    /// The speed that crosses a cell in them.
+    crossing_m_s: f32,
+}
+
+/// What depends on the basic steps from the middle of the faces' last wait to the middle of that one.
+#[derive(Clone, Copy)]
+pub struct Kick {
+    /// Those steps.
+    pub steps: f32,
+    /// A face's volume counts as at least this many times the water that enters it in a step.
+    filling: f32,
+    /// The steps for which the slope is taken ahead at a Courant number of 1.
+    ahead: f32,
+    /// The velocity that a rise of 1 m gives.
+    gravity: f32,
 }
 
 /// What the flows around a vector of faces give them.
 #[derive(Clone, Copy)]
-pub struct Advected<S: Simd> {
+pub struct Advected<S: Simd, const N: usize> {
     /// The momentum that the water entering each face's volume brings in a step, beyond what it would have at the face's
     /// own velocity.
-    pub brought: S::f32s,
+    pub brought: Lanes<S, N>,
     /// That water.
-    entering: S::f32s,
+    pub entering: Lanes<S, N>,
 }
 
 /// A vector of faces before friction.
 #[derive(Clone, Copy)]
-pub struct Driven<S: Simd> {
+pub struct Driven<S: Simd, const N: usize> {
     /// Their velocities.
-    pub velocity: S::f32s,
+    pub velocity: Lanes<S, N>,
     /// The depth that flows.
-    pub depth: S::f32s,
+    pub depth: Lanes<S, N>,
     /// The square of the greatest flux that can pass.
-    pub most2: S::f32s,
-    /// Half of what the crosswise flow adds to their speed.
-    sideways: S::f32s,
-    /// n² times the steps for which friction acts.
-    rubbed: S::f32s,
-    /// The greatest speed that leaves the film in the cell upstream.
-    fastest: S::f32s,
+    pub most2: Lanes<S, N>,
+    /// The upwind level over the film, in films. Under 1 the water clings.
+    pub freed: Lanes<S, N>,
 }
 
-impl<S: Simd> Sill<S> {
+/// Their friction, which is implicit in each face's own velocity u. That solves u·(2·half + drag·|u|) = driven.
+#[derive(Clone, Copy)]
+pub struct Friction<S: Simd, const N: usize> {
+    /// g·Δt·n² / depth^(4/3).
+    pub drag: Lanes<S, N>,
+    /// A half, and the drag of half of what the crosswise flow adds to the speed.
+    pub half: Lanes<S, N>,
+    /// The greatest speed that can result.
+    pub fastest: Lanes<S, N>,
+}
+
+impl Wait {
+    /// For some steps, given the speed that crosses a cell in one.
+    pub fn new(steps: f32, crossing_m_s: f32) -> Self {
+        Self { half: 0.5 * steps, crossing_m_s: crossing_m_s / steps }
+    }
+}
+
+impl Kick {
+    /// For some steps, given g·Δt / Δx.
+    pub fn new(steps: f32, gravity: f32) -> Self {
+        Self { steps, filling: 2.0 * steps - 2.0, ahead: AHEAD * steps, gravity: -gravity * steps }
+    }
+}
+
+impl<S: Simd, const N: usize> Flows<S, N> {
+    /// The square of the water's whole speed, with its crosswise part. It is never quite 0.
+    #[inline(always)]
+    pub fn whole2(&self) -> Lanes<S, N> {
+        let across = (self.crosswise[0] + self.crosswise[1]) * 0.25;
+        across.mul_add(across, self.own.mul_add(self.own, LEAST_SPEED_M_S * LEAST_SPEED_M_S))
+    }
+}
+
+impl<S: Simd, const N: usize> Sill<S, N> {
     /// From the beds and the depths before and after.
     #[inline(always)]
-    pub fn new(simd: S, bed: [S::f32s; 2], depth: [S::f32s; 2]) -> Self {
-        let (zero, step) = (all(simd, 0.0), bed[1] - bed[0]);
-        Self { depth, level: [depth[0] - larger::<S>(step, zero), depth[1] + smaller::<S>(step, zero)], step }
-    }
-
-    /// The upwind level over the sill, once that has risen by `more`, and the depth that flows, which is 0 where the face
-    /// is shut.
-    #[inline(always)]
-    fn upwind(self, simd: S, forward: S::mask32s, more: S::f32s) -> [S::f32s; 2] {
-        let level = forward.select(self.level[0], self.level[1]) + more;
-        let flowing = smaller::<S>(forward.select(self.depth[0], self.depth[1]) + more, level + level);
-        [level, level.simd_gt(FILM_M).select(flowing, all(simd, 0.0))]
+    pub fn new(bed: [Lanes<S, N>; 2], depth: [Lanes<S, N>; 2]) -> Self {
+        let step = bed[1] - bed[0];
+        Self { depth, level: [depth[0] - step.max(0.0), depth[1] + step.min(0.0)], step }
     }
 
     /// The velocities and fluxes with which a cycle starts, given the velocities with which the last one ended.
     #[inline(always)]
-    pub fn resume(self, simd: S, spread: f32, velocity: S::f32s) -> [S::f32s; 2] {
-        let [_, depth] = self.upwind(simd, velocity.simd_gt(0.0), all(simd, 0.0));
-        let velocity = depth.simd_gt(0.0).select(velocity, all(simd, 0.0));
-        [velocity, velocity * (depth * spread)]
+    pub fn resume(self, constants: &Constants, velocity: Lanes<S, N>) -> [Lanes<S, N>; 2] {
+        let forward = velocity.over(0.0);
+        let level = forward.select(self.level[0], self.level[1]);
+        let depth = flowing(level, forward.select(self.depth[0], self.depth[1]));
+        with_flux(constants, level.over(FILM_M).select(velocity, 0.0), depth)
     }
 }
 
-/// Finds what the flows around some faces give them.
+/// The depth that flows through a face, given the level over its sill and the depth upwind. It is 0 where the face is shut.
 #[inline(always)]
-pub fn advect<S: Simd>(simd: S, constants: &Constants, flows: &Flows<S>, sill: &Sill<S>) -> Advected<S> {
-    let (Flows { own, own_flux, parallel, carried, crosswise, crossing }, zero) = (*flows, all(simd, 0.0));
-    // The two fluxes between each parallel face and this one.
-    let entering = [
-        larger::<S>(carried[0] + own_flux, zero),
-        smaller::<S>(own_flux + carried[1], zero),
-        larger::<S>(crossing[0], zero),
-        smaller::<S>(crossing[1], zero),
-    ];
+fn flowing<S: Simd, const N: usize>(level: Lanes<S, N>, depth: Lanes<S, N>) -> Lanes<S, N> {
+    level.over(FILM_M).select(depth.min(level + level), 0.0)
+}
+
+/// Some velocities and their [marked](IN_LINE) fluxes, given the depth that flows.
+#[inline(always)]
+fn with_flux<S: Simd, const N: usize>(
+    constants: &Constants,
+    velocity: Lanes<S, N>,
+    depth: Lanes<S, N>,
+) -> [Lanes<S, N>; 2] {
+    let flux = velocity * (depth * constants.spread);
+    [velocity, flux.marked(IN_LINE | ASIDE, flux.abs().over(velocity.abs() * constants.least_carrying))]
+}
+
+/// The marked flux of a face of the outline. An inlet has a speed to give, though it has no flux.
+///
+/// Such a flux goes by the current along the edge in the same step. So no face to its side may hear of it, or news would
+/// travel further than the one cell in a step that a halo allows.
+pub fn of_opening(constants: &Constants, velocity: f32, flux: f32) -> f32 {
+    let gives = if flux == 0.0 { velocity != 0.0 } else { flux.abs() > velocity.abs() * constants.least_carrying };
+    let flux = if flux == 0.0 { flux.copysign(velocity) } else { flux };
+    f32::from_bits(flux.to_bits() & !(IN_LINE | ASIDE) | if gives { IN_LINE } else { 0 })
+}
+
+/// Finds what the flows around some faces give them, given the depths before and after.
+#[inline(always)]
+pub fn advect<S: Simd, const N: usize>(
+    constants: &Constants,
+    flows: &Flows<S, N>,
+    depths: [Lanes<S, N>; 2],
+) -> Advected<S, N> {
+    let Flows { own, own_flux, parallel, carried, crosswise, crossing } = *flows;
+    // The speed that may be drawn for each unit of a parallel face's flux. To a side, the shallower cell counts.
+    let most = own.all(constants.most_drawn);
+    let (first, second) = (most / depths[0].max(FILM_M), most / depths[1].max(FILM_M));
     // Water that comes round a corner from a shut face keeps the speed with which it came. Taking it as at rest
     // would make every bank that is at an angle to the grid rough.
-    let rounded = smaller::<S>(own.abs(), larger::<S>(crosswise[0].abs(), crosswise[1].abs())).copysign(own);
-    // The speed that may be drawn for each unit of a parallel face's flux. To a side, the shallower cell counts.
-    let most = all(simd, MOST_DRAWN / constants.spread);
-    let first = most / larger::<S>(sill.depth[0], all(simd, FILM_M));
-    let second = most / larger::<S>(sill.depth[1], all(simd, FILM_M));
-    let per_flux = [first, second, larger::<S>(first, second), larger::<S>(first, second)];
-    let (mut gained, mut beyond) = ([zero; 4], [zero; 4]);
+    let rounded = own.abs().min(crosswise[0].abs().max(crosswise[1].abs())).copysign(own);
+    let (mut drawn, mut given) = (parallel, parallel);
+    let per_flux = [first, second, first.max(second), first.max(second)];
     for side in 0..4 {
-        let (speed, size) = (parallel[side].abs(), carried[side].abs());
-        let drawn = smaller::<S>(speed, larger::<S>(size * per_flux[side], own.abs()));
-        // Water that clings to a bank for hours would make it rough too. An inlet has a speed but no flux.
-        let is_open = size.simd_gt(speed * (2.0 * FILM_M * constants.spread));
-        let is_open = if side < 2 { is_open | size.simd_eq(0.0) & speed.simd_ne(0.0) } else { is_open };
-        gained[side] = is_open.select(drawn.copysign(parallel[side]), rounded) - own;
-        beyond[side] = speed - drawn;
+        drawn[side] = parallel[side].nearer((carried[side] * per_flux[side]).further(own.copysign(parallel[side])));
+        given[side] = carried[side].has_mark(if side < 2 { IN_LINE } else { ASIDE }).select(drawn[side], rounded);
     }
+    // The two fluxes between each parallel face and this one.
+    let entering = [
+        (carried[0] + own_flux).max(0.0),
+        (own_flux + carried[1]).min(0.0),
+        crossing[0].max(0.0),
+        crossing[1].min(0.0),
+    ];
+    let all_entering = (entering[0] - entering[1]) + (entering[2] - entering[3]);
     // A stream in line still brings all of its own momentum, so a hydraulic jump keeps its balance.
-    let streams = larger::<S>(carried[0], zero).mul_add_precise(beyond[0], smaller::<S>(carried[1], zero) * beyond[1]);
-    let forward = entering[2].mul_add_precise(gained[2], entering[0].mul_add_precise(gained[0], streams + streams));
-    Advected {
-        brought: forward - entering[3].mul_add_precise(gained[3], entering[1] * gained[1]),
-        entering: (entering[0] - entering[1]) + (entering[2] - entering[3]),
-    }
+    let behind = carried[0].max(0.0) * (parallel[0] - drawn[0]);
+    let streams = carried[1].min(0.0).mul_add(drawn[1] - parallel[1], behind);
+    let forward = entering[2].mul_add(given[2], entering[0] * given[0]);
+    let backward = entering[3].mul_add(given[3], entering[1].mul_add(given[1], all_entering * own));
+    Advected { brought: streams.mul_add(2.0, forward - backward), entering: all_entering }
 }
 
-/// Adds the pull of the water's slope, and finds what can flow in the direction that results. The depth that flows is that
-/// of the middle of the wait. `n2` is the sum of the two cells' n².
+/// Adds the pull of the water's slope to some faces' `own` velocities, and finds what can flow in the direction that results.
+/// The depth that flows is that of the middle of the wait. `in_line` are the velocities behind and ahead.
 #[inline(always)]
-pub fn drive<S: Simd>(
-    simd: S,
+pub fn drive<S: Simd, const N: usize>(
     constants: &Constants,
-    (flows, advected): (&Flows<S>, Advected<S>),
-    (sill, trend): (&Sill<S>, Trend<S>),
-    n2: S::f32s,
-    Span { wait, kick }: Span,
-) -> Driven<S> {
-    let (own, zero, one) = (flows.own, all(simd, 0.0), all(simd, 1.0));
+    (own, in_line, advected): (Lanes<S, N>, [Lanes<S, N>; 2], Advected<S, N>),
+    (sill, trend): (&Sill<S, N>, Trend<S, N>),
+    (wait, kick): (&Wait, &Kick),
+) -> Driven<S, N> {
     let both = sill.depth[0] + sill.depth[1];
     // However many steps it takes, a face can't gain more speed than its neighbours have.
-    let volume = larger::<S>(larger::<S>(both, all(simd, FILM_M)), advected.entering * (2.0 * kick - 2.0));
-    let per_volume = all(simd, kick) / volume;
-    let ahead = smaller::<S>(advected.entering * per_volume, one) * (AHEAD * kick);
-    let rise = (trend.gain[1] - trend.gain[0]).mul_add_precise(ahead, sill.level[1] - sill.level[0]);
-    let rise = rise.abs().simd_gt(both * ROUNDING).select(rise, zero);
-    let velocity = advected.brought.mul_add_precise(per_volume, rise.mul_add_precise(-constants.gravity * kick, own));
-    let forward = velocity.simd_gt(0.0);
-    let [level, depth] = sill.upwind(simd, forward, forward.select(trend.lead[0], trend.lead[1]) * (0.5 * wait));
+    let per_volume = own.all(kick.steps) / both.max(FILM_M).max(advected.entering * kick.filling);
+    let gained = (trend.gain[1] - trend.gain[0]) * kick.ahead;
+    let rise = gained.mul_add((advected.entering * per_volume).min(1.0), sill.level[1] - sill.level[0]);
+    let rise = rise.abs().over(both * ROUNDING).select(rise, 0.0);
+    let velocity = rise.mul_add(kick.gravity, advected.brought.mul_add(per_volume, own));
+
+    let forward = velocity.over(0.0);
+    let lead = forward.select(trend.lead[0], trend.lead[1]);
+    let level = lead.mul_add(wait.half, forward.select(sill.level[0], sill.level[1]));
+    let depth = flowing(level, lead.mul_add(wait.half, forward.select(sill.depth[0], sill.depth[1])));
 
     // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
-    let behind = forward.select(flows.parallel[0], flows.parallel[1]);
-    let energy = (behind * behind).mul_add_precise((0.5 / GRAVITY) as f32, level);
-    let climbs = (sill.step * velocity).simd_gt(0.0);
-    let most2 = climbs.select((energy * constants.weir) * (energy * energy), all(simd, f32::INFINITY));
+    let behind = forward.select(in_line[0], in_line[1]);
+    let energy = (behind * behind).mul_add((0.5 / GRAVITY) as f32, level);
+    let most2 = (sill.step * velocity).over(0.0).select((energy * constants.weir) * (energy * energy), f32::INFINITY);
+    Driven { velocity, depth, most2, freed: level.mul_add(1.0 / FILM_M, -DRAINED_M / FILM_M) }
+}
 
-    let (across, speed) = ((flows.crosswise[0] + flows.crosswise[1]) * 0.25, own.abs());
-    let whole = own.mul_add_precise(own, across * across).sqrt();
-    // Within a film's depth of the film, the speed rises from nothing to Manning's. Such water can double in a step, so
-    // the old velocities give only the flow's direction. A face that was shut takes a step to find that, and hardly moves.
-    let freed = (larger::<S>(level, all(simd, FILM_M)) - DRAINED_M) * (1.0 / FILM_M);
-    let (clings, was_shut) = (freed.simd_lt(1.0), own.simd_eq(0.0));
-    let least = larger::<S>(larger::<S>(speed, whole * (1.0 / MOST_SLANT)), all(simd, LEAST_SPEED_M_S));
-    let clinging = was_shut.select(least, larger::<S>(whole, least)) / (least * (freed * freed));
-    Driven {
-        velocity,
-        depth,
-        most2,
-        sideways: clings.select(was_shut.select(one, zero), (whole - speed) * 0.5),
-        rubbed: clings.select(clinging, one) * (n2 * kick),
-        fastest: freed * (constants.crossing_m_s / wait),
+impl<S: Simd, const N: usize> Driven<S, N> {
+    /// Their friction, given their `own` velocities and their [whole speeds](Flows::whole2) from before the step. `rubbed` is
+    /// the sum of the two cells' n², times the kick's steps.
+    #[inline(always)]
+    pub fn rub(
+        &self,
+        constants: &Constants,
+        [own, whole2]: [Lanes<S, N>; 2],
+        rubbed: Lanes<S, N>,
+        wait: &Wait,
+    ) -> Friction<S, N> {
+        let (whole, speed, freed) = (whole2.sqrt(), own.abs(), self.freed);
+        let drag = power(self.depth, &constants.drag) * rubbed;
+        // Within a film's depth of the film, the speed rises from nothing to Manning's. Such water can double in a step, so
+        // the old velocities give only the flow's direction. A face that was shut takes a step to find that, and hardly moves.
+        let (clings, was_shut) = (freed.under(1.0), own.equals(0.0));
+        let clinging = whole / (was_shut.select(whole, speed.max(whole * (1.0 / MOST_SLANT))) * (freed * freed));
+        let sideways = clings.select(was_shut.select(1.0, 0.0), (whole - speed) * 0.5);
+        let drag = clings.select(drag * clinging, drag);
+        // The cell upstream keeps its film.
+        let fastest = (self.most2.sqrt() / (self.depth * constants.spread)).min(freed * wait.crossing_m_s);
+        Friction { drag, half: drag.mul_add(sideways, 0.5), fastest }
+    }
+
+    /// The new velocities and fluxes.
+    #[inline(always)]
+    pub fn resist(&self, constants: &Constants, Friction { drag, half, fastest }: Friction<S, N>) -> [Lanes<S, N>; 2] {
+        let (size, is_open) = (self.velocity.abs(), self.depth.over(0.0));
+        let speed = (size / (half + half.mul_add(half, drag * size).sqrt())).min(fastest);
+        with_flux(constants, is_open.select(speed.copysign(self.velocity), 0.0), self.depth)
     }
 }
 
-impl<S: Simd> Driven<S> {
-    /// With nothing to flow.
-    #[inline(always)]
-    pub fn none(simd: S) -> Self {
-        let zero = all(simd, 0.0);
-        Self { velocity: zero, depth: zero, most2: zero, sideways: zero, rubbed: zero, fastest: zero }
-    }
-
-    /// The new velocities and fluxes, held to their limits.
-    ///
-    /// Friction is implicit in the face's own velocity u, which solves u·(1 + drag·(|u| + 2·sideways)) = driven. The
-    /// drag is g·Δt·n² / depth^(4/3).
-    #[inline(always)]
-    pub fn resist(&self, simd: S, constants: &Constants) -> [S::f32s; 2] {
-        let drag = power(simd, self.depth, 0.5 * constants.friction) * self.rubbed;
-        let (half, size) = (drag.mul_add_precise(self.sideways, 0.5), self.velocity.abs());
-        let mut speed = smaller::<S>(size / (half + half.mul_add_precise(half, drag * size).sqrt()), self.fastest);
-        let (is_open, per_speed) = (self.depth.simd_gt(0.0), self.depth * constants.spread);
-        let choked = ((speed * per_speed) * (speed * per_speed)).simd_gt(self.most2) & is_open;
-        if choked.any_true() {
-            speed = choked.select(self.most2.sqrt() / per_speed, speed);
-        }
-        let velocity = is_open.select(speed.copysign(self.velocity), all(simd, 0.0));
-        [velocity, velocity * per_speed]
-    }
+/// What [`power`] needs to multiply by a factor.
+pub fn times(factor: f32) -> [f32; 4] {
+    CUBIC.map(|coefficient| coefficient * factor)
 }
 
-/// `factor`·depth^(−4/3).
+/// depth^(−4/3), [`times`] a factor.
 #[inline(always)]
-fn power<S: Simd>(simd: S, depth: S::f32s, factor: f32) -> S::f32s {
-    let bits: S::f32s = depth.to_bits().cast_signed().to_float();
-    let guess: S::i32s = bits.mul_add_precise(-1.0 / 3.0, GUESS).to_int();
-    let y = S::f32s::from_bits(guess.cast_unsigned());
+fn power<S: Simd, const N: usize>(depth: Lanes<S, N>, cubic: &[f32; 4]) -> Lanes<S, N> {
+    let y = depth.bits_mul_add(-1.0 / 3.0, GUESS);
     let y2 = y * y;
     let t = (depth * y) * y2;
-    let cubic = S::f32s::splat(simd, CUBIC[0] * factor).mul_add_precise(t, CUBIC[1] * factor);
-    (y2 * y2) * cubic.mul_add_precise(t, CUBIC[2] * factor).mul_add_precise(t, CUBIC[3] * factor)
+    (y2 * y2) * t.mul_add(cubic[0], cubic[1]).mul_add(t, cubic[2]).mul_add(t, cubic[3])
 }
 
 #[cfg(test)]
@@ -255,7 +310,7 @@ mod tests {
     use super::*;
 
     fn power_of<S: Simd>(simd: S, h: f32) -> f32 {
-        power(simd, S::f32s::splat(simd, h), 1.0).as_slice()[0]
+        power::<S, 1>(Lanes([S::f32s::splat(simd, h)]), &times(1.0)).0[0].as_slice()[0]
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Applying the laws of the outline's open faces to a tile. Rows and columns are the tile's.
 
 use super::sheet::{Field, Sheet};
-use super::{DRAINED_M, FILM_M, SIDE, U, V};
+use super::{Constants, DRAINED_M, FILM_M, SIDE, U, V, momentum};
 use crate::Model;
 use crate::boundary::Opening;
 use crate::edges::{Beside, is_row, outward};
@@ -26,7 +26,7 @@ fn face(opening: &Opening, row: usize, is_opposite: bool) -> (usize, usize, usiz
     (if is_row(opening.facing) { V } else { U }, row - back(down), opening.col - back(right))
 }
 
-fn inner_depth(sheet: &Sheet<'_>, opening: &Opening, row: usize) -> f32 {
+fn inner_depth(sheet: &Sheet, opening: &Opening, row: usize) -> f32 {
     let (down, right) = outward(opening.facing);
     sheet.get(Field::Depth, row.wrapping_add_signed(-down), opening.col.wrapping_add_signed(-right))
 }
@@ -38,7 +38,7 @@ fn looks_north(opening: &Opening, row: usize) -> bool {
 
 impl Open {
     /// Notes the depth in the next cell inward, if that is in the row of patches above.
-    pub fn look_north(&mut self, sheet: &Sheet<'_>, opening: &Opening, row: usize) {
+    pub fn look_north(&mut self, sheet: &Sheet, opening: &Opening, row: usize) {
         if looks_north(opening, row) {
             self.inner_depth = inner_depth(sheet, opening, row);
         }
@@ -52,7 +52,7 @@ impl Open {
     /// Finds its flows for a `wait` from a step on. `spread` is Δt / Δx, and `piped_m3_s` what culverts bring into its cell.
     pub fn update(
         &mut self,
-        (model, gains, sheet): (&Model, &[f64], &Sheet<'_>),
+        (model, gains, sheet): (&Model, &[f64], &Sheet),
         (opening, row): (&Opening, usize),
         (step, wait): (usize, f32),
         spread: f32,
@@ -71,15 +71,15 @@ impl Open {
         } else {
             [(V, row - 1, col), (V, row, col)]
         };
-        let flanks = flanks.into_iter().zip(opening.has_flanks).filter(|(_, is_there)| *is_there);
-        let flanks = flanks.map(|(flank, _)| velocity(flank));
+        let flank = |side: usize| if opening.has_flanks[side] { velocity(flanks[side]) } else { 0.0 };
+        let (flanks, share) = ([flank(0), flank(1)], if opening.has_flanks == [true; 2] { 0.5 } else { 1.0 });
         let inner = if looks_north(opening, row) { self.inner_depth } else { inner_depth(sheet, opening, row) };
         let beside = Beside {
             depth,
             inner_depth: inner + more,
             arriving_m_s: if opening.has_inner { sign * velocity(face(opening, row, true)) } else { 0.0 },
-            passing_m_s: flanks.clone().map(f32::abs).fold(0.0, f32::max),
-            along_m_s: (right - down) as f32 * flanks.clone().sum::<f32>() / flanks.count().max(1) as f32,
+            passing_m_s: flanks[0].abs().max(flanks[1].abs()),
+            along_m_s: (right - down) as f32 * (flanks[0] + flanks[1]) * share,
             piped_m2_s: (piped_m3_s / model.cell_m()) as f32,
             freed: ((depth - DRAINED_M) / FILM_M).min(1.0),
             manning: opening.manning,
@@ -91,10 +91,10 @@ impl Open {
     }
 
     /// Puts them in the sheet.
-    pub fn write(&self, sheet: &mut Sheet<'_>, opening: &Opening, row: usize) {
+    pub fn write(&self, constants: &Constants, sheet: &mut Sheet, opening: &Opening, row: usize) {
         if let (Some([velocity, flux]), (layer, row, col)) = (self.flows, face(opening, row, false)) {
             sheet.set(Field::velocity(layer), row, col, velocity);
-            sheet.set(Field::flux(layer), row, col, flux);
+            sheet.set(Field::flux(layer), row, col, momentum::of_opening(constants, velocity, flux));
         }
     }
 }

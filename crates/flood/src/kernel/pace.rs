@@ -2,10 +2,10 @@
 
 use fearless_simd::prelude::*;
 
-use super::mass::Sides;
+use super::lanes::{Flags, Lanes};
+use super::mass::{self, Sides};
 use super::schedule::SLOWEST;
-use super::vector::{all, larger, smaller};
-use super::{DRAINED_M, FILM_M, Work};
+use super::{Constants, FILM_M, Work};
 use crate::clock::last_steps_s;
 use crate::{GRAVITY, Model};
 
@@ -13,8 +13,8 @@ use crate::{GRAVITY, Model};
 const COURANT_SHARE: f64 = 0.95;
 /// No cell waits longer, whatever its water does. Hydrographs are read more finely than that.
 const LONGEST_WAIT_S: f64 = 20.0;
-/// Friction rules water that it would stop within this many cells: h^(4/3) / (g·n²·Δx). Other water is *deep*.
-const FRICTION_CELLS: f64 = 4.3;
+/// Water is *deep* from this many times the depth that friction stops within a cell. In other water, friction rules.
+const DEEP: f32 = 3.0;
 /// Waves count so many times, less the water's speed. Only a current damps them, and from a Courant number of 0.71 those
 /// of one level resonate with the next level's steps.
 const WAVE_MARGIN: f32 = 1.5;
@@ -37,29 +37,42 @@ pub struct Pace {
     pub slowest: u8,
     /// Whether the rain has just changed.
     has_turned: bool,
-    /// Water is deep if its depth to the power of 4/3 is more than this times n².
-    deep: f32,
     /// The haste of a signal of 1 m/s.
     per_m_s: f32,
-    /// How many times the changes in water that clings count.
+    /// That of a change that travels as fast in water that clings.
     clinging: f32,
+}
+
+/// What the roughness of a vector of cells means for their waits.
+#[derive(Clone, Copy)]
+pub struct Roughness<S: Simd> {
+    /// 1 over the depth under which friction stops water within a cell, which is (g·n²·Δx)^(3/4).
+    pub per_stopped: Lanes<S>,
+    /// The share by which the depth over the film may change in a wait, where friction rules.
+    pub most_change: Lanes<S>,
 }
 
 /// What decides how long a vector of cells may wait.
 #[derive(Clone, Copy)]
 pub struct Water<S: Simd> {
     /// The cells' depths.
-    pub depth: S::f32s,
+    pub depth: Lanes<S>,
     /// What those gain in a basic step.
-    pub gain: S::f32s,
+    pub gain: Lanes<S>,
     /// The velocities through their faces.
     pub velocities: Sides<S>,
-    /// Their beds.
-    pub bed: S::f32s,
-    /// The beds beyond those faces.
-    pub beds: Sides<S>,
-    /// Manning's n squared.
-    pub n2: S::f32s,
+    /// How much higher the bed is beyond those faces.
+    pub rises: Sides<S>,
+}
+
+impl<S: Simd> Roughness<S> {
+    /// From Manning's n squared.
+    #[inline(always)]
+    pub fn new(constants: &Constants, n2: Lanes<S>) -> Self {
+        let root = (n2 * constants.stopping).sqrt();
+        let most_change = (n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING))).min(1.0) * MOST_CHANGE[0];
+        Self { per_stopped: n2.all(1.0) / (root * root.sqrt()), most_change }
+    }
 }
 
 impl Pace {
@@ -68,54 +81,81 @@ impl Pace {
         let dt_s = batch.dt_s();
         let is_short = |level: &u8| f64::from(1 << level) * dt_s <= LONGEST_WAIT_S;
         let has_turned = steps.start == 0 && is_turn(model, batch.start_s);
+        let per_m_s = (dt_s / (COURANT_SHARE * model.settings.alpha * model.cell_m())) as f32;
         Self {
             slowest: (0..=SLOWEST).rfind(is_short).unwrap_or(0),
             has_turned,
-            deep: (FRICTION_CELLS * GRAVITY * model.cell_m()) as f32,
-            per_m_s: (dt_s / (COURANT_SHARE * model.settings.alpha * model.cell_m())) as f32,
+            per_m_s,
             // The last step's rain may have opened faces, which have yet to find their speed.
-            clinging: if has_turned { 1e20 } else { CLINGING_MARGIN },
+            clinging: if has_turned { 1e20 } else { CLINGING_MARGIN * per_m_s },
         }
     }
 
     /// As much of some cells' `gain` as a cycle's first fluxes may allow for. The flow of water that clings has a cusp where
     /// the rain changes, and the flux of a step's middle would cut that off.
     #[inline(always)]
-    pub fn first_gain<S: Simd>(&self, simd: S, depth: S::f32s, gain: S::f32s) -> S::f32s {
-        if self.has_turned { depth.simd_lt(2.0 * FILM_M).select(all(simd, 0.0), gain) } else { gain }
+    pub fn first_gain<S: Simd>(&self, depth: Lanes<S>, gain: Lanes<S>) -> Lanes<S> {
+        if self.has_turned { mass::growth(depth).1.select(0.0, gain) } else { gain }
     }
 
     /// The *haste* of some cells: they may wait for as many basic steps as 1 over it. It is 0 if nothing stirs.
     #[inline(always)]
-    pub fn haste<S: Simd>(&self, simd: S, Water { depth, gain, velocities, bed, beds, n2 }: Water<S>) -> S::f32s {
+    pub fn haste<S: Simd>(
+        &self,
+        Water { depth, gain, velocities, rises }: Water<S>,
+        roughness: &Roughness<S>,
+    ) -> Lanes<S> {
+        let crossing = crossing(rises, depth);
+        let is_deep = (crossing * roughness.per_stopped).over(DEEP);
         // A patch computes its east and south faces, whichever way they flow.
-        let leaving = velocities.leaving(simd);
-        let speed = larger::<S>(leaving, larger::<S>(velocities.east.abs(), velocities.south.abs()));
-        let crossing = crossing(simd, bed, beds, depth);
-        let (crossing2, deep) = (crossing * crossing, n2 * self.deep);
-        let is_deep = (crossing2 * crossing2).simd_gt(deep * deep * deep);
+        let leaving = velocities.leaving();
+        let speed = leaving.max(velocities.east.abs().max(velocities.south.abs()));
         // Friction doesn't damp a calm pond, and one of its faces may be four times as deep as their mean.
-        let is_calm = (speed * speed).simd_lt(depth * (CALM * CALM * (2.0 * GRAVITY) as f32));
-        let waves =
-            wave_speed::<S>(is_deep.select(depth, is_calm.select(smaller::<S>(depth, crossing * 4.0), crossing)));
-        let signal = larger::<S>(signal::<S>(speed, waves), waves.mul_add_precise(WAVE_MARGIN, -speed));
-        let signal = larger::<S>(signal, clinging(simd, depth, leaving) * self.clinging);
+        let is_calm = (speed * speed).under(depth * (CALM * CALM * (2.0 * GRAVITY) as f32));
+        let waves = wave_speed(is_deep.select(depth, is_calm.select(depth.min(crossing * 4.0), crossing)));
 
         // Under the film nothing flows, so a cell may fill up to it, and dry out at any rate.
-        let rough = smaller::<S>(n2 * (1.0 / (SMOOTH_MANNING * SMOOTH_MANNING)), all(simd, 1.0));
-        let (over, share) = (depth - FILM_M, is_deep.select(all(simd, MOST_CHANGE[1]), rough * MOST_CHANGE[0]));
-        let least = gain.simd_gt(0.0).select(all(simd, LEAST_OVER_M[0]), all(simd, LEAST_OVER_M[1]));
-        let allowed = larger::<S>(larger::<S>(over, least) * share, -over);
-        let change = over.simd_gt(0.0).select(gain.abs(), larger::<S>(gain, all(simd, 0.0)));
-        let stirs = over.simd_gt(0.0) | speed.simd_gt(0.0);
-        larger::<S>(stirs.select(signal * self.per_m_s, all(simd, 0.0)), change / allowed)
+        let (over, share) = (depth - FILM_M, is_deep.select(MOST_CHANGE[1], roughness.most_change));
+        let allowed = (over.max(gain.over(0.0).select(LEAST_OVER_M[0], LEAST_OVER_M[1])) * share).max(-over);
+        let change = over.over(0.0).select(gain.abs(), gain) / allowed;
+        // In water that clings, a change of depth travels far faster than the water itself.
+        let (growth, clings) = mass::growth(depth);
+        let haste = clings.select(leaving * depth * self.clinging * growth, 0.0).max(change);
+
+        let signal = signal(speed, waves).max(waves.mul_add(WAVE_MARGIN, -speed));
+        (over.max(speed).over(0.0).select(signal * self.per_m_s, 0.0)).max(haste)
     }
 }
 
-/// The signal of some cells, which sets their Courant number.
-#[inline(always)]
-pub fn signal_of<S: Simd>(simd: S, depth: S::f32s, velocities: Sides<S>) -> S::f32s {
-    signal::<S>(velocities.leaving(simd), wave_speed::<S>(depth))
+/// The greatest Courant numbers that some cells have had, each times Δx / Δt.
+#[derive(Clone, Copy)]
+pub struct Fastest<S: Simd> {
+    /// That of any signal in a basic step.
+    step: Lanes<S>,
+    /// That of the water in a whole wait.
+    wait: Lanes<S>,
+}
+
+impl<S: Simd> Fastest<S> {
+    /// Before any step.
+    pub fn none(simd: S) -> Self {
+        Self { step: Lanes::splat(simd, 0.0), wait: Lanes::splat(simd, 0.0) }
+    }
+
+    /// Takes in some `cells` that have kept their `velocities` for some `steps`, and so reached a depth.
+    #[inline(always)]
+    pub fn note(&mut self, cells: Flags<S>, depth: Lanes<S>, velocities: Sides<S>, steps: Lanes<S>) {
+        let leaving = velocities.leaving();
+        self.step = self.step.further(cells.select(signal(leaving, wave_speed(depth)), 0.0));
+        self.wait = self.wait.max(leaving * steps);
+    }
+
+    /// The signal that the clock is to judge, given the one that breaks a step. A wait counts only if it has broken too,
+    /// since sound waits say nothing of how long a step may be.
+    pub fn signal_m_s(&self, limit_m_s: f64) -> f64 {
+        let [step, wait] = [self.step, self.wait].map(Lanes::greatest);
+        if wait > limit_m_s { step.max(wait) } else { step }
+    }
 }
 
 /// Whether the rain changes at a time, or [a few steps](last_steps_s) later.
@@ -125,17 +165,9 @@ fn is_turn(model: &Model, time_s: f64) -> bool {
     changes(0.0) || last_steps_s(model).any(changes)
 }
 
-/// The speed at which a change of depth travels in water that clings to the film, or 0 in other water. Its flux goes as
-/// its depth over the film, so that is far faster than the water itself.
-#[inline(always)]
-fn clinging<S: Simd>(simd: S, depth: S::f32s, leaving: S::f32s) -> S::f32s {
-    let over = larger::<S>(depth, all(simd, FILM_M)) - DRAINED_M;
-    over.simd_lt(FILM_M).select(leaving * (depth / over + 5.0 / 3.0), all(simd, 0.0))
-}
-
 /// The speed of waves. They cross two axes, which doubles g·h.
 #[inline(always)]
-fn wave_speed<S: Simd>(depth: S::f32s) -> S::f32s {
+fn wave_speed<S: Simd>(depth: Lanes<S>) -> Lanes<S> {
     (depth * (2.0 * GRAVITY) as f32).sqrt()
 }
 
@@ -143,18 +175,17 @@ fn wave_speed<S: Simd>(depth: S::f32s) -> S::f32s {
 /// 5/3 of its water's speed. Taking the slope ahead quickens the waves by √(1 + the water's Courant number), and both
 /// bounds on that hold up to the Courant limit.
 #[inline(always)]
-fn signal<S: Simd>(leaving: S::f32s, waves: S::f32s) -> S::f32s {
-    larger::<S>(smaller::<S>(leaving.mul_add_precise(1.5, waves), (leaving + waves) * 1.125), leaving * (5.0 / 3.0))
+fn signal<S: Simd>(leaving: Lanes<S>, waves: Lanes<S>) -> Lanes<S> {
+    leaving.mul_add(1.5, waves).min((leaving + waves) * 1.125).max(leaving * (5.0 / 3.0))
 }
 
-/// The mean depth that can flow through the faces of some cells, given their beds and those `around`. That is what waves go by, and
-/// in a pit or a gully it is far less than the cell's own.
+/// The mean depth that can flow through the faces of some cells. That is what waves go by, and in a pit or a gully it is far
+/// less than the cell's own.
 #[inline(always)]
-fn crossing<S: Simd>(simd: S, bed: S::f32s, around: Sides<S>, depth: S::f32s) -> S::f32s {
-    let (half, zero) = (depth * 0.5, all(simd, 0.0));
-    let mut sum = zero;
-    for beside in [around.west, around.east, around.north, around.south] {
-        sum += smaller::<S>(larger::<S>(depth - (beside - bed), zero), half);
-    }
-    sum * 0.5
+fn crossing<S: Simd>(Sides { west, east, north, south }: Sides<S>, depth: Lanes<S>) -> Lanes<S> {
+    // Twice the level over a rise flows, up to the whole depth.
+    let half = depth * 0.5;
+    let rises = (west.max(half).min(depth) + east.max(half).min(depth))
+        + (north.max(half).min(depth) + south.max(half).min(depth));
+    rises.mul_add(-0.5, depth + depth)
 }

@@ -19,7 +19,8 @@ pub const CARRY: usize = 2;
 pub const HAZARD2: usize = 3;
 /// The line that holds the arrival times, which are infinite until the flood comes.
 pub const ARRIVAL: usize = 4;
-const LINES: usize = 5;
+/// How many lines a row has.
+pub const LINES: usize = 5;
 
 /// Part of some lines of one row.
 #[allow(missing_docs, reason = "they are the lines above")]

@@ -10,12 +10,9 @@
 //! next phase. News then spreads by one patch in a phase, which is no faster than the water's own one cell in a step. So
 //! judging needs no wider halo, and the bits don't depend on the blocks.
 
-use std::ops::Range;
-
 use fearless_simd::prelude::*;
 
-use super::bits;
-use super::momentum::Span;
+use super::cols::{Cols, MOST};
 use super::vector::SIDE;
 
 /// The slowest level.
@@ -25,96 +22,132 @@ pub const CYCLE: usize = 1 << SLOWEST;
 /// The steps of a phase.
 pub const PHASE: usize = SIDE;
 const ASLEEP: u8 = u8::MAX;
-/// The step at which a patch was last due, before it has been.
-const NEVER: u8 = u8::MAX;
 
-/// The levels of a tile's patches, which are numbered row by row.
+/// The levels of a tile's patches.
 pub struct Schedule {
-    across: usize,
     steps: usize,
     slowest: u8,
-    /// For each phase, each patch's level. Until a row reaches that phase, it has only what neighbours have asked for.
-    levels: [Vec<u8>; CYCLE / PHASE + 1],
+    rows: Vec<Row>,
+}
+
+/// Those of one row.
+#[derive(Clone)]
+#[repr(align(64))]
+struct Row {
+    /// For each phase, each patch's level. Until the row reaches that phase, it has only what neighbours have asked for.
+    levels: [[u8; MOST]; CYCLE / PHASE + 1],
     /// For each patch, the slowest level that it allows its neighbours. Its own is one faster, if there is one.
-    ranks: Vec<u8>,
+    ranks: [u8; MOST],
     /// For each patch, the step at which it last found new flows.
-    pub last_due: Vec<u8>,
+    last_due: [u8; MOST],
+}
+
+/// The waits of a row's patches from one step on.
+pub struct Waits<'a> {
+    levels: &'a [u8; MOST],
+    ranks: &'a [u8; MOST],
+    last_due: &'a mut [u8; MOST],
+    step: usize,
+    steps_left: usize,
 }
 
 impl Schedule {
-    /// For some rows and columns of patches that are all asleep, and a cycle of some steps.
-    pub fn new((down, across): (usize, usize), steps: usize, slowest: u8) -> Self {
-        // A whole word of levels can be read from any patch on.
-        let levels = std::array::from_fn(|_| vec![ASLEEP; down * across + 64]);
-        let (ranks, last_due) = (vec![ASLEEP; down * across], vec![NEVER; down * across]);
-        Self { across, steps, slowest, levels, ranks, last_due }
+    /// For some rows of patches that are all asleep, and a cycle of some steps.
+    pub fn new(down: usize, steps: usize, slowest: u8) -> Self {
+        let asleep = Row { levels: [[ASLEEP; _]; _], ranks: [ASLEEP; _], last_due: [0; _] };
+        Self { steps, slowest, rows: vec![asleep; down] }
     }
 
-    /// Takes in the bits of the greatest [haste](super::pace::Pace::haste) in a patch, as judged at a step.
+    /// Takes in the bits of the greatest [haste](super::pace::Pace::haste) in each patch of a row, at the cycle's start.
     #[inline(always)]
-    pub fn hear(&mut self, patch: usize, step: usize, haste: u32) {
-        // A haste from a half up to 1 has rank 1, and a NaN rank 0.
-        let rank = 127_u32.saturating_sub(haste >> 23).min(u32::from(self.slowest) + 1) as u8;
-        if rank < self.ranks[patch] && haste != 0 {
-            self.ranks[patch] = rank;
-            let own = &mut self.levels[step / PHASE][patch];
-            *own = rank.saturating_sub(1).min(*own);
-            let (across, asked) = (self.across, rank.min(self.slowest));
-            let later = &mut self.levels[step / PHASE + usize::from(step > 0)][patch - across..=patch + across];
-            for beside in [0, across - 1, across + 1, 2 * across] {
-                later[beside] = later[beside].min(asked);
-            }
+    pub fn start(&mut self, row: usize, hastes: &[u32; MOST]) {
+        let ([above, here, below], slowest) =
+            (self.rows[row - 1..].first_chunk_mut().expect("it has neighbours"), self.slowest);
+        let mut asked = [ASLEEP; MOST + 2];
+        for col in 0..MOST {
+            let rank = here.ranks[col].min(if hastes[col] == 0 { ASLEEP } else { rank(hastes[col], slowest) });
+            (here.ranks[col], asked[col + 1]) = (rank, if rank == ASLEEP { ASLEEP } else { rank.min(slowest) });
         }
+        for col in 0..MOST {
+            quicken(&mut above.levels[0][col], asked[col + 1]);
+            quicken(&mut here.levels[0][col], here.ranks[col].saturating_sub(1).min(asked[col]).min(asked[col + 2]));
+            quicken(&mut below.levels[0][col], asked[col + 1]);
+        }
+    }
+
+    /// Likewise for one patch, at any step. Its haste is not 0.
+    #[inline(always)]
+    pub fn hear(&mut self, (row, col): (usize, usize), step: usize, haste: u32) {
+        let rank = rank(haste, self.slowest);
+        let [above, here, below] = &mut self.rows[row - 1..row + 2] else { unreachable!() };
+        quicken(&mut here.ranks[col], rank);
+        quicken(&mut here.levels[step / PHASE][col], rank.saturating_sub(1));
+        let (phase, asked) = (step / PHASE + usize::from(step > 0), rank.min(self.slowest));
+        quicken(&mut above.levels[phase][col], asked);
+        quicken(&mut here.levels[phase][col - 1], asked);
+        quicken(&mut here.levels[phase][col + 1], asked);
+        quicken(&mut below.levels[phase][col], asked);
     }
 
     /// Makes a patch and its neighbours due at every step.
-    pub fn pin(&mut self, patch: usize) {
-        self.hear(patch, 0, f32::INFINITY.to_bits());
+    pub fn pin(&mut self, row: usize, col: usize) {
+        self.hear((row, col), 0, f32::INFINITY.to_bits());
     }
 
-    /// Takes a row into the phase that starts with a step, which is not the first.
+    /// Takes a row to a step, and finds the patches that are due there.
     #[inline(always)]
-    pub fn enter(&mut self, row: usize, step: usize) {
-        let (before, after) = self.levels.split_at_mut(step / PHASE);
-        let patches = row * self.across..(row + 1) * self.across;
-        for (level, before) in after[0][patches.clone()].iter_mut().zip(&before[step / PHASE - 1][patches]) {
-            *level = u8::min(*level, *before);
-        }
-    }
-
-    /// Finds the patches in some columns of a row that are due at a step.
-    #[inline(always)]
-    pub fn due<S: Simd>(&self, simd: S, step: usize, (row, cols): (usize, &Range<usize>), due: &mut [u64]) {
-        let (levels, slowest) =
-            (&self.levels[step / PHASE][row * self.across..], (step | CYCLE).trailing_zeros() as u8);
-        for (word, due) in due.iter_mut().enumerate() {
-            let (levels, mut all) = (&levels[64 * word..][..64], 0);
-            for first in (0..64).step_by(S::u8s::LEN) {
-                all |= S::u8s::from_slice(simd, &levels[first..first + S::u8s::LEN]).simd_le(slowest).to_bitmask()
-                    << first;
+    pub fn due<S: Simd>(&mut self, simd: S, row: usize, step: usize) -> Cols {
+        let (before, levels) = self.rows[row].levels.split_at_mut(step / PHASE);
+        let (before, slowest) = (before.last().filter(|_| step.is_multiple_of(PHASE)), (step | CYCLE).trailing_zeros());
+        let mut due = 0;
+        for vector in 0..MOST / S::u8s::LEN {
+            let cols = vector * S::u8s::LEN..(vector + 1) * S::u8s::LEN;
+            let mut some = S::u8s::from_slice(simd, &levels[0][cols.clone()]);
+            if let Some(before) = before {
+                some = some.min(S::u8s::from_slice(simd, &before[cols.clone()]));
+                some.store_slice(&mut levels[0][cols.clone()]);
             }
-            *due = all & bits::within(cols, word);
+            due |= u128::from(some.simd_le(slowest as u8).to_bitmask()) << cols.start;
         }
+        Cols(due)
     }
 
-    /// For how many steps a patch that is due at a step will wait.
+    /// The waits of those patches.
     #[inline(always)]
-    pub fn wait(&self, patch: usize, step: usize) -> u32 {
-        (1 << (self.levels[step / PHASE][patch] % 8)).min((self.steps - step) as u32)
+    pub fn waits(&mut self, row: usize, step: usize) -> Waits<'_> {
+        let Row { levels, ranks, last_due } = &mut self.rows[row];
+        Waits { levels: &levels[step / PHASE], ranks, last_due, step, steps_left: self.steps - step }
+    }
+}
+
+/// The rank for the bits of a haste. One from a half up to 1 has rank 1, and a NaN rank 0.
+#[inline(always)]
+fn rank(haste: u32, slowest: u8) -> u8 {
+    127_u32.saturating_sub(haste >> 23).min(u32::from(slowest) + 1) as u8
+}
+
+#[inline(always)]
+fn quicken(level: &mut u8, to: u8) {
+    *level = to.min(*level);
+}
+
+impl Waits<'_> {
+    /// The bits of the least haste that would change a patch's rank.
+    #[inline(always)]
+    pub fn least_news(&self, col: usize) -> u32 {
+        (128_u32.saturating_sub(self.ranks[col % MOST].into()) << 23).max(1)
     }
 
-    /// The same with its kick.
+    /// For how many steps a patch that is due will wait.
     #[inline(always)]
-    pub fn span(&self, patch: usize, step: usize) -> Span {
-        let (wait, last_due) = (self.wait(patch, step), self.last_due[patch]);
-        let last_due = if last_due == NEVER { 0 } else { u32::from(last_due) };
-        let waited = if step == 0 { wait } else { (step as u32 - last_due).min(2 * wait) };
-        Span { wait: wait as f32, kick: 0.5 * (waited + wait) as f32 }
+    pub fn of(&self, col: usize) -> usize {
+        (1 << (self.levels[col % MOST] % 8)).min(self.steps_left.min(CYCLE))
     }
 
-    /// Whether a patch has found new flows at a step, and at none since.
+    /// Starts that wait. Returns it, and its sum with the last wait, which counts as at most twice as long.
     #[inline(always)]
-    pub fn was_due(&self, patch: usize, step: usize) -> bool {
-        usize::from(self.last_due[patch]) == step
+    pub fn start(&mut self, col: usize) -> (usize, usize) {
+        let (wait, last_due) = (self.of(col), std::mem::replace(&mut self.last_due[col % MOST], self.step as u8));
+        (wait, wait + if self.step == 0 { wait } else { (self.step - usize::from(last_due)).min(2 * wait) })
     }
 }

@@ -105,7 +105,7 @@ pub fn clear(model: &Model, work: &Work<'_>, readings: &mut [i64]) {
 }
 
 /// Adds what a step moves through some rows' faces to the readings that fall within that step.
-pub fn add(model: &Model, work: &Work<'_>, step: usize, rows: Range<usize>, sheet: &Sheet<'_>, readings: &mut [i64]) {
+pub fn add(model: &Model, work: &Work<'_>, step: usize, rows: Range<usize>, sheet: &Sheet, readings: &mut [i64]) {
     let m3_s_a_metre = model.cell_m2() / work.batch.dt_s();
     for (time, row) in due(model, work, step..step + 1).flat_map(|time| rows.clone().map(move |row| (time, row))) {
         for face in work.boundary.sections.row(row) {

@@ -7,7 +7,7 @@ use ledgerline::Arg;
 use ledgerline_flood_io::{Scenario, SoilLaw};
 
 use super::LAYERS;
-use super::vector::{all, larger, smaller};
+use super::lanes::Lanes;
 
 /// The water tile's layer of what has soaked in. It has none unless a law needs it.
 pub const SOAKED: usize = LAYERS;
@@ -27,15 +27,15 @@ pub struct Soil<S: Simd> {
     /// Its law.
     pub law: SoilLaw,
     /// The law's parameters.
-    pub parameters: [S::f32s; 3],
+    pub parameters: [Lanes<S>; 3],
     /// What has soaked in, as the law counts it.
-    pub soaked: S::f32s,
+    pub soaked: Lanes<S>,
 }
 
 /// The most that a vector of cells can take in a time `dt`, and how much of that the law does not count as soaked.
 #[inline(always)]
-pub fn capacity<S: Simd>(simd: S, soil: Soil<S>, dt: S::f32s) -> (S::f32s, S::f32s) {
-    let (Soil { law, parameters: [first, second, third], soaked }, zero) = (soil, all(simd, 0.0));
+pub fn capacity<S: Simd>(soil: Soil<S>, dt: Lanes<S>) -> (Lanes<S>, Lanes<S>) {
+    let (Soil { law, parameters: [first, second, third], soaked }, zero) = (soil, dt.all(0.0));
     if matches!(law, SoilLaw::Rate) {
         return (first * dt, zero);
     }
@@ -43,14 +43,14 @@ pub fn capacity<S: Simd>(simd: S, soil: Soil<S>, dt: S::f32s) -> (S::f32s, S::f3
         // The capacity falls in proportion to what has soaked in beyond the final rate, which under standing water
         // gives Horton's exponential.
         let (last, decay) = (second, third);
-        let excess = larger::<S>(first - last - decay * soaked, zero) * dt / (decay * dt * 0.5 + 1.0);
+        let excess = (first - last - decay * soaked).max(0.0) * dt / (decay * dt * 0.5 + 1.0);
         (last * dt + excess, last * dt)
     } else {
         // The rate is that of the step's middle, which is finite even on dry soil.
         let (conducted, suction, deficit) = (first * dt, second, third);
         let (b, c) = (soaked * 2.0 - conducted, conducted * (suction * deficit + soaked));
         let root = (b * b + c * 8.0).sqrt();
-        (b.simd_gt(0.0).select(c * 4.0 / (b + root), (root - b) * 0.5), zero)
+        (b.over(0.0).select(c * 4.0 / (b + root), (root - b) * 0.5), zero)
     }
 }
 
@@ -64,10 +64,10 @@ pub fn dither(time_s: f64) -> f32 {
 /// A short step's water may be less than the last bit of the total. So the step's [`dither`] moves it by up to half of
 /// that bit, and the sum is rounded up as often as it should be.
 #[inline(always)]
-pub fn soak<S: Simd>(simd: S, soil: Soil<S>, (dt, dither): (S::f32s, f32), there: S::f32s) -> [S::f32s; 2] {
-    let ((most, uncounted), soaked) = (capacity(simd, soil, dt), soil.soaked);
-    let taken = smaller::<S>(there, most);
-    let (counted, last_bit) = (taken - uncounted, S::f32s::from_bits(soaked.to_bits() & f32::INFINITY.to_bits()));
-    let more = larger::<S>(counted + last_bit * (f32::EPSILON * dither), all(simd, 0.0));
-    [taken, counted.simd_gt(0.0).select(soaked + more, soaked)]
+pub fn soak<S: Simd>(soil: Soil<S>, (dt, dither): (Lanes<S>, f32), there: Lanes<S>) -> [Lanes<S>; 2] {
+    let ((most, uncounted), soaked) = (capacity(soil, dt), soil.soaked);
+    let taken = there.min(most);
+    let (counted, last_bit) = (taken - uncounted, soaked.power_of_two());
+    let more = (counted + last_bit * (f32::EPSILON * dither)).max(0.0);
+    [taken, counted.over(0.0).select(soaked + more, soaked)]
 }

@@ -51,15 +51,19 @@ impl<'a> Sources<'a> {
         &self,
         step: usize,
         row: usize,
-        (sheet, mut brought): (&mut Sheet<'_>, impl FnMut(usize) -> f32),
+        (sheet, mut brought): (&mut Sheet, impl FnMut(usize) -> f32),
         (tally, passed, readings): (&mut Tally, &mut [Depths], &mut [i64]),
     ) {
         let Work { boundary, batch, steps, .. } = self.work;
+        let mut last = (usize::MAX, 0.0);
         // The tile's first column has no west face, and is too far away to matter.
         for held in boundary.levels.row(row).iter().filter(|held| held.col > 0) {
-            let (level, col) = (&self.model.scenario.levels[held.level], held.col);
+            if held.level != last.0 {
+                last = (held.level, self.model.scenario.levels[held.level].level_m.at(batch.time_s(step + 1)));
+            }
+            let (level_m, col) = (last.1, held.col);
             let bed_m = f64::from(sheet.get(Field::Bed, row, col));
-            let imposed = (level.level_m.at(batch.time_s(step + 1)) - bed_m).max(0.0) as f32;
+            let imposed = (level_m - bed_m).max(0.0) as f32;
             let unheld =
                 f64::from(sheet.get(Field::Depth, row, col)) + f64::from(sheet.net_flux(row, col) + brought(col));
             sheet.set(Field::Depth, row, col, imposed);

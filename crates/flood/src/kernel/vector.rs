@@ -1,11 +1,11 @@
 //! Patches of cells as vectors.
 //!
 //! A patch is 4 by 4 cells. A vector holds one, two or all four of its rows, which are a *part* of the patch.
-//! The kernel uses only operations that IEEE 754 rounds exactly, and no sum runs across lanes, so every vector width and
-//! every CPU gives the same bits.
 
 use fearless_simd::f32x4;
 use fearless_simd::prelude::*;
+
+use super::lanes::Lanes;
 
 /// The cells along each side of a patch.
 pub const SIDE: usize = 4;
@@ -31,97 +31,156 @@ pub fn call<S: Simd, R>(simd: S, work: impl FnOnce() -> R) -> R {
     simd.vectorize(work)
 }
 
-/// The vector that starts at a cell.
+/// Runs some code for each part of a patch. Where there are one or two, the compiler knows which it is.
+macro_rules! for_parts {
+    ($part:ident, $work:expr) => {
+        $crate::kernel::vector::each_part::<S>(
+            #[inline(always)]
+            |$part| $work,
+        )
+    };
+}
+pub(super) use for_parts;
+
+/// See [`for_parts`].
 #[inline(always)]
-pub fn load<S: Simd>(simd: S, row: &[f32], at: usize) -> S::f32s {
-    S::f32s::from_slice(simd, &row[at..at + S::f32s::LEN])
+pub fn each_part<S: Simd>(mut work: impl FnMut(usize)) {
+    if const { S::f32s::LEN == CELLS / 2 } {
+        work(0);
+        work(1);
+    } else {
+        for part in 0..CELLS / S::f32s::LEN {
+            work(part);
+        }
+    }
 }
 
-/// Writes a vector from a cell on.
-#[inline(always)]
-pub fn store<S: Simd>(value: S::f32s, row: &mut [f32], at: usize) {
-    value.store_slice(&mut row[at..at + S::f32s::LEN]);
-}
+/// A value for each cell in one row of a patch.
+pub type Line = [f32; SIDE];
 
-/// A vector whose lanes all have one value.
-#[inline(always)]
-pub fn all<S: Simd>(simd: S, value: f32) -> S::f32s {
-    S::f32s::splat(simd, value)
-}
+/// A value for each cell of a patch, row by row.
+#[repr(C, align(64))]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+pub struct Cells(pub [f32; CELLS]);
 
-/// How many vectors a patch is.
-#[inline(always)]
-pub fn parts<S: Simd>() -> usize {
-    CELLS / S::f32s::LEN
+impl Cells {
+    /// One part.
+    #[inline(always)]
+    pub fn get<S: Simd>(&self, simd: S, part: usize) -> Lanes<S> {
+        Lanes::load(simd, &self.0, part * S::f32s::LEN)
+    }
+
+    /// Changes one.
+    #[inline(always)]
+    pub fn set<S: Simd>(&mut self, _: S, part: usize, value: Lanes<S>) {
+        value.0[0].store_slice(&mut self.0[part * S::f32s::LEN..][..S::f32s::LEN]);
+    }
+
+    /// The values one cell to the east of a part, given the next patch that way.
+    #[inline(always)]
+    pub fn east<S: Simd>(&self, simd: S, part: usize, next: &Self) -> Lanes<S> {
+        east::<S>(self.get(simd, part), next.get(simd, part))
+    }
+
+    /// Likewise to the west.
+    #[inline(always)]
+    pub fn west<S: Simd>(&self, simd: S, part: usize, next: &Self) -> Lanes<S> {
+        west::<S>(self.get(simd, part), next.get(simd, part))
+    }
+
+    /// Likewise to the south.
+    #[inline(always)]
+    pub fn south<S: Simd>(&self, simd: S, part: usize, next: &Self) -> Lanes<S> {
+        if (part + 1) * S::f32s::LEN < CELLS {
+            return Lanes::load(simd, &self.0, part * S::f32s::LEN + SIDE);
+        }
+        Lanes([self.get(simd, part).0[0].slide::<SIDE>(next.get(simd, 0).0[0])])
+    }
+
+    /// Likewise to the north, given the [last line](Self::last_line) of the next patch.
+    #[inline(always)]
+    pub fn north<S: Simd>(&self, simd: S, part: usize, next: &Line) -> Lanes<S> {
+        if part > 0 {
+            return Lanes::load(simd, &self.0, part * S::f32s::LEN - SIDE);
+        }
+        let (own, next) = (self.get(simd, 0).0[0], S::f32s::block_splat(f32x4::from_slice(simd, next)));
+        Lanes([match S::f32s::LEN {
+            16 => next.slide::<12>(own),
+            8 => next.slide::<4>(own),
+            _ => next,
+        }])
+    }
+
+    /// The southmost row.
+    #[inline(always)]
+    pub fn last_line(&self) -> &Line {
+        &self.0.as_chunks().0[SIDE - 1]
+    }
 }
 
 /// The values one cell further east, given the next part that way.
 #[inline(always)]
-pub fn east<S: Simd>(own: S::f32s, next: S::f32s) -> S::f32s {
-    own.slide_within_blocks::<1>(next)
+pub fn east<S: Simd>(own: Lanes<S>, next: Lanes<S>) -> Lanes<S> {
+    Lanes([own.0[0].slide_within_blocks::<1>(next.0[0])])
 }
 
 /// Likewise to the west.
 #[inline(always)]
-pub fn west<S: Simd>(own: S::f32s, next: S::f32s) -> S::f32s {
-    next.slide_within_blocks::<3>(own)
+pub fn west<S: Simd>(own: Lanes<S>, next: Lanes<S>) -> Lanes<S> {
+    Lanes([next.0[0].slide_within_blocks::<3>(own.0[0])])
 }
 
-/// Likewise to the south.
-#[inline(always)]
-pub fn south<S: Simd>(own: S::f32s, next: S::f32s) -> S::f32s {
-    own.slide::<SIDE>(next)
+/// A row of patches in a tile. Each of its four rows of cells has a line for each of the tile's layers.
+pub struct Band<T> {
+    rows: [T; SIDE],
+    /// The patches from one layer to the next.
+    stride: usize,
 }
 
-/// Likewise to the north.
-#[inline(always)]
-pub fn north<S: Simd>(own: S::f32s, next: S::f32s) -> S::f32s {
-    match S::f32s::LEN {
-        16 => next.slide::<12>(own),
-        8 => next.slide::<4>(own),
-        _ => next,
+impl<'a> Band<&'a [Line]> {
+    /// That with a number, in a tile with some layers of `stride` cells.
+    #[inline(always)]
+    pub fn of(tile: &'a [f32], row: usize, layers: usize, stride: usize) -> Self {
+        let (pitch, lines) = (layers * stride / SIDE, tile.as_chunks().0);
+        let line = |line: usize| &lines[(row * SIDE + line) * pitch..][..pitch];
+        Self { rows: [line(0), line(1), line(2), line(3)], stride: stride / SIDE }
     }
 }
 
-/// The part whose first cell is `at` a place in an array whose rows are `pitch` apart.
-#[inline(always)]
-pub fn gather<S: Simd>(simd: S, rows: &[f32], at: usize, pitch: usize) -> S::f32s {
-    let rows = &rows[at..at + (S::f32s::LEN / SIDE - 1) * pitch + SIDE];
-    if S::f32s::LEN == SIDE {
-        return load(simd, rows, 0);
+impl<'a> Band<&'a mut [Line]> {
+    /// The same, to change.
+    #[inline(always)]
+    pub fn of_mut(tile: &'a mut [f32], row: usize, layers: usize, stride: usize) -> Self {
+        let pitch = layers * stride / SIDE;
+        let (first, rest) = tile.as_chunks_mut().0[row * SIDE * pitch..].split_at_mut(pitch);
+        let (second, rest) = rest.split_at_mut(pitch);
+        let (third, rest) = rest.split_at_mut(pitch);
+        Self { rows: [first, second, third, &mut rest[..pitch]], stride: stride / SIDE }
     }
-    let upper = f32x4::from_slice(simd, &rows[..SIDE]).combine(f32x4::from_slice(simd, &rows[pitch..pitch + SIDE]));
-    if S::f32s::LEN == 2 * SIDE {
-        return load(simd, upper.as_slice(), 0);
-    }
-    let third = f32x4::from_slice(simd, &rows[2 * pitch..2 * pitch + SIDE]);
-    load(simd, upper.combine(third.combine(f32x4::from_slice(simd, &rows[3 * pitch..3 * pitch + SIDE]))).as_slice(), 0)
-}
 
-/// Writes a part there.
-#[inline(always)]
-pub fn scatter<S: Simd>(value: S::f32s, rows: &mut [f32], at: usize, pitch: usize) {
-    let rows = &mut rows[at..at + (S::f32s::LEN / SIDE - 1) * pitch + SIDE];
-    for row in 0..S::f32s::LEN / SIDE {
-        rows[row * pitch..row * pitch + SIDE].copy_from_slice(&value.as_slice()[row * SIDE..][..SIDE]);
+    /// Changes one layer of a part of the patch in a column.
+    #[inline(always)]
+    pub fn set<S: Simd>(&mut self, _: S, layer: usize, (col, part): (usize, usize), value: Lanes<S>) {
+        for (line, values) in value.0[0].as_slice().as_chunks().0.iter().enumerate() {
+            self.rows[part * S::f32s::LEN / SIDE + line][layer * self.stride + col] = *values;
+        }
     }
 }
 
-/// A length as a 32-bit number, which tells the compiler that no sum of such overflows. No tile is too long for that.
-#[inline(always)]
-pub fn short(len: usize) -> usize {
-    len as u32 as usize
-}
-
-/// The larger of two floats, of which at least one is not negative. It compares their bits, which any unit of a CPU
-/// can do, and which treats zeros and NaNs alike on all CPUs.
-#[inline(always)]
-pub fn larger<S: Simd>(a: S::f32s, b: S::f32s) -> S::f32s {
-    S::f32s::from_bits(a.to_bits().cast_signed().max(b.to_bits().cast_signed()).cast_unsigned())
-}
-
-/// The smaller of two floats, likewise.
-#[inline(always)]
-pub fn smaller<S: Simd>(a: S::f32s, b: S::f32s) -> S::f32s {
-    S::f32s::from_bits(a.to_bits().cast_signed().min(b.to_bits().cast_signed()).cast_unsigned())
+impl<T: AsRef<[Line]>> Band<T> {
+    /// One layer of a part of the patch in a column.
+    #[inline(always)]
+    pub fn get<S: Simd>(&self, simd: S, layer: usize, (col, part): (usize, usize)) -> Lanes<S> {
+        let (at, rows) = (layer * self.stride + col, &self.rows[part * S::f32s::LEN / SIDE..]);
+        macro_rules! line {
+            ($line:expr) => {
+                f32x4::from_slice(simd, &rows[$line].as_ref()[at])
+            };
+        }
+        match S::f32s::LEN {
+            16 => Lanes::load(simd, line!(0).combine(line!(1)).combine(line!(2).combine(line!(3))).as_slice(), 0),
+            8 => Lanes::load(simd, line!(0).combine(line!(1)).as_slice(), 0),
+            _ => Lanes::load(simd, line!(0).as_slice(), 0),
+        }
+    }
 }

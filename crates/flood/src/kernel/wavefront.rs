@@ -8,15 +8,15 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 
-use super::bits::{self, Bits};
+use super::cols::Cols;
 use super::coming::Coming;
 use super::copy::{self, Stored};
-use super::depths::{Depths, job};
+use super::depths::{Depths, Moment, then};
 use super::faces::{self, Due, Faces};
 use super::gauges::Traces;
 use super::hooks::Hooks;
 use super::schedule::{PHASE, Schedule};
-use super::sheet::{self, Room, Sheet};
+use super::sheet::{self, Sheet};
 use super::vector::{SIDE, apart};
 use super::{Constants, Tiles, Work, effort};
 use crate::{GRAVITY, Model, ground};
@@ -25,36 +25,36 @@ use crate::{GRAVITY, Model, ground};
 pub struct Wavefront<'a, 't, 'w, S: Simd> {
     simd: S,
     work: &'a Work<'a>,
-    constants: Constants,
-    cell_m2: f64,
+    constants: &'a Constants,
+    model: &'a Model,
     tiles: &'a mut Tiles<'t>,
-    sheet: Sheet<'a>,
+    sheet: Sheet,
     schedule: Schedule,
     hooks: Hooks<'a, 'w>,
-    faces: Faces<S>,
-    /// The rows and columns of the tile.
-    size: (usize, usize),
-    /// Those that are the block's own.
+    depths: Depths<'a, S>,
+    faces: Faces<'a>,
+    /// The rows and columns that are the block's own.
     own: [Range<usize>; 2],
-    /// The patches that may change by themselves, or have been due.
-    awake: Bits,
-    /// Those that have water to flow, a velocity or rain.
-    stirring: Bits,
-    /// Each step's last row, with the patches that were due there, as bits and as a list.
-    above: Bits,
-    cols_above: Vec<Vec<u32>>,
-    /// When each step starts, and when the last one ends.
-    times_s: Vec<f64>,
+    /// For each row, the patches that may change by themselves, or have been due.
+    awake: Vec<Cols>,
+    /// Those of the last row started that have water to flow, a velocity or rain.
+    stirring: Cols,
+    steps: Vec<Step>,
+    /// Room for the next list of patches that are due.
+    spare: Vec<Due>,
     coming: Coming,
-    /// For each step, whether any were due in the row before that.
-    was_busy: Vec<bool>,
-    /// Room for a row, as bits and as a list.
-    bits: Vec<u64>,
-    cols: Vec<u32>,
-    /// The bits of the fastest signal, by which a NaN is above every speed.
-    signal: u32,
     stored: Stored,
     effort: effort::Count,
+}
+
+/// One step on its way.
+struct Step {
+    /// When it starts.
+    time_s: f64,
+    /// The patches that were due in its last row, and in the one before.
+    due: [Cols; 2],
+    /// The first of those, whose faces are next.
+    listed: Vec<Due>,
 }
 
 impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
@@ -63,51 +63,58 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         simd: S,
         model: &'a Model,
         work: &'a Work<'a>,
-        room: &'a mut Room,
+        constants: &'a Constants,
         (tiles, traces): (&'a mut Tiles<'t>, &'a mut Traces<'w>),
     ) -> Self {
-        let (block, steps, constants) = (&work.block, work.steps.len(), Constants::new(model, work, tiles));
-        let size @ (down, across) = sheet::patches(block);
+        let (block, (down, across)) = (&work.block, sheet::patches(&work.block));
+        let step = |step| Step {
+            time_s: work.batch.time_s(step),
+            due: Default::default(),
+            listed: vec![Due::default(); across],
+        };
         Self {
             simd,
             work,
             constants,
-            cell_m2: model.cell_m2(),
+            model,
             hooks: Hooks::new(model, work, constants, (tiles, traces)),
             tiles,
-            sheet: Sheet::new(block, S::f32s::LEN, room),
-            schedule: Schedule::new(size, steps, constants.pace.slowest),
-            faces: Faces::new(simd, across),
-            size,
+            sheet: Sheet::new(block),
+            schedule: Schedule::new(down, work.steps.len(), constants.pace.slowest),
+            depths: Depths::new(simd, constants),
+            faces: Faces::new(constants),
             own: [ground::own_rows(block), ground::own_cols(block)].map(|it| it.start / SIDE..it.end.div_ceil(SIDE)),
-            awake: Bits::new(down, across),
-            stirring: Bits::new(down, across),
-            cols_above: vec![Vec::new(); steps],
-            times_s: (work.steps.start..=work.steps.end).map(|step| work.batch.time_s(step)).collect(),
+            awake: vec![Cols::default(); down],
+            stirring: Cols::default(),
+            steps: work.steps.clone().map(step).collect(),
+            spare: vec![Due::default(); across],
             coming: Coming::default(),
-            above: Bits::new(steps, across),
-            was_busy: vec![false; steps],
-            bits: vec![0; across.div_ceil(64)],
-            cols: Vec::with_capacity(across),
-            signal: 0,
             stored: Stored::default(),
             effort: effort::Count::default(),
         }
     }
 
     /// Takes the steps, and brings the tally up to date.
-    pub fn run(mut self) {
-        let (simd, steps) = (self.simd, self.work.steps.len());
-        let needed =
-            Vec::from_iter((0..steps).map(|step| self.around((steps.next_multiple_of(PHASE) - step).div_ceil(PHASE))));
+    pub fn run(&mut self) {
+        let (simd, steps) = (self.simd, self.steps.len());
+        let phases = steps.div_ceil(PHASE);
+        let needed = Vec::from_iter((0..steps).map(|step| self.around(phases - step / PHASE)));
+        // The first step's patches hear from their neighbours.
+        let judged = self.around(phases + 1);
         apart!(simd, {
             for front in 0..self.own[0].end + steps + 2 {
-                self.start(front);
-                self.coming = Coming::new(front + 2, front.saturating_sub(steps));
-                for (step, [rows, cols]) in needed.iter().enumerate().take(front) {
+                self.start(front, &judged);
+                let stored = front.saturating_sub(steps);
+                self.coming.expect(
+                    &self.work.block,
+                    self.tiles,
+                    front + 2,
+                    self.changed(stored).are_some().then_some(stored),
+                );
+                for (step, (rows, cols)) in needed.iter().enumerate().take(front) {
                     let row = front - 1 - step;
                     if (rows.start..=rows.end).contains(&row) {
-                        self.step(step, row, (row < rows.end).then_some(cols), row > rows.start);
+                        self.step(step, row, (row < rows.end).then_some(*cols), row > rows.start);
                     }
                 }
                 if let Some(row) = front.checked_sub(steps + 1) {
@@ -118,125 +125,102 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         self.hooks.finish(self.tiles);
         let tally = &mut *self.tiles.tally;
         self.effort.report(&self.work.block, steps, tally);
-        tally.infiltration_m3 += self.stored.soaked_m.iter().sum::<f64>() * self.cell_m2;
-        let [signal_m_s, deepest_m] =
-            [self.signal, self.stored.deepest].map(|bits| f64::from(f32::from_bits(bits.min(f32::MAX.to_bits()))));
+        tally.infiltration_m3 += self.stored.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
+        let signal_m_s = self.depths.fastest.signal_m_s(self.model.cell_m() / self.work.batch.dt_s());
+        let deepest_m = f64::from(f32::from_bits(self.stored.deepest.min(f32::MAX.to_bits())));
         tally.signal_m_s = tally.signal_m_s.max(signal_m_s).max((2.0 * GRAVITY * deepest_m).sqrt());
         tally.deepest_m = deepest_m;
     }
 
     /// The block's own rows and columns, with some rings of patches around them. The tile's outermost are only read.
-    fn around(&self, rings: usize) -> [Range<usize>; 2] {
+    fn around(&self, rings: usize) -> (Range<usize>, Cols) {
         let grown = |own: &Range<usize>, len: usize| (own.start - rings).max(1)..(own.end + rings).min(len - 1);
-        [grown(&self.own[0], self.size.0), grown(&self.own[1], self.size.1)]
+        (grown(&self.own[0], self.awake.len()), Cols::within(grown(&self.own[1], self.sheet.across)))
     }
 
-    /// Loads the patches of a row that are awake, gives them their fluxes, and judges them.
+    /// Loads the patches of a row that are awake and gives them their fluxes. It judges those within some `rows` and `cols`.
     #[inline(always)]
-    fn start(&mut self, row: usize) {
-        let (simd, block, across) = (self.simd, &self.work.block, self.size.1);
-        // The first step's patches hear from their neighbours, which need the fluxes through their west and north faces.
-        let [rows, cols] = self.around(self.work.steps.len().div_ceil(PHASE) + 1);
+    fn start(&mut self, row: usize, &(ref rows, cols): &(Range<usize>, Cols)) {
+        // Those need the fluxes through their west and north faces too.
         if !(rows.start - 1..rows.end).contains(&row) {
             return;
         }
-        copy::scan(simd, &self.constants, (block, self.tiles), row, self.stirring.row_mut(row));
         // A patch's velocities also change the depths to its east and south.
-        let (stirring, above) = (self.stirring.row(row), self.stirring.row(row.saturating_sub(1)));
-        for (word, awake) in self.awake.row_mut(row).iter_mut().enumerate() {
-            *awake = stirring[word] | bits::eastward(stirring, word) | above[word];
-        }
-        let is_hooked = self.hooks.any_in(row);
-        if is_hooked {
-            self.hooks.fed(row).filter(|&col| col < across).for_each(|col| self.awake.add(row, col));
-        }
-        for (word, (bits, awake)) in self.bits.iter_mut().zip(self.awake.row(row)).enumerate() {
-            *bits = awake & bits::within(&(cols.start - 1..cols.end), word);
-        }
-        if self.bits.iter().all(|&bits| bits == 0) {
+        let stirring = copy::scan(self.simd, self.constants, (&self.work.block, self.tiles), row);
+        let (is_hooked, above) = (self.hooks.any_in(row), std::mem::replace(&mut self.stirring, stirring));
+        let fed = if is_hooked { self.hooks.fed(row) } else { Cols::default() };
+        self.awake[row] = stirring | stirring.eastward() | above | fed;
+        let (judged, resumed) = (self.awake[row] & cols, self.awake[row] & Cols(cols.0 | cols.0 >> 1));
+        if !resumed.are_some() {
             return;
         }
-        self.load_around(row);
-        list(&self.bits, &mut self.cols);
-        faces::resume(simd, self.constants.spread, &mut self.sheet, row, &self.cols);
+        self.load_around(row, resumed);
+        faces::resume(self.simd, self.constants, &mut self.sheet.rows(row), resumed);
         if row < rows.start {
             return;
         }
         if is_hooked {
-            self.hooks.start(row, &mut self.sheet, |col| cols.contains(&col) && self.awake.has(row, col));
-            self.hooks.fed(row).filter(|col| cols.contains(col)).for_each(|col| self.schedule.pin(row * across + col));
+            self.hooks.start(row, &mut self.sheet, judged);
+            (fed & cols).for_each(|col| self.schedule.pin(row, col));
         }
-        let judged = &self.cols[usize::from((self.cols[0] as usize) < cols.start)..];
-        let mut depths = Depths { sheet: &mut self.sheet, row, step: 0, time_s: 0.0, poured: &[] };
-        depths.update::<S, { job::JUDGE }>(simd, &self.constants, &mut self.schedule, judged, 0..0);
+        let now = Moment { row, step: 0, time_s: self.steps[0].time_s, poured: &[], own: self.own_in(row) };
+        self.depths.start(&mut self.sheet.rows(row), judged, &now, &mut self.schedule);
     }
 
-    /// Loads those that are missing of the patches that [`Self::bits`] has in a row, and of their eight neighbours.
+    /// Loads those that are missing of some patches in a row, and of their eight neighbours.
     #[inline(always)]
-    fn load_around(&mut self, row: usize) {
-        let (tiles, across) = ((&self.work.block, &*self.tiles), self.size.1);
-        for word in 0..self.bits.len() {
-            let needed = bits::widened(&self.bits, word) & bits::within(&(0..across), word);
-            for row in row.saturating_sub(1)..row + 2 {
-                let loaded = &mut self.sheet.loaded.row_mut(row)[word];
-                let missing = needed & !*loaded;
-                if missing != 0 {
-                    *loaded |= missing;
-                    let into = (&mut self.sheet, &mut self.effort);
-                    copy::load_patches(self.simd, &self.constants, tiles, into, (row, word, missing));
-                }
+    fn load_around(&mut self, row: usize, cols: Cols) {
+        for row in row.saturating_sub(1)..row + 2 {
+            let missing = cols.widened() - self.sheet.loaded[row];
+            if missing.are_some() {
+                self.sheet.loaded[row] |= missing;
+                let into = (self.sheet.rows(row), &mut self.effort);
+                copy::load_patches(self.simd, self.constants, (&self.work.block, self.tiles), into, (row, missing));
             }
         }
     }
 
     /// Brings the depths that are due in some `cols` of a row up to a step, and then finds the flows of the row above.
     #[inline(always)]
-    fn step(&mut self, step: usize, row: usize, cols: Option<&Range<usize>>, has_above: bool) {
-        self.bits.fill(0);
+    fn step(&mut self, step: usize, row: usize, cols: Option<Cols>, has_above: bool) {
+        let ([above, earlier], mut due) = (self.steps[step].due, Cols::default());
         if let Some(cols) = cols {
-            if step > 0 && step.is_multiple_of(PHASE) {
-                self.schedule.enter(row, step);
+            due = self.schedule.due(self.simd, row, step) & cols;
+            if due.are_some() {
+                self.load_around(row, due);
+                self.awake[row] |= due;
             }
-            self.schedule.due(self.simd, step, (row, cols), &mut self.bits);
+            if (due | above).are_some() || self.hooks.always_in(row) {
+                self.update_depths(step, row, [due, above]);
+            }
         }
-        let [is_busy, is_busy_above] = [&self.bits, self.above.row(step)].map(|row| row.iter().any(|&bits| bits != 0));
-        list(&self.bits, &mut self.cols);
-        if is_busy {
-            self.load_around(row);
-            self.awake.row_mut(row).iter_mut().zip(&self.bits).for_each(|(awake, due)| *awake |= due);
-        }
-        if cols.is_some() && (is_busy || is_busy_above || self.hooks.always_in(row)) {
-            self.update_depths(step, row);
-        }
-        if has_above && (is_busy_above || self.was_busy[step] || self.hooks.always_in(row - 1)) {
+        if has_above && ((above | earlier).are_some() || self.hooks.always_in(row - 1)) {
             self.update_flows(step, row - 1);
         }
-        self.above.row_mut(step).copy_from_slice(&self.bits);
-        std::mem::swap(&mut self.cols_above[step], &mut self.cols);
-        self.was_busy[step] = is_busy_above;
+        self.steps[step].due = [due, above];
+        if due.are_some() {
+            std::mem::swap(&mut self.steps[step].listed, &mut self.spare);
+        }
     }
 
     #[inline(always)]
-    fn update_depths(&mut self, step: usize, row: usize) {
-        let (simd, is_hooked, own) = (self.simd, self.hooks.any_in(row), self.own_in(row));
+    fn update_depths(&mut self, step: usize, row: usize, [due, above]: [Cols; 2]) {
+        let (is_hooked, own) = (self.hooks.any_in(row), self.own_in(row));
         if is_hooked && step > 0 {
             self.hooks.pour(row, step, &mut self.sheet, self.tiles);
         }
-        let (constants, schedule, cols) = (&self.constants, &mut self.schedule, &self.cols);
-        let time_s = self.times_s[step];
-        let mut depths = Depths { sheet: &mut self.sheet, row, step, time_s, poured: &self.hooks.poured };
-        const TAKE: u8 = job::CATCH_UP | job::FORESEE;
-        self.signal = self.signal.max(match step {
-            _ if cols.is_empty() => 0,
-            0 => depths.update::<S, { job::FORESEE }>(simd, constants, schedule, cols, own),
-            _ if step.is_multiple_of(PHASE) => {
-                depths.update::<S, { TAKE | job::JUDGE }>(simd, constants, schedule, cols, own)
-            }
-            _ => depths.update::<S, TAKE>(simd, constants, schedule, cols, own),
-        });
-        if step > 0 {
-            depths.touch(simd, constants, [&self.bits, self.above.row(step)]);
+        let (depths, rows, schedule) = (&mut self.depths, &mut self.sheet.rows(row), &mut self.schedule);
+        let now = Moment { row, step, time_s: self.steps[step].time_s, poured: &self.hooks.poured, own };
+        match step {
+            _ if !due.are_some() => {}
+            0 => depths.foresee(rows, due, &now, schedule),
+            _ if step.is_multiple_of(PHASE) => depths.catch_up::<{ then::JUDGE }>(rows, due, &now, schedule),
+            _ => depths.catch_up::<{ then::WAIT }>(rows, due, &now, schedule),
         }
+        if step > 0 {
+            depths.touch(rows, [due, above], &now);
+        }
+        faces::list(rows.above, due, &mut self.spare);
         if is_hooked {
             self.hooks.read_depths(row, step, &mut self.sheet);
         }
@@ -248,25 +232,29 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if is_hooked && step > 0 {
             self.hooks.meter(row, step, &self.sheet, self.tiles);
         }
-        let cols = &self.cols_above[step];
-        if !cols.is_empty() {
+        let (&Step { due: [due, above], ref listed, .. }, mut waits) =
+            (&self.steps[step], self.schedule.waits(row, step));
+        if due.are_some() {
             let hooks = (is_hooked && self.hooks.limits(row)).then_some(&self.hooks);
-            let (water, due) = ((&mut self.sheet, &mut self.schedule), Due { row, step, cols });
-            let ask = || self.coming.ask(&self.work.block, self.tiles, &self.awake);
-            self.faces.update(self.simd, &self.constants, water, due, hooks, ask);
-            if !own.is_empty() {
-                self.effort.add(row, self.above.row(step), &self.own[1]);
-            }
+            let water = (&mut self.sheet, &mut waits);
+            self.faces.update(
+                self.simd,
+                water,
+                (row, step, &listed[..due.number()]),
+                hooks,
+                self.coming.asker(self.tiles),
+            );
+            self.effort.add(row, due & Cols::within(own));
         }
-        if is_hooked && (!cols.is_empty() || self.was_busy[step]) {
-            self.hooks.open(row, step, &mut self.sheet, &self.schedule);
+        if is_hooked && (due | above).are_some() {
+            self.hooks.open((row, step), &mut self.sheet, [due, above], |col| waits.of(col));
         }
     }
 
     /// Brings a row's own patches up to the task's end, and stores them.
     #[inline(always)]
     fn end(&mut self, row: usize) {
-        let (simd, Work { block, batch, steps, .. }, own) = (self.simd, self.work, self.own_in(row));
+        let (Work { block, batch, steps, .. }, own) = (self.work, self.own_in(row));
         let (step, time_s) = (steps.len(), batch.time_s(steps.end));
         // A section's face may be the north one of the block's first row.
         if (self.own[0].start..=self.own[0].end).contains(&row) && self.hooks.any_in(row - 1) {
@@ -275,39 +263,35 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if own.is_empty() {
             return;
         }
-        let (awake, above) = (self.awake.row(row), self.awake.row(row - 1));
-        for (word, bits) in self.bits.iter_mut().enumerate() {
-            *bits = (awake[word] | bits::eastward(awake, word) | above[word]) & bits::within(&self.own[1], word);
-        }
-        let is_hooked = self.hooks.any_in(row);
+        let (is_hooked, cols) = (self.hooks.any_in(row), self.changed(row));
         if is_hooked {
             self.hooks.pour(row, step, &mut self.sheet, self.tiles);
         }
-        list(&self.bits, &mut self.cols);
-        if let (Some(&first), Some(&last)) = (self.cols.first(), self.cols.last()) {
-            self.effort.end_with(block, row, first as usize..last as usize + 1, self.cols.len());
-            let mut depths = Depths { sheet: &mut self.sheet, row, step, time_s, poured: &self.hooks.poured };
-            let signal =
-                depths.update::<S, { job::CATCH_UP }>(simd, &self.constants, &mut self.schedule, &self.cols, own);
-            self.signal = self.signal.max(signal);
-            let from = (&self.sheet, &mut self.stored);
-            copy::store_patches(simd, &self.constants, (block, self.tiles), from, (row, &self.cols, time_s as f32));
+        if cols.are_some() {
+            self.effort.end_with(block, row, cols);
+            let (rows, now) =
+                (&mut self.sheet.rows(row), Moment { row, step, time_s, poured: &self.hooks.poured, own });
+            self.depths.catch_up::<{ then::END }>(rows, cols, &now, &mut self.schedule);
+            let from = (rows, &mut self.stored);
+            copy::store_patches(self.simd, self.constants, (block, self.tiles), from, (row, cols, time_s as f32));
         }
         if is_hooked {
             self.hooks.read_depths(row, step, &mut self.sheet);
         }
     }
 
+    /// The block's own patches in a row whose water may have changed.
+    #[inline(always)]
+    fn changed(&self, row: usize) -> Cols {
+        if !self.own[0].contains(&row) {
+            return Cols::default();
+        }
+        (self.awake[row] | self.awake[row].eastward() | self.awake[row - 1]) & Cols::within(self.own[1].clone())
+    }
+
     /// The columns of a row that are the block's own.
     #[inline(always)]
-    fn own_in(&self, row: usize) -> Range<u32> {
-        if self.own[0].contains(&row) { self.own[1].start as u32..self.own[1].end as u32 } else { 0..0 }
+    fn own_in(&self, row: usize) -> Range<usize> {
+        if self.own[0].contains(&row) { self.own[1].clone() } else { 0..0 }
     }
-}
-
-/// Lists the columns that a row of bits has.
-#[inline(always)]
-fn list(row: &[u64], cols: &mut Vec<u32>) {
-    cols.clear();
-    row.iter().enumerate().for_each(|(word, &bits)| cols.extend(bits::cols(word, bits)));
 }

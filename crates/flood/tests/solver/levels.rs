@@ -200,3 +200,22 @@ fn a_flood_wave_crosses_a_waiting_river_as_it_does_one_that_takes_every_step() {
     assert!(error < 3e-3, "{error} m at the gauge");
     assert!(difference(&runs, "max_depth.tif", RIVER_SIZE[1]) < 3e-3);
 }
+
+/// Water at rest may wait long, but on a chute it is fast within one wait.
+#[test]
+fn a_wait_in_which_water_crosses_a_whole_cell_is_redone() {
+    const SIZE: [usize; 2] = [4, 40];
+    let chute = |cell: Cell| (-2.0 * cell.col as f64, 0.03);
+    let mut scenario = beside_a_well(SIZE, 30.0, 0.0, chute);
+    scenario.manning = Field::Uniform(0.012);
+    let runs = [0.5, 0.01].map(|max_dt_s| {
+        scenario.solver.max_dt_s = Some(max_dt_s);
+        Run::of(&scenario)
+    });
+    // No signal is fast enough to break a basic step of half a second.
+    assert!(runs[1].number("report.json", "courant") * 0.5 / 0.01 < 0.5);
+    assert!(runs[0].number("report.json", "steps_redone") > 0.0);
+    assert_eq!(runs[1].number("report.json", "steps_redone"), 0.0);
+    let errors = ["depth.tif", "max_speed.tif"].map(|file| difference(&runs, file, SIZE[1]));
+    assert!(errors[0] < 3e-3 && errors[1] < 0.1, "{errors:?}");
+}
