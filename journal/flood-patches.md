@@ -1,5 +1,7 @@
 # The flood kernel on patches of 4 by 4 cells
 
+This page has the design. [The next](flood-kernel-cycles.md) has the roofline, and what made it faster afterwards.
+
 ## The problem
 
 0.5.0 gave each cell its own level, and computed rows of 16 cells with the lanes that were not due masked. An update took 60 to 72 cycles of one vCPU.
@@ -10,23 +12,6 @@
 | lanes with a face due | 50% | 53% | 75% |
 | extra vectors for halos | 5% | 14% | 25% |
 | time in the physics, in judging, and in the rest | 60, 20, 20% | 55, 19, 26% | 46, 16, 38% |
-
-## The roofline
-
-A patch's update is now about 660 vector instructions: 420 to drive its faces, 85 for friction, 130 for its depths and 25 to commit. It has about 20 divisions and roots, which run beside
-those. Zen 5 has four vector pipes, so the floor is 165 cycles a patch, or **10 cycles an update** on a whole core, and about 20 on a vCPU whose sibling is busy. With AVX2 on Zen 3 it is about twice that.
-
-On a busy machine the storm takes about 680 cycles for each patch that is computed, halos included, which is 52 for each update that counts. So it is **2.5 times above the floor**:
-
-| share of the time | AVX-512, busy machine | AVX2, 32 threads, quiet |
-| --- | --- | --- |
-| driving the faces, and friction | 33% | 46% |
-| the depths, judging and foreseeing | 21% | about 23% |
-| loading and storing patches | 16% | about 10% |
-| committing, listing and prefetching | 9% | about 7% |
-| hooks, rims, maps and the operating system | the rest | the rest |
-
-The second column tells the loops apart by their sizes, so only its first row is sure. Halos add 22% to the patches in blocks of 256 by 256, 39% in Missoula's, and about 50% in a small river's.
 
 ## The prototype
 
@@ -58,7 +43,7 @@ new rain. Carrying levels between tasks would need a fourth layer or a second se
 at the start of each phase every patch that is still needed is wholly right. Judging it then costs no halo, and nor does telling its neighbours for the next phase. That replaces the prototype's shorter tasks around surges. It needs
 a time for each cell and not each patch, since a fast neighbour may bring one edge of a patch up to date.
 
-**Each step is one row behind the last,** where the prototype has two. A step keeps the flows that it has replaced for the row below. That halves the ring, to 1.3 MB for 256 columns.
+**Each step is one row behind the last,** where the prototype has two. A step keeps the flows that it will replace for the row below. That halves the ring, to 1.3 MB for 256 columns.
 
 **The prototype's predictor is unstable.** I made the step linear, as `bench/flood_stability.py` does, before writing any of it.
 
@@ -86,7 +71,7 @@ one of them, and it came after the timings below.
 
 **Hooks** are in one file, and a row of patches with none calls none. Sources and weirs still use scalar code.
 
-## The result
+## The first result
 
 These are seconds of `run` alone, on a quiet machine of 32 vCPUs **with AVX2 only**: the median and range of three runs in turn, at the first commit that had the kernel whole. No quiet machine with AVX-512 was at hand.
 
@@ -100,12 +85,47 @@ These are seconds of `run` alone, on a quiet machine of 32 vCPUs **with AVX2 onl
 | `members` | 13.4 (13.2-15.1) | 11.0 (10.2-11.4) | 1.2 | 381, 305 |
 
 The new build also has the other changes since 0.5.0, and new shapes of blocks. On one busy vCPU with AVX-512, against the commit before, a storm on a million cells took 15.3 s for 25.1, Missoula 11.2 for 18.2, and
-the small river 22.5 for 24.3. Those are single runs. **The aim was 3 times on storms and 2 on rivers, and it is not met.**
+the small river 22.5 for 24.3. Those are single runs. **The aim was 3 times on storms and 2 on rivers, and that did not meet it.**
 
 The number of updates is the prototype's: 900 for each cell of its kind of storm, against 950. The rest of its gain went to halos, to the copy, to judging again, to [the rule for ponds](bug-a-stream-made-its-pond-slosh.md) and to hooks.
 
 On seed 77 of `bench/flood_accuracy.py`, the worst peak is 0.43% off where the old kernel's is 0.33%, and the worst depth RMSE is 0.07 mm against 0.10. Most peaks on soil and on rough ground are closer to short steps than before. Those on
 paving, in rivers and in coarse cells are further, by up to 0.12 points, and speeds under soil and radar rain by up to 0.004 m/s. All are under half of each limit.
+
+## A film that only just rises
+
+The Python suite found what the solver's own tests and 180 showers had not. A burst that only just wets soaking ground peaked 630 times lower in short steps than in the usual ones. The prototype counts the depth over the film as at least 1 mm, so a
+patch could wait while its water rose by 0.1 mm. But a face hardly moves in the wait in which it opens, and that was the whole burst. Rising water now counts as at least 0.01 mm, for 1.4% more updates on the storm and 2.5% on the river.
+
+That flow also has a cusp where the rain stops, which the flux of a step's middle cuts off. I first left the prediction out for all water in the first wait after a change of rain. A wave of runoff then peaked
+just over 0.5% high, and failed its test. Now only water that clings leaves it out.
+
+## Which Courant numbers are checked
+
+0.5.0 checked a cell's number for the basic step whenever one of its faces changed, and redid the batch if that passed 1. It never redid a wait: a cell whose water had quickened only took a faster level. The first kernel on patches was less strict in two ways.
+
+- A cell at the edge of a slow patch was not checked when a faster neighbour changed its west or north face. It is now.
+- A wait of two steps that starts at step 2, 6, 10 or 14 is not judged. It can't be: the outermost patch is half wrong by then, so its level could differ from its owner's, and the halo would have to double.
+
+So every wait is now checked at its end. If water has crossed more than a cell in it, the batch is redone, which 0.5.0 never did. That found a real fault. Water at rest on a chute was given a long wait, and its top cell was
+drained to nothing, where short steps leave 1.5 mm. With the check it has 1.3 mm.
+
+I feared that some cell among millions would break a wait in every batch. But at the ends of 45,000 tasks of three floods the greatest such number was 0.55, and *county*, mirrored Missoula and `paving` redo no more steps than before. A wait's number for
+waves is judged at its start, and is not checked again, since in a pit it goes by the faces' depths and not the cell's.
+
+## Fresh showers
+
+`bench/flood_showers.py` compares each build with its own short steps. None of these seeds had been used before.
+
+| showers | build | median worst peak | over 1% | over 2% | worst |
+| --- | --- | --- | --- | --- | --- |
+| 240 from seed 20,000 | 0.5.0 | 0.47% | 58 | 31 | 73% |
+| | patches | 0.36% | 40 | 8 | **7.1%** |
+| 300 from seed 30,000 | 0.5.0 | 0.54% | 72 | 45 | 110% |
+| | patches, with today's formulas | 0.33% | 27 | 10 | 3.2% |
+
+Much of that gain is [the rule for ponds](bug-a-stream-made-its-pond-slosh.md). **Two of the first 240 are past the script's limit of 5%,** and 0.5.0 is within 1% on both. In each, one section's peak does not settle as steps shrink. For seed 20,086 it is
+29.7, 31.3, 31.0 and 28.7 m³/s from the usual steps down to 0.03 s, where 0.5.0 has 30.2 to 30.7. Seed 20,126 crosses a pond that rings, in 0.5.0 too. I did not trace the first.
 
 ## What did not pay
 
@@ -117,19 +137,11 @@ Waits are set by the Courant number, and hardly by the rule of change. These are
 | waves count two thirds as much where friction rules | 5, 3, 0% | too little for a weaker guard |
 | neighbours may be two levels slower | 6, 8, 1% | likewise |
 | waits of up to 32 s | 0, 1, 0% | |
+| a wait may have all of `alpha`, and not 0.95 of it | 4, 3, 6% | of 300 showers, 35 were over 1% off, against 27 |
+| no rule for calm water | 7, 9, 0% | the pond above |
+| calm water counts twice the mean depth, and not four times | 3, 3, 0% | too little for a fault that shows in one shower of 180 |
+| waves count once, and not 1.5 times | 6, 11, 0% | levels would resonate |
 
 Prefetching the next rows, dense slots for the replaced flows, and fewer calls of hooks went in together. On the busy machine they gained nothing that I could measure, and each is untested by itself.
 
 I meant to skip those patches of the halo whose news can't reach the block. Judging again defeats that: any patch that is due at a phase's start can pass news on, and most are.
-
-## What remains
-
-1. **The faces' loop** is a third to a half of the time, at 420 instructions with about 50 spills. Most patches need only part of it: a river has no clinging water, and sheet flow no pond. Branches on whole patches would keep the bits.
-2. **Halos** cost a small grid 40 to 50%. A member of a large ensemble could be one block, if `volume.json` did not depend on the blocks. A river's blocks could be larger where cores are few.
-3. **The first step** reads each patch four times, to resume, judge, foresee and drive, and the last twice. Those loops could be joined.
-4. **The tide, the small river and radar** spend a quarter to a third of their processor time in the operating system. That is waiting for rims and surveys, and no kernel will cure it.
-5. **Before it lands:** a test for the calm pond, some hundreds of fresh showers, the suites of the command and of Python, whose small floods now have fewer blocks, and the figures in the docs. A wait's own Courant number
-   is checked only at every fourth step, and a patch that fails quickens and is not redone. The basic step's is checked at every update, and redone, as before.
-6. The dealer's cost of a block has not been fitted again, and *county*, *river*, `week` and separate machines have not been timed. Rims are a quarter larger for large grids.
-
-The kernel as it stands is commit 226ae78b in the history of main, which does not use it yet.
