@@ -17,7 +17,17 @@ Caches are colder that way than in a real run. The CPU is a Zen 5 at 3.5 GHz, wi
 | times as fast as 0.5.0 | 2.1 | 1.55 | 1.35 | 1.85 | 1.45 | 1.2 |
 | the prototype | 7.0 | 5.1 | | | | |
 
-Each is one run. **The aim was 3 times on storms and 2 on rivers, and it is not met.**
+Each is one run. These are seconds of `run` and `verify` on a quiet machine of 32 vCPUs **with AVX2 only**, as the median and range of three runs in turn. The new build, e225c54d, has the other changes since 0.5.0 too.
+
+| flood | 0.5.0 | patches | gain | processor seconds |
+| --- | --- | --- | --- | --- |
+| `short-county` | 15.3 (13.1-15.5) | 7.2 (6.7-7.8) | 2.1 | 428, 212 |
+| Missoula, mirrored | 8.9 (7.8-8.9) | 4.4 (4.2-5.1) | 2.0 | 251, 124 |
+| Missoula | 1.86 (1.67-2.76) | 1.30 (1.29-2.32) | 1.4 | 52, 36 |
+| the same on 8 vCPUs | 3.10 (3.07-3.68) | 2.22 (2.20-2.97) | 1.4 | 24, 17 |
+| `small-river` | 5.4 (5.2-8.0) | 4.3 (4.2-7.5) | 1.3 | 85, 77 |
+
+**The aim was 3 times on storms and 2 on rivers, and it is not met.**
 
 ## What each change gained
 
@@ -29,6 +39,9 @@ Each is one run. **The aim was 3 times on storms and 2 on rivers, and it is not 
 | prefetching into the first cache and not the second | 10.55 | 5% |
 | judging within the depths' loop, with a third fewer instructions, and no branch for choked faces | 10.15 | 4% |
 | [the stricter Courant check](flood-patches.md#which-courant-numbers-are-checked) | 10.25 | −1% |
+
+Two later changes don't touch storms. The cells of a level are limited as vectors, and its height is read once a step, which gains 4 to 5% on the start of `tide`. Floods without rain skip the formula for clinging
+where no face needs it, which gains 1% on the river, and 3% with AVX2. The tide's figure includes that.
 
 **Short loops.** A face is one chain of about 150 cycles, and the CPU holds too few waiting instructions to start the next patch meanwhile. In the profile, samples piled up along the chain, and the rest retired eight at a time.
 Each loop's chain is now about 50 cycles. `Lanes` does each operation to a patch's east and south faces in turn, so two chains are always under way. Advection stays apart, since two of it would not fit the registers.
@@ -75,6 +88,7 @@ Those counts include each loop's set-up. With AVX-512 only the first judging use
 | 24 patches at once in the faces' loops, and not 8 | 2 to 3% slower: they leave the first cache |
 | joining `rub` and `resist` | the same time |
 | prefetching just before each load and store | 1 to 3% slower. No prefetching at all is 8 to 11% slower |
+| prefetching the arrival times too | the same time |
 | loading floats as whole numbers, so that the compiler moves lanes in one instruction | the same code |
 | leaving out faces of the outermost ring whose neighbours are slow | about 1% by count; not built |
 | strips of 16 patches, to stay in the second cache | each step lies one patch behind the last, so a patch would still be fetched two or three times in a task, against 4.6; not built |

@@ -162,11 +162,15 @@ impl<'a> Faces<'a> {
                 meanwhile();
             }
             let staged = &mut staged[..some.len()];
-            if constants.has_levels && hooks.is_some() {
+            let has_levels = constants.has_levels && hooks.is_some();
+            if has_levels {
                 apart!(simd, hold(simd, rows.even(), staged));
             }
             apart!(simd, drive(simd, constants, rows.even(), staged));
             meanwhile();
+            if has_levels {
+                apart!(simd, limit_held(simd, constants, rows.even(), staged));
+            }
             if let Some(hooks) = hooks {
                 hooks.limit(rows, waits, (row, step), staged);
             }
@@ -226,6 +230,25 @@ fn hold<S: Simd>(simd: S, Rows { here, extras, extras_below, .. }: Rows<'_>, sta
             let brought = is_held.select(-own * flux.abs(), staged!(simd, layers, part, brought));
             let advected = Advected { brought, entering: staged!(simd, layers, part, entering) };
             stage!(simd, layers, part, advected: brought);
+        });
+    }
+}
+
+/// Like a reservoir, it gives no more than critical flow.
+#[inline(always)]
+fn limit_held<S: Simd>(
+    simd: S,
+    constants: &Constants,
+    Rows { extras, extras_below, .. }: Rows<'_>,
+    staged: &mut [Staged<'_>],
+) {
+    for &mut Staged { col, ref mut layers, .. } in staged {
+        for_parts!(part, {
+            let held = pair(simd, part, &extras[col], [&extras[col + 1], &extras_below[col]], Extra::Held);
+            let mut faces = driven(simd, layers, part);
+            let is_held = faces.velocity.over(0.0).select(held[0], held[1]).over(0.0);
+            faces.most2 = is_held.select(faces.most2.min(momentum::critical2(constants, faces.depth)), faces.most2);
+            stage!(simd, layers, part, faces: most2);
         });
     }
 }

@@ -15,7 +15,7 @@ use super::sheet::{self, Extra, Field, Rows, Sheet};
 use super::sources::Sources;
 use super::vector::SIDE;
 use super::weirs::Passing;
-use super::{Constants, Tiles, U, V, Work, sections};
+use super::{Constants, Tiles, U, V, Work, momentum, sections};
 use crate::boundary::Boundary;
 use crate::{GRAVITY, Model, passed};
 
@@ -168,30 +168,28 @@ impl<'a, 'w> Hooks<'a, 'w> {
     /// Lowers the greatest fluxes of some patches' faces, before friction.
     ///
     /// Like a reservoir, a source gives no more than critical flow. Otherwise its water would take the speed of that
-    /// which left before, and make a jet out of nothing. Weirs have their own limits.
+    /// which left before, and make a jet out of nothing. The cells of levels are many, so the faces' own loops limit
+    /// those. Weirs have their own limits.
     pub fn limit(&self, rows: &Rows<'_>, waits: &Waits<'_>, (row, step): (usize, usize), staged: &mut [Staged<'_>]) {
         let (Work { boundary, batch, steps, .. }, lines) = (self.work, lines(row));
         let cols = staged[0].col * SIDE..(staged[staged.len() - 1].col + 1) * SIDE;
         let find = |staged: &[Staged<'_>], col: usize| staged.iter().position(|patch| patch.col == col / SIDE);
         for line in lines.start..=lines.end {
-            for &(col, is_held) in boundary.fed.row(line).iter().filter(|fed| (cols.start..=cols.end).contains(&fed.0))
+            for &(col, _) in
+                boundary.fed.row(line).iter().filter(|(col, is_held)| !is_held && (cols.start..=cols.end).contains(col))
             {
                 let faces =
                     [(U, line, col, true), (V, line, col, true), (U, line, col - 1, false), (V, line - 1, col, false)];
                 for (layer, line, col, forward) in faces.into_iter().filter(|face| lines.contains(&face.1)) {
                     let Some(patch) = find(staged, col) else { continue };
                     let (faces, place) = (&mut staged[patch].layers[layer], sheet::place(line, col));
-                    let mut energy = faces.depth.0[place];
-                    if energy > 0.0 && (faces.velocity.0[place] > 0.0) == forward {
-                        if !is_held {
-                            let (sign, bed_m) =
-                                (if forward { 1.0 } else { -1.0 }, rows.beside(Field::Bed, layer, line, col));
-                            let behind = (sign * faces.in_line(place)[usize::from(!forward)]).max(0.0);
-                            energy +=
-                                behind * behind * (0.5 / GRAVITY) as f32 + (sign * (bed_m[0] - bed_m[1])).max(0.0);
-                        }
+                    if faces.depth.0[place] > 0.0 && (faces.velocity.0[place] > 0.0) == forward {
+                        let (sign, bed_m) =
+                            (if forward { 1.0 } else { -1.0 }, rows.beside(Field::Bed, layer, line, col));
+                        let behind = (sign * faces.in_line(place)[usize::from(!forward)]).max(0.0);
+                        let head = behind * behind * (0.5 / GRAVITY) as f32 + (sign * (bed_m[0] - bed_m[1])).max(0.0);
                         let most2 = &mut faces.most2.0[place];
-                        *most2 = most2.min(self.constants.weir * energy * energy * energy);
+                        *most2 = most2.min(momentum::critical2(self.constants, faces.depth.0[place] + head));
                     }
                 }
             }

@@ -114,6 +114,8 @@ struct Constants {
     pace: Pace,
     /// The soil's law, unless its rate is uniform.
     soil: Option<SoilLaw>,
+    /// Whether the flood has rain at any time.
+    ever_rains: bool,
     rains_everywhere: bool,
     has_rain_map: bool,
     has_n2_map: bool,
@@ -143,6 +145,7 @@ impl Constants {
             n2: model.uniform_n2(),
             pace: Pace::new(model, work),
             soil: model.scenario.soil.as_ref().map(|soil| soil.law),
+            ever_rains: model.settings.rains,
             rains_everywhere: work.uniform_rain_m_s > 0.0,
             has_rain_map: tiles.rain.is_some(),
             has_n2_map: !tiles.ground.n2.is_empty(),

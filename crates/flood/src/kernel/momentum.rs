@@ -3,6 +3,8 @@
 //! The same code serves east faces and south faces: *before* and *after* are the cells on a face's two sides, in the
 //! direction of positive flow. All here is a pure function of lanes, and knows nothing of patches or their levels.
 
+use std::ops::Mul;
+
 use fearless_simd::prelude::*;
 
 use super::lanes::Lanes;
@@ -191,6 +193,12 @@ pub fn of_opening(constants: &Constants, velocity: f32, flux: f32) -> f32 {
     f32::from_bits(flux.to_bits() & !(IN_LINE | ASIDE) | if gives { IN_LINE } else { 0 })
 }
 
+/// The square of the critical flux for an energy head, of some lanes or of one face.
+#[inline(always)]
+pub fn critical2<T: Copy + Mul<Output = T> + Mul<f32, Output = T>>(constants: &Constants, energy: T) -> T {
+    (energy * constants.weir) * (energy * energy)
+}
+
 /// Finds what the flows around some faces give them, given the depths before and after.
 #[inline(always)]
 pub fn advect<S: Simd, const N: usize>(
@@ -252,7 +260,7 @@ pub fn drive<S: Simd, const N: usize>(
     // No more passes a rise of the bed than critical flow with the energy of the water that comes to it.
     let behind = forward.select(in_line[0], in_line[1]);
     let energy = (behind * behind).mul_add((0.5 / GRAVITY) as f32, level);
-    let most2 = (sill.step * velocity).over(0.0).select((energy * constants.weir) * (energy * energy), f32::INFINITY);
+    let most2 = (sill.step * velocity).over(0.0).select(critical2(constants, energy), f32::INFINITY);
     Driven { velocity, depth, most2, freed: level.mul_add(1.0 / FILM_M, -DRAINED_M / FILM_M) }
 }
 
@@ -268,13 +276,17 @@ impl<S: Simd, const N: usize> Driven<S, N> {
         wait: &Wait,
     ) -> Friction<S, N> {
         let (whole, speed, freed) = (whole2.sqrt(), own.abs(), self.freed);
-        let drag = power(self.depth, &constants.drag) * rubbed;
+        let (mut drag, mut sideways) = (power(self.depth, &constants.drag) * rubbed, (whole - speed) * 0.5);
         // Within a film's depth of the film, the speed rises from nothing to Manning's. Such water can double in a step, so
         // the old velocities give only the flow's direction. A face that was shut takes a step to find that, and hardly moves.
-        let (clings, was_shut) = (freed.under(1.0), own.equals(0.0));
-        let clinging = whole / (was_shut.select(whole, speed.max(whole * (1.0 / MOST_SLANT))) * (freed * freed));
-        let sideways = clings.select(was_shut.select(1.0, 0.0), (whole - speed) * 0.5);
-        let drag = clings.select(drag * clinging, drag);
+        let clings = freed.under(1.0);
+        // Without rain, few patches have any.
+        if constants.ever_rains || (clings & self.depth.over(0.0)).any() {
+            let was_shut = own.equals(0.0);
+            let clinging = whole / (was_shut.select(whole, speed.max(whole * (1.0 / MOST_SLANT))) * (freed * freed));
+            (drag, sideways) =
+                (clings.select(drag * clinging, drag), clings.select(was_shut.select(1.0, 0.0), sideways));
+        }
         // The cell upstream keeps its film.
         let fastest = (self.most2.sqrt() / (self.depth * constants.spread)).min(freed * wait.crossing_m_s);
         Friction { drag, half: drag.mul_add(sideways, 0.5), fastest }

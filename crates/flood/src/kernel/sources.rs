@@ -16,6 +16,8 @@ pub struct Sources<'a> {
     work: &'a Work<'a>,
     /// How each inflow that reaches the tile is spread during the batch.
     spreads: BTreeMap<usize, Spread>,
+    /// The height of each level that does, after each of the task's steps.
+    levels_m: BTreeMap<usize, Vec<f64>>,
 }
 
 impl<'a> Sources<'a> {
@@ -28,7 +30,12 @@ impl<'a> Sources<'a> {
                 Spread::new(&model.edges.inflows[source.inflow], m3_s)
             });
         }
-        Self { model, work, spreads }
+        let mut levels_m = BTreeMap::new();
+        for (_, held) in work.boundary.levels.all() {
+            let after = |step| model.scenario.levels[held.level].level_m.at(work.batch.time_s(step + 1));
+            levels_m.entry(held.level).or_insert_with(|| work.steps.clone().map(after).collect());
+        }
+        Self { model, work, spreads, levels_m }
     }
 
     /// Adds a step's inflows to the depths that a row gains.
@@ -55,13 +62,9 @@ impl<'a> Sources<'a> {
         (tally, passed, readings): (&mut Tally, &mut [Depths], &mut [i64]),
     ) {
         let Work { boundary, batch, steps, .. } = self.work;
-        let mut last = (usize::MAX, 0.0);
         // The tile's first column has no west face, and is too far away to matter.
         for held in boundary.levels.row(row).iter().filter(|held| held.col > 0) {
-            if held.level != last.0 {
-                last = (held.level, self.model.scenario.levels[held.level].level_m.at(batch.time_s(step + 1)));
-            }
-            let (level_m, col) = (last.1, held.col);
+            let (level_m, col) = (self.levels_m[&held.level][step - steps.start], held.col);
             let bed_m = f64::from(sheet.get(Field::Bed, row, col));
             let imposed = (level_m - bed_m).max(0.0) as f32;
             let unheld =
