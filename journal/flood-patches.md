@@ -123,8 +123,12 @@ waves is judged at its start, and is not checked again, since in a pit it goes b
 | | patches | 0.36% | 40 | 8 | **7.1%** |
 | 300 from seed 30,000 | 0.5.0 | 0.54% | 72 | 45 | 110% |
 | | patches, with today's formulas | 0.33% | 27 | 10 | 3.2% |
+| 100 from seed 40,000, on the script's own hills | 0.5.0 | 0.40% | 16 | 7 | 64% |
+| | patches, likewise | 0.26% | 7 | 1 | 4.8% |
 
-Much of that gain is [the rule for ponds](bug-a-stream-made-its-pond-slosh.md). **Two of the first 240 are past the script's limit of 5%,** and 0.5.0 is within 1% on both. In each, one section's peak does not settle as steps shrink. For seed 20,086 it is
+Much of that gain is [the rule for ponds](bug-a-stream-made-its-pond-slosh.md). The worst map of depths is over ten times closer than 0.5.0's. The worst map of speeds is closer in the first sweep, and further in the others: 0.040 m/s RMSE against 0.028, and 0.022 against 0.013.
+
+**Two of the first 240 are past the script's limit of 5%,** and 0.5.0 is within 1% on both. In each, one section's peak does not settle as steps shrink. For seed 20,086 it is
 29.7, 31.3, 31.0 and 28.7 m³/s from the usual steps down to 0.03 s, where 0.5.0 has 30.2 to 30.7. Seed 20,126 crosses a pond that rings, in 0.5.0 too. I did not trace the first.
 
 ## What did not pay
