@@ -30,13 +30,8 @@ def maps_of(out: Path) -> Status:
     return {name: checksum for name, checksum in checksums.items() if name.endswith(".tif")}
 
 
-def solve(
-    args: argparse.Namespace, timer: Timer, options: str, lose: Callable[[], object] | None, look: Callable[[], None]
-) -> tuple[Figures, Status]:
-    """Runs the flood once. It calls `look` every second or so, and `lose` at 80%."""
-    before = timer.ask("cluster", "status")
-    run = int(timer.call("submit", *options.split(), "flood", args.scenario))
-    timer.end("submit")
+def follow(timer: Timer, run: int, lose: Callable[[], object] | None, look: Callable[[], None]) -> Status:
+    """Notes when each phase of a run ends, and returns its last view."""
     while True:
         view: Status = next(view for view in timer.ask("ps") if view["run"] == run)
         if view["state"] not in ("queued", "starting"):
@@ -50,13 +45,26 @@ def solve(
                 lose = None
         if view["ended"]:
             timer.end("end")
-            break
+            if lose:
+                raise RuntimeError("the run ended before the loss")
+            return view
+        before = time.process_time()
         look()
-        time.sleep(1)
-    if args.log or view["state"] != "complete":
-        print(timer.call("logs", run), file=sys.stderr)
-    if lose:
-        raise RuntimeError("the run ended before the loss")
+        # Looking at thousands of processes takes a while, and must not become a load itself.
+        time.sleep(max(1, 20 * (time.process_time() - before)))
+
+
+def solve(
+    args: argparse.Namespace, timer: Timer, options: str, lose: Callable[[], object] | None, look: Callable[[], None]
+) -> tuple[Figures, Status]:
+    """Runs the flood once. It calls `look` every second or so, and `lose` at 80%."""
+    before = timer.ask("cluster", "status")
+    run = int(timer.call("submit", *options.split(), "flood", args.scenario))
+    timer.end("submit")
+    try:
+        view = follow(timer, run, lose, look)
+    finally:
+        print(timer.call("logs", run, "--patience", 5), end="", file=sys.stderr)
     timer.call("fetch", run, "--out", args.out, "--only", args.only)
     timer.end("fetch")
     timer.call("verify", args.out, "flood", args.scenario)
@@ -123,7 +131,6 @@ def main() -> None:
     add("--command", type=Path, default=RELEASE / "ledgerline", metavar="FILE", help="the ledgerline binary")
     add("--options", default="", help="for submit")
     add("--lose", metavar="WHAT", help="at 80%%: with --agents a zone, such as rack1, and otherwise a command to run")
-    add("--log", action="store_true", help="print each run's log")
     add("--agents", type=int, nargs="+", metavar="N", help="the sizes of the clusters to start here")
     add("--zones", type=int, default=15, help="of such a cluster (default: 15)")
     add("--port", type=int, default=23000, help="its first port (default: 23000)")

@@ -16,6 +16,8 @@ from harness import Status, children, nodes_of, peak_resident_bytes
 from standing import Timer
 
 VOTERS = 5
+# A healthy agent among hundreds may get no CPU for the default of 2 to 4 s. A loss is noticed that much later.
+SILENCE_SECONDS = 30
 
 
 @dataclass
@@ -115,7 +117,8 @@ class Loopback:
         # Hundreds of nodes would starve the voters, which on machines of their own they could not.
         line = ["nice", "-n", "0" if number < VOTERS else "19"]
         line += [str(self.command), "agent", f"--name={name}", f"--dir={name}", f"--zone={zone}", "--cores=1"]
-        line += ["--memory=4GiB", "--credentials=keys/machine.pem", f"--bookmarks={self.folder / 'bookmarks'}"]
+        line += ["--memory=4GiB", "--credentials=keys/machine.pem", f"--silence={SILENCE_SECONDS}"]
+        line += [f"--bookmarks={self.folder / 'bookmarks'}"]
         line += [f"--listen=127.0.0.1:{self.port + number}", f"--join={self.env['LEDGERLINE_CLUSTER']}"]
         with (self.folder / f"{name}.log").open("wb") as log:
             self.agents[name] = subprocess.Popen(
