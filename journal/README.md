@@ -10,6 +10,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [engine](engine.md) | prefixes, cuts, relays, and how a read's value reaches every node |
 | [moves](moves.md) | groups that move, tasks that write several, and saves that stay ordered across them |
 | [bulk-sweeps](bulk-sweeps.md) | jumping over other nodes' blocks, versions that are derived, and a survey in linear time |
+| [climbing](climbing.md) | a flood from files on up to 1,000 agents, and what grows with them |
+| [fast-results](fast-results.md) | a quick `verify`, and fetching only some files |
 | [memory-outside-tiles](memory-outside-tiles.md) | bounding the log of reads, and the arguments of waiting tasks |
 | [node-threads](node-threads.md) | which thread walks, sends and polls, and where tiles' memory comes from |
 | [waiting](waiting.md) | what a flood's step waits for on separate machines, and the default nodes and workers |

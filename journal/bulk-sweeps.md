@@ -70,3 +70,43 @@ A block that wakes joins the node of a neighbour, and the patches are cut early 
 - A grid that grows learns three patterns anew after each wake, each by a pass over all blocks. So a river whose blocks wake in every batch gains less.
 - Memory fell little. A node still keeps 32 bytes for each of a foreign block's 20 tiles. To go much lower, rims would need no state of their own.
 - Declaring 1.6 million tiles takes half a second, and a restarted node does that too.
+
+## The rest of a foreign block
+
+A profile of 256 nodes against one of 32 showed 63 s more in the programs' threads. Each line below is its own share of that, or of a later profile's difference.
+
+| cost | seconds | what was done |
+| --- | --- | --- |
+| Glances, block by block | 9, and more in copies | `Grid::for_each` makes them a sweep, and likewise the restart copy, the rain, and the first and last tasks. It shares the grid's series, since a tile has only one claim |
+| Measuring the heap | 6 | It was paced by the wall clock, so idle nodes paid too. It goes by the process's CPU time |
+| Formatting names | 5 | A block's label is hashed from its numbers, and only the owner spells it |
+| Cutting the patches anew | 7 | No cut is tried if even a perfect one would not pay, and one that is tried asks for fewer shapes |
+| A pass over all blocks for each pattern, after any tile came to the node | 10 | A pattern notes which runs of 32 records each word of 64 tasks uses, at a few bytes a task, and wakes only those |
+
+The eight rims of one turn now share one record. A block then has 10 records in place of 24, and costs a foreign node about 0.8 KiB in all, with the flood's own lists.
+Keeping no state at all for foreign blocks would need every visit and move to make it real first, and was not built.
+
+**The aim of 1.4 is not met.** On 16,384 blocks of 24 by 24, with 2.1 million tasks on 8 cores:
+
+| CPU seconds | 32 nodes | 256 nodes | ratio |
+| --- | --- | --- | --- |
+| `--save-every 10000`, three runs in turn. The 256 made one save, and the 32 none | 222, 231, 232 | 335, 365, 371 | 1.51, 1.58, 1.60 |
+| `--save-every never`, once | 196 | 289 | 1.48 |
+
+Of the 111 s by which the last pair's profiles differ, the programs' threads have 37, the sockets' threads 32, the workers 27, and the save and the reports 16.
+The 256 nodes send 3.6 times as many rims, and 13.5 GiB in place of 4.5. So the first row would stay above 1.3 if the walk were free.
+What is left of the walk is spread thinly: learning eight patterns, declaring, the dealer's pass over each survey, and the maps.
+
+### A real restart
+
+One of 8 nodes was killed 51 s into a flood, just after a save. The figure is the CPU time of the new process's own thread, until its workers began.
+
+| blocks | seconds | of the run's age |
+| --- | --- | --- |
+| the usual ones, on 4 million cells | 0.056 | 0.11% |
+| 4,096 of 24 by 24, the smallest that there are | 0.58 | 1.1% |
+
+In the second case the node passes 320,000 of its own tasks at 1.8 µs each, and running one took only 120 µs.
+
+The differential test now has sets, and its plain walk has none. Three mistakes that were put into the sets and the waking by hand each made it fail. 4,000 new
+seeds of `--sweeps` passed. The simulator's programs have no sets, and too few tasks in a sweep to test the waking.
