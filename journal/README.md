@@ -133,6 +133,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [tiles-and-radar](tiles-and-radar.md) | ten thousand tiles without reading every header, libraries for NetCDF and Zarr, and placing pixels in any grid |
 | [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |
 | [placing-lines](placing-lines.md) | which system a line is in, datums, and labels that leave doubt |
+| [chosen-maps](chosen-maps.md) | records that follow `maps`, durations without drift, velocities of cells, and the place that limits the step |
 | [result-maps](result-maps.md) | writing one map from many owners |
 | [compressed-maps](compressed-maps.md) | compressing maps whose offsets depend on the data, and fetching them with one write |
 | [around-the-steps](around-the-steps.md) | a flood's time outside its steps. It replaces the last page's cache and predictor |

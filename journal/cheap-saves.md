@@ -43,7 +43,7 @@ It was half of the bytes on the link. It moves at each ninth of a run, so a run 
 
 The last is a trade of time for time, so it needed a count of how often storms break a batch. I ran 300 of 128² cells, on real and generated terrain
 with cells of 1 to 30 m, n from 0.013 to 0.08, and steady, peaked, double and radar rain of 20 to 150 mm/h. Ten broke one. Seven of those redid under 170 steps.
-The old rule made a copy in 298 storms, and the new one in about a third. The worst change was a storm that redid 20% of its steps in place of 10%.
+The old rule made a copy in 298 storms, and the new one in 91. Two storms redid more: 20% of their steps in place of 10%, and 12% in place of 5%.
 The price is the bound: an unforeseen break late in a storm now redoes all of it, once. Floods with an inflow, a level or first water keep their bound.
 
 ## Packing

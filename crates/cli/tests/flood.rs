@@ -68,6 +68,21 @@ fn a_flood_that_loses_a_node_and_its_disk_has_the_sequential_bytes() {
 }
 
 #[test]
+fn so_has_one_with_other_maps_and_snapshots() {
+    let scene = Scene::new();
+    let keys = "maps = ['time_of_peak_s', 'duration_s']\nsnapshots = ['level', 'velocity']\nmaxima_from_s = 1300";
+    fs::write(scene.path("river.toml"), format!("{keys}\n{RIVER}")).unwrap();
+    let files = [
+        "time_of_peak_s.tif",
+        "duration_s.tif",
+        "level_001000s.tif",
+        "velocity_x_001000s.tif",
+        "velocity_y_001000s.tif",
+    ];
+    assert_outlasts_a_loss(&scene, "river.toml", &files);
+}
+
+#[test]
 fn a_flood_that_is_continued_on_other_nodes_through_a_loss_has_the_bytes_of_one_run() {
     let scene = Scene::new();
     let write = |file: &str, text: String| fs::write(scene.path(file), text).unwrap();

@@ -28,7 +28,7 @@ pub use output::{
 };
 pub use raster::{Field, Raster};
 pub use scenario::{
-    Beyond, Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, Member,
-    Placement, Rain, Scenario, Section, Settings, Soil, SoilLaw, Stretch, Weir,
+    Beyond, Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, MapKind, Member,
+    Placement, Rain, Scenario, Section, Settings, Snapshot, Soil, SoilLaw, Stretch, Weir,
 };
 pub use series::{Series, Times};

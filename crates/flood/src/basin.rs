@@ -16,7 +16,8 @@ use crate::edges::Owner;
 use crate::gains::Gains;
 use crate::ground::{self, Ground};
 use crate::kernel::culverts::{Part, PartTiles};
-use crate::kernel::{self, Tiles, records, sections};
+use crate::kernel::records::Lines;
+use crate::kernel::{self, Tiles, sections};
 use crate::passed::{Depths, Passed};
 use crate::survey::{self, Pending, Survey, Surveyor};
 use crate::tally::Tally;
@@ -170,10 +171,11 @@ impl Basin {
 
     /// Makes the water as it is now the restart point.
     pub fn keep(&mut self, flow: &mut Flow) {
+        let lines = Lines::of(&self.model.scenario);
         let [cells, tally] = ["kept water", "kept tally"].map(|kind| self.model.own(kind));
         for block in self.water.blocks_after(std::mem::replace(&mut self.kept_blocks, self.tallies.len())) {
             if let (Some((_, group)), Some(tiles)) = (self.water.tile(&block), &mut self.companions[block.index]) {
-                let cells = flow.tile(block.label(&cells), restart_copy::len(&block), group);
+                let cells = flow.tile(block.label(&cells), restart_copy::len(lines, &block), group);
                 tiles.kept = Some(Kept { cells, tally: flow.tile(block.label(&tally), 1, group) });
             }
         }
@@ -182,8 +184,8 @@ impl Basin {
             let kept = tiles.kept.expect("it has been declared");
             ((water.read(), tiles.records.read(), tiles.tally.read()), kept.cells.fill(), kept.tally.fill())
         };
-        self.water.for_each(flow, "keep", (), accesses, |(), block, (from, cells, tally)| {
-            restart_copy::pack(block, from.0, from.1, cells);
+        self.water.for_each(flow, "keep", (), accesses, move |(), block, (from, cells, tally)| {
+            restart_copy::pack(lines, block, from.0, from.1, cells);
             tally.copy_from_slice(from.2);
         });
         self.culverts.keep(flow);
@@ -199,11 +201,12 @@ impl Basin {
             let kept = tiles.kept.map(|kept| (kept.cells.read(), kept.tally.read()));
             (tiles.ground.read(), kept, tiles.records.update(), tiles.tally.update())
         };
+        let lines = Lines::of(&model.scenario);
         // A sweep, so that the rims go back too.
         self.water.sweep_keyed(flow, "restore", (), self.kept_blocks, others, move |(), block, water, others| {
             let (ground, kept, records, tally) = others;
             if let Some((cells, kept_tally)) = kept {
-                restart_copy::unpack(block, cells, water, records, model.scenario.arrival_depth_m as f32);
+                restart_copy::unpack(lines, block, cells, water, records, model.scenario.arrival_depth_m as f32);
                 tally.copy_from_slice(kept_tally);
                 return Ok(());
             }
@@ -211,7 +214,7 @@ impl Basin {
             records.fill(0.0);
             tally.fill(bytemuck::Zeroable::zeroed());
             stock::pour(&model, block, water)?;
-            records::clear(block, records);
+            lines.clear(block, records);
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
         self.culverts.restore(flow);
@@ -259,6 +262,11 @@ impl Basin {
         self.water.tile(block)
     }
 
+    /// A block's ground tile, if it is awake.
+    pub fn ground(&self, block: &Block) -> Option<Tile<f32>> {
+        self.companions[block.index].map(|tiles| tiles.ground)
+    }
+
     /// A block's tile of maxima and arrival times, if it is awake.
     pub fn records(&self, block: &Block) -> Option<Tile<f32>> {
         self.companions[block.index].map(|tiles| tiles.records)
@@ -303,10 +311,11 @@ impl Basin {
         let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
         let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
         let discharges = sections::meters(&self.model, &block).count() * self.model.gauge_times_s.len();
+        let lines = Lines::of(scenario);
         let tiles = Companions {
             ground: flow.tile_with(ground, Ground::tile_len(scenario, &block), group, read_ground),
-            records: flow.tile_with(records, records::tile_len(&block), group, move |tile: &mut [f32]| {
-                records::clear(&block, tile);
+            records: flow.tile_with(records, lines.tile_len(&block), group, move |tile: &mut [f32]| {
+                lines.clear(&block, tile);
             }),
             tally: flow.tile(tally, 1, group),
             rain: gridded.then(|| flow.tile(rain, ground::window(&block).cells(), group)),

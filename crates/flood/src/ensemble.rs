@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Planes, Rounding, Scenario, Window, write_map_sets};
+use ledgerline_flood_io::{Convert, Map, MapKind, Plane, Planes, Rounding, Scenario, Window, write_map_sets};
 
 use crate::clock::Verdict;
-use crate::kernel::records;
+use crate::kernel::records::Line;
 use crate::solve::{Figures, Opening, Solve};
 use crate::survey::Bundle;
 use crate::watch::EnsembleWatch;
@@ -65,11 +65,12 @@ fn advance(flow: &mut Flow, solves: &mut [Solve], mut watch: impl FnMut(f64)) ->
 fn finish(flow: &mut Flow, scenario: &Scenario, solves: Vec<Solve>) -> Result<()> {
     let (count, end_s) = (solves.len(), solves.iter().map(Solve::time_s).fold(0.0, f64::max));
     let (mut envelope, mut all) = (Envelope { count, pieces: BTreeMap::new() }, Figures::default());
+    let has_envelope = solves.iter().any(|solve| solve.model.scenario.maps.contains(&MapKind::MaxDepth));
     let (mut sets, mut layers, mut noted) = (Vec::new(), Vec::new(), Vec::new());
     for solve in solves {
         // A breach makes a notch in its own member's terrain.
         let (name, terrain) = (solve.model.name().to_owned(), solve.model.last_terrain());
-        let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), records::DEPTH, 0.0).planes;
+        let depths = recorder::record_map(&solve.model, &solve.basin, String::new(), Line::Depth, 0.0).planes;
         layers.push((depths, solve.model.scenario.arrival_depth_m as f32));
         let (Figures { steps, steps_redone, courant, cell_updates, notes }, maps) =
             solve.finish(flow).map_err(named(&name))?;
@@ -79,8 +80,10 @@ fn finish(flow: &mut Flow, scenario: &Scenario, solves: Vec<Solve>) -> Result<()
         sets.push((terrain, maps));
     }
     Figures { notes: merged(&noted), ..all }.report(flow);
-    layers.into_iter().for_each(|(depths, flooded_m)| envelope.add(flow, depths, flooded_m));
-    sets.push((scenario.terrain.clone(), envelope.maps(end_s, Rounding::of(scenario))));
+    if has_envelope {
+        layers.into_iter().for_each(|(depths, flooded_m)| envelope.add(flow, depths, flooded_m));
+        sets.push((scenario.terrain.clone(), envelope.maps(end_s, Rounding::of(scenario))));
+    }
     write_map_sets(flow, &Vec::from_iter(sets.iter().map(|(terrain, maps)| (terrain, &maps[..]))))
 }
 

@@ -14,7 +14,9 @@ mod gains;
 mod ground;
 mod inlets;
 mod kernel;
+mod limits;
 mod line;
+mod maps;
 mod once;
 mod passed;
 mod readings;
@@ -158,6 +160,7 @@ impl Model {
         if let Some((state, resumed)) = scenario.continue_from.as_ref().zip(resumed.as_ref()) {
             scenario.initial = state::first_water::inherited(state, resumed, &scenario)?;
         }
+        scenario.maxima_from_s = resumed.as_ref().map(|resumed| resumed.maxima_from_s).or(scenario.maxima_from_s);
         let fingerprint = resumed.as_ref().map_or(fingerprint, |resumed| resumed.fingerprint.fold(fingerprint));
         Ok(Self {
             members,

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Error, Flow, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Planes, Readings, Rounding, snapshot_file, write_maps};
+use ledgerline_flood_io::{Convert, Map, Plane, Planes, Readings};
 
 use crate::basin::Basin;
-use crate::kernel::{DEPTH, records};
+use crate::kernel::records::{Line, Lines};
 use crate::tally::Tally;
-use crate::{Model, ground};
+use crate::{Model, ground, maps};
 
 /// Adds the tasks that record a run.
 pub struct Recorder {
@@ -30,12 +30,8 @@ impl Recorder {
     }
 
     /// Takes the snapshot, if one is due at `time_s`, which is the basin's time.
-    pub fn record(&self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Result<()> {
-        if self.is_due(time_s) {
-            let depths = water_map(&self.model, basin, snapshot_file(time_s), DEPTH, time_s);
-            write_maps_now(flow, &self.model, &[Map { rounding: Rounding::of(&self.model.scenario), ..depths }])?;
-        }
-        Ok(())
+    pub fn record(&self, flow: &mut Flow, basin: &mut Basin, time_s: f64) -> Result<()> {
+        if self.is_due(time_s) { maps::write_snapshots(flow, &self.model, basin, time_s) } else { Ok(()) }
     }
 
     /// Writes the tables and returns the maps to write, unless the last tally shows that they are nonsense.
@@ -56,25 +52,8 @@ impl Recorder {
             flow.write_file(&self.model.own(file), table.to_csv());
         }
 
-        let (model, end_s) = (&*self.model, self.model.scenario.duration_s);
-        let rounding = Rounding::of(&model.scenario);
-        let record = |file: &str, line| Map { rounding, ..record_map(model, basin, file.to_owned(), line, end_s) };
-        Ok(vec![
-            Map { rounding, ..water_map(model, basin, "depth.tif".to_owned(), DEPTH, end_s) },
-            Map { picture: Some(model.own("max_depth.png")), ..record("max_depth.tif", records::DEPTH) },
-            // A run that continues this one needs its every bit.
-            crate::state::regraded::max_level(flow, &self.model, basin),
-            Map { unit: "m/s", convert: Convert::Root, ..record("max_speed.tif", records::SPEED2) },
-            Map { unit: "m2/s", convert: Convert::Root, ..record("max_hazard.tif", records::HAZARD2) },
-            // Under rain, only threads among nodata have a time.
-            Map { unit: "s", is_smooth: false, rounding: None, ..record("arrival_s.tif", records::ARRIVAL) },
-        ])
+        Ok(maps::last(flow, &self.model, basin))
     }
-}
-
-/// Writes maps that leave the nodes as the run goes on, with all that it took to make them.
-pub fn write_maps_now(flow: &mut Flow, model: &Model, maps: &[Map]) -> Result<()> {
-    flow.with_scratch_tiles(|flow| flow.export_now(|flow| write_maps(flow, &model.scenario.terrain, maps)))
 }
 
 /// A map in metres of one layer of the water.
@@ -84,14 +63,15 @@ pub fn water_map(model: &Model, basin: &Basin, file: String, layer: usize, time_
 }
 
 /// A map in metres of one line of the records. An infinite record is nodata.
-pub fn record_map(model: &Model, basin: &Basin, file: String, line: usize, time_s: f64) -> Map {
-    let place = move |block: &Block| (records::at(block, line, block.halo, block.halo), records::pitch(block));
+pub fn record_map(model: &Model, basin: &Basin, file: String, line: Line, time_s: f64) -> Map {
+    let lines = Lines::of(&model.scenario);
+    let place = move |block: &Block| (lines.at(block, line, block.halo, block.halo), lines.pitch(block));
     let tile = |block: &Block| basin.records(block);
-    Map { absent: records::blank(line), convert: Convert::Finite, ..map(model, file, time_s, tile, place) }
+    Map { absent: line.blank(), convert: Convert::Finite, ..map(model, file, time_s, tile, place) }
 }
 
 /// A map with a plane for each block that has a `tile`. `place` gives the plane's start and stride there.
-fn map(
+pub fn map(
     model: &Model,
     file: String,
     time_s: f64,

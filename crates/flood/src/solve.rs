@@ -11,6 +11,7 @@ use crate::clock::{Clock, Verdict};
 use crate::culverts::chains::Chains;
 use crate::edges::{self, Edges, Refusal};
 use crate::ground::drowned;
+use crate::limits::Limits;
 use crate::recorder::Recorder;
 use crate::state::{Keeper, past};
 use crate::survey::{Pending, Survey};
@@ -57,6 +58,7 @@ pub struct Solve {
     is_restart_point: bool,
     recorder: Recorder,
     keeper: Keeper,
+    limits: Limits,
 }
 
 /// A flood whose first water is being put in.
@@ -74,7 +76,7 @@ impl Opening {
         let model = past::settle(flow, model, |flow, model| Ok(Model { edges: find_edges(flow, &model)?, ..model }))?;
         let model = Arc::new(Model { chains: Chains::lay(flow, &model)?, ..model });
         let (mut basin, recorder) = (Basin::new(flow, &model)?, Recorder::new(&model));
-        recorder.record(flow, &basin, model.start_s())?;
+        recorder.record(flow, &mut basin, model.start_s())?;
         Ok(Self { first: basin.survey(flow), model, basin, recorder })
     }
 
@@ -86,7 +88,17 @@ impl Opening {
         drowned::settle(flow, &model, &basin, model.start_s())?;
         let (clock, mut keeper) = (Clock::new(&model, &first), Keeper::new(&model));
         keeper.record(flow, &basin, &clock)?;
-        Ok(Solve { model, basin, clock, surveys: VecDeque::new(), late: 0, is_restart_point: false, recorder, keeper })
+        Ok(Solve {
+            model,
+            basin,
+            clock,
+            surveys: VecDeque::new(),
+            late: 0,
+            is_restart_point: false,
+            recorder,
+            keeper,
+            limits: Limits::default(),
+        })
     }
 }
 
@@ -113,7 +125,7 @@ impl Solve {
 
     /// Adds the next batch and its survey, unless the flood has ended. No survey may be [due](Self::due).
     pub fn add_batch(&mut self, flow: &mut Flow) -> Result<Option<Pending>> {
-        let Self { model, basin, clock, surveys, late, is_restart_point, recorder, keeper } = self;
+        let Self { model, basin, clock, surveys, late, is_restart_point, recorder, keeper, .. } = self;
         let Some(batch) = clock.plan() else { return Ok(None) };
         basin.advance(flow, batch);
         let survey = basin.survey(flow);
@@ -144,6 +156,7 @@ impl Solve {
             }
             return Ok(Verdict::Broken);
         }
+        self.limits.take(&self.model, survey, clock.figures().steps);
         basin.follow(flow, survey);
         self.close_batch(flow).map(|()| Verdict::Sound)
     }
@@ -154,7 +167,7 @@ impl Solve {
             if drowned::settle(flow, &self.model, &self.basin, self.time_s())? {
                 self.clock.find_stops();
             }
-            self.recorder.record(flow, &self.basin, self.time_s())?;
+            self.recorder.record(flow, &mut self.basin, self.clock.memory().now_s)?;
             self.keeper.record(flow, &self.basin, &self.clock)?;
             if self.is_restart_point {
                 move_restart_point(flow, &mut self.clock, &mut self.basin);
@@ -165,7 +178,7 @@ impl Solve {
 
     /// Writes the results, once the flood has ended, except for the maps, which it returns.
     pub fn finish(self, flow: &mut Flow) -> Result<(Figures, Vec<Map>)> {
-        let Self { model, basin, clock, recorder, keeper, .. } = self;
+        let Self { model, basin, clock, recorder, keeper, limits, .. } = self;
         let mut tally = basin.measure(flow).read(flow)?.tally;
         let parts = basin.culverts(flow, "last culverts")?;
         tally.initial_m3 += model.chains.initial_m3;
@@ -184,6 +197,7 @@ impl Solve {
                 drowned::notes(&model.scenario),
                 left,
                 model.edges.notes.clone(),
+                Vec::from_iter(limits.note(&model)),
             ]
             .concat(),
             ..clock.figures()

@@ -5,7 +5,8 @@ use ledgerline::grid::Block;
 use ledgerline_flood_io::Initial;
 
 use crate::ground::{self, Ground, OUTSIDE};
-use crate::kernel::{DEPTH, records};
+use crate::kernel::DEPTH;
+use crate::kernel::records::{Line, Lines};
 use crate::tally::Tally;
 use crate::{GRAVITY, Model};
 
@@ -44,14 +45,10 @@ pub fn open(
     tile: &mut [f32],
     tally: &mut Tally,
 ) -> Result<()> {
-    let mut deepest_m = 0.0_f64;
+    let (scenario, mut deepest_m) = (&model.scenario, 0.0_f64);
+    Lines::of(scenario).begin(block, (water, 0.0), scenario.arrival_depth_m as f32, tile);
     for row in 0..block.rows {
         let depths = &water[block.at(DEPTH, row as isize, 0)..][..block.cols];
-        let peaks = records::row(block, tile, block.halo + row, &ground::own_cols(block));
-        peaks.depth.copy_from_slice(depths);
-        for (arrival, &depth) in peaks.arrival.iter_mut().zip(depths) {
-            *arrival = if depth >= model.scenario.arrival_depth_m as f32 { 0.0 } else { *arrival };
-        }
         deepest_m = deepest_m.max(depths.iter().copied().fold(0.0, f32::max).into());
     }
     // A level boundary's depth is there from the first step, which has to be short enough for it.
@@ -62,20 +59,40 @@ pub fn open(
     tally.signal_m_s = (2.0 * GRAVITY * deepest_m).sqrt();
     tally.initial_m3 = volume_m3(model, block, water, tile);
     tally.area_m2 = sum_own(model, block, |row, col| f64::from(ground.bed[row * block.stride + col] < OUTSIDE));
-    model.resumed.as_ref().map_or(Ok(()), |resumed| resumed.recall(&model.scenario, block, tile, tally))
+    if let Some(resumed) = &model.resumed {
+        resumed.recall(scenario, block, water, tile, tally)?;
+        if scenario.maxima_from_s == Some(model.start_s()) {
+            restart_records(model, block, ground, (water, model.start_s()), tile, tally);
+        }
+    }
+    Ok(())
+}
+
+/// Makes a block's records forget all that came before a time. The tally keeps the ways out that water had reached.
+pub fn restart_records(
+    model: &Model,
+    block: &Block,
+    ground: Ground<'_>,
+    (water, time_s): (&[f32], f64),
+    tile: &mut [f32],
+    tally: &mut Tally,
+) {
+    measure(model, block, ground, water, tile, tally);
+    Lines::of(&model.scenario).begin(block, (water, time_s as f32), model.scenario.arrival_depth_m as f32, tile);
 }
 
 /// Notes the water that a block holds, and the ways out that it has reached.
 pub fn measure(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], tile: &[f32], tally: &mut Tally) {
     tally.stored_m3 = volume_m3(model, block, water, tile);
-    let boundary = model.boundary(block, ground);
-    boundary.note_ways_out(model, block, |row, col| tile[records::at(block, records::DEPTH, row, col)], tally);
+    let (boundary, lines) = (model.boundary(block, ground), Lines::of(&model.scenario));
+    boundary.note_ways_out(model, block, |row, col| tile[lines.at(block, Line::Depth, row, col)], tally);
 }
 
 /// The water in a block's own cells.
 fn volume_m3(model: &Model, block: &Block, water: &[f32], tile: &[f32]) -> f64 {
     let depth = |row: usize, col: usize| f64::from(water[row * block.pitch() + DEPTH * block.stride + col]);
-    sum_own(model, block, |row, col| depth(row, col) + f64::from(tile[records::at(block, records::CARRY, row, col)]))
+    let lines = Lines::of(&model.scenario);
+    sum_own(model, block, |row, col| depth(row, col) + f64::from(tile[lines.at(block, Line::Carry, row, col)]))
 }
 
 /// Fills a rain tile with a spell's rates.

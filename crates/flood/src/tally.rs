@@ -3,6 +3,8 @@
 use bytemuck::{Pod, Zeroable};
 use ledgerline_flood_io::{ByEdge, Volume, Window};
 
+use crate::limits::Fastest;
+
 /// The figures of one block, or of several merged. Volumes and counts run from the start, and the signal covers one batch.
 #[repr(C)]
 #[derive(Debug, Clone, Copy, Pod, Zeroable)]
@@ -24,6 +26,8 @@ pub struct Tally {
     pub signal_m_s: f64,
     /// The greatest depth at the batch's end.
     pub deepest_m: f64,
+    /// The cell with the fastest signal at the batch's end, if that was looked for.
+    pub fastest: Fastest,
     /// The ways out that water has reached, as of the last time that it was measured.
     pub left: crate::edges::report::Parts,
     pub cell_updates: u64,
@@ -73,6 +77,7 @@ impl Tally {
         self.stored_m3 += other.stored_m3;
         self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
         self.deepest_m = self.deepest_m.max(other.deepest_m);
+        self.fastest = self.fastest.max(other.fastest);
         self.left
             .as_flattened_mut()
             .iter_mut()

@@ -66,11 +66,11 @@ pub struct Map {
     pub picture: Option<String>,
 }
 
-/// The name of the depth map at a time.
-pub fn snapshot_file(time_s: f64) -> String {
+/// The name of the map of some quantity at a time.
+pub fn snapshot_file(quantity: &str, time_s: f64) -> String {
     let time = time_s.to_string();
     let whole_digits = time.find('.').unwrap_or(time.len());
-    format!("depth_{}{time}s.tif", "0".repeat(6usize.saturating_sub(whole_digits)))
+    format!("{quantity}_{}{time}s.tif", "0".repeat(6usize.saturating_sub(whole_digits)))
 }
 
 /// Adds the tasks and exports that write maps of the planes' current values, with the terrain's grid, coordinate

@@ -42,6 +42,9 @@ pub(super) struct Keys {
     #[serde(default)]
     pub snapshots_s: Vec<Number>,
     pub snapshot_every_s: Option<Number>,
+    pub snapshots: Option<Vec<Spanned<String>>>,
+    pub maps: Option<Vec<Spanned<String>>>,
+    pub maxima_from_s: Option<Number>,
     pub arrival_depth_m: Option<Number>,
     #[serde(default)]
     pub boundary: Vec<BoundaryKeys>,

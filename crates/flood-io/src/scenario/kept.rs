@@ -46,7 +46,7 @@ pub struct KeptState {
 }
 
 impl KeptState {
-    /// The map of the greatest level, which is beside the folder.
+    /// The map of the greatest level. It is beside the folder, or in it if `maps` leaves it out.
     pub const MAX_LEVEL: &str = "max_level.tif";
     /// The map of the first depths, which is in the folder if the first run had one.
     pub const INITIAL_DEPTH: &str = "initial_depth.tif";
@@ -134,7 +134,8 @@ impl KeptState {
 
     /// That map.
     pub fn max_level(&self, terrain: &Raster) -> Result<Raster> {
-        self.map_at(&self.folder.with_file_name(Self::MAX_LEVEL), terrain)
+        let folder = if self.has(Self::MAX_LEVEL) { &self.folder } else { self.results() };
+        self.map_at(&folder.join(Self::MAX_LEVEL), terrain)
     }
 
     fn map_at(&self, path: &Path, terrain: &Raster) -> Result<Raster> {

@@ -179,7 +179,7 @@ impl Scenario {
         }
         self.snapshots_s.sort_by(f64::total_cmp);
         self.snapshots_s.dedup();
-        Ok(())
+        self.read_maps(document, keys)
     }
 }
 

@@ -11,6 +11,7 @@ mod lines;
 mod load;
 mod members;
 mod polygons;
+mod results;
 mod sides;
 mod suspects;
 mod terrain;
@@ -23,6 +24,7 @@ pub use edges::*;
 pub use kept::KeptState;
 pub use lines::{Breach, Face, Section, Weir};
 pub use members::Member;
+pub use results::{MapKind, Snapshot};
 
 use crate::{Cell, Error, Field, Raster, Result, Series, Times};
 
@@ -77,8 +79,14 @@ pub struct Scenario {
     pub uncut_terrain: Option<Raster>,
     /// The time between the gauges' readings; see [`Scenario::gauge_times_s`].
     pub output_every_s: f64,
-    /// When to write a map of depth: increasing, and from 0 to the duration.
+    /// When to take snapshots: increasing, and from 0 to the duration.
     pub snapshots_s: Vec<f64>,
+    /// What they show, each once.
+    pub snapshots: Vec<Snapshot>,
+    /// The maps to write at the end, each once. Only what they need is recorded.
+    pub maps: Vec<MapKind>,
+    /// Those maps ignore all that came before this time. Without it, a continued run takes its state's.
+    pub maxima_from_s: Option<f64>,
     /// The depth at which the flood counts as having arrived.
     pub arrival_depth_m: f64,
     /// How to solve it.
@@ -230,6 +238,9 @@ impl Scenario {
             uncut_terrain: None,
             output_every_s: 600.0,
             snapshots_s: Vec::new(),
+            snapshots: vec![Snapshot::Depth],
+            maps: MapKind::USUAL.to_vec(),
+            maxima_from_s: None,
             arrival_depth_m: 0.05,
             solver: Settings::default(),
             members: Vec::new(),

@@ -155,7 +155,7 @@ fn gauge_names_stay_text() {
 #[test]
 fn snapshot_names_are_padded_to_whole_seconds() {
     assert_eq!(
-        [600.0, 600.5, 86_400.0].map(snapshot_file),
+        [600.0, 600.5, 86_400.0].map(|time_s| snapshot_file("depth", time_s)),
         ["depth_000600s.tif", "depth_000600.5s.tif", "depth_086400s.tif"]
     );
 }

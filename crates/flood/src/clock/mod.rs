@@ -105,7 +105,7 @@ pub fn last_steps_s(model: &Model) -> impl Iterator<Item = f64> {
 pub struct Clock {
     model: Arc<Model>,
     memory: Memory,
-    /// The times on which a batch has to end: snapshots, changes of rain, the stairs of breaches, and the end.
+    /// The times on which a batch has to end: snapshots, the start of the maxima, changes of rain, the stairs of breaches, and the end.
     stops: Vec<f64>,
     /// The sound batches since the restart point.
     sound: Vec<Batch>,
@@ -124,7 +124,7 @@ pub struct Clock {
 /// The times at which batches must end, in order.
 fn stops(model: &Model) -> Vec<f64> {
     let scenario = &model.scenario;
-    let mut stops = vec![scenario.duration_s];
+    let mut stops = Vec::from_iter(scenario.maxima_from_s.into_iter().chain([scenario.duration_s]));
     stops.extend(scenario.snapshots_s.iter().copied().chain(scenario.rain.iter().map(|spell| spell.from_s)));
     for ahead_s in last_steps_s(model) {
         let may_ease = scenario.rain.array_windows().filter(|[spell, next]| match (&spell.m_s, &next.m_s) {

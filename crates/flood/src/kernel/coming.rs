@@ -8,7 +8,7 @@ use std::ops::Range;
 use ledgerline::grid::{Block, prefetch};
 
 use super::Tiles;
-use super::records::{self, ARRIVAL};
+use super::records::{Line, Lines};
 use super::vector::{CELLS, SIDE};
 
 /// The cache lines that are asked for at once.
@@ -28,13 +28,15 @@ fn arrays<'a>(tiles: &'a Tiles<'_>) -> [&'a [f32]; 6] {
 
 impl Coming {
     /// Starts again, with the rows of patches that are next to be `loaded` and `stored`.
-    pub fn expect(&mut self, block: &Block, tiles: &Tiles<'_>, loaded: usize, stored: Option<usize>) {
+    pub fn expect(&mut self, (block, lines): (&Block, Lines), tiles: &Tiles<'_>, loaded: usize, stored: Option<usize>) {
         let band =
             |first: usize, row: usize, pitch: usize| first + row * SIDE * pitch..first + (row + 1) * SIDE * pitch;
         self.0.clear();
         if let Some(stored) = stored {
             for row in stored * SIDE..(stored + 1) * SIDE {
-                self.0.push((RECORDS, records::at(block, 0, row, 0)..records::at(block, ARRIVAL, row, 0)));
+                let start = lines.at(block, Line::Depth, row, 0);
+                let end = lines.find(block, Line::Arrival, row, 0).unwrap_or(start + lines.pitch(block));
+                self.0.push((RECORDS, start..end));
             }
             self.0.push((WATER, band(0, stored, block.pitch())));
         }

@@ -7,11 +7,11 @@ use super::cols::Cols;
 use super::effort::Count;
 use super::lanes::Lanes;
 use super::pace::Roughness;
-use super::records::{self, ARRIVAL, CARRY, HAZARD2, SPEED2};
+use super::records::Line::{Arrival, Carry, Depth, Hazard2, Speed2};
 use super::sheet::{Extra, Extras, Field, Rows};
 use super::soil::SOAKED;
 use super::vector::{Band, CELLS, Cells, Line, SIDE, apart, for_parts};
-use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, is_dry, mass};
+use super::{Constants, DEPTH, FILM_M, LAYERS, Tiles, U, V, is_dry, mass, times};
 use crate::ground::OUTSIDE;
 
 /// Finds the patches of a row that may change by themselves.
@@ -65,7 +65,7 @@ pub fn load_patches<S: Simd>(
     apart!(simd, {
         let (water, beds) =
             (Band::of(tiles.water, row, block.layers, block.stride), Band::of(tiles.ground.bed, row, 1, block.stride));
-        let (zero, here) = (Lanes::splat(simd, 0.0), here);
+        let (zero, here) = (Lanes::splat(simd, 0.0), &mut *here);
         for col in cols {
             let (patch, mut inside) = (&mut here[col], 0);
             for_parts!(part, {
@@ -116,6 +116,9 @@ pub fn load_patches<S: Simd>(
             }
         });
     }
+    if constants.lines.are_timed() {
+        cols.for_each(|col| times::start(&here[col], &mut extras[col]));
+    }
     for (extra, is_used) in [(Extra::Held, constants.has_levels), (Extra::Taken, constants.soaks())] {
         if is_used {
             cols.for_each(|col| extras[col][extra] = Cells([0.0; _]));
@@ -157,36 +160,44 @@ pub fn store_patches<S: Simd>(
         let (Rows { here, extras, .. }, zero, arrival_m) =
             (rows.even(), Lanes::splat(simd, 0.0), constants.arrival_depth);
         let mut water = Band::of_mut(tiles.water, row, block.layers, block.stride);
-        let mut kept = Band::of_mut(tiles.records, row - block.halo / SIDE, records::LINES, block.stride);
+        let lines = constants.lines;
+        let mut kept = Band::of_mut(tiles.records, row - block.halo / SIDE, lines.count.into(), block.stride);
         let mut deepest = zero;
         for col in cols {
             let patch = &here[col];
             for_parts!(part, {
                 let (at, depth) = ((col, part), patch[Field::Depth].get(simd, part));
                 let (carry, is_wet) =
-                    (kept.get(simd, CARRY, at) + patch[Field::Carry].get(simd, part), depth.over(0.0));
+                    (kept.get(simd, Carry as usize, at) + patch[Field::Carry].get(simd, part), depth.over(0.0));
                 let [depth, left] = mass::add(depth, is_wet.select(carry, zero));
-                kept.set(simd, CARRY, at, is_wet.select(left, carry));
+                kept.set(simd, Carry as usize, at, is_wet.select(left, carry));
                 deepest = deepest.max(depth.abs());
 
-                let (before, peak) = (kept.get(simd, records::DEPTH, at), patch[Field::Peak].get(simd, part));
+                let (before, peak) = (kept.get(simd, Depth as usize, at), patch[Field::Peak].get(simd, part));
                 let greatest = before.max(peak).max(depth);
-                kept.set(simd, records::DEPTH, at, greatest);
+                kept.set(simd, Depth as usize, at, greatest);
                 // Arrivals are rare, and their lines need not be fetched until one happens.
                 let arrives = greatest.reaches(arrival_m) & before.under(arrival_m);
-                if arrives.any() {
+                if arrives.any()
+                    && let Some(line) = lines.place(Arrival)
+                {
                     let is_noted = peak.reaches(arrival_m) & water.get(simd, DEPTH, at).under(arrival_m);
                     let arrival_s =
                         is_noted.select(extras[col][Extra::Arrival].get(simd, part), Lanes::splat(simd, time_s));
-                    kept.set(simd, ARRIVAL, at, arrives.select(arrival_s, kept.get(simd, ARRIVAL, at)));
+                    kept.set(simd, line, at, arrives.select(arrival_s, kept.get(simd, line, at)));
                 }
-                for (line, field) in [(SPEED2, Field::Speed2), (HAZARD2, Field::Hazard2)] {
+                for (line, field) in [(Speed2, Field::Speed2), (Hazard2, Field::Hazard2)] {
+                    let Some(line) = lines.place(line) else { continue };
                     kept.set(
                         simd,
                         line,
                         at,
                         kept.get(simd, line, at).max(patch[field].get(simd, part) * constants.per_spread2),
                     );
+                }
+                if lines.are_timed() {
+                    let ended = times::Ended { first: water.get(simd, DEPTH, at), last: depth, before, peak };
+                    times::store(simd, constants, (&mut kept, at), &extras[col], ended, time_s);
                 }
                 water.set(simd, U, at, patch[Field::East].get(simd, part));
                 water.set(simd, V, at, patch[Field::South].get(simd, part));

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 
-use super::Constants;
 use super::cols::{Cols, MOST};
 use super::lanes::Lanes;
 use super::mass::{self, Sides};
@@ -13,6 +12,7 @@ use super::schedule::Schedule;
 use super::sheet::{Extra, Extras, Field, Patch, Rows, around_mut, with_next};
 use super::soil::{self, Soil};
 use super::vector::{Band, CELLS, Cells, SIDE, apart, for_parts};
+use super::{Constants, times};
 
 /// 1 for the cells of a patch that touch none of its neighbours to the west and north, the west one, the north one, or both.
 static TOUCHING: [Cells; 4] = {
@@ -76,7 +76,7 @@ struct Pass<'a, S: Simd, const IS_PLAIN: bool> {
 macro_rules! pass {
     ($depths:expr, $now:expr, $($call:tt)*) => {{
         let (simd, constants, roughness, now) = ($depths.simd, $depths.constants, &$depths.roughness, $now);
-        if !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map {
+        if !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map || constants.lines.are_timed() {
             apart!(simd, Pass::<S, false> { simd, constants, roughness: *roughness, now: now.clone() }.$($call)*)
         } else {
             apart!(simd, Pass::<S, true> { simd, constants, roughness: *roughness, now: now.clone() }.$($call)*)
@@ -291,6 +291,9 @@ impl<S: Simd, const IS_PLAIN: bool> Pass<'_, S, IS_PLAIN> {
         patch[Field::Depth].set(simd, part, new);
         patch[Field::Carry].set(simd, part, carry);
         patch[Field::Peak].set(simd, part, peak.max(new));
+        if !IS_PLAIN && constants.lines.are_timed() {
+            times::note(simd, constants, (extras, part), [peak, new, steps * constants.dt], now.time_s as f32);
+        }
         let arrives = new.reaches(constants.arrival_depth) & peak.under(constants.arrival_depth);
         if arrives.any() {
             let time_s = mass::arrival_s(constants.arrival_depth, [old, new], steps * constants.dt, now.time_s as f32);

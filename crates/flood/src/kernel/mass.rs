@@ -8,7 +8,7 @@ use super::{DRAINED_M, FILM_M};
 use crate::GRAVITY;
 
 /// Speeds are recorded only in water this deep: in a film they are an artefact of the depth at which faces shut.
-const SPEED_DEPTH_M: f32 = 0.01;
+pub const SPEED_DEPTH_M: f32 = 0.01;
 
 /// A value at each face of a vector of cells. Flows are positive eastward and southward.
 #[derive(Clone, Copy)]

@@ -11,6 +11,7 @@
 //! | those lanes, and how they lie in a patch | `lanes`, `vector` |
 //! | the patches, and which are due | `sheet`, `copy`, `coming`, `schedule`, `cols` |
 //! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
+//! | what the maps need | `records`, `times` |
 //! | single cells and faces that need more | `hooks`, which calls the rest |
 
 mod cols;
@@ -33,6 +34,7 @@ pub mod sections;
 mod sheet;
 pub mod soil;
 mod sources;
+mod times;
 mod vector;
 mod wavefront;
 pub mod weirs;
@@ -49,15 +51,18 @@ use ledgerline_flood_io::{Field, SoilLaw};
 pub(crate) use crate::FILM_M;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
-use crate::ground::{self, Ground};
+use crate::ground::Ground;
+use crate::limits::Fastest;
 use crate::passed::Depths;
 use crate::tally::{Fault, Tally};
-use crate::{GRAVITY, MOST_SPEED_M_S, Model};
+use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
 pub use effort::locate;
 use gauges::Traces;
 use mass::Fading;
+pub use mass::SPEED_DEPTH_M;
 use momentum::{Kick, Wait};
 use pace::Pace;
+use records::{Line, Lines};
 pub use schedule::CYCLE;
 pub use vector::SIDE;
 use wavefront::Wavefront;
@@ -116,6 +121,7 @@ struct Constants {
     soil: Option<SoilLaw>,
     /// Whether the flood has rain at any time.
     ever_rains: bool,
+    lines: Lines,
     rains_everywhere: bool,
     has_rain_map: bool,
     has_n2_map: bool,
@@ -146,6 +152,7 @@ impl Constants {
             pace: Pace::new(model, work),
             soil: model.scenario.soil.as_ref().map(|soil| soil.law),
             ever_rains: model.settings.rains,
+            lines: Lines::of(&model.scenario),
             rains_everywhere: work.uniform_rain_m_s > 0.0,
             has_rain_map: tiles.rain.is_some(),
             has_n2_map: !tiles.ground.n2.is_empty(),
@@ -204,7 +211,12 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let bed = tiles.ground.bed_at(&model.scenario, block, batch.end_s);
     if steps.start == 0 && matches!(bed, Cow::Owned(_)) {
         let before = tiles.ground.bed_at(&model.scenario, block, batch.start_s);
-        records::keep_marks(block, tiles.records, [&before, &bed], model.scenario.arrival_depth_m as f32);
+        Lines::of(&model.scenario).keep_marks(
+            block,
+            tiles.records,
+            [&before, &bed],
+            model.scenario.arrival_depth_m as f32,
+        );
     }
     let mut tiles = Tiles { ground: tiles.ground.with_bed(&bed), ..tiles };
     let (uniform_rain_m_s, rain_m3_s) = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s)
@@ -234,12 +246,23 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     if let Some(readings) = &mut tiles.readings {
         traces.finish(model, tiles.water, readings);
     }
-    // Water past either limit has a signal past this one.
-    if work.steps.end == batch.steps && tiles.tally.signal_m_s > MOST_SPEED_M_S {
-        tiles.tally.fault =
-            Some(worst_cell(block, tiles.records, batch.end_s)).filter(|cell| cell.excess() > 1.0).unwrap_or_default();
+    if work.steps.end == batch.steps {
+        end_batch(model, block, tiles, batch);
     }
     Ok(())
+}
+
+fn end_batch(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch) {
+    tiles.tally.fastest = Fastest::look(model, block, tiles.water, batch);
+    // Water past either limit has a signal past this one.
+    if tiles.tally.signal_m_s > MOST_SPEED_M_S {
+        tiles.tally.fault = Some(worst_cell(Lines::of(&model.scenario), block, &tiles, batch.end_s))
+            .filter(|cell| cell.excess() > 1.0)
+            .unwrap_or_default();
+    }
+    if model.scenario.maxima_from_s == Some(batch.end_s) {
+        stock::restart_records(model, block, tiles.ground, (tiles.water, batch.end_s), tiles.records, tiles.tally);
+    }
 }
 
 #[inline(always)]
@@ -247,12 +270,15 @@ fn is_dry(values: &[f32]) -> bool {
     values.chunks(256).all(|values| values.iter().fold(0, |bits, value| bits | value.to_bits()) == 0)
 }
 
-/// The cell whose records are furthest past the limits.
-fn worst_cell(block: &Block, tile: &mut [f32], time_s: f64) -> Fault {
+/// The cell whose records are furthest past the limits. If speeds are not recorded, it goes by the last velocities.
+fn worst_cell(lines: Lines, block: &Block, tiles: &Tiles<'_>, time_s: f64) -> Fault {
     let mut worst = Fault { time_s, row: block.row as u64, col: block.col as u64, depth_m: 0.0, speed_m_s: 0.0 };
     for row in 0..block.rows {
-        let peaks = records::row(block, tile, block.halo + row, &ground::own_cols(block));
-        for (col, (&depth, &speed2)) in peaks.depth.iter().zip(peaks.speed2.iter()).enumerate() {
+        for col in 0..block.cols {
+            let record = |line| lines.find(block, line, block.halo + row, block.halo + col).map(|at| tiles.records[at]);
+            let velocity = |layer| tiles.water[block.at(layer, row as isize, col as isize)];
+            let depth = record(Line::Depth).unwrap_or_default();
+            let speed2 = record(Line::Speed2).unwrap_or(velocity(U) * velocity(U) + velocity(V) * velocity(V));
             let (row, col) = ((block.row + row) as u64, (block.col + col) as u64);
             let cell = Fault { time_s, row, col, depth_m: depth.into(), speed_m_s: f64::from(speed2).sqrt() };
             worst = if cell.excess() > worst.excess() { cell } else { worst };

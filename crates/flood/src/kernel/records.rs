@@ -1,74 +1,156 @@
-//! What a block keeps for its own cells alone: the greatest depth, speed and hazard, the arrival time, and the carry.
+//! What a block keeps for its own cells alone: the records that the scenario's maps need, and the carry.
 //!
-//! The tile has the rows of the block's own patches, and the water tile's columns.
+//! The tile has the rows of the block's own patches, and the water tile's columns. Each row has one line for each record.
 
 use std::ops::Range;
 
 use ledgerline::grid::Block;
+use ledgerline_flood_io::{MapKind, Scenario};
 
-use super::SIDE;
+use super::{DEPTH, SIDE};
 use crate::ground;
 
-/// The line of each row that holds the greatest depths.
-pub const DEPTH: usize = 0;
-/// The line that holds the squares of the greatest speeds.
-pub const SPEED2: usize = 1;
-/// The line that holds the water that the depths have had no bits for.
-pub const CARRY: usize = 2;
-/// The line that holds the squares of the greatest products of depth and speed.
-pub const HAZARD2: usize = 3;
-/// The line that holds the arrival times, which are infinite until the flood comes.
-pub const ARRIVAL: usize = 4;
-/// How many lines a row has.
-pub const LINES: usize = 5;
-
-/// Part of some lines of one row.
-#[allow(missing_docs, reason = "they are the lines above")]
-pub struct Row<'a> {
-    pub depth: &'a mut [f32],
-    pub speed2: &'a mut [f32],
-    pub arrival: &'a mut [f32],
+/// One record of each cell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Line {
+    /// The greatest depth. Every flood has it.
+    Depth,
+    /// The water that the depth has had no bits for. Every flood has it too.
+    Carry,
+    /// The square of the greatest speed.
+    Speed2,
+    /// The square of the greatest product of depth and speed.
+    Hazard2,
+    /// The arrival time, which is infinite until the flood comes.
+    Arrival,
+    /// When the greatest depth was first reached. It is infinite until the cell is wet.
+    PeakTime,
+    /// For how long the cell has been flooded or, while it is flooded, the present time less that. So it changes only when
+    /// the flood comes or goes, each time to that time less itself, and no rounding builds up in between.
+    Flooded,
 }
 
-/// The length of a row.
-pub fn pitch(block: &Block) -> usize {
-    LINES * block.stride
-}
+/// The order in a row. The last is seldom needed, and so is not fetched ahead.
+const ALL: [Line; 7] =
+    [Line::Depth, Line::Carry, Line::Speed2, Line::Hazard2, Line::PeakTime, Line::Flooded, Line::Arrival];
 
-/// The length of a block's tile.
-pub fn tile_len(block: &Block) -> usize {
-    block.rows.next_multiple_of(SIDE) * pitch(block)
-}
-
-/// Where a line's value is for a cell, by its row and column in the water tile.
-pub fn at(block: &Block, line: usize, row: usize, col: usize) -> usize {
-    (row - block.halo) * pitch(block) + line * block.stride + col
-}
-
-/// What a line holds for a cell that has never been wet.
-pub fn blank(line: usize) -> f32 {
-    if line == ARRIVAL { f32::INFINITY } else { 0.0 }
-}
-
-/// Turns a tile of zeros into the records of a block that has never been wet.
-pub fn clear(block: &Block, tile: &mut [f32]) {
-    tile.chunks_mut(pitch(block)).for_each(|row| row[ARRIVAL * block.stride..].fill(blank(ARRIVAL)));
-}
-
-/// Where the bed has fallen, adds that to the greatest depth of a cell that was flooded, so that its mark keeps its level.
-pub fn keep_marks(block: &Block, tile: &mut [f32], [before, after]: [&[f32]; 2], flooded_m: f32) {
-    for (row, col) in ground::own_rows(block).flat_map(|row| ground::own_cols(block).map(move |col| (row, col))) {
-        let (peak, cell) = (&mut tile[at(block, DEPTH, row, col)], row * block.stride + col);
-        if *peak >= flooded_m {
-            *peak += before[cell] - after[cell];
+impl Line {
+    /// The map that it is kept for, unless every flood has it.
+    pub fn map(self) -> Option<MapKind> {
+        match self {
+            Self::Depth | Self::Carry => None,
+            Self::Speed2 => Some(MapKind::MaxSpeed),
+            Self::Hazard2 => Some(MapKind::MaxHazard),
+            Self::Arrival => Some(MapKind::Arrival),
+            Self::PeakTime => Some(MapKind::TimeOfPeak),
+            Self::Flooded => Some(MapKind::Duration),
         }
+    }
+
+    /// What it holds for a cell that has never been wet.
+    pub fn blank(self) -> f32 {
+        if matches!(self, Self::Arrival | Self::PeakTime) { f32::INFINITY } else { 0.0 }
     }
 }
 
-/// Some columns of one row, both counted as in the water tile.
-pub fn row<'a>(block: &Block, tile: &'a mut [f32], row: usize, cols: &Range<usize>) -> Row<'a> {
-    let (depth, rest) = tile[at(block, DEPTH, row, cols.start)..].split_at_mut(block.stride);
-    let (speed2, rest) = rest.split_at_mut(block.stride);
-    let (arrival, len) = (&mut rest[(ARRIVAL - CARRY) * block.stride..], cols.len());
-    Row { depth: &mut depth[..len], speed2: &mut speed2[..len], arrival: &mut arrival[..len] }
+/// The lines that a flood keeps.
+#[derive(Clone, Copy)]
+pub struct Lines {
+    /// Each one's place in a row.
+    places: [Option<u8>; ALL.len()],
+    /// How many there are.
+    pub count: u8,
+}
+
+impl Lines {
+    /// Those that a scenario needs.
+    pub fn of(scenario: &Scenario) -> Self {
+        let mut lines = Self { places: [None; _], count: 0 };
+        for line in ALL.into_iter().filter(|line| line.map().is_none_or(|map| scenario.maps.contains(&map))) {
+            lines.places[line as usize] = Some(lines.count);
+            lines.count += 1;
+        }
+        lines
+    }
+
+    /// Each of them.
+    pub fn iter(self) -> impl Iterator<Item = Line> + Clone {
+        ALL.into_iter().filter(move |&line| self.place(line).is_some())
+    }
+
+    /// Whether any needs the kernel to follow [times](super::times).
+    #[inline(always)]
+    pub fn are_timed(self) -> bool {
+        self.place(Line::PeakTime).is_some() || self.place(Line::Flooded).is_some()
+    }
+
+    /// A line's place in a row, if it is kept.
+    #[inline(always)]
+    pub fn place(self, line: Line) -> Option<usize> {
+        if line.map().is_none() { Some(line as usize) } else { self.places[line as usize].map(usize::from) }
+    }
+
+    /// The length of a row.
+    #[inline(always)]
+    pub fn pitch(self, block: &Block) -> usize {
+        usize::from(self.count) * block.stride
+    }
+
+    /// The length of a block's tile.
+    pub fn tile_len(self, block: &Block) -> usize {
+        block.rows.next_multiple_of(SIDE) * self.pitch(block)
+    }
+
+    /// Where a line's value is for a cell, by its row and column in the water tile, if the line is kept.
+    #[inline(always)]
+    pub fn find(self, block: &Block, line: Line, row: usize, col: usize) -> Option<usize> {
+        Some((row - block.halo) * self.pitch(block) + self.place(line)? * block.stride + col)
+    }
+
+    /// Likewise, for a line that is known to be kept.
+    #[inline(always)]
+    pub fn at(self, block: &Block, line: Line, row: usize, col: usize) -> usize {
+        self.find(block, line, row, col).expect("the line is kept")
+    }
+
+    /// Where such a line has a row of the block's own cells.
+    pub fn own(self, block: &Block, line: Line, row: usize) -> Range<usize> {
+        let start = self.at(block, line, row, block.halo);
+        start..start + block.cols
+    }
+
+    /// Turns a tile of zeros into the records of a block that has never been wet.
+    pub fn clear(self, block: &Block, tile: &mut [f32]) {
+        let lines = tile.chunks_mut(block.stride).zip(self.iter().cycle());
+        lines.filter(|(_, line)| line.blank() != 0.0).for_each(|(values, line)| values.fill(line.blank()));
+    }
+
+    /// Starts the records from the water as it is at a time. The carry stays.
+    pub fn begin(self, block: &Block, (water, time_s): (&[f32], f32), flooded_m: f32, tile: &mut [f32]) {
+        for (row, line) in ground::own_rows(block).flat_map(|row| self.iter().map(move |line| (row, line))) {
+            let depths = &water[block.at(DEPTH, (row - block.halo) as isize, 0)..][..block.cols];
+            let values = &mut tile[self.own(block, line, row)];
+            match line {
+                Line::Carry => {}
+                Line::Depth => values.copy_from_slice(depths),
+                Line::Speed2 | Line::Hazard2 => values.fill(0.0),
+                Line::Arrival | Line::PeakTime | Line::Flooded => {
+                    let from_m = if line == Line::PeakTime { 0.0_f32.next_up() } else { flooded_m };
+                    for (value, &depth) in values.iter_mut().zip(depths) {
+                        *value = if depth >= from_m { time_s } else { line.blank() };
+                    }
+                }
+            }
+        }
+    }
+
+    /// Where the bed has fallen, adds that to the greatest depth of a cell that was flooded, so that its mark keeps its level.
+    pub fn keep_marks(self, block: &Block, tile: &mut [f32], [before, after]: [&[f32]; 2], flooded_m: f32) {
+        for (row, col) in ground::own_rows(block).flat_map(|row| ground::own_cols(block).map(move |col| (row, col))) {
+            let (peak, cell) = (&mut tile[self.at(block, Line::Depth, row, col)], row * block.stride + col);
+            if *peak >= flooded_m {
+                *peak += before[cell] - after[cell];
+            }
+        }
+    }
 }

@@ -54,6 +54,12 @@ pub enum Field {
 pub enum Extra {
     /// When its depth passed that of arrival, if [`Field::Peak`] has.
     Arrival,
+    /// When it reached [`Field::Peak`], if the [records](super::records::Lines::are_timed) need times.
+    PeakTime,
+    /// Likewise, its depth when those were last noted.
+    Noted,
+    /// Likewise, the record of [its floods](super::records::Line::Flooded) in this task, which starts at 0.
+    Flooded,
     /// The depth of a basic step's rain, if that comes from a raster.
     Rain,
     /// Manning's n squared, if that does.

@@ -106,7 +106,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 self.start(front, &judged);
                 let stored = front.saturating_sub(steps);
                 self.coming.expect(
-                    &self.work.block,
+                    (&self.work.block, self.constants.lines),
                     self.tiles,
                     front + 2,
                     self.changed(stored).are_some().then_some(stored),

@@ -7,9 +7,10 @@ use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{KeptState, Map, Readings, write_maps};
 
 use super::culverts::{self, Transit};
-use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing, passed};
+use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, passed};
 use crate::basin::Basin;
 use crate::clock::{Clock, Memory};
+use crate::kernel::records::Lines;
 use crate::{Model, SCHEME, recorder};
 
 const ACCOUNTS_A_TASK: usize = 1024;
@@ -64,6 +65,7 @@ impl Keeper {
         };
         flow.write_file(&self.model.own(&file), postcard::to_stdvec(&(SCHEME, summary))?);
         self.files.extend(super::past::keep(flow, &self.model, basin)?);
+        self.files.extend(super::maxima::keep(flow, &self.model)?);
         self.files.extend(super::first_water::keep(flow, &self.model)?);
         self.files.extend(crate::ground::drowned::keep(flow, &self.model)?);
         let (file, index) = KeptState::index(scenario, self.files);
@@ -92,7 +94,8 @@ impl Keeper {
                 ..recorder::water_map(&model, basin, self.name(format!("{moment}/{file}")), layer, time_s)
             });
         }
-        for (file, unit, line) in RECORDS {
+        for line in Lines::of(&model.scenario).iter() {
+            let (file, unit) = super::record_map(line);
             maps.push(Map {
                 unit,
                 ..recorder::record_map(&model, basin, self.name(format!("{moment}/{file}")), line, time_s)

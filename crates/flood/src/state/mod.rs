@@ -12,6 +12,7 @@ pub mod first_water;
 pub mod forcing;
 mod history;
 mod keeper;
+mod maxima;
 mod passed;
 pub mod past;
 pub mod regraded;
@@ -23,7 +24,8 @@ use ledgerline_flood_io::{Readings, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Memory, MemoryOfScheme2};
-use crate::kernel::{DEPTH, U, V, records, soil};
+use crate::kernel::records::Line;
+use crate::kernel::{DEPTH, U, V, soil};
 use culverts::Transit;
 pub use keeper::Keeper;
 pub use passed::Totals;
@@ -37,14 +39,19 @@ const SUMMARY: &str = "summary.bin";
 const ACCOUNTS: &str = "blocks.bin";
 /// A moment's maps of the water tile: each one's file, unit and layer.
 const WATER: [(&str, &str, usize); 3] = [("u.tif", "m/s", U), ("v.tif", "m/s", V), ("depth.tif", "m", DEPTH)];
-/// Its maps of the records, likewise.
-const RECORDS: [(&str, &str, usize); 5] = [
-    ("max_depth.tif", "m", records::DEPTH),
-    ("max_speed2.tif", "m2/s2", records::SPEED2),
-    ("max_hazard2.tif", "m4/s2", records::HAZARD2),
-    ("carry.tif", "m", records::CARRY),
-    ("arrival_s.tif", "s", records::ARRIVAL),
-];
+
+/// The file and the unit of a moment's map of a record.
+fn record_map(line: Line) -> (&'static str, &'static str) {
+    match line {
+        Line::Depth => ("max_depth.tif", "m"),
+        Line::Carry => ("carry.tif", "m"),
+        Line::Speed2 => ("max_speed2.tif", "m2/s2"),
+        Line::Hazard2 => ("max_hazard2.tif", "m4/s2"),
+        Line::Arrival => ("arrival_s.tif", "s"),
+        Line::PeakTime => ("time_of_peak_s.tif", "s"),
+        Line::Flooded => ("flooded_s.tif", "s"),
+    }
+}
 
 /// The file and the layer of a moment's map of the soil, if the scenario has one.
 fn soil_map(scenario: &Scenario) -> Option<(String, usize)> {

@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Flow, Result, bad_input};
-use ledgerline_flood_io::{Cell, Convert, KeptState, Map, Plane, Raster, Scenario, Window};
+use ledgerline_flood_io::{Cell, Convert, KeptState, Map, MapKind, Plane, Raster, Scenario, Window};
 
 use crate::basin::Basin;
-use crate::kernel::records;
+use crate::kernel::DEPTH;
+use crate::kernel::records::{Line, Lines};
 use crate::{Model, ground, recorder};
 
 /// The state's map of the water's level at the end.
@@ -26,7 +27,9 @@ pub struct Regraded {
     terrain: Raster,
     max_level: Raster,
     max_depth: Raster,
-    arrival_s: Raster,
+    /// These two, if both runs record them.
+    arrival_s: Option<Raster>,
+    time_of_peak_s: Option<Raster>,
     depth: Raster,
     /// A state of version 1 has none.
     level: Option<Raster>,
@@ -40,11 +43,13 @@ impl Regraded {
             return Ok(None);
         }
         let map = |file: &str| state.map(file, terrain);
+        let if_kept = |kind, file| (scenario.maps.contains(&kind) && state.has(file)).then(|| map(file)).transpose();
         Ok(Some(Self {
             terrain: terrain.clone(),
             max_level: state.max_level(terrain)?,
             max_depth: map("end/max_depth.tif")?,
-            arrival_s: map("end/arrival_s.tif")?,
+            arrival_s: if_kept(MapKind::Arrival, "end/arrival_s.tif")?,
+            time_of_peak_s: if_kept(MapKind::TimeOfPeak, "end/time_of_peak_s.tif")?,
             depth: map("end/depth.tif")?,
             level: state.has(LEVEL).then(|| map(LEVEL)).transpose()?,
         }))
@@ -93,13 +98,35 @@ impl Regraded {
         Ok(())
     }
 
-    /// Clears the depth and arrival of the cells that start afresh.
-    pub fn forget(&self, block: &Block, tile: &mut [f32]) -> Result<()> {
+    /// Ends the flood, at a time, of the cells whose water a bank has displaced.
+    pub fn end_floods(
+        &self,
+        scenario: &Scenario,
+        block: &Block,
+        (water, time_s): (&[f32], f32),
+        tile: &mut [f32],
+    ) -> Result<()> {
+        let (window, flooded_m) = (ground::own_window(block), scenario.arrival_depth_m as f32);
+        let notch = notch(scenario, window);
+        if notch.is_empty() || !scenario.maps.contains(&MapKind::Duration) {
+            return Ok(());
+        }
+        let kept = self.depth.read(window)?;
+        let depth = |cell: usize| water[block.at(DEPTH, (cell / block.cols) as isize, (cell % block.cols) as isize)];
+        for cell in notch.into_iter().filter(|&cell| kept[cell] as f32 >= flooded_m && depth(cell) < flooded_m) {
+            let record = &mut tile[at(Lines::of(scenario), block, Line::Flooded, cell)];
+            *record = time_s - *record;
+        }
+        Ok(())
+    }
+
+    /// Clears the greatest depth, its time and the arrival of the cells that start afresh.
+    pub fn forget(&self, lines: Lines, block: &Block, tile: &mut [f32]) -> Result<()> {
         let misfits = self.misfits(ground::own_window(block), [&self.max_level, &self.max_depth])?;
         for cell in (0..misfits.len()).filter(|&cell| misfits[cell]) {
-            [records::DEPTH, records::ARRIVAL]
-                .into_iter()
-                .for_each(|line| tile[at(block, line, cell)] = records::blank(line));
+            for line in lines.iter().filter(|line| matches!(line, Line::Depth | Line::PeakTime | Line::Arrival)) {
+                tile[at(lines, block, line, cell)] = line.blank();
+            }
         }
         Ok(())
     }
@@ -109,17 +136,23 @@ impl Regraded {
         let window = ground::own_window(block);
         let (beds, start_s) = (model.last_terrain().read(window)?, model.start_s());
         let misfits = self.misfits(window, [&self.max_level, &self.max_depth])?;
-        let kept = [self.max_level.read(window)?, self.max_depth.read(window)?, self.arrival_s.read(window)?];
+        let (lines, kept) = (Lines::of(&model.scenario), [self.max_level.read(window)?, self.max_depth.read(window)?]);
+        let read = |map: &Option<Raster>| map.as_ref().map(|map| map.read(window)).transpose();
+        let (arrivals_s, peaks_s) = (read(&self.arrival_s)?, read(&self.time_of_peak_s)?);
         for (cell, level) in levels.iter_mut().enumerate() {
-            let (depth, arrival) = (at(block, records::DEPTH, cell), at(block, records::ARRIVAL, cell));
+            let depth = at(lines, block, Line::Depth, cell);
             *level = Convert::Positive.apply(tile[depth]) + beds[cell] as f32;
             if misfits[cell] {
                 *level = level.max(kept[0][cell] as f32);
+                if let Some(peaks_s) = peaks_s.as_ref().filter(|_| kept[1][cell] as f32 >= tile[depth]) {
+                    tile[at(lines, block, Line::PeakTime, cell)] = peaks_s[cell] as f32;
+                }
                 tile[depth] = tile[depth].max(kept[1][cell] as f32);
             }
             // A cell that started afresh in an earlier continuation may fit again, but its fork has the later arrival.
-            if misfits[cell] || kept[2][cell] < start_s {
-                tile[arrival] = tile[arrival].min(kept[2][cell] as f32);
+            if let Some(arrivals_s) = arrivals_s.as_ref().filter(|it| misfits[cell] || it[cell] < start_s) {
+                let arrival = at(lines, block, Line::Arrival, cell);
+                tile[arrival] = tile[arrival].min(arrivals_s[cell] as f32);
             }
         }
         Ok(())
@@ -132,15 +165,14 @@ fn notch(scenario: &Scenario, window: Window) -> BTreeSet<usize> {
 }
 
 /// Where one of a block's own cells has a record.
-fn at(block: &Block, line: usize, cell: usize) -> usize {
-    records::at(block, line, block.halo + cell / block.cols, block.halo + cell % block.cols)
+fn at(lines: Lines, block: &Block, line: Line, cell: usize) -> usize {
+    lines.at(block, line, block.halo + cell / block.cols, block.halo + cell % block.cols)
 }
 
 /// The map of the greatest level, at the run's end. The records are complete only after this.
-pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Map {
-    let file = KeptState::MAX_LEVEL.to_owned();
-    let depths = recorder::record_map(model, basin, file, records::DEPTH, model.scenario.duration_s);
-    if model.resumed.as_ref().is_none_or(|resumed| resumed.regraded.is_none()) {
+pub fn max_level(flow: &mut Flow, model: &Arc<Model>, basin: &Basin, file: String) -> Map {
+    let depths = recorder::record_map(model, basin, file, Line::Depth, model.scenario.duration_s);
+    if model.resumed.as_ref().is_none_or(|resumed| resumed.regraded.is_none() || !resumed.keeps_maxima) {
         return Map { on_terrain: true, convert: Convert::Positive, ..depths };
     }
     let plane = |(block, _): (Block, _)| {

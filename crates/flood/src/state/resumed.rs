@@ -9,9 +9,10 @@ use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 use super::culverts::{self, KeptCulverts};
 use super::passed::{self, Totals};
 use super::regraded::Regraded;
-use super::{ACCOUNTS, Account, MOMENTS, RECORDS, SUMMARY, Summary, WATER, forcing};
+use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima, record_map};
 use crate::clock::{Memory, MemoryOfScheme2};
-use crate::kernel::{DEPTH, records};
+use crate::kernel::DEPTH;
+use crate::kernel::records::{Line, Lines};
 use crate::tally::Tally;
 use crate::{SCHEME, ground, readings, survey};
 
@@ -31,10 +32,14 @@ pub struct Resumed {
     pub passed: Totals,
     /// What it takes to go on, if the terrain may have changed.
     pub regraded: Option<Regraded>,
+    /// The time from which the records count.
+    pub maxima_from_s: f64,
+    /// Whether that is before the state's end, so that the maps take in its records.
+    pub keeps_maxima: bool,
     /// Some blocks' shares of the volume ledger.
     ledgers: BTreeMap<usize, [f64; 8]>,
     water: Vec<(Raster, usize)>,
-    records: Vec<(Raster, usize)>,
+    records: Vec<(Raster, Line)>,
     tables: Vec<(String, Readings)>,
 }
 
@@ -82,10 +87,17 @@ impl Resumed {
         let is_repeated = || forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s).is_ok_and(|own| own == forcing);
         let moment = usize::from(!may_fork || !is_repeated());
         let named = |file: &str| format!("{}/{file}", MOMENTS[moment]);
-        let maps = |maps: &[(&str, &str, usize)]| -> Result<Vec<_>> {
-            maps.iter().map(|&(file, _, place)| Ok((state.map(&named(file), &scenario.terrain)?, place))).collect()
-        };
-        let (mut water, records, clock) = (maps(&WATER)?, maps(&RECORDS)?, clocks[moment].clone());
+        let (clock, maxima_from_s) = (clocks[moment].clone(), maxima::from_s(state, scenario, clocks[1].now_s)?);
+        let (mut water, mut records) = (Vec::new(), Vec::new());
+        for (file, _, layer) in WATER {
+            water.push((state.map(&named(file), &scenario.terrain)?, layer));
+        }
+        for line in Lines::of(scenario).iter() {
+            let file = named(record_map(line).0);
+            if line.map().is_none() || state.has(&file) {
+                records.push((state.map(&file, &scenario.terrain)?, line));
+            }
+        }
 
         if let Some((file, layer)) = super::soil_map(scenario) {
             if !state.has(&named(&file)) {
@@ -117,6 +129,8 @@ impl Resumed {
             culverts,
             passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
+            maxima_from_s,
+            keeps_maxima: maxima_from_s < clocks[1].now_s,
             ledgers,
             water,
             records,
@@ -162,11 +176,19 @@ impl Resumed {
     }
 
     /// Gives a block its records and its share of the ledger, in which the water that a bank displaces has soaked away.
-    pub fn recall(&self, scenario: &Scenario, block: &Block, tile: &mut [f32], tally: &mut Tally) -> Result<()> {
+    pub fn recall(
+        &self,
+        scenario: &Scenario,
+        block: &Block,
+        water: &[f32],
+        tile: &mut [f32],
+        tally: &mut Tally,
+    ) -> Result<()> {
+        let lines = Lines::of(scenario);
         for &(ref map, line) in &self.records {
             for (row, values) in ground::own_rows(block).zip(map.read(ground::own_window(block))?.chunks(block.cols)) {
-                for (record, &value) in tile[records::at(block, line, row, block.halo)..].iter_mut().zip(values) {
-                    *record = if value.is_nan() { records::blank(line) } else { value as f32 };
+                for (record, &value) in tile[lines.own(block, line, row)].iter_mut().zip(values) {
+                    *record = if value.is_nan() { line.blank() } else { value as f32 };
                 }
             }
         }
@@ -175,7 +197,9 @@ impl Resumed {
         let displaced = self.displaced(scenario, ground::own_window(block))?.into_iter();
         let cell_m = scenario.terrain.grid().cell_m();
         tally.infiltration_m3 += displaced.map(|(_, depth_m)| f64::from(depth_m) * cell_m * cell_m).sum::<f64>();
-        self.regraded.iter().try_for_each(|regraded| regraded.forget(block, tile))
+        let Some(regraded) = &self.regraded else { return Ok(()) };
+        regraded.end_floods(scenario, block, (water, self.clock.now_s as f32), tile)?;
+        regraded.forget(lines, block, tile)
     }
 
     /// Gives a table its rows up to this moment from the kept one. A column that this lacks is NaN there. If the kept

@@ -24,7 +24,7 @@ fn a_run_that_is_cut_anywhere_has_the_bits_of_the_whole() {
     for mut scenario in [storm(), river(), surprise()].map(metered) {
         let end_s = scenario.duration_s;
         (scenario.solver.block, scenario.snapshots_s) = (Some(32), vec![0.3 * end_s, 0.9 * end_s]);
-        let (whole, snapshot) = (Run::of(&scenario), ledgerline_flood::io::snapshot_file(0.9 * end_s));
+        let (whole, snapshot) = (Run::of(&scenario), ledgerline_flood::io::snapshot_file("depth", 0.9 * end_s));
         let (mut rest, mut held) = (scenario.clone(), Vec::new());
         for share in [0.001, 0.3, 0.5, 0.5001, 0.777] {
             let part = until(&rest, share * end_s);
@@ -239,6 +239,17 @@ fn the_greatest_level_is_that_over_the_ground_of_its_time() {
     let last = days.run(Some(&third), 41000, level).unwrap();
     assert_within(last.map("max_level.tif")[55], 0.7, 0.1);
     assert_eq!([last.map("max_depth.tif")[55], last.map("arrival_s.tif")[55]], [0.5, 0.0]);
+}
+
+#[test]
+fn raised_ground_keeps_the_time_of_its_peak_and_its_duration() {
+    let names = ledgerline_flood::io::MapKind::ALL.map(|map| map.name());
+    let (days, keys) = (Days::new(), format!("maps = {names:?}\ninfiltration_mm_h = 1000"));
+    let first = days.run(None, 3600, &format!("{keys}\ninitial_level_m = 0.5")).unwrap();
+    days.grade("3");
+    let second = days.run(Some(&first), 7200, &keys).unwrap();
+    assert_eq!(second.map("time_of_peak_s.tif")[55], 0.0);
+    assert_within(second.map("duration_s.tif")[55], 0.45 * 3600.0, 0.001);
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod long_reaches;
 mod outlets;
 mod ponds;
 mod releases;
+mod results;
 mod rounding;
 mod same_bits;
 mod shipped_faults;
@@ -50,11 +51,15 @@ impl Run {
     }
 
     fn try_model(model: Model) -> Result<Run> {
+        Run::with_any_maps(model).inspect(|run| assert!(MAPS.iter().all(|map| run.path(map).exists())))
+    }
+
+    fn with_any_maps(model: Model) -> Result<Run> {
         let run = Run(tempfile::tempdir()?);
         let mut flow = Flow::sequential(Some(run.0.path()));
         let outcome = solve(&mut flow, model);
         let closed = flow.close(outcome);
-        assert_eq!(MAPS.map(|map| run.path(map).exists()), [closed.is_ok(); 6]);
+        assert!(closed.is_ok() || !MAPS.iter().any(|map| run.path(map).exists()));
         closed.map(|()| run)
     }
 

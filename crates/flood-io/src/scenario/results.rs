@@ -1,0 +1,95 @@
+//! The keys that choose a flood's maps.
+
+use toml::Spanned;
+
+use super::Scenario;
+use super::document::{Document, Keys};
+use crate::Result;
+
+/// A map that a flood can leave at its end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MapKind {
+    /// The last depth.
+    Depth,
+    /// The greatest depth.
+    MaxDepth,
+    /// The greatest level.
+    MaxLevel,
+    /// The greatest speed.
+    MaxSpeed,
+    /// The greatest product of depth and speed.
+    MaxHazard,
+    /// When the depth first reached that of arrival.
+    Arrival,
+    /// When it first reached its greatest.
+    TimeOfPeak,
+    /// For how long it was at least that of arrival.
+    Duration,
+}
+
+impl MapKind {
+    /// All of them.
+    pub const ALL: [Self; 8] = [
+        Self::Depth,
+        Self::MaxDepth,
+        Self::MaxLevel,
+        Self::MaxSpeed,
+        Self::MaxHazard,
+        Self::Arrival,
+        Self::TimeOfPeak,
+        Self::Duration,
+    ];
+    /// Those of a scenario that names none.
+    pub const USUAL: &[Self] = Self::ALL.split_at(Self::TimeOfPeak as usize).0;
+
+    /// Its name in `maps`, which is that of its file without `.tif`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Depth => "depth",
+            Self::MaxDepth => "max_depth",
+            Self::MaxLevel => "max_level",
+            Self::MaxSpeed => "max_speed",
+            Self::MaxHazard => "max_hazard",
+            Self::Arrival => "arrival_s",
+            Self::TimeOfPeak => "time_of_peak_s",
+            Self::Duration => "duration_s",
+        }
+    }
+}
+
+/// What a snapshot can show.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Snapshot {
+    /// The depth.
+    Depth,
+    /// The level.
+    Level,
+    /// The eastward and northward velocities, in a map each.
+    Velocity,
+}
+
+impl Scenario {
+    pub(super) fn read_maps(&mut self, document: &Document, keys: &Keys) -> Result<()> {
+        if let Some(names) = &keys.maps {
+            self.maps = chosen(document, "maps", names, &MapKind::ALL.map(|kind| (kind.name(), kind)))?;
+        }
+        if let Some(names) = &keys.snapshots {
+            let all = [("depth", Snapshot::Depth), ("level", Snapshot::Level), ("velocity", Snapshot::Velocity)];
+            self.snapshots = chosen(document, "snapshots", names, &all)?;
+        }
+        self.maxima_from_s = document.optional("maxima_from_s", &keys.maxima_from_s, 0.0..=self.duration_s)?;
+        Ok(())
+    }
+}
+
+/// Those of `all` that a key names, each once and in their own order.
+fn chosen<T: Copy>(document: &Document, key: &str, names: &[Spanned<String>], all: &[(&str, T)]) -> Result<Vec<T>> {
+    let is = |written: &Spanned<String>, name: &str| written.get_ref().to_lowercase().trim_end_matches(".tif") == name;
+    if let Some(unknown) = names.iter().find(|written| !all.iter().any(|(name, _)| is(written, name))) {
+        let known = Vec::from_iter(all.iter().map(|(name, _)| name));
+        return Err(
+            document.error(unknown, format_args!("`{key}` has no {:.70?}. Choose from {known:?}", unknown.get_ref()))
+        );
+    }
+    Ok(all.iter().filter(|(name, _)| names.iter().any(|written| is(written, name))).map(|&(_, kind)| kind).collect())
+}

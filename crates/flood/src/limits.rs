@@ -1,0 +1,114 @@
+//! The place that limited the time step.
+//!
+//! Every step is checked for the fastest signal, but finding its cell takes another pass over the water. So that is done only a
+//! few times in a run, and each look stands for the steps since the last.
+
+use bytemuck::{Pod, Zeroable};
+use ledgerline::grid::Block;
+use ledgerline_flood_io::Cell;
+
+use crate::clock::Batch;
+use crate::kernel::{DEPTH, U, V};
+use crate::survey::Survey;
+use crate::{GRAVITY, Model};
+
+const LOOKS: f64 = 16.0;
+/// Cells that are at most this many rows and columns from one are the same place.
+const NEAR: u32 = 8;
+
+/// The cell with the fastest signal, at a look.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, Default, Pod, Zeroable)]
+pub struct Fastest {
+    /// The sum of those through its east and south faces.
+    speed_m_s: f32,
+    depth_m: f32,
+    row: u32,
+    col: u32,
+}
+
+/// How many looks are due by a time.
+fn looks(model: &Model, time_s: f64) -> u32 {
+    ((time_s - model.start_s()) / (model.scenario.duration_s - model.start_s()) * LOOKS) as u32
+}
+
+/// That of a wave on the moving water, or of a flood on a steep slope.
+fn signal_m_s(speed_m_s: f32, depth_m: f32) -> f32 {
+    speed_m_s + (2.0 * GRAVITY as f32 * depth_m).sqrt().max(2.0 / 3.0 * speed_m_s)
+}
+
+impl Fastest {
+    fn signal_m_s(self) -> f32 {
+        signal_m_s(self.speed_m_s, self.depth_m)
+    }
+
+    /// That of a block's water at the end of a batch, or a cell with no signal unless a look is due.
+    pub fn look(model: &Model, block: &Block, water: &[f32], batch: Batch) -> Self {
+        let mut fastest = Self::default();
+        if looks(model, batch.start_s) == looks(model, batch.end_s) {
+            return fastest;
+        }
+        for row in 0..block.rows {
+            let [east, south, depths] =
+                [U, V, DEPTH].map(|layer| &water[block.at(layer, row as isize, 0)..][..block.cols]);
+            // The greatest of whole numbers is found in vectors.
+            let signal = |((u, v), &depth): ((&f32, &f32), _)| signal_m_s(u.abs() + v.abs(), depth).to_bits();
+            let mut signals = east.iter().zip(south).zip(depths).map(signal);
+            let most = signals.clone().fold(0, u32::max);
+            if most > fastest.signal_m_s().to_bits()
+                && let Some(col) = signals.position(|bits| bits == most)
+            {
+                let (speed_m_s, depth_m) = (east[col].abs() + south[col].abs(), depths[col]);
+                fastest = Self { speed_m_s, depth_m, row: (block.row + row) as u32, col: (block.col + col) as u32 };
+            }
+        }
+        fastest
+    }
+
+    /// The faster of two, or the first in the grid if they are as fast.
+    pub fn max(self, other: Self) -> Self {
+        if (other.signal_m_s(), self.row, self.col) > (self.signal_m_s(), other.row, other.col) { other } else { self }
+    }
+}
+
+/// What the looks have found.
+#[derive(Default)]
+pub struct Limits {
+    /// The cells that were too fast for the longest step, each with the steps that it stands for.
+    cells: Vec<(Fastest, usize)>,
+    looks: u32,
+    /// The steps up to the last look.
+    steps: usize,
+}
+
+impl Limits {
+    /// Takes in a sound survey, which came after so many steps.
+    pub fn take(&mut self, model: &Model, survey: &Survey, steps: usize) {
+        let (looks, fastest) = (looks(model, survey.time_s), survey.tally.fastest);
+        if looks == self.looks {
+            return;
+        }
+        if survey.tally.signal_m_s * model.settings.max_dt_s > model.settings.alpha * model.cell_m()
+            && fastest.signal_m_s() > 0.0
+        {
+            self.cells.push((fastest, steps - self.steps));
+        }
+        (self.looks, self.steps) = (looks, steps);
+    }
+
+    /// What the summary says of the place that limited the most steps, if any did.
+    pub fn note(&self, model: &Model) -> Option<String> {
+        let steps_near = |cell: &Fastest| {
+            let is_near = |other: &Fastest| cell.row.abs_diff(other.row).max(cell.col.abs_diff(other.col)) <= NEAR;
+            self.cells.iter().filter(|(other, _)| is_near(other)).map(|(_, steps)| steps).sum::<usize>()
+        };
+        let cell = self.cells.iter().map(|&(cell, _)| cell).max_by_key(steps_near)?;
+        let (x, y) = model.scenario.terrain.grid().centre(Cell { row: cell.row as usize, col: cell.col as usize });
+        Some(format!(
+            "the water at x = {x:.1}, y = {y:.1} limited the time step for about {:.0}% of the steps. It was {:.1} m deep, and moved at up to {:.1} m/s",
+            100.0 * steps_near(&cell) as f64 / self.steps as f64,
+            cell.depth_m,
+            cell.speed_m_s,
+        ))
+    }
+}

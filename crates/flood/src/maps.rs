@@ -1,0 +1,109 @@
+//! The maps and snapshots that a scenario has chosen.
+
+mod velocity;
+
+use std::sync::Arc;
+
+use ledgerline::grid::Block;
+use ledgerline::{Flow, Read, Result, Tile};
+use ledgerline_flood_io::{Convert, KeptState, Map, MapKind, Rounding, Snapshot, snapshot_file, write_maps};
+
+use crate::Model;
+use crate::basin::Basin;
+use crate::ground::{self, Ground};
+use crate::kernel::records::{Line, Lines};
+use crate::kernel::{DEPTH, U, V};
+use crate::recorder::{self, record_map, water_map};
+use crate::state::regraded;
+
+/// The maps to write at the end.
+pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
+    let (scenario, mut maps) = (&model.scenario, Vec::new());
+    let (end_s, rounding) = (scenario.duration_s, Rounding::of(scenario));
+    for &kind in &scenario.maps {
+        let file = || format!("{}.tif", kind.name());
+        let record = |line| Map { rounding, ..record_map(model, basin, file(), line, end_s) };
+        // Times are scattered among equal ones, or among nodata.
+        let times = |map| Map { unit: "s", is_smooth: false, rounding: None, ..map };
+        maps.push(match kind {
+            MapKind::Depth => Map { rounding, ..water_map(model, basin, file(), DEPTH, end_s) },
+            MapKind::MaxDepth => Map { picture: Some(model.own("max_depth.png")), ..record(Line::Depth) },
+            MapKind::MaxLevel => regraded::max_level(flow, model, basin, file()),
+            MapKind::MaxSpeed => Map { unit: "m/s", convert: Convert::Root, ..record(Line::Speed2) },
+            MapKind::MaxHazard => Map { unit: "m2/s", convert: Convert::Root, ..record(Line::Hazard2) },
+            MapKind::Arrival => times(record(Line::Arrival)),
+            MapKind::TimeOfPeak => times(record(Line::PeakTime)),
+            MapKind::Duration => times(derived(flow, model, basin, (file(), end_s), Basin::records, durations)),
+        });
+    }
+    // This also completes the records of a continued run, and a run that continues this one needs it.
+    if !scenario.maps.contains(&MapKind::MaxLevel) {
+        let levels = regraded::max_level(flow, model, basin, KeptState::result_name(KeptState::MAX_LEVEL));
+        maps.extend(scenario.keep_state.then_some(levels));
+    }
+    maps
+}
+
+/// Writes the snapshots of the basin's time, which leave the nodes as the run goes on.
+pub fn write_snapshots(flow: &mut Flow, model: &Arc<Model>, basin: &mut Basin, time_s: f64) -> Result<()> {
+    let scenario = &model.scenario;
+    if scenario.snapshots.contains(&Snapshot::Velocity) {
+        basin.water.sweep_keyed(flow, "fill halos", (), (), |_| None::<Read<f32>>, |(), _, _, _| ());
+    }
+    flow.with_scratch_tiles(|flow| {
+        let mut maps = Vec::new();
+        let depths = |name| water_map(model, basin, snapshot_file(name, time_s), DEPTH, time_s);
+        for snapshot in &scenario.snapshots {
+            match snapshot {
+                Snapshot::Depth => maps.push(Map { rounding: Rounding::of(scenario), ..depths("depth") }),
+                Snapshot::Level => maps.push(Map { on_terrain: true, convert: Convert::Positive, ..depths("level") }),
+                Snapshot::Velocity => maps.extend([("velocity_x", U), ("velocity_y", V)].map(|(name, layer)| {
+                    let find = move |model: &Model, block: &Block, water: &[f32], ground: &[f32], cells: &mut [f32]| {
+                        let bed = Ground::of(block, ground).bed_at(&model.scenario, block, time_s);
+                        velocity::of_cells(block, water, &bed, layer, cells);
+                    };
+                    Map {
+                        unit: "m/s",
+                        ..derived(flow, model, basin, (snapshot_file(name, time_s), time_s), Basin::ground, find)
+                    }
+                })),
+            }
+        }
+        flow.export_now(|flow| write_maps(flow, &scenario.terrain_at(time_s), &maps))
+    })
+}
+
+/// A map whose cells a kernel finds from each block's water and one `other` tile.
+fn derived(
+    flow: &mut Flow,
+    model: &Arc<Model>,
+    basin: &Basin,
+    (file, time_s): (String, f64),
+    other: fn(&Basin, &Block) -> Option<Tile<f32>>,
+    find: impl Fn(&Model, &Block, &[f32], &[f32], &mut [f32]) + Copy + Send + Sync + 'static,
+) -> Map {
+    let name = model.own(&file);
+    let tile = |block: Block| {
+        let ((water, group), other, model) = (basin.water(&block)?, other(basin, &block)?, Arc::clone(model));
+        let cells = flow.tile(block.label(&name), block.rows * block.cols, group);
+        flow.task("derive map", (water.read(), other.read(), cells.fill()), move |(water, other, cells)| {
+            find(&model, &block, water, other, cells);
+        });
+        Some(cells)
+    };
+    let tiles = Vec::from_iter(model.settings.layout.blocks().map(tile));
+    recorder::map(model, file, time_s, |block| tiles[block.index], |block| (0, block.cols))
+}
+
+/// For how long each of a block's cells has been flooded, at the end. See [`Line::Flooded`].
+fn durations(Model { scenario, .. }: &Model, block: &Block, water: &[f32], records: &[f32], cells: &mut [f32]) {
+    let (lines, end_s) = (Lines::of(scenario), scenario.duration_s as f32);
+    for (row, cells) in ground::own_rows(block).zip(cells.chunks_mut(block.cols)) {
+        let depths = &water[block.at(DEPTH, (row - block.halo) as isize, 0)..];
+        for ((cell, &record), &depth) in
+            cells.iter_mut().zip(&records[lines.own(block, Line::Flooded, row)]).zip(depths)
+        {
+            *cell = if depth >= scenario.arrival_depth_m as f32 { (end_s - record).max(0.0) } else { record };
+        }
+    }
+}
