@@ -157,7 +157,8 @@ impl Relocation {
         let waits = |&(node, _): &(NodeId, Destination)| {
             let host = Some(&run.hosts[run.machine_of(node)?]).filter(|host| !host.evacuating)?;
             let until = if host.draining { host.saves_until } else { *self.saves_until.insert(due) };
-            (run.is_in_layout(node) && (run.nodes[node].pause == Pause::Saved || !run.clock.due(until))).then_some(node)
+            // A process that only keeps copies waits too, since the run may be unable to save once it has moved.
+            (node < run.keepers() && (run.nodes[node].pause == Pause::Saved || !run.clock.due(until))).then_some(node)
         };
         moves.iter().filter_map(waits).collect()
     }

@@ -120,3 +120,17 @@ fn under_a_new_leader_a_node_waits_a_moment_for_the_only_machine_on_which_it_cou
         assert_eq!((stage.incarnations(), stage.view().machines, stage.view().recoveries), (vec![0, 1], machines, 0));
     }
 }
+
+#[test]
+fn a_keeper_whose_notice_comes_first_stays_for_the_last_save() {
+    let mut stage = Stage::new(1, 2, |config| config.machines = 2);
+    stage.work(5);
+    let keepers_machine = stage.nodes[&1].machine;
+    notice(&mut stage, keepers_machine);
+    notice(&mut stage, 1 - keepers_machine);
+    stage.happen(Event::SaveAndStop);
+    assert_ne!(stage.actions.last(), Some(&Action::End(Outcome::Cancelled)), "it has stopped with no save");
+    stage.acknowledge(5);
+    stage.acknowledge(6);
+    assert_eq!((stage.actions.last(), stage.view().tasks_saved), (Some(&Action::End(Outcome::Cancelled)), 6));
+}
