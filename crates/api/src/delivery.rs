@@ -3,7 +3,7 @@
 //! A file's pieces lie in many nodes' parts. The client learns where from the parts' tables, and cuts each file into
 //! stretches. For each stretch, one agent gets the pieces from their holders and writes them. The leader takes no part.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -42,8 +42,10 @@ pub struct Recipe {
     pub stretch: Range<u64>,
     /// Its bytes, if the client has made the file.
     pub given: Vec<u8>,
-    /// Its pieces, part by part, each time with that part's holders. The first and the last may reach beyond it.
-    pub sources: Vec<(Vec<SocketAddr>, Vec<Piece<Blob>>)>,
+    /// Otherwise its pieces. The first and the last may reach beyond it.
+    pub pieces: Vec<Piece<Blob>>,
+    /// The machines that hold their parts.
+    pub holders: BTreeMap<Blob, Vec<SocketAddr>>,
 }
 
 /// An agent's reply.

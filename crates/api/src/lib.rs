@@ -3,6 +3,7 @@
 mod cgroup;
 pub mod client;
 pub mod delivery;
+pub mod holders;
 pub mod options;
 pub mod package;
 pub mod packing;

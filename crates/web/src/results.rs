@@ -1,18 +1,16 @@
 //! Reading a run's files from the machines that hold its parts, without fetching the rest.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::io::{self, Read};
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::StatusCode;
-use futures_util::future::try_join_all;
 use futures_util::{Stream, StreamExt, stream};
+use ledgerline_api::holders::{Failed, Holders};
 use ledgerline_api::{Reply, Request, RunId};
-use ledgerline_blobs::{Blob, read_excerpt};
-use ledgerline_results::{Contents, Piece, Query};
+use ledgerline_blobs::Blob;
+use ledgerline_results::{Contents, Query};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
@@ -25,16 +23,13 @@ const TABLES_AT_ONCE: usize = 32;
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCH_PIECES: usize = 128;
 const BATCHES_AT_ONCE: usize = 4;
-/// How long each holder may be silent in the first round of tries, and in the second.
-const SILENCES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
 
 /// What is remembered from one request to the next.
 #[derive(Default)]
 pub struct Recent {
     /// The run that was read last comes first.
     runs: Mutex<VecDeque<(RunId, Arc<tokio::sync::Mutex<Tables>>)>>,
-    /// The holders whose last answer was no good. They are asked last.
-    failed: Mutex<HashSet<SocketAddr>>,
+    failed: Failed,
 }
 
 #[derive(Default)]
@@ -72,12 +67,12 @@ impl Results {
             let Reply::EarlyParts(held) = source.ask(Request::EarlyParts(id)).await? else { return unexpected() };
             parts.extend(held.into_iter().filter(|(_, holders)| is_complete || !holders.is_empty()));
         }
-        let (holders, mut tables) =
-            (Holders { source: source.clone(), parts }, source.recent.tables(id).lock_owned().await);
+        let holders = Holders { dialer: source.dialer.clone(), parts, failed: source.recent.failed.clone() };
+        let mut tables = source.recent.tables(id).lock_owned().await;
         if tables.parts.iter().any(|part| !holders.parts.contains_key(part)) {
             *tables = Tables::default();
         }
-        holders.complete(&mut tables).await.map_err(|error| {
+        complete(&holders, &mut tables).await.map_err(|error| {
             (StatusCode::SERVICE_UNAVAILABLE, format!("can't read the results of run {id} for now: {error}"))
         })?;
         Ok(Self { holders, tables, is_complete })
@@ -100,80 +95,25 @@ impl Results {
             let batch = std::iter::from_fn(|| pieces.next_if(|piece| piece.in_file().start < limit));
             let batch = Vec::from_iter(batch.take(BATCH_PIECES));
             let to = batch.last().map_or(limit, |last| last.in_file().end.min(bytes.end));
-            (from < to).then(|| holders.clone().read_batch(batch, std::mem::replace(&mut from, to)..to))
+            let (holders, range) = (holders.clone(), std::mem::replace(&mut from, to)..to);
+            (!range.is_empty()).then_some(async move { holders.read(batch, range).await })
         });
         Ok(stream::iter(batches).buffered(BATCHES_AT_ONCE))
     }
 }
 
-/// The machines that have each of a run's parts.
-struct Holders {
-    source: Source,
-    parts: BTreeMap<Blob, Vec<SocketAddr>>,
-}
-
-impl Holders {
-    /// Adds the tables that are missing.
-    async fn complete(&self, tables: &mut Tables) -> io::Result<()> {
-        let all_of = |answer: &mut dyn Read| {
-            let mut table = Vec::new();
-            answer.read_to_end(&mut table).map(|_| table)
-        };
-        let missing = self.parts.keys().copied().filter(|part| !tables.parts.contains(part));
-        let gets =
-            Vec::from_iter(missing.map(|part| async move { (part, self.ask(part, Query::Table, all_of).await) }));
-        let mut gets = stream::iter(gets).buffer_unordered(TABLES_AT_ONCE);
-        while let Some((part, table)) = gets.next().await {
-            tables.contents.add(part, &table?)?;
-            tables.parts.insert(part);
-        }
-        Ok(())
+/// Adds the tables that are missing.
+async fn complete(holders: &Holders, tables: &mut Tables) -> io::Result<()> {
+    let all_of = |answer: &mut dyn Read| {
+        let mut table = Vec::new();
+        answer.read_to_end(&mut table).map(|_| table)
+    };
+    let missing = holders.parts.keys().copied().filter(|part| !tables.parts.contains(part));
+    let gets = Vec::from_iter(missing.map(|part| async move { (part, holders.ask(part, Query::Table, all_of).await) }));
+    let mut gets = stream::iter(gets).buffer_unordered(TABLES_AT_ONCE);
+    while let Some((part, table)) = gets.next().await {
+        tables.contents.add(part, &table?)?;
+        tables.parts.insert(part);
     }
-
-    async fn read_batch(self: Arc<Self>, pieces: Vec<Piece<Blob>>, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let mut by_part = HashMap::<Blob, Vec<_>>::new();
-        pieces.into_iter().for_each(|piece| by_part.entry(piece.part).or_default().push(piece));
-        let get = |(part, pieces): (Blob, Vec<Piece<Blob>>)| {
-            let query = Query::Bytes(pieces.iter().map(Piece::in_part).collect());
-            self.ask(part, query, move |answer| {
-                pieces.iter().map(|piece| Ok((piece.in_file(), piece.read(answer)?))).collect::<io::Result<Vec<_>>>()
-            })
-        };
-        let arrived = try_join_all(by_part.into_iter().map(get)).await?;
-        let mut batch = vec![0; (range.end - range.start) as usize];
-        for (own, bytes) in arrived.into_iter().flatten() {
-            let shared =
-                |start: u64| (own.start.max(range.start) - start) as usize..(own.end.min(range.end) - start) as usize;
-            batch[shared(range.start)].copy_from_slice(&bytes[shared(own.start)]);
-        }
-        Ok(batch)
-    }
-
-    /// Asks one holder after the other, until `take` accepts an answer.
-    async fn ask<T: Send + 'static>(
-        &self,
-        part: Blob,
-        query: Query,
-        take: impl FnOnce(&mut dyn Read) -> io::Result<T> + Clone + Send + 'static,
-    ) -> io::Result<T> {
-        let (failed, query, mut holders) = (&self.source.recent.failed, query.encode(), self.parts[&part].clone());
-        holders.sort_by_cached_key(|holder| failed.lock().contains(holder));
-        let mut trouble = io::Error::other("no machine that is up holds one of their parts");
-        for silence in SILENCES {
-            for &holder in &holders {
-                match read_excerpt(&self.source.dialer, &[holder], (part, &query), silence, take.clone())
-                    .await
-                    .flatten()
-                {
-                    Ok(taken) => {
-                        failed.lock().remove(&holder);
-                        return Ok(taken);
-                    }
-                    Err(error) => trouble = error,
-                }
-                failed.lock().insert(holder);
-            }
-        }
-        Err(trouble)
-    }
+    Ok(())
 }

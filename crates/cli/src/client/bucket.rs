@@ -5,7 +5,7 @@
 
 mod crew;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -202,13 +202,19 @@ impl Writer<'_> {
     }
 
     fn request(&self, file: &Source<'_>, step: Step, stretch: Range<u64>) -> io::Result<Request> {
-        let (mut given, mut by_part) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        file.pieces_in(&stretch).iter().for_each(|&piece| by_part.entry(piece.part).or_default().push(piece));
+        let (mut given, pieces) = (Vec::new(), file.pieces_in(&stretch).to_vec());
         if file.pieces.is_empty() && !stretch.is_empty() {
             given.resize((stretch.end - stretch.start) as usize, 0);
             File::open(self.made.join(file.name))?.read_exact_at(&mut given, stretch.start)?;
         }
-        let sources = by_part.into_iter().map(|(part, pieces)| (self.crew.machines(Some(part)), pieces)).collect();
-        Ok(Request::Write(self.place.clone(), self.mark, file.name.into(), step, Recipe { stretch, given, sources }))
+        let parts = BTreeSet::from_iter(pieces.iter().map(|piece| piece.part));
+        let holders = parts.into_iter().map(|part| (part, self.crew.machines(Some(part)))).collect();
+        Ok(Request::Write(
+            self.place.clone(),
+            self.mark,
+            file.name.into(),
+            step,
+            Recipe { stretch, given, pieces, holders },
+        ))
     }
 }
