@@ -8,7 +8,7 @@ use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::os::linux::net::SocketAddrExt;
-use std::path::PathBuf;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +47,7 @@ pub enum News {
 /// One run's supply on this machine.
 pub struct Supply {
     agent: Arc<Agent>,
-    files: HashMap<Blob, File>,
+    files: HashMap<Blob, Source>,
     spans: Spans,
     stall_timeout: Duration,
     tell: Box<dyn Fn(News) + Send + Sync>,
@@ -55,12 +55,6 @@ pub struct Supply {
     stalled: Mutex<usize>,
     /// Held while the leader is asked where a file is, so that it hears one question at a time from this machine.
     asking: tokio::sync::Mutex<()>,
-}
-
-struct File {
-    /// Its name for the user.
-    path: PathBuf,
-    source: Source,
 }
 
 enum Source {
@@ -86,7 +80,7 @@ impl Supply {
             let holders = holders.get(&input.blob).map(|it| it.to_vec()).unwrap_or_default().into();
             let source =
                 if input.shared { Source::Shared } else { Source::Held { holders, fetched_whole: OnceCell::new() } };
-            files.entry(input.blob).or_insert(File { path: input.path.clone(), source });
+            files.entry(input.blob).or_insert(source);
         }
         let (spans, (stalled, asking)) = (Spans::new(agent.dialer.clone()), Default::default());
         Self { agent, files, spans, stall_timeout, tell: Box::new(tell), stalled, asking }
@@ -123,9 +117,9 @@ impl Supply {
             let mut request = vec![0; link.read_u16().await?.into()];
             link.read_exact(&mut request).await?;
             let want = Want::decode(&request).ok_or(io::ErrorKind::InvalidData)?;
-            let file = self.files.get(&want.span.of.into()).ok_or(io::ErrorKind::NotFound)?;
+            let source = self.files.get(&want.span.stored().into()).ok_or(io::ErrorKind::NotFound)?;
             let got = tokio::select! {
-                got = self.get(file, &want) => got,
+                got = self.get(source, &want) => got,
                 // A node says nothing while it waits, so it has ended.
                 _ = link.read_u8() => return Ok(()),
             };
@@ -142,27 +136,27 @@ impl Supply {
     }
 
     /// The bytes that a node wants, or else why the run must fail.
-    async fn get(&self, file: &File, Want { span, reads_through }: &Want) -> Result<Vec<u8>, String> {
-        let Source::Held { holders, fetched_whole } = &file.source else {
-            return self.get_shared(file, span).await;
+    async fn get(&self, source: &Source, Want { path, span, reads_through }: &Want) -> Result<Vec<u8>, String> {
+        let Source::Held { holders, fetched_whole } = source else {
+            return self.get_shared(path.as_ref(), span).await;
         };
-        if *reads_through && span.of.bytes >= RELAYED_BYTES_MIN {
+        if *reads_through && span.pack.is_none() && span.of.bytes >= RELAYED_BYTES_MIN {
             let holders = holders.lock().clone();
             fetched_whole.get_or_init(|| self.try_to_fetch(span.of.into(), holders)).await;
         }
-        self.get_held(file, span, holders).await
+        self.get_held(path.as_ref(), span, holders).await
     }
 
     /// Shared storage may be away for a while, or not answer at all. Only other bytes fail the run at once.
-    async fn get_shared(&self, file: &File, span: &Span) -> Result<Vec<u8>, String> {
+    async fn get_shared(&self, path: &Path, span: &Span) -> Result<Vec<u8>, String> {
         let (began, mut stall) = (Instant::now(), None);
         let mut wait_on = |error: &dyn Display| {
-            let why = format!("{} can't read {} ({error})", self.agent.config.name, file.path.display());
+            let why = format!("{} can't read {} ({error})", self.agent.config.name, path.display());
             self.stall(&mut stall, began, &why, "Make it readable at that path on every machine")
         };
         loop {
-            let (span, path) = (span.clone(), file.path.clone());
-            let mut reading = pin!(blocking(move || span.read_from(&path)));
+            let (span, own) = (span.clone(), path.to_owned());
+            let mut reading = pin!(blocking(move || span.read_from(&own)));
             let read = loop {
                 match timeout(FIRST_PATIENCE, &mut reading).await {
                     Ok(read) => break read,
@@ -172,7 +166,7 @@ impl Supply {
             match read {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    return Err(changed(&file.path, &error).to_string());
+                    return Err(changed(path, &error).to_string());
                 }
                 Err(error) => wait_on(&error)?,
             }
@@ -201,11 +195,11 @@ impl Supply {
         }
     }
 
-    async fn get_held(&self, file: &File, span: &Span, holders: &Mutex<Vec<SocketAddr>>) -> Result<Vec<u8>, String> {
-        let (began, name, path) = (Instant::now(), &self.agent.config.name, file.path.display());
+    async fn get_held(&self, path: &Path, span: &Span, holders: &Mutex<Vec<SocketAddr>>) -> Result<Vec<u8>, String> {
+        let (began, name, path) = (Instant::now(), &self.agent.config.name, path.display());
         let (mut patience, mut stall) = (FIRST_PATIENCE, None);
         loop {
-            if self.agent.store.has(span.of.into())
+            if self.agent.store.has(span.stored().into())
                 && let Ok(bytes) = self.agent.store.read_span(span.clone()).await
             {
                 return Ok(bytes);
@@ -224,7 +218,7 @@ impl Supply {
             patience = MOST_PATIENCE.min(patience * 2);
             let _asking = self.asking.lock().await;
             if *holders.lock() == asked {
-                match self.locate(span.of.into()).await {
+                match self.locate(span.stored().into()).await {
                     Some(found) if found.gone => {
                         return Err(format!("{path}: no machine has a copy of it any more: {SEND_AGAIN}"));
                     }

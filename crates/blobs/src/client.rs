@@ -1,9 +1,8 @@
 //! Sending a blob to an agent, and getting one from whichever agent can give it.
 
-use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ledgerline_files::about;
@@ -22,7 +21,16 @@ const REFERRALS_MAX: usize = 32;
 ///
 /// [`ErrorKind::InvalidData`] means that the file is not `blob`, so no other agent would take it either.
 pub async fn put(dialer: &Dialer, address: SocketAddr, path: &Path, blob: Blob) -> io::Result<()> {
-    let file = File::open(path).map_err(about(path))?;
+    put_stored(dialer, address, &[path.into()], blob).await
+}
+
+/// The same for one file or a [pack](ledgerline_chunks::open_stored) of several.
+pub async fn put_stored(dialer: &Dialer, address: SocketAddr, paths: &[PathBuf], blob: Blob) -> io::Result<()> {
+    let file = ledgerline_chunks::open_stored(paths)?;
+    let path = &match paths {
+        [first, .., last] => format!("a file from {} to {}", first.display(), last.display()).into(),
+        _ => PathBuf::from_iter(paths),
+    };
     let mut link = dialer.dial(address, Service::Blobs).await.map_err(io::Error::other)?;
     let remote = |error| io::Error::other(format!("{address}: {error}"));
     let mut reply = link.call(&Request::Put(blob), FRAME_LIMIT, disk_timeout(blob)).await.map_err(remote)?;

@@ -21,7 +21,7 @@ use ledgerline_chunks::Contents;
 use ledgerline_files::{Hashes, about};
 use serde::{Deserialize, Serialize};
 
-pub use client::{put, read};
+pub use client::{put, put_stored, read};
 pub use excerpt::{Excerpter, Original, read_excerpt};
 pub use spans::Spans;
 pub use store::{Offer, Store};

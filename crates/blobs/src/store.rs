@@ -174,9 +174,9 @@ impl Store {
 
     /// Reads a part of a held blob, and checks it. A failure has the whole copy [verified](Store::verify) meanwhile.
     pub async fn read_span(&self, span: Span) -> io::Result<Vec<u8>> {
-        let (store, blob) = (self.clone(), span.of.into());
+        let (store, blob) = (self.clone(), span.stored().into());
         let path = self.path(blob);
-        blocking(move || span.read_from(&path)).await.inspect_err(|error| {
+        blocking(move || span.read_from_stored(&path)).await.inspect_err(|error| {
             if error.kind() == ErrorKind::NotFound {
                 return self.0.missed.notify_one();
             }

@@ -1,8 +1,8 @@
 //! Moves a blob's bytes between a file and a link, a chunk at a time, hashing them on the way.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -65,7 +65,7 @@ impl From<Fault> for io::Error {
 /// `InvalidData`, and its last chunk is held back.
 pub(crate) async fn send(
     link: &mut Link,
-    file: File,
+    file: impl Read + Send + 'static,
     blob: Blob,
     mut written: Option<watch::Receiver<u64>>,
 ) -> Result<(), Fault> {
@@ -80,7 +80,7 @@ pub(crate) async fn send(
         state = blocking(move || {
             let (file, hasher, chunk) = &mut state;
             chunk.resize((end - start) as usize, 0);
-            match file.read_exact_at(chunk, start) {
+            match file.read_exact(chunk) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(mismatch()),
                 read => read?,
             }
@@ -89,8 +89,9 @@ pub(crate) async fn send(
         })
         .await
         .map_err(Fault::Disk)?;
+        let chunk = &state.2;
         let write = async {
-            link.write_all(&state.2).await?;
+            link.write_all(chunk).await?;
             link.flush().await
         };
         within(IDLE_TIMEOUT, write).await.map_err(Fault::Peer)?;

@@ -1,14 +1,16 @@
 //! What a run's inputs are, as settled before its first task.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ledgerline_files::{Hashes, about, follow_links};
+use ledgerline_files::{Hashes, about, follow_links, without_steps_back};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::pack::label;
 use crate::{CHUNK_BYTES, Contents, Hash};
 
 /// The first byte of a catalog, which is also the version of the hash list.
@@ -24,6 +26,7 @@ pub(crate) struct Catalog {
     pub files: Vec<Entry>,
     /// The symbolic links on the ways to those: each one's own real path, and its text. They are in the same order.
     pub links: Vec<(OsString, OsString)>,
+    pub packs: Vec<Contents>,
     pub list: Contents,
     /// The hashes of the hash list's chunks.
     pub list_hashes: Vec<Hash>,
@@ -38,6 +41,8 @@ pub(crate) struct Entry {
     pub contents: Contents,
     /// How many hashes come before its own in the hash list.
     pub first_hash: u64,
+    /// The number of its pack, if it is in one, and where it begins there.
+    pub pack: Option<(usize, u64)>,
 }
 
 impl Entry {
@@ -59,18 +64,24 @@ impl Catalog {
     }
 }
 
-/// Reads a file through, for [`Commit::add`].
-pub fn hash_chunks(path: &Path) -> io::Result<Hashes> {
+fn hash_chunks(path: &Path) -> io::Result<Hashes> {
     Hashes::in_pieces(&File::open(path)?, CHUNK_BYTES)
 }
 
-/// Gathers a run's inputs.
+/// Gathers a run's inputs. Many threads may add to it, and their order makes no difference.
 #[derive(Default)]
 pub struct Commit {
-    /// By real path, each with the first in order of the paths that named it.
-    files: BTreeMap<PathBuf, (PathBuf, Hashes)>,
+    /// By real path.
+    files: Mutex<BTreeMap<PathBuf, Added>>,
     /// Each step on the ways to those, with its text if it is a symbolic link.
-    steps: BTreeMap<PathBuf, Option<PathBuf>>,
+    steps: Mutex<HashMap<PathBuf, Option<PathBuf>>>,
+}
+
+struct Added {
+    /// The first in order of the paths that have named it.
+    written: PathBuf,
+    hashes: Hashes,
+    pack: Option<(Contents, u64)>,
 }
 
 /// One of the two files that a [`Commit`] writes.
@@ -83,18 +94,56 @@ pub struct Committed {
 }
 
 impl Commit {
-    /// Adds a file, with what [`hash_chunks`] has found. The order of the files makes no difference.
-    pub fn add(&mut self, path: &Path, hashes: Hashes) -> io::Result<Contents> {
-        let (contents, written) = (Contents::from(&hashes), std::path::absolute(path)?);
-        let target_of = |step: &Path| self.steps.entry(step.into()).or_insert_with(|| fs::read_link(step).ok()).clone();
-        let (first, known) = self.files.entry(follow_links(&written, target_of)).or_insert((written.clone(), hashes));
-        if known.whole != contents.hash {
-            return Err(io::Error::other(format!("{} has changed just now", path.display())));
+    /// Reads a file through, and adds it.
+    pub fn add(&self, path: &Path) -> io::Result<Contents> {
+        let hashes = hash_chunks(path)?;
+        let contents = Contents::from(&hashes);
+        self.note(path, hashes, None).map(|()| contents)
+    }
+
+    /// Adds one of the lists of [`into_packs`](crate::into_packs), and returns what [`open_stored`](crate::open_stored) gives for it.
+    pub fn add_stored(&self, paths: &[PathBuf]) -> io::Result<Contents> {
+        if let [path] = paths {
+            return self.add(path).map_err(about(path));
         }
-        if written < *first {
-            *first = written;
+        let (mut pack, mut files) = (blake3::Hasher::new(), Vec::new());
+        for path in paths {
+            let bytes = fs::read(path).map_err(about(path))?;
+            files.push((path, Hashes::of_bytes(&bytes, CHUNK_BYTES), pack.count()));
+            pack.update(&bytes).update(&label(path));
         }
-        Ok(contents)
+        let pack = Contents { hash: pack.finalize().into(), bytes: pack.count() };
+        files.into_iter().try_for_each(|(path, hashes, start)| self.note(path, hashes, Some((pack, start))))?;
+        Ok(pack)
+    }
+
+    /// What a file holds, if it has been added.
+    pub fn contents(&self, path: &Path) -> Option<Contents> {
+        let real = self.real(&std::path::absolute(path).ok()?);
+        self.files.lock().get(&real).map(|file| Contents::from(&file.hashes))
+    }
+
+    fn real(&self, absolute: &Path) -> PathBuf {
+        follow_links(absolute, |step| {
+            let known = self.steps.lock().get(step).cloned();
+            known.unwrap_or_else(|| {
+                let text = fs::read_link(step).ok();
+                self.steps.lock().entry(step.into()).or_insert(text).clone()
+            })
+        })
+    }
+
+    fn note(&self, path: &Path, hashes: Hashes, pack: Option<(Contents, u64)>) -> io::Result<()> {
+        let (real, written) = (self.real(&std::path::absolute(path)?), without_steps_back(path)?);
+        let mut files = self.files.lock();
+        match files.get(&real) {
+            Some(known) if known.hashes.whole != hashes.whole => {
+                return Err(io::Error::other(format!("{} has changed just now", path.display())));
+            }
+            Some(known) if (&known.written, known.pack) <= (&written, pack) => {}
+            _ => drop(files.insert(real, Added { written, hashes, pack })),
+        }
+        Ok(())
     }
 
     /// Writes the catalog and the hash list into `dir`, and returns them in that order.
@@ -109,18 +158,23 @@ impl Commit {
         };
         // Equal files share their hashes.
         let (mut files, mut list, mut first_hashes) = (Vec::new(), Vec::<Hash>::new(), HashMap::new());
-        for (place, (written, hashes)) in self.files {
+        let added = self.files.into_inner();
+        let packs = Vec::from_iter(BTreeSet::from_iter(added.values().filter_map(|file| Some(file.pack?.0))));
+        for (place, Added { written, hashes, pack }) in added {
             let first_hash = *first_hashes.entry(hashes.whole).or_insert_with(|| {
                 list.extend(&hashes.pieces);
                 (list.len() - hashes.pieces.len()) as u64
             });
             let written = (written != place).then(|| written.into());
-            files.push(Entry { place: place.into(), written, contents: (&hashes).into(), first_hash });
+            let pack = pack.map(|(pack, start)| (packs.partition_point(|other| *other < pack), start));
+            files.push(Entry { place: place.into(), written, contents: (&hashes).into(), first_hash, pack });
         }
         let (list, list_hashes) = write(LIST_FILE, list.as_flattened())?;
         let folder = std::env::current_dir()?.into();
-        let links = self.steps.into_iter().filter_map(|(link, text)| Some((link.into(), text?.into()))).collect();
-        let catalog = Catalog { folder, files, links, list: list.contents, list_hashes };
+        let links =
+            BTreeMap::from_iter(self.steps.into_inner().into_iter().filter_map(|(link, text)| Some((link, text?))));
+        let links = links.into_iter().map(|(link, text)| (link.into(), text.into())).collect();
+        let catalog = Catalog { folder, files, links, packs, list: list.contents, list_hashes };
         let bytes = postcard::to_extend(&catalog, vec![VERSION]).map_err(io::Error::other)?;
         Ok([write(CATALOG_FILE, &bytes)?.0, list])
     }

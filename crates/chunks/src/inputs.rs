@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,10 +15,13 @@ use parking_lot::Mutex;
 use crate::catalog::{CATALOG_FILE, Catalog, Entry, LIST_FILE};
 use crate::origin::Getter;
 use crate::span::CHUNKS_MAX;
-use crate::{Access, CHUNK_BYTES, Contents, Hash, Span, Want};
+use crate::{Access, CHUNK_BYTES, Contents, Hash, Origin, Span, Want};
 
-/// 8 MiB. Only the two ends of a read are kept, since only they are shared with the reads beside it.
-const KEPT_CHUNKS: NonZero<usize> = NonZero::new(512).unwrap();
+/// 16 MiB. Of a long read only the two ends are kept, since only they are shared with the reads beside it.
+const KEPT_CHUNKS: NonZero<usize> = NonZero::new(1024).unwrap();
+const REQUESTS_AT_ONCE: usize = 4;
+/// Starting a thread takes about as long as a round trip.
+const SPANS_A_THREAD_MIN: usize = 8;
 
 type Chunk = Arc<[u8]>;
 
@@ -41,7 +45,7 @@ impl Inputs {
     /// Loads the catalog.
     pub fn open(access: Access) -> io::Result<Self> {
         let (getter, path) = (Getter::new(access.origin), Path::new(CATALOG_FILE));
-        let bytes = getter.get(path, &Want { span: Span::whole(access.catalog), reads_through: true });
+        let bytes = getter.get(&Want { path: path.into(), span: Span::whole(access.catalog), reads_through: true });
         let catalog = Catalog::decode(&bytes.map_err(about(path))?)?;
         Ok(Self { catalog, getter, kept: LruCache::new(KEPT_CHUNKS).into() })
     }
@@ -143,6 +147,36 @@ impl Input<'_> {
         Ok(())
     }
 
+    /// Gets the chunks of many short ranges that are about to be read, such as a raster's strips. It asks the agent for
+    /// neighbours together, and for several spans at once, where the reads would take a round trip each.
+    pub fn read_ahead(&self, ranges: impl Iterator<Item = Range<u64>>) {
+        if !matches!(self.inputs.getter.origin, Origin::Agent(_)) {
+            return;
+        }
+        let (hash, kept) = (self.contents().hash, &self.inputs.kept);
+        let inside = ranges.filter(|range| range.start < range.end && range.end <= self.bytes());
+        let chunks = BTreeSet::from_iter(inside.flat_map(|it| it.start / CHUNK_BYTES..it.end.div_ceil(CHUNK_BYTES)));
+        let is_lacking = |chunk: &u64| kept.lock().get(&(hash, *chunk)).is_none();
+        let lacking = Vec::from_iter(chunks.into_iter().take(KEPT_CHUNKS.get() / 2).filter(is_lacking));
+        let spans =
+            Vec::from_iter(lacking.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(CHUNKS_MAX as usize)));
+        let fetch = |spans: &[&[u64]]| {
+            for span in spans {
+                let bytes = self.get(span[0], span.len() as u64).unwrap_or_default();
+                for (number, chunk) in span.iter().zip(bytes.chunks(CHUNK_BYTES as usize)) {
+                    kept.lock().put((hash, *number), chunk.into());
+                }
+            }
+        };
+        let mut shares = spans.chunks(spans.len().div_ceil(REQUESTS_AT_ONCE).max(SPANS_A_THREAD_MIN));
+        std::thread::scope(|scope| {
+            let own = shares.next().unwrap_or_default();
+            // What a thread that can't start would have fetched is read in the usual way.
+            shares.for_each(|share| drop(std::thread::Builder::new().spawn_scoped(scope, || fetch(share))));
+            fetch(own);
+        });
+    }
+
     fn get(&self, first: u64, count: u64) -> io::Result<Vec<u8>> {
         let mut hashes = vec![Hash::default(); count as usize];
         match self.entry {
@@ -151,9 +185,12 @@ impl Input<'_> {
             Some(entry) => Input { entry: None, reads_through: false, ..*self }
                 .read_exact_at(hashes.as_flattened_mut(), (entry.first_hash + first) * size_of::<Hash>() as u64)?,
         }
-        let want = Want { span: Span { of: self.contents(), first, hashes }, reads_through: self.reads_through };
-        let path = self.entry.map_or(Path::new(LIST_FILE), Entry::path);
-        self.inputs.getter.get(path, &want).map_err(|error| changed(path, &error))
+        let pack =
+            self.entry.and_then(|entry| entry.pack).map(|(number, start)| (self.inputs.catalog.packs[number], start));
+        let (span, path) =
+            (Span { of: self.contents(), first, hashes, pack }, self.entry.map_or(Path::new(LIST_FILE), Entry::path));
+        let want = Want { path: path.into(), span, reads_through: self.reads_through };
+        self.inputs.getter.get(&want).map_err(|error| changed(path, &error))
     }
 }
 

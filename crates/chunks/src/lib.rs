@@ -9,11 +9,13 @@
 mod catalog;
 mod inputs;
 mod origin;
+mod pack;
 mod span;
 
-pub use catalog::{Commit, Committed, hash_chunks};
+pub use catalog::{Commit, Committed};
 pub use inputs::{Input, Inputs, changed};
 pub use origin::{Access, ENV, Origin, Want};
+pub use pack::{into_packs, open_stored};
 pub use span::{Contents, Span};
 
 /// A header costs a reader at least this much, and the hash list takes 32 bytes for each.

@@ -66,6 +66,8 @@ impl Access {
 /// The only reply is the span's bytes. An agent that can't get them keeps the node waiting, and tells the run why.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Want {
+    /// The file, as the submitter named it.
+    pub path: OsString,
     /// What it needs now.
     pub span: Span,
     /// Whether it is reading the file from end to end, as every other node then probably is.
@@ -90,8 +92,9 @@ impl Getter {
         Self { origin, idle: Mutex::default() }
     }
 
-    /// The checked bytes of the file at `path`. Only a file that is read in place can give an error.
-    pub fn get(&self, path: &Path, want: &Want) -> io::Result<Vec<u8>> {
+    /// The checked bytes that a reader wants. Only a file that is read in place can give an error.
+    pub fn get(&self, want: &Want) -> io::Result<Vec<u8>> {
+        let path = Path::new(&want.path);
         let socket = match &self.origin {
             Origin::InPlace(dir) => return want.span.read_from(&dir.join(path)),
             Origin::Agent(socket) => socket,

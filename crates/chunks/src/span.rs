@@ -16,7 +16,7 @@ pub(crate) const CHUNKS_MAX: u64 = 64;
 const WHOLE_BYTES_MAX: u64 = 256 << 20;
 
 /// The name of a file's contents.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Contents {
     /// Their BLAKE3 hash.
     pub hash: Hash,
@@ -39,17 +39,30 @@ pub struct Span {
     pub first: u64,
     /// The hash of each chunk. With none, the span is the whole file, and the file's own hash checks it.
     pub hashes: Vec<Hash>,
+    /// The pack that has the file, if one has, and where the file begins in that.
+    pub pack: Option<(Contents, u64)>,
 }
 
 impl Span {
     /// All of a file.
     pub fn whole(of: Contents) -> Self {
-        Self { of, first: 0, hashes: Vec::new() }
+        Self { of, first: 0, hashes: Vec::new(), pack: None }
+    }
+
+    /// What a cluster holds it in: the file or its pack.
+    pub fn stored(&self) -> Contents {
+        self.pack.map_or(self.of, |(pack, _)| pack)
     }
 
     /// Whether it lies inside its file, and is of a size that a reader asks for. The other methods rely on that.
     pub fn is_valid(&self) -> bool {
         match self.hashes.len() as u64 {
+            _ if self
+                .pack
+                .is_some_and(|(pack, start)| start.checked_add(self.of.bytes).is_none_or(|end| end > pack.bytes)) =>
+            {
+                false
+            }
             0 => self.first == 0 && self.of.bytes <= WHOLE_BYTES_MAX,
             count => count <= CHUNKS_MAX && self.first.saturating_add(count) <= self.of.bytes.div_ceil(CHUNK_BYTES),
         }
@@ -75,8 +88,17 @@ impl Span {
 
     /// Reads it from a file, and checks it. [`ErrorKind::InvalidData`] means that the file has other bytes.
     pub fn read_from(&self, path: &Path) -> io::Result<Vec<u8>> {
+        self.read_after(path, 0)
+    }
+
+    /// The same from a copy of what is [stored](Self::stored).
+    pub fn read_from_stored(&self, path: &Path) -> io::Result<Vec<u8>> {
+        self.read_after(path, self.pack.map_or(0, |(_, start)| start))
+    }
+
+    fn read_after(&self, path: &Path, start: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.bytes()];
-        match File::open(path)?.read_exact_at(&mut bytes, self.first * CHUNK_BYTES) {
+        match File::open(path)?.read_exact_at(&mut bytes, start + self.first * CHUNK_BYTES) {
             Ok(()) if self.is(&bytes) => Ok(bytes),
             Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
             _ => Err(io::Error::new(ErrorKind::InvalidData, "its bytes are not those that it had when the run began")),

@@ -7,7 +7,7 @@ use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
-use ledgerline_chunks::{Access, CHUNK_BYTES, Commit, Inputs, Origin, Span, Want, hash_chunks};
+use ledgerline_chunks::{Access, CHUNK_BYTES, Commit, Inputs, Origin, Span, Want, into_packs, open_stored};
 use tempfile::TempDir;
 
 const CHUNK: usize = CHUNK_BYTES as usize;
@@ -20,11 +20,11 @@ fn noise(bytes: usize) -> Vec<u8> {
 
 /// Writes files of these lengths, and commits to them.
 fn commit(dir: &TempDir, files: &[(&str, usize)]) -> Access {
-    let mut commit = Commit::default();
+    let commit = Commit::default();
     for &(name, bytes) in files {
         let path = dir.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, noise(bytes))).unwrap();
-        commit.add(&path, hash_chunks(&path).unwrap()).unwrap();
+        commit.add(&path).unwrap();
     }
     let [catalog, _] = commit.write(dir.path()).unwrap();
     let access = Access { catalog: catalog.contents, origin: Origin::InPlace(dir.path().into()) };
@@ -50,7 +50,7 @@ fn serve(dir: &TempDir, is_spoilt: fn(usize) -> bool) -> (Origin, mpsc::Receiver
                 let mut request = vec![0; u16::from_be_bytes(length).into()];
                 link.read_exact(&mut request).unwrap();
                 let span = Want::decode(&request).unwrap().span;
-                let mut bytes = paths.iter().find_map(|path| span.read_from(path).ok()).unwrap();
+                let mut bytes = paths.iter().find_map(|path| span.read_from_stored(path).ok()).unwrap();
                 bytes[0] ^= u8::from(is_spoilt(answers));
                 answers += 1;
                 tell.send(bytes.len()).unwrap();
@@ -108,7 +108,11 @@ fn a_damaged_hash_list_or_catalog_is_never_believed() {
     let access = commit(&dir, &[("dem", 2 * CHUNK)]);
     let (inputs, dem) = (Inputs::open(access.clone()).unwrap(), dir.path().join("dem"));
     fs::write(&dem, [1; 2 * CHUNK]).unwrap();
-    fs::write(dir.path().join("inputs.hashes"), hash_chunks(&dem).unwrap().pieces.concat()).unwrap();
+    fs::write(
+        dir.path().join("inputs.hashes"),
+        ledgerline_files::Hashes::of_bytes(&[1; 2 * CHUNK], CHUNK_BYTES).pieces.concat(),
+    )
+    .unwrap();
     read(&inputs, &dem, 0, 1).unwrap_err();
     commit(&dir, &[("dem", 3 * CHUNK)]);
     assert!(Inputs::open(access).is_err());
@@ -185,6 +189,44 @@ fn wrong_bytes_from_the_agent_are_asked_for_again() {
 #[test]
 fn a_span_outside_its_file_is_not_valid() {
     let of = ledgerline_chunks::Contents { hash: [0; 32], bytes: 100 * CHUNK_BYTES + 1 };
-    let is_valid = |(first, count)| Span { of, first, hashes: vec![[0; 32]; count] }.is_valid();
+    let is_valid = |(first, count)| Span { of, first, hashes: vec![[0; 32]; count], pack: None }.is_valid();
     assert_eq!([(100, 1), (100, 2), (u64::MAX, 1), (0, 65), (1, 0)].map(is_valid), [true, false, false, false, false]);
+}
+
+#[test]
+fn packed_files_are_read_from_their_pack() {
+    let (own, held, commit) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Commit::default());
+    let lengths = [5, 0, 3 * CHUNK + 1, CHUNK];
+    let paths = lengths.map(|bytes| own.path().join(bytes.to_string()));
+    paths.iter().zip(lengths).for_each(|(path, bytes)| fs::write(path, noise(bytes)).unwrap());
+    let (contents, mut pack) = (commit.add_stored(&paths).unwrap(), Vec::new());
+    open_stored(&paths).unwrap().read_to_end(&mut pack).unwrap();
+    assert_eq!(blake3::hash(&pack), contents.hash);
+    fs::write(held.path().join("pack"), pack).unwrap();
+    let [catalog, _] = commit.write(held.path()).unwrap();
+    let (origin, _told) = serve(&held, |_| false);
+    let inputs = Inputs::open(Access { catalog: catalog.contents, origin }).unwrap();
+    assert!(paths.iter().zip(lengths).all(|(path, bytes)| read(&inputs, path, 0, bytes).unwrap() == noise(bytes)));
+}
+
+#[test]
+fn a_file_less_changes_only_its_own_pack() {
+    let dir = TempDir::new().unwrap();
+    let files = Vec::from_iter((0..4000).map(|number| PathBuf::from(format!("{number}.tif"))));
+    files.iter().for_each(|file| fs::write(dir.path().join(file), "").unwrap());
+    let [all, fewer] = [&files[..], &files[1..]].map(|files| into_packs(dir.path(), files).unwrap());
+    assert!((3..20).contains(&all.len()) && all.concat().len() == files.len());
+    assert_eq!(all[1..], fewer[1..]);
+}
+
+#[test]
+fn ranges_that_are_read_ahead_take_one_request_for_all_neighbours() {
+    let dir = TempDir::new().unwrap();
+    let access = commit(&dir, &[("dem", 100 * CHUNK)]);
+    let (origin, told) = serve(&dir, |_| false);
+    let (inputs, dem) = (Inputs::open(Access { origin, ..access }).unwrap(), dir.path().join("dem"));
+    let rows = || (0..40).chain(60..62).map(|row| row * CHUNK + 9);
+    inputs.file(&dem).unwrap().read_ahead(rows().map(|start| start as u64..start as u64 + 100));
+    rows().for_each(|start| assert_eq!(read(&inputs, &dem, start, 100).unwrap(), noise(100 * CHUNK)[start..][..100]));
+    assert_eq!(Vec::from_iter(told.try_iter().skip(1)), [200 * 16, 40 * CHUNK, 2 * CHUNK]);
 }

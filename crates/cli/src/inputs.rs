@@ -73,8 +73,16 @@ impl Job {
         Ok(())
     }
 
-    /// What an input holds, if it is a folder.
+    /// The files that an input stands for, if it is a set of a flood's.
+    pub fn set(&self, input: &Path) -> Option<&Tree> {
+        self.flood.as_ref()?.0.as_one.get(input)
+    }
+
+    /// What an input holds, if it is a folder or a set of a flood's files.
     pub fn list(&self, input: &Path) -> Result<Option<Tree>> {
+        if let Some(set) = self.set(input) {
+            return Ok(Some(set.clone()));
+        }
         let tree = input.is_dir().then(|| Tree::list(input, &self.outputs));
         tree.transpose().map_err(|error| not_an_input(input, &error))
     }

@@ -9,12 +9,13 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use ledgerline_api::sizing::JobSize;
 use ledgerline_chunks::Access;
-use ledgerline_flood::Model;
 use ledgerline_flood::io::Scenario;
+use ledgerline_flood::{Effort, Model};
 use ledgerline_host::{Exec, is_python};
 use ledgerline_tasks::List;
 
 use crate::exit::{self, bad_input};
+use crate::flood_files::FloodFiles;
 use crate::program::BuiltIn;
 
 /// The help of the argument that [`prepare`] takes.
@@ -35,6 +36,8 @@ pub struct Job {
     pub built_in: Option<BuiltIn>,
     /// How it checks its inputs as it reads them, once their chunks have been hashed.
     pub access: Option<Access>,
+    /// Its files and its size, if it is a flood.
+    pub flood: Option<(FloodFiles, Effort)>,
 }
 
 impl Job {
@@ -63,9 +66,7 @@ impl Job {
                 let effort = List::open(list)?.effort()?;
                 JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
             }
-            (Some(BuiltIn::Flood), Some(scenario)) => {
-                let effort = Model::new(Scenario::open(scenario).map_err(bad_input)?).map_err(bad_input)?.effort();
-                let (cores, core_seconds, memory) = (effort.cores, effort.core_seconds, effort.memory);
+            _ if let Some((_, Effort { cores, core_seconds, memory })) = self.flood => {
                 JobSize { cores, core_seconds, memory, divisible: true, ..unknown }
             }
             _ => unknown,
@@ -125,6 +126,7 @@ pub fn prepare_with(words: &[OsString], scratch: &Path, check: fn(&Scenario) -> 
                 outputs: Vec::new(),
                 built_in: None,
                 access: None,
+                flood: None,
             })
         }
     }
@@ -143,15 +145,15 @@ fn flood(path: &Path, check: fn(&Scenario) -> Result<()>) -> Result<Job> {
     let scenario = Scenario::open(path).map_err(bad_input)?;
     crate::kept::check(&scenario)?;
     check(&scenario)?;
-    let inputs = scenario.inputs().to_vec();
-    Model::new(scenario).map_err(bad_input)?;
-    built_in(BuiltIn::Flood, path, inputs)
+    let (files, inputs) = FloodFiles::new(scenario.input_sets())?;
+    let effort = Model::new(scenario).map_err(bad_input)?.effort();
+    Ok(Job { flood: Some((files, effort)), ..built_in(BuiltIn::Flood, path, inputs)? })
 }
 
 fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
     let program = env::current_exe().context("can't find the ledgerline command's own file")?;
     let args = vec!["program".into(), which.name().into(), "--".into(), input.into()];
-    Ok(Job { program, args, inputs, outputs: Vec::new(), built_in: Some(which), access: None })
+    Ok(Job { program, args, inputs, outputs: Vec::new(), built_in: Some(which), access: None, flood: None })
 }
 
 /// Finds a program as given, or else on the `PATH`.

@@ -11,6 +11,7 @@ mod credentials;
 mod environment;
 mod exit;
 mod fetched;
+mod flood_files;
 mod identity;
 mod imports;
 mod inputs;

@@ -57,9 +57,22 @@ impl Hashes {
             };
             (start..end).step_by(piece_bytes as usize).map(hash).collect::<io::Result<Vec<_>>>()
         })?;
-        let pieces = stretches.concat();
+        Ok(Self::merged(bytes, stretches.concat()))
+    }
+
+    /// The same for a file that has been read already.
+    pub fn of_bytes(all: &[u8], piece_bytes: u64) -> Self {
+        let bytes = all.len() as u64;
+        if bytes <= piece_bytes {
+            return Self { bytes, whole: blake3::hash(all).into(), pieces: Vec::new() };
+        }
+        let pieces = all.chunks(piece_bytes as usize).zip(0..);
+        Self::merged(bytes, pieces.map(|(piece, number)| hash_piece(piece, number * piece_bytes)).collect())
+    }
+
+    fn merged(bytes: u64, pieces: Vec<Hash>) -> Self {
         let [left, right] = halves(&pieces);
-        Ok(Self { bytes, whole: merge_subtrees_root(&left, &right, Mode::Hash).into(), pieces })
+        Self { bytes, whole: merge_subtrees_root(&left, &right, Mode::Hash).into(), pieces }
     }
 }
 
@@ -99,6 +112,7 @@ mod tests {
             let pieces = pieces.filter(|_| length > piece).collect();
             let expected = Hashes { bytes: length, whole: blake3::hash(bytes).into(), pieces };
             assert_eq!(Hashes::in_pieces(&file, piece).unwrap(), expected);
+            assert_eq!(Hashes::of_bytes(bytes, piece), expected);
         }
     }
 }

@@ -21,7 +21,7 @@ use std::path::{Component, Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
 pub use hash::{Hashes, hash_file, hash_piece};
-pub use links::{follow_links, resolved};
+pub use links::{follow_links, resolved, without_steps_back};
 pub use lock::Lock;
 pub use parallel::in_parallel;
 pub use pin::{CHANGED_INPUT_EXIT, Pin};

@@ -33,3 +33,12 @@ pub fn follow_links(path: &Path, mut target_of: impl FnMut(&Path) -> Option<Path
         return real;
     }
 }
+
+/// An absolute path to the same file, without `..`. Only the links before the last of those are followed, since other
+/// machines may not have the folders that the rest lead to.
+pub fn without_steps_back(path: &Path) -> std::io::Result<PathBuf> {
+    match path.ancestors().find(|start| start.ends_with("..")) {
+        Some(start) => crate::normalized(&resolved(start).join(path.strip_prefix(start).unwrap_or(path))),
+        None => crate::normalized(path),
+    }
+}

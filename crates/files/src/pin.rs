@@ -168,8 +168,8 @@ impl Pinned {
         let left_out = Vec::from_iter(tree.left_out.iter().map(|path| root.join(path)));
         let folders = in_parallel(&tree.folders, |folder| SeenFolder::new(&root.join(folder), &left_out))?;
         // An entry that came between the listing and now would be in the folder and have no pin.
-        let now = Tree::list(&root, &left_out)?;
-        if now.files != tree.files || now.subfolders().ne(tree.subfolders()) {
+        let now = (!folders.is_empty()).then(|| Tree::list(&root, &left_out)).transpose()?;
+        if now.is_some_and(|now| now.files != tree.files || now.subfolders().ne(tree.subfolders())) {
             return Err(about(&tree.root)(io::Error::other("it is changing")));
         }
         let broken_links = tree.broken_links.iter().map(|link| root.join(link).into()).collect();
@@ -187,15 +187,17 @@ impl Pinned {
 
 /// Adds the links and folders that opening `path` passes, and those that the links' targets pass.
 fn note_way(path: &Path, links: &mut BTreeMap<PathBuf, SeenLink>, folders: &mut BTreeSet<PathBuf>) -> io::Result<()> {
-    // Links that lead in a circle fail here.
-    fs::metadata(path)?;
     let mut reached = PathBuf::new();
     for step in path.components() {
         reached.push(step);
+        if folders.contains(&reached) || links.contains_key(&reached) {
+            continue;
+        }
         let found = fs::symlink_metadata(&reached)?;
         if found.is_dir() {
             folders.insert(reached.clone());
-        } else if found.is_symlink() && links.insert(reached.clone(), SeenLink::new(&reached, &found)).is_none() {
+        } else if found.is_symlink() {
+            links.insert(reached.clone(), SeenLink::new(&reached, &found));
             note_way(&reached.with_file_name(fs::read_link(&reached)?), links, folders)?;
         }
     }

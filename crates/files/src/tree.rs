@@ -22,6 +22,7 @@ pub struct Tree {
     pub folders: Vec<PathBuf>,
     /// What is no part of it, whether or not that exists yet.
     pub left_out: Vec<PathBuf>,
+    /// The entries that may be reached through a symbolic link.
     pub(crate) links: Vec<PathBuf>,
     /// The links that lead nowhere.
     pub(crate) broken_links: Vec<PathBuf>,
@@ -34,6 +35,15 @@ impl Tree {
         let mut tree = Self { root: root.into(), ..Self::default() };
         tree.add_folder(Path::new(""), &left_out, &mut Vec::new())?;
         Ok(tree)
+    }
+
+    /// Only these files, under the deepest folder that holds them all. It has no `folders`, since others may come and go there.
+    pub fn of_files(paths: &[PathBuf]) -> io::Result<Self> {
+        let paths = paths.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
+        let mut above = paths.first().into_iter().flat_map(|first| first.ancestors().skip(1));
+        let root = above.find(|root| paths.iter().all(|path| path.starts_with(root))).unwrap_or(Path::new("/"));
+        let files = Vec::from_iter(paths.iter().map(|path| path.strip_prefix(root).unwrap_or(path).to_owned()));
+        Ok(Self { root: root.into(), links: files.clone(), files, ..Self::default() })
     }
 
     /// `above` has the real paths of the folders on the way, so that a link back to one of them is not followed.

@@ -61,6 +61,13 @@ impl Bytes {
         self.fill(buffer, offset, buffer.len() as u64 == self.len)
     }
 
+    /// Says that these ranges, each an offset and a length, are about to be read.
+    pub fn read_ahead(&self, ranges: impl Iterator<Item = (u64, u64)>) {
+        if let Opened::Checked(input) = &self.file {
+            input.read_ahead(ranges.map(|(offset, len)| offset..offset.saturating_add(len)));
+        }
+    }
+
     fn fill(&self, buffer: &mut [u8], offset: u64, reads_through: bool) -> io::Result<()> {
         let input = match &self.file {
             Opened::Plain(file) => return file.read_exact_at(buffer, offset),

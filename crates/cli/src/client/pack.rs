@@ -9,21 +9,22 @@ use anyhow::{Result, bail};
 use ledgerline_api::package::{Arg, Folders, HELD_BACK, Input, MAX_FILES, Package, normalized};
 use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
-use ledgerline_chunks::{Commit, Contents, hash_chunks};
-use ledgerline_files::{Tree, about, in_parallel, resolved};
+use ledgerline_chunks::Commit;
+use ledgerline_files::{Tree, about, in_parallel, without_steps_back};
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Start, path_in};
-use parking_lot::Mutex;
 
 use super::upload::LocalFiles;
 use crate::environment::Named;
 use crate::exit::bad_input;
+use crate::flood_files::FloodFiles;
 use crate::inputs::{Declared, Hashed};
 use crate::job::{self, Job};
-use crate::program::BuiltIn;
 
 /// Where a package says that files made for the submission are, so that repeating it gives the same package.
 const MADE_FILES: &str = "/.ledgerline";
+/// Every node loads their catalog, at about 150 bytes a file.
+const FLOOD_FILES_MAX: usize = 250_000;
 
 /// A package, and where its shipped files are on this machine.
 pub(super) struct Packed {
@@ -54,6 +55,13 @@ struct Item {
     is_shared: bool,
 }
 
+/// One file or one pack, as a cluster holds it.
+struct Stored {
+    paths: Vec<PathBuf>,
+    blob: Blob,
+    shared: bool,
+}
+
 impl Parcel {
     /// Checks and hashes it. It blocks.
     pub fn pack(&self, scratch: &Path) -> Result<Packed> {
@@ -66,22 +74,22 @@ impl Parcel {
             Err(_) => normalized(path),
         };
 
-        let paths = Vec::from_iter(items.iter().flat_map(|item| item.files.clone()));
+        let commit = Commit::default();
+        let of_flood = self.flood_items(&job, &folder, &commit)?;
+        let is_alone =
+            |path: &&PathBuf| job.flood.is_none() || **path == job.program || commit.contents(path).is_none();
+        let alone = items.iter().flat_map(|item| item.files.iter().filter(is_alone).map(|path| (path, item.is_shared)));
+        let alone = Vec::from_iter(alone);
+        let paths = Vec::from_iter(alone.iter().map(|&(path, _)| path.clone()));
         let distinct = Vec::from_iter(HashSet::<_>::from_iter(&paths));
-        let commit = job.reads_by_chunk().then(Mutex::<Commit>::default);
-        let hash = |&path: &&PathBuf| match &commit {
-            Some(commit) if *path != job.program => {
-                let hashes = hash_chunks(path).map_err(about(path))?;
-                commit.lock().add(path, hashes)
-            }
-            _ => Blob::of_file(path).map(Contents::from),
-        };
-        let blobs = in_parallel(&distinct, hash).map_err(bad_input)?.into_iter().map(Blob::from);
+        let blobs = in_parallel(&distinct, |path| Blob::of_file(path)).map_err(bad_input)?;
         let blobs = HashMap::<_, _>::from_iter(distinct.into_iter().zip(blobs));
+        let alone =
+            alone.into_iter().map(|(path, shared)| Stored { paths: vec![path.clone()], blob: blobs[path], shared });
         let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
-        for (path, shared) in items.iter().flat_map(|item| item.files.iter().map(|path| (path, item.is_shared))) {
-            let input = Input { path: place(path)?, blob: blobs[path], shared };
-            local.insert(input.blob, path.clone());
+        for Stored { paths, blob, shared } in alone.chain(of_flood) {
+            let input = Input { path: place(&paths[0])?, blob, shared };
+            local.insert(blob, paths);
             match numbers.entry(input.path.clone()) {
                 Entry::Vacant(number) => {
                     number.insert(files.len());
@@ -94,21 +102,27 @@ impl Parcel {
                 }
             }
         }
-        let chunk_files = commit.map(|commit| commit.into_inner().write(scratch)).transpose()?.map(|written| {
-            written.map(|file| {
-                local.insert(file.contents.into(), file.path.clone());
-                let path = Path::new(MADE_FILES).join(file.path.file_name().unwrap_or_default());
-                Input { path, blob: file.contents.into(), shared: false }
-            })
-        });
+        let hash_of = |path: &PathBuf| {
+            let blob = blobs.get(path).copied().or_else(|| commit.contents(path).map(Blob::from));
+            blob.expect("each file has been hashed").hash
+        };
         let mut described = HashSet::new();
-        let hashed = items.iter().filter(|item| described.insert(normalized(&item.path).ok())).map(|item| {
-            let hashes = item.files.iter().map(|file| blobs[file].hash);
-            let hash = item.tree.as_ref().map_or_else(|| blobs[&item.path].hash, |tree| tree.hash(hashes));
+        let hashed = items.iter().filter(|item| described.insert(place(&item.path).ok())).map(|item| {
+            let hash = item
+                .tree
+                .as_ref()
+                .map_or_else(|| hash_of(&item.path), |tree| tree.hash(item.files.iter().map(hash_of)));
             Hashed { path: item.path.clone(), hash, tree: item.tree.clone() }
         });
         let hashed = Vec::from_iter(hashed);
         let start = Start { reads_others: false, ..job.start(&self.words, &hashed)? };
+        let chunk_files = job.reads_by_chunk().then(|| commit.write(scratch)).transpose()?.map(|written| {
+            written.map(|file| {
+                local.insert(file.contents.into(), vec![file.path.clone()]);
+                let path = Path::new(MADE_FILES).join(file.path.file_name().unwrap_or_default());
+                Input { path, blob: file.contents.into(), shared: false }
+            })
+        });
 
         let folders = folders(&items, &self.declared.output)?;
         let argument = |text| argument(text, &folders, |path| numbers.get(&place(path).ok()?).copied());
@@ -125,14 +139,38 @@ impl Parcel {
         Ok(Packed { package, files: local, start, size: job.size()?, identity })
     }
 
+    /// Hashes a flood's files. It reads no others, so `--shared` only says which of them need not be sent.
+    fn flood_items(&self, job: &Job, folder: &Path, commit: &Commit) -> Result<Vec<Stored>> {
+        let Some(((files, _), scenario)) = job.flood.as_ref().zip(self.words.last().map(Path::new)) else {
+            return Ok(Vec::new());
+        };
+        if files.paths().count() > FLOOD_FILES_MAX {
+            return Err(bad_input(format!(
+                "a flood on a cluster has at most {FLOOD_FILES_MAX} files: merge some of them"
+            )));
+        }
+        let mut shared = HashSet::<_>::from_iter(named_by_absolute_path(scenario, files, folder)?);
+        for path in &self.shared {
+            path.metadata().map_err(about(path)).map_err(bad_input)?;
+            shared.insert(without_steps_back(path)?);
+        }
+        let is_shared =
+            |path: &PathBuf| without_steps_back(path).is_ok_and(|it| it.ancestors().any(|it| shared.contains(it)));
+        let hash = |paths: &Vec<PathBuf>| {
+            let blob = commit.add_stored(paths).map_err(bad_input)?.into();
+            Ok(Stored { paths: paths.clone(), blob, shared: paths.iter().all(is_shared) })
+        };
+        in_parallel(&files.stored().map_err(bad_input)?, hash)
+    }
+
     /// The program comes first, and the shared inputs last.
     fn items(&self, job: &Job) -> Result<Vec<Item>> {
-        let shared = [self.shared.clone(), opened_by_absolute_path(&self.words, &std::env::current_dir()?)?].concat();
+        let shared = if job.flood.is_some() { &[][..] } else { &self.shared };
         let shipped = [&job.program].into_iter().chain(&job.inputs).map(|path| (path, false));
         let item = |(path, is_shared): (&PathBuf, bool)| {
             let tree = job.list(path)?;
             let files = tree.as_ref().map_or_else(|| vec![path.clone()], |tree| tree.paths().collect());
-            if files.len() >= MAX_FILES {
+            if files.len() >= MAX_FILES && job.set(path).is_none() {
                 let (path, most) = (path.display(), MAX_FILES - 1);
                 return Err(bad_input(format!(
                     "{path}: a run has at most {most} files as inputs. Name fewer, or pack them. \
@@ -150,7 +188,7 @@ impl Parcel {
 pub(super) fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Result<LocalFiles> {
     let (lost, mut files) = (HashSet::<_>::from_iter(lost), LocalFiles::new());
     let lost = Vec::from_iter(package.all_files().filter(|file| lost.contains(&file.blob)));
-    if lost.iter().any(|file| file.path.starts_with(MADE_FILES)) {
+    if package.chunk_files.is_some() || lost.iter().any(|file| file.path.starts_with(MADE_FILES)) {
         let parcel = Parcel {
             words: package.provenance.command.iter().map(Into::into).collect(),
             declared: Declared { input: Vec::new(), output: Vec::new() },
@@ -167,20 +205,13 @@ pub(super) fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Re
     }
     let is_there = |file: &&&Input| Blob::of_file(&file.path).is_ok_and(|found| found == file.blob);
     let plain = Vec::from_iter(lost.iter().filter(|file| !files.contains_key(&file.blob)).filter(is_there));
-    files.extend(plain.into_iter().map(|file| (file.blob, file.path.clone())));
+    files.extend(plain.into_iter().map(|file| (file.blob, vec![file.path.clone()])));
     match lost.iter().find(|file| !files.contains_key(&file.blob)) {
-        Some(file) if file.path.starts_with(MADE_FILES) => bail!("its inputs have changed since it was submitted"),
+        Some(file) if package.chunk_files.is_some() || file.path.starts_with(MADE_FILES) => {
+            bail!("its inputs have changed since it was submitted")
+        }
         Some(file) => bail!("{} is gone, or has changed since the run was submitted", file.path.display()),
         None => Ok(files),
-    }
-}
-
-/// An absolute path to the same file, without `..`. Only the links before the last of those are followed, since other
-/// machines may not have the folders that the rest lead to.
-fn without_steps_back(path: &Path) -> std::io::Result<PathBuf> {
-    match path.ancestors().find(|start| start.ends_with("..")) {
-        Some(start) => normalized(&resolved(start).join(path.strip_prefix(start).unwrap_or(path))),
-        None => normalized(path),
     }
 }
 
@@ -217,13 +248,15 @@ fn argument(text: &OsString, folders: &Folders, number_of: impl Fn(&Path) -> Opt
 }
 
 /// The files that a scenario names by absolute path. Those are taken to lie on shared storage.
-fn opened_by_absolute_path(words: &[OsString], folder: &Path) -> Result<Vec<PathBuf>> {
-    let (Some(BuiltIn::Flood), [_, scenario]) = (BuiltIn::named(&words[0]), words) else { return Ok(Vec::new()) };
+fn named_by_absolute_path(scenario: &Path, files: &FloodFiles, folder: &Path) -> Result<Vec<PathBuf>> {
+    let place = |path: &PathBuf| path.is_absolute().then(|| Ok(without_steps_back(path)?));
     // Opened by a relative path, a scenario gives absolute paths only for the files that it names so.
+    if scenario.is_relative() {
+        return files.paths().filter_map(place).collect();
+    }
     let mut relative: PathBuf = folder.components().skip(1).map(|_| Component::ParentDir).collect();
-    relative.extend(folder.join(scenario).components().skip(1));
-    let scenario = Scenario::open(&relative).map_err(bad_input)?;
-    Ok(scenario.inputs().iter().filter(|path| path.is_absolute()).cloned().collect())
+    relative.extend(scenario.components().skip(1));
+    Scenario::open(&relative).map_err(bad_input)?.inputs().iter().filter_map(place).collect()
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -19,8 +19,8 @@ use crate::exit;
 const UPLOADS_AT_ONCE: usize = 4;
 const RETRY: Duration = Duration::from_millis(300);
 
-/// Where a run's files are on this machine.
-pub(super) type LocalFiles = HashMap<Blob, PathBuf>;
+/// Where a run's files are on this machine. A pack has several paths.
+pub(super) type LocalFiles = HashMap<Blob, Vec<PathBuf>>;
 
 /// The rounds of one command, which asks the cluster what it lacks and sends that until it lacks nothing.
 pub(super) struct Upload {
@@ -65,8 +65,8 @@ impl Upload {
         };
         let dialer = client.dialer();
         let puts = blobs.into_iter().zip(locations).map(|(blob, location)| async move {
-            let path = files.get(&blob).context("the cluster asks for a file that is not part of this run")?;
-            put_on_any(dialer, &location.put_on, path, blob).await
+            let paths = files.get(&blob).context("the cluster asks for a file that is not part of this run")?;
+            put_on_any(dialer, &location.put_on, paths, blob).await
         });
         let mut puts = stream::iter(puts).buffer_unordered(UPLOADS_AT_ONCE);
         while let Some(machine) = puts.next().await.transpose()? {
@@ -78,14 +78,14 @@ impl Upload {
     }
 }
 
-async fn put_on_any(dialer: &Dialer, machines: &[SocketAddr], path: &Path, blob: Blob) -> Result<SocketAddr> {
+async fn put_on_any(dialer: &Dialer, machines: &[SocketAddr], paths: &[PathBuf], blob: Blob) -> Result<SocketAddr> {
     let mut why = "none is up".to_owned();
     for &machine in machines {
-        match ledgerline_blobs::put(dialer, machine, path, blob).await {
+        match ledgerline_blobs::put_stored(dialer, machine, paths, blob).await {
             Ok(()) => return Ok(machine),
             Err(error) if error.kind() == ErrorKind::Other => why = error.to_string(),
             Err(local) => return Err(exit::bad_input(local)),
         }
     }
-    bail!("no machine took {}: {why}", path.display())
+    bail!("no machine took {}: {why}", paths[0].display())
 }

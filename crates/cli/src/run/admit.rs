@@ -6,10 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::local_nodes;
-use ledgerline_chunks::{Access, Commit, Origin, hash_chunks};
+use ledgerline_chunks::{Access, Commit, Origin};
 use ledgerline_files::{Pin, in_parallel};
 use ledgerline_results::{Folder, Start};
-use parking_lot::Mutex;
 
 use super::Args;
 use crate::exit::bad_input;
@@ -33,15 +32,15 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let own = Vec::from_iter([args.out.clone()].into_iter().chain(args.state.clone()));
     job.declare(&args.declared, &own)?;
     let paths = Vec::from_iter(job.inputs.iter().chain([&job.program]));
-    let commit = job.reads_by_chunk().then(Mutex::<Commit>::default);
+    let commit = job.reads_by_chunk().then(Commit::default);
     let hash_input = |path: &Path| match &commit {
-        Some(commit) => hash_chunks(path).and_then(|hashes| Ok(commit.lock().add(path, hashes)?.hash)),
+        Some(commit) => commit.add(path).map(|contents| contents.hash),
         None => hash_of(path),
     };
     let (pins, hashed): (Vec<_>, Vec<_>) =
         in_parallel(&paths, |path| pin(&job, path, &hash_input))?.into_iter().unzip();
     if let Some(commit) = commit {
-        let [catalog, _] = commit.into_inner().write(scratch)?;
+        let [catalog, _] = commit.write(scratch)?;
         job.access = Some(Access { catalog: catalog.contents, origin: Origin::InPlace(std::path::absolute(scratch)?) });
     }
     let mut start = job.start(&args.words, &hashed)?;

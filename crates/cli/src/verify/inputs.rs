@@ -49,6 +49,7 @@ pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> 
 
     findings.pins = in_parallel(&pairs, |(path, sources)| match path {
         _ if *path == job.program => Pin::program(path, hash_of),
+        _ if let Some(set) = job.set(path) => Pin::folder(set, hash_of),
         _ if path.is_dir() => Pin::folder(&Tree::list(path, &left_out(report, job, path, sources))?, hash_of),
         _ => Pin::input(path, hash_of),
     })?;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use ledgerline_blobs::{Blob, Store};
-use ledgerline_chunks::{Access, Commit, Origin, hash_chunks};
+use ledgerline_chunks::{Access, Commit, Origin};
 use ledgerline_files::CHANGED_INPUT_EXIT;
 
 use crate::resume::until;
@@ -208,10 +208,10 @@ fn a_run_stalls_while_a_shared_file_is_away() {
 /// The program is started by hand, so that no pin sees the change first.
 #[test]
 fn a_flood_that_reads_in_place_ends_at_a_changed_chunk() {
-    let (scene, mut commit) = (Scene::new(), Commit::default());
+    let (scene, commit) = (Scene::new(), Commit::default());
     storm(&scene, "dem.tif".as_ref(), 60);
     let paths = ["storm.toml", "dem.tif"].map(|name| scene.path(name));
-    paths.iter().for_each(|path| _ = commit.add(path, hash_chunks(path).unwrap()).unwrap());
+    paths.iter().for_each(|path| _ = commit.add(path).unwrap());
     let [catalog, _] = commit.write(&scene.path("")).unwrap();
     let access = Access { catalog: catalog.contents, origin: Origin::InPlace(scene.path("")) };
     let solve = || {
@@ -271,4 +271,30 @@ fn resume_sends_lost_inputs_again_and_goes_on_from_the_save() {
     cluster.ask("ana", "resume 1").says(0, &["sending the files of run 1"]);
     assert!(cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64() >= saved);
     assert_eq!(cluster.ask("ana", "wait 1 --out out").complete().values(), reference.values());
+}
+
+#[test]
+fn a_thousand_tiles_go_in_a_few_packs_and_count_as_one_input() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3 --cores 1");
+    fs::create_dir(scene.path("tiles")).unwrap();
+    let write_tile = |number: usize, height: usize| {
+        let header =
+            format!("ncols 2\nnrows 2\nxllcorner {}\nyllcorner {}\ncellsize 10\n", number % 32 * 20, number / 32 * 20);
+        fs::write(scene.path(&format!("tiles/{number}.asc")), header + &format!("{height} ").repeat(4)).unwrap();
+    };
+    (0..1024).for_each(|number| write_tile(number, 100 + number % 7));
+    let reference = storm(&scene, "tiles".as_ref(), 60);
+    let stored = || cluster.machines.iter().flat_map(|machine| fs::read_dir(machine.dir.join("files/v1")).unwrap());
+    for (options, files) in [("--shared tiles", 4..5), ("", 5..12)] {
+        let ended = cluster.ask("ana", &format!("submit --nodes 3 --out out {options} flood storm.toml")).complete();
+        assert_eq!(ended.values(), reference.values());
+        assert_eq!(ended.report["provenance"]["inputs"], reference.report["provenance"]["inputs"]);
+        let names = std::collections::HashSet::<_>::from_iter(stored().map(|file| file.unwrap().file_name()));
+        assert!(files.contains(&names.len()), "{names:?}");
+    }
+    assert_eq!(reference.report["provenance"]["inputs"].as_array().unwrap().len(), 2);
+    scene.ledgerline("verify out flood storm.toml").says(0, &[]);
+    write_tile(500, 99);
+    scene.ledgerline("verify out flood storm.toml").says(1, &["tiles/0.asc and 1023 more"]);
 }

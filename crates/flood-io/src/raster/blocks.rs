@@ -37,6 +37,13 @@ impl Blocks {
         Blocks { compression: image.compression(), layout, size, places, decoded }
     }
 
+    /// The places of the blocks under a window that are yet to be decoded.
+    pub fn lacking(&self, window: Window) -> impl Iterator<Item = (u64, u64)> {
+        let across = self.layout.width.div_ceil(self.size.1);
+        let indices = window.blocks_touched(self.size.0, self.size.1).map(move |(row, col)| row * across + col);
+        indices.filter(|index| !self.decoded.lock().contains(index)).map(|index| self.places[index])
+    }
+
     /// A window's samples in this CPU's byte order.
     pub fn read(&self, file: &TiffFile, window: Window) -> Result<Vec<u8>, TiffError> {
         let ((rows, cols), sample) = (self.size, self.layout.bytes_per_sample);

@@ -1,17 +1,13 @@
-//! Rasters in files: telling the formats apart, turning stored numbers into values, and keeping few files open.
+//! Rasters in files: telling the formats apart, and turning stored numbers into values.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
-
-use lru::LruCache;
-use parking_lot::Mutex;
+use std::sync::Arc;
 
 use super::cells::Raster;
 use super::crs::Crs;
 use super::format::{Header, Reader, apply_mask, is_nodata};
-use super::geotiff::CACHE_BYTES;
 use super::notes::Notes;
+use super::open_files::{CACHE_BYTES, Slot};
 use super::source::Source;
 use super::{ascii, geotiff, sidecar};
 use crate::files::Bytes;
@@ -21,26 +17,6 @@ use crate::{Error, Grid, Result, Window};
 struct Files {
     cells: Box<dyn Reader>,
     mask: Option<Box<dyn Reader>>,
-    /// About the most that its cache can hold.
-    cache_bytes: usize,
-}
-
-/// A storm or a terrain can be thousands of files, and each open one holds a descriptor and a cache.
-const OPEN_FILES_MAX: usize = 32;
-/// What the caches of the open files may come to: six large files.
-const OPEN_BYTES_MAX: usize = 6 * CACHE_BYTES;
-
-static OPEN_FILES: LazyLock<Mutex<LruCache<u64, Arc<Files>>>> = LazyLock::new(|| Mutex::new(LruCache::unbounded()));
-
-/// Keeps a file open, and closes those that were used longest ago.
-fn keep_open(id: u64, files: Arc<Files>) -> Arc<Files> {
-    let mut open = OPEN_FILES.lock();
-    let files = Arc::clone(open.get_or_insert(id, || files));
-    while open.len() > OPEN_FILES_MAX || open.iter().map(|(_, files)| files.cache_bytes).sum::<usize>() > OPEN_BYTES_MAX
-    {
-        open.pop_lru();
-    }
-    files
 }
 
 /// What a VRT says of all its tiles. It overrules what they say.
@@ -63,8 +39,6 @@ impl Raster {
 }
 
 pub(super) fn open_raster(path: &Path, told: Option<&Told>) -> Result<(Raster, Source)> {
-    static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-    let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
     let (grid, flips, mut source, files) = open(path)?;
     if let Some(Told { notes, crs }) = told {
         source.notes.add(notes.clone());
@@ -80,16 +54,15 @@ pub(super) fn open_raster(path: &Path, told: Option<&Told>) -> Result<(Raster, S
     if !scale.is_normal() || !offset.is_finite() {
         return Err(source.error(format_args!("its scale is {scale} and its offset {offset}, which leaves no values")));
     }
-    keep_open(id, files);
+    let (slot, cache_bytes) = (Slot::new(), grid.window().cells().saturating_mul(8).min(CACHE_BYTES));
+    slot.get(|| Ok((files, cache_bytes)))?;
     let path = path.to_owned();
     let reopen = move || match open(&path)? {
-        (now, now_flips, _, files) if (now, now_flips) == (grid, flips) => Ok(files),
+        (now, now_flips, _, files) if (now, now_flips) == (grid, flips) => Ok((files, cache_bytes)),
         _ => Err(Error::in_file(&path, "the file changed while it was in use. Start the run again")),
     };
     let read = move |window| {
-        let open = OPEN_FILES.lock().get(&id).cloned();
-        let files = open.map_or_else(|| reopen().map(|files| keep_open(id, files)), Ok)?;
-        let mut values = files.read(&grid, window, flips)?;
+        let mut values = slot.get(&reopen)?.read(&grid, window, flips)?;
         unpack(&mut values, nodata, scale, offset);
         Ok(values)
     };
@@ -103,7 +76,7 @@ fn unpack(values: &mut [f64], nodata: Option<f64>, scale: f64, offset: f64) {
     }
 }
 
-fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
+fn open(path: &Path) -> Result<(Grid, Flips, Source, Files)> {
     let file = Bytes::open(path)?;
     let start = file.start(4).map_err(|error| Error::unreadable(path, error))?;
     let (mut header, cells) = match start[..] {
@@ -126,8 +99,7 @@ fn open(path: &Path) -> Result<(Grid, Flips, Source, Arc<Files>)> {
         )),
     };
     let mask = source.mask.as_deref().map(open_mask).transpose()?;
-    let cache_bytes = grid.window().cells().saturating_mul(8).min(CACHE_BYTES);
-    Ok((grid, flips, source, Arc::new(Files { cells, mask, cache_bytes })))
+    Ok((grid, flips, source, Files { cells, mask }))
 }
 
 /// Whether a file's rows run from south to north, and whether its columns run from east to west.

@@ -13,6 +13,7 @@ use super::blocks::{Blocks, LZW};
 use super::crs::{self, Crs};
 use super::format::{Format, Header, Reader, apply_mask};
 use super::notes::{self, Notes};
+use super::open_files::CACHE_BYTES;
 use super::source::Source;
 use crate::files::Bytes;
 use crate::{Error, Result, Window};
@@ -22,14 +23,13 @@ const TAG_IMAGE_DESCRIPTION: u16 = 270;
 const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
 const LERC: u16 = 34_887;
-/// Enough for the strips under one row of solver blocks on a grid 30,000 cells wide.
-pub(super) const CACHE_BYTES: usize = 64 << 20;
 /// None, LZW, Deflate under both of its codes, PackBits, LERC and Zstandard.
 const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, LZW, 8, 32_946, 32_773, LERC, 50_000];
 
 struct GeoTiff {
     path: PathBuf,
     file: TiffFile,
+    bytes: Arc<Bytes>,
     layout: RasterLayout,
     /// The rows and columns of a strip or tile.
     block: (usize, usize),
@@ -63,7 +63,8 @@ impl TiffSource for Bytes {
 
 pub(super) fn open(path: &Path, bytes: Bytes) -> Result<(Header, Box<dyn Reader>)> {
     let options = OpenOptions { block_cache_bytes: CACHE_BYTES, block_cache_slots: 4096, ..OpenOptions::default() };
-    let file = TiffFile::from_source_with_options(Arc::new(bytes), options).map_err(|error| damaged(path, error))?;
+    let bytes = Arc::new(bytes);
+    let file = TiffFile::from_source_with_options(bytes.clone(), options).map_err(|error| damaged(path, error))?;
     let image = file.ifd(0).map_err(|error| damaged(path, error))?;
     let mut header = header(image).map_err(|what| damaged(path, what))?;
     let source = Source { crs: header.crs.clone().into(), notes: header.notes.clone(), ..Source::of(path) };
@@ -103,6 +104,7 @@ pub(super) fn open(path: &Path, bytes: Bytes) -> Result<(Header, Box<dyn Reader>
         block,
         plain,
         file,
+        bytes,
     };
     Ok((header, Box::new(reader)))
 }
@@ -212,7 +214,10 @@ impl Reader for GeoTiff {
 impl GeoTiff {
     fn values(&self, window: Window) -> Result<Vec<f64>, TiffError> {
         let mut values = match &self.blocks {
-            Some(blocks) => to_numbers(&blocks.read(&self.file, window)?, &self.layout)?,
+            Some(blocks) => {
+                self.bytes.read_ahead(blocks.lacking(window));
+                to_numbers(&blocks.read(&self.file, window)?, &self.layout)?
+            }
             None if self.plain => to_numbers(&self.plain_rows(window)?, &self.layout)?,
             None => decode(&self.file, 0, 0, window)?,
         };
@@ -229,14 +234,17 @@ impl GeoTiff {
     fn plain_rows(&self, window: Window) -> Result<Vec<u8>, TiffError> {
         let (tiff, size) = (&self.file, self.layout.bytes_per_sample);
         let mut bytes = Vec::with_capacity(window.cells() * size);
-        for row in window.row_range().map(|row| row as usize) {
-            let strip = self.offsets[row / self.block.0];
+        let starts = window.row_range().map(|row| row as usize).map(|row| {
             let within = (row % self.block.0 * self.layout.width + window.col as usize) * size;
-            match strip {
-                0 => bytes.resize(bytes.len() + window.cols * size, 0),
-                _ => {
-                    bytes.extend(tiff.source().read_exact_at(strip.saturating_add(within as u64), window.cols * size)?)
-                }
+            Some(self.offsets[row / self.block.0])
+                .filter(|&strip| strip != 0)
+                .map(|it| it.saturating_add(within as u64))
+        });
+        self.bytes.read_ahead(starts.clone().flatten().map(|start| (start, (window.cols * size) as u64)));
+        for start in starts {
+            match start {
+                None => bytes.resize(bytes.len() + window.cols * size, 0),
+                Some(start) => bytes.extend(tiff.source().read_exact_at(start, window.cols * size)?),
             }
         }
         if (tiff.byte_order() == ByteOrder::BigEndian) != cfg!(target_endian = "big") {

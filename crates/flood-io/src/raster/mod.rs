@@ -13,6 +13,7 @@ pub(crate) mod gridded;
 mod measure;
 mod mosaic;
 mod notes;
+mod open_files;
 mod resample;
 mod sidecar;
 mod source;

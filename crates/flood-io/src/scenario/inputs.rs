@@ -49,7 +49,8 @@ pub(super) struct Inputs<'a> {
     pub is_in_metres: bool,
     /// The datum of heights: the terrain's, or else the first that a file of levels names.
     pub datum: Option<VerticalDatum>,
-    pub paths: Vec<PathBuf>,
+    /// See [`Scenario::input_sets`](crate::Scenario::input_sets).
+    pub sets: Vec<Vec<PathBuf>>,
     /// The same, to tell quickly whether one is new.
     known: HashSet<PathBuf>,
     pub requirements: Vec<Requirement>,
@@ -83,7 +84,7 @@ impl<'a> Inputs<'a> {
             ground: None,
             is_in_metres: true,
             datum: None,
-            paths: vec![document.path().to_owned()],
+            sets: vec![vec![document.path().to_owned()]],
             known: HashSet::from([document.path().to_owned()]),
             requirements: Vec::new(),
             checks: Vec::new(),
@@ -212,9 +213,17 @@ impl<'a> Inputs<'a> {
         opened
     }
 
+    /// Makes one set of all the files that `open` remembers.
+    pub fn in_one_set<T>(&mut self, open: impl FnOnce(&mut Self) -> T) -> T {
+        let (first, opened) = (self.sets.len(), open(self));
+        let set = self.sets.split_off(first).concat();
+        self.sets.extend((!set.is_empty()).then_some(set));
+        opened
+    }
+
     pub fn remember(&mut self, path: &Path) {
         if self.known.insert(path.to_owned()) {
-            self.paths.push(path.to_owned());
+            self.sets.push(vec![path.to_owned()]);
         }
     }
 }

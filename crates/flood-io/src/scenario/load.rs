@@ -64,7 +64,8 @@ impl Scenario {
         if let Some(buildings) = &keys.buildings {
             scenario.terrain = inputs.buildings(buildings, scenario.terrain)?;
         }
-        scenario.continue_from = keys.continue_from.as_ref().map(|folder| inputs.kept_state(folder)).transpose()?;
+        scenario.continue_from =
+            keys.continue_from.as_ref().map(|folder| inputs.in_one_set(|it| it.kept_state(folder))).transpose()?;
         scenario.keep_state = keys.keep_state;
         scenario.exact_maps = keys.exact_maps;
         inputs.read_sloping_weirs(&mut keys.weir, scenario.terrain.grid())?;
@@ -80,7 +81,7 @@ impl Scenario {
             scenario.solver = settings(document, solver)?;
         }
         scenario.start = inputs.start;
-        scenario.inputs = inputs.paths;
+        (scenario.inputs, scenario.input_sets) = (inputs.sets.concat().into(), inputs.sets.into());
         scenario.notes = inputs.notes;
         let (checks, error) = (inputs.checks, Error::in_file(document.path(), "a raster has a faulty cell"));
         scenario.requirements.push(Requirement { is_met: Arc::new(move || read_all(&checks).map(|()| true)), error });
@@ -109,7 +110,7 @@ impl Scenario {
             self.manning = inputs.manning(manning, &self.terrain)?;
         }
         if let Some(rain) = &keys.rain_mm_h {
-            (self.rain, self.rain_times) = inputs.rain(rain, &self.terrain)?;
+            (self.rain, self.rain_times) = inputs.in_one_set(|inputs| inputs.rain(rain, &self.terrain))?;
         }
         match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
             Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..] }) => self.infiltration_m_s = m_s,

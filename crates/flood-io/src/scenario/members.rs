@@ -67,9 +67,10 @@ impl Scenario {
             });
         }
         let mut seen = HashSet::new();
-        let inputs = members.iter().flat_map(|member| &member.scenario.inputs).filter(|&path| seen.insert(path));
-        let (inputs, first) = (inputs.cloned().collect(), members[0].scenario.clone());
-        Ok(Scenario { members, inputs, ..first })
+        let sets = members.iter().flat_map(|member| member.scenario.input_sets());
+        let sets = sets.map(|set| Vec::from_iter(set.iter().filter(|&path| seen.insert(path)).cloned()));
+        let (sets, first) = (Vec::from_iter(sets.filter(|set| !set.is_empty())), members[0].scenario.clone());
+        Ok(Scenario { members, inputs: sets.concat().into(), input_sets: sets.into(), ..first })
     }
 }
 

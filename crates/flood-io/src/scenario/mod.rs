@@ -95,7 +95,8 @@ pub struct Scenario {
     pub members: Vec<Member>,
     /// What the results should say of how it was read.
     pub notes: Vec<String>,
-    inputs: Vec<PathBuf>,
+    inputs: Arc<[PathBuf]>,
+    input_sets: Arc<[Vec<PathBuf>]>,
     requirements: Vec<Requirement>,
     sides: sides::Sides,
 }
@@ -245,7 +246,8 @@ impl Scenario {
             solver: Settings::default(),
             members: Vec::new(),
             notes: Vec::new(),
-            inputs: Vec::new(),
+            inputs: Arc::default(),
+            input_sets: Arc::default(),
             requirements: Vec::new(),
             sides: sides::Sides::default(),
         }
@@ -254,6 +256,11 @@ impl Scenario {
     /// Every file that the scenario reads, itself first, with the paths by which they were opened.
     pub fn inputs(&self) -> &[PathBuf] {
         &self.inputs
+    }
+
+    /// The same files, with those together that make up one raster, the rain, or a kept state.
+    pub fn input_sets(&self) -> &[Vec<PathBuf>] {
+        &self.input_sets
     }
 
     /// When the gauges are read: at 0, at each multiple of `output_every_s`, and at the end.

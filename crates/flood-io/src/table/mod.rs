@@ -75,7 +75,7 @@ pub(crate) struct Table {
 /// The period of each amount of rain.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Totals {
+pub(crate) enum Totals {
     /// It ends at the row's time.
     Ending,
     /// It starts at the row's time.

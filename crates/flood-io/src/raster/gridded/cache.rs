@@ -7,9 +7,8 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use crate::Result;
+pub(super) use crate::raster::open_files::CACHE_BYTES;
 
-/// How much of a file is kept decoded.
-pub(super) const CACHE_BYTES: usize = 64 << 20;
 pub(super) const CHUNK_BYTES_MAX: usize = 512 << 20;
 /// So many parts are kept however large they are: those around a corner.
 const PARTS_MIN: usize = 4;

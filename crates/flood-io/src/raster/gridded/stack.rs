@@ -1,29 +1,16 @@
 //! One variable in one or many files on one grid, laid over the terrain. A file is opened when a frame of it is read.
 
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, OnceLock};
-
-use lru::LruCache;
-use parking_lot::Mutex;
+use std::sync::Arc;
 
 use super::field::{Choice, Field};
 use super::placing::Placing;
 use super::times::Stamp;
+use crate::raster::open_files::{CACHE_BYTES, Slot};
 use crate::{Cell, Error, Raster, Result, Window};
 
-/// Each open file holds a descriptor and a cache.
-const OPEN_FILES_MAX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-
-type Opened = Arc<OnceLock<Result<Arc<Field>>>>;
-
-/// By their stacks and their places in those.
-static OPEN_FILES: LazyLock<Mutex<LruCache<(u64, usize), Opened>>> =
-    LazyLock::new(|| Mutex::new(LruCache::new(OPEN_FILES_MAX)));
-
 pub(crate) struct Stack {
-    id: u64,
+    fields: Vec<Slot<Field>>,
     pub paths: Vec<PathBuf>,
     choice: Choice,
     placing: Placing,
@@ -40,14 +27,14 @@ pub(crate) struct Stack {
 impl Stack {
     /// Opens the first of some files.
     pub fn open(paths: Vec<PathBuf>, choice: Choice, terrain: &Raster) -> Result<Stack> {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let first = Field::open(&paths[0], &choice)?;
         let (placing, landmarks) = (Placing::new(&first, terrain)?, first.landmarks()?);
         let variable = first.variable();
         let (name, unit, is_dated) = (variable.name.clone(), variable.text("units").to_owned(), first.is_dated());
-        let (id, described_by) = (NEXT_ID.fetch_add(1, Ordering::Relaxed), first.files(0, Window::new(0, 0, 0, 0)));
-        OPEN_FILES.lock().put((id, 0), Arc::new(OnceLock::from(Ok(Arc::new(first)))));
-        Ok(Stack { id, paths, choice, placing, landmarks, name, unit, is_dated, described_by })
+        let (fields, described_by) =
+            (Vec::from_iter(paths.iter().map(|_| Slot::new())), first.files(0, Window::new(0, 0, 0, 0)));
+        fields[0].get(|| Ok((first, CACHE_BYTES)))?;
+        Ok(Stack { fields, paths, choice, placing, landmarks, name, unit, is_dated, described_by })
     }
 
     fn field(&self, file: usize) -> Result<Arc<Field>> {
@@ -60,14 +47,13 @@ impl Stack {
                 true if variable.name != self.name => "variable",
                 true if variable.text("units") != self.unit => "unit",
                 true if field.is_dated() != self.is_dated => "kind of times",
-                true => return Ok(Arc::new(field)),
+                true => return Ok((field, CACHE_BYTES)),
             };
             let what =
                 format!("it has another {unlike} than {}. Name only files of one product", self.paths[0].display());
             Err(Error::in_file(&self.paths[file], what))
         };
-        let opened = Arc::clone(OPEN_FILES.lock().get_or_insert((self.id, file), Opened::default));
-        opened.get_or_init(open).clone()
+        self.fields[file].get(open)
     }
 
     /// How many frames a file has.

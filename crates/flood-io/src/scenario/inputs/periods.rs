@@ -1,17 +1,7 @@
 //! The period that each frame of gridded rain is of.
 
-use serde::Deserialize;
-
 use crate::raster::gridded::Stamp;
-
-/// How a scenario ties frames to their times, in place of the file's bounds.
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(super) enum Totals {
-    Ending,
-    Starting,
-    Running,
-}
+use crate::table::Totals;
 
 /// A time during which the rain is steady.
 #[derive(Clone, Copy)]

@@ -10,12 +10,12 @@ use toml::{Spanned, Value};
 use super::super::document::beside;
 use super::super::{Rain, Requirement};
 use super::listing::{Kind, is_a_pattern};
-use super::periods::{Period, Totals, periods, stated};
+use super::periods::{Period, periods, stated};
 use super::{Inputs, with};
 use crate::markers::is_like_a_marker;
 use crate::raster::gridded::{Choice, ENDINGS, Format, Stack, Stamp};
 use crate::raster::{Check, Footprint, Measure, Source};
-use crate::table::{NO_START, RAIN, Record, Values};
+use crate::table::{NO_START, RAIN, Record, Totals, Values};
 use crate::{Error, Field, Grid, Raster, Result, Times, Window, files};
 
 const FILES: Kind = Kind { endings: &ENDINGS, is_whole: |path| files::is_folder(path) && Format::of(path).is_some() };

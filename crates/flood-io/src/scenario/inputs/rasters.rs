@@ -81,7 +81,7 @@ impl Inputs<'_> {
         if let Pixels::Tiles(_) = pixels {
             self.shared.mosaics.insert(name, pixels.clone());
         }
-        read.iter().for_each(|path| self.remember(path));
+        self.in_one_set(|inputs| read.iter().for_each(|path| inputs.remember(path)));
         Ok((pixels, keys))
     }
 

@@ -1,0 +1,60 @@
+//! A flood's files, of which there may be tens of thousands.
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+
+use ledgerline_chunks::into_packs;
+use ledgerline_files::Tree;
+
+/// A set of so many files, such as a terrain's tiles, goes to a cluster in packs.
+const MANY: usize = 16;
+/// If a flood has more files, each such set counts as one input, with one pin and one line in the report.
+const LISTED_MAX: usize = 1000;
+
+/// The files that a flood reads by chunk.
+#[derive(Clone, Debug)]
+pub struct FloodFiles {
+    sets: Vec<Vec<PathBuf>>,
+    /// The sets that count as one input, by the names that stand for them.
+    pub as_one: HashMap<PathBuf, Tree>,
+}
+
+impl FloodFiles {
+    /// Also returns the job's inputs.
+    pub fn new(sets: &[Vec<PathBuf>]) -> io::Result<(Self, Vec<PathBuf>)> {
+        let (mut files, mut inputs) = (Self { sets: sets.into(), as_one: HashMap::new() }, Vec::new());
+        let lists_all = files.paths().count() <= LISTED_MAX;
+        for set in sets {
+            if lists_all || set.len() < MANY {
+                inputs.extend(set.iter().cloned());
+                continue;
+            }
+            let tree = Tree::of_files(set)?;
+            let mut name = set[0].clone();
+            name.as_mut_os_string().push(format!(" and {} more", set.len() - 1));
+            inputs.push(name.clone());
+            files.as_one.insert(name, tree);
+        }
+        Ok((files, inputs))
+    }
+
+    /// All of them, as the scenario opens them.
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.sets.iter().flatten()
+    }
+
+    /// What a cluster holds: each list is one file, or a pack.
+    pub fn stored(&self) -> io::Result<Vec<Vec<PathBuf>>> {
+        let mut stored = Vec::new();
+        for set in &self.sets {
+            if set.len() < MANY {
+                stored.extend(set.chunks(1).map(<[_]>::to_vec));
+            } else {
+                let tree = Tree::of_files(set)?;
+                stored.extend(into_packs(&tree.root, &tree.files)?);
+            }
+        }
+        Ok(stored)
+    }
+}
