@@ -12,6 +12,7 @@ use ledgerline::plan::{End, FORMAT, Limits, Load, PLAN_ENV, Plan, Request};
 use ledgerline_api::options::Size;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
+use ledgerline_flood::io::Scenario;
 
 use crate::job::{self, Job};
 use crate::scratch::Scratch;
@@ -45,6 +46,9 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let scratch = Scratch::new()?;
     let job = job::prepare(&args.words, scratch.path())?;
+    if let Some(scenario) = job.args.last().filter(|_| job.flood.is_some()) {
+        Scenario::open(scenario.as_ref()).and_then(|it| it.check_the_rest()).map_err(exit::bad_input)?;
+    }
     let (mut rehearse, mut plans) = (args.rehearse, Vec::new());
     for &nodes in &args.nodes {
         let mut plan = ask(&job, nodes, rehearse, scratch.path())?;

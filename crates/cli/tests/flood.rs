@@ -186,3 +186,31 @@ fn a_flood_under_radar_that_is_continued_has_the_bytes_of_one_run() {
         assert!(files(&scene, &names) == expected, "with no first frame, after {end_s} s");
     }
 }
+
+/// The river never comes near the faulty corner.
+#[test]
+fn the_nodes_refuse_a_faulty_cell_of_a_large_raster_before_the_first_step() {
+    let scene = Scene::new();
+    let grid = |file: &str, (side, at, cell_m): (usize, u32, u32), values: &str| {
+        let header = format!("ncols {side}\nnrows {side}\nxllcorner {at}\nyllcorner {at}\ncellsize {cell_m}\n");
+        fs::write(scene.path(file), header + "NODATA_value -1\n" + values).unwrap();
+    };
+    grid("near.asc", (2, 0, 1), "5 5 5 5");
+    grid("far.asc", (2, 4198, 1), "5 5 5 5");
+    grid("pit.asc", (2, 4198, 1), "5 5 5 -3000");
+    grid("holed.asc", (2, 0, 2100), "1 -1 1 1");
+    grid("rimmed.asc", (2, 0, 2100), "-1 0.05 0.05 -1");
+    let river = "inflow = [{ x = 1, y = 1, m3_s = 0.01 }]";
+    let run = |far: &str, keys: &str| {
+        let head = format!("terrain = ['near.asc', '{far}']\nedges = 'closed'\nduration_s = 10\n");
+        fs::write(scene.path("s.toml"), head + keys).unwrap();
+        scene.run("--nodes 2 --fresh", "flood s.toml")
+    };
+    for water in [river, "rain_mm_h = 5"] {
+        run("pit.asc", water).failed(2, &["pit.asc: row 1, column 1 (from 0) is at -3000 m"]);
+    }
+    let late = "[[member]]\nname = 'wet'\nrain_mm_h = [[0, 0], [9, 'holed.asc']]";
+    run("far.asc", late).failed(2, &["check cells", "`rain_mm_h` is nodata (-1) at x = 4198.5", "member \"wet\""]);
+    scene.ledgerline("plan --nodes 2 flood s.toml").says(2, &["`rain_mm_h` is nodata"]);
+    run("far.asc", &format!("manning = 'rimmed.asc'\n{river}")).complete();
+}

@@ -29,6 +29,11 @@ impl Error {
         Error(format!("{}: {what}", path.display()))
     }
 
+    /// What a [`Job`](crate::Job) has found, which names its file already.
+    pub(crate) fn of_job(error: impl Display) -> Error {
+        Error(error.to_string())
+    }
+
     pub(crate) fn in_member(self, name: &str) -> Error {
         Error(format!("{} (in member {name:?})", self.0))
     }

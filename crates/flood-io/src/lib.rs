@@ -7,6 +7,7 @@ mod basin;
 mod datums;
 mod error;
 mod files;
+mod gather;
 mod grid;
 mod markers;
 mod output;
@@ -21,12 +22,13 @@ mod words;
 
 pub use error::{Error, Result};
 pub use files::read as read_input;
+pub use gather::{FIRST_GROUP, Job, gather};
 pub use grid::{Cell, Edge, Grid, Window};
 pub use output::{
     ByEdge, Convert, Glance, Map, OpenStretch, Plane, Planes, Readings, Rounding, Volume, snapshot_file,
     write_map_sets, write_maps,
 };
-pub use raster::{Field, Raster};
+pub use raster::{Coarse, Field, Margins, Raster};
 pub use scenario::{
     Beyond, Boundary, Breach, Culvert, Edges, Face, Gauge, Inflow, Initial, KeptState, LevelBoundary, MapKind, Member,
     Placement, Rain, Scenario, Section, Settings, Snapshot, Soil, SoilLaw, Stretch, Weir,

@@ -63,7 +63,12 @@ const MOST_SPEED_M_S: f64 = 300.0;
 
 /// Solves the scenario in a file.
 pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
-    let mut model = Model::new(Scenario::open_in(flow, scenario.as_ref())?)?.with_level(level_from_env()?);
+    let mut opened = Scenario::open_in(flow, scenario.as_ref())?;
+    // `plan` has checked the cells, so that its few seconds of rehearsal go to the solve.
+    if std::env::var_os(ledgerline::plan::PLAN_ENV).is_none() {
+        opened.check_in(flow)?;
+    }
+    let mut model = Model::new(opened)?.with_level(level_from_env()?);
     let text = io::read_input(scenario.as_ref())?;
     model.fingerprint = text.fold(model.fingerprint);
     model.members.iter_mut().for_each(|member| member.fingerprint = text.fold(member.fingerprint));

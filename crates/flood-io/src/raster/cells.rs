@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ledgerline::Arg;
 
+use super::Coarse;
 use super::crs::Crs;
 use crate::{Cell, Grid, Result, Window};
 
@@ -17,14 +18,6 @@ pub struct Raster {
     pub(super) crs: Arc<Crs>,
     read: Arc<ReadCells>,
     coarse: Option<Arc<Coarse>>,
-}
-
-/// The much larger pixels that a raster takes its values from. Together these two say all that it does, in far fewer numbers.
-pub struct Coarse {
-    /// The values of the pixels around the terrain. One that can't be meant is NaN.
-    pub pixels: Raster,
-    /// On the terrain's grid, the place among those of each cell's pixel. Rasters with the same pixels may share it.
-    pub places: Arc<Raster>,
 }
 
 /// A quantity with a value in every cell of the terrain.

@@ -1,126 +1,120 @@
 //! Reading every cell of a scenario's rasters once, so that a fault refuses the run before its first step.
 //!
-//! The launcher does it on all its cores, a piece at a time. A layer that is coarser than the terrain is read on its
-//! own pixels, so a week of radar costs what its files hold, and not that many terrains.
+//! A layer that is coarser than the terrain is read on its own pixels, so a week of radar costs what its files hold, and
+//! not that many terrains.
 
-use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledgerline_files::in_parallel;
-
-use super::Source;
-use super::cells::Coarse;
-use crate::{Cell, Error, Grid, Raster, Result, Window};
+use super::{Coarse, Source};
+use crate::{Cell, Job, Raster, Result, Window};
 
 /// About how many cells one thread holds.
 const PIECE_CELLS: usize = 1 << 18;
 /// The rows of a piece of a tiled file: whole tiles of the usual sizes.
 const PIECE_ROWS: usize = 512;
+/// A job reads a square of pieces, with up to this many along its side. Only the file's tiles on its rim are decoded twice.
+const JOB_SIDE_MAX: usize = 8;
+/// It reads fewer, if a raster would otherwise not make this many jobs.
+const JOBS_MIN: usize = 16;
+/// How many coarse layers one job reads.
+const FRAMES: usize = 16;
 
-/// A window of a raster that refuses its faulty cells when they are read.
+/// A raster that refuses its faulty cells when they are read.
 pub(crate) struct Check {
-    raster: Raster,
-    window: Window,
+    pub raster: Raster,
     /// Its file is stored row by row, and not in tiles.
-    is_in_rows: bool,
+    pub is_in_rows: bool,
+    /// It is the terrain, the roughness or the soil.
+    pub is_ground: bool,
 }
 
 impl Check {
-    /// Of all of a raster on the terrain's grid.
     pub fn of_cells(raster: &Raster, source: &Source) -> Check {
-        Check { raster: raster.clone(), window: raster.grid().window(), is_in_rows: source.is_in_rows }
+        Check { raster: raster.clone(), is_in_rows: source.is_in_rows, is_ground: false }
     }
 
-    /// Of a layer, by the `pixels` that it takes its values from. One that is not `is_sound` counts only where there is
-    /// terrain, and there the layer says what is wrong with it.
-    pub fn of_pixels(
-        (layer, pixels): (&Raster, Raster),
-        footprint: Arc<Footprint>,
-        is_sound: impl Fn(f64) -> bool + Send + Sync + 'static,
-    ) -> Check {
-        let (layer, window) = (layer.clone(), footprint.pixels);
-        let raster = pixels.then(move |window, values| {
-            for (pixel, _) in window.each_cell().zip(&*values).filter(|(_, value)| !is_sound(**value)) {
-                footprint.cell_under(pixel)?.map(|cell| layer.at(cell)).transpose()?;
+    /// How many values it reads.
+    pub fn values(&self) -> usize {
+        self.raster.coarse().map_or(&self.raster, |coarse| &coarse.pixels).grid().window().cells()
+    }
+}
+
+/// A raster's pieces, by the jobs that read them. They overlap by a cell, as a cliff may run between two.
+fn shares(raster: &Raster, is_in_rows: bool) -> impl Iterator<Item = Vec<Window>> + use<> {
+    let whole = raster.grid().window();
+    let cols = if is_in_rows { whole.cols.min(PIECE_CELLS / 8) } else { PIECE_CELLS / PIECE_ROWS };
+    let (rows, side) = (PIECE_CELLS / cols, (whole.cells() / PIECE_CELLS / JOBS_MIN).isqrt().clamp(1, JOB_SIDE_MAX));
+    let mut shares = BTreeMap::<_, Vec<_>>::new();
+    for (row, col) in whole.blocks_touched(rows, cols) {
+        let job = if is_in_rows { (row / (side * side), 0) } else { (row / side, col / side) };
+        shares.entry(job).or_default().extend(Window::new(row * rows, col * cols, rows + 1, cols + 1).overlap(whole));
+    }
+    shares.into_values()
+}
+
+/// Has `run` carry out the jobs that read all the rasters. It is called a second time if a coarse one has a faulty pixel.
+pub(crate) fn read_all(
+    checks: &[&Check],
+    terrain: &Raster,
+    mut run: impl FnMut(Vec<Job<u8>>) -> ledgerline::Result<Vec<u8>>,
+) -> ledgerline::Result<()> {
+    let coarse = Vec::from_iter(checks.iter().map(|check| check.raster.clone()).filter(|it| it.coarse().is_some()));
+    let mut jobs = Vec::new();
+    for layers in coarse.chunks(FRAMES).map(<[_]>::to_vec) {
+        jobs.push(Job::new(layers.len(), move || layers.iter().map(|it| Ok(has_faulty_pixel(it)?.into())).collect()));
+    }
+    for check in checks.iter().filter(|check| check.raster.coarse().is_none()) {
+        for pieces in shares(&check.raster, check.is_in_rows) {
+            let raster = check.raster.clone();
+            jobs.push(without_numbers(move || pieces.iter().try_for_each(|&piece| raster.read(piece).map(drop))));
+        }
+    }
+    let are_faulty = run(jobs)?;
+    let faulty = Vec::from_iter(coarse.into_iter().zip(are_faulty).filter(|(_, is)| *is != 0).map(|(layer, _)| layer));
+    let mut jobs = Vec::new();
+    for layers in faulty.chunk_by(|a, b| Arc::ptr_eq(&own(a).places, &own(b).places)).map(Arc::<[_]>::from) {
+        for pieces in shares(terrain, false) {
+            let (layers, terrain) = (Arc::clone(&layers), terrain.clone());
+            jobs.push(without_numbers(move || refuse_over_land(&layers, &terrain, &pieces)));
+        }
+    }
+    run(jobs).map(drop)
+}
+
+fn without_numbers(check: impl Fn() -> Result<()> + Send + Sync + 'static) -> Job<u8> {
+    Job::new(1, move || Ok(check().map(|()| vec![0])?))
+}
+
+fn own(layer: &Raster) -> &Coarse {
+    layer.coarse().expect("only coarse layers are read by their pixels")
+}
+
+fn has_faulty_pixel(layer: &Raster) -> Result<bool> {
+    let pixels = &own(layer).pixels;
+    let has_one = |found, piece| Ok(found | pixels.read(piece)?.into_iter().any(f64::is_nan));
+    shares(pixels, false).flatten().try_fold(false, has_one)
+}
+
+/// A faulty pixel counts only where there is terrain, and there its layer says what is wrong with it. The layers have one grid.
+fn refuse_over_land(layers: &[Raster], terrain: &Raster, pieces: &[Window]) -> Result<()> {
+    let (Coarse { pixels, places }, mut land) = (own(&layers[0]), BTreeMap::new());
+    for &piece in pieces {
+        let mut last = None;
+        for ((cell, height), place) in piece.each_cell().zip(terrain.read(piece)?).zip(places.read(piece)?) {
+            if !height.is_nan() && last.replace(place) != Some(place) {
+                land.entry(place as usize).or_insert(cell);
             }
-            Ok(())
-        });
-        Check { raster, window, is_in_rows: false }
+        }
     }
-
-    /// The pieces overlap by a cell, as a cliff may run between two.
-    fn pieces(&self) -> impl Iterator<Item = Window> {
-        let cols = if self.is_in_rows { self.window.cols.min(PIECE_CELLS / 8) } else { PIECE_CELLS / PIECE_ROWS };
-        let (whole, rows) = (self.window, PIECE_CELLS / cols);
-        whole
-            .blocks_touched(rows, cols)
-            .filter_map(move |(row, col)| Window::new(row * rows, col * cols, rows + 1, cols + 1).overlap(whole))
+    let cols = pixels.grid().cols;
+    let land =
+        Vec::from_iter(land.into_iter().map(|(place, cell)| (Cell { row: place / cols, col: place % cols }, cell)));
+    for layer in layers.iter().filter(|_| !land.is_empty()) {
+        let around = Window::around(land.iter().map(|&(pixel, _)| pixel));
+        let values = own(layer).pixels.read(around)?;
+        let mut faulty = land.iter().filter(|(pixel, _)| around.index_of(*pixel).is_some_and(|at| values[at].is_nan()));
+        faulty.try_for_each(|&(_, cell)| layer.at(cell).map(drop))?;
     }
-}
-
-/// Gives the pixel under each cell of a window of the terrain.
-type Under = dyn Fn(Window) -> Result<Vec<Cell>> + Send + Sync;
-
-/// Which pixels of a coarse grid lie over the terrain. All frames on that grid share one.
-pub(crate) struct Footprint {
-    terrain: Raster,
-    /// A window that holds all those pixels.
-    pixels: Window,
-    under: Arc<Under>,
-    /// See [`Coarse::places`].
-    places: Arc<Raster>,
-    /// A cell with a height for each pixel that has one. It takes a pass over the terrain, so it waits for a faulty pixel.
-    cells: OnceLock<Result<HashMap<(usize, usize), Cell>>>,
-}
-
-impl Footprint {
-    pub fn new(
-        terrain: &Raster,
-        pixels: Window,
-        under: impl Fn(Window) -> Result<Vec<Cell>> + Send + Sync + 'static,
-    ) -> Arc<Footprint> {
-        let under: Arc<Under> = Arc::new(under);
-        let (own, place) = (Arc::clone(&under), move |pixel| pixels.index_of(pixel).map_or(f64::NAN, |at| at as f64));
-        let places = terrain.derived(move |_, window| Ok(own(window)?.into_iter().map(place).collect())).into();
-        Arc::new(Footprint { terrain: terrain.clone(), pixels, under, places, cells: OnceLock::new() })
-    }
-
-    /// Tells a `layer` that its values are those of `pixels`, after `convert`.
-    pub fn describe(
-        &self,
-        (layer, pixels): (Raster, Raster),
-        convert: impl Fn(f64) -> Option<f64> + Send + Sync + 'static,
-    ) -> Raster {
-        let all = self.pixels;
-        let pixels = Raster::new(Grid::new(all.rows, all.cols, 1.0), Arc::default(), move |part| {
-            let values = pixels.read(Window { row: part.row + all.row, col: part.col + all.col, ..part })?;
-            Ok(values.into_iter().map(|value| convert(value).unwrap_or(f64::NAN)).collect())
-        });
-        layer.made_of(Coarse { pixels, places: Arc::clone(&self.places) })
-    }
-
-    fn cell_under(&self, pixel: Cell) -> Result<Option<Cell>> {
-        let cells = self.cells.get_or_init(|| self.find_cells()).as_ref().map_err(Error::clone)?;
-        Ok(cells.get(&(pixel.row, pixel.col)).copied())
-    }
-
-    fn find_cells(&self) -> Result<HashMap<(usize, usize), Cell>> {
-        let pieces = Vec::from_iter(Check::of_cells(&self.terrain, &Source::default()).pieces());
-        let found = in_parallel(&pieces, |&piece| {
-            let (mut cells, mut last) = (HashMap::new(), None);
-            for ((cell, height), pixel) in piece.each_cell().zip(self.terrain.read(piece)?).zip((self.under)(piece)?) {
-                if !height.is_nan() && last.replace(pixel) != Some(pixel) {
-                    cells.entry((pixel.row, pixel.col)).or_insert(cell);
-                }
-            }
-            Ok(cells)
-        })?;
-        Ok(found.into_iter().rev().flatten().collect())
-    }
-}
-
-/// Reads all their pieces, and returns the first fault.
-pub(crate) fn read_all(checks: &[Check]) -> Result<()> {
-    let pieces = checks.iter().flat_map(|check| check.pieces().map(move |piece| (check, piece)));
-    in_parallel(&Vec::from_iter(pieces), |(check, piece)| check.raster.read(*piece).map(drop)).map(drop)
+    Ok(())
 }

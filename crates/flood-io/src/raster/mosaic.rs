@@ -109,7 +109,7 @@ impl Mosaic {
         for (number, tile) in tiles.iter().enumerate() {
             tile.window.blocks_touched(bucket.0, bucket.1).for_each(|at| buckets.entry(at).or_default().push(number));
         }
-        Ok(Mosaic { grid, tiles, told, source, bucket, buckets })
+        Ok(Mosaic { grid, tiles, told, source: Source { is_in_rows: false, ..source }, bucket, buckets })
     }
 
     /// Opens one of its tiles.
@@ -145,6 +145,12 @@ impl Mosaic {
         let mut near = Vec::from_iter(near.flatten().copied());
         near.sort_unstable();
         near.dedup();
+        near.retain(|&number| window.overlap(self.tiles[number].window).is_some());
+        if let [only] = near[..]
+            && self.tiles[only].window.overlap(window) == Some(window)
+        {
+            return read_tile(only, window);
+        }
         // The values, and the tile that each is from.
         let (mut values, mut givers) = (vec![f64::NAN; window.cells()], vec![0; window.cells()]);
         for number in near {

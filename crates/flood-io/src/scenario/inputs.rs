@@ -7,6 +7,7 @@ mod radar;
 mod rasters;
 
 use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -33,8 +34,8 @@ pub(super) struct Shared {
     /// Tiles and gridded rain, by how they are named.
     mosaics: HashMap<String, Pixels>,
     radars: HashMap<String, radar::Radar>,
-    /// How many tasks have read headers.
-    header_tasks: u64,
+    /// How often the nodes have shared out headers to read.
+    header_rounds: u64,
     /// Why the flow stopped while they did, which need not be a fault of the input.
     pub failure: Option<ledgerline::Error>,
 }
@@ -199,9 +200,9 @@ impl<'a> Inputs<'a> {
     }
 
     /// Has a layer checked before the run, unless an earlier member or frame has it too.
-    pub fn check(&mut self, key: &str, written: &Value, check: Check) {
+    pub fn check(&mut self, key: &str, written: impl Display, check: Check) {
         if !self.is_past && self.shared.checked.insert(format!("{key} {written}")) {
-            self.checks.push(check);
+            self.checks.push(Check { is_ground: ![table::RAIN.key, "initial_depth"].contains(&key), ..check });
         }
     }
 

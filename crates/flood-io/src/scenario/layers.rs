@@ -212,7 +212,7 @@ impl Inputs<'_> {
     ) -> Raster {
         let (key, source, terrain) = (cells.key, cells.source.clone(), cells.terrain.clone());
         let (convert, grid, target) = (Arc::new(convert), *pixels.grid(), *terrain.grid());
-        let (judge, of_pixel) = (Arc::clone(&convert), Arc::clone(&convert));
+        let of_pixel = Arc::clone(&convert);
         let layer = raster.then(move |window, values| cells.convert(window, values, &*convert, &rule));
         if grid.cell_width * grid.cell_height < COARSE * target.cell_width * target.cell_height {
             self.check(key, written, Check::of_cells(&layer, &source));
@@ -227,8 +227,8 @@ impl Inputs<'_> {
             Footprint::new(&terrain, pixels, move |window| Ok(window.each_cell().map(under).collect()))
         });
         self.shared.footprint = Some((grid, Arc::clone(&footprint)));
-        let layer = footprint.describe((layer, pixels.clone()), move |value| of_pixel(value));
-        self.check(key, written, Check::of_pixels((&layer, pixels), footprint, move |value| judge(value).is_some()));
+        let layer = footprint.describe((layer, pixels), move |value| of_pixel(value));
+        self.check(key, written, Check::of_cells(&layer, &source));
         layer
     }
 

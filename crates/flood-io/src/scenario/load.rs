@@ -1,7 +1,6 @@
 //! From a scenario file to a [`Scenario`]: defaults, limits, and points resolved to cells.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use ledgerline::Flow;
 use toml::Spanned;
@@ -9,8 +8,7 @@ use toml::de::DeTable;
 
 use super::document::{Document, Headings, Keys, Number};
 use super::inputs::{Inputs, Shared};
-use super::{Gauge, Inflow, Initial, Member, Requirement, Scenario, Settings, Soil, SoilLaw, edges};
-use crate::raster::read_all;
+use super::{Gauge, Inflow, Initial, Scenario, Settings, Soil, SoilLaw, edges};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Result};
 
@@ -83,25 +81,8 @@ impl Scenario {
         scenario.start = inputs.start;
         (scenario.inputs, scenario.input_sets) = (inputs.sets.concat().into(), inputs.sets.into());
         scenario.notes = inputs.notes;
-        let (checks, error) = (inputs.checks, Error::in_file(document.path(), "a raster has a faulty cell"));
-        scenario.requirements.push(Requirement { is_met: Arc::new(move || read_all(&checks).map(|()| true)), error });
+        scenario.checks = inputs.checks.into();
         Ok(scenario)
-    }
-
-    /// Reads every cell of its rasters and of its members', so that a fault in one refuses a run before it starts. For
-    /// the launcher to call once.
-    pub fn check(&self) -> Result<()> {
-        if !self.members.is_empty() {
-            let check = |member: &Member| member.scenario.check().map_err(|error| error.in_member(&member.name));
-            return self.members.iter().try_for_each(check);
-        }
-        for Requirement { is_met, error } in &self.requirements {
-            if !is_met()? {
-                return Err(error.clone());
-            }
-        }
-        let mut cells = self.inflows.iter().map(|it| it.cells[0].0).chain(self.gauges.iter().map(|gauge| gauge.cell));
-        cells.try_for_each(|cell| self.terrain.at(cell).map(drop))
     }
 
     /// The keys that apply to every cell.

@@ -1,5 +1,6 @@
 //! A scenario: the terrain, the water that enters it, and what to record.
 
+mod checking;
 mod culverts;
 mod document;
 mod edges;
@@ -26,7 +27,8 @@ pub use lines::{Breach, Face, Section, Weir};
 pub use members::Member;
 pub use results::{MapKind, Snapshot};
 
-use crate::{Cell, Error, Field, Raster, Result, Series, Times};
+use crate::raster::Check;
+use crate::{Cell, Error, Field, Margins, Raster, Result, Series, Times};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -35,6 +37,8 @@ pub struct Scenario {
     pub terrain: Raster,
     /// The same before a `domain` clipped them, if one did.
     pub unclipped_terrain: Option<Raster>,
+    /// Where the terrain is known to be nodata.
+    pub margins: Margins,
     /// How long to simulate.
     pub duration_s: f64,
     /// The date and time of time 0, as it is written.
@@ -98,6 +102,7 @@ pub struct Scenario {
     inputs: Arc<[PathBuf]>,
     input_sets: Arc<[Vec<PathBuf>]>,
     requirements: Vec<Requirement>,
+    checks: Arc<[Check]>,
     sides: sides::Sides,
 }
 
@@ -249,6 +254,8 @@ impl Scenario {
             inputs: Arc::default(),
             input_sets: Arc::default(),
             requirements: Vec::new(),
+            checks: Arc::default(),
+            margins: Margins::default(),
             sides: sides::Sides::default(),
         }
     }

@@ -1,6 +1,7 @@
 //! What is refused before a run's first step, however large its rasters are, and the rule of cover for dated records.
 
-use ledgerline_flood_io::Window;
+use ledgerline::Flow;
+use ledgerline_flood_io::{Cell, Grid, Margins, Raster, Window};
 
 use crate::{Folder, assert_refused};
 
@@ -81,4 +82,17 @@ fn one_faulty_cell_of_a_large_raster_is_refused_before_the_run_with_its_member()
     // Where there is no terrain, a pixel may hold anything.
     folder.run("gdalwarp -q hole.tif t.tif && gdal_translate -q -a_nodata -5 t.tif clipped.tif");
     folder.scenario_on("clipped.tif", "manning = 'bad-coarse.tif'").unwrap();
+}
+
+#[test]
+fn margins_are_the_nodata_that_a_straight_line_reaches_from_a_side() {
+    // An island, and a mainland with a bay that opens to the north and a lake.
+    let land = ["..#.##", "#.#.##", "..####", "..#.#.", "..###."];
+    let height = move |cell: Cell| if land[cell.row / 256].as_bytes()[cell.col / 256] == b'#' { 1.0 } else { f64::NAN };
+    let mut flow = Flow::sequential(None);
+    let margins = Margins::find(&mut flow, &Raster::from_fn(Grid::new(1200, 1500, 1.0), height)).unwrap();
+    let cells = [(9, 9), (9, 800), (300, 9), (300, 256), (800, 800), (1199, 1300)];
+    assert_eq!(cells.map(|(row, col)| margins.skip(Cell { row, col })), [512, 1024, 9, 512, 800, 1536]);
+    assert_eq!(Margins::default().skip(Cell { row: 9, col: 9 }), 9);
+    flow.close(Ok(())).unwrap();
 }

@@ -69,7 +69,8 @@ impl Folder {
     fn scenario_on(&self, terrain: impl AsRef<Path>, keys: &str) -> Result<Scenario> {
         std::fs::write(self.path("s.toml"), format!("terrain = {:?}\nduration_s = 3600\n{keys}", terrain.as_ref()))
             .unwrap();
-        Scenario::open(&self.path("s.toml")).and_then(|scenario| scenario.check().map(|()| scenario))
+        Scenario::open(&self.path("s.toml"))
+            .and_then(|scenario| scenario.check().and_then(|()| scenario.check_the_rest()).map(|()| scenario))
     }
 
     fn scenario(&self, keys: &str) -> Result<Scenario> {

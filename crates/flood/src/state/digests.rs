@@ -3,36 +3,21 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use ledgerline::{Arg, Flow, Read, Result};
-use ledgerline_flood_io::{Field, Raster, Scenario, Window};
+use ledgerline::{Arg, Flow, Result};
+use ledgerline_flood_io::{Field, Job, Raster, Scenario, Window};
 
 use crate::Model;
 
 /// The rows and columns that one task reads.
 const PIECE: (usize, usize) = (256, 2048);
-/// The tasks' groups lie beyond those of the blocks.
-pub const FIRST_GROUP: u64 = 1 << 40;
 /// How many rasters of rain one task reads a piece of.
 const FRAMES: usize = 16;
 /// The hash of a piece with a faulty cell. Rain that is past may have one. Any other is refused by the check before the run.
 const FAULTY: u64 = u64::MAX;
 
-/// Works out some numbers from rasters.
-pub type Job = Arc<dyn Fn() -> Result<Vec<u64>> + Send + Sync>;
-
-/// Waits for the numbers of all the jobs, in order. Each is a task that gives as many as it says.
-pub fn gather(flow: &mut Flow, model: &Model, name: &'static str, jobs: Vec<(usize, Job)>) -> Result<Vec<u64>> {
-    let (mut each, mut total) = (Vec::new(), 0);
-    for (number, (count, job)) in (0..).zip(jobs) {
-        let tile = flow.tile::<u64>(&model.own(&format!("{name} {number}")), count, FIRST_GROUP + number);
-        let accesses = (None::<Read<u8>>, tile.fill());
-        flow.task_with(name, model.fingerprint, accesses, move |_, (_, to)| job().map(|it| to.copy_from_slice(&it)));
-        each.push(tile.read());
-        total += count;
-    }
-    let all = flow.tile::<u64>(&model.own(&format!("{name}s")), total, 0);
-    flow.task("gather digests", (each, all.fill()), |(each, all)| all.copy_from_slice(&each.concat()));
-    flow.read(all)
+/// Waits for the numbers of a model's jobs.
+pub fn gather(flow: &mut Flow, model: &Model, name: &'static str, jobs: Vec<Job<u64>>) -> Result<Vec<u64>> {
+    ledgerline_flood_io::gather(flow, (name, model.fingerprint), &model.own(name), jobs)
 }
 
 /// Waits for the hashes of all cells of the terrain, the roughness and the soil, and for a number for each spell of rain.
@@ -79,12 +64,12 @@ fn in_sets(frames: &[(usize, Raster)]) -> impl Iterator<Item = Set> {
 }
 
 fn hash(flow: &mut Flow, model: &Model, name: &'static str, sets: &[Set], mut hashes: Vec<u64>) -> Result<Vec<u64>> {
-    let (mut jobs, mut targets) = (Vec::<(usize, Job)>::new(), Vec::new());
+    let (mut jobs, mut targets) = (Vec::new(), Vec::new());
     for set in sets {
         for piece in pieces(&set[0].1) {
             targets.extend(set.iter().map(|(which, _)| *which));
             let set = set.clone();
-            jobs.push((set.len(), Arc::new(move || Ok(set.iter().map(|it| cells(&it.1, piece)).collect()))));
+            jobs.push(Job::new(set.len(), move || Ok(set.iter().map(|it| cells(&it.1, piece)).collect())));
         }
     }
     for (which, hash) in targets.into_iter().zip(gather(flow, model, name, jobs)?) {
@@ -99,7 +84,7 @@ pub fn as_in_version(flow: &mut Flow, model: &Model, version: u32, rain: &[f64])
     let (spells, rasters): (Vec<_>, Vec<_>) = frames(&model.scenario).unzip();
     let hashes = match version {
         ..3 if !rasters.is_empty() => {
-            let job = |raster: Raster| (1, Arc::new(move || Ok(vec![raster.sample_hash().unwrap_or(FAULTY)])) as Job);
+            let job = |raster: Raster| Job::new(1, move || Ok(vec![raster.sample_hash().unwrap_or(FAULTY)]));
             gather(flow, model, "sample", rasters.into_iter().map(job).collect())?
         }
         3 if rasters.iter().any(|raster| raster.coarse().is_some()) => {

@@ -1,10 +1,12 @@
 //! The water that the first run of all began with. The rules of the edges go by it, so every later run inherits it.
 
 use ledgerline::{Flow, Result, bad_input};
-use ledgerline_flood_io::{Beyond, Convert, Edges, Initial, KeptState, Map, Plane, Scenario, Window, write_maps};
+use ledgerline_flood_io::{
+    Beyond, Convert, Edges, FIRST_GROUP, Initial, KeptState, Map, Plane, Scenario, Window, write_maps,
+};
 
 use super::Resumed;
-use super::digests::{FIRST_GROUP, pieces};
+use super::digests::pieces;
 use crate::Model;
 
 /// What stands in for the `initial` of a scenario that continues `state`.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline::{Flow, Result, bad_input};
-use ledgerline_flood_io::{Field, KeptState, Scenario, Series, Window};
+use ledgerline_flood_io::{Field, Job, KeptState, Scenario, Series, Window};
 
-use super::digests::{self, Job};
+use super::digests;
 use super::history::{RAIN, is_constant};
 use super::{ACCOUNTS, Account, MOMENTS};
 use crate::Model;
@@ -64,7 +64,7 @@ fn rain_until(flow: &mut Flow, model: &Model, end_s: f64) -> Result<f64> {
     let scenario = Arc::new(model.scenario.clone());
     let job = |piece| {
         let scenario = scenario.clone();
-        (1, Arc::new(move || Ok(vec![rain_on(&scenario, piece, end_s)?.to_bits()])) as Job)
+        Job::new(1, move || Ok(vec![rain_on(&scenario, piece, end_s)?.to_bits()]))
     };
     let jobs = digests::pieces(&scenario.terrain).map(job).collect();
     Ok(digests::gather(flow, model, "past rain", jobs)?.into_iter().map(f64::from_bits).sum())

@@ -237,10 +237,13 @@ impl Inputs<'_> {
     fn frame(&mut self, written: &Value, reading: &Reading, period: &Period) -> Raster {
         let (pixels, missing_mm_h) = (reading.pixels(period), reading.missing_mm_h);
         let raster = reading.on_terrain(pixels.clone(), period);
-        let is_sound = move |m_s| rate(m_s, missing_mm_h).is_some();
-        let check = Check::of_pixels((&raster, pixels.clone()), Arc::clone(&reading.radar.footprint), is_sound);
-        self.check(&format!("frame {}", period.frame.0), written, check);
-        reading.radar.footprint.describe((raster, pixels), move |m_s| rate(m_s, missing_mm_h))
+        let raster = reading.radar.footprint.describe((raster, pixels), move |m_s| rate(m_s, missing_mm_h));
+        self.check(
+            RAIN.key,
+            format_args!("{written} {}", period.frame.0),
+            Check::of_cells(&raster, &Source::default()),
+        );
+        raster
     }
 }
 

@@ -1,0 +1,91 @@
+//! Who checks a scenario's cells before its first step: the command if they are few, and else the run's nodes.
+
+use ledgerline::Flow;
+use ledgerline_files::in_parallel;
+
+use super::{Requirement, Scenario};
+use crate::raster::{Check, read_all};
+use crate::{Error, Job, Margins, Result, gather};
+
+/// One core decodes so many values in about a third of a second.
+const FEW_VALUES: usize = 1 << 24;
+/// In a smaller terrain, one task reads all the nodata in under a second.
+const MARGINS_FROM_CELLS: usize = 1 << 27;
+
+impl Scenario {
+    /// Refuses what is wrong with it or its members, as far as that is quick. That includes every cell of its rasters, if
+    /// they have up to 16 million. For the command to call once.
+    pub fn check(&self) -> Result<()> {
+        let reads_all = self.is_small();
+        self.each_flood(|flood| {
+            for Requirement { is_met, error } in &flood.requirements {
+                if !is_met()? {
+                    return Err(error.clone());
+                }
+            }
+            if reads_all {
+                flood.read_here()?;
+            }
+            let inflows = flood.inflows.iter().map(|inflow| inflow.cells[0].0);
+            inflows.chain(flood.gauges.iter().map(|it| it.cell)).try_for_each(|cell| flood.terrain.at(cell).map(drop))
+        })
+    }
+
+    /// Reads the cells that [`Scenario::check`] leaves out, on all cores of this machine.
+    pub fn check_the_rest(&self) -> Result<()> {
+        if self.is_small() { Ok(()) } else { self.each_flood(Scenario::read_here) }
+    }
+
+    /// The same in tasks, which a run's nodes share. It also finds the [`Scenario::margins`] of a large terrain.
+    ///
+    /// Under rain, each block's node reads its terrain, roughness and soil before the first step anyway, so those are left to it.
+    pub fn check_in(&mut self, flow: &mut Flow) -> ledgerline::Result<()> {
+        if !self.is_small() {
+            let mut rounds = 0;
+            for (name, flood) in self.floods() {
+                let is_left = |it: &Check| it.is_ground && flood.has_rain() && it.raster.grid() == flood.terrain.grid();
+                let run = |jobs| {
+                    rounds += 1;
+                    gather(flow, ("check cells", 0), &format!("check {rounds}"), of_member(name, jobs))
+                };
+                read_all(&Vec::from_iter(flood.checks.iter().filter(|it| !is_left(it))), &flood.terrain, run)?;
+            }
+        }
+        if self.terrain.grid().window().cells() >= MARGINS_FROM_CELLS {
+            self.margins = Margins::find(flow, &self.terrain)?;
+            self.members.iter_mut().for_each(|member| member.scenario.margins = self.margins.clone());
+        }
+        Ok(())
+    }
+
+    /// Its members with their names, or else itself.
+    fn floods(&self) -> impl Iterator<Item = (Option<&str>, &Scenario)> {
+        let members = self.members.iter().map(|member| (Some(&*member.name), &member.scenario));
+        members.chain(self.members.is_empty().then_some((None, self)))
+    }
+
+    fn each_flood(&self, check: impl Fn(&Scenario) -> Result<()>) -> Result<()> {
+        self.floods()
+            .try_for_each(|(name, flood)| check(flood).map_err(|error| name.into_iter().fold(error, Error::in_member)))
+    }
+
+    fn is_small(&self) -> bool {
+        let values: usize = self.floods().flat_map(|(_, flood)| flood.checks.iter().map(Check::values)).sum();
+        values.max(self.terrain.grid().window().cells()) <= FEW_VALUES
+    }
+
+    fn read_here(&self) -> Result<()> {
+        let run = |jobs: Vec<_>| Ok(in_parallel(&jobs, Job::run)?.concat());
+        read_all(&Vec::from_iter(&*self.checks), &self.terrain, run).map_err(Error::of_job)
+    }
+}
+
+/// Has the jobs' errors name their member.
+fn of_member(name: Option<&str>, jobs: Vec<Job<u8>>) -> Vec<Job<u8>> {
+    let Some(name) = name else { return jobs };
+    let named = |job: Job<u8>| {
+        let name = name.to_owned();
+        Job::new(job.count, move || Ok(job.run().map_err(|error| Error::of_job(error).in_member(&name))?))
+    };
+    jobs.into_iter().map(named).collect()
+}
