@@ -195,7 +195,7 @@ fn the_nodes_refuse_a_faulty_cell_of_a_large_raster_before_the_first_step() {
         let header = format!("ncols {side}\nnrows {side}\nxllcorner {at}\nyllcorner {at}\ncellsize {cell_m}\n");
         fs::write(scene.path(file), header + "NODATA_value -1\n" + values).unwrap();
     };
-    grid("near.asc", (2, 0, 1), "5 5 5 5");
+    grid("near.asc", (50, 0, 1), &"5 ".repeat(2500));
     grid("far.asc", (2, 4198, 1), "5 5 5 5");
     grid("pit.asc", (2, 4198, 1), "5 5 5 -3000");
     grid("holed.asc", (2, 0, 2100), "1 -1 1 1");

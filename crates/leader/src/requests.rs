@@ -342,7 +342,7 @@ impl Live {
     }
 }
 
-fn owner_name(role: &Role) -> Result<&str, String> {
+pub(super) fn owner_name(role: &Role) -> Result<&str, String> {
     match role {
         Role::Modeler(name) => Ok(name),
         Role::Admin => Ok(ADMIN),

@@ -15,7 +15,7 @@ use ledgerline_registry::{Edit, Ending, Log, Registry, Run, Spec};
 use ledgerline_results::FIRST_RELEASE;
 use ledgerline_wire::credentials::Role;
 
-use super::requests::may_change;
+use super::requests::{may_change, owner_name};
 use super::{Leader, Live, drain, schedule, sizes};
 
 impl Leader {
@@ -41,7 +41,10 @@ impl Leader {
         let (spec, copies, lost) = self.with_run(id, |live, _, run| {
             may_change(role, id, run)?;
             let may_go_on = run.ending().is_none_or(|ending| ending.resumable) && run.check_resumable().is_ok();
-            let lost = run.spec.package.shipped().filter(|&blob| may_go_on && live.out_of_reach(blob).is_some());
+            // The reply has a client read the paths that the run names, which an admin must not do on a modeler's word.
+            let is_owner = owner_name(role) == Ok(&run.owner);
+            let lost =
+                run.spec.package.shipped().filter(|&blob| is_owner && may_go_on && live.out_of_reach(blob).is_some());
             Ok((run.spec.clone(), run.copies(), Vec::from_iter(lost)))
         })?;
         Ok(match self.take_inputs(&lost, copies, sources).await {

@@ -268,6 +268,7 @@ fn resume_sends_lost_inputs_again_and_goes_on_from_the_save() {
     rot(&scene.path("dem.tif"));
     cluster.ask("ana", "resume 1").says(2, &["changed since", "Its save is kept"]);
     fs::write(scene.path("dem.tif"), terrain()).unwrap();
+    cluster.ask("admin", "resume 1 --wait").says(1, &["no machine has a copy"]);
     cluster.ask("ana", "resume 1").says(0, &["sending the files of run 1"]);
     assert!(cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64() >= saved);
     assert_eq!(cluster.ask("ana", "wait 1 --out out").complete().values(), reference.values());
@@ -286,7 +287,8 @@ fn a_thousand_tiles_go_in_a_few_packs_and_count_as_one_input() {
     (0..1024).for_each(|number| write_tile(number, 100 + number % 7));
     let reference = storm(&scene, "tiles".as_ref(), 60);
     let stored = || cluster.machines.iter().flat_map(|machine| fs::read_dir(machine.dir.join("files/v1")).unwrap());
-    for (options, files) in [("--shared tiles", 4..5), ("", 5..12)] {
+    // The command, the scenario, the catalog, the hash list and three parts of results, and then the packs too.
+    for (options, files) in [("--shared tiles", 4..8), ("", 8..20)] {
         let ended = cluster.ask("ana", &format!("submit --nodes 3 --out out {options} flood storm.toml")).complete();
         assert_eq!(ended.values(), reference.values());
         assert_eq!(ended.report["provenance"]["inputs"], reference.report["provenance"]["inputs"]);
