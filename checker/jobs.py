@@ -25,6 +25,9 @@ output_every_s = 1800
 # A river's flood declares its tiles as the water spreads, so its list depends on what it has read.
 WATERS = ["rain_mm_h = [[0, 90], [1800, 0]]", "inflow = [{ x = 10.0, y = 2000.0, m3_s = [[0, 800]] }]"]
 
+# A terrain in tiles has this many along each side, and each tile as many cells. That makes several chunks a tile.
+TILES, TILE_CELLS = 5, 64
+
 
 @dataclass(frozen=True)
 class Build:
@@ -73,6 +76,17 @@ def options(job: Json) -> list[str]:
     return [f"--{key}" if value is True else f"--{key}={value}" for key, value in given.items()]
 
 
+def write_tiles(seed: int, folder: Path) -> None:
+    """A bumpy slope as ASCII grids."""
+    folder.mkdir(exist_ok=True)
+    dice = random.Random(seed)
+    for number in range(TILES * TILES):
+        x, y = (20 * TILE_CELLS * place for place in divmod(number, TILES))
+        header = f"ncols {TILE_CELLS}\nnrows {TILE_CELLS}\nxllcorner {x}\nyllcorner {y}\ncellsize 20\n"
+        heights = (300 - 0.01 * (x + 20 * (cell % TILE_CELLS)) + dice.random() for cell in range(TILE_CELLS**2))
+        (folder / f"{number}.asc").write_text(header + " ".join(f"{height:.4f}" for height in heights))
+
+
 def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
     """Writes the job's inputs into `folder`, and gives the words that run it from there."""
     folder.mkdir(parents=True, exist_ok=True)
@@ -89,6 +103,11 @@ def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
             basin = BASIN.format(seed=job["seed"], water=WATERS[job["seed"] % 2])
             (folder / "basin.toml").write_text(basin.replace("duration_s = 3600", "duration_s = 72000"))
             return ["flood", "basin.toml"]
+        case "tiles":
+            write_tiles(job["seed"], folder / "tiles")
+            _, _, keys = BASIN.format(seed=0, water=WATERS[job["seed"] % 2]).partition("\n")
+            (folder / "tiles.toml").write_text(f'terrain = "tiles"\n{keys}')
+            return ["flood", "tiles.toml"]
         case "rust":
             return [build.programs, "random", str(job["seed"])]
         case "paced-rust":

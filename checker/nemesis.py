@@ -2,6 +2,7 @@
 
 import contextlib
 import filecmp
+import os
 import random
 import signal
 import time
@@ -152,6 +153,47 @@ class Nemesis:
     def cut_link(self, one: int, other: int) -> None:
         self.cluster.cut([one], [other])
         self.linger()
+
+
+class AgainstInputs(Nemesis):
+    """For floods from tiles, whose nodes read their inputs from the machines that hold them."""
+
+    def deck(self) -> list[Callable[..., None]]:
+        return [self.rot_input, self.rot_input, self.kill_holders, self.wipe_holder, self.kill_machine]
+
+    def copies_of_a_pack(self) -> dict[int, Path]:
+        """The copies of one of the newest packs of tiles, by machine, if it has two or more and they are equal."""
+        packs: dict[str, dict[int, Path]] = {}
+        times, contents = {}, {}
+        for machine in self.cluster.all:
+            for path in self.cluster.reach(machine).glob("files/v1/*"):
+                with contextlib.suppress(OSError), path.open("rb") as file:
+                    if file.read(5) == b"ncols":
+                        times[path.name], contents[path] = path.stat().st_mtime, file.read()
+                        packs.setdefault(path.name, {})[machine] = path
+        whole = [name for name, it in packs.items() if len(it) > 1 and len(set(map(contents.get, it.values()))) == 1]
+        return packs[self.dice.choice(sorted(whole, key=times.__getitem__)[-3:])] if whole else {}
+
+    def rot_input(self, *_: int) -> None:
+        """Changes a height in every chunk of one copy, and has some nodes read their tiles again."""
+        for path in list(self.copies_of_a_pack().values())[:1]:
+            with contextlib.suppress(OSError):
+                path.chmod(0o755)
+                with path.open("r+b", buffering=0) as file:
+                    sound = file.read()
+                    os.pwrite(file.fileno(), sound.replace(b".11", b".99"), 0)
+                    self.kill_node()
+                    self.linger()
+                    # If nobody has read this copy, the next fault must not take the only sound one.
+                    os.pwrite(file.fileno(), sound, 0)
+
+    def kill_holders(self, *_: int) -> None:
+        self.cluster.kill(*self.copies_of_a_pack())
+        self.linger()
+
+    def wipe_holder(self, *_: int) -> None:
+        for machine in list(self.copies_of_a_pack())[:1]:
+            self.wipe(machine, 0)
 
 
 def round_of(

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from .. import jobs, judge, launches, modelers, nemesis, network, record, stores, storm
+from ..client import Client
 from ..jobs import KINDS, LONG_KINDS, ROOT, Build
 from ..lists import Json
 from ..stand_in import StandIn, wait_for
@@ -42,6 +43,16 @@ def test_a_round_in_which_zones_fail_keeps_every_promise(cluster: StandIn) -> No
     broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
     assert broken == {}
     assert all(seen[f"runs: {kind}, complete"] for kind in LONG_KINDS), seen
+
+
+def test_floods_whose_inputs_rot_and_lose_their_holders_keep_every_promise(cluster: StandIn) -> None:
+    def load(clients: list[Client]) -> None:
+        modelers.work(clients, "inputs", ["tiles"], 30)
+
+    nemesis.round_of(cluster, "inputs", load, 30, nemesis.AgainstInputs)
+    broken, seen = judge.judge(record.load(cluster.record.path), cluster.build)
+    assert broken == {}
+    assert seen["runs: tiles, complete"], seen
 
 
 def test_launches_that_are_harmed_and_resumed_keep_every_promise(build: Build, tmp_path: Path) -> None:

@@ -21,26 +21,32 @@ fn a_file_that_loses_a_copy_while_another_gets_its_own_has_two_when_the_run_is_c
     let scene = Scene::new();
     let mut cluster = patient_cluster(&scene);
     let leader = cluster.leader();
-    let [source, slow, others @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+    let [source, slow, lost] = [1, 2, 3].map(|step| (leader + step) % 5);
     scene.script("model", "exit 1");
     fs::create_dir(scene.path("data")).unwrap();
     let mut files = Vec::from_iter((0..60).map(|number| scene.path(&format!("data/{number}"))));
     files.iter().zip(0..).for_each(|(file, number)| fs::write(file, format!("{number}")).unwrap());
     files.push(scene.path("model"));
-    // One machine has them all cached, and each goes to one of the four others.
-    cluster.kill(&[source]);
-    files
-        .iter()
-        .for_each(|it| _ = fs::copy(it, cluster.machines[source].dir.join("files/v1").join(name_of(it))).unwrap());
-    cluster.restart(source);
-    cluster.until_said(source, "in session");
+    // One machine has them all cached. The second copies go where the leader believes that there are some: the program's to
+    // the slow machine, and the others to one whose copies are damaged.
+    let place =
+        |cluster: &StandIn, machine: usize, file| cluster.machines[machine].dir.join("files/v1").join(name_of(file));
+    for (machine, cached) in [(source, &files[..]), (slow, &files[60..]), (lost, &files[..60])] {
+        cluster.kill(&[machine]);
+        for file in cached {
+            let bytes = fs::read(file).unwrap().into_iter().map(|byte| byte ^ u8::from(machine == lost));
+            fs::write(place(&cluster, machine, file), Vec::from_iter(bytes)).unwrap();
+        }
+        cluster.restart(machine);
+        cluster.until_said(machine, "in session");
+    }
     wait_for("the machine", || (cluster.count_machines("up") == 5).then_some(()));
     signal(cluster.machines[slow].pid, libc::SIGSTOP);
     // It is too wide to start without the lost machine, so no node fetches a file.
     let submit = Run::start(&scene, cluster.command("ana", "submit --nodes 5 --input data ./model"));
-    let held = |machine| files.iter().filter(|file| holders(&cluster, &name_of(file)).contains(machine)).count();
-    let lost = wait_for("some copies", || others.iter().find(|machine| held(machine) >= 5));
-    destroy(&cluster, &[*lost]);
+    let is_copied = |file| fs::read(place(&cluster, lost, file)).ok() == fs::read(file).ok();
+    wait_for("some copies", || (files.iter().filter(|file| is_copied(file)).count() >= 5).then_some(()));
+    destroy(&cluster, &[lost]);
     wait_for("the loss", || (cluster.count_machines("up") == 4).then_some(()));
     signal(cluster.machines[slow].pid, libc::SIGCONT);
     submit.wait().says(0, &[]);
