@@ -58,10 +58,19 @@ impl Pin {
 
     /// Pins a folder, with all that `tree` lists in it.
     pub fn folder(tree: &Tree, hash: impl Fn(&Path) -> io::Result<Hash> + Sync) -> io::Result<Self> {
+        Self::of_tree(tree, |path| SeenFile::input(path, &hash))
+    }
+
+    /// Pins [some files](Tree::of_files) whose readers check each byte against a hash, as a flood's do.
+    pub fn checked_files(tree: &Tree, hash: impl Fn(&Path) -> io::Result<Hash> + Sync) -> io::Result<Self> {
+        Self::of_tree(tree, |path| SeenFile::checked_input(path, &hash))
+    }
+
+    fn of_tree(tree: &Tree, see: impl Fn(&Path) -> io::Result<SeenFile> + Sync) -> io::Result<Self> {
         let mut pinned = Pinned::of_folder(tree)?;
         let root = PathBuf::from(&pinned.absolute);
         pinned.note_ways(tree.links.iter().map(|link| root.join(link)).chain([root.clone()]))?;
-        let pin = |file: &PathBuf| SeenFile::input(&root.join(file), &hash).map_err(about(&tree.root.join(file)));
+        let pin = |file: &PathBuf| see(&root.join(file)).map_err(about(&tree.root.join(file)));
         let files = in_parallel(&tree.files, pin)?;
         Self::checked(Pinned { hash: Some(tree.hash(files.iter().filter_map(SeenFile::hash))), files, ..pinned })
     }

@@ -102,6 +102,12 @@ impl SeenFile {
         Ok(Self { hash: Some(hash(path)?), is_in_memory, ..seen })
     }
 
+    /// For a file whose readers check each byte by themselves. A write through a mapping can't mislead them, so it needs no sync.
+    pub fn checked_input(path: &Path, hash: impl Fn(&Path) -> io::Result<Hash>) -> io::Result<Self> {
+        let seen = Self::without_bytes(path)?;
+        Ok(Self { hash: Some(hash(path)?), ..seen })
+    }
+
     pub fn hash(&self) -> Option<Hash> {
         self.hash
     }

@@ -63,6 +63,7 @@ fn pin(
 ) -> Result<(Pin, Hashed)> {
     let tree = job.list(path)?;
     let pin = match &tree {
+        Some(tree) if job.set(path).is_some() => Pin::checked_files(tree, hash_input).map_err(bad_input)?,
         Some(tree) => Pin::folder(tree, hash_input).map_err(|error| not_an_input(path, &error))?,
         None if *path == job.program => Pin::program(path, hash_of).map_err(bad_input)?,
         None => Pin::input(path, hash_input).map_err(bad_input)?,

@@ -38,10 +38,15 @@ impl Footprint {
         convert: impl Fn(f64) -> Option<f64> + Send + Sync + 'static,
     ) -> Raster {
         let all = self.pixels;
-        let pixels = Raster::new(Grid::new(all.rows, all.cols, 1.0), Arc::default(), move |part| {
+        self.attach(layer, move |part| {
             let values = pixels.read(Window { row: part.row + all.row, col: part.col + all.col, ..part })?;
             Ok(values.into_iter().map(|value| convert(value).unwrap_or(f64::NAN)).collect())
-        });
+        })
+    }
+
+    /// The same, given a way to read its [`Coarse::pixels`].
+    pub fn attach(&self, layer: Raster, read: impl Fn(Window) -> Result<Vec<f64>> + Send + Sync + 'static) -> Raster {
+        let pixels = Raster::new(Grid::new(self.pixels.rows, self.pixels.cols, 1.0), Arc::default(), read);
         layer.made_of(Coarse { pixels, places: Arc::clone(&self.places) })
     }
 }

@@ -163,6 +163,7 @@ impl Headings {
 }
 
 /// A scenario file's text, which turns places into messages and relative paths into usable ones.
+#[derive(Clone)]
 pub(super) struct Document {
     path: PathBuf,
     text: String,

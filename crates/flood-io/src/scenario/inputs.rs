@@ -1,5 +1,6 @@
 //! A scenario's files, and the keys that are series.
 
+mod frames;
 mod headers;
 mod listing;
 mod periods;

@@ -13,7 +13,7 @@ use super::{Rain, Requirement, Soil, SoilLaw};
 use crate::markers::{is_like_a_marker, without_noise};
 use crate::raster::{Check, Footprint, Measure, Source};
 use crate::table::RAIN;
-use crate::{Cell, Field, Raster, Result, Times, Window, vector};
+use crate::{Cell, Field, Grid, Raster, Result, Times, Window, vector};
 
 /// Metres a second in one millimetre an hour.
 const MM_H: f64 = 1.0 / 3_600_000.0;
@@ -141,12 +141,21 @@ impl Inputs<'_> {
             return Ok((series.points().iter().map(spell).collect(), series.times().clone()));
         };
         let rates = self.pairs(value, pairs, &RAIN)?;
+        let mut unopened = self.unopened_frames(value, &rates, terrain)?.into_iter();
         let spells = rates.iter().zip(rates.iter().skip(1).map(|next| next.0).chain([f64::INFINITY]));
         let spell = |(&(from_s, rate), until_s)| {
-            let m_s = self.of_spell_until(until_s, |inputs| inputs.field(value, rate, &RAIN_RATE, terrain))?;
+            let m_s = self.of_spell_until(until_s, |inputs| match unopened.next().flatten() {
+                Some(frame) => Ok(Field::Raster(inputs.frame_for_later(frame, rate, terrain))),
+                None => inputs.rate(value, rate, terrain),
+            })?;
             Ok(Rain { from_s, m_s })
         };
         Ok((spells.map(spell).collect::<Result<_>>()?, Times { are_dated: are_dated(pairs), ..Times::default() }))
+    }
+
+    /// The value of one pair of rain.
+    pub fn rate(&mut self, at: &Spanned<Value>, value: &Value, terrain: &Raster) -> Result<Field> {
+        self.field(at, value, &RAIN_RATE, terrain)
     }
 
     fn field(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Field> {
@@ -218,18 +227,24 @@ impl Inputs<'_> {
             self.check(key, written, Check::of_cells(&layer, &source));
             return layer;
         }
+        let layer = self.footprint(grid, &terrain).describe((layer, pixels), move |value| of_pixel(value));
+        self.check(key, written, Check::of_cells(&layer, &source));
+        layer
+    }
+
+    /// That of a coarse layer with these pixels.
+    pub fn footprint(&mut self, grid: Grid, terrain: &Raster) -> Arc<Footprint> {
+        let target = *terrain.grid();
         let footprint =
             self.shared.footprint.take().filter(|(known, _)| *known == grid).map(|(_, footprint)| footprint);
         let footprint = footprint.unwrap_or_else(|| {
             let under = move |cell| grid.cell_under(&target, cell);
             let corners = [Cell { row: 0, col: 0 }, Cell { row: target.rows - 1, col: target.cols - 1 }];
             let pixels = Window::around(corners.map(under));
-            Footprint::new(&terrain, pixels, move |window| Ok(window.each_cell().map(under).collect()))
+            Footprint::new(terrain, pixels, move |window| Ok(window.each_cell().map(under).collect()))
         });
         self.shared.footprint = Some((grid, Arc::clone(&footprint)));
-        let layer = footprint.describe((layer, pixels), move |value| of_pixel(value));
-        self.check(key, written, Check::of_cells(&layer, &source));
-        layer
+        footprint
     }
 
     /// The size of a raster's unit: the scenario's, or else the file's, or else its key's. Otherwise, what is in doubt.

@@ -1,7 +1,7 @@
 //! What is refused before a run's first step, however large its rasters are, and the rule of cover for dated records.
 
 use ledgerline::Flow;
-use ledgerline_flood_io::{Cell, Grid, Margins, Raster, Window};
+use ledgerline_flood_io::{Cell, Grid, Margins, Raster, Scenario, Window};
 
 use crate::{Folder, assert_refused};
 
@@ -94,5 +94,27 @@ fn margins_are_the_nodata_that_a_straight_line_reaches_from_a_side() {
     let cells = [(9, 9), (9, 800), (300, 9), (300, 256), (800, 800), (1199, 1300)];
     assert_eq!(cells.map(|(row, col)| margins.skip(Cell { row, col })), [512, 1024, 9, 512, 800, 1536]);
     assert_eq!(Margins::default().skip(Cell { row: 9, col: 9 }), 9);
+    flow.close(Ok(())).unwrap();
+}
+
+#[test]
+fn frames_that_a_node_opens_late_are_those_that_the_command_has_checked() {
+    let frame = |side: usize, mm_h: usize| {
+        let header =
+            format!("ncols {side}\nnrows {side}\nxllcorner 500000\nyllcorner 4000000\ncellsize {}\n", 400 / side);
+        header + &String::from_iter((0..side * side).map(|pixel| format!("{} ", mm_h + pixel % 7)))
+    };
+    let write = |folder: Folder, at| folder.with(&format!("{at}.asc"), frame([2, 2, 4, 40][at % 4], at));
+    let folder = (0..20).fold(Folder::new().with_flat("t.tif", 0.0, ""), write);
+    let pairs = String::from_iter((0..20).map(|at| format!("[{}, '{at}.asc'], [{}, 1], ", 120 * at, 120 * at + 60)));
+    let checked = folder.scenario_on("t.tif", &format!("rain_mm_h = [{pairs}[2400, 0]]")).unwrap();
+    let mut flow = Flow::sequential(None);
+    let late = Scenario::open_in(&mut flow, &folder.path("s.toml")).unwrap();
+    let contents = |spell: &ledgerline_flood_io::Rain| {
+        let coarse = if let ledgerline_flood_io::Field::Raster(raster) = &spell.m_s { raster.coarse() } else { None };
+        let coarse = coarse.map(|it| [&it.pixels, &it.places].map(|it| it.read(it.grid().window()).unwrap()));
+        (spell.from_s, spell.m_s.read(Window::new(0, 0, 40, 40)).unwrap(), coarse)
+    };
+    assert!(late.rain.iter().map(contents).eq(checked.rain.iter().map(contents)));
     flow.close(Ok(())).unwrap();
 }

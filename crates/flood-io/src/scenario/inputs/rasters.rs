@@ -14,7 +14,7 @@ use super::listing::Kind;
 use crate::raster::{Mosaic, Prepare, Source, open_tile, quoted, vrt};
 use crate::{Grid, Raster, Result};
 
-const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
+pub(super) const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
 
 /// How a key names a raster.
 #[derive(Deserialize)]
@@ -134,14 +134,9 @@ impl Inputs<'_> {
         let header = move |place: usize| {
             let (raster, source) = open_tile(&own_paths[place], None, &whole)?;
             sidecars.lock().extend(source.sidecars);
-            let Grid { rows, cols, west, north, cell_width, cell_height, .. } = *raster.grid();
-            Ok(vec![rows as f64, cols as f64, west, north, cell_width, cell_height])
+            Ok(raster.grid().to_numbers().into())
         };
-        let grid = |numbers: Vec<f64>| {
-            let [rows, cols, west, north, cell_width, cell_height] =
-                numbers.try_into().expect("a header has six numbers");
-            Grid { rows: rows as usize, cols: cols as usize, west, north, cell_width, cell_height, unit_m }
-        };
+        let grid = |numbers: Vec<f64>| Grid::from_numbers(&numbers, unit_m);
         let grids = Vec::from_iter(self.of_each(&paths, |_| 6, header)?.into_iter().map(grid));
         Ok(Arc::new(Mosaic::of_files(source, entries, &grids)?))
     }
