@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use ledgerline::Arg;
 
-use super::Coarse;
 use super::crs::Crs;
+use super::{Coarse, Margins};
 use crate::{Cell, Grid, Result, Window};
 
 /// Gives the values of a window that lies inside the grid.
@@ -18,6 +18,8 @@ pub struct Raster {
     pub(super) crs: Arc<Crs>,
     read: Arc<ReadCells>,
     coarse: Option<Arc<Coarse>>,
+    /// Where it is known to be nodata.
+    pub margins: Margins,
 }
 
 /// A quantity with a value in every cell of the terrain.
@@ -40,7 +42,7 @@ impl Raster {
         crs: Arc<Crs>,
         read: impl Fn(Window) -> Result<Vec<f64>> + Send + Sync + 'static,
     ) -> Raster {
-        Raster { grid, crs, read: Arc::new(read), coarse: None }
+        Raster { grid, crs, read: Arc::new(read), coarse: None, margins: Margins::default() }
     }
 
     /// Its own pixels, if they are much larger than its cells.

@@ -36,7 +36,7 @@ impl Scenario {
         if self.is_small() { Ok(()) } else { self.each_flood(Scenario::read_here) }
     }
 
-    /// The same in tasks, which a run's nodes share. It also finds the [`Scenario::margins`] of a large terrain.
+    /// The same in tasks, which a run's nodes share. It also finds the [`Margins`] of a large terrain.
     ///
     /// Under rain, each block's node reads its terrain, roughness and soil before the first step anyway, so those are left to it.
     pub fn check_in(&mut self, flow: &mut Flow) -> ledgerline::Result<()> {
@@ -52,8 +52,9 @@ impl Scenario {
             }
         }
         if self.terrain.grid().window().cells() >= MARGINS_FROM_CELLS {
-            self.margins = Margins::find(flow, &self.terrain)?;
-            self.members.iter_mut().for_each(|member| member.scenario.margins = self.margins.clone());
+            let margins = Margins::find(flow, &self.terrain)?;
+            self.members.iter_mut().for_each(|member| member.scenario.terrain.margins = margins.clone());
+            self.terrain.margins = margins;
         }
         Ok(())
     }

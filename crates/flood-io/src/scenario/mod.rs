@@ -28,7 +28,7 @@ pub use members::Member;
 pub use results::{MapKind, Snapshot};
 
 use crate::raster::Check;
-use crate::{Cell, Error, Field, Margins, Raster, Result, Series, Times};
+use crate::{Cell, Error, Field, Raster, Result, Series, Times};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -37,8 +37,6 @@ pub struct Scenario {
     pub terrain: Raster,
     /// The same before a `domain` clipped them, if one did.
     pub unclipped_terrain: Option<Raster>,
-    /// Where the terrain is known to be nodata.
-    pub margins: Margins,
     /// How long to simulate.
     pub duration_s: f64,
     /// The date and time of time 0, as it is written.
@@ -255,7 +253,6 @@ impl Scenario {
             input_sets: Arc::default(),
             requirements: Vec::new(),
             checks: Arc::default(),
-            margins: Margins::default(),
             sides: sides::Sides::default(),
         }
     }
