@@ -288,7 +288,7 @@ fn a_thousand_tiles_go_in_a_few_packs_and_count_as_one_input() {
     let reference = storm(&scene, "tiles".as_ref(), 60);
     let stored = || cluster.machines.iter().flat_map(|machine| fs::read_dir(machine.dir.join("files/v1")).unwrap());
     // The command, the scenario, the catalog, the hash list and three parts of results, and then the packs too.
-    for (options, files) in [("--shared tiles", 4..8), ("", 8..20)] {
+    for (options, files) in [("--shared tiles", 4..8), ("--name shipped", 8..20)] {
         let ended = cluster.ask("ana", &format!("submit --nodes 3 --out out {options} flood storm.toml")).complete();
         assert_eq!(ended.values(), reference.values());
         assert_eq!(ended.report["provenance"]["inputs"], reference.report["provenance"]["inputs"]);

@@ -9,9 +9,11 @@ use tiff_reader::{Ifd, RasterLayout, TiffError, TiffFile, filters};
 use weezl::decode::Configuration;
 use weezl::{BitOrder, LzwStatus};
 
+use super::gridded::unzstd;
 use crate::Window;
 
 pub(super) const LZW: u16 = 5;
+pub(super) const ZSTANDARD: u16 = 50_000;
 
 pub(super) struct Blocks {
     compression: u16,
@@ -78,6 +80,8 @@ impl Blocks {
         let stored = file.source().read_exact_at(at, length.min(4 * full as u64 + 4096) as usize)?;
         let mut bytes = match self.compression {
             LZW => lzw(&stored, rows * row_bytes),
+            // The library's own decoder is several times slower.
+            ZSTANDARD => unzstd(&stored, full).map_err(|error| fail(&error.to_string()))?,
             other => filters::decompress(other, &stored, index, None, full)?,
         };
         if bytes.len() < rows * row_bytes {

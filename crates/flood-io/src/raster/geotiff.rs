@@ -9,7 +9,7 @@ use tiff_reader::constants::{TAG_NEW_SUBFILE_TYPE, TAG_PLANAR_CONFIGURATION};
 use tiff_reader::source::TiffSource;
 use tiff_reader::{ByteOrder, ExtraSample, Ifd, OpenOptions, RasterLayout, TiffError, TiffFile};
 
-use super::blocks::{Blocks, LZW};
+use super::blocks::{Blocks, LZW, ZSTANDARD};
 use super::crs::{self, Crs};
 use super::format::{Format, Header, Reader, apply_mask};
 use super::notes::{self, Notes};
@@ -24,7 +24,7 @@ const SUBFILE_MASK: u32 = 4;
 const UNCOMPRESSED: u16 = 1;
 const LERC: u16 = 34_887;
 /// None, LZW, Deflate under both of its codes, PackBits, LERC and Zstandard.
-const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, LZW, 8, 32_946, 32_773, LERC, 50_000];
+const COMPRESSIONS: [u16; 7] = [UNCOMPRESSED, LZW, 8, 32_946, 32_773, LERC, ZSTANDARD];
 
 struct GeoTiff {
     path: PathBuf,

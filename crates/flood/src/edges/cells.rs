@@ -38,7 +38,7 @@ impl<'a> Cells<'a> {
             if let Some(steps) = self.look_east(cell, |values| values.iter().position(|value| !value.is_nan()))? {
                 return Ok(Some(step(cell, Edge::East, steps as isize)));
             }
-            cell.col = (cell.col + 1).next_multiple_of(SQUARE);
+            cell.col = (cell.col + 1).next_multiple_of(SQUARE).max(self.raster.margins.skip(cell));
         }
         Ok(None)
     }

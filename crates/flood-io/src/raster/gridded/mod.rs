@@ -19,3 +19,4 @@ pub(crate) use dataset::{ENDINGS, Format};
 pub(crate) use field::Choice;
 pub(crate) use stack::Stack;
 pub(crate) use times::Stamp;
+pub(super) use zarr::unzstd;

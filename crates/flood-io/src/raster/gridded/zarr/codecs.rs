@@ -65,7 +65,7 @@ fn up_to(decoder: impl Read, most: usize) -> io::Result<Vec<u8>> {
     decoder.take(most as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
 }
 
-pub(in crate::raster::gridded) fn unzstd(stored: &[u8], most: usize) -> io::Result<Vec<u8>> {
+pub(in crate::raster) fn unzstd(stored: &[u8], most: usize) -> io::Result<Vec<u8>> {
     up_to(zstd::Decoder::with_buffer(stored)?, most)
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-pub(super) use self::codecs::unzstd;
+pub(in crate::raster) use self::codecs::unzstd;
 use self::metadata::Array;
 use super::cache::Cache;
 use super::dataset::{Store, Variable, each_index, plain_copy};
