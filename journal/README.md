@@ -44,6 +44,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [backup-placement](backup-placement.md) | why machines back each other up in groups of three |
 | [resuming](resuming.md) | where saves are kept by default, inputs that nobody declared, and `resume` |
 | [resuming-is-stated](resuming-is-stated.md) | why `run` no longer watches what a program reads, and why only the command completes a run |
+| [ten-thousand-tiles](ten-thousand-tiles.md) | packs of small files, who checks the cells of a huge terrain, and getting lost inputs back |
 | [inputs-by-chunk](inputs-by-chunk.md) | why a flood checks each chunk as it reads, and a machine fetches only its share |
 | [stopped-saves](stopped-saves.md) | keeping up the copies of every stored save, and fitting a resumed run |
 | [earlier-results](earlier-results.md) | replacing a folder's results without losing any, and a checksum for files with many writers |

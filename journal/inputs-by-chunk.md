@@ -58,7 +58,7 @@ We guess that the rest is the file's tiles of 256 x 256 cells along the borders 
 
 One machine of eight, with no spare, was frozen at 80% of a storm. No other node went back, 0.7% of the tasks were done twice, and the maps verified.
 
-A flood from 10,000 tiles on 12 machines verified too, with two copies of each file. Its `submit` took 102 s, against 28 s for the run. Each file is still uploaded, copied and synced by itself, and that is the next thing to shorten.
+A flood from 10,000 tiles on 12 machines verified too, with two copies of each file. Its `submit` took 102 s, against 28 s for the run. Each file was uploaded, copied and synced by itself. [Packs](ten-thousand-tiles.md) have since ended that, and that entry also replaces two of the fixes below.
 
 ## What a review found
 
