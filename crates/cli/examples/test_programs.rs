@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -281,6 +282,7 @@ fn lone_owner(flow: &mut Flow) -> Result<()> {
 /// Small tasks follow, which dawdle while `brake` exists.
 fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
     const WORDS: usize = 1 << 17;
+    static MAPPED: AtomicU64 = AtomicU64::new(0);
     let (tile, small) = (flow.tile::<u64>("big", WORDS, 0), flow.tile::<u64>("small", 1, 0));
     for round in 1..=rounds {
         if what == "reread" && round > 1 {
@@ -304,7 +306,13 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
             "mapping" => {
                 let mut mapping = memmap2::MmapMut::map_anon(8 * WORDS)?;
                 mapping.fill(1);
-                flow.task("step", tile.update(), move |big| step(big, &[mapping[0].into()]));
+                MAPPED.store(round, Relaxed);
+                flow.task("step", tile.update(), move |big| {
+                    // On a busy machine the walk is slower than the tasks, so the first lets it get as far ahead as it may.
+                    let ticks = (0..3000).take_while(|_| round == 1 && MAPPED.load(Relaxed) < rounds);
+                    ticks.for_each(|_| sleep(Duration::from_millis(10)));
+                    step(big, &[mapping[0].into()]);
+                });
             }
             _ => flow.task("step", tile.update(), move |big| step(big, &ones)),
         }
