@@ -74,8 +74,19 @@ Two agents of 4 cores on one machine, with 4.2 million cells and a save every 3 
 
 By the count above, the copy alone takes a save from 65 bytes a cell to 37, and packing alone to about 42.
 
+Those runs had the kernel before patches. The new one has a halo of 24 cells, and a save of the same grid has 113 MiB, or 28 bytes a cell. With `maps = ["max_depth"]` it has 95.
+Runs with four saves took 8.8, 9.5 and 9.2 s, and runs without took 9.2, 9.3 and 8.5.
+
+On the 12 machines, a save of *valleys* now has 2.0 GB and lasts 1.4 s. A run with five saves took 30.5 s, and one with none 30.6. That is a single pair: a second was spoilt by a host that stole CPU.
+The kernels' own time was 4.5% higher with saves, so the true cost probably lies between the two figures.
+
+## A wrong guess
+
+I expected the codec to take 0.2 ms a MB. It takes 0.5, which uses up what writing fewer bytes saves the owner. No one loop has more than a third of that.
+
 ## Not built
 
 - **Differences from the last save** would take 21 bytes to between 7 and 15, but not in a run's first save, and it has about four. Both disks would have to read
   and unpack the old save, and the backup pack the new one, or else saves would form chains.
-- **Leaving out halos** would save 2 to 3 bytes a cell. The store does not know what a tile's bytes mean, and clearing them in every task would cost about what it gains.
+- **Writing the owner's copy past the page cache** would spare the first two saves their fresh pages. Every save would then read its copy back from the disk, and pin tiles for as long as a slow disk takes.
+- **Leaving out halos** would save 2 to 4 bytes a cell. The store does not know what a tile's bytes mean, and clearing them in every task would cost about what it gains.

@@ -37,3 +37,14 @@ tasks. So a sweep that does nothing comes first. Reading the neighbours' tiles i
 
 The kernel finds the fastest signal at every step, but only as a maximum over lanes. Carrying a place along would cost its innermost loop. A pass over the water after each batch would cost a mostly dry river more
 than its share. So the water is searched 16 times in a run, and each look stands for the steps since the last. The share is good to a sixteenth of the duration, and the note says "about".
+
+## What they cost
+
+These are CPU seconds of a storm on 768 x 512 cells, in 12 runs each, side by side on a machine that was busy otherwise.
+
+| | least | median | most |
+| --- | --- | --- | --- |
+| before | 1.65 | 1.79 | 2.30 |
+| the usual maps, which have the same bytes as before | 1.66 | 1.79 | 2.33 |
+| `max_depth` alone | 1.56 | 1.69 | 2.11 |
+| that, with the time of the peak and the duration | 1.71 | 1.86 | 2.39 |
