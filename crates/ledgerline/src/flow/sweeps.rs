@@ -160,6 +160,35 @@ mod tests {
     }
 
     #[test]
+    fn tasks_without_halos_may_write_a_sweeps_tiles_and_still_ask_a_node_only_about_its_own() {
+        let (mut flow, mut grid, beside) = walk(40, 100, 100);
+        let asked = Cell::new(0);
+        for step in 0..8 {
+            let with = |block: &Block| {
+                asked.set(asked.get() + 1);
+                beside[block.index][0].update()
+            };
+            grid.sweep_keyed(&mut flow, "step", (), (), with, |_, _, _, _| ());
+            grid.for_each(&mut flow, "copy", step, |block, tile| (tile.read(), with(block)), |_, _, _| ());
+            assert_eq!(flow.walk.current(beside[9998][0].id()).version, 20_000 * step + 19_999);
+            let asked = asked.take();
+            assert!(step < 3 || (200..300).contains(&asked), "round {step} asks about {asked} blocks");
+        }
+        flow.check().unwrap();
+    }
+
+    #[test]
+    fn a_label_has_the_hash_of_its_text_when_earlier_results_are_verified() {
+        let (mut flow, grid, _) = walk(0, 1, 3);
+        let [one, other] = [5, 7].map(|index| grid.layout().nth(index).label("ground"));
+        assert_ne!(flow.fold_label(&one, 0), flow.fold_label(&other, 0));
+        flow.hashes_each_task = true;
+        let rim = crate::BlockLabel { rim: Some((3, 1)), ..one };
+        assert_eq!(flow.fold_label(&one, 0), flow.fold_label(&"ground 1,2", 0));
+        assert_eq!(flow.fold_label(&rim, 0), flow.fold_label(&"ground 1,2 rim 3.1", 0));
+    }
+
+    #[test]
     fn a_key_that_hides_a_change_fails_the_run() {
         let (mut flow, mut grid, beside) = walk(0, 1, 3);
         for step in 0..6 {
