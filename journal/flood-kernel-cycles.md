@@ -18,6 +18,7 @@ Caches are colder that way than in a real run. The CPU is a Zen 5 at 3.5 GHz, wi
 | the prototype | 7.0 | 5.1 | | | | |
 
 Each is one run. These are seconds of `run` and `verify` on a quiet machine of 32 vCPUs **with AVX2 only**, as the median and range of three runs in turn. The new build, e225c54d, has the other changes since 0.5.0 too.
+The last three rows are da741375's, on a second such machine. Only Missoula's terrains were read from files.
 
 | flood | 0.5.0 | patches | gain | processor seconds |
 | --- | --- | --- | --- | --- |
@@ -26,6 +27,9 @@ Each is one run. These are seconds of `run` and `verify` on a quiet machine of 3
 | Missoula | 1.86 (1.67-2.76) | 1.30 (1.29-2.32) | 1.4 | 52, 36 |
 | the same on 8 vCPUs | 3.10 (3.07-3.68) | 2.22 (2.20-2.97) | 1.4 | 24, 17 |
 | `small-river` | 5.4 (5.2-8.0) | 4.3 (4.2-7.5) | 1.3 | 85, 77 |
+| `county` | 30.9 (28.7-32.9) | 16.1 (15.3-16.9) | 1.9 | 869, 479 |
+| `river` | 18.1 (17.7-19.0) | 14.4 (14.0-14.5) | 1.25 | 461, 364 |
+| Missoula again | 1.68 (1.65-1.72) | 1.32 (1.27-1.34) | 1.3 | 48, 36 |
 
 **The aim was 3 times on storms and 2 on rivers, and it is not met.**
 
