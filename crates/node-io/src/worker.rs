@@ -1,6 +1,5 @@
 //! The threads that run kernels: the workers, and the program's own.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -34,6 +33,10 @@ pub fn stack_bytes() -> usize {
 const POLL_FOR_TASKS: u32 = 8;
 const SHORTEST_POLL: Duration = Duration::from_millis(1);
 const LONGEST_POLL: Duration = Duration::from_millis(10);
+/// It looks at the sockets this many times in the length of a task, and spins in between. A look takes two system calls,
+/// which slow the kernel on the core's other thread.
+const LOOKS_A_TASK: u32 = 64;
+const MOST_BETWEEN_LOOKS: Duration = Duration::from_micros(20);
 
 /// With this much to send, a worker that has more to do leaves the copying to the pump's thread.
 const SEND_HERE_UP_TO: u64 = 256 << 10;
@@ -47,6 +50,8 @@ pub struct Hand {
     runner: Runner,
     /// About how long its tasks take. A few short ones between long ones don't hide those.
     task_time: Duration,
+    /// The longest of its last few dozen tasks. A flood's dry blocks come in long runs between its wet ones.
+    longest: Duration,
     meter: PaceMeter,
 }
 
@@ -56,12 +61,13 @@ impl Hand {
             row,
             runner: Runner::new(process.launch.settings.audit),
             task_time: Duration::ZERO,
+            longest: Duration::ZERO,
             meter: PaceMeter::default(),
         }
     }
 
     fn patience(&self) -> Duration {
-        (self.task_time * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
+        (self.longest * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
     }
 }
 
@@ -125,7 +131,7 @@ impl Process {
             drop(state);
             self.flush();
             if poll {
-                self.poll(&self.walker_woken, hand.patience(), Duration::ZERO);
+                self.poll(|| self.walker_woken.load(Relaxed), hand, Duration::ZERO);
             }
             state = self.lock();
         } else if state.node.has_link_actions() {
@@ -146,7 +152,7 @@ impl Process {
         // Several workers that all polled for short tasks would fight over each one.
         let poll = self.launch.cores != Cores::Shared && (state.polling_workers == 0 || patience > SHORTEST_POLL);
         // Without a core of its own, the pump's thread could serve the sockets only by interrupting a kernel.
-        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { hand.task_time };
+        let away_for = if self.pump_has_core(&state) { Duration::ZERO } else { hand.longest };
         let (to_send, mut work_came) = (state.node.has_link_actions(), false);
         state.polling_workers += usize::from(poll);
         if to_send || poll {
@@ -154,7 +160,9 @@ impl Process {
             if to_send {
                 self.flush();
             }
-            work_came = poll && self.poll(&self.has_work, patience, away_for);
+            // One worker takes the flag down and goes for the lock. If there is more work, it raises the flag again.
+            let is_called = || self.has_work.load(Relaxed) && self.has_work.swap(false, Relaxed);
+            work_came = poll && self.poll(is_called, hand, away_for);
             state = self.lock();
             state.polling_workers -= usize::from(poll);
         }
@@ -168,17 +176,25 @@ impl Process {
         state
     }
 
-    /// Serves the sockets until `has_work` is set, or for at most `patience`. Says whether work came.
-    fn poll(&'static self, has_work: &AtomicBool, patience: Duration, away_for: Duration) -> bool {
-        let began = Instant::now();
+    /// Serves the sockets until the thread `has_work`, or its patience ends. Says whether work came.
+    fn poll(&'static self, has_work: impl Fn() -> bool, hand: &Hand, away_for: Duration) -> bool {
+        let mut next_look = Instant::now();
+        let (end, between_looks) = (next_look + hand.patience(), MOST_BETWEEN_LOOKS.min(hand.longest / LOOKS_A_TASK));
         let work_came = loop {
-            let (has_work, now) = (has_work.load(Relaxed), Instant::now());
-            if has_work || now - began >= patience {
+            let (has_work, now) = (has_work(), Instant::now());
+            if has_work || now >= end {
                 break has_work;
             }
+            if now < next_look {
+                (0..16).for_each(|_| std::hint::spin_loop());
+                continue;
+            }
             self.poll_sockets(now, away_for);
-            // The machine may be busier than its agent knows, and the awaited thread may need this very core.
-            std::thread::yield_now();
+            if !self.has_work.load(Relaxed) {
+                // The machine may be busier than its agent knows, and the awaited thread may need this very core.
+                std::thread::yield_now();
+            }
+            next_look = now + between_looks;
         };
         self.pump.pass_on_reminder();
         work_came
@@ -232,6 +248,7 @@ impl Process {
             Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, label, &buffer))),
         };
         hand.task_time = took.max(hand.task_time / 2);
+        hand.longest = took.max(hand.longest - hand.longest / 16);
         let mut state = self.lock();
         if audit_bytes > 0 {
             state.node.return_memory(audit_bytes);
