@@ -20,8 +20,8 @@ use crate::kernel::records::Lines;
 use crate::kernel::{self, Tiles, sections};
 use crate::passed::{Depths, Passed};
 use crate::survey::{self, Pending, Survey, Surveyor};
-use crate::tally::Tally;
-use crate::{Model, restart_copy, stock};
+use crate::tally::{Moved, Tally};
+use crate::{Model, pieces, restart_copy, stock};
 
 /// What the tiles that a block gets as it wakes are called.
 const KINDS: [&str; 7] = ["ground", "records", "tally", "rain", "readings", "discharges", "passed"];
@@ -88,7 +88,7 @@ impl Basin {
             culverts: Culverts::new(model),
             passed: Passed::new(&model.edges, layout),
             gains: Gains::new(model),
-            dealer: Dealer::new(model),
+            dealer: Dealer::new(flow, model),
             surveyor: Surveyor::new("survey", model),
             spell: None,
             time_s: model.start_s(),
@@ -100,7 +100,7 @@ impl Basin {
         if let Some(resumed) = &model.resumed {
             resumed.awake.iter().for_each(|(&index, &load)| basin.dealer.expect(index, load));
         } else if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {
-            basin.dealer.observe(&probe(flow, model)?);
+            basin.dealer.observe(model, &probe(flow, model)?);
         }
         let sources = model.edges.source_cells().chain(model.chains.mouths()).map(|cell| Window::around([cell]));
         // A run with no water at all still needs a block to survey.
@@ -126,7 +126,7 @@ impl Basin {
 
     /// Wakes the blocks that a survey has found water near, and moves blocks between nodes to even out their work.
     pub fn follow(&mut self, flow: &mut Flow, survey: &Survey) {
-        self.dealer.observe(survey);
+        self.dealer.observe(&self.model, survey);
         self.wake_blocks(flow);
     }
 
@@ -135,7 +135,7 @@ impl Basin {
         self.change_rain(flow, batch.spell(&self.model.scenario));
         self.gains.find(flow, &self.model, &self.water);
         for steps in batch.parts(kernel::CYCLE) {
-            let model = Arc::clone(&self.model);
+            let (model, grain) = (Arc::clone(&self.model), self.model.grain.unwrap_or(self.dealer.grain()));
             let others = |block: &Block| {
                 let tiles = awake(&self.companions, block);
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read), self.gains.tile(block).map(Tile::read));
@@ -159,9 +159,22 @@ impl Basin {
                     let culverts = PartTiles { near, own: own.unwrap_or_default() };
                     let (ground, tally) = (Ground::of(block, ground), &mut tally[0]);
                     let (gains, passed) = (gains.unwrap_or_default(), passed.unwrap_or_default());
-                    let tiles =
-                        Tiles { ground, rain, gains, water, records, readings, discharges, culverts, passed, tally };
-                    kernel::advance(&model, block, tiles, batch, steps)
+                    let moved = &mut Moved::default();
+                    let tiles = Tiles {
+                        ground,
+                        rain,
+                        gains,
+                        water,
+                        records,
+                        readings,
+                        discharges,
+                        culverts,
+                        passed,
+                        tally,
+                        moved,
+                    };
+                    pieces::advance(&model, block, tiles, (batch, steps), grain)
+                        .map(|()| tally.book(moved, model.cell_m2()))
                 },
             );
             self.culverts.swept();

@@ -4,6 +4,7 @@
 //! never sent or saved. Rows and columns here are the tile's, halo included.
 
 use std::collections::HashSet;
+use std::sync::OnceLock;
 
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Cell, Edge};
@@ -182,6 +183,19 @@ impl Boundary {
                 edges::report::mark(model.scenario.terrain.grid(), side, cell, &mut tally.left);
             }
         }
+    }
+}
+
+/// The boundaries of a block and of its [pieces](crate::pieces), as far as they have been needed. The list only grows.
+#[derive(Default)]
+pub struct Boundaries(OnceLock<Box<(Block, Boundary, Boundaries)>>);
+
+impl Boundaries {
+    /// That of the block, or of one of its pieces.
+    pub fn of(&self, model: &Model, block: &Block, ground: Ground<'_>) -> &Boundary {
+        let (first, boundary, rest) =
+            &**self.0.get_or_init(|| Box::new((*block, Boundary::of(model, block, ground), Self::default())));
+        if first == block { boundary } else { rest.of(model, block, ground) }
     }
 }
 

@@ -19,6 +19,7 @@ mod line;
 mod maps;
 mod once;
 mod passed;
+mod pieces;
 mod readings;
 mod recorder;
 mod restart_copy;
@@ -33,7 +34,6 @@ mod watch;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::OnceLock;
 
 pub use fearless_simd::Level;
 use ledgerline::grid::Block;
@@ -41,7 +41,7 @@ use ledgerline::{Arg, Flow, Result, bad_input};
 pub use ledgerline_flood_io as io;
 use ledgerline_flood_io::{Field, Scenario};
 
-use boundary::Boundary;
+use boundary::{Boundaries, Boundary};
 use culverts::chains::Chains;
 use edges::{Edges, Owner};
 pub use effort::Effort;
@@ -131,7 +131,9 @@ pub struct Model {
     /// Likewise.
     chains: Chains,
     /// Each block's, once this process has needed it.
-    boundaries: Vec<OnceLock<Box<Boundary>>>,
+    boundaries: Vec<Boundaries>,
+    /// How finely to cut tasks, unless that is left to the dealer.
+    grain: Option<pieces::Grain>,
 }
 
 /// Which member of an ensemble a model is.
@@ -175,7 +177,8 @@ impl Model {
             gauge_times_s: scenario.gauge_times_s(),
             edges: Edges::default(),
             chains: Chains::default(),
-            boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
+            boundaries: settings.layout.blocks().map(|_| Boundaries::default()).collect(),
+            grain: None,
             level: Level::new(),
             scenario,
             settings,
@@ -188,8 +191,13 @@ impl Model {
         Self { level, members: self.members.into_iter().map(|member| member.with_level(level)).collect(), ..self }
     }
 
+    /// Cuts every task into up to this many pieces, whatever the workers. The results have the same bits.
+    pub fn with_pieces(self, count: usize) -> Self {
+        Self { grain: Some(pieces::Grain::always(count)), ..self }
+    }
+
     fn boundary(&self, block: &Block, ground: Ground<'_>) -> &Boundary {
-        self.boundaries[block.index].get_or_init(|| Box::new(Boundary::of(self, block, ground)))
+        self.boundaries[block.index].of(self, block, ground)
     }
 
     /// Its name as a member.

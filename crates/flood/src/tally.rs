@@ -1,6 +1,7 @@
 //! What a block reports: its share of the volume ledger, and the speed that sets the time step.
 
 use bytemuck::{Pod, Zeroable};
+use ledgerline::grid::Block;
 use ledgerline_flood_io::{ByEdge, Volume, Window};
 
 use crate::limits::Fastest;
@@ -33,10 +34,55 @@ pub struct Tally {
     pub cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
-    /// The share of a block's tile that its last task computed.
+    /// What a block's last task cost, in updates of a cell.
+    pub work: u64,
+    /// The same, as a share of the most that it could have cost.
     pub load: f64,
     /// The first sign of instability.
     pub fault: Fault,
+}
+
+/// The water that one task has let into a block's own cells, and out of them.
+#[derive(Default)]
+pub struct Moved {
+    /// From inflows and levels.
+    pub inflow_m3: Sum,
+    /// By edge.
+    pub outflow_m3: [Sum; 4],
+    /// The depths that have soaked away.
+    pub soaked_m: Sum,
+}
+
+impl Moved {
+    /// Takes in what another piece of the task has moved.
+    pub fn merge(&mut self, other: &Moved) {
+        let ours = [&mut self.inflow_m3, &mut self.soaked_m].into_iter().chain(&mut self.outflow_m3);
+        let theirs = [other.inflow_m3, other.soaked_m].into_iter().chain(other.outflow_m3);
+        ours.zip(theirs).for_each(|(ours, theirs)| ours.0 = ours.0.wrapping_add(theirs.0));
+    }
+}
+
+/// A sum in fixed point, whose bits don't depend on the order of its terms. A task may be cut into
+/// [pieces](crate::pieces) between any two patches, so no term may hold the water of more than one.
+#[derive(Default, Clone, Copy)]
+pub struct Sum(i128);
+
+impl Sum {
+    const ONE: f64 = (1_u128 << 72) as f64;
+
+    fn value(self) -> f64 {
+        self.0 as f64 / Self::ONE
+    }
+}
+
+impl std::ops::AddAssign<f64> for Sum {
+    /// A broken batch may hold any nonsense, so the sum wraps.
+    #[inline]
+    fn add_assign(&mut self, term: f64) {
+        if term != 0.0 {
+            self.0 = self.0.wrapping_add((term * Self::ONE) as i128);
+        }
+    }
 }
 
 /// A cell whose water no real flood could have.
@@ -87,6 +133,32 @@ impl Tally {
         if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.comes_before(&ours))) {
             self.fault = other.fault;
         }
+    }
+
+    /// Takes in the figures of another piece of the same task, which took a block through some steps.
+    pub fn join(&mut self, piece: &Tally, block: &Block, steps: usize) {
+        self.merge(piece);
+        self.note_work(self.work + piece.work, block, steps);
+        if self.wet().is_none() {
+            self.wet = piece.wet;
+        }
+        for axis in (0..2).filter(|_| piece.wet().is_some()) {
+            let end = (self.wet[axis] + self.wet[axis + 2]).max(piece.wet[axis] + piece.wet[axis + 2]);
+            self.wet[axis] = self.wet[axis].min(piece.wet[axis]);
+            self.wet[axis + 2] = end - self.wet[axis];
+        }
+    }
+
+    /// Notes the work of a task that took a block through some steps.
+    pub fn note_work(&mut self, work: u64, block: &Block, steps: usize) {
+        (self.work, self.load) = (work, (work as f64 / (block.rows * block.cols * (steps + 1)) as f64).min(1.0));
+    }
+
+    /// Adds the water that a task has moved to the ledger.
+    pub fn book(&mut self, moved: &Moved, cell_m2: f64) {
+        self.inflow_m3 += moved.inflow_m3.value();
+        self.outflow_m3.iter_mut().zip(moved.outflow_m3).for_each(|(m3, more)| *m3 += more.value());
+        self.infiltration_m3 += moved.soaked_m.value() * cell_m2;
     }
 
     /// The first sign of instability, if there has been one.

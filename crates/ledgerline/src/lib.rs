@@ -57,6 +57,7 @@ pub use flow::Flow;
 pub use kernel::{DEFAULT_AUDIT, Outcome};
 pub use label::{BlockLabel, Label};
 pub use ledgerline_core::walk::Group;
+pub use ledgerline_node_io::in_pieces;
 use ledgerline_node_io::kernel;
 #[doc(hidden)]
 pub use only_flow::{forget_flows, unfinished_flow};

@@ -17,6 +17,7 @@ mod loss;
 mod notice;
 mod pace;
 mod packing;
+mod pieces;
 mod printing;
 mod process;
 mod program;
@@ -31,5 +32,6 @@ mod worker;
 
 pub use courier::Courier;
 pub use ledgerline_node::Gauges;
+pub use pieces::in_pieces;
 pub use program::{Program, VariableLog, WaitWrapper};
 pub use start::{join, start};

@@ -12,6 +12,7 @@ use ledgerline_node::{Action, Config, Disk, Findings, Gauges, Input, Node};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::kernel::{FloatingPoint, Kernel, panic_message};
+use crate::pieces::Pieces;
 use crate::program::Deliver;
 use crate::{WaitWrapper, control, courier, disk, printing, pump, saves, trace};
 
@@ -49,8 +50,9 @@ pub struct Process {
     pub wake_sessions: Condvar,
     /// Makes the walker's waits. Python's lets go of the GIL, which the kernels that it waits for need.
     pub wait_wrapper: OnceLock<WaitWrapper>,
-    /// Whether the engine has work, for a polling worker to look at without the lock.
+    /// Whether there is work, for a polling worker to look at without the lock.
     pub has_work: AtomicBool,
+    pub pieces: Pieces,
     /// Whether the walker has been told to go on, for it to look at in the same way.
     pub walker_woken: AtomicBool,
     pub deliver: OnceLock<Deliver>,
@@ -142,6 +144,14 @@ impl Process {
         result
     }
 
+    /// Calls idle workers to the pieces that a kernel has offered. If the state is locked, its holder wakes the sleepers.
+    pub fn call_workers(&'static self) {
+        match self.state.try_lock() {
+            Some(mut state) => self.dispatch(&mut state),
+            None => self.has_work.store(true, Relaxed),
+        }
+    }
+
     /// Tells the node of something that has happened.
     pub fn tell(&'static self, input: Input<Kernel>) {
         self.update(|state| state.node.handle(input));
@@ -152,7 +162,7 @@ impl Process {
         while let Some(action) = state.node.poll() {
             self.carry_out(state, action);
         }
-        let has_work = state.node.engine().has_work();
+        let has_work = state.node.engine().has_work() || self.pieces.any();
         if self.has_work.load(Relaxed) != has_work {
             self.has_work.store(has_work, Relaxed);
         }

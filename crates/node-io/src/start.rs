@@ -105,6 +105,7 @@ impl Process {
             wake_sessions: Condvar::new(),
             wait_wrapper: OnceLock::new(),
             has_work: AtomicBool::new(false),
+            pieces: Default::default(),
             walker_woken: AtomicBool::new(false),
             deliver: OnceLock::new(),
             post: Default::default(),

@@ -33,7 +33,7 @@ impl Trace {
         Self { events: Mutex::default(), limit: EVENTS_A_RUN / usize::from(nodes) }
     }
 
-    /// A kernel has just ended. `number` is 0 for a tile's first value.
+    /// A kernel has just ended. `number` is 0 for a tile's first value, and for a piece of another worker's task.
     pub fn task(&self, kernel: &'static str, number: u64, worker: u32, took: Duration) {
         self.record(What::Task { kernel, number, worker, took });
     }

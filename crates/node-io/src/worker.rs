@@ -13,7 +13,7 @@ use crate::kernel::{Failure, Kernel, Runner};
 use crate::pace::PaceMeter;
 use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
 use crate::pump::GATHER;
-use crate::{crash, trace};
+use crate::{crash, pieces, trace};
 
 const LEAST_STACK: u64 = 64 << 20;
 const MOST_STACK: u64 = 1 << 30;
@@ -32,7 +32,7 @@ pub fn stack_bytes() -> usize {
 /// waits for is most often a task like them, and a late start delays all the nodes that wait for it in turn.
 const POLL_FOR_TASKS: u32 = 8;
 const SHORTEST_POLL: Duration = Duration::from_millis(1);
-const LONGEST_POLL: Duration = Duration::from_millis(10);
+pub const LONGEST_POLL: Duration = Duration::from_millis(10);
 /// It looks at the sockets this many times in the length of a task, and spins in between. A look takes two system calls,
 /// which slow the kernel on the core's other thread.
 const LOOKS_A_TASK: u32 = 64;
@@ -66,6 +66,11 @@ impl Hand {
         }
     }
 
+    fn note(&mut self, took: Duration) {
+        self.task_time = took.max(self.task_time / 2);
+        self.longest = took.max(self.longest - self.longest / 16);
+    }
+
     fn patience(&self) -> Duration {
         (self.longest * POLL_FOR_TASKS).clamp(SHORTEST_POLL, LONGEST_POLL)
     }
@@ -74,6 +79,7 @@ impl Hand {
 impl Process {
     /// Runs tasks for as long as the process lives or, if this worker is borrowed, until the node has caught up.
     pub fn work(&'static self, worker: u32) {
+        pieces::join(self);
         let mut hand = Hand::new(self, worker);
         let mut state = self.lock();
         state.awake_workers += 1;
@@ -89,6 +95,10 @@ impl Process {
                 && let Some(mut found) = self.found.try_lock()
             {
                 state.take_in(&mut found);
+            }
+            if let Some(piece) = self.pieces.take() {
+                state = self.help(state, &mut hand, piece);
+                continue;
             }
             let Some(work) = state.node.next_work() else {
                 self.dispatch(&mut state);
@@ -167,7 +177,7 @@ impl Process {
             state.polling_workers -= usize::from(poll);
         }
         // A worker that another has beaten to a task will poll again.
-        if !work_came && !state.node.engine().has_work() {
+        if !work_came && !state.node.engine().has_work() && !self.pieces.any() {
             if poll && state.polling_workers == 0 {
                 self.pump.end_lease();
             }
@@ -216,6 +226,24 @@ impl Process {
         }
     }
 
+    /// Sends what is due, and runs a piece of another worker's task.
+    fn help(&'static self, mut state: Locked, hand: &mut Hand, piece: pieces::Piece) -> Locked {
+        self.dispatch(&mut state);
+        let to_send = state.node.has_link_actions();
+        drop(state);
+        if to_send {
+            self.flush();
+        }
+        let began = Instant::now();
+        piece.run();
+        let took = began.elapsed();
+        hand.note(took);
+        if let Some(trace) = &self.trace {
+            trace.task("piece", 0, hand.row, took);
+        }
+        self.lock()
+    }
+
     /// Sends what is due, does work that has started, and tells the node. Says how long the work took.
     fn perform(&'static self, mut state: Locked, hand: &mut Hand, work: Work<Kernel>) -> (Locked, Duration) {
         let (mut audited, mut audit_bytes) = (false, 0);
@@ -247,8 +275,7 @@ impl Process {
             Work::Run(ticket, None, job) => (ticket, timed(|| job.zeros())),
             Work::Collect(ticket, name, buffer) => (ticket, timed(|| self.deliver(name, label, &buffer))),
         };
-        hand.task_time = took.max(hand.task_time / 2);
-        hand.longest = took.max(hand.longest - hand.longest / 16);
+        hand.note(took);
         let mut state = self.lock();
         if audit_bytes > 0 {
             state.node.return_memory(audit_bytes);

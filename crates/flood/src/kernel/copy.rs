@@ -141,8 +141,6 @@ fn copy_extra<S: Simd>(simd: S, from: (Band<&[Line]>, usize, f32), to: (&mut [Ex
 pub struct Stored {
     /// The bits of the greatest depth, by which a NaN is above every other.
     pub deepest: u32,
-    /// What has soaked away, by the place of its cell in a patch.
-    pub soaked_m: [f64; CELLS],
 }
 
 /// Copies out some patches of a row that is the block's own, at the end of the task, which is at a time.
@@ -206,16 +204,22 @@ pub fn store_patches<S: Simd>(
         }
         stored.deepest = stored.deepest.max(deepest.bits().reduce_max());
         if constants.soaks() {
-            let mut sums = stored.soaked_m;
             for col in cols {
-                for (sum, taken) in sums.iter_mut().zip(&extras[col][Extra::Taken].0) {
-                    *sum += f64::from(*taken);
-                }
+                tiles.moved.soaked_m += sum_of_patch(extras[col][Extra::Taken].0);
                 if block.layers > LAYERS {
                     for_parts!(part, water.set(simd, SOAKED, (col, part), extras[col][Extra::Soaked].get(simd, part)));
                 }
             }
-            stored.soaked_m = sums;
         }
     });
+}
+
+/// Sums by halves, in the same order at every width of vectors.
+#[inline(always)]
+fn sum_of_patch(cells: [f32; CELLS]) -> f64 {
+    let mut sums = [0.0; CELLS / 2];
+    for (at, sum) in sums.iter_mut().enumerate() {
+        *sum = f64::from(cells[at]) + f64::from(cells[at + CELLS / 2]);
+    }
+    ((sums[0] + sums[4]) + (sums[2] + sums[6])) + ((sums[1] + sums[5]) + (sums[3] + sums[7]))
 }

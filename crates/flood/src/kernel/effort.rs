@@ -55,8 +55,7 @@ impl Count {
     pub fn report(&self, block: &Block, steps: usize, tally: &mut Tally) {
         tally.cell_updates += self.cells;
         // Loading, judging and storing a patch cost about as much as a step of it.
-        let work = self.cells + (self.stored * CELLS) as u64;
-        tally.load = (work as f64 / (block.rows * block.cols * (steps + 1)) as f64).min(1.0);
+        tally.note_work(self.cells + (self.stored * CELLS) as u64, block, steps);
         tally.wet = self.bounds.map_or([0; 4], |bounds| {
             let ([north, south, west, east], halo) = (bounds.map(i64::from), block.halo as i64);
             [block.row as i64 + north - halo, block.col as i64 + west - halo, south - north + 1, east - west + 1]

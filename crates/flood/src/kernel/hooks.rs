@@ -105,7 +105,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
 
     /// Before a row's depths take the step that has just ended, finds what sources add to them.
     pub fn pour(&mut self, row: usize, step: usize, sheet: &mut Sheet, tiles: &mut Tiles<'_>) {
-        let (Work { block, boundary, steps, .. }, Tiles { rain, tally, discharges, passed, .. }) = (self.work, tiles);
+        let (Work { block, boundary, steps, .. }, Tiles { rain, moved, discharges, passed, .. }) = (self.work, tiles);
         if !boundary.fed.any_in(&lines(row)) && self.barrels.is_none() {
             return;
         }
@@ -114,7 +114,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
             self.poured.resize(SIDE * block.stride, 0.0);
         }
         for (line, added) in lines(row).zip(self.poured.chunks_mut(block.stride)) {
-            self.sources.pour(ended, line, added, tally);
+            self.sources.pour(ended, line, added, moved);
             self.barrels.iter_mut().for_each(|barrels| barrels.pour(line, added));
         }
         for line in lines(row) {
@@ -123,7 +123,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
             let falls =
                 |col| rain.map_or(self.constants.rain, |rates| rates[line * block.stride + col] * self.constants.dt);
             let brought = |col| falls(col) + added.get_mut(col).map_or(0.0, std::mem::take);
-            self.sources.hold(ended, line, (sheet, brought), (tally, passed, readings));
+            self.sources.hold(ended, line, (sheet, brought), (moved, passed, readings));
         }
     }
 
@@ -243,7 +243,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
         for ((_, opening), open) in self.work.boundary.openings.all().zip(&self.opens) {
             if let Some(place) = opening.passed {
                 let left_m = open.left_m(self.work.steps.len());
-                tiles.tally.outflow_m3[opening.side as usize] += left_m * self.model.cell_m2();
+                tiles.moved.outflow_m3[opening.side as usize] += left_m * self.model.cell_m2();
                 passed::count(&mut tiles.passed[place], left_m);
             }
         }

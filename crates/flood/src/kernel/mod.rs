@@ -54,7 +54,7 @@ use crate::clock::Batch;
 use crate::ground::Ground;
 use crate::limits::Fastest;
 use crate::passed::Depths;
-use crate::tally::{Fault, Tally};
+use crate::tally::{Fault, Moved, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
 pub use effort::locate;
 use gauges::Traces;
@@ -202,6 +202,8 @@ pub struct Tiles<'a> {
     pub passed: &'a mut [Depths],
     /// Its figures.
     pub tally: &'a mut Tally,
+    /// What the task adds to their ledger.
+    pub moved: &'a mut Moved,
 }
 
 /// Takes a block through some of a batch's steps. They are one cycle, or the rest of the batch.
@@ -234,7 +236,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let work = Work { block: *block, boundary, batch, steps, uniform_rain_m_s, gains: tiles.gains };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
-        sections::clear(model, &work, discharges);
+        sections::clear(model, batch, work.steps.clone(), discharges);
     }
     if rains || !boundary.fed.is_empty() || !boundary.culverts.is_empty() || !is_dry(tiles.water) {
         let constants = Constants::new(model, &work, &tiles);

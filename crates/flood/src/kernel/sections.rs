@@ -13,6 +13,7 @@ use super::sheet::{Field, Sheet};
 use super::{U, V, Work};
 use crate::Model;
 use crate::boundary::ByRow;
+use crate::clock::Batch;
 use crate::culverts::chains::Chain;
 use crate::{edges, ground};
 
@@ -99,15 +100,16 @@ pub fn faces(scenario: &Scenario, block: &Block) -> ByRow<Metered> {
 
 /// Clears the readings that fall within a task's steps, which an earlier, broken batch may have written. `readings`
 /// has all the times of one section after another.
-pub fn clear(model: &Model, work: &Work<'_>, readings: &mut [i64]) {
-    let times = due(model, work, work.steps.clone());
+pub fn clear(model: &Model, batch: Batch, steps: Range<usize>, readings: &mut [i64]) {
+    let times = due(model, batch, steps);
     readings.chunks_mut(model.gauge_times_s.len()).for_each(|readings| readings[times.clone()].fill(0));
 }
 
 /// Adds what a step moves through some rows' faces to the readings that fall within that step.
 pub fn add(model: &Model, work: &Work<'_>, step: usize, rows: Range<usize>, sheet: &Sheet, readings: &mut [i64]) {
     let m3_s_a_metre = model.cell_m2() / work.batch.dt_s();
-    for (time, row) in due(model, work, step..step + 1).flat_map(|time| rows.clone().map(move |row| (time, row))) {
+    for (time, row) in due(model, work.batch, step..step + 1).flat_map(|time| rows.clone().map(move |row| (time, row)))
+    {
         for face in work.boundary.sections.row(row) {
             let flux = sheet.get(Field::flux(face.layer), row, face.col);
             let m3_s = f64::from(if face.is_rightward { flux } else { -flux }) * m3_s_a_metre;
@@ -119,7 +121,7 @@ pub fn add(model: &Model, work: &Work<'_>, step: usize, rows: Range<usize>, shee
 /// Adds a discharge to one meter's readings that fall within a step.
 pub fn add_one(model: &Model, work: &Work<'_>, step: usize, place: usize, m3_s: f64, readings: &mut [i64]) {
     let readings = &mut readings[place * model.gauge_times_s.len()..];
-    readings[due(model, work, step..step + 1)].iter_mut().for_each(|reading| count(reading, m3_s));
+    readings[due(model, work.batch, step..step + 1)].iter_mut().for_each(|reading| count(reading, m3_s));
 }
 
 /// A broken batch may hold any nonsense, so the sum wraps.
@@ -128,7 +130,7 @@ fn count(reading: &mut i64, m3_s: f64) {
 }
 
 /// The readings after the start of some steps, up to their end.
-fn due(model: &Model, work: &Work<'_>, steps: Range<usize>) -> Range<usize> {
-    let taken_by = |step| model.gauge_times_s.partition_point(|&time_s| time_s <= work.batch.time_s(step));
+fn due(model: &Model, batch: Batch, steps: Range<usize>) -> Range<usize> {
+    let taken_by = |step| model.gauge_times_s.partition_point(|&time_s| time_s <= batch.time_s(step));
     taken_by(steps.start)..taken_by(steps.end)
 }

@@ -8,7 +8,7 @@ use crate::Model;
 use crate::ground;
 use crate::inlets::Spread;
 use crate::passed::{self, Depths};
-use crate::tally::Tally;
+use crate::tally::Moved;
 
 /// One task's sources. Rows and columns are the tile's, and steps are the batch's.
 pub struct Sources<'a> {
@@ -39,7 +39,7 @@ impl<'a> Sources<'a> {
     }
 
     /// Adds a step's inflows to the depths that a row gains.
-    pub fn pour(&self, step: usize, row: usize, added: &mut [f32], tally: &mut Tally) {
+    pub fn pour(&self, step: usize, row: usize, added: &mut [f32], moved: &mut Moved) {
         let Work { block, boundary, batch, .. } = self.work;
         for source in boundary.inflows.row(row) {
             let all_m3 =
@@ -47,7 +47,7 @@ impl<'a> Sources<'a> {
             let m3 = all_m3 * self.spreads[&source.inflow].share(&source.inlet);
             added[source.col] += (m3 / self.model.cell_m2()) as f32;
             if ground::owns(block, row, source.col) {
-                tally.inflow_m3 += m3;
+                moved.inflow_m3 += m3;
             }
         }
     }
@@ -59,7 +59,7 @@ impl<'a> Sources<'a> {
         step: usize,
         row: usize,
         (sheet, mut brought): (&mut Sheet, impl FnMut(usize) -> f32),
-        (tally, passed, readings): (&mut Tally, &mut [Depths], &mut [i64]),
+        (moved, passed, readings): (&mut Moved, &mut [Depths], &mut [i64]),
     ) {
         let Work { boundary, batch, steps, .. } = self.work;
         // The tile's first column has no west face, and is too far away to matter.
@@ -77,8 +77,8 @@ impl<'a> Sources<'a> {
             }
             if let Some(place) = held.passed {
                 passed::count(&mut passed[place], unheld - f64::from(imposed));
-                tally.inflow_m3 += added_m3.max(0.0);
-                tally.outflow_m3[held.side as usize] -= added_m3.min(0.0);
+                moved.inflow_m3 += added_m3.max(0.0);
+                moved.outflow_m3[held.side as usize] += -added_m3.min(0.0);
             }
         }
     }

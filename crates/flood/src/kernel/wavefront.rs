@@ -125,7 +125,6 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         self.hooks.finish(self.tiles);
         let tally = &mut *self.tiles.tally;
         self.effort.report(&self.work.block, steps, tally);
-        tally.infiltration_m3 += self.stored.soaked_m.iter().sum::<f64>() * self.model.cell_m2();
         let signal_m_s = self.depths.fastest.signal_m_s(self.model.cell_m() / self.work.batch.dt_s());
         let deepest_m = f64::from(f32::from_bits(self.stored.deepest.min(f32::MAX.to_bits())));
         tally.signal_m_s = tally.signal_m_s.max(signal_m_s).max((2.0 * GRAVITY * deepest_m).sqrt());

@@ -1,7 +1,7 @@
 //! Results don't depend on the CPU, the block size, the steps in a task, or which dry cells are skipped.
 
 use ledgerline_flood::Level;
-use ledgerline_flood::io::{Edge, Initial, LevelBoundary, Soil, SoilLaw, Weir, Window};
+use ledgerline_flood::io::{Edge, Initial, LevelBoundary, MapKind, Soil, SoilLaw, Weir, Window};
 
 use crate::*;
 
@@ -97,6 +97,23 @@ fn every_vector_width_gives_the_scalar_bits() {
         let scalar = run(Level::fallback());
         for &level in &levels {
             assert_same(&scalar, &run(level), &["volume.json", "tiles.jsonl", "max_depth.png"], &format!("{level:?}"));
+        }
+    }
+}
+
+/// How a task is cut depends on the machine, so even the ledger and the surveys must keep their bits.
+#[test]
+fn tasks_in_pieces_leave_the_same_bytes_in_every_tile() {
+    for mut scenario in [surprise(), storm(), release(), speckled(1, true), river()].map(metered) {
+        scenario.duration_s = scenario.duration_s.min(500.0);
+        scenario.maps.extend([MapKind::TimeOfPeak, MapKind::Duration]);
+        for (block, pieces) in [(48, 2), (400, 3), (68, 4), (400, 16)] {
+            scenario.solver.block = Some(block);
+            let run = |pieces| Run::try_model(Model::new(scenario.clone()).unwrap().with_pieces(pieces)).unwrap();
+            let files = ["volume.json", "boundaries.geojson", "tiles.jsonl", "reads.bin"];
+            assert_same(&run(1), &run(pieces), &files, &format!("blocks of {block} in {pieces} pieces"));
+            // A block near a culvert stays whole.
+            scenario.culverts.clear();
         }
     }
 }

@@ -1,0 +1,163 @@
+//! Lets a kernel share out its work among the node's idle workers.
+//!
+//! To the engine it stays one task on one worker. That worker offers the pieces, works on them itself, and waits only for
+//! those that another has begun. A pool of further threads would compete with the workers for their cores.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::thread::{self, Thread};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use crate::process::Process;
+use crate::worker::LONGEST_POLL;
+
+thread_local! {
+    /// The node that this thread is a worker of.
+    static NODE: Cell<Option<&'static Process>> = const { Cell::new(None) };
+}
+
+/// Returns `work(0)` to `work(count - 1)`. Inside a kernel, other workers of its node compute some of them.
+///
+/// It shortens a task that many others wait for. A task's outputs must not depend on how many pieces it is cut into, if
+/// that number depends on the workers.
+pub fn in_pieces<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    match NODE.get() {
+        Some(process) => process.pieces.share(count, work, || process.call_workers()),
+        None => (0..count).map(work).collect(),
+    }
+}
+
+/// From now on, this thread's kernels offer their pieces to the node's other workers.
+pub(crate) fn join(process: &'static Process) {
+    NODE.set(Some(process));
+}
+
+/// The pieces that no worker has begun.
+#[derive(Default)]
+pub(crate) struct Pieces {
+    waiting: Mutex<VecDeque<Piece>>,
+    /// Their number, to look at without the lock.
+    count: AtomicUsize,
+}
+
+/// The pieces of one call.
+struct Offer {
+    /// It lives only until `unfinished` is 0, and does not panic.
+    run: *const (dyn Fn(usize) + Sync),
+    unfinished: AtomicUsize,
+    owner: Thread,
+}
+
+// SAFETY: `run` points to a function that is `Sync`, and the other fields are both `Send` and `Sync`.
+unsafe impl Send for Offer {}
+// SAFETY: as above.
+unsafe impl Sync for Offer {}
+
+/// One piece of an offer. Its owner waits until it has been run.
+#[must_use]
+pub(crate) struct Piece(Arc<Offer>, usize);
+
+impl Piece {
+    pub fn run(self) {
+        let Self(offer, index) = self;
+        // SAFETY: this piece is unfinished, so its owner is still inside `Pieces::share`.
+        unsafe { (*offer.run)(index) };
+        if offer.unfinished.fetch_sub(1, Release) == 1 {
+            offer.owner.unpark();
+        }
+    }
+}
+
+impl Pieces {
+    #[inline]
+    pub fn any(&self) -> bool {
+        self.count.load(Relaxed) > 0
+    }
+
+    /// The piece that has waited longest.
+    #[inline]
+    pub fn take(&self) -> Option<Piece> {
+        self.any().then(|| self.change(VecDeque::pop_front))?
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut VecDeque<Piece>) -> T) -> T {
+        let mut waiting = self.waiting.lock();
+        let result = change(&mut waiting);
+        self.count.store(waiting.len(), Relaxed);
+        result
+    }
+
+    fn share<T: Send>(&self, count: usize, work: impl Fn(usize) -> T + Sync, call: impl FnOnce()) -> Vec<T> {
+        let results = Vec::from_iter((0..count).map(|_| Mutex::new(None)));
+        let run = |index: usize| *results[index].lock() = Some(catch_unwind(AssertUnwindSafe(|| work(index))));
+        // SAFETY: only the lifetime changes, and `finisher` is dropped before `run` is, even in a panic.
+        let run = unsafe { std::mem::transmute::<&(dyn Fn(usize) + Sync), *const (dyn Fn(usize) + Sync)>(&run) };
+        let finisher = Finisher(self, Arc::new(Offer { run, unfinished: count.into(), owner: thread::current() }));
+        self.change(|waiting| waiting.extend((0..count).map(|index| Piece(finisher.1.clone(), index))));
+        call();
+        drop(finisher);
+        let results = results.into_iter().map(|result| result.into_inner().expect("every piece has run"));
+        results.map(|result| result.unwrap_or_else(|panic| resume_unwind(panic))).collect()
+    }
+}
+
+/// When it is dropped, it runs an offer's pieces that still wait, and waits for the others.
+struct Finisher<'a>(&'a Pieces, Arc<Offer>);
+
+impl Drop for Finisher<'_> {
+    fn drop(&mut self) {
+        let Self(pieces, offer) = self;
+        let is_own = |piece: &Piece| Arc::ptr_eq(&piece.0, offer);
+        while let Some(piece) = pieces.change(|waiting| waiting.remove(waiting.iter().position(is_own)?)) {
+            piece.run();
+        }
+        let began = Instant::now();
+        while offer.unfinished.load(Acquire) > 0 {
+            if began.elapsed() < LONGEST_POLL {
+                thread::yield_now();
+                (0..128).for_each(|_| std::hint::spin_loop());
+            } else {
+                thread::park();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owner_runs_the_pieces_that_nobody_takes_and_waits_for_the_others() {
+        let (pieces, owner) = (Pieces::default(), thread::current().id());
+        let ran = thread::scope(|scope| {
+            let help = || {
+                let piece = pieces.take().unwrap();
+                scope.spawn(|| {
+                    // Only once the owner has nothing left to do.
+                    while piece.0.unfinished.load(Relaxed) > 1 {
+                        thread::yield_now();
+                    }
+                    piece.run();
+                });
+            };
+            pieces.share(3, |index| (index, thread::current().id() == owner), help)
+        });
+        assert_eq!(ran, [(0, false), (1, true), (2, true)]);
+        assert!(pieces.take().is_none());
+    }
+
+    #[test]
+    fn a_panic_in_a_piece_is_its_owners() {
+        let pieces = Pieces::default();
+        let help = || thread::scope(|scope| scope.spawn(|| pieces.take().unwrap().run()).join().unwrap());
+        let shared = catch_unwind(AssertUnwindSafe(|| pieces.share(2, |index| assert!(index > 0, "the first"), help)));
+        assert_eq!(crate::kernel::panic_message(&*shared.unwrap_err()), "the first");
+    }
+}
