@@ -2,19 +2,25 @@
 
 use libdeflater::{CompressionLvl, Compressor};
 
+use super::deflate::compress_noise;
 use super::layout::LEADER_BYTES;
 
 /// Compresses rows of `cols` values, and adds the leader and the trailer of a cloud-optimised GeoTIFF.
-///
-/// The bytes must be the same on every CPU. Those of libdeflate are, where builds of zlib may choose their match
-/// search by the CPU's instructions.
 pub(super) fn encode(values: &[f32], cols: usize, is_smooth: bool) -> Vec<u8> {
     let predicted =
         if is_smooth { predict(values, cols) } else { values.iter().flat_map(|it| it.to_le_bytes()).collect() };
+    let data = is_smooth.then(|| compress_noise(&predicted)).flatten().unwrap_or_else(|| compress(&predicted));
+    [&(data.len() as u32).to_le_bytes(), &data[..], &data[data.len() - LEADER_BYTES..]].concat()
+}
+
+/// The bytes must be the same on every CPU. Those of libdeflate are, where builds of zlib may choose their match
+/// search by the CPU's instructions.
+fn compress(predicted: &[u8]) -> Vec<u8> {
     let mut compressor = Compressor::new(CompressionLvl::new(1).expect("1 is the fastest level that compresses"));
     let mut data = vec![0; compressor.zlib_compress_bound(predicted.len())];
-    let length = compressor.zlib_compress(&predicted, &mut data).expect("there is room for the worst case");
-    [&(length as u32).to_le_bytes(), &data[..length], &data[length - LEADER_BYTES..length]].concat()
+    let length = compressor.zlib_compress(predicted, &mut data).expect("there is room for the worst case");
+    data.truncate(length);
+    data
 }
 
 /// Sorts each row's bytes by their significance, and keeps each one's difference from the one before.

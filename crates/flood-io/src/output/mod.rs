@@ -3,6 +3,7 @@
 mod canvas;
 mod chunk;
 mod codec;
+mod deflate;
 mod glance;
 mod layout;
 mod maps;

@@ -116,7 +116,7 @@ fn gdal_finds_a_map_cloud_optimised_with_every_value_and_means_for_overviews() {
 #[test]
 fn a_maps_bytes_are_the_same_on_every_cpu() {
     let bytes = std::fs::read(write(&slope_with_a_hole(300, 530), (256, 256)).path("out/d.tif")).unwrap();
-    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (21_125, 286_643_973));
+    assert_eq!((bytes.len(), libdeflater::crc32(&bytes)), (30_316, 3_661_715_434));
 }
 
 #[test]
