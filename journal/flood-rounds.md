@@ -78,7 +78,7 @@ The test of this found one bug: after a broken batch, each piece took a section'
 The second run in pieces counted on only 60% of the workers. It was never worse, so the model does that.
 
 **My first model left out the copying,** and made radar half as slow again. Its blocks have 14 layers, and few updates a cell. The model now counts the copying, a piece has at least about as much work as its
-block's copying, short tasks stay whole, and the copies are reused. Those four went in together.
+block's copying, short tasks stay whole, and the copies are reused. Those four went in together, and are timed only in [the result](#the-result).
 
 On the small machine pieces gained nothing that I could measure. A piece took 0.26 ms of a task's 0.6, and yet the task was often no shorter. Blocks near a culvert are never cut.
 
@@ -106,6 +106,24 @@ Arrival times would be three times as large, and nearly dry chunks somewhat larg
 | larger blocks for the tide | no less processor time, and longer waits |
 | 16 blocks for Missoula in place of 32 | 8% faster on the small machine, but half of the large one would have no block |
 | batches of 128 steps for members | no gain |
+
+## The result
+
+These are gains over 0.5.0, for `run` and `verify`, as medians of three runs in turn. They include the kernel's short loops, cheaper saves and a quicker `verify`, and most of each gain is the kernel's.
+[The manual](../docs/performance.md#floods-on-one-machine) has the large machine's times. The least gain that was wanted is 15% lower with AVX2, and misses are bold.
+
+| flood | least wanted | large machine, AVX2 | small machine, AVX-512 |
+| --- | --- | --- | --- |
+| `county` | 2 | 2.03 | |
+| Missoula | 2 | **1.36** | **1.61** |
+| mirrored | 2 | 2.00 | 2.11 |
+| `river` | 1.4 | 1.40 | **1.29**, for `small-river` |
+| `radar` | 1.5 | 2.20 | **1.24** |
+| `tide` | 1.4 | 1.51 | 1.42, for ebb |
+| day | 1.4 | 1.54 | 1.66, for its first half |
+| `members` | 1.8 | **1.42** | **1.55**, for 16 of them |
+
+Against the MPI solver on 8 vCPUs, the gain is 2.2 on Missoula and 1.7 on the mirrored terrain, where the aim was 3.
 
 ## What remains
 
