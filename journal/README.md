@@ -422,3 +422,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [An old record passed for checked](bug-an-old-record-passed-for-checked.md)
 - [New voters were shown before they could outvote the old ones](bug-voters-were-shown-too-early.md)
 - [A notice just after an election cost work](bug-a-notice-just-after-an-election.md)
+- [A forecast's date was ignored](bug-a-forecasts-date-was-ignored.md)

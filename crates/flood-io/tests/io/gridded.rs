@@ -183,3 +183,50 @@ fn each_cell_takes_the_pixel_that_gdal_puts_under_it() {
         }
     }
 }
+
+/// Adds a variable to the Zarr store `f.zarr`.
+fn with_array(folder: Folder, name: &str, dimensions: &[(&str, usize)], units: &str, values: &[f64]) -> Folder {
+    let (names, shape): (Vec<_>, Vec<_>) = dimensions.iter().copied().unzip();
+    let array = serde_json::json!({
+        "zarr_format": 2, "shape": shape, "chunks": shape, "dtype": "<f8", "order": "C",
+        "compressor": null, "filters": null, "fill_value": null,
+    });
+    let attributes = serde_json::json!({ "_ARRAY_DIMENSIONS": names, "units": units });
+    let chunk = vec!["0"; shape.len().max(1)].join(".");
+    folder
+        .with("f.zarr/.zgroup", r#"{ "zarr_format": 2 }"#)
+        .with(&format!("f.zarr/{name}/.zarray"), array.to_string())
+        .with(&format!("f.zarr/{name}/.zattrs"), attributes.to_string())
+        .with(&format!("f.zarr/{name}/{chunk}"), Vec::from_iter(values.iter().flat_map(|it| it.to_le_bytes())))
+}
+
+/// Each has frames at 5, 6 and 7 o'clock, and the run starts at 6.
+#[test]
+fn a_forecast_is_dated_by_its_time_of_issue_and_its_lead_times() {
+    for (issue, issued, leads, keys) in [
+        ("init_time", &[5.0][..], &[0.0, 1.0, 2.0][..], ""),
+        ("time", &[4.0], &[1.0, 2.0, 3.0], ""),
+        ("init_time", &[0.0, 5.0], &[0.0, 1.0, 2.0], ", select = { init_time = 1 }"),
+        ("time", &[0.0, 5.0], &[0.0, 1.0, 2.0], ", select = { time = 1 }"),
+        ("init_time", &[4.0, 5.0, 6.0], &[1.0], ""),
+    ] {
+        let (mut folder, mut dimensions) = (site(), Vec::new());
+        for (name, units, values) in [
+            (issue, "hours since 2024-05-01", issued),
+            ("lead_time", "hours", leads),
+            ("y", "m", &[5_399_500.0, 5_400_500.0]),
+            ("x", "m", &[499_500.0, 500_500.0]),
+        ] {
+            let own = (values.len() > 1).then_some((name, values.len()));
+            folder = with_array(folder, name, own.as_slice(), units, values);
+            dimensions.extend(own);
+        }
+        let rates = &[1.0, 2.0, 3.0, 10.0, 50.0, 20.0].map(|rate| [rate; 4])[6 - issued.len() * leads.len()..];
+        let folder = with_array(folder, "pr", &dimensions, "mm/h", rates.as_flattened());
+        let scenario = from(&folder, "06:00:00Z", &format!("{{ file = 'f.zarr'{keys} }}")).unwrap();
+        assert_near(&[mm(&scenario, 0, 0)], &[50.0], 1e-6, &format!("{issue} {issued:?}"));
+        for name in [issue, "lead_time"] {
+            assert!(scenario.inputs().iter().any(|path| path.ends_with(format!("{name}/0"))), "nodes need {name}");
+        }
+    }
+}

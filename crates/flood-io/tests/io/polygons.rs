@@ -302,3 +302,15 @@ fn bad_polygons_are_refused_with_the_key_and_the_place() {
         assert_refused(open(&folder, &keys), words);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_parts_of_one_feature_of_a_shapefile_may_overlap() {
+    let parts = json!([[square(CORNER, [50.0, 50.0, 250.0, 250.0])], [square(CORNER, [150.0, 150.0, 350.0, 350.0])]]);
+    let features = collection(&[("MultiPolygon", parts, json!({ "use": "road", "n": 0.02 }))]);
+    let folder = site(UTM, CORNER).with("own.geojson", features);
+    folder.run(&format!("ogr2ogr -a_srs {UTM} parts.shp own.geojson"));
+    let right = by_gdal(&folder, CORNER);
+    assert_eq!(roughness(&folder, "own.geojson"), right);
+    assert!(roughness(&folder, "parts.shp") == right, "known issue: the overlap is a hole");
+}

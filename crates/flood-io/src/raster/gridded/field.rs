@@ -25,6 +25,8 @@ pub(super) struct Field {
     map: [usize; 2],
     /// The variable of its times, and its dimension along those unless it has only one.
     times: Option<(usize, Option<usize>)>,
+    /// The variable to add to those times, in a forecast that has a time of issue and lead times.
+    addend: Option<usize>,
     /// Its place along each other dimension.
     places: Vec<usize>,
 }
@@ -35,7 +37,7 @@ impl Field {
         let (group, name) = wanted.rsplit_once('/').unwrap_or(("", wanted));
         let dataset = Dataset::open(path, group)?;
         let (variable, map) = choose(&dataset, name)?;
-        let times = times::find(&dataset, variable, map);
+        let (times, addend) = times::find(&dataset, variable, map).unzip();
         let along = times.and_then(|it| it.dimensions.iter().zip(&it.shape).find(|(_, size)| **size != 1));
         let along = along.and_then(|(name, _)| variable.dimensions.iter().position(|own| own == name));
         let is_free = |at: &usize| !map.contains(at) && Some(*at) != along;
@@ -66,7 +68,8 @@ impl Field {
         let place =
             |it: &Variable| dataset.variables.iter().position(|other| other.name == it.name).expect("it is the file's");
         let (variable, times) = (place(variable), times.map(|times| (place(times), along)));
-        Ok(Field { dataset, variable, map, times, places })
+        let addend = addend.flatten().map(place);
+        Ok(Field { dataset, variable, map, times, addend, places })
     }
 
     pub fn variable(&self) -> &Variable {
@@ -80,7 +83,7 @@ impl Field {
 
     /// Whether its times are dates, if it has any.
     pub fn is_dated(&self) -> Option<bool> {
-        self.times.map(|(times, _)| times::is_dated(&self.dataset.variables[times]))
+        self.times.map(|(times, _)| self.addend.is_some() || times::is_dated(&self.dataset.variables[times]))
     }
 
     pub fn frames(&self) -> usize {
@@ -88,11 +91,17 @@ impl Field {
     }
 
     pub fn stamps(&self) -> Result<Vec<Stamp>> {
-        let Some((times, _)) = self.times else {
+        let Some((times, along)) = self.times else {
             let fix = r#"It needs a coordinate with a unit such as `hours since 2024-05-01`. A single frame goes in pairs, as in [[0, "rain.nc"], [3600, 0]]"#;
             return Err(self.dataset.error(format_args!("`{:.40}` has no times. {fix}", self.variable().name)));
         };
-        times::read(&self.dataset, &self.dataset.variables[times])
+        let range = |name| {
+            let at = self.variable().dimensions.iter().position(|own| own == name).expect("it was chosen for them");
+            if Some(at) == along { 0..self.frames() } else { self.places[at]..self.places[at] + 1 }
+        };
+        let addend = self.addend.map(|at| &self.dataset.variables[at]);
+        let addend = addend.map(|it| (it, it.dimensions.iter().map(range).collect()));
+        times::read(&self.dataset, &self.dataset.variables[times], addend)
     }
 
     /// The step between two values that it can store. That of floats counts as 0.

@@ -1,5 +1,7 @@
 //! The times of a variable's frames, by sections 4.4 and 7.1 of the conventions.
 
+use std::ops::Range;
+
 use jiff::civil::Date;
 
 use super::dataset::{Dataset, Variable};
@@ -16,34 +18,64 @@ pub(crate) struct Stamp {
 }
 
 /// The variable that tells a variable's times. It is a single time, or lies along one dimension that is not across the map.
-pub(super) fn find<'a>(dataset: &'a Dataset, variable: &Variable, map: [usize; 2]) -> Option<&'a Variable> {
+///
+/// A forecast may give only its time of issue and its lead times. Then the second result is the one of those to add to the first.
+pub(super) fn find<'a>(
+    dataset: &'a Dataset,
+    variable: &Variable,
+    map: [usize; 2],
+) -> Option<(&'a Variable, Option<&'a Variable>)> {
     let is_usable = |it: &&Variable| {
         let place = |name| variable.dimensions.iter().position(|own| own == name).filter(|at| !map.contains(at));
         let fits = |(name, size): (_, &usize)| place(name).is_some_and(|at| variable.shape[at] == *size);
-        let is_elapsed = it.dimensions == [it.name.clone()] && unit_s(it.text("units")).is_some();
         it.number.is_some()
             && it.dimensions.iter().zip(&it.shape).all(fits)
             && it.shape.iter().filter(|size| **size > 1).count() <= 1
-            && (is_dated(it) || is_elapsed)
     };
-    // A forecast has the time when it was issued too, and may have the hours since then.
+    let usable = || dataset.variables.iter().filter(is_usable);
+    let is_a_span = |it: &Variable| unit_s(it.text("units")).is_some();
+    let is_elapsed = |it: &Variable| it.dimensions == [it.name.clone()] && is_a_span(it);
+    let is_a_lead = |it: &Variable| {
+        let is_named = is_among(&it.name, "step lead_time leadtime prediction_timedelta");
+        is_a_span(it) && (is_named || it.text("standard_name") == "forecast_period")
+    };
+    // Whatever its name, a date that stays the same while the lead time changes is the time of issue.
+    let is_of_issue = |it: &Variable| {
+        let is_named = is_among(&it.name, "reftime reference_time forecast_reference_time init_time");
+        let outlasts = |lead: &Variable| is_elapsed(lead) && lead.shape[0] > 1 && !it.dimensions.contains(&lead.name);
+        is_dated(it) && (is_named || it.text("standard_name") == "forecast_reference_time" || usable().any(outlasts))
+    };
     let rank = |it: &&Variable| {
-        let standard = it.text("standard_name");
-        let is_of_issue =
-            standard == "forecast_reference_time" || is_among(&it.name, "reftime reference_time init_time");
+        let is_standard = it.text("standard_name") == "time";
         let is_named = is_among(&it.name.to_lowercase(), "time valid_time");
         let frames: usize = it.shape.iter().product();
-        (is_of_issue, !is_dated(it), frames == 1, standard != "time", !is_named, it.dimensions != [it.name.clone()])
+        (is_of_issue(it), !is_dated(it), frames == 1, !is_standard, !is_named, it.dimensions != [it.name.clone()])
     };
-    dataset.variables.iter().filter(is_usable).min_by_key(rank)
+    let times = usable().filter(|it| is_dated(it) || is_elapsed(it)).min_by_key(rank)?;
+    let completes = |it: &&Variable| if is_dated(times) { is_of_issue(times) && is_a_lead(it) } else { is_dated(it) };
+    Some((times, usable().filter(completes).min_by_key(rank)))
 }
 
 pub(super) fn is_dated(times: &Variable) -> bool {
     times.text("units").to_lowercase().contains(" since ")
 }
 
-pub(super) fn read(dataset: &Dataset, times: &Variable) -> Result<Vec<Stamp>> {
-    let values = seconds(dataset, times, times)?;
+/// `addend` is the second result of [`find`], with the part of it that goes with these frames.
+pub(super) fn read(
+    dataset: &Dataset,
+    times: &Variable,
+    addend: Option<(&Variable, Vec<Range<usize>>)>,
+) -> Result<Vec<Stamp>> {
+    let added_s = addend.map_or(Ok(vec![0.0]), |(it, ranges)| seconds(dataset, it, &ranges, it))?;
+    let sums_s = |variable: &Variable, labelled: &Variable| {
+        let mut values = seconds(dataset, variable, &variable.all(), labelled)?;
+        // The bounds of lead times may be dates already.
+        if is_dated(labelled) == is_dated(times) {
+            values.iter_mut().zip(added_s.iter().cycle()).for_each(|(value, added_s)| *value += added_s);
+        }
+        Result::<_>::Ok(values)
+    };
+    let values = sums_s(times, times)?;
     // Programs drop the attribute more often than the variable.
     let names = [times.text("bounds").to_owned(), format!("{}_bnds", times.name), format!("{}_bounds", times.name)];
     let bounds = match names.iter().find_map(|name| dataset.find(name)) {
@@ -51,7 +83,7 @@ pub(super) fn read(dataset: &Dataset, times: &Variable) -> Result<Vec<Stamp>> {
             if bounds.shape.last() == Some(&2) && bounds.shape.iter().product::<usize>() == 2 * values.len() =>
         {
             // Bounds have their variable's unit. xarray may have written them in another, and then says so.
-            Some(seconds(dataset, bounds, if is_dated(bounds) { bounds } else { times })?)
+            Some(sums_s(bounds, if is_dated(bounds) { bounds } else { times })?)
         }
         Some(bounds) => {
             return Err(dataset.error(format_args!("`{:.40}` must have two bounds for each time", bounds.name)));
@@ -65,8 +97,8 @@ pub(super) fn read(dataset: &Dataset, times: &Variable) -> Result<Vec<Stamp>> {
     Ok(values.iter().enumerate().map(stamp).collect())
 }
 
-/// A variable's values as whole seconds, by the unit and the calendar of `labelled`.
-fn seconds(dataset: &Dataset, variable: &Variable, labelled: &Variable) -> Result<Vec<f64>> {
+/// Some of a variable's values as whole seconds, by the unit and the calendar of `labelled`.
+fn seconds(dataset: &Dataset, variable: &Variable, ranges: &[Range<usize>], labelled: &Variable) -> Result<Vec<f64>> {
     let (units, calendar) = (labelled.text("units").to_lowercase(), labelled.text("calendar").to_lowercase());
     let refuse = |what: String| dataset.error(format_args!("`{:.40}` {what}", variable.name));
     let (unit, origin) = units.split_once(" since ").unwrap_or((&units, "1970-1-1"));
@@ -88,8 +120,7 @@ fn seconds(dataset: &Dataset, variable: &Variable, labelled: &Variable) -> Resul
         )));
     };
     // A fraction of an hour or a day is seldom exact.
-    let values =
-        Vec::from_iter(dataset.read(variable, &variable.all())?.into_iter().map(|it| (origin_s + it * unit_s).round()));
+    let values = Vec::from_iter(dataset.read(variable, ranges)?.into_iter().map(|it| (origin_s + it * unit_s).round()));
     match values.iter().position(|value| value.is_nan() || value.abs() > 1e13) {
         Some(at) => Err(refuse(format!("has no time at place {at} (from 0). Fill it in, or leave that frame out"))),
         None => Ok(values),
