@@ -90,6 +90,37 @@ A save of *valleys* cost 0.9 to 1.0 s, and keeping rims for replay nothing that 
 
 Neither overrides the rule that half of the work stays saved.
 
+## The second question for separate machines
+
+With understudies and packed saves, what do saving and a loss at 80% add to the whole of *valleys*, beside release 0.5.0? These are seconds from `submit` to verified maps, with those of computing in brackets.
+Each is one run, and this release's six had the same maps.
+
+| | by default | without saves | with the loss |
+| --- | --- | --- | --- |
+| while one machine's host took much of its time | 41.6 (34.1) | 46.9 (39.9) | 52.0 (44.7) |
+| once that had passed | 37.5 (30.5) | 37.2 (30.6) | 41.9 (35.2) |
+| 0.5.0, afterwards | 77.8 (69.6) | not run | not run |
+
+In the second row the loss added 4.6 s, with about 3 s of work unsaved. The run stood still for under 3 s, and then went at four fifths of its pace. In the first row 8 s were unsaved, and one understudy was on the slow machine.
+That run stood still for 5.5 s, and by its pace lost about 7. **So the aim holds for a loss soon after a commit, and is missed just before the next.** The changes were not timed apart on separate machines.
+
+On one machine, eight agents of one core ran a storm on 4 million cells, beside much other work. The seconds that a loss added are estimated from the pace before it.
+
+| | added |
+| --- | --- |
+| before, with the old kernel; with the new | 4.5; 3.7 |
+| understudies alone, with the old kernel | 2.7 |
+| all changes | 3.2, 5.1, 3.6, 5.6, 2.3, 2.5, 3.0 |
+
+In the run of 5.1 s the replay was over 2.4 s after the freeze, so the rest was the pace afterwards. That pace varied by a fifth with no fault too, but the cause of the two slow runs was not found.
+
+## What is left
+
+- The pace after a late loss. A shift would pay sooner if tiles that are not exported need not go back to their first node for the results.
+- The new copies are made while the understudies finish their replay, on the same cores.
+- Several machines that are late at once get no understudies, and nor does a lost leader's.
+- A new leader that finds an understudy's folder can't tell that from a later record's. If a machine stays out of reach and no save commits for 10 s, it restarts all nodes from the save.
+
 ## Wrong guesses
 
 - That the walk from the top and the start of a process would show. Together they are 0.2 s.
