@@ -481,7 +481,7 @@ impl Coordinator {
         if self.startup.is_due(run) {
             // The last leader may have been lost between a move and its repair.
             self.recovery.repair_backups(run, self.startup.will_repeat());
-            self.startup.start_nodes(run);
+            self.startup.start_nodes(run, self.relocation.holds_starts());
             self.pass_on_changes();
         }
         self.recovery.repair_backups(&mut self.run, false);

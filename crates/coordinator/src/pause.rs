@@ -25,7 +25,7 @@ pub(crate) enum Pause {
     Ordered,
     /// A save has been announced since it paused.
     Saving,
-    /// Such a save has committed, so a restart costs it no work.
+    /// Such a save has committed, or it has been paused since its start, so a restart costs it no work.
     Saved,
 }
 
@@ -47,6 +47,18 @@ impl Run {
     /// Whether some node waits for its last save.
     pub fn wants_last_save(&self) -> bool {
         self.to_pause.iter().any(|&node| self.has_node(node) && self.nodes[node].pause != Pause::Saved)
+    }
+
+    /// Whether a restart of the node may cost work.
+    pub fn has_unsaved_work(&self, node: NodeId) -> bool {
+        self.is_in_layout(node) && self.nodes[node].may_have_run() && self.nodes[node].pause != Pause::Saved
+    }
+
+    /// Call it right before the node's order to start. It then runs no task, and can be moved without a last save.
+    pub fn pause_from_start(&mut self, node: NodeId) {
+        self.to_pause.insert(node);
+        self.nodes.edit(node, |state| state.pause = Pause::Saved);
+        self.order(node, Order::Pause);
     }
 
     /// Makes these the nodes that pause for the next save. Any others go on.

@@ -34,6 +34,9 @@ pub(crate) struct Relocation {
     evens_from: Time,
     /// Until when moves between zones wait for a last save.
     saves_until: Option<Time>,
+    /// Whether nodes start paused, and since when all have been running meanwhile.
+    holds_starts: bool,
+    holds_since: Option<Time>,
     /// Copies of the committed save that keep failing.
     trouble: Option<Trouble>,
     /// The processes that can't make those copies, because their own disks fail them.
@@ -43,6 +46,11 @@ pub(crate) struct Relocation {
 impl Relocation {
     pub fn look_again(&mut self) {
         self.changed = true;
+    }
+
+    /// Whether a node that starts now must run no task yet, because it may be about to move.
+    pub fn holds_starts(&self) -> bool {
+        self.holds_starts
     }
 
     /// Before the first save with another node count or on other machines, spreads the nodes over the machines as a new
@@ -99,6 +107,7 @@ impl Relocation {
             (self.trouble, self.damaged) = Default::default();
         }
         self.waits_since.take_if(|_| may_move);
+        self.holds_starts = self.is_about_to_spread(run, patience);
         if !self.changed {
             return;
         }
@@ -121,8 +130,26 @@ impl Relocation {
                 (run.now() + doubled(EVENING_PAUSE, self.evenings.min(8)), self.evenings + 1);
         }
         if run.halt.is_none() {
-            run.want_paused(&saving - &moved);
+            let mut paused = &saving - &moved;
+            paused.extend(run.with_pause(Pause::Saved).into_iter().filter(|_| self.holds_starts));
+            run.want_paused(paused);
         }
+    }
+
+    /// Whether the run is on too few machines to save, and another is there or has yet to dial this leader. No last save can
+    /// come before the move to that one, so work that is begun now would be redone. The move waits for the copies, but
+    /// running nodes wait for it for no more than `patience`.
+    fn is_about_to_spread(&mut self, run: &mut Run, patience: Duration) -> bool {
+        let since = self.holds_since.take();
+        if !self.changed || run.halt.is_some() {
+            return false;
+        }
+        let in_use = run.machines_of_keepers(|_| true);
+        let is_about_to = in_use.len() < run.machines_needed()
+            && (run.hosts.connected().any(|(id, host)| !in_use.contains(&id) && host.accepts_nodes(run.now()))
+                || run.hosts.expects_any() && !run.clock.due(run.taken_on + run.config.patience));
+        self.holds_since = (is_about_to && run.nodes.all_running()).then(|| since.unwrap_or(run.now()));
+        is_about_to && self.holds_since.is_none_or(|since| !run.clock.due(since + patience))
     }
 
     /// The most pressing kind of moves, and its reason. A run that is about to halt makes only those that its save needs.
@@ -173,7 +200,7 @@ impl Relocation {
             if vacant.clone().any(|(_, host)| host.accepts_nodes(run.now())) {
                 let keepers = in_use.iter().map(|&machine| run.hosts[machine].nodes.range(..run.keepers()));
                 let fullest = keepers.max_by_key(|nodes| nodes.clone().count());
-                leaving.extend(fullest.into_iter().flatten().skip(1).step_by(2));
+                leaving = half_to_move(run, &Vec::from_iter(fullest.into_iter().flatten().copied()));
             } else if let Some((time, machine)) = vacant.map(|(id, host)| (host.retry_at, id)).min() {
                 // The run can't save, which is worse than more trouble with an avoided machine.
                 self.changed = true;
@@ -218,6 +245,13 @@ fn leaving(run: &Run) -> Moves {
     let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
     let nodes = emptied.flat_map(|(_, host)| &host.nodes).copied().filter(|&node| run.has_elsewhere(node));
     nodes.map(|node| (node, Destination::Elsewhere)).collect()
+}
+
+/// Every other one of a machine's nodes. If some have no unsaved work, it takes only those.
+fn half_to_move(run: &Run, nodes: &[NodeId]) -> Vec<NodeId> {
+    let all_lose = nodes.iter().all(|&node| run.has_unsaved_work(node));
+    let in_turn = nodes.iter().skip(1).step_by(2).chain(nodes.iter().step_by(2)).copied();
+    in_turn.filter(|&node| all_lose || !run.has_unsaved_work(node)).take(nodes.len() / 2).collect()
 }
 
 /// Whether these moves would leave the run on too few machines to save, while another machine has yet to dial this leader.

@@ -43,7 +43,8 @@ impl Startup {
     }
 
     /// Starts the nodes that are up. Call it once all are, so that each finds its save's holders and its peers.
-    pub fn start_nodes(&mut self, run: &mut Run) {
+    /// If they are `held`, they run no task yet.
+    pub fn start_nodes(&mut self, run: &mut Run, held: bool) {
         let repeat = take(&mut self.must_repeat);
         let (taken_over, is_up) = (take(&mut self.taken_over), |run: &Run, node| run.nodes[node].phase == Phase::Up);
         let new = Vec::from_iter(run.nodes.ids().filter(|node| is_up(run, *node) || taken_over.contains(node)));
@@ -51,9 +52,16 @@ impl Startup {
         if repeat && run.record.save.is_some() {
             run.broadcast(Order::Probe(run.record.probe));
         }
+        if run.record.save.is_some() && new.iter().any(|&node| is_up(run, node)) {
+            run.begin();
+        }
+        // This comes before the starts, so that it ends no pause of theirs.
+        if repeat && run.has_begun() {
+            run.unpause_all();
+        }
         for &node in &new {
             if is_up(run, node) {
-                start(run, node);
+                start(run, node, held);
             }
         }
         let has_new_backup =
@@ -61,9 +69,6 @@ impl Startup {
         self.need_backups.extend(run.nodes.ids().filter(has_new_backup));
         if repeat && run.record.nodes.iter().any(|node| node.last_understudy > node.incarnation) {
             run.broadcast(Order::Understudies(Vec::new()));
-        }
-        if repeat && run.has_begun() {
-            run.unpause_all();
         }
         run.note(Change::Introduced);
     }
@@ -117,10 +122,10 @@ pub(crate) fn introduce(run: &mut Run, new: &[NodeId], to_all: bool) {
     new.iter().for_each(|&node| run.order(node, Order::Peers(all.clone())));
 }
 
-fn start(run: &mut Run, node: NodeId) {
+fn start(run: &mut Run, node: NodeId, held: bool) {
     run.note(Change::Started);
-    if run.record.save.is_some() {
-        run.begin();
+    if held && run.has_begun() && !run.has_unsaved_work(node) && role(run, node) == Role::Compute {
+        run.pause_from_start(node);
     }
     run.order(node, Order::Start(start_of(run, node)));
     note_start(run, node);

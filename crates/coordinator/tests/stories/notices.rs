@@ -134,3 +134,43 @@ fn a_keeper_whose_notice_comes_first_stays_for_the_last_save() {
     stage.acknowledge(6);
     assert_eq!((stage.actions.last(), stage.view().tasks_saved), (Some(&Action::End(Outcome::Cancelled)), 6));
 }
+
+/// A saved run of two nodes, resumed with both folders on one machine. The other machine has yet to dial.
+fn resumed_on_one_machine() -> Stage {
+    let mut stage = saved(2);
+    stage.happen(Event::MachineLost(1));
+    stage.wait(1);
+    stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+    stage.run.name_machine(2, "m2");
+    stage.nodes.clear();
+    stage.slow_to_copy = true;
+    stage.happen(Event::MachineUp(Machine { id: 0, folders: vec![0, 1], ..Machine::default() }));
+    assert!(is_paused(&stage, 0) && is_paused(&stage, 1));
+    stage
+}
+
+#[test]
+fn nodes_that_start_on_too_few_machines_run_no_task_before_they_are_spread() {
+    let mut stage = resumed_on_one_machine();
+    let recoveries = stage.view().recoveries;
+    stage.happen(Event::MachineUp(Machine { id: 2, ..Machine::default() }));
+    stage.wait(6);
+    assert!(is_paused(&stage, 0) && is_paused(&stage, 1));
+    stage.slow_to_copy = false;
+    (0..2).for_each(|node| stage.copy(node));
+    stage.wait(1);
+    assert_eq!((stage.view().machines, stage.view().recoveries), (vec![0, 2], recoveries));
+    assert!(!is_paused(&stage, 0));
+}
+
+#[test]
+fn they_go_on_if_the_machine_never_dials_or_the_copies_take_long() {
+    for dials in [false, true] {
+        let mut stage = resumed_on_one_machine();
+        if dials {
+            stage.happen(Event::MachineUp(Machine { id: 2, ..Machine::default() }));
+        }
+        stage.wait(if dials { 25 } else { 5 });
+        assert_eq!((is_paused(&stage, 0), is_paused(&stage, 1), stage.view().machines), (false, false, vec![0]));
+    }
+}

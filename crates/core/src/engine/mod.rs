@@ -215,7 +215,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     /// later cut, so their owners can let go of them.
     pub fn prefix(&self) -> Position {
         let own = self.tasks.earliest().map_or(self.reached.position, |task| task.position - 1);
-        self.paused_at.unwrap_or(own.min(self.reached.position).max(self.cuts.restored.prefix()))
+        self.paused_at.unwrap_or(own.min(self.reached.position)).max(self.cuts.restored.prefix())
     }
 
     /// Starts no more tasks, and lets owners release nothing more. A restart from a later cut then needs no replay.
