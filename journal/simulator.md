@@ -141,6 +141,21 @@ The fixed seeds all passed. Of 1.1 million plain seeds and 350,000 with a focus,
 | one, with the focus on the registry | An old record had the epoch of the running nodes but equal shares. Their marks were kept, and those of the next epoch then differed, so a good program was blamed. | A stale record drops the marks. |
 | one plain | A node kept an abandoned save. I suspected the order of deletions. It was the simulator: a second halt of one disk revived it, so a deletion failed and the process lived on. | A second halt can only come sooner. |
 
+## A count that passed by luck
+
+"Shares made equal again" had to be reached 10 times in 3,000 seeds with the focus on speeds. It fell from exactly 10 to 7 when understudies
+were added. We suspected that shifts now waited for saves. But a new kind of fault had only changed what each seed does: in 30,000 seeds the
+count was 112 before (9d663c30) and 126 after (5df66fff).
+
+The table treats the count as a Poisson variable, at one seed in 250.
+
+| test | fails by chance | notices a halved rate |
+| --- | --- | --- |
+| 10 in 3,000 seeds | 25% | 92% |
+| 32 in 12,000 seeds, which we chose | 0.7% | 94% |
+
+It takes four times as long. A focus with only slow machines would have saved little, since it reached the path 17 times in 3,000 seeds.
+
 ## Not covered
 
 An old record can still give out an incarnation twice if no reachable node has seen anything newer than the record.

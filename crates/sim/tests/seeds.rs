@@ -1,16 +1,17 @@
 //! The fixed seeds that every change must pass, and the proof that they would notice a broken rule.
 
 use ledgerline_core::{Rule, Rules};
-use ledgerline_sim::{Focus, RULES, Setup, simulate, simulate_all};
+use ledgerline_sim::{Focus, RULES, Setup, Tally, simulate, simulate_all};
 
 /// Runs the first `seeds`. All must pass, and take each of `paths` at least ten times.
-fn pass_and_reach(seeds: u64, focus: Option<Focus>, paths: &[&str]) {
+fn pass_and_reach(seeds: u64, focus: Option<Focus>, paths: &[&str]) -> Tally {
     let (tally, failures) = simulate_all(0..seeds, Setup { focus, ..Setup::default() });
     let replay = "replay one with `cargo run -p ledgerline-sim -- --trace SEED [--focus FOCUS]`";
     assert!(failures.is_empty(), "with the focus {focus:?}; {replay}: {failures:#?}");
     for path in paths {
         assert!(tally.get(path) >= 10, "too few {path}:\n{tally}");
     }
+    tally
 }
 
 #[test]
@@ -68,12 +69,14 @@ fn seeds_pass_while_late_machines_answer_or_are_lost() {
 fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
     let paths = [
         "shares changed for a slow machine",
-        "shares made equal again",
         "lost machines' work spread",
         "shares given back",
         "machines emptied for a lossy link",
     ];
-    pass_and_reach(3000, Some(Focus::Speeds), &paths);
+    let tally = pass_and_reach(12_000, Some(Focus::Speeds), &paths);
+    assert!(paths.iter().all(|path| tally.get(path) >= 40), "{tally}");
+    // One seed in 250 takes this path, so the count is 48, give or take 7. Fewer seeds can't tell half that rate from chance.
+    assert!(tally.get("shares made equal again") >= 32, "{tally}");
 }
 
 #[test]
