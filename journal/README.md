@@ -423,3 +423,4 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [New voters were shown before they could outvote the old ones](bug-voters-were-shown-too-early.md)
 - [A notice just after an election cost work](bug-a-notice-just-after-an-election.md)
 - [A forecast's date was ignored](bug-a-forecasts-date-was-ignored.md)
+- [Nodes began work just before they were moved](bug-nodes-worked-just-before-a-move.md)
