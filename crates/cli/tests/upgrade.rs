@@ -155,3 +155,27 @@ fn a_list_compiles_to_the_same_bytes_as_it_did() {
     assert_eq!(old, new);
     ledgerline_tasks::List::open(&scene.path("list.compiled")).unwrap();
 }
+
+#[test]
+fn a_thousand_frames_of_rain_that_an_earlier_release_recorded_one_by_one_are_checked_so() {
+    let (scene, mut recorded, mut frames) = (Scene::new(), Vec::new(), Vec::new());
+    let mut write = |name: &str, text: &str| {
+        std::fs::write(scene.path(name), text).unwrap();
+        recorded
+            .push(serde_json::json!({"path": scene.path(name), "blake3": blake3::hash(text.as_bytes()).to_string()}));
+    };
+    let grid = |value: u32| format!("ncols 2\nnrows 2\nxllcorner 0\nyllcorner 0\ncellsize 10\n{value} 5 5 5");
+    write("terrain.asc", &grid(6));
+    for frame in 0..1010 {
+        write(&format!("{frame}.asc"), &grid(frame % 9));
+        frames.push(format!("[{}, '{frame}.asc']", 60 * frame));
+    }
+    let keys = "terrain = 'terrain.asc'\nedges = 'closed'\nduration_s = 60600";
+    write("storm.toml", &format!("{keys}\nrain_mm_h = [{}]", frames.join(",")));
+    let mut report = scene.start("--nodes 1", "flood storm.toml").wait().complete().report;
+    (report["provenance"]["release"], report["provenance"]["inputs"]) = ("0.5.0".into(), recorded.into());
+    std::fs::write(scene.path("out/report.json"), report.to_string()).unwrap();
+    scene.ledgerline("verify out flood storm.toml").says(0, &[]);
+    std::fs::write(scene.path("500.asc"), grid(20)).unwrap();
+    scene.ledgerline("verify out flood storm.toml").says(1, &["500.asc is not an input"]);
+}

@@ -36,7 +36,14 @@ pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> 
     }
     let arguments = HashSet::<_>::from_iter(job.args.iter().filter_map(|arg| Some(path_in(arg)?.1)));
     let is_argument = |file: &PathBuf| job.built_in.is_none() && arguments.contains(&**file);
-    pairs.extend(job.inputs.iter().filter(|file| !is_argument(file)).map(|it| (it.clone(), namesakes(report, it))));
+    for input in job.inputs.iter().filter(|file| !is_argument(file)) {
+        // Earlier releases recorded each file of a flood, however many it had.
+        let files = match job.set(input).filter(|_| !is_at_least(&recorded.release, 6)) {
+            Some(set) => set.paths().collect(),
+            None => vec![input.clone()],
+        };
+        pairs.extend(files.into_iter().map(|file| (file.clone(), namesakes(report, &file))));
+    }
     // The rest were given with `--input` or `--shared`.
     let paired: HashSet<&str> = pairs.iter().flat_map(|(_, sources)| sources).map(|it| it.path.as_str()).collect();
     for source in recorded.inputs.iter().filter(|source| !paired.contains(source.path.as_str())) {
@@ -85,8 +92,11 @@ fn left_out(report: &Report, job: &Job, folder: &Path, sources: &[&Source]) -> V
 
 /// Whether a release recorded such an argument: files after a `=` since 0.5, and folders since 0.6.
 fn has_recorded(release: &str, before: &OsStr, path: &Path) -> bool {
-    let version = Vec::from_iter(release.split('.').map_while(|number| number.parse::<u32>().ok()));
-    version >= vec![0, if path.is_dir() { 6 } else { 5 }] || before.is_empty() && !path.is_dir()
+    is_at_least(release, if path.is_dir() { 6 } else { 5 }) || before.is_empty() && !path.is_dir()
+}
+
+fn is_at_least(release: &str, minor: u32) -> bool {
+    Vec::from_iter(release.split('.').map_while(|number| number.parse::<u32>().ok())) >= vec![0, minor]
 }
 
 /// Compares the arguments that are words, and pairs those that are files or folders.
