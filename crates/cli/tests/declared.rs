@@ -246,6 +246,8 @@ fn a_restarted_nodes_mark_is_not_shown_after_a_long_unfinished_line() {
         kill(&scene, "./model");
         release(&scene);
         let output = went_on(scene.run(OPTIONS, "--resume ./model")).output;
-        assert!(!output.contains('\0') && output.contains(&(" ".repeat(width - 1) + ".")), "at a width of {width}");
+        // A slow run reports its progress on standard error, which lands in the middle of the unfinished line here.
+        let shown = String::from_iter(output.split_inclusive('\n').flat_map(|line| line.split("running: ").next()));
+        assert!(!output.contains('\0') && shown.contains(&(" ".repeat(width - 1) + ".")), "at a width of {width}");
     }
 }

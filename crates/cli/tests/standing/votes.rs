@@ -67,6 +67,10 @@ fn with_most_voters_silent_a_run_computes_on_and_is_completed_only_when_they_are
     let (list, before) = start(&scene, &cluster, "--nodes 3");
     let silent = [1, 2].map(|further| cluster.machines[(cluster.leader() + further) % 3].pid);
     silent.iter().for_each(|&agent| signal(agent, libc::SIGSTOP));
+    // An agent's threads go on answering until the one that takes the signal gets a core.
+    let is_stopped =
+        |agent: &u32| std::fs::read_to_string(format!("/proc/{agent}/status")).unwrap().contains("State:\tT");
+    wait_for("the agents to stop", || silent.iter().all(is_stopped).then_some(()));
     cluster.ask("ana", "ps 1 --patience 1").says(1, &[]);
     scene.release();
     let has_part = |node: &Node| node.dir.as_ref().unwrap().join("part").exists();
