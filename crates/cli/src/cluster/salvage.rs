@@ -80,17 +80,19 @@ fn lists_of(disks: &[Remains], id: RunId) -> (Vec<PackingList>, bool) {
 
 /// Leaves `out` alone unless every part is there.
 fn salvage(disks: &[Remains], list: &PackingList, out: &Path) -> Result<()> {
-    let find = |&part: &Blob| disks.iter().find_map(|disk| disk.part(part).inspect_err(pass_over).ok().flatten());
-    let [parts, early] = [&list.parts, &list.early_parts].map(|parts| Vec::from_iter(parts.iter().map(find)));
+    let copies =
+        |part: Blob| disks.iter().filter_map(move |disk| disk.part(part).inspect_err(pass_over).ok().flatten());
+    let parts = Vec::from_iter(list.parts.iter().map(|&part| copies(part).next()));
+    // An agent that still runs may delete a spare copy before it is read.
+    let early = Vec::from_iter(list.early_parts.iter().map(|&part| Vec::from_iter(copies(part))));
     let nodes = (0..parts.len()).filter(|&node| parts[node].is_none());
     let mut missing = Vec::from_iter(nodes.map(|node| format!("node {node}'s part ({})", list.parts[node])));
-    let exports = early.iter().filter(|part| part.is_none()).count() as u64;
+    let exports = early.iter().filter(|copies| copies.is_empty()).count() as u64;
     missing.extend((exports > 0).then(|| count(exports, "early part")));
     if !missing.is_empty() {
         return Err(exit::with_code(INCOMPLETE, format!("no folder has a sound copy of {}", missing.join(", "))));
     }
     let parts = Vec::from_iter(parts.into_iter().flatten());
-    let early = Vec::from_iter(early.into_iter().map(Vec::from_iter));
     let folder = begin_with(Folder::hold(out)?, list.report.provenance.clone())?;
     folder.assemble_with(&early, &parts, &list.report).map(drop).context("can't write the results")
 }
