@@ -22,8 +22,17 @@ machine is needed until its removal is committed. The two tests are unchanged.
 ## A third failure in the same run
 
 `test_a_paused_node_is_replaced_and_does_not_live_on` found the paused node's process id alive after the node had been replaced
-and a save had committed. We could not repeat it, and did not prove its cause. The host sends SIGKILL before any successor
-starts, and we found no path around that. But `/proc/ID` also answers for a thread of another process, and the suites
+and a save had committed. We could not repeat it, and did not prove its cause. A successor on the same machine waits for
+the old process's death. One on another machine does not, and the kill goes through a supervisor, which a busy machine could starve. Or else: `/proc/ID` also answers for a thread of another process, and the suites
 start thousands of threads, with only 32,768 ids to go round, so the id may have been used again.
 The test now holds a pidfd, which can't pass to another process, and prints the process's status if it fails.
 The other tests' `is_alive` no longer counts a stranger's thread.
+
+## Other tests that failed once, under loads of 100 to 1,000
+
+| test | cause | change |
+| --- | --- | --- |
+| `a_restarted_nodes_mark_is_not_shown…` | shown by its log: lines of progress fell into the middle of the long line | the test leaves those out |
+| `with_most_voters_silent…` | likely: `ps` was answered before the agents had acted on SIGSTOP | it waits until they have stopped |
+| `test_a_machine_is_lost_during_a_save` | its record shows a save that committed and was never called saved. So the backup froze with a probe unanswered, and no save starts then | it thaws the backup and freezes it again |
+| `fetch_gets_what_is_ready…` | not proved. `cluster salvage` called an export lost just after a fetch had got it whole. Salvage chose one copy of each early part and passed over any that it then could not open, as when a live agent deletes a spare copy | salvage tries every copy. No test forces that race |

@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -122,14 +123,23 @@ def test_a_machine_is_lost_during_a_save(cluster: StandIn, victim: str) -> None:
     cluster.options.append(PATIENT)
     with trial(cluster) as run:
         owner, backup = run.pair()
-        send([backup["pid"]], signal.SIGSTOP)
         waiting = {node["node"] for node in run.looks[-1][0]["nodes"] if backup["node"] in node["backups"]}
 
         def half_done(view: Json) -> bool:
             saving = {node["node"] for node in view["nodes"] if node["saving"]}
             return bool(saving) and saving <= waiting | {backup["node"]}
 
-        run.until("a save that waits only for the frozen backup", half_done)
+        def freeze() -> bool:
+            """A node that is frozen just as the coordinator asks it something keeps the next save from starting."""
+            send([backup["pid"]], signal.SIGSTOP)
+            give_up = time.monotonic() + 20
+            if half_done(run.until("a look", lambda view: half_done(view) or time.monotonic() > give_up)):
+                return True
+            send([backup["pid"]], signal.SIGCONT)
+            run.until_saved()
+            return False
+
+        wait_for("a save that waits only for the frozen backup", freeze)
         if victim == "all":
             cluster.kill(*cluster.all)
         else:
