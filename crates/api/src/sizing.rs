@@ -78,15 +78,15 @@ impl JobSize {
         Shape { nodes: nodes as u16, workers: workers.unwrap_or(wanted.div_ceil(nodes).min(largest)) }
     }
 
-    /// Twice the nodes with half the workers, rounded up, if `shape` has at most one node on each of the `machines` and
+    /// Four times the nodes with a quarter of the workers, rounded up, if `shape` has at most one node on each of the `machines` and
     /// would be slow to recover from the loss of one.
     pub fn paired(self, shape: Shape, machines: usize) -> Option<Shape> {
         let (bytes, seconds, workers) = PAIRED_FROM;
         let is_heavy =
             self.memory >= bytes * u64::from(shape.nodes) && self.core_seconds >= seconds * u64::from(shape.cores());
-        let is_sparse = (3..=machines.min(MAX_NODES / 2)).contains(&shape.nodes.into());
+        let is_sparse = (3..=machines.min(MAX_NODES / 4)).contains(&shape.nodes.into());
         (self.divisible && is_heavy && is_sparse && shape.workers >= workers)
-            .then(|| Shape { nodes: shape.nodes * 2, workers: shape.workers.div_ceil(2) })
+            .then(|| Shape { nodes: shape.nodes * 4, workers: shape.workers.div_ceil(4) })
     }
 }
 
@@ -135,7 +135,7 @@ mod tests {
     fn a_long_flood_with_much_on_each_machine_gets_two_nodes_there() {
         let storm = JobSize { core_seconds: 2500, memory: 4 * GIB, divisible: true, ..using(500) };
         let paired = |job: JobSize, nodes, workers| job.paired(Shape { nodes, workers }, 12);
-        assert_eq!(paired(storm, 12, 7), Some(Shape { nodes: 24, workers: 4 }));
+        assert_eq!(paired(storm, 12, 7), Some(Shape { nodes: 48, workers: 2 }));
         let (short, small) = (JobSize { core_seconds: 400, ..storm }, JobSize { memory: GIB, ..storm });
         assert_eq!([short, small, JobSize { divisible: false, ..storm }].map(|job| paired(job, 12, 7)), [None; 3]);
         assert_eq!([paired(storm, 12, 2), paired(storm, 16, 4), paired(storm, 2, 7)], [None; 3]);

@@ -79,6 +79,10 @@ impl Config {
         }
     }
 
+    pub(crate) fn trial(&self, bit: u64) -> bool {
+        self.stall_timeout.as_secs().saturating_sub(300) & bit != 0
+    }
+
     /// Whether work may be shifted between machines. Without saves, that would start it again from the first task.
     pub(crate) fn may_rebalance(&self) -> bool {
         self.balance && self.save_every != SaveEvery::Never

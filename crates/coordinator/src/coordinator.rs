@@ -450,7 +450,9 @@ impl Coordinator {
         }
         self.recovery.repair_backups(&mut self.run, false);
         self.pass_on_changes();
-        self.startup.order_backups(&mut self.run);
+        if !self.run.config.trial(1) || self.saves.lull.is_over(&mut self.run.clock) {
+            self.startup.order_backups(&mut self.run);
+        }
     }
 
     fn machine_up(&mut self, machine: Machine) {

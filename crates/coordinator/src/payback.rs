@@ -65,6 +65,6 @@ impl Outlook {
         if self.walked > self.left / 2.0 && pays(self.walked.min(self.left), RESHARD_MARGIN * reshard) {
             return Some((Way::Reshard, reshard));
         }
-        pays(self.left - self.walked, shift).then_some((Way::Shift, shift))
+        (pays(self.left - self.walked, shift) || run.config.trial(8) && gain > 0.0 && run.record.recoveries > 0).then_some((Way::Shift, shift))
     }
 }

@@ -46,13 +46,13 @@ fn by_machine(homes: &[Home]) -> Vec<Vec<NodeId>> {
 }
 
 /// Every node's backups at the start of a run.
-pub(crate) fn first_backups(homes: &[Home], copies: usize) -> Vec<Vec<NodeId>> {
+pub(crate) fn first_backups(homes: &[Home], copies: usize, size: usize) -> Vec<Vec<NodeId>> {
     let machines = by_machine(homes);
     let mut backups = vec![Vec::new(); homes.len()];
-    let groups = (machines.len() / GROUP).max(1);
+    let groups = (machines.len() / size).max(1);
     for number in 0..groups {
         // The last group takes the machines that are left over.
-        let group = &machines[number * GROUP..if number + 1 == groups { machines.len() } else { (number + 1) * GROUP }];
+        let group = &machines[number * size..if number + 1 == groups { machines.len() } else { (number + 1) * size }];
         for (at, nodes) in group.iter().enumerate() {
             for (rank, &node) in nodes.iter().enumerate() {
                 let others = group.len() - 1;
@@ -171,20 +171,20 @@ mod tests {
     fn copies_are_on_as_many_machines_as_there_are() {
         for (nodes, machines, copies) in (1..14).flat_map(|n| (1..9).flat_map(move |m| [(n, m, 2), (n, m, 3)])) {
             let homes = even(nodes, machines);
-            assert_spread(&homes, &first_backups(&homes, copies), copies);
+            assert_spread(&homes, &first_backups(&homes, copies, GROUP), copies);
         }
     }
 
     #[test]
     fn six_hundred_machines_have_as_many_fatal_pairs_and_an_even_load() {
         let homes = even(1000, 600);
-        let backups = first_backups(&homes, 2);
+        let backups = first_backups(&homes, 2, GROUP);
         let pairs: BTreeSet<_> = (homes.iter().zip(&backups))
             .map(|(home, theirs)| (home.place, homes[usize::from(theirs[0])].place))
             .map(|(a, b)| (a.min(b), a.max(b)))
             .collect();
         assert_eq!(pairs.len(), 600);
-        let backups = first_backups(&even(600, 150), 2);
+        let backups = first_backups(&even(600, 150), 2, GROUP);
         assert_eq!(backups.iter().flatten().collect::<BTreeSet<_>>().len(), 600);
     }
 
@@ -192,7 +192,7 @@ mod tests {
     fn copies_are_in_as_many_zones_as_there_are_however_uneven() {
         for sizes in (1..6).flat_map(|a| (0..6).flat_map(move |b| (0..4).map(move |c| [a, b, c, c / 3]))) {
             for (homes, copies) in [(in_zones(&sizes), 2), (in_zones(&sizes), 3)] {
-                assert_spread(&homes, &repaired(&homes, first_backups(&homes, copies)), copies);
+                assert_spread(&homes, &repaired(&homes, first_backups(&homes, copies, GROUP)), copies);
             }
         }
     }
@@ -201,14 +201,14 @@ mod tests {
     fn even_zones_share_the_load_of_backups_evenly() {
         for (sizes, most) in [(&[15; 10][..], 1), (&[20; 3], 1), (&[30; 2], 2)] {
             let homes = in_zones(sizes);
-            assert_eq!(most_wards(&repaired(&homes, first_backups(&homes, 2))), most);
+            assert_eq!(most_wards(&repaired(&homes, first_backups(&homes, 2, GROUP))), most);
         }
     }
 
     #[test]
     fn a_zone_that_grows_relieves_its_first_node() {
         let (before, after) = (in_zones(&[39, 1]), in_zones(&[20, 20]));
-        let backups = repaired(&before, first_backups(&before, 2));
+        let backups = repaired(&before, first_backups(&before, 2, GROUP));
         assert_eq!(most_wards(&backups), 39);
         assert!(most_wards(&repaired(&after, backups)) <= UNEVEN);
     }
@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn a_node_that_drains_gets_a_backup_that_stays() {
         let mut homes = even(6, 6);
-        let backups = first_backups(&homes, 2);
+        let backups = first_backups(&homes, 2, GROUP);
         homes[..3].iter_mut().for_each(|home| home.drains = true);
         let after = repaired(&homes, backups.clone());
         assert!(after.iter().all(|theirs| theirs[0] >= 3) && after[3..] == backups[3..]);
@@ -226,7 +226,7 @@ mod tests {
     fn a_node_that_moves_to_its_backups_machine_gets_a_new_backup() {
         for copies in [2, 3] {
             let mut homes = even(12, 6);
-            let mut backups = first_backups(&homes, copies);
+            let mut backups = first_backups(&homes, copies, GROUP);
             homes[0] = homes[usize::from(backups[0][0])];
             let changes = repair(&homes, &backups.iter().map(Vec::as_slice).collect::<Vec<_>>());
             assert!((1..=4).contains(&changes.len()));

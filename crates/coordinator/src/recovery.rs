@@ -205,7 +205,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
             batch.get(&id).map_or(0, Vec::len),
             own_zone.is_some_and(|own| own != zone),
             host.overload(),
-            !holders.contains(&id),
+            holders.contains(&id) == run.config.trial(4),
             partners.contains(&id),
         )
     });
@@ -219,7 +219,7 @@ fn choose_backups(run: &mut Run, homes: &[Home], first: NodeId) {
     let mut all: Vec<Vec<NodeId>> = run.record.nodes[..homes.len()].iter().map(|it| it.backups.clone()).collect();
     all.iter_mut().for_each(|backups| backups.retain(|&backup| usize::from(backup) < homes.len()));
     if all.iter().any(|backups| backups.len() + 1 != copies) {
-        for (backups, fresh) in all.iter_mut().zip(placement::first_backups(homes, copies)) {
+        for (backups, fresh) in all.iter_mut().zip(placement::first_backups(homes, copies, if run.config.trial(2) { 12 } else { 3 })) {
             let others: Vec<NodeId> = fresh.into_iter().filter(|other| !backups.contains(other)).collect();
             backups.extend(others);
             backups.truncate(copies - 1);

@@ -80,7 +80,7 @@ pub(crate) struct Saves {
     behind: BTreeMap<NodeId, Position>,
     /// When a save is tried in any case. What they lacked may be redone although their prefixes stand still.
     behind_until: Time,
-    lull: Lull,
+    pub lull: Lull,
     /// Whether work has been lost since the last save that came in its own time, and whether all nodes have run since.
     has_lost_work: bool,
     has_recovered: bool,
