@@ -17,4 +17,5 @@ whatever its name. We could have refused such files, but their meaning is certai
   fill the holes of files whose rings run the wrong way. A fix must find out which rings lie inside which.
 - A VRT of whole numbers over tiles of floats keeps the tiles' fractions. GDAL rounds them.
 - A VRT that is coarser than its tiles takes the pixel under each centre. GDAL takes an overview, if the tile has one.
-- Three VRTs whose grids were off their tiles' by part of a pixel gave other floods than GDAL's copies. We did not find out which pixels differ.
+- Three VRTs whose grids were off their tiles' by part of a pixel gave other floods than GDAL's copies. In 18 small VRTs of that kind, the rows that we looked at
+  differed only where a tile covers part of a pixel. We take the height under the centre, as `gdalwarp -r near` does. `gdal_translate` extends the later tile.

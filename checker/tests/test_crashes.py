@@ -139,7 +139,7 @@ def test_a_machine_is_lost_during_a_save(cluster: StandIn, victim: str) -> None:
             run.until_saved()
             return False
 
-        wait_for("a save that waits only for the frozen backup", freeze)
+        assert any(freeze() for _ in range(3)), "no save waits only for the frozen backup"
         if victim == "all":
             cluster.kill(*cluster.all)
         else:

@@ -160,7 +160,8 @@ fn a_run_stops_at_its_time_limit_even_if_it_never_began_and_goes_on_from_its_sav
         let stopped =
             cluster.ask("ana", &format!("submit --nodes 2 --time-limit {limit} --save-every 0.1 --wait ./model"));
         let stopped = stopped.says(1, &[&format!("--time-limit of {limit} s")]);
-        Some((run, stopped, until(&cluster, run, |_| true).tasks_saved)).filter(|(.., saved)| *saved > 0)
+        let has_saved = cluster.json("ana", &format!("ps {run} --json"))["saves"] != 0;
+        has_saved.then(|| (run, stopped, until(&cluster, run, |_| true).tasks_saved))
     };
     let (run, stopped, saved) = (2..).zip([2, 8, 32]).find_map(saves).unwrap();
     stopped.says(1, &[&format!("ledgerline resume {run}")]);
