@@ -5,6 +5,7 @@ another only if it ended before the other began.
 """
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -181,6 +182,10 @@ def stalls_and_losses_name_the_tiles(run: Run) -> Iterator[str]:
     named += [event["folder"]["report"] for event in run.ops("fetch") if event["code"] == TILES_MISSING]
     for view in named:
         if not view["missing_tiles"]:
+            # Floods from tiles lose all holders of an input on purpose. They then lack no tile, and must name that file.
+            lacks_input = re.search(r"can't reach any copy of \S+ \(", view["error"] or "")
+            if run.job["kind"] == "tiles" and view.get("state") == "stalled" and lacks_input:
+                continue
             yield f"no tile is named: {view['error']}"
         elif run.job["kind"] == "crash":
             # It has no reference to take the names from.

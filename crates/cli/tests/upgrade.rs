@@ -175,7 +175,7 @@ fn a_thousand_frames_of_rain_that_an_earlier_release_recorded_one_by_one_are_che
     let mut report = scene.start("--nodes 1", "flood storm.toml").wait().complete().report;
     (report["provenance"]["release"], report["provenance"]["inputs"]) = ("0.5.0".into(), recorded.into());
     std::fs::write(scene.path("out/report.json"), report.to_string()).unwrap();
-    scene.ledgerline("verify out flood storm.toml").says(0, &[]);
+    scene.ledgerline("verify out flood storm.toml").says(1, &["partly verified", "may or may not be"]);
     std::fs::write(scene.path("500.asc"), grid(20)).unwrap();
     scene.ledgerline("verify out flood storm.toml").says(1, &["500.asc is not an input"]);
 }
