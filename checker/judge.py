@@ -182,7 +182,7 @@ def stalls_and_losses_name_the_tiles(run: Run) -> Iterator[str]:
     named += [event["folder"]["report"] for event in run.ops("fetch") if event["code"] == TILES_MISSING]
     for view in named:
         if not view["missing_tiles"]:
-            # Floods from tiles lose all holders of an input on purpose. They then lack no tile, and must name that file.
+            # These floods lose all holders of an input on purpose. They then lack no tile, and must name the file.
             lacks_input = re.search(r"can't reach any copy of \S+ \(", view["error"] or "")
             if run.job["kind"] == "tiles" and view.get("state") == "stalled" and lacks_input:
                 continue
