@@ -36,3 +36,5 @@ The other tests' `is_alive` no longer counts a stranger's thread.
 | `with_most_voters_silent…` | likely: `ps` was answered before the agents had acted on SIGSTOP | it waits until they have stopped |
 | `test_a_machine_is_lost_during_a_save` | its record shows a save that committed and was never called saved. So the backup froze with a probe unanswered, and no save starts then | it thaws the backup and freezes it again |
 | `fetch_gets_what_is_ready…` | not proved. `cluster salvage` called an export lost just after a fetch had got it whole. Salvage chose one copy of each early part and passed over any that it then could not open, as when a live agent deletes a spare copy | salvage tries every copy. No test forces that race |
+| `a_cancelled_runs_saves_outlast_the_loss_of_both…` | shown by its log: the two machines also held the inputs, and `resume` came before the second loss was known. The run waited, failed with the right advice, and kept its save | the test resumes once the loss is known, and `resume` then sends the inputs |
+| `test_floods_whose_inputs_rot…` | the judge wanted a tile's name from a run that had stalled for an input | for those floods it accepts the file's name |
