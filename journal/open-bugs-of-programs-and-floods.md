@@ -44,6 +44,5 @@ The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there
 ## With no test
 
 - `--resume` misses a program that rewrites its own input within a second of reading it. On a slow machine, a test of that could pass by luck.
-- Only 4 million cells of a terrain are searched for undeclared zeros.
 - A state that 0.6.0 kept, with water in a notch that it cut too far, can't be continued.
 - The tests cover `resume` but not `submit --store --resume`, an index in an argument but not in a global, and a saved process id but not a saved, cached draw.

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
+from conftest import COMMAND, PATIENCE
+from floods import CLOSED, attempt, cells, solve, write_grid
 
 LAKE = 'terrain = "a.vrt"\nedges = "closed"\ninitial_level_m = 5\nexact_maps = true'
 COVER = (
@@ -124,8 +125,7 @@ def test_a_tiles_marker_far_below_zero_stays_one_in_a_vrt(marker, option):
     assert cells(solve("out", 1, LAKE) / "depth.tif")[0, -2:] == pytest.approx([4, -9999])
 
 
-@known_issue
-def test_known_issue_a_long_side_in_degrees_is_converted_only_at_its_ends():
+def test_a_long_side_in_degrees_bends_on_the_terrain():
     write_grid(4, 4, 10, lambda x, y: 1)
     # From 30 to 230 m north of the 50th parallel.
     shell("gdal_translate -a_srs EPSG:32632 -a_ullr 499900 5538860 500100 5538660 dem.asc dem.tif")
@@ -133,3 +133,12 @@ def test_known_issue_a_long_side_in_degrees_is_converted_only_at_its_ends():
     Path("c.geojson").write_text(json.dumps({"type": "Feature", "properties": {"use": "wood"}, "geometry": box}))
     done = attempt("out", 3600, COVER.replace("shp", "geojson").replace("dem.asc", "dem.tif") % "wood")
     assert done.returncode == 0 and cells("out/depth.tif") == pytest.approx(0.004, rel=0.01)
+
+
+def test_rain_on_a_terrain_that_can_not_fit_in_memory_is_refused_before_it_is_read():
+    write_grid(20, 20, 8000, lambda x, y: 1)
+    shell("gdal_translate dem.asc dem.tif; gdal_translate -of VRT -outsize 160000 160000 dem.tif a.vrt")
+    Path("s.toml").write_text('terrain = "a.vrt"\nduration_s = 60\nrain_mm_h = 10\nedges = "closed"')
+    line = f"ulimit -v 8000000; exec {COMMAND} run --sequential --out out flood s.toml"
+    done = subprocess.run(line, shell=True, capture_output=True, text=True, timeout=PATIENCE)
+    assert done.returncode == 2 and "160000 by 160000 cells needs over" in done.stderr

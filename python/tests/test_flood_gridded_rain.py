@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import rasterio.warp
 import xarray as xr
-from floods import attempt, cells, known_issue, solve
+from floods import attempt, cells, solve
 from rasterio.crs import CRS
 
 SINCE = "hours since 2024-05-01 06:00"
@@ -62,17 +62,15 @@ def terrain(tmp_path, monkeypatch):
         ("EPSG:27200", (174.8, -41.3)),
         ("EPSG:5683", (9, 50)),
         ("EPSG:2048", (18.5, -33.9)),
+        ("EPSG:5170", (127, 37.5)),
+        ("EPSG:3374", (-7, 62)),
+        ("EPSG:2000", (-63.05, 18.2)),
     ],
 )
 def test_a_terrain_on_an_old_datum_gets_the_rain_above_it(system, place):
     write_terrain(system, place)
     frames([30, 0], system="EPSG:4326", place=place).to_netcdf("r.nc")
     assert fallen_mm(1) == 30
-
-
-@known_issue
-def test_known_issue_rain_misses_a_terrain_whose_datum_is_shifted_in_two_steps():
-    test_a_terrain_on_an_old_datum_gets_the_rain_above_it("EPSG:5170", (127, 37.5))
 
 
 def test_a_satellites_grid_must_say_how_it_is_swept():
@@ -262,8 +260,7 @@ def test_greenwich_may_have_its_capital():
     assert fallen_mm(1) == 6
 
 
-@known_issue
-def test_known_issue_rain_in_esris_text_for_the_us_national_atlas_is_misplaced():
+def test_the_us_national_atlas_is_on_a_sphere_in_esris_text_too():
     system, place = "EPSG:9311", (-87, 33)
     write_terrain("EPSG:32616", place)
     text = CRS.from_string(system).to_wkt(version="WKT1_ESRI")
@@ -271,34 +268,47 @@ def test_known_issue_rain_in_esris_text_for_the_us_national_atlas_is_misplaced()
     assert attempt("out", 3600, SITE + '"r.nc"').returncode == 0 and fallen_mm(1) == 30
 
 
-@known_issue
-def test_known_issue_packed_rain_above_a_stale_valid_range_counts_as_missing():
-    packing = {"dtype": "int16", "scale_factor": 0.1, "_FillValue": -1}
-    frames([0.5, 12.3]).pr.assign_attrs(valid_max=1.0).to_netcdf("r.nc", encoding={"pr": packing})
+@pytest.mark.parametrize("most", [1.0, 10])
+@pytest.mark.parametrize("mm_h", [12.3, 12])
+@pytest.mark.parametrize("packing", [{}, {"dtype": "int16", "scale_factor": 0.1, "_FillValue": -1}])
+def test_packed_or_whole_rain_above_a_stale_valid_range_is_not_dry(packing, mm_h, most):
+    frames([0.5, mm_h]).pr.assign_attrs(valid_max=most).to_netcdf("r.nc", encoding={"pr": packing})
     assert "must be deleted if it is stale" in refusal(2, OR_DRY)
 
 
-@known_issue
-def test_known_issue_running_totals_that_start_again_each_day_are_refused():
+def test_running_totals_may_start_again_each_day_at_a_stated_hour():
+    daily = RUNNING.replace("}", ", restart_utc_h = 8 }")
     frames([0, 2, 5, 1, 3], "mm").to_netcdf("r.nc")
-    assert attempt("out", 4 * 3600, SITE + RUNNING).returncode == 0 and fallen_mm(4, RUNNING) == 8
+    assert "restart_utc_h" in refusal(4, RUNNING)
+    assert fallen_mm(4, daily) == 8
+    # No value shows this restart.
+    frames([1, 2, 3, 6, 7], "mm").to_netcdf("r.nc")
+    assert fallen_mm(4, daily) == 9
+    frames([0, 2, 1, 3], "mm", [0, 1, 3, 4]).to_netcdf("r.nc")
+    assert "its last rain is not known" in refusal(4, daily)
 
 
-@known_issue
-def test_known_issue_the_refusal_of_16_bit_floats_does_not_name_them():
+def test_a_continued_run_takes_old_frames_only_while_they_have_rain_left():
+    frames([0, 6, 6, 6, 0, 0]).to_netcdf("r.nc")
+    continued = '"r.nc"\ncontinue_from = "first"'
+    solve("first", 12600, SITE + '"r.nc"\nkeep_state = true')
+    assert fallen_mm(9, continued) == 18
+    solve("first", 18000, SITE + '"r.nc"\nkeep_state = true')
+    assert "says nothing of the run" in refusal(9, continued)
+
+
+def test_the_refusal_of_16_bit_floats_names_them():
     frames([6, 0]).astype("float16").to_zarr("r.zarr", zarr_format=2)
     assert "float" in refusal(1, '"r.zarr"')
 
 
-@known_issue
-def test_known_issue_the_refusal_of_cdos_absolute_times_does_not_name_them():
+def test_the_refusal_of_cdos_absolute_times_names_them():
     data = frames([6, 0], hours=[20240501.25, 20240501.5])
     data.time.attrs["units"] = "day as %Y%m%d.%f"
     data.to_netcdf("r.nc")
     assert "day as" in refusal(1)
 
 
-@known_issue
-def test_known_issue_a_unit_among_other_words_is_refused():
+def test_a_unit_may_stand_among_other_words():
     frames([6, 0], "rainfall rate (mm/h)").to_netcdf("r.nc")
     assert attempt("out", 3600, SITE + '"r.nc"').returncode == 0 and fallen_mm(1) == 6

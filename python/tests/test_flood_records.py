@@ -4,7 +4,7 @@ from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
-from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
+from floods import CLOSED, attempt, cells, solve, write_grid
 
 DATED = CLOSED + "start = 2024-05-01T00:00:00Z\n"
 RATES, TOTALS = 'rain_mm_h = "r.csv"', 'rain_mm_h = { file = "r.csv", totals = "ending" }'
@@ -69,17 +69,17 @@ def test_a_record_may_have_a_slower_pace_at_one_end(heading, hours, keys):
     attempt_a_day(heading, hours, keys).check_returncode()
 
 
-@known_issue
-def test_known_issue_levels_in_hours_since_the_start_need_not_cover_the_run():
+def test_levels_in_hours_since_the_start_must_cover_the_run():
     write_grid(4, 4, 1000, lambda x, y: 1.9)
     Path("r.csv").write_text("Time (hours since 2024-05-01 00:00 UTC),level_m\n0,2\n1,2.1\n2,2.2\n3,2.3")
     assert "there is none from" in attempt("out", 86400, DATED + TIDE).stderr
 
 
-@known_issue
-def test_known_issue_a_continued_run_takes_yesterdays_rain_record_if_it_ends_dry():
+def test_a_continued_run_refuses_yesterdays_rain_record_though_it_ends_dry():
     write_grid(4, 4, 1000, lambda x, y: 1.9)
     rows = [f"{datetime(2024, 5, 1) + timedelta(hours=hour)},{int(hour == 3)}" for hour in range(26)]
     Path("r.csv").write_text("\n".join(["time,rain (mm/h)", *rows]))
     solve("first", 86400, DATED + RATES + "\nkeep_state = true")
     assert "there is none from" in attempt("out", 2 * 86400, DATED + RATES + '\ncontinue_from = "first"').stderr
+    solve("first", 12600, DATED + RATES + "\nkeep_state = true")
+    solve("out", 2 * 86400, DATED + RATES + '\ncontinue_from = "first"')

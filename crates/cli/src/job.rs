@@ -126,7 +126,7 @@ pub fn prepare(words: &[OsString], scratch: &Path) -> Result<Job> {
 }
 
 /// Like [`prepare`], with `check` in place of reading every cell of a flood's rasters.
-pub fn prepare_with(words: &[OsString], scratch: &Path, check: fn(&Scenario) -> Result<()>) -> Result<Job> {
+pub fn prepare_with(words: &[OsString], scratch: &Path, check: impl Fn(&Scenario) -> Result<()>) -> Result<Job> {
     let (first, rest) = words.split_first().ok_or_else(|| bad_input(format!("say what to run: {HELP}")))?;
     match (BuiltIn::named(first), rest) {
         (Some(BuiltIn::Tasks), [list]) => tasks(list.as_ref(), scratch),
@@ -161,7 +161,7 @@ fn tasks(list: &Path, scratch: &Path) -> Result<Job> {
     built_in(BuiltIn::Tasks, &compiled, vec![compiled.clone()])
 }
 
-fn flood(path: &Path, check: fn(&Scenario) -> Result<()>) -> Result<Job> {
+fn flood(path: &Path, check: impl Fn(&Scenario) -> Result<()>) -> Result<Job> {
     let scenario = Scenario::open(path).map_err(bad_input)?;
     scenario.check_kept_states().map_err(bad_input)?;
     check(&scenario)?;

@@ -4,11 +4,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::local_nodes;
 use ledgerline_chunks::{Access, Commit, Origin};
 use ledgerline_files::{Pin, in_parallel, is_object};
+use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Folder, Start};
+use rustix::process::{Resource, getrlimit};
 
 use super::Args;
 use crate::exit::bad_input;
@@ -27,7 +30,10 @@ pub(super) struct Checked {
 
 /// Checks the command's input. It blocks, for as long as it takes to read the files.
 pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Checked> {
-    let mut job = job::prepare(&args.words, scratch)?;
+    let mut job = job::prepare_with(&args.words, scratch, |scenario| {
+        check_room(scenario, args, scratch)?;
+        scenario.check().map_err(bad_input)
+    })?;
     job.check_syntax()?;
     let own = Vec::from_iter([args.out.clone()].into_iter().chain(args.state.clone()));
     job.declare(&args.declared, &own)?;
@@ -57,6 +63,26 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
         false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
     }
     Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, hashed, start })
+}
+
+/// Refuses a flood that surely can't fit, before its cells are read. Nodes keep on the disk what their memory can't hold.
+fn check_room(scenario: &Scenario, args: &Args, scratch: &Path) -> Result<()> {
+    let memory = Size::of_this_machine().memory / 3 * 4;
+    let (room, of) = match args.sequential {
+        true => (memory.min(getrlimit(Resource::As).current.unwrap_or(u64::MAX)), "memory"),
+        false => {
+            let disk =
+                rustix::fs::statvfs(scratch).map_or(u64::MAX, |disk| disk.f_blocks.saturating_mul(disk.f_frsize));
+            (memory.saturating_add(disk), "memory and disk")
+        }
+    };
+    let Some(bytes) = scenario.bytes_beyond(room).map_err(bad_input)? else { return Ok(()) };
+    let (grid, bytes, room) = (scenario.terrain.grid(), ByteSize(bytes), ByteSize(room));
+    Err(bad_input(format!(
+        "rain on {} by {} cells needs over {bytes}, and there are {room} of {of} here. \
+         Give the terrain a larger `cell_m`, or submit the flood to a cluster",
+        grid.cols, grid.rows
+    )))
 }
 
 fn pin(

@@ -96,15 +96,7 @@ impl Raster {
 
     /// Windows that are spread over the grid, and have up to about `cells_max` cells in all.
     pub(crate) fn parts(&self, cells_max: usize) -> impl Iterator<Item = Window> {
-        const PART: (usize, usize) = (64, 4096);
-        let (down, across) = (self.grid.rows.div_ceil(PART.0), self.grid.cols.div_ceil(PART.1));
-        let (parts, whole) = (down * across, self.grid.window());
-        // Starts in the middle, as nodata is mostly around the outside.
-        (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(move |part| {
-            let part = (part + parts / 2) % parts;
-            let window = Window::new(part / across * PART.0, part % across * PART.1, PART.0, PART.1);
-            window.overlap(whole).expect("a part is on the grid")
-        })
+        parts_of(self.grid.window(), cells_max)
     }
 
     /// Whether any cell of [`Self::parts`] passes a test.
@@ -131,6 +123,19 @@ impl Raster {
             Ok(values)
         })
     }
+}
+
+/// Windows that are spread over another, and have up to about `cells_max` cells in all.
+pub(crate) fn parts_of(whole: Window, cells_max: usize) -> impl Iterator<Item = Window> {
+    const PART: (usize, usize) = (64, 4096);
+    let (down, across) = (whole.rows.div_ceil(PART.0), whole.cols.div_ceil(PART.1));
+    let parts = down * across;
+    // Starts in the middle, as nodata is mostly around the outside.
+    (0..parts).step_by(whole.cells().div_ceil(cells_max)).map(move |part| {
+        let part = (part + parts / 2) % parts;
+        let (row, col) = (whole.row as usize + part / across * PART.0, whole.col as usize + part % across * PART.1);
+        Window::new(row, col, PART.0, PART.1).overlap(whole).expect("a part is in the whole")
+    })
 }
 
 impl Field {

@@ -27,11 +27,24 @@ pub(crate) struct Check {
     pub is_in_rows: bool,
     /// It is the terrain, the roughness or the soil.
     pub is_ground: bool,
+    pub survey: Option<Survey>,
+}
+
+type Tally = dyn Fn(&[Window]) -> Result<Vec<u8>> + Send + Sync;
+type Judge = dyn Fn(&[u8]) -> Result<()> + Send + Sync;
+
+/// Finds a fault that only the whole of a raster shows.
+pub(crate) struct Survey {
+    /// Reads some pieces and the cells around them, and sums them up in so many `bytes`.
+    pub tally: Arc<Tally>,
+    pub bytes: usize,
+    /// Takes the tallies of all pieces.
+    pub judge: Arc<Judge>,
 }
 
 impl Check {
     pub fn of_cells(raster: &Raster, source: &Source) -> Check {
-        Check { raster: raster.clone(), is_in_rows: source.is_in_rows, is_ground: false }
+        Check { raster: raster.clone(), is_in_rows: source.is_in_rows, is_ground: false, survey: None }
     }
 
     /// How many values it reads.
@@ -40,7 +53,7 @@ impl Check {
     }
 }
 
-/// A raster's pieces, by the jobs that read them. They overlap by a cell, as a cliff may run between two.
+/// A raster's pieces, by the jobs that read them.
 fn shares(raster: &Raster, is_in_rows: bool) -> impl Iterator<Item = Vec<Window>> + use<> {
     let whole = raster.grid().window();
     let cols = if is_in_rows { whole.cols.min(PIECE_CELLS / 8) } else { PIECE_CELLS / PIECE_ROWS };
@@ -48,26 +61,40 @@ fn shares(raster: &Raster, is_in_rows: bool) -> impl Iterator<Item = Vec<Window>
     let mut shares = BTreeMap::<_, Vec<_>>::new();
     for (row, col) in whole.blocks_touched(rows, cols) {
         let job = if is_in_rows { (row / (side * side), 0) } else { (row / side, col / side) };
-        shares.entry(job).or_default().extend(Window::new(row * rows, col * cols, rows + 1, cols + 1).overlap(whole));
+        shares.entry(job).or_default().extend(Window::new(row * rows, col * cols, rows, cols).overlap(whole));
     }
     shares.into_values()
 }
 
-/// Has `run` carry out the jobs that read all the rasters. It is called a second time if a coarse one has a faulty pixel.
+/// Reads one more cell to the east and south, as a cliff may run between two pieces.
+fn read_piece(raster: &Raster, piece: Window) -> Result<()> {
+    let wider = Window { rows: piece.rows + 1, cols: piece.cols + 1, ..piece };
+    raster.read(wider.overlap(raster.grid().window()).unwrap_or(piece)).map(drop)
+}
+
+/// Has `run` carry out the jobs that read all the rasters. It is called several times.
 pub(crate) fn read_all(
     checks: &[&Check],
     terrain: &Raster,
     mut run: impl FnMut(Vec<Job<u8>>) -> ledgerline::Result<Vec<u8>>,
 ) -> ledgerline::Result<()> {
+    for check in checks {
+        let Some(Survey { tally, bytes, judge }) = &check.survey else { continue };
+        let job = |pieces: Vec<Window>| {
+            let tally = Arc::clone(tally);
+            Job::new(*bytes, move || Ok(tally(&pieces)?))
+        };
+        judge(&run(shares(&check.raster, check.is_in_rows).map(job).collect())?)?;
+    }
     let coarse = Vec::from_iter(checks.iter().map(|check| check.raster.clone()).filter(|it| it.coarse().is_some()));
     let mut jobs = Vec::new();
     for layers in coarse.chunks(FRAMES).map(<[_]>::to_vec) {
         jobs.push(Job::new(layers.len(), move || layers.iter().map(|it| Ok(has_faulty_pixel(it)?.into())).collect()));
     }
-    for check in checks.iter().filter(|check| check.raster.coarse().is_none()) {
+    for check in checks.iter().filter(|check| check.raster.coarse().is_none() && check.survey.is_none()) {
         for pieces in shares(&check.raster, check.is_in_rows) {
             let raster = check.raster.clone();
-            jobs.push(without_numbers(move || pieces.iter().try_for_each(|&piece| raster.read(piece).map(drop))));
+            jobs.push(without_numbers(move || pieces.iter().try_for_each(|&piece| read_piece(&raster, piece))));
         }
     }
     let are_faulty = run(jobs)?;

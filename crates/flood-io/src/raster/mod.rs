@@ -23,8 +23,9 @@ mod source;
 pub(crate) mod vrt;
 
 pub use array::Values;
+pub(crate) use cells::parts_of;
 pub use cells::{Field, Raster};
-pub(crate) use checks::{Check, read_all};
+pub(crate) use checks::{Check, Survey, read_all};
 pub use coarse::Coarse;
 pub(crate) use coarse::Footprint;
 pub(crate) use crs::{Conversion, Crs, Distortion, Onto, Remedy, System};

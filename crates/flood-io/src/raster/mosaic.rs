@@ -23,7 +23,7 @@ impl<T: Fn(Raster, &Source) -> Result<Raster> + Send + Sync + 'static> Prepare f
 pub(crate) struct Tile {
     pub path: PathBuf,
     /// The mosaic's pixels that it gives.
-    pub(super) window: Window,
+    pub window: Window,
     /// From the mosaic's rows to the file's, and from its columns to the file's.
     pub(super) axes: [Axis; 2],
     /// Stored numbers that a VRT takes for nodata.

@@ -5,14 +5,39 @@ use ledgerline_files::in_parallel;
 
 use super::{Requirement, Scenario};
 use crate::raster::{Check, read_all};
-use crate::{Error, Job, Margins, Result, gather};
+use crate::{Cell, Error, Field, Job, Margins, Result, gather};
 
 /// One core decodes so many values in about a third of a second.
 const FEW_VALUES: usize = 1 << 24;
 /// In a smaller terrain, one task reads all the nodata in under a second.
 const MARGINS_FROM_CELLS: usize = 1 << 27;
+/// A wet cell's ground, depth, two velocities and greatest depth alone take more.
+const LEAST_BYTES_A_CELL: u64 = 20;
+/// The share of a terrain that is land is judged by so many cells along each side.
+const SAMPLES: usize = 16;
 
 impl Scenario {
+    /// The bytes that its cells need at least, if that is more than `room`. It is known only for even rain, which wets them all.
+    pub fn bytes_beyond(&self, room: u64) -> Result<Option<u64>> {
+        let grid = self.terrain.grid();
+        let all = LEAST_BYTES_A_CELL.saturating_mul(grid.window().cells() as u64);
+        let rains = |flood: &Scenario| {
+            flood
+                .rain
+                .iter()
+                .any(|it| it.from_s < flood.duration_s && matches!(it.m_s, Field::Uniform(m_s) if m_s > 0.0))
+        };
+        if all <= room || !self.floods().any(|(_, flood)| rains(flood)) {
+            return Ok(None);
+        }
+        let (mut land, place) = (0, |at: usize, count: usize| (2 * at + 1) * count / (2 * SAMPLES));
+        for at in 0..SAMPLES * SAMPLES {
+            let cell = Cell { row: place(at / SAMPLES, grid.rows), col: place(at % SAMPLES, grid.cols) };
+            land += u64::from(!self.terrain.at(cell)?.is_nan());
+        }
+        Ok(Some(all / (SAMPLES * SAMPLES) as u64 * land).filter(|bytes| *bytes > room))
+    }
+
     /// Refuses what is wrong with it or its members, as far as that is quick. That includes every cell of its rasters, if
     /// they have up to 16 million. For the command to call once.
     pub fn check(&self) -> Result<()> {
@@ -38,14 +63,18 @@ impl Scenario {
 
     /// The same in tasks, which a run's nodes share. It also finds the [`Margins`] of a large terrain.
     ///
-    /// Under rain, each block's node reads its terrain, roughness and soil before the first step anyway, so those are left to it.
+    /// Under rain, each block's node reads its terrain, roughness and soil before the first step anyway, so those are left to it unless they need a survey.
     /// But a later member's blocks are read only when its turn comes.
     pub fn check_in(&mut self, flow: &mut Flow) -> ledgerline::Result<()> {
         if !self.is_small() {
             let mut rounds = 0;
             for (place, (name, flood)) in self.floods().enumerate() {
                 let is_left = |it: &Check| {
-                    place == 0 && it.is_ground && flood.has_rain() && it.raster.grid() == flood.terrain.grid()
+                    place == 0
+                        && it.is_ground
+                        && it.survey.is_none()
+                        && flood.has_rain()
+                        && it.raster.grid() == flood.terrain.grid()
                 };
                 let run = |jobs| {
                     rounds += 1;

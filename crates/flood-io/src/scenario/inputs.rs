@@ -18,7 +18,7 @@ use ledgerline_chunks::Extracts;
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
 
-pub(super) use self::rasters::{Pixels, names_files};
+pub(super) use self::rasters::{Pixels, Zeros, names_files};
 use super::Requirement;
 use super::document::Document;
 use crate::datums::VerticalDatum;
@@ -294,7 +294,7 @@ pub(super) fn with_unit(value: &Value) -> String {
 }
 
 /// A value that names files, as a table with one more key, or with a new value for that key.
-fn with(value: &Value, more: &str) -> String {
+pub(super) fn with(value: &Value, more: &str) -> String {
     let keys =
         value.as_table().cloned().unwrap_or_else(|| toml::Table::from_iter([("file".to_owned(), value.clone())]));
     let others = keys.iter().filter(|(key, _)| !more.starts_with(&format!("{key} ")));

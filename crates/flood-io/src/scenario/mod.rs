@@ -4,6 +4,7 @@ mod checking;
 mod culverts;
 mod document;
 mod edges;
+mod fillers;
 mod inputs;
 mod kept;
 mod layers;

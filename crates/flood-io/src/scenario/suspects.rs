@@ -1,8 +1,7 @@
-//! What only a whole raster shows: a filler that no other value leads up to, and levels that are given as depths.
+//! What only a whole raster shows: a marker that no other value leads up to, and levels that are given as depths.
 
 use std::sync::OnceLock;
 
-use super::zeros::{NO_SHORE_M, Rim};
 use crate::markers::is_like_a_marker;
 use crate::raster::Source;
 use crate::{Raster, Result, Window};
@@ -48,51 +47,6 @@ impl Markers {
     fn is_like_one(&self, stored: f64) -> bool {
         stored > 99.5 && (is_like_a_marker(stored) || self.source.may_be_a_gap_of_255(stored))
     }
-}
-
-/// The stored number, 0 or 255, with which a terrain that declares no gaps seems to fill them: no other height comes
-/// near it, or the land is cut off at it. `terrain` is in metres, and `to_m` made it so.
-pub(super) fn filler(terrain: &Raster, source: &Source, to_m: f64) -> Result<Option<f64>> {
-    let (mut zeros, mut others, mut has_255) = (0, 0, false);
-    let (mut lowest, mut most) = ([f64::INFINITY; 2], 0f64);
-    terrain.any(SURVEYED_CELLS_MAX, |height| {
-        let stored = source.stored(height / to_m);
-        if stored == 0.0 {
-            zeros += 1;
-        } else if source.may_be_a_gap_of_255(stored) {
-            has_255 = true;
-        } else if !height.is_nan() {
-            others += 1;
-            most = most.max(stored);
-            lowest = if height < lowest[0] {
-                [height, lowest[0]]
-            } else if height > lowest[0] {
-                [lowest[0], lowest[1].min(height)]
-            } else {
-                lowest
-            };
-        }
-        false
-    })?;
-    if others == 0 {
-        return Ok(None);
-    }
-    // A test bed may be a level floor with a few blocks or walls on it, or a slope in steps.
-    let grid = terrain.grid();
-    let corners = [0, grid.rows - 1].map(|row| [0, grid.cols - 1].map(|col| terrain.at(crate::Cell { row, col })));
-    let corners = corners.into_iter().flatten().collect::<Result<Vec<f64>>>()?;
-    let blank = corners.iter().filter(|height| height.is_nan() || source.stored(**height / to_m) == 0.0).count();
-    let (is_a_collar, is_large) = (blank == 4, 2 * others >= zeros);
-    let [least, next] = lowest;
-    let stands_apart = least >= NO_SHORE_M && if next.is_finite() { least > 3.0 * (next - least) } else { is_a_collar };
-    let is_cut_off = || -> Result<bool> {
-        let (rim, border) = (Rim::of(terrain, SURVEYED_CELLS_MAX)?, 2 * (grid.rows + grid.cols));
-        let one_large_piece = is_large && rim.faces <= border;
-        // A clip may reach into one corner.
-        Ok(rim.is_a_cut(blank >= 3, one_large_piece) || is_a_collar && one_large_piece && rim.is_a_curved_step())
-    };
-    let has_zeros = zeros > 0 && source.stored(0.0) == 0.0 && (is_large && stands_apart || is_cut_off()?);
-    Ok(has_zeros.then_some(0.0).or((has_255 && most < 200.0).then_some(255.0)))
 }
 
 /// A window and one more cell on each side.

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use toml::{Spanned, Value};
 
 use super::document::BasinKeys;
-use super::inputs::{Inputs, names_files, with_unit};
-use super::{Requirement, Subgrid, suspects};
+use super::fillers::Undeclared;
+use super::inputs::{Inputs, Zeros, names_files, with, with_unit};
+use super::{Requirement, Subgrid};
 use crate::markers::is_like_a_marker;
-use crate::raster::{Check, Distortion, Measure, Remedy, Source};
+use crate::raster::{Check, Distortion, Measure, Remedy, Source, parts_of};
 use crate::{Error, Raster, Result, Window};
 
 const SIDE_MAX: f64 = 1_000_000.0;
@@ -51,6 +52,7 @@ impl Inputs<'_> {
         self.ground = Some(source.clone());
         self.datum = source.crs.vertical.datum;
         let (datum, unit_m) = (self.datum, raster.grid().unit_m);
+        let (windows, zeros, with_zeros) = (pixels.windows(), keys.zeros, with(value.get_ref(), r#"zeros = "?""#));
         let terrain = pixels.prepared(move |raster, source| {
             let Some(to_m) = stated.to_m(source).ok().filter(|own| Measure::agree(*own, to_m)) else {
                 return Err(source.unlike_the_first_tile("terrain"));
@@ -61,22 +63,25 @@ impl Inputs<'_> {
                     own.0, first.0
                 )));
             }
-            let heights = Heights { to_m, cell_m: raster.grid().cell_width * unit_m, source: source.clone() };
+            let (cell_m, mut source) = (raster.grid().cell_width * unit_m, source.clone());
+            source.declares_gaps |= zeros.is_some();
+            let heights = Heights { to_m, cell_m, source, zeros, with_zeros: with_zeros.clone() };
             Ok(raster.then(move |window, values| heights.convert(window, values)))
         })?;
-        self.check("terrain", value.get_ref(), Check::of_cells(&terrain, &source));
-        self.requirements.push(Requirement::of_any_cell(&terrain, |height| !height.is_nan(), empty.clone()));
-        if !source.declares_gaps {
-            let (terrain, source) = (terrain.clone(), source.clone());
-            let refuse = move || match suspects::filler(&terrain, &source, to_m)? {
-                Some(marker) => {
-                    let what = format!("it has cells of {marker}, to which its other heights do not lead");
-                    Err(source.blank_or_keep(what, marker, "ground or sea"))
-                }
-                None => Ok(true),
-            };
-            self.requirements.push(Requirement { is_met: Arc::new(refuse), error: empty });
-        }
+        let own = terrain.clone();
+        self.requirements.push(Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty });
+        let survey = (!source.declares_gaps && zeros.is_none()).then(|| {
+            let (own, keys) = (source.clone(), with(value.get_ref(), r#"zeros = "?""#));
+            Undeclared { terrain: terrain.clone(), source: source.clone(), to_m }.survey(move |filler| {
+                in_doubt(
+                    &own,
+                    format!("it has cells of {filler}, to which its other heights do not lead"),
+                    filler,
+                    &keys,
+                )
+            })
+        });
+        self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
         match keys.cell_m {
             cell_m if is_subgrid => self.pixels_a_cell(value, &terrain, cell_m).map(|side| (terrain, Some(side))),
             Some(cell_m) => Ok((self.in_cells(value, terrain, cell_m)?, None)),
@@ -197,6 +202,22 @@ fn check_grid(raster: &Raster, source: &Source, to_m: f64, are_averaged: bool) -
     }
 }
 
+/// Looks only where there are files, since tiles may leave most of their extent empty.
+fn has_a_height(terrain: &Raster, windows: &[Window]) -> Result<bool> {
+    for part in windows.iter().flat_map(|window| parts_of(*window, usize::MAX)) {
+        if terrain.read(part)?.iter().any(|height| !height.is_nan()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Refuses a stored number that may fill gaps, or be a height.
+fn in_doubt(source: &Source, what: String, stored: f64, with_zeros: &str) -> Error {
+    let key = format!(r#" (terrain = {with_zeros} settles that, with "ground" or "nodata")"#);
+    source.blank_or_keep(if stored == 0.0 { what + &key } else { what }, stored, "ground or sea")
+}
+
 fn is_doubtful(source: &Source, stored: f64, height_m: f64) -> bool {
     !height_m.is_nan() && (!(LOWEST_SHORE_M..=HEIGHT_MAX_M).contains(&height_m) || is_suspect(source, stored))
 }
@@ -214,12 +235,18 @@ struct Heights {
     source: Source,
     to_m: f64,
     cell_m: f64,
+    zeros: Option<Zeros>,
+    /// How the scenario would give that.
+    with_zeros: String,
 }
 
 impl Heights {
     /// A marker that was taken for a height would be a pit that swallows the flood. One that can't be a height is
     /// nodata, declared or not. One that could be is refused if the ground beside it is far off.
     fn convert(&self, window: Window, values: &mut [f64]) -> Result<()> {
+        if self.zeros == Some(Zeros::Nodata) {
+            values.iter_mut().filter(|value| self.source.stored(**value) == 0.0).for_each(|value| *value = f64::NAN);
+        }
         if self.are_plain(values) {
             let to_m = self.to_m;
             values.iter_mut().for_each(|value| *value *= to_m);
@@ -282,7 +309,7 @@ impl Heights {
         let has_ground = heights.iter().any(|height| height.abs() <= HEIGHT_MAX_M);
         if (stored == 0.0 || stored == 255.0) && heights[at].abs() <= HEIGHT_MAX_M && !self.source.declares_gaps {
             let what = format!("row {row}, column {col} (from 0) is {stored} beside a cliff");
-            return self.source.blank_or_keep(what, stored, "ground or sea");
+            return in_doubt(&self.source, what, stored, &self.with_zeros);
         }
         if is_suspect(&self.source, stored) || (is_the_only_one && has_ground) {
             // Dividing by the scale may have left rounding.

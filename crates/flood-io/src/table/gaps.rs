@@ -62,10 +62,10 @@ fn gap(usual_s: f64, from_s: f64, to: &Point) -> Fault {
     Fault::asking("max_gap_s", to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
 }
 
-/// Whether most of a record is from before the run. Such a one says nothing of the weather after its last row, even if
-/// that is dry. A storm that began with the first run does, so a continued run judges from time 0, as one longer run would.
-fn is_stale(first_s: f64, last_s: f64) -> bool {
-    -first_s > last_s
+/// Whether most of a record is from before a time. If that is time 0, the record is stale: it says nothing of the weather
+/// after its last row, even if that is dry. It is stale too if a continued run begins then, and has none of its water left.
+pub(crate) fn is_mostly_past(first_s: f64, last_s: f64, now_s: f64) -> bool {
+    now_s - first_s > last_s - now_s
 }
 
 /// Unpacking leaves such as 1.7e-18 for 0.
@@ -161,7 +161,7 @@ impl Record {
                 .then(|| format!("{spans}, so it says nothing of the run from {from_s} s to {to_s} s"))
         };
         match [lacks(run.from_s, first_s), lacks(last_s, run.duration_s)] {
-            [_, Some(what)] if is_stale(first_s, last_s) => Err((what, true)),
+            [_, Some(what)] if is_mostly_past(first_s, last_s, 0.0) => Err((what, true)),
             [early, late] => {
                 Ok(early.map(|what| (0, what)).into_iter().chain(late.map(|what| (periods.len() - 1, what))).collect())
             }
@@ -236,8 +236,10 @@ impl Record {
         let (first, last) = (points[0], points[points.len() - 1]);
         // A few rows of rain that end with 0, or are typed, are a storm. It is dry before them.
         let is_a_storm = self.is_rain && !is_regular(&steps) && !is_regular(early) && (is_dry(&last) || self.is_typed);
-        let is_stale =
-            (is_regular(&steps) || is_regular(late)) && is_stale(first.time_s, last.time_s.max(4.0 * usual_s));
+        let is_over =
+            steps.iter().all(|[a, b]| b.time_s <= run.from_s || (is_dry(b) && (self.looks_back || is_dry(a))));
+        let is_stale = (is_regular(&steps) || is_regular(late))
+            && is_mostly_past(first.time_s, last.time_s.max(4.0 * usual_s), if is_over { run.from_s } else { 0.0 });
         if first.time_s - run.from_s > reach_s(early, steps.first_chunk(), self.looks_back)
             && !is_dry(&first)
             && !is_a_storm

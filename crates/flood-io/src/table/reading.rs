@@ -152,11 +152,21 @@ impl Reading<'_> {
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
         let max_gap_s = request.max_gap_s.unwrap_or(0.0);
-        let record = Record { is_dated, is_typed: false, is_rain: quantity.is_rain(), values, looks_back, max_gap_s };
+        // The last level or flow would hold to the run's end.
+        let must_cover = is_dated || (!quantity.is_rain() && time.since_a_date(&[], times.unit_s)?.is_some());
+        let record = Record {
+            is_dated: must_cover,
+            is_typed: false,
+            is_rain: quantity.is_rain(),
+            values,
+            looks_back,
+            max_gap_s,
+        };
         let mut amounts = points.clone();
         // A running total that has stopped rising ends dry.
-        if let (Some(Totals::Running), [.., before, last]) = (self.totals(column), &mut amounts[..]) {
-            last.value -= before.value;
+        if let (Some(Totals::Running), [.., last]) = (self.totals(column), &points[..]) {
+            let level = points.iter().rev().take_while(|point| point.value == last.value).count();
+            amounts.iter_mut().rev().take(level.saturating_sub(1)).for_each(|point| point.value = 0.0);
         }
         record.check(&amounts, run).map_err(|mut fault| {
             fault.what += fault.asks.map_or("", |_| ". If it is meant, give its length in seconds as `max_gap_s`");

@@ -1,6 +1,7 @@
 //! Lines and polygons, from GeoJSON, GeoPackages and shapefiles. Libraries parse each format, from bytes that come
 //! through [`crate::files`].
 
+mod bending;
 mod geojson;
 mod geopackage;
 mod placing;

@@ -109,8 +109,8 @@ impl Placed for Layer {
     /// Polygons that are far from the terrain are left out first, since there a conversion may not hold.
     fn converted(&self, conversion: Option<&Conversion>, grid: &Grid) -> Result<(Layer, bool), String> {
         let extent = [grid.west, grid.south(), grid.east(), grid.north];
-        let mut near = self.polygons_in(conversion.map_or(Ok(extent), |it| it.surroundings(grid))?);
-        conversion.map(|conversion| conversion.apply(&mut near.points)).transpose()?;
+        let near = self.polygons_in(conversion.map_or(Ok(extent), |it| it.surroundings(grid))?);
+        let near = conversion.map(|conversion| near.bent(conversion, grid)).transpose()?.unwrap_or(near);
         let touches = near.shapes.iter().any(|shape| meet(near.bounds(shape), extent));
         Ok((near, touches))
     }

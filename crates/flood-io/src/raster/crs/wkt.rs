@@ -74,6 +74,11 @@ pub(super) fn read(text: &str) -> Option<Crs> {
         if is_esris && text.contains("+proj=geos") && system.children("PARAMETER").all(|it| it.text(0) != "Option") {
             return None;
         }
+        // The first version has no name for the spherical form of this method, which the US National Atlas uses.
+        let is_the_atlas = system.text(0).replace('_', " ").contains("US National Atlas");
+        if is_the_atlas && text.contains("+proj=laea") && !text.contains("+R") {
+            text += " +R_A";
+        }
         // The library drops the scale that Esri gives a cone with two parallels, as in Michigan.
         let scale = system.children("PARAMETER").find(|it| it.text(0).eq_ignore_ascii_case("Scale_Factor"));
         let scale = scale.filter(|_| text.contains("+proj=lcc") && !text.contains("+k"));

@@ -179,6 +179,12 @@ pub(super) fn plain_copy(path: &Path) -> String {
     format!("python -c \"{script}\" {}", quoted(path))
 }
 
+/// Flags are markers, or the last few numbers of 8, 15 or 16 bits.
+fn is_like_a_flag(stored: f64) -> bool {
+    let is_at_an_end = [255.0, 32_767.0, 65_535.0].iter().any(|end| (end - 5.0..=*end).contains(&stored));
+    is_like_a_marker(stored) || (is_at_an_end && stored.fract() == 0.0)
+}
+
 /// Turns stored numbers into values, by sections 2.5.1 and 8.1 of the conventions.
 fn unpack(variable: &Variable, values: &mut [f64]) {
     let (scale, offset) =
@@ -224,8 +230,10 @@ fn unpack(variable: &Variable, values: &mut [f64]) {
         if is_marker(stored) || stored.abs() > 1e30 {
             *value = f64::NAN;
         } else if is_invalid {
-            // xarray keeps a range as it is when the values change their unit. Flags are whole numbers, or like markers.
-            let may_be_meant = is_float && stored > most && stored.fract() != 0.0 && !is_like_a_marker(stored);
+            // xarray keeps a range as it is when the values change their unit. So only a usual flag is surely one.
+            let may_be_meant = if is_of_values { *value } else { stored } > most
+                && !is_like_a_flag(stored)
+                && !is_like_a_marker(*value);
             *value = if may_be_meant || (fits_as_stored && *value > most) { f64::INFINITY } else { f64::NAN };
         }
     }

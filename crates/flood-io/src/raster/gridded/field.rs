@@ -54,6 +54,9 @@ impl Field {
                 .or((size == 1).then_some(0))
                 .filter(|place| *place < size)
                 .ok_or_else(|| {
+                    if let Some(error) = dataset.find(name).and_then(|it| times::absolute(&dataset, it)) {
+                        return error;
+                    }
                     let what = format!(
                         "`{:.40}` has {size} places along `{name:.40}`, which is neither its time nor its map",
                         variable.name
@@ -95,6 +98,7 @@ impl Field {
 
     pub fn stamps(&self) -> Result<Vec<Stamp>> {
         let Some((times, along)) = self.times else {
+            self.dataset.variables.iter().find_map(|it| times::absolute(&self.dataset, it)).map_or(Ok(()), Err)?;
             let fix = r#"It needs a coordinate with a unit such as `hours since 2024-05-01`. A single frame goes in pairs, as in [[0, "rain.nc"], [3600, 0]]"#;
             return Err(self.dataset.error(format_args!("`{:.40}` has no times. {fix}", self.variable().name)));
         };
@@ -168,6 +172,13 @@ fn choose<'a>(dataset: &'a Dataset, name: &str) -> Result<(&'a Variable, [usize;
     let all = || Vec::from_iter(dataset.variables.iter().filter(is_data).filter_map(on_map));
     if let Some(chosen) = dataset.find(name).filter(is_data).and_then(on_map) {
         return Ok(chosen);
+    }
+    let is_meant = |it: &&Variable| it.number.is_none() && (it.name == name || (name.is_empty() && all().is_empty()));
+    if let Some((unread, _)) = dataset.variables.iter().filter(is_meant).find_map(on_map) {
+        let what = format!("`{:.40}` has a type that is not read here, such as 16-bit floats or text", unread.name);
+        return Err(
+            dataset.error(format_args!("{what}. Write it as 32-bit floats, as with xarray's astype(\"float32\")"))
+        );
     }
     let what = match (name, &all()[..]) {
         ("", [only]) => return Ok(*only),

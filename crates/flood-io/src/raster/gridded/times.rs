@@ -5,9 +5,9 @@ use std::ops::Range;
 use jiff::civil::Date;
 
 use super::dataset::{Dataset, Variable};
-use crate::Result;
 use crate::units::time_s;
 use crate::words::is_among;
+use crate::{Error, Result};
 
 /// When a frame is, in seconds from 1970 in UTC, or from the run's start if its file has no dates.
 #[derive(Clone, Copy)]
@@ -48,6 +48,14 @@ pub(super) fn find<'a>(
     let times = usable().filter(|it| is_dated(it) || is_elapsed(it)).min_by_key(rank)?;
     let completes = |it: &&Variable| if is_dated(times) { is_of_issue(times) && is_a_lead(it) } else { is_dated(it) };
     Some((times, usable().filter(completes).min_by_key(rank)))
+}
+
+/// The refusal of a variable whose times are dates spelled as numbers, as CDO writes them.
+pub(super) fn absolute(dataset: &Dataset, variable: &Variable) -> Option<Error> {
+    let units = Some(variable.text("units")).filter(|units| units.contains(" as %"))?;
+    let command = format!("cdo -r copy {} fixed.nc", crate::raster::quoted(&dataset.path));
+    let what = format!("`{:.40}` has the unit `{units:.60}`, which the CF conventions lack", variable.name);
+    Some(dataset.error(format_args!("{what}. Give a copy relative times with:\n  {command}")))
 }
 
 fn is_a_span(variable: &Variable) -> bool {

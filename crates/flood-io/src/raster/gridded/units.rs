@@ -7,7 +7,7 @@ const YEAR_S: f64 = 365.242_198_781 * 86_400.0;
 /// Brackets are read by recursion.
 const BYTES_MAX: usize = 200;
 /// Words that only say what is measured.
-const OF_WATER: [&str; 16] = [
+const OF_WATER: [&str; 22] = [
     "of liquid water equivalent",
     "of water equivalent",
     "liquid water equivalent",
@@ -17,6 +17,7 @@ const OF_WATER: [&str; 16] = [
     "of rainfall",
     "of rain",
     "precipitation",
+    "precip",
     "rainfall",
     "rain",
     "liquid",
@@ -24,14 +25,37 @@ const OF_WATER: [&str; 16] = [
     "accumulated",
     "w.e.",
     "h2o",
+    "total",
+    "mean",
+    "average",
+    "surface",
+    "instantaneous",
+];
+/// Words that say whether it is a rate. The unit must agree.
+const OF_A_DIMENSION: [(&str, Dimension); 6] = [
+    ("rate", Dimension::Speed),
+    ("intensity", Dimension::Speed),
+    ("flux", Dimension::Speed),
+    ("amount", Dimension::Length),
+    ("depth", Dimension::Length),
+    ("accumulation", Dimension::Length),
 ];
 
 /// A length or a speed, as a scenario or as UDUNITS spells it.
 pub(crate) fn rain_unit(text: &str) -> Option<Unit> {
-    let text = OF_WATER.iter().fold(text.to_lowercase(), |text, words| text.replace(words, "")).replace("()", "");
+    let text = text.to_lowercase().replace('[', "(").replace(']', ")");
+    let words = OF_WATER.into_iter().chain(OF_A_DIMENSION.map(|(word, _)| word));
+    let bare = words.fold(text.clone(), |text, words| text.replace(words, "")).replace("()", "");
+    let bare = bare.trim_matches([' ', ',', ':', '_']);
+    // `in` is a preposition only if it can't be inches.
+    let unit = spelled(bare).or_else(|| spelled(bare.strip_prefix("in ")?))?;
+    OF_A_DIMENSION.iter().all(|(word, dimension)| !text.contains(word) || unit.dimension == *dimension).then_some(unit)
+}
+
+fn spelled(text: &str) -> Option<Unit> {
     let of_powers = || {
         let signs = [("**", "^"), ("⁻", "-"), ("−", "-"), ("¹", "1"), ("²", "2"), ("³", "3"), (" per ", "/")];
-        let plain = signs.iter().fold(text.clone(), |text, (sign, plain)| text.replace(sign, plain));
+        let plain = signs.iter().fold(text.to_owned(), |text, (sign, plain)| text.replace(sign, plain));
         let mut rest = Some(&*plain).filter(|it| it.len() <= BYTES_MAX)?;
         match product(&mut rest).filter(|it| rest.is_empty() && it.size.is_normal())? {
             Term { size, powers: [1, 0] } => Some(Unit::length(size)),
@@ -39,7 +63,7 @@ pub(crate) fn rain_unit(text: &str) -> Option<Unit> {
             _ => None,
         }
     };
-    Unit::given(&text).filter(|it| matches!(it.dimension, Dimension::Length | Dimension::Speed)).or_else(of_powers)
+    Unit::given(text).filter(|it| matches!(it.dimension, Dimension::Length | Dimension::Speed)).or_else(of_powers)
 }
 
 #[derive(Clone, Copy)]
@@ -130,14 +154,34 @@ mod tests {
             ("mm/s", &["kg s-1 m-2", "kg m**-2 s**-1", "kg/(m^2 s)", "kg/s/m2", "s-1.mm", "kg m⁻² s⁻¹"][..]),
             ("mm/5min", &["mm (5 min)-1", "mm/(300 s)", "kg m-2 (5min)^-1", "12 mm h-1"]),
             ("mm", &["m-2 kg", "1e-3 m", "0.1cm", "mm H2O", "millimeters", "mm (water equivalent)"]),
+            (
+                "mm/h",
+                &["rainfall rate (mm/h)", "Precipitation intensity [mm h-1]", "rain rate in mm/h", "rain_rate, mm/h"],
+            ),
+            ("in/h", &["rain rate in h-1", "rain in in/h"]),
             ("m", &["m of water equivalent", "m3 m-2"]),
         ] {
             for text in spellings {
                 assert!(rain_unit(text).expect(text).agrees_with(Unit::given(plain).unwrap()), "{text}");
             }
         }
-        for text in ["", "1", "mm 3h-1", "mm month-1", "mm timestep-1", "mm-1", "m2", "kg", "m s-2", "mm6 m-3", "mm/0h"]
-        {
+        for text in [
+            "",
+            "rain rate (mm)",
+            "hourly rain (mm)",
+            "snow depth (cm)",
+            "log rain rate (mm/h)",
+            "1",
+            "mm 3h-1",
+            "mm month-1",
+            "mm timestep-1",
+            "mm-1",
+            "m2",
+            "kg",
+            "m s-2",
+            "mm6 m-3",
+            "mm/0h",
+        ] {
             assert_eq!(rain_unit(text), None, "{text}");
         }
     }

@@ -77,7 +77,7 @@ impl Inputs<'_> {
             let read = move |part| opened()?.coarse().expect("its header has said so").pixels.read(part);
             raster = self.footprint(pixels, terrain).attach(raster, read);
         }
-        self.check(RAIN.key, written, Check { raster: raster.clone(), is_in_rows, is_ground: false });
+        self.check(RAIN.key, written, Check { raster: raster.clone(), is_in_rows, is_ground: false, survey: None });
         raster
     }
 }

@@ -3,6 +3,8 @@
 use crate::raster::gridded::Stamp;
 use crate::table::Totals;
 
+const DAY_S: f64 = 86_400.0;
+
 /// A time during which the rain is steady.
 #[derive(Clone, Copy)]
 pub(super) struct Period {
@@ -24,11 +26,11 @@ impl Period {
 }
 
 /// The periods of some frames, which are in order, in seconds after `zero_s`. `size` is that of their unit. In a refusal,
-/// `KEYS` stands for the scenario's keys with `totals`.
+/// `KEYS` stands for the scenario's keys with `totals`. Running totals may start again each day, `restart_s` after midnight in UTC.
 pub(super) fn periods(
     stamps: &[Stamp],
     zero_s: f64,
-    totals: Option<Totals>,
+    (totals, restart_s): (Option<Totals>, Option<f64>),
     (size, is_amount): (f64, bool),
 ) -> Result<Vec<Period>, String> {
     let bounds = match (totals, stated(stamps)) {
@@ -45,6 +47,7 @@ pub(super) fn periods(
         (Some(Totals::Running), _) if !is_amount => {
             return Err(r#"only totals are "running", and their unit is one such as "mm""#.to_owned());
         }
+        (Some(Totals::Running), _) if let Some(restart_s) = restart_s => since_restarts(stamps, restart_s)?,
         // As in a table, a rate holds until the next time.
         (totals, _) => between(stamps, totals.unwrap_or(Totals::Starting))?,
     };
@@ -78,6 +81,18 @@ fn is_beyond_its_bounds(stamp: &Stamp) -> bool {
 pub(super) fn stated(stamps: &[Stamp]) -> Option<Vec<[f64; 2]>> {
     let bounds = stamps.iter().map(|stamp| stamp.bounds_s).collect::<Option<Vec<_>>>();
     bounds.filter(|bounds| bounds.iter().any(|[from_s, to_s]| from_s < to_s))
+}
+
+/// The bounds of totals that start again each day. The frame at that moment has the whole day before it.
+fn since_restarts(stamps: &[Stamp], restart_s: f64) -> Result<Vec<[f64; 2]>, String> {
+    let before = |time_s: f64| restart_s + DAY_S * (((time_s - restart_s) / DAY_S).ceil() - 1.0);
+    let bounds = Vec::from_iter(stamps.iter().map(|stamp| [before(stamp.time_s), stamp.time_s]));
+    match bounds.array_windows().position(|[[_, to_s], [from_s, _]]| to_s < from_s) {
+        Some(frame) => Err(format!(
+            "no frame ends the day of frame {frame} (from 0), so its last rain is not known. Add that frame, or check `restart_utc_h`"
+        )),
+        None => Ok(bounds),
+    }
 }
 
 /// Bounds from the frames' own times. The period at an open end is as long as the one beside it.

@@ -15,7 +15,7 @@ use super::rates::rates;
 use super::{Inputs, with};
 use crate::raster::gridded::{Choice, ENDINGS, Format, Stack, Stamp, rain_unit};
 use crate::raster::{Check, Footprint, Source};
-use crate::table::{NO_START, RAIN, Record, Totals, Values, is_short_hole};
+use crate::table::{NO_START, RAIN, Record, Totals, Values, is_mostly_past, is_short_hole};
 use crate::units::{Dimension, Unit};
 use crate::{Error, Field, Grid, Raster, Result, Times, Window, files};
 
@@ -35,6 +35,7 @@ struct Keys {
     select: BTreeMap<String, usize>,
     unit: Option<String>,
     totals: Option<Totals>,
+    restart_utc_h: Option<f64>,
     max_gap_s: Option<f64>,
     missing_mm_h: Option<f64>,
 }
@@ -87,7 +88,9 @@ impl Inputs<'_> {
             Ok(0.0)
         };
         let stamps = Vec::from_iter(frames.iter().map(|(stamp, _)| *stamp));
-        let periods = periods(&stamps, zero_s.map_err(refuse)?, keys.totals, (size, is_amount))
+        let restart_s = keys.restart_utc_h.map(|hour| document.within(at, "restart_utc_h", hour, 0.0..=24.0));
+        let restart_s = restart_s.transpose()?.map(|hour| (3600.0 * hour).round());
+        let periods = periods(&stamps, zero_s.map_err(refuse)?, (keys.totals, restart_s), (size, is_amount))
             .map_err(|what| refuse(what.replace("KEYS", &with(value, "totals = \"?\""))))?;
 
         let values = if is_amount { Values::Totals } else { Values::Rates };
@@ -106,6 +109,13 @@ impl Inputs<'_> {
             .check_periods(&spans, keys.totals.is_none() && stated(&stamps).is_some(), &run)
             .map_err(|(what, may_be_meant)| if may_be_meant { explain(what) } else { refuse(what) })?
         {
+            let [_, last_s] = periods[end].during_s;
+            if end + 1 == periods.len() && last_s < run.duration_s && is_mostly_past(spans[0][0], last_s, run.from_s) {
+                let left = periods.iter().filter(|it| it.during_s[1] > run.from_s);
+                let each_is_dry = Vec::from_iter(left.map(|it| reading.dry(*it, explain(what.clone())).is_met));
+                let rains = move || each_is_dry.iter().try_fold(false, |rains, is_dry| Ok(rains || !is_dry()?));
+                self.requirements.push(Requirement { is_met: Arc::new(rains), error: explain(what.clone()) });
+            }
             self.requirements.push(reading.dry(periods[end], explain(what)));
         }
         if let (Some(Totals::Running), Period { during_s: [first_s, _], less: Some(first), .. }) =
@@ -195,6 +205,11 @@ impl Inputs<'_> {
                 self.shared.radars.entry(name).or_insert(Radar { stack, footprint, frames }).clone()
             }
         };
+        if keys.restart_utc_h.is_some()
+            && !(matches!(keys.totals, Some(Totals::Running)) && radar.stack.is_dated == Some(true))
+        {
+            return Err(self.document.error(at, r#"`restart_utc_h` is only for totals = "running" that have dates"#));
+        }
         let unit = unit(&radar.stack, &keys, value)
             .map_err(|what| self.document.error(at, format_args!("`{}`: {what}", RAIN.key)))?;
         Ok((
@@ -289,6 +304,7 @@ impl Reading {
     fn on_terrain(&self, pixels: Raster, period: &Period) -> Raster {
         let (stack, terrain, missing_mm_h) = (Arc::clone(&self.radar.stack), self.terrain.clone(), self.missing_mm_h);
         let ((file, frame), with_missing) = (self.radar.frames[period.frame.0].1, self.with_missing.clone());
+        let is_running = period.less.is_some();
         let read = move |window: Window| {
             let under = stack.under(window)?;
             let around = Window::around(under.iter().copied());
@@ -314,6 +330,10 @@ impl Reading {
                         f32::INFINITY => (
                             format!("a marker such as 9999{or_invalid}"),
                             "Declare it as the variable's `missing_value`".to_owned(),
+                        ),
+                        ..0.0 if is_running => (
+                            format!("{mm_h} mm/h"),
+                            "If its totals start again each day, say when, as in restart_utc_h = 0 for ERA5-Land. Otherwise check its `totals`".to_owned(),
                         ),
                         _ => (
                             format!("{mm_h} mm/h"),

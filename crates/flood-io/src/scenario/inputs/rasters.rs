@@ -12,7 +12,7 @@ use super::super::document::beside;
 use super::Inputs;
 use super::listing::Kind;
 use crate::raster::{Mosaic, Prepare, Source, open_tile, quoted, vrt};
-use crate::{Grid, Raster, Result};
+use crate::{Grid, Raster, Result, Window};
 
 pub(super) const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
 
@@ -28,6 +28,16 @@ pub(in crate::scenario) struct RasterKeys {
     pub cell_m: Option<f64>,
     /// Likewise.
     pub subgrid: Option<bool>,
+    /// Likewise.
+    pub zeros: Option<Zeros>,
+}
+
+/// What a terrain's stored zeros are.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(in crate::scenario) enum Zeros {
+    Ground,
+    Nodata,
 }
 
 /// Whether a value names a raster, and is not a number or a table of other keys.
@@ -50,6 +60,14 @@ impl Pixels {
         }
     }
 
+    /// Where they may have values.
+    pub fn windows(&self) -> Vec<Window> {
+        match self {
+            Pixels::File(raster, _) => vec![raster.grid().window()],
+            Pixels::Tiles(mosaic) => mosaic.tiles.iter().map(|tile| tile.window).collect(),
+        }
+    }
+
     /// Their values as they are.
     pub fn raster(&self) -> Raster {
         self.prepared(|raster, _| Ok(raster)).expect("nothing refuses them")
@@ -69,10 +87,14 @@ impl Inputs<'_> {
     pub fn raster(&mut self, at: &Spanned<Value>, value: &Value, key: &str) -> Result<(Pixels, RasterKeys)> {
         let keys = match value {
             Value::Table(_) => self.keys(at, value, key)?,
-            files => RasterKeys { files: files.clone(), unit: None, cell_m: None, subgrid: None },
+            files => RasterKeys { files: files.clone(), unit: None, cell_m: None, subgrid: None, zeros: None },
         };
-        if let Some(own) =
-            keys.cell_m.map(|_| "cell_m").or(keys.subgrid.map(|_| "subgrid")).filter(|_| key != "terrain")
+        if let Some(own) = keys
+            .cell_m
+            .map(|_| "cell_m")
+            .or(keys.subgrid.map(|_| "subgrid"))
+            .or(keys.zeros.map(|_| "zeros"))
+            .filter(|_| key != "terrain")
         {
             return Err(self.document.error(at, format_args!("`{key}`: only the terrain has a `{own}`. Delete it")));
         }
