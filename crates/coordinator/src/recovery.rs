@@ -23,12 +23,14 @@ pub(crate) struct Recovery {
     must_roll_back: bool,
     /// Whether a node may have moved since the backups were last checked.
     moved: bool,
+    /// Whether the nodes have yet to start after a stop, which is no fault.
+    follows_stop: bool,
 }
 
 impl Recovery {
     pub fn new(run: &Run) -> Self {
         let placed = run.nodes.ids().all(|node| run.machine_of(node).is_some());
-        Self { placed, work_lost: false, must_roll_back: false, moved: false }
+        Self { placed, work_lost: false, must_roll_back: false, moved: false, follows_stop: run.record.was_stopped }
     }
 
     /// There may be new nodes to place, and backups to choose among other nodes than before.
@@ -54,11 +56,12 @@ impl Recovery {
 
     /// Chooses between replay and roll-back.
     pub fn decide(&mut self, run: &mut Run) {
+        self.follows_stop &= !run.nodes.all_running();
         let lost = take(&mut self.work_lost);
         let roll_back = take(&mut self.must_roll_back) || lost && !can_replay(run);
         if (lost || roll_back) && run.has_begun() {
-            run.record.recoveries += u64::from(lost);
-            run.record.roll_backs += u64::from(roll_back);
+            run.record.recoveries += u64::from(lost && !self.follows_stop);
+            run.record.roll_backs += u64::from(roll_back && !self.follows_stop);
             let who = if roll_back { "all nodes".into() } else { format!("{} of the nodes", run.to_spawn.len()) };
             run.log(format!("restarting {who} from the last save, of {} tasks", run.record.tasks_in_save()));
         }

@@ -181,7 +181,7 @@ impl<'a> Wave<'a> {
         };
         outputs.extend(self.piles.add(flow, place, maps.as_ref().map(|(model, maps)| (&**model, &maps[..]))));
         self.slots[slot] = if outputs.is_empty() { Slot::Free } else { Slot::Writing };
-        self.shown.end(flow, slot);
+        self.shown.end(flow, slot, maps.is_some());
         round.outputs.extend(outputs.into_iter().map(|output| (slot, output)));
         Ok(())
     }

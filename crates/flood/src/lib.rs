@@ -120,13 +120,13 @@ pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) 
     if !model.members.is_empty() {
         return ensemble::solve(flow, &model, watch);
     }
-    let (mut shown, duration_s) = (watch::Watch::new(&model), model.scenario.duration_s);
+    let (mut shown, period) = (watch::Watch::new(&model), watch::Period::of(&model));
     let opening = solve::settle(flow, model, solve::find_edges).and_then(|model| Opening::new(flow, model))?;
     let first = opening.first.read(flow)?;
     let mut solve = opening.start(flow, &first)?;
     while let Some(time_s) = solve.advance(flow, |flow, survey| {
         shown.ledger(flow, survey);
-        watch(survey.time_s / duration_s);
+        watch(period.share(survey.time_s));
     })? {
         shown.glance(flow, &solve.basin, time_s);
     }

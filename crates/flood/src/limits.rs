@@ -29,7 +29,7 @@ pub struct Fastest {
 
 /// How many looks are due by a time.
 fn looks(model: &Model, time_s: f64) -> u32 {
-    ((time_s - model.start_s()) / (model.scenario.duration_s - model.start_s()) * LOOKS) as u32
+    (crate::watch::Period::of(model).share(time_s) * LOOKS) as u32
 }
 
 impl Fastest {

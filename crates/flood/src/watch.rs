@@ -2,7 +2,7 @@
 
 use ledgerline::grid::Block;
 use ledgerline::{Flow, ScratchTiles, Tile};
-use ledgerline_flood_io::Glance;
+use ledgerline_flood_io::{Glance, Volume};
 
 use crate::basin::Basin;
 use crate::kernel::DEPTH;
@@ -14,9 +14,31 @@ use crate::{Model, ground};
 /// The gauges and the map are shown afresh this many times in a run, or in each wave of an ensemble, at most.
 const GLANCES: f64 = 25.0;
 
+/// The simulated times that a run solves. One that continues another starts where that ended.
+#[derive(Clone, Copy)]
+pub struct Period {
+    start_s: f64,
+    end_s: f64,
+}
+
+impl Period {
+    pub fn of(model: &Model) -> Self {
+        Self { start_s: model.start_s(), end_s: model.scenario.duration_s }
+    }
+
+    /// How much of it lies before `time_s`, from 0 to 1.
+    pub fn share(self, time_s: f64) -> f64 {
+        (time_s - self.start_s) / (self.end_s - self.start_s)
+    }
+
+    fn clock(self, time_s: f64) -> String {
+        format!("{} of {}", clock(time_s), clock(self.end_s))
+    }
+}
+
 /// Shows a run's progress.
 pub struct Watch {
-    duration_s: f64,
+    period: Period,
     glances: Glances,
     /// The share of the run at the last glance, in steps of `1 / GLANCES`.
     glanced: u32,
@@ -24,19 +46,19 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(model: &Model) -> Self {
-        Self { duration_s: model.scenario.duration_s, glances: Glances::new(model), glanced: 0 }
+        Self { period: Period::of(model), glances: Glances::new(model), glanced: 0 }
     }
 
     /// Shows the time and the volume ledger.
     pub fn ledger(&self, flow: &mut Flow, survey: &Survey) {
-        flow.progress(survey.time_s / self.duration_s);
-        flow.show("simulated", format_args!("{} of {}", clock(survey.time_s), clock(self.duration_s)));
-        show_volumes(flow, survey);
+        flow.progress(self.period.share(survey.time_s));
+        flow.show("simulated", self.period.clock(survey.time_s));
+        show_volumes(flow, &survey.tally.volume());
     }
 
     /// Shows the gauges and the map, if they are due. The basin is at `time_s`.
     pub fn glance(&mut self, flow: &mut Flow, basin: &Basin, time_s: f64) {
-        let due = (time_s / self.duration_s * GLANCES) as u32;
+        let due = (self.period.share(time_s) * GLANCES) as u32;
         if due > self.glanced {
             self.glanced = due;
             self.glances.take(flow, basin, clock(time_s));
@@ -44,22 +66,29 @@ impl Watch {
     }
 }
 
-/// Shows an ensemble's progress, and the volumes, gauges and map of the running member that holds the most water.
+/// Shows an ensemble's progress, the volumes of the member that holds the most water, and the gauges and map of the wettest
+/// one that is running.
 pub struct EnsembleWatch {
     /// How many members there are, and how many have ended.
     count: usize,
     ended: usize,
     /// For each slot of the wave, the last member that has had a sound survey there.
     slots: Vec<Option<Watched>>,
-    /// What the last glance showed, and the slot of its member until that ends.
-    glanced: Option<(Glance, Option<usize>)>,
+    /// The solved member that ended with the most water.
+    wettest_solved: Option<Water>,
+    /// What the last glance showed.
+    glanced: Option<Glance>,
     /// How many glances were due then.
     glances: u32,
 }
 
+/// A member's name and its volume ledger.
+type Water = (String, Volume);
+
 struct Watched {
-    survey: Survey,
-    duration_s: f64,
+    water: Water,
+    time_s: f64,
+    period: Period,
     /// Until it ends.
     glances: Option<Glances>,
     /// Those of its glances.
@@ -68,32 +97,35 @@ struct Watched {
 
 impl Watched {
     fn share(&self) -> f64 {
-        self.survey.time_s / self.duration_s
+        self.period.share(self.time_s)
     }
 }
 
 impl EnsembleWatch {
     /// For `count` members in so many `slots`.
     pub fn new(slots: usize, count: usize) -> Self {
-        Self { count, ended: 0, slots: (0..slots).map(|_| None).collect(), glanced: None, glances: 0 }
+        let slots = (0..slots).map(|_| None).collect();
+        Self { count, ended: 0, slots, wettest_solved: None, glanced: None, glances: 0 }
     }
 
     /// Takes the newest sound survey of the member in a slot.
     pub fn note(&mut self, slot: usize, model: &Model, survey: Survey) {
+        let (water, time_s) = ((model.name().to_owned(), survey.tally.volume()), survey.time_s);
         match &mut self.slots[slot] {
-            Some(running @ Watched { glances: Some(_), .. }) => running.survey = survey,
+            Some(running @ Watched { glances: Some(_), .. }) => (running.water, running.time_s) = (water, time_s),
             other => {
-                let (duration_s, glances) = (model.scenario.duration_s, Some(Glances::new(model)));
-                *other = Some(Watched { survey, duration_s, glances, tiles: ScratchTiles::default() });
+                let (period, glances) = (Period::of(model), Some(Glances::new(model)));
+                *other = Some(Watched { water, time_s, period, glances, tiles: ScratchTiles::default() });
             }
         }
     }
 
     /// The member in a slot has been solved, or has failed.
-    pub fn end(&mut self, flow: &mut Flow, slot: usize) {
+    pub fn end(&mut self, flow: &mut Flow, slot: usize, is_solved: bool) {
         self.ended += 1;
-        self.glanced.iter_mut().for_each(|(_, of)| _ = of.take_if(|of| *of == slot));
         if let Some(watched) = &mut self.slots[slot] {
+            self.wettest_solved =
+                wettest(self.wettest_solved.iter().chain(is_solved.then_some(&watched.water))).cloned();
             watched.glances = None;
             flow.discard(std::mem::take(&mut watched.tiles));
         }
@@ -112,23 +144,23 @@ impl EnsembleWatch {
             (self.slots.iter().flatten(), |a: &&Watched, b: &&Watched| a.share().total_cmp(&b.share()));
         let ends = all.clone().min_by(by_share).into_iter().chain(all.max_by(by_share));
         for (label, it) in ["slowest member", "fastest member"].iter().zip(ends) {
-            flow.show(label, format_args!("{} of {}", clock(it.survey.time_s), clock(it.duration_s)));
+            flow.show(label, it.period.clock(it.time_s));
+        }
+        if let Some((name, volume)) = wettest(running().map(|(_, it)| &it.water).chain(&self.wettest_solved)) {
+            flow.show("wettest member", name);
+            show_volumes(flow, volume);
         }
 
         let due = (done / self.slots.len() as f64 * GLANCES) as u32;
-        let wettest = running().max_by(|(_, a), (_, b)| stored_m3(&a.survey).total_cmp(&stored_m3(&b.survey)));
-        if let Some((slot, _)) = wettest.filter(|_| due > self.glances)
+        let wettest_running = running().max_by(|(_, a), (_, b)| by_water(&a.water, &b.water));
+        if let Some((slot, _)) = wettest_running.filter(|_| due > self.glances)
             && let Some(solve) = wave[slot]
             && let Some(Watched { glances: Some(glances), tiles, .. }) = &mut self.slots[slot]
         {
-            self.glanced.iter().for_each(|(before, _)| before.give_way_to(&glances.glance, flow));
+            self.glanced.iter().for_each(|before| before.give_way_to(&glances.glance, flow));
             let time = format!("{} in {}", clock(solve.time_s()), solve.model.name());
             flow.adding_to(tiles, |flow| glances.take(flow, &solve.basin, time));
-            flow.show("wettest member", solve.model.name());
-            (self.glanced, self.glances) = (Some((glances.glance.clone(), Some(slot))), due);
-        }
-        if let Some(watched) = self.glanced.as_ref().and_then(|(_, slot)| self.slots[(*slot)?].as_ref()) {
-            show_volumes(flow, &watched.survey);
+            (self.glanced, self.glances) = (Some(glances.glance.clone()), due);
         }
         done / self.count as f64
     }
@@ -176,9 +208,17 @@ fn lists((blocks, joins): Children<'_, u64>) -> impl Iterator<Item = &[u64]> {
     blocks.into_iter().chain(joins).flatten()
 }
 
-fn show_volumes(flow: &mut Flow, survey: &Survey) {
-    let (it, labels) = (survey.tally.volume(), ["rain", "inflow", "outflow", "infiltration", "stored"]);
-    let volumes = [it.rain_m3, it.inflow_m3, it.outflow_m3, it.infiltration_m3, stored_m3(survey)];
+fn wettest<'a>(members: impl Iterator<Item = &'a Water>) -> Option<&'a Water> {
+    members.max_by(|a, b| by_water(a, b))
+}
+
+fn by_water((_, a): &Water, (_, b): &Water) -> std::cmp::Ordering {
+    stored_m3(a).total_cmp(&stored_m3(b))
+}
+
+fn show_volumes(flow: &mut Flow, it: &Volume) {
+    let labels = ["rain", "inflow", "outflow", "infiltration", "stored"];
+    let volumes = [it.rain_m3, it.inflow_m3, it.outflow_m3, it.infiltration_m3, stored_m3(it)];
     for (label, m3) in labels.into_iter().zip(volumes) {
         let (amount, unit) = if m3 < 1e6 { (m3.round(), "m³") } else { ((m3 / 1e4).round() / 100.0, "million m³") };
         flow.show(label, format_args!("{} {unit}", amount + 0.0));
@@ -186,8 +226,7 @@ fn show_volumes(flow: &mut Flow, survey: &Survey) {
 }
 
 /// Only the last survey adds up the water on the ground, so until then the ledger's balance stands for it.
-fn stored_m3(survey: &Survey) -> f64 {
-    let it = survey.tally.volume();
+fn stored_m3(it: &Volume) -> f64 {
     it.initial_m3 + it.rain_m3 + it.inflow_m3 - it.outflow_m3 - it.infiltration_m3
 }
 

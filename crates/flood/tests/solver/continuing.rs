@@ -38,6 +38,15 @@ fn a_run_that_is_cut_anywhere_has_the_bits_of_the_whole() {
 }
 
 #[test]
+fn a_continued_runs_progress_counts_from_its_own_start() {
+    let (scenario, mut shares) = (river(), Vec::new());
+    let first = until(&scenario, 0.75 * scenario.duration_s);
+    let model = ledgerline_flood::Model::new(after(&first, &scenario)).unwrap();
+    ledgerline_flood::solve_watched(&mut ledgerline::Flow::sequential(None), model, |it| shares.push(it)).unwrap();
+    assert!(shares[0] < 0.5 && shares.is_sorted() && shares.last() == Some(&1.0), "{shares:?}");
+}
+
+#[test]
 fn keeping_the_state_changes_no_result_and_the_next_run_may_have_other_blocks() {
     let mut scenario = metered(river());
     let (whole, first) = (Run::of(&scenario), until(&scenario, 900.0));
