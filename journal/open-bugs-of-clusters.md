@@ -28,27 +28,6 @@ agents' logs ask for the flag too.
 **A run that failed its audit is called resumable.** Its error says that it can't be resumed, but `wait` advises `resume`, which exits
 with 0. The run then fails again. `Ending::resumable` and `check_resumable` (`registry/src/run.rs`) ignore the record's `finding`.
 
-## Found by a model testing the admin's commands
-
-**"Any one zone may go" ignores machines without `--zone`.** The only voter had none, and its loss stopped the cluster. `zone_views`
-(`leader/src/zones.rs`) judges only zones that have names.
-
-## Found by a model using the page in a browser
-
-| how it showed | cause |
-| --- | --- |
-| "wettest member" named one with 422,400 m³ over one with 1,536,000. If the last member fails, its unstable figures stay as the run's, which has no test | `show` in `flood/src/watch.rs` compares only the members that are still running |
-| A flood that was continued from 18 hours to 24 showed 2 s left, not 42 | `View::seconds_left` takes all progress to come of this run's tasks |
-| A flood that waited for memory "needs its share of the cores, and 3 are free" | `lack` in `queue/src/waits.rs` says that of every run without a size |
-| An ensemble with a failed member was a green "complete" | `showRuns` in `web/src/page.js` shows only the state. `ps` asks `failed_part` |
-| A drained machine was "draining" for good. The header counted its cores, which has no test | `showCluster` ignores `empty` |
-| One run's map stood under the heading of another, whose files couldn't be read | `giveUp` in `web/src/results.js` leaves the drawings |
-| A run that gave way or was resumed had "recoveries 1" | `decide` in `coordinator/src/recovery.rs` counts the restart after a stop as lost work |
-| A script's failure had the event "Traceback (most recent call last):" | `leader/src/runner.rs` notes only an error's first line |
-| The gauge "-5 km" was "'-5 km" in the hydrograph's key | `web/src/chart.js` keeps the apostrophe that guards spreadsheets |
-| A run named " " had no visible link | neither `check` in `leader/src/submit.rs` nor the page trims the name |
-| After the leader's death, one refresh said "0 of 3 machines up, 34 files short of a copy" | a new leader answers before the machines have dialled it, and neither count allows for those that are `awaited` |
-
 ## Left over from the fixes to recovery
 
 The model that made those fixes found these. For the first three, an existing story demands today's behaviour, and must change with it.

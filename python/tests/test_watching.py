@@ -61,6 +61,17 @@ class Cluster:
             time.sleep(0.1)
         return run
 
+    @contextlib.contextmanager
+    def pausing(self, is_chosen):
+        """Holds some agents, once all have votes, so that the others stay a majority."""
+        status = ["cluster", "status", "--json"]
+        self.until(lambda _: all(it["voter"] for it in json.loads(self.scene.command(*status))["machines"]))
+        with contextlib.ExitStack() as stack:
+            for machine in list(filter(is_chosen, self.machines)):
+                os.kill(machine["pid"], signal.SIGSTOP)
+                stack.callback(os.kill, machine["pid"], signal.SIGCONT)
+            yield
+
     def get(self, machine, path, credentials="ana.pem", method="GET"):
         """Asks an agent as Prometheus does, which checks the agent's certificate too."""
         context = ssl.create_default_context(cafile="ana.pem")
@@ -75,8 +86,9 @@ class Cluster:
 
 
 @pytest.fixture
-def cluster(scene, monkeypatch):
-    with started("cluster", "up", "--dir", "cluster", "--machines", 3, "--cores", 16, "--memory", "1GiB") as export:
+def cluster(scene, monkeypatch, request):
+    size = ["--machines", getattr(request, "param", 3)]
+    with started("cluster", "up", "--dir", "cluster", *size, "--cores", 16, "--memory", "1GiB") as export:
         scene.command("credentials", "add", "ana", "--credentials", "cluster/admin.pem", "--out", "ana.pem")
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.split("=")[1])
         monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "ana.pem")
@@ -305,10 +317,95 @@ def test_without_a_majority_every_open_page_blames_the_cluster(cluster, page):
             expect(one.locator("#trouble")).to_contain_text("the registry has no leader")
 
 
+five_voters = pytest.mark.parametrize("cluster", [5], indirect=True)
+
+
+@five_voters
+def test_the_page_shows_a_stall_with_its_missing_tiles_until_their_machines_return(cluster, page):
+    steps = [{"task": "mix", "update": [MARKUP], "sleep_us": 10**5}] * 100 * PATIENCE
+    (cluster.scene.folder / "list.jsonl").write_text("\n".join(map(json.dumps, [{"tile": MARKUP, "bytes": 8}, *steps])))
+    cluster.scene.command("submit", "--nodes", 1, "--stall-timeout", PATIENCE, "tasks", "list.jsonl")
+    nodes = cluster.until(lambda run: run["tasks_saved"] and not run["short_of_copies"])["nodes"]
+    pair = [nodes[node]["machine"] for node in [0, *nodes[0]["backups"]]]
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        with cluster.pausing(lambda machine: machine["name"] in pair):
+            expect(page.locator("#standing .badge")).to_have_text("stalled")
+            expect(page.locator("#standing .alert code")).to_have_text([MARKUP])
+        expect(page.locator("#standing .badge")).to_have_text("running")
+        expect(page.locator("#standing .alert")).to_have_count(0)
+
+
+@five_voters
+def test_the_page_shows_lost_results_until_their_machines_return(cluster, page):
+    def holds_results(machine):
+        files = (cluster.scene.folder / machine["dir"] / "files/v1").iterdir()
+        return any(file.is_file() and file.read_bytes().startswith(b"LLPART") for file in files)
+
+    complete_a_pond(cluster, "")
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        expect(page.locator("#drawings img")).to_be_visible()
+        with cluster.pausing(holds_results):
+            expect(page.locator("#standing .badge")).to_have_text("lost")
+            expect(page.locator("#standing")).to_contain_text("Bring back")
+        expect(page.locator("#standing .badge")).to_have_text("complete")
+        expect(page.locator("#standing .alert")).to_have_count(0)
+        expect(page.locator("#drawings img")).to_be_visible()
+
+
 def complete_a_pond(cluster, keys, code=0):
     pond = "terrain = { rows = 4, cols = 4, cell_m = 100 }\nedges = 'closed'\nduration_s = 3600\nrain_mm_h = 30\n"
     (cluster.scene.folder / "pond.toml").write_text(pond + keys)
     return cluster.scene.command("submit", "--nodes", 1, "--wait", "flood", "pond.toml", code=code)
+
+
+def test_a_run_whose_files_cannot_be_read_shows_no_other_runs_map(cluster, page):
+    complete_a_pond(cluster, "")
+    cluster.submit("short", nodes=3, hold_seconds=0)
+    page.route("**/api/runs/2/files", lambda route: route.fulfill(status=503, body="no holder answers"))
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        expect(page.locator("#drawings img")).to_be_visible()
+        page.get_by_role("link", name="short").click()
+        expect(page.locator("#files")).to_have_text("no holder answers")
+        assert not page.locator("#drawings img").is_visible()
+
+
+def test_the_list_marks_an_ensemble_that_failed_in_part(cluster, page):
+    members = "[matrix]\nflow.wild.inflow = [{ line = [[50, 0], [50, 400]], m3_s = 1e6 }]\nflow.calm.rain_mm_h = 5"
+    assert "1 of 2 members failed" in complete_a_pond(cluster, members, code=1)
+    with started("web") as address:
+        page.goto(address)
+        assert "failed" in page.locator("#runs tbody tr").inner_text()
+
+
+def test_the_page_calls_a_drained_machine_drained(cluster, page):
+    cluster.scene.command("cluster", "drain", "m2", "--credentials", "cluster/admin.pem")
+    with started("web") as address:
+        page.goto(address)
+        assert page.locator("#machines .badge", has_text="drain").text_content() == "drained"
+
+
+def test_a_hydrograph_has_the_name_of_a_gauge_that_begins_with_a_minus(cluster, page):
+    complete_a_pond(cluster, "gauge = [{ name = '-5 km', x = 50, y = 50 }]")
+    with started("web") as address:
+        page.goto(f"{address}#1")
+        assert "'-5 km" not in page.locator("#drawings", has_text="-5 km").text_content()
+
+
+def test_a_run_with_a_blank_name_has_a_link(cluster, page):
+    cluster.submit(" ", nodes=3, hold_seconds=0)
+    with started("web") as address:
+        page.goto(address)
+        assert page.locator("#runs a").text_content().strip()
+
+
+def test_the_event_of_a_scripts_failure_names_its_cause(cluster):
+    script = cluster.scene.script("with ll.Flow():\n    raise ValueError('no such basin')")
+    assert "no such basin" in cluster.scene.command("submit", "--nodes", 1, "--wait", script, code=1)
+    lines = map(json.loads, cluster.scene.command("logs", 1, "--json").splitlines())
+    assert any("no such basin" in line["text"] for line in lines if not line["printed"])
 
 
 class KnownIssue(Exception):
@@ -321,60 +418,6 @@ known_issue = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="see the 
 def should_hold(is_right):
     if not is_right:
         raise KnownIssue
-
-
-@known_issue
-def test_known_issue_a_run_whose_files_cannot_be_read_shows_no_other_runs_map(cluster, page):
-    complete_a_pond(cluster, "")
-    cluster.submit("short", nodes=3, hold_seconds=0)
-    page.route("**/api/runs/2/files", lambda route: route.fulfill(status=503, body="no holder answers"))
-    with started("web") as address:
-        page.goto(f"{address}#1")
-        expect(page.locator("#drawings img")).to_be_visible()
-        page.get_by_role("link", name="short").click()
-        expect(page.locator("#files")).to_have_text("no holder answers")
-        should_hold(not page.locator("#drawings img").is_visible())
-
-
-@known_issue
-def test_known_issue_the_list_marks_an_ensemble_that_failed_in_part(cluster, page):
-    members = "[matrix]\nflow.wild.inflow = [{ line = [[50, 0], [50, 400]], m3_s = 1e6 }]\nflow.calm.rain_mm_h = 5"
-    assert "1 of 2 members failed" in complete_a_pond(cluster, members, code=1)
-    with started("web") as address:
-        page.goto(address)
-        should_hold("failed" in page.locator("#runs tbody tr").inner_text())
-
-
-@known_issue
-def test_known_issue_the_page_calls_a_drained_machine_drained(cluster, page):
-    cluster.scene.command("cluster", "drain", "m2", "--credentials", "cluster/admin.pem")
-    with started("web") as address:
-        page.goto(address)
-        should_hold(page.locator("#machines .badge", has_text="drain").text_content() == "drained")
-
-
-@known_issue
-def test_known_issue_a_hydrograph_has_the_name_of_a_gauge_that_begins_with_a_minus(cluster, page):
-    complete_a_pond(cluster, "gauge = [{ name = '-5 km', x = 50, y = 50 }]")
-    with started("web") as address:
-        page.goto(f"{address}#1")
-        should_hold("'-5 km" not in page.locator("#drawings", has_text="-5 km").text_content())
-
-
-@known_issue
-def test_known_issue_a_run_with_a_blank_name_has_a_link(cluster, page):
-    cluster.submit(" ", nodes=3, hold_seconds=0)
-    with started("web") as address:
-        page.goto(address)
-        should_hold(page.locator("#runs a").text_content().strip())
-
-
-@known_issue
-def test_known_issue_the_event_of_a_scripts_failure_names_its_cause(cluster):
-    script = cluster.scene.script("with ll.Flow():\n    raise ValueError('no such basin')")
-    assert "no such basin" in cluster.scene.command("submit", "--nodes", 1, "--wait", script, code=1)
-    lines = map(json.loads, cluster.scene.command("logs", 1, "--json").splitlines())
-    should_hold(any("no such basin" in line["text"] for line in lines if not line["printed"]))
 
 
 @known_issue

@@ -604,7 +604,7 @@ impl Runner {
         }
         self.printed.finish(outcome != Outcome::Complete && (self.is_cancelled || !self.gives_way), &mut self.log);
         if let Outcome::Failed { error, .. } = &outcome {
-            self.note(format!("{}: {}", Line::FAILURE, error.lines().next().unwrap_or_default()));
+            self.note(format!("{}: {error}", Line::FAILURE));
         }
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
         let (requeues, log) = (outcome == Outcome::Cancelled && self.gives_way && !self.is_cancelled, self.take_log());

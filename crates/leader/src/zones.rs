@@ -1,6 +1,6 @@
 //! Whether files and saves lie far enough apart, by the rule of [`Spread`], and which zones the cluster could lose.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use ledgerline_api::ZoneView;
@@ -67,14 +67,18 @@ impl Live {
     }
 
     /// The zones that machines name, and for each the first thing that its loss would take or stop.
+    /// A machine that names none is a zone by itself, which is listed under the machine's name if it is needed.
     pub fn zone_views(&self, registry: &Registry, electorates: &[Vec<MachineId>]) -> Vec<ZoneView> {
+        let profiles = || registry.members().map(|(_, it)| &it.profile);
+        let named = HashSet::<_>::from_iter(profiles().filter(|it| it.zone.is_some()).map(|it| it.place().zone));
+        if named.is_empty() {
+            return Vec::new();
+        }
         let mut zones = BTreeMap::new();
-        for (name, profile) in registry.members().filter_map(|(_, it)| Some((it.profile.zone.as_ref()?, &it.profile))) {
+        for profile in profiles() {
+            let name = profile.zone.as_ref().unwrap_or(&profile.name);
             let new = || ZoneView { name: name.clone(), machines: 0, needed_for: None };
             zones.entry(profile.place().zone).or_insert_with(new).machines += 1;
-        }
-        if zones.is_empty() {
-            return Vec::new();
         }
         let up = |id| Some(self.session(id)?.place);
         for (&zone, view) in &mut zones {
@@ -101,6 +105,7 @@ impl Live {
                 judge(self.files.holders(blob).filter_map(up).collect(), &[], &|| format!("the files of run {id}"));
             }
         }
+        zones.retain(|zone, view| named.contains(zone) || view.needed_for.is_some());
         let mut zones = Vec::from_iter(zones.into_values());
         zones.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         zones

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use ledgerline_api::RunId;
 use ledgerline_api::options::Priority;
+use ledgerline_api::sizing::Shape;
 
 use crate::demand::cores;
 use crate::{Demand, Leeway, Room, Running};
@@ -90,8 +91,16 @@ impl Waits {
         let are_free = if free == 1 { "1 is free".into() } else { format!("{free} are free") };
         if !demand.can_restart(&self.free) {
             return Some("it needs memory on the machines that hold its saves".into());
-        } else if demand.open.is_some() {
-            return Some(format!("it needs its share of the cores, and {are_free}"));
+        } else if let Some(open) = demand.open {
+            let least = demand.shaped(Shape { nodes: 1, workers: open.workers.unwrap_or(1) });
+            let with_cores = self.free.values().filter(|it| it.cores >= least.node_size.cores);
+            return Some(match with_cores.map(|&it| least.slots(it)).max() {
+                Some(0) => format!(
+                    "it needs {} of memory for a node, and no machine with free cores has that",
+                    ByteSize(least.node_size.memory)
+                ),
+                _ => format!("it needs its share of the cores, and {are_free}"),
+            });
         } else if demand.cores() > free {
             return Some(format!("it needs {}, and {are_free}", count(demand.cores(), "core")));
         } else if demand.fits(&self.free) {

@@ -13,6 +13,9 @@ function shape(tag, attributes, ...children) {
   return made;
 }
 
+// In a table, a name that starts like a spreadsheet's formula has an apostrophe before it.
+const nameIn = (heading) => heading.replace(/^'(?=\s*[=+@-])/, "");
+
 // Only the headings of a flood's tables can be quoted.
 function columnsOf(csv) {
   const [head] = csv.match(/^(?:"[^"]*"|[^"\n]+)*/);
@@ -20,7 +23,7 @@ function columnsOf(csv) {
   return [...head.matchAll(/"((?:[^"]|"")*)"|[^,]+/g)].map(([plain, quoted], at) => {
     const points = rows.map((row) => [row[0], row[at]]).filter(([, value]) => Number.isFinite(value));
     const peak = points.reduce((most, [, value]) => (Math.abs(value) > Math.abs(most) ? value : most), 0);
-    return { name: quoted?.replaceAll('""', '"') ?? plain, points, peak };
+    return { name: nameIn(quoted?.replaceAll('""', '"') ?? plain), points, peak };
   });
 }
 

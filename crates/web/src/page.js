@@ -35,13 +35,22 @@ function bar(run) {
 
 const timeLeft = (run) => (run.seconds_left === null ? "" : `about ${duration(run.seconds_left)}`);
 
+// A run is complete although a part of it, such as an ensemble's member, has failed.
+const runBadge = (run) => badge(run.state === "complete" && run.error ? "failed in part" : run.state);
+
+function machineBadge({ on_notice, up, awaited, standing, empty }) {
+  if (on_notice) return badge("leaving");
+  if (!up) return badge(awaited ? "awaited" : "down");
+  return badge(standing === "draining" && empty ? "drained" : standing);
+}
+
 function showRuns({ runs, older_runs, now }, chosen) {
   const row = (run) => [
     `${run.run}`,
-    element("a", { href: `#${run.run}` }, run.name || "(no name)"),
+    element("a", { href: `#${run.run}` }, run.name.trim() || "(no name)"),
     run.owner,
     run.priority,
-    badge(run.state),
+    runBadge(run),
     number(run.node_count),
     run.inputs_lost ?? run.waiting ?? (run.fraction !== null && element("span", {}, bar(run), percent(run.fraction))),
     duration((run.ended ?? now) - (run.started ?? run.submitted)),
@@ -58,20 +67,24 @@ function showRuns({ runs, older_runs, now }, chosen) {
 
 function showCluster({ cluster: { machines, short_of_copies }, runs }) {
   const up = machines.filter((machine) => machine.up);
-  const cores = (kind) => number(up.reduce((sum, machine) => sum + machine[kind].cores, 0));
+  const awaited = machines.filter((machine) => machine.awaited).length;
+  const cores = (of) => number(up.reduce((sum, machine) => sum + of(machine).cores, 0));
+  // A machine that takes no more work has no free core.
+  const offered = ({ standing, on_notice, size, used }) => (standing === "active" && !on_notice ? size : used);
   const queued = runs.filter((run) => run.state === "queued").length;
   const facts = [
     `${number(up.length)} of ${count(machines.length, "machine")} up`,
-    `${cores("used")} of ${cores("size")} cores taken`,
+    awaited && `${number(awaited)} awaited`,
+    `${cores(({ used }) => used)} of ${cores(offered)} cores taken`,
     `${count(queued, "run")} queued`,
-    short_of_copies && `${count(short_of_copies, "file")} short of a copy`,
+    short_of_copies && `${count(short_of_copies, "file")} ${awaited ? "may be short" : "short"} of a copy`,
   ];
   fill("summary", facts.filter(Boolean).join(" · "));
   const row = (machine) => [
     machine.name,
     machine.address,
     machine.zone,
-    badge(machine.on_notice ? "leaving" : machine.up ? machine.standing : machine.awaited ? "awaited" : "down"),
+    machineBadge(machine),
     machine.leader ? "leader" : machine.voter && "voter",
     `${machine.used.cores} of ${machine.size.cores}`,
     `${bytes(machine.used.memory)} of ${bytes(machine.size.memory)}`,
@@ -100,7 +113,7 @@ function showStanding(run) {
   const alert = (...children) => element("p", { className: "alert" }, ...children);
   fill(
     "standing",
-    element("h2", {}, `Run ${run.run}: `, element("bdi", {}, run.name), " ", badge(run.state)),
+    element("h2", {}, `Run ${run.run}: `, element("bdi", {}, run.name), " ", runBadge(run)),
     run.waiting && note(run.waiting),
     run.error && alert(run.error),
     missing.length && alert(`${count(run.missing_tiles.length, "tile")} missing: `, ...missing),

@@ -59,7 +59,10 @@ function giveUp(own, error) {
 export function showResults({ run, state, early_parts }) {
   const stage = `${state === "complete"} ${early_parts}`;
   if (shown.run === run && (shown.stage === stage || shown.isLoading)) return;
-  byId("results").hidden ||= shown.run !== run;
+  if (shown.run !== run) {
+    ["folder", "files", "drawings"].forEach((id) => fill(id));
+    byId("results").hidden = byId("folders").hidden = true;
+  }
   const own = (shown = { run, stage, isLoading: true });
   load(own, run)
     .catch((error) => giveUp(own, error))

@@ -171,7 +171,8 @@ fn describe(view: &ClusterView) -> String {
         text += "fewer than three voters are up, so the loss of one more would stop the registry\n";
     }
     if view.short_of_copies > 0 {
-        let _ = writeln!(text, "short of a copy: {}", count(view.short_of_copies, "file"));
+        let doubt = if view.machines.iter().any(|it| it.awaited) { ", unless an awaited machine has one" } else { "" };
+        let _ = writeln!(text, "short of a copy: {}{doubt}", count(view.short_of_copies, "file"));
     }
     if !view.high_priority.is_empty() {
         let _ = writeln!(text, "may use --priority high: {}", view.high_priority.join(", "));

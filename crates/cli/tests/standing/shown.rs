@@ -165,19 +165,17 @@ fn a_runs_failure_is_among_its_events() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_wettest_member_may_be_one_that_has_ended() {
+fn the_wettest_member_may_be_one_that_has_ended() {
     let figures = figures_of(
         "members_at_once = 1\n[[member]]\nname = \"high\"\ninflow = [{ x = 10, y = 320, m3_s = 500 }]\n\
          [[member]]\nname = \"low\"\n",
     );
     assert_eq!(figures["members solved"], "2 of 2");
-    assert_eq!(figures["wettest member"], "high", "known issue");
+    assert_eq!(figures["wettest member"], "high");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_new_leader_calls_no_file_short_of_a_copy_while_it_awaits_the_holder() {
+fn a_new_leader_says_that_an_awaited_machine_may_have_the_copies_that_it_lacks() {
     let scene = Scene::new();
     let mut cluster = StandIn::founded(&scene, 2, "--cores 1 --voters 1 --silence 600");
     cluster.ask("ana", &format!("submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 64, 2)))).says(0, &[]);
@@ -186,5 +184,6 @@ fn known_issue_a_new_leader_calls_no_file_short_of_a_copy_while_it_awaits_the_ho
     cluster.restart(0);
     let status = cluster.json("admin", "cluster status --json");
     assert_eq!(status["machines"][1]["awaited"], true);
-    assert_eq!(status["short_of_copies"], 0, "known issue");
+    assert_ne!(status["short_of_copies"], 0, "0 says that it is safe to lose a machine");
+    cluster.ask("admin", "cluster status").says(0, &["unless an awaited machine has one"]);
 }

@@ -111,8 +111,7 @@ fn small_runs_start_in_two_zones_and_restart_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_sole_voter_without_a_zone_is_not_said_to_be_dispensable() {
+fn a_sole_voter_without_a_zone_is_not_said_to_be_dispensable() {
     let scene = Scene::new();
     let mut cluster = in_zones(&scene, "abc");
     assert_eq!(cluster.machines[0].command.pop().unwrap(), "--zone=a");
@@ -121,5 +120,5 @@ fn known_issue_a_sole_voter_without_a_zone_is_not_said_to_be_dispensable() {
     cluster.until_whole(1);
     let shown = wait_for("the head", || Some(status(&cluster)).filter(|it| it["machines"][0]["up"] == true));
     assert_eq!(shown["machines"][0]["leader"], true);
-    assert!(!shown["any_zone_may_go"].as_bool().unwrap(), "known issue");
+    assert!(!shown["any_zone_may_go"].as_bool().unwrap());
 }

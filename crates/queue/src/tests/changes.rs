@@ -243,12 +243,11 @@ fn a_deep_queue_on_a_large_cluster_fills_it_fairly_in_one_decision() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_with_no_size_is_told_that_it_lacks_memory() {
+fn a_run_with_no_size_is_told_that_it_lacks_memory() {
     let mut hog = Job::fixed("ana", 4, 99.0);
     hog.demand.node_size.memory = 4;
     let mut world = World::new(4, 4, vec![hog, Job::flood("ben", 8, 100.0).at(1.0)]);
     let why = world.until(5.0).explain(1);
     assert_eq!([world.jobs[0].sizes(), world.jobs[1].sizes()], [vec![4], vec![]]);
-    assert!(why.contains("memory"), "known issue: {why}");
+    assert!(why.contains("memory"), "{why}");
 }
