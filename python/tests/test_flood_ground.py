@@ -5,8 +5,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import rasterio
 from conftest import COMMAND, ROOT, open_bug
-from floods import CLOSED, attempt, centres, is_refused, known_issue, on_array, solve, write_grid
+from floods import CLOSED, attempt, cells, centres, is_refused, on_array, solve, write_grid
 from ledgerline.flood import Raster, run
 
 east, north = centres(60, 60, 1)
@@ -64,17 +65,50 @@ def test_ground_may_not_change_under_water_that_the_maps_do_not_count():
     assert "the terrain has changed" in attempt("second", 20, keys + 'continue_from = "first"').stderr
 
 
-@known_issue
-def test_known_issue_a_coast_of_cliffs_and_a_beach_is_taken_for_a_clip():
+def test_a_coast_of_cliffs_and_a_beach_is_no_clip():
     write_grid(60, 60, 30, lambda x, y: np.where(WEST_OF_A_COAST, 0, 0.02 * east + np.clip(north - 15, 0, 20) + ROUGH))
     Path("dem.asc").write_text(Path("dem.asc").read_text().replace("NODATA_value -9999\n", ""))
     assert "cells of 0" not in attempt("out", 1, CLOSED + "rain_mm_h = 1").stderr
 
 
+@pytest.mark.parametrize("cell_m", [1, 10])
+def test_a_low_winding_rim_that_is_steeper_than_a_shore_is_in_doubt(cell_m):
+    assert is_refused("cells of 0", np.where(WEST_OF_A_COAST, 0, 3 + ROUGH), cell_m)
+
+
 @open_bug
 def test_known_issue_a_gap_of_zeros_with_a_low_winding_rim_is_a_sea():
-    assert is_refused("cells of 0", np.where(east < 20, 0, 3 + ROUGH), 1)
-    assert is_refused("cells of 0", np.where(WEST_OF_A_COAST, 0, 3 + ROUGH), 1), "known issue"
+    assert is_refused("cells of 0", np.where(east < 20, 0, 3 + ROUGH), 30)
+    assert is_refused("cells of 0", np.where(WEST_OF_A_COAST, 0, 3 + ROUGH), 30), "known issue"
+
+
+def test_zeros_round_a_narrow_valley_are_in_doubt():
+    assert is_refused("cells of 0", np.where(abs(north - 30 + 9 * np.sin(east / 6)) > 6, 0, 3 + ROUGH), 30)
+
+
+def write_without_nodata(ground):
+    corner = rasterio.Affine(2, 0, 0, 0, -2, 2 * len(ground))
+    with rasterio.open("dem.tif", "w", "GTiff", *ground.shape, 1, None, corner, "float32", compress="zstd") as file:
+        file.write(ground, 1)
+
+
+@pytest.mark.parametrize("land_m", [20, 200])
+def test_a_key_settles_what_zeros_are(land_m):
+    write_without_nodata(np.where(BEYOND_A_CIRCLE, 0, land_m + ROUGH))
+    keys = 'edges = "closed"\ninitial_level_m = 1\nterrain = '
+    assert '{ file = "dem.tif", zeros = "?" }' in attempt("out", 1, keys + '"dem.tif"').stderr
+    for zeros, depth in ("ground", 1), ("nodata", -9999):
+        assert cells(solve("out", 1, keys + f'{{ file = "dem.tif", zeros = "{zeros}" }}') / "depth.tif")[0, 0] == depth
+
+
+@pytest.mark.parametrize("side", [3000, 4200])
+def test_a_missing_tile_is_found_anywhere_in_a_large_terrain(side):
+    for row in 66, 130:
+        ground = np.tile(3 + ROUGH, (side // 60, side // 60))
+        ground[row : row + 50, 100:150] = 0
+        write_without_nodata(ground)
+        done = attempt("out", 0.1, 'terrain = "dem.tif"\nedges = "closed"\nrain_mm_h = 1')
+        assert done.returncode == 2 and "cells of 0" in done.stderr
 
 
 @open_bug

@@ -11,8 +11,8 @@ use super::system::Crs;
 /// No datum is further from WGS 84. Those of some islands are nearly so far.
 const SHIFT_MAX_M: f64 = 3000.0;
 /// EPSG's shifts that add seconds of arc to the longitude and the latitude, from one datum to another. The registry lacks that method.
-const OFFSETS: [(u32, u32, Place); 3] =
-    [(1048, 6162, (10.405, 0.0)), (6120, 6121, (0.28, -5.86)), (6600, 6326, (4.4, -18.0))];
+const OFFSETS: [(u32, u32, Place); 4] =
+    [(1048, 6162, (10.405, 0.0)), (6120, 6121, (0.28, -5.86)), (6600, 6326, (4.4, -18.0)), (6751, 6245, (0.0, 0.0))];
 /// WGS 84, and ETRS89, which is within a metre. Some of Europe's datums have a shift only to that.
 const COMMON: [u32; 2] = [6326, 6258];
 /// Others have one only to ED50.
