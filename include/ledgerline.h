@@ -233,7 +233,7 @@ void ll_end_export_now(struct ll_flow *flow);
 // Writes a small result file that the program itself has made, the same on every node.
 void ll_write_file(struct ll_flow *flow, const char *file, const void *content, size_t bytes);
 
-// Adds a number to report.json.
+// Adds a number to report.json. One that JSON lacks becomes the text "NaN", "inf" or "-inf".
 void ll_report(struct ll_flow *flow, const char *key, double value);
 
 // Shows a number under a label on the page and in `ps`, in place of its last value.

@@ -28,4 +28,4 @@ A model testing it found that a `SystemExit` is no harmless way to end a script.
 | `except: remove(output); raise` deleted a good run's file | Inside such a `try` nothing is raised, and the node closes its files where it stands. Its `finally` then doesn't run |
 | `with database, ll.Flow()` rolled back | The other blocks of that function end well first. A trace stops the script at the next line |
 
-A C exit handler that ends in `_exit` now ends the node before it delivers, so the run fails.
+[One rule](how-a-script-ends.md) has since replaced these three. The fix also [failed a run whose exit handler calls `_exit`](bug-a-sudden-exit-failed-the-run.md).

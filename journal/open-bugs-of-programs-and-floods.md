@@ -8,8 +8,6 @@ Only one assertion of each may fail, so a broken set-up doesn't pass for the bug
 | what happens | cause | in 0.6.0 |
 | --- | --- | --- |
 | A breach razes the next dike, 25 m away, and 0.98 m of water stands in a dry polder | [The rule for berms](bug-a-breach-razed-the-next-dike.md) has no greatest width. With a floor at 4 m and land at 5 m, a wall of 6.8 m shows it, and one of 7.2 m is rightly refused | the same |
-| A thread that is still writing when the flow ends is cut off on nodes, with exit code 0 | The first fix waited for threads, and hung on those that later lines stop. The second waits for none | the same |
-| A `with` block round the function that holds the flow doesn't commit, or cleans up as after a failure | It sees a `SystemExit`. `after_other_blocks` looks only at the flow's own frame | no commit either, but no clean-up on nodes |
 | A resume is refused for an old log that Fortran opens, closes, and writes over a second later | Opening and closing makes a file an input, so that a user's later edit counts | resumed |
 
 A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s for 3.2 s with 30 early exports. That is [a known cost](bug-a-cut-off-childs-value-was-saved.md).
@@ -18,11 +16,8 @@ A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s 
 
 | what happens | found by a model testing | cause |
 | --- | --- | --- |
-| A `finally` beside a bare `except` doesn't run on nodes | its own fix | The node closes at once, or else the `except` would take its exit for a failure |
-| An exit handler that calls `_exit(0)` fails the run. This is new | the fixes | Results are delivered after the program's handlers |
 | Unlike builds of one source archive are mixed. This is new | the fixes | Machines compare the source's hash and a count of compiled modules, since sound builds differ in their bytes |
 | A resume on a cluster mixes two versions of an undeclared file: 5,997 for 6,000 | its own fix | Only `run` watches what a program reads |
-| `ll_report` writes NaN as `null` | the clients | JSON has no NaN. Python refuses it, and C doesn't |
 | `cell.index` inside another argument takes its row for a layer | the APIs | [It is known only as a whole argument](bug-a-cells-row-was-taken-for-a-layer.md) |
 | A task on `Grid::tile` leaves old halos | the APIs | [It writes no rims](bug-for-each-left-old-halos.md) |
 | Undeclared zeros with a low, winding rim are a sea | the README's limits | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |

@@ -1,10 +1,8 @@
 """The list that a script writes."""
 
-import atexit
 import contextlib
 import json
 import operator
-import os
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, overload
@@ -26,9 +24,6 @@ Recipe: TypeAlias = Callable[[NDArray[Any], Block], None]
 _BLOCKS = Placement.blocks()
 _SECOND_FLOW = (
     "the script opens a second flow, and a run has one. Put all the work in one flow, or start a run for each"
-)
-_AFTER_THE_BLOCK = (
-    "the script went on after its flow, since it may open another, and failed. The results don't exist yet"
 )
 
 
@@ -81,41 +76,22 @@ class Flow:
             except Error as refusal:
                 with self._settings:
                     self._session.close(str(refusal))
+        if error is not None and not succeeded:
+            # The script's own exception goes on its way.
+            with self._settings, contextlib.suppress(Error):
+                self._session.close(_process.describe(error))
+            return
         # To end here might pass the first of several flows off as the whole script.
         goes_on = error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1))
-        if succeeded and _process.ON_NODE:
+        if _process.ON_NODE:
+            # A node never returns from closing, so first the script ends and finishes its own files.
             with self._settings:
                 self._session.end()
-        # A node never returns from closing, so first the script ends and finishes its own files.
-        if goes_on:
-            atexit.register(self._close_at_exit, _ending.Script(sys._getframe(1)) if _process.ON_NODE else None)
-            return
-        if succeeded and _process.ON_NODE and _ending.reaches_exit_handlers():
-            _ending.Script(sys._getframe(1)).end(self._close_at_exit)
-            return
-        with self._settings:
-            if error is None or succeeded:
-                self._session.close(_ending.finish_files() if _process.ON_NODE else None)
-            else:
-                # The script's own exception goes on its way.
-                with contextlib.suppress(Error):
-                    self._session.close(_process.describe(error))
-        if succeeded and _process.LAUNCHED:
-            _ending.after_other_blocks(sys._getframe(1), sys.exit)
-
-    def _close_at_exit(self, script: _ending.Script | None) -> None:
-        uncaught = getattr(sys, "last_value", None)
-        failure = uncaught and f"{_AFTER_THE_BLOCK}\n{_process.describe(uncaught)}"
-        if script:
-            failure = failure or script.bad_exit()
-            atexit.unregister(self._close_at_exit)
-            _ending.run_exit_handlers()
-            failure = _ending.finish_files(script.frames) or failure
-        try:
-            self._session.close(failure)
-        except Error as error:
-            print(error, file=sys.stderr)
-            os._exit(1)
+        elif not goes_on:
+            with self._settings:
+                self._session.close(None)
+        if _process.LAUNCHED or _process.ON_NODE:
+            _ending.Script(self._session, sys._getframe(1), stop=error is None and not goes_on)
 
     @property
     def _session(self) -> Session:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from . import _outputs
 from ._native import Each, Kernel
+from ._own_files import drop_variables_at_exit
 from ._source import inner, name_of, number_of
 from ._values import unmasked
 from ._watcher import Watcher
@@ -72,6 +73,7 @@ def kernel(function: Callable[..., None] | None = None, *, pure: bool = False) -
     modes = {key: _role(parameter.annotation, names) for key, parameter in signature.parameters.items()}
     outputs = {key: place for place, (key, mode) in enumerate(modes.items()) if mode in _OUTPUTS}
     body = _outputs.guard(_by_position(function, signature), outputs)
+    drop_variables_at_exit()
     watcher = Watcher(body, function, pure)
     run = watcher.for_later if pure else watcher.run
     made = _make(name, run, modes, signature, (number_of(function), pure, watcher.native))

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, ROOT, compile_with, open_bug
+from conftest import COMMAND, ROOT, compile_with
 
 HEAD = r"""
 #include <ledgerline.h>
@@ -422,8 +422,8 @@ def test_rounding_and_traps_hold_in_pure_kernels_and_not_in_the_library(scene, b
     assert "divide" in scene.command("run", *way.split(), "--out", "trapped", made, 0, code=1)
 
 
-@open_bug
-def test_known_issue_a_reported_nan_becomes_null(scene, built):
-    text = 'int main(void) { ll_flow *flow = ll_open(); ll_report(flow, "peak", NAN); return ll_close(flow); }'
-    if scene.completes("--sequential", program(built, f"#include <math.h>\n{text}")):
-        assert json.loads(Path("out/report.json").read_text())["peak"] is not None, "known issue"
+@pytest.mark.parametrize(("value", "written"), [("NAN", "NaN"), ("-INFINITY", "-inf")])
+def test_a_reported_number_that_json_cannot_hold_becomes_text(scene, built, value, written):
+    text = 'int main(void) { ll_flow *flow = ll_open(); ll_report(flow, "peak", VALUE); return ll_close(flow); }'
+    made = program(built, f"#include <math.h>\n{text.replace('VALUE', value)}")
+    assert scene.run("--nodes", 2, made).report["peak"] == written

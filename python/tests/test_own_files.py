@@ -1,13 +1,15 @@
 """A file that a program writes for itself is as whole on nodes as it is alone, or else the run fails."""
 
 import gzip
+import sqlite3
 import subprocess
 import sys
+import textwrap
 import zipfile
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, compile_with, open_bug
+from conftest import PATIENCE, compile_with
 from test_c_on_nodes import program
 
 ON_A_NODE = "--nodes", 1, "--output", "gauge"
@@ -50,6 +52,7 @@ SCRIPTS = {
     "in one block with the flow": "with open('gauge', 'w') as log, ll.Flow() as flow: log.write('whole')",
     "in a finally": f"try:\n    {FLOW} pass\nfinally: open('gauge', 'w').write('whole')",
     "beside a thread and a process that later lines stop": "import multiprocessing as m, threading as t\n"
+    "m.set_start_method('fork')\n"
     "stop = m.Event()\nt.Thread(target=stop.wait).start()\nm.Process(target=stop.wait).start()\n"
     f"log = open('gauge', 'w')\n{FLOW} log.write('whole')\nstop.set()",
     "deleted after any failure": f"log = open('gauge', 'w')\ntry:\n    {FLOW} log.write('whole')\n"
@@ -65,9 +68,28 @@ SCRIPTS = {
 }
 
 
+KERNEL = "@ll.kernel\ndef step(x: ll.Update): x += 1\n"
+
+
+def test_a_kernel_keeps_no_file_open_under_plain_python(scene):
+    script = scene.script(f"{KERNEL}log = open('gauge', 'w')\n{FLOW} step(flow.tile('x', 1)); log.write('whole')")
+    subprocess.run([sys.executable, script], check=True, timeout=PATIENCE)
+    assert Path("gauge").read_text() == "whole"
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_an_exit_code_that_the_block_returns_counts(scene, way):
+    script = scene.script(
+        f"import sys\ndef main():\n  {FLOW}\n    if sys.argv[1:]: return 7\n  ll.load()\nsys.exit(main())"
+    )
+    scene.run(way, script)
+    assert "7" in scene.fail(way, script, "fails")
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
 @pytest.mark.parametrize("how", SCRIPTS)
-def test_a_scripts_file(scene, how):
-    scene.run(*ON_A_NODE, scene.script(SCRIPTS[how]))
+def test_a_scripts_file(scene, how, way):
+    scene.run(way, "--output", "gauge", scene.script(KERNEL + SCRIPTS[how]))
     opener = {"gzip": gzip.open, "zip": lambda path, _: zipfile.Path(path, "a").open("rb")}.get(how, open)
     with opener("gauge", "rb") as file:
         assert file.read() == b"whole"
@@ -112,27 +134,109 @@ def test_a_node_whose_script_has_ended_still_gives_first_values_to_a_restarted_o
     assert results["total"] == 5 and results.report["recoveries"] == 1
 
 
-CUT_SHORT = {
-    "a finally beside a bare except": f"try:\n    {FLOW} pass\nexcept: raise\nfinally: write()",
-    "a block in the caller": "import contextlib\n@contextlib.contextmanager\ndef kept():\n  yield\n  write()\n"
-    f"def main():\n  {FLOW} pass\nwith kept(): main()",
-    "a thread that outlasts the script": "import threading as t\n"
-    f"t.Thread(target=lambda: (t.main_thread().join(), write())).start()\n{FLOW} pass",
+AROUND = """
+    import atexit, contextlib, multiprocessing, os, queue, sqlite3, sys, threading, time
+    from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+    multiprocessing.set_start_method("fork")
+
+    def note(word):
+        with open("gauge", "a") as file:
+            print(word, file=file)
+
+    @contextlib.contextmanager
+    def kept():
+        try:
+            yield
+        except BaseException:
+            note("undone")
+            raise
+        note("kept")
+
+    class Kept(contextlib.AbstractContextManager):
+        def __exit__(self, *failure):
+            note("undone" if any(failure) else "kept")
+
+    def write_all(words):
+        for word in iter(words.get, None):
+            note(word)
+
+    def main():
+        with ll.Flow() as flow:
+            flow.export(flow.tile("y", 1))
+        LATER
+"""
+# Each notes "kept" once.
+ENDINGS = {
+    "a finally beside a bare except": "try:\n  main()\nexcept:\n  note('undone')\n  raise\nfinally:\n  note('kept')",
+    "a block in the caller": "with kept(): main()",
+    "a block with later lines": "with Kept():\n  main()\n  try:\n    note('later')\n  finally:\n    note('later')",
+    "a stack": "with contextlib.ExitStack() as stack:\n  stack.enter_context(kept())\n  main()",
+    "a deaf block": "with kept():\n  with contextlib.suppress(BaseException):\n    main()\n  note('later')",
+    "a use of the result": "with kept():\n  note(main() or 'later')",
+    "a thread that outlasts it": "threading.Thread(target=lambda: (threading.main_thread().join(), note('kept')))"
+    ".start()\nmain()",
+    "a thread that a finally stops": "threading.Thread(target=write_all, args=[words := queue.Queue()]).start()\n"
+    "try:\n  main()\nfinally:\n  words.put('kept')\n  words.put(None)",
+    "executors": "ProcessPoolExecutor(1).submit(int).result()\nThreadPoolExecutor().submit(note, 'kept')\nmain()\n"
+    "note('later')",
+    "a process that outlasts the script": "words = multiprocessing.SimpleQueue()\n"
+    "multiprocessing.Process(target=write_all, args=[words]).start()\n"
+    "atexit.register(lambda: (words.put('kept'), words.put(None)))\nmain()",
+    "a sudden exit at the end": "atexit.register(os._exit, 0)\natexit.register(note, 'kept')\nmain()",
 }
 
 
-@open_bug
-@pytest.mark.parametrize("how", CUT_SHORT)
-def test_known_issue_a_scripts_last_writes_are_skipped(scene, how):
-    script = scene.script(f"def write(): open('gauge', 'w').close()\n{CUT_SHORT[how]}")
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+@pytest.mark.parametrize("later", ["", "ll.load()"])
+@pytest.mark.parametrize("how", ENDINGS)
+def test_a_script_ends_as_if_its_functions_returned(scene, how, later, way):
+    script = around(scene, later, ENDINGS[how])
     subprocess.run([sys.executable, script], check=True, timeout=PATIENCE)
+    assert Path("gauge").read_text().replace("later", "").split() == ["kept"]
     Path("gauge").unlink()
-    scene.run(*ON_A_NODE, script)
-    assert Path("gauge").exists(), "known issue"
+    scene.run(way, "--output", "gauge", script)
+    assert Path("gauge").read_text().split() == ["kept"]
 
 
-@open_bug
-def test_known_issue_an_exit_handler_that_ends_the_process_fails_the_run(scene, built):
+def around(scene, later, rest):
+    return scene.script(textwrap.dedent(AROUND).replace("LATER", later.replace("\n", "\n    ")) + rest)
+
+
+WRITER = "(writer := threading.Thread(target=write_all, args=[words := queue.Queue()], name='writer')).start()\nmain()"
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_a_script_goes_on_until_its_thread_has_ended(scene, way):
+    later = "words.put('kept')\nwords.put(None)\nwriter.join()\nnote('later')"
+    scene.run(way, "--output", "gauge", around(scene, later, WRITER))
+    assert Path("gauge").read_text().split() == ["kept"]
+
+
+def test_a_thread_that_can_never_be_stopped_fails_the_run(scene):
+    script = around(scene, "ll.load()\nwords.put(None)", "ll._ending._PATIENCE_S = 0\n" + WRITER)
+    assert "while `writer` goes on" in scene.fail(*ON_A_NODE, script)
+    assert "ZeroDivisionError" in scene.fail(*ON_A_NODE, "--fresh", around(scene, "1 / 0\nwords.put(None)", WRITER))
+
+
+def test_a_databases_transaction_is_committed_or_the_run_fails(scene):
+    rest = "base = sqlite3.connect('gauge')\nbase.execute('create table if not exists runs(n)')\n"
+    rest += "with base:\n  base.execute('insert into runs values (1)')\n  main()\nos.remove('gauge')"
+    scene.run(*ON_A_NODE, around(scene, "print('done')", rest))
+    assert sqlite3.connect("gauge").execute("select n from runs").fetchall() == [(1,)]
+    assert "a transaction to finish" in scene.fail(*ON_A_NODE, around(scene, "ll.load()", rest))
+
+
+@pytest.mark.parametrize("later", ["", "ll.load()"])
+def test_a_block_that_fails_to_commit_fails_the_run_and_is_seen_to(scene, later):
+    rest = "class Full(Kept):\n  def __exit__(self, *_): raise OSError('it is full')\n"
+    rest += "try:\n  with kept(), Full():\n    main()\nexcept OSError:\n  note('seen')\n  raise"
+    assert "it is full" in scene.fail(*ON_A_NODE, around(scene, later, rest))
+    assert Path("gauge").read_text().split() == ["undone", "seen"]
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=2"])
+def test_an_exit_handler_may_end_the_process_with_its_own_code(scene, built, way):
     text = "static void leave(void) { _exit(0); }\nint main(void) { atexit(leave); return ll_close(ll_open()); }"
-    scene.run("--nodes", 1, program(built, text.replace("_exit(0);", "")))
-    assert scene.completes("--nodes", 1, program(built, text)), "known issue"
+    scene.run(way, program(built, text))
+    assert "3" in scene.fail(way, program(built, text.replace("_exit(0)", "_Exit(3)")))

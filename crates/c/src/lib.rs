@@ -7,6 +7,7 @@ mod array;
 mod convert;
 mod reduction;
 mod results;
+mod sudden_exit;
 
 use std::collections::HashMap;
 use std::ffi::{c_char, c_int, c_void};

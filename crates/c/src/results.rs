@@ -60,10 +60,17 @@ pub unsafe extern "C" fn ll_write_file(flow: *mut ll_flow, file: *const c_char, 
     unsafe { attempt(flow, write) };
 }
 
-/// Adds a number to report.json.
+/// Adds a number to report.json. One that JSON lacks becomes the text "NaN", "inf" or "-inf".
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ll_report(flow: *mut ll_flow, key: *const c_char, value: f64) {
-    unsafe { attempt(flow, |flow| text(key).map(|key| flow.report(key, value))) };
+    let report = |flow: &mut Flow| {
+        match unsafe { text(key) }? {
+            key if value.is_finite() => flow.report(key, value),
+            key => flow.report(key, value.to_string()),
+        }
+        Ok(())
+    };
+    unsafe { attempt(flow, report) };
 }
 
 /// Shows a number under a label on the page and in `ps`, in place of its last value.

@@ -63,7 +63,7 @@ pub use ledgerline_core::walk::Group;
 use ledgerline_node_io::kernel;
 pub use ledgerline_node_io::{can_get_help, in_pieces, side_by_side};
 #[doc(hidden)]
-pub use only_flow::{forget_flows, unfinished_flow};
+pub use only_flow::{before_sudden_exit, forget_flows, unfinished_flow};
 pub use placement::Placement;
 pub use reduce::Reduction;
 pub use screen::Screen;

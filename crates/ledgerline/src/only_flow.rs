@@ -100,6 +100,7 @@ impl Mark {
 }
 
 extern "C" fn at_exit(status: c_int, _: *mut c_void) {
+    IS_EXITING.store(false, Relaxed);
     let outcome = match status & 0xFF {
         0 => Ok(()),
         code => Err(anyhow!("the program exited with code {code} after its flow had ended")),
@@ -111,6 +112,24 @@ extern "C" fn at_exit(status: c_int, _: *mut c_void) {
         }
     }
     end_closed(outcome);
+}
+
+/// Whether `exit` has begun. It drops its thread's variables before it calls any handler.
+static IS_EXITING: AtomicBool = AtomicBool::new(false);
+
+struct NotesExit;
+
+impl Drop for NotesExit {
+    fn drop(&mut self) {
+        IS_EXITING.store(true, Relaxed);
+    }
+}
+
+/// For a program that calls `_exit`. If one of its exit handlers does, the last handler would never run, so it runs now.
+pub fn before_sudden_exit(status: c_int) {
+    if IS_EXITING.load(Relaxed) && CLOSER.load(Relaxed) == process::id() {
+        at_exit(status, std::ptr::null_mut());
+    }
 }
 
 /// Keeps this code in memory, if it is in a shared library that the program may close before it exits.
@@ -130,6 +149,8 @@ pub(crate) fn stay_loaded() {
 fn watch_exit() {
     stay_loaded();
     CLOSER.store(process::id(), Relaxed);
+    thread_local!(static NOTE: NotesExit = const { NotesExit });
+    _ = NOTE.try_with(|_| ());
     // This makes the linker take it from a static library.
     std::hint::black_box(&DESTRUCTOR);
 }
