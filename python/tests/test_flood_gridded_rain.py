@@ -289,13 +289,13 @@ def test_running_totals_may_start_again_each_day_at_a_stated_hour():
     assert "its last rain is not known" in refusal(4, daily)
 
 
-def test_a_continued_run_takes_old_frames_only_while_they_have_rain_left():
-    frames([0, 6, 6, 6, 0, 0]).to_netcdf("r.nc")
+def test_a_continued_run_takes_a_storm_that_is_over_but_no_old_log_of_dry_hours():
     continued = '"r.nc"\ncontinue_from = "first"'
-    solve("first", 12600, SITE + '"r.nc"\nkeep_state = true')
-    assert fallen_mm(9, continued) == 18
-    solve("first", 18000, SITE + '"r.nc"\nkeep_state = true')
-    assert "says nothing of the run" in refusal(9, continued)
+    frames([0] * 6 + [6, 6, 0, 0]).to_netcdf("r.nc")
+    solve("first", 9 * 3600, SITE + '"r.nc"\nkeep_state = true')
+    assert fallen_mm(12, continued) == 12
+    frames([6, 6] + [0] * 8).to_netcdf("r.nc")
+    assert "says nothing of the run" in refusal(12, continued)
 
 
 def test_the_refusal_of_16_bit_floats_names_them():

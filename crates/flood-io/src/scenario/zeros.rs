@@ -18,7 +18,7 @@ const CORNERS: usize = 4;
 #[repr(C)]
 pub(super) struct Rim {
     pub faces: usize,
-    /// Those where the land has come down to 0.
+    /// Those where the land has come down nearly to 0.
     beach: usize,
     /// Those where the land ends in a step to which its slope does not lead.
     steps: usize,
@@ -52,9 +52,8 @@ impl Rim {
     /// Counts a zero's face, given the cell beyond it, the one behind that, and the next along the rim on each side.
     fn add(&mut self, [land_m, behind_m, next_m, next_zero_m]: [f64; 4], cell_m: f64) {
         self.faces += 1;
-        if land_m.abs() <= STEP_M || land_m.abs() == 1.0 {
-            self.beach += 1;
-        } else if land_m.abs() > STEP_M.max(3.0 * (behind_m - land_m).abs()) {
+        self.beach += usize::from(land_m.abs() <= (SHORE_SLOPE_MAX * cell_m).clamp(STEP_M, 1.0));
+        if land_m.abs() > STEP_M.max(3.0 * (behind_m - land_m).abs()) && land_m.abs() != 1.0 {
             let is_uneven = is_land(next_m) && next_m != land_m;
             self.steps += 1;
             self.high += usize::from(land_m.abs() >= NO_SHORE_M.min(SHORE_SLOPE_MAX * cell_m));

@@ -12,6 +12,8 @@ const DATED_STEP_MAX_S: f64 = 32.0 * 86_400.0;
 const JITTER: f64 = 0.25;
 /// By so much at most, at a record's ends.
 const LATE_MAX_S: f64 = 60.0;
+/// A record that goes on for longer after its last water is a log of the weather, and ends only because it is old.
+const STORMS_TAIL_MAX_S: f64 = 6.0 * 3600.0;
 
 /// What a record is, as far as its gaps go.
 #[derive(Clone, Copy)]
@@ -62,10 +64,17 @@ fn gap(usual_s: f64, from_s: f64, to: &Point) -> Fault {
     Fault::asking("max_gap_s", to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
 }
 
-/// Whether most of a record is from before a time. If that is time 0, the record is stale: it says nothing of the weather
-/// after its last row, even if that is dry. It is stale too if a continued run begins then, and has none of its water left.
-pub(crate) fn is_mostly_past(first_s: f64, last_s: f64, now_s: f64) -> bool {
-    now_s - first_s > last_s - now_s
+/// Whether most of a record is from before the run. Such a one says nothing of the weather after its last row, even if
+/// that is dry. A storm that began with the first run does, so a continued run judges from time 0, as one longer run would.
+fn is_stale(first_s: f64, last_s: f64) -> bool {
+    -first_s > last_s
+}
+
+/// If most of a record is from before a continued run: the time after which it must have water, to pass for a storm.
+pub(crate) fn must_be_wet_after(first_s: f64, last_s: f64, run: &Run) -> Option<f64> {
+    is_stale(first_s - run.from_s, last_s - run.from_s)
+        .then(|| run.from_s.min(last_s - STORMS_TAIL_MAX_S))
+        .filter(|time_s| *time_s >= first_s)
 }
 
 /// Unpacking leaves such as 1.7e-18 for 0.
@@ -161,7 +170,7 @@ impl Record {
                 .then(|| format!("{spans}, so it says nothing of the run from {from_s} s to {to_s} s"))
         };
         match [lacks(run.from_s, first_s), lacks(last_s, run.duration_s)] {
-            [_, Some(what)] if is_mostly_past(first_s, last_s, 0.0) => Err((what, true)),
+            [_, Some(what)] if is_stale(first_s, last_s) => Err((what, true)),
             [early, late] => {
                 Ok(early.map(|what| (0, what)).into_iter().chain(late.map(|what| (periods.len() - 1, what))).collect())
             }
@@ -236,10 +245,10 @@ impl Record {
         let (first, last) = (points[0], points[points.len() - 1]);
         // A few rows of rain that end with 0, or are typed, are a storm. It is dry before them.
         let is_a_storm = self.is_rain && !is_regular(&steps) && !is_regular(early) && (is_dry(&last) || self.is_typed);
-        let is_over =
-            steps.iter().all(|[a, b]| b.time_s <= run.from_s || (is_dry(b) && (self.looks_back || is_dry(a))));
+        let is_dry_after = |time_s| points.iter().all(|point| point.time_s < time_s || is_dry(point));
         let is_stale = (is_regular(&steps) || is_regular(late))
-            && is_mostly_past(first.time_s, last.time_s.max(4.0 * usual_s), if is_over { run.from_s } else { 0.0 });
+            && (is_stale(first.time_s, last.time_s.max(4.0 * usual_s))
+                || must_be_wet_after(first.time_s, last.time_s, run).is_some_and(is_dry_after));
         if first.time_s - run.from_s > reach_s(early, steps.first_chunk(), self.looks_back)
             && !is_dry(&first)
             && !is_a_storm

@@ -24,7 +24,7 @@ use std::path::Path;
 
 pub(crate) use dates::Start;
 pub(crate) use datum::GIVE_AN_OFFSET;
-pub(crate) use gaps::{Record, Values, is_mostly_past, is_short_hole, meets};
+pub(crate) use gaps::{Record, Values, is_short_hole, meets, must_be_wet_after};
 pub(crate) use headings::{DISCHARGE, LEVEL, OPENING, Quantity, RAIN};
 pub(crate) use points::{Point, check_times, check_values};
 use serde::Deserialize;

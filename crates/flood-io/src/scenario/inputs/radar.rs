@@ -15,7 +15,7 @@ use super::rates::rates;
 use super::{Inputs, with};
 use crate::raster::gridded::{Choice, ENDINGS, Format, Stack, Stamp, rain_unit};
 use crate::raster::{Check, Footprint, Source};
-use crate::table::{NO_START, RAIN, Record, Totals, Values, is_mostly_past, is_short_hole};
+use crate::table::{NO_START, RAIN, Record, Totals, Values, is_short_hole, must_be_wet_after};
 use crate::units::{Dimension, Unit};
 use crate::{Error, Field, Grid, Raster, Result, Times, Window, files};
 
@@ -110,8 +110,11 @@ impl Inputs<'_> {
             .map_err(|(what, may_be_meant)| if may_be_meant { explain(what) } else { refuse(what) })?
         {
             let [_, last_s] = periods[end].during_s;
-            if end + 1 == periods.len() && last_s < run.duration_s && is_mostly_past(spans[0][0], last_s, run.from_s) {
-                let left = periods.iter().filter(|it| it.during_s[1] > run.from_s);
+            if end + 1 == periods.len()
+                && last_s < run.duration_s
+                && let Some(time_s) = must_be_wet_after(spans[0][0], last_s, &run)
+            {
+                let left = periods.iter().filter(|it| it.during_s[1] > time_s);
                 let each_is_dry = Vec::from_iter(left.map(|it| reading.dry(*it, explain(what.clone())).is_met));
                 let rains = move || each_is_dry.iter().try_fold(false, |rains, is_dry| Ok(rains || !is_dry()?));
                 self.requirements.push(Requirement { is_met: Arc::new(rains), error: explain(what.clone()) });
