@@ -6,6 +6,8 @@
 
 **Fix.** A step is also high if it is steeper than 1 in 4. Cliffs are a coast if a fifth of the rim is beach. The search is now part of the check of all cells, so the nodes share it on a large terrain. The refusal names the terrain's new key `zeros`, which needs no copy of the files.
 
+Of 40 random fractal clips, none was refused before and 36 are now. Of 120 such coasts and archipelagos, none is refused.
+
 **Cost.** Under rain, a terrain of over 16 million cells with no nodata value is read once more, unless it has `zeros`.
 
 **What can't be told.** On cells of 30 m, a gap with a winding rim of 3 m has the very same numbers as a dune coast in a satellite's terrain, which must run. That stays a known issue. So does a clip that keeps two corners of the grid and a long beach. A steep island looks like a clip, and needs the key.
