@@ -14,7 +14,7 @@ use ledgerline_chunks::Span;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::protocol::{Request, Way};
+use crate::protocol::{IDLE_TIMEOUT, Request, Way};
 use crate::spans::Miss;
 use crate::{Blob, Spans, Store};
 
@@ -102,10 +102,16 @@ impl Relay {
         for (place, &machine) in way.route.iter().enumerate().filter(|(_, machine)| self.may_ask(machine)) {
             let request =
                 Request::PassOnSpan(span.clone(), Way { route: way.route[place + 1..].into(), ..way.clone() });
+            let asked = Instant::now();
             match self.spans.get_from(machine, request, span, way.patience).await {
                 Ok(bytes) => return Ok(bytes),
                 // The holders may be in reach from here, though they are not from there.
-                Err(Miss::Refusal(_)) => break,
+                Err(Miss::Refusal(_)) => {
+                    if asked.elapsed() >= way.patience.min(IDLE_TIMEOUT) {
+                        self.pass_over(machine);
+                    }
+                    break;
+                }
                 Err(Miss::Silence(_)) => self.pass_over(machine),
             }
         }

@@ -368,8 +368,7 @@ async fn a_route_leads_past_a_machine_that_is_gone_and_waits_for_one_that_is_lat
 
 /// It takes 20 seconds, for which the relay waits for its own disk.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_relay_whose_disk_hangs_is_waited_for_only_once() {
+async fn a_relay_whose_disk_hangs_is_waited_for_only_once() {
     let world = World::new();
     let (holder, hung, asker) = (world.agent().await, world.agent().await, world.agent().await.store.relay());
     let (path, blob) = world.file(50_000);
@@ -387,7 +386,7 @@ async fn known_issue_a_relay_whose_disk_hangs_is_waited_for_only_once() {
     // It has no copy of this one, so that the test need not wait again.
     let next = Span::whole(holder.store.import(world.file(60_000).0).await.unwrap().into());
     asker.get_common(&next, &way).await.unwrap();
-    assert_eq!(links(), 1, "known issue");
+    assert_eq!(links(), 1);
 }
 
 /// A named pipe. Whoever opens it to read hangs until this is dropped.

@@ -29,6 +29,20 @@ pub(crate) fn has(connect: &Connect, run: RunId) -> bool {
     folder(connect).is_some_and(|folder| folder.join(run.to_string()).exists())
 }
 
+fn lock_file(connect: &Connect, run: RunId) -> Option<File> {
+    let path = folder(connect)?.join(format!("{run}-under-way"));
+    File::options().read(true).append(true).create(true).open(path).ok()
+}
+
+/// Says that a client is fetching the run, until this is dropped or the client dies.
+pub(crate) fn under_way(connect: &Connect, run: RunId) -> Option<File> {
+    lock_file(connect, run).filter(|file| file.lock_shared().is_ok())
+}
+
+pub(crate) fn is_under_way(connect: &Connect, run: RunId) -> bool {
+    lock_file(connect, run).is_some_and(|file| matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)))
+}
+
 /// A resumed run can fail again, so the note names the try.
 fn failure(connect: &Connect, run: &RunView) -> Option<PathBuf> {
     let submitted = run.submitted.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();

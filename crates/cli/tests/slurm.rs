@@ -251,6 +251,27 @@ fn a_run_with_a_store_goes_on_in_the_next_job_however_the_first_ends() {
     }
 }
 
+/// The cluster's copies are deleted before the job ends, which no notice would be long enough for.
+#[test]
+#[ignore = "needs root and Slurm"]
+fn complete_results_need_no_fetch_at_a_jobs_end() {
+    for proctrack in ["linuxproc", "pgid"] {
+        let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
+        fs::write(scene.path("proctrack"), proctrack).unwrap();
+        let submit = format!("./ledgerline submit --nodes 2 --wait {}\n", scene.tasks(&list));
+        let rest =
+            "timeout 300 sh -c 'for run in 1 2 3; do until [ -d ledgerline-1-spare/$run ]; do sleep 0.1; done; done'
+            ./ledgerline fetch 1 --out out
+            ./ledgerline rm 2
+            find tmp -path '*/blobs/*' -type f -delete || true
+            scancel $SLURM_JOB_ID; sleep 999";
+        let ended = sbatch(&scene, "--nodes=2 --mem=1G", &(submit.repeat(3) + rest));
+        assert!(scene.path("ledgerline-1-results/3/tiles.jsonl").exists(), "{}", ended.output);
+        assert_eq!(scene.files("ledgerline-1-results/3")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
+        assert!(scene.names("ledgerline-1-results") == ["3"] && !scene.path("ledgerline-1-spare").exists());
+    }
+}
+
 /// With `pgid`, Slurm kills the launcher as soon as the batch script's shell has died. With `linuxproc` it lives on.
 #[test]
 #[ignore = "needs root and Slurm"]

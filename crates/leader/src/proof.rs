@@ -27,7 +27,7 @@ pub struct Proof {
 
 /// A save that this release can't go on from gets no new copies.
 pub fn is_of_use(run: &Run) -> bool {
-    run.check_resumable().is_ok()
+    run.check_release().is_ok()
 }
 
 /// For each part of the save, the machines of its node and of that node's `others`.

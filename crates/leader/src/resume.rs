@@ -23,7 +23,7 @@ impl Leader {
     pub(super) async fn end_outdated_runs(&self) {
         let outdated = self.group.peek(|registry| {
             let live = registry.runs.iter().filter(|(_, run)| run.ending().is_none());
-            Vec::from_iter(live.filter_map(|(&id, run)| Some((id, run.check_resumable().err()?))))
+            Vec::from_iter(live.filter_map(|(&id, run)| Some((id, run.check_release().err()?))))
         });
         for (id, error) in outdated {
             let outcome = Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() };

@@ -131,7 +131,7 @@ fn failure(error: String, view: View) -> Box<Ending> {
 
 /// What the run has that its store lacks.
 fn unstored(run: &Run) -> Option<Load> {
-    let store = run.store.as_ref().filter(|store| store.is_open())?;
+    let store = run.store.as_ref().filter(|store| store.is_open() || store.is_ousted)?;
     if let Some(finding) = run.record().and_then(Record::finding) {
         return Some(Load::Finding(finding.into()));
     }
@@ -139,6 +139,7 @@ fn unstored(run: &Run) -> Option<Load> {
         Some(Ending { outcome: Outcome::Failed { cause: Cause::NotDeterministic, error, .. }, .. }) => {
             Some(Load::Finding(error.clone()))
         }
+        _ if store.is_ousted => None,
         Some(ending) if run.is_complete() => store
             .stored
             .is_none_or(|it| it.save.is_some())
@@ -260,7 +261,7 @@ impl Leader {
                 }
                 Err(why @ Error::TakenOver) => {
                     leader.log_for(id, format!("{why}, so this run goes on without {place}"));
-                    leader.commit(Edit::Store(id, StoreEdit::Closed(why.to_string()))).await;
+                    leader.commit(Edit::Store(id, StoreEdit::Ousted)).await;
                     None
                 }
                 Err(error) => Some(error),

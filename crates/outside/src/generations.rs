@@ -54,6 +54,8 @@ impl Outside {
     pub(crate) async fn claim_next(&self, listing: Listing, claim: &Claim) -> Result<Option<Upload>> {
         if self.latest_claim(&listing).await?.is_some_and(|last| !claim.may_follow(&last)) {
             return Err(Error::TakenOver);
+        } else if claim.finding.is_none() {
+            self.check_audit(&listing, claim).await?;
         }
         let (generation, claim) = (listing.latest().max(claim.start) + 1, claim.clone());
         if !self.put(Object::Claim.of(generation), seal(&claim), PutMode::Create).await? {
@@ -66,7 +68,9 @@ impl Outside {
 
     /// The manifests that the run with this claim may go on from, the one with the most tasks first.
     pub async fn manifests(&self, claim: &Claim) -> Result<Vec<Manifest>> {
-        Ok(self.work_in(&self.list().await?, claim).await?.manifests)
+        let listing = self.list().await?;
+        self.check_audit(&listing, claim).await?;
+        Ok(self.work_in(&listing, claim).await?.manifests)
     }
 
     pub(crate) async fn work_in(&self, listing: &Listing, claim: &Claim) -> Result<Work> {
@@ -151,6 +155,8 @@ impl Upload {
         let may_be_named =
             |name: &Name| matches!(name.object, Object::Piece(..)) && Some(&name.generation) <= work.unknown.last();
         kept.extend(listing.names().filter(may_be_named));
+        let stands = |name: &Name| matches!(name.object, Object::Finding(_)) && name.generation >= self.claim.start;
+        kept.extend(listing.names().filter(stands));
         let unused = listing.names().filter(|name| name.generation < self.generation && !kept.contains(name));
         // Manifests go first, so that none names a file that is gone.
         let (first, rest) = unused.partition(|name| name.object == Object::Manifest);

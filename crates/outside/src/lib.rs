@@ -7,11 +7,13 @@
 //! | `GENERATION.claim` | the leader, first, and only if it does not exist | a [`Claim`]: which run is writing |
 //! | `GENERATION.HASH.N` | the machine that has the file | piece N of the file with this BLAKE3 hash |
 //! | `GENERATION.manifest` | the leader, last | a [`Manifest`]: the files of one save, or of the results |
+//! | `START.HASH.finding` | the leader, after a failed audit | why no run may go on from the work that began in this generation |
 //!
 //! A manifest may name files of earlier generations. Three rules keep any number of writers apart, with no lock:
 //!
 //! 1. The store belongs to the run that has the latest claim. Only a run that was [admitted](Outside::admit) to
-//!    [follow](Claim::follows) that one takes it over, and only once it is in its cluster's registry.
+//!    [follow](Claim::follows) that one takes it over, and only once it is in its cluster's registry. An empty store is
+//!    claimed before that.
 //! 2. A manifest counts once it and its new pieces have been read back, and a listing shows all of its pieces and no later claim.
 //! 3. A writer deletes nothing in a generation after its own, and never a file that a manifest names or, if it can't be read, may
 //!    name. It deletes a manifest only for one of its own that counts and [replaces](Replaces) it, or if a submission has
@@ -23,6 +25,7 @@
 //! An [`Outlet`] is something else: a place in a bucket for the finished files that people open.
 
 mod files;
+mod findings;
 mod format;
 mod generations;
 mod inputs;
@@ -64,6 +67,9 @@ pub enum Error {
     /// Another run has the latest claim.
     #[error("a later submission has taken the store over")]
     TakenOver,
+    /// An audit has found this in a run that shares the work.
+    #[error("an audit has ruled its work out, so submit the run with --fresh. It found: {0}")]
+    RuledOut(String),
 }
 
 impl From<std::io::Error> for Error {

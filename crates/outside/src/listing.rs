@@ -16,6 +16,8 @@ pub(crate) enum Object {
     Manifest,
     /// Of the file with this hash.
     Piece([u8; 32], u64),
+    /// Of an audit, against the work that started in this generation, and whose identity has this hash.
+    Finding([u8; 32]),
 }
 
 impl Object {
@@ -30,6 +32,7 @@ impl Name {
             Object::Claim => "claim".into(),
             Object::Manifest => "manifest".into(),
             Object::Piece(hash, number) => format!("{}.{number}", blake3::Hash::from(hash)),
+            Object::Finding(hash) => format!("{}.finding", blake3::Hash::from(hash)),
         };
         format!("{:08}.{rest}", self.generation).into()
     }
@@ -37,6 +40,7 @@ impl Name {
     pub fn parse(text: &str) -> Option<Self> {
         let (generation, rest) = text.split_once('.')?;
         let object = match rest.split_once('.') {
+            Some((hash, "finding")) => Object::Finding(blake3::Hash::from_hex(hash).ok()?.into()),
             Some((hash, number)) => Object::Piece(blake3::Hash::from_hex(hash).ok()?.into(), number.parse().ok()?),
             None if rest == "claim" => Object::Claim,
             None => Object::Manifest,

@@ -84,7 +84,7 @@ impl Outside {
         };
         let (work, is_owner) = (self.work_in(&listing, &last).await?, *owner == last.owner || owner == admin);
         let has_work = !work.manifests.is_empty() || !work.unknown.is_empty();
-        let refusal = match (start, identity.difference(&last.identity), &last.finding) {
+        let refusal = match (start, identity.difference(&last.identity), self.finding(&listing, &last).await?) {
             (Start::Fresh, ..) if is_owner => return Ok(fresh),
             (Start::Fresh, ..) => return Err(last.refusal()),
             (_, Some(other), _) => format!("it holds {other}. Repeat that command to resume it, or {or_else}"),
@@ -126,7 +126,7 @@ impl Outside {
             let claim = match name.object {
                 Object::Claim => self.read(listing, name).await?,
                 Object::Manifest => self.read(listing, name).await?.map(|manifest: Manifest| manifest.claim),
-                Object::Piece(..) => None,
+                Object::Piece(..) | Object::Finding(_) => None,
             };
             if claim.is_some() {
                 return Ok(claim);

@@ -300,21 +300,32 @@ async fn a_store_that_hangs_holds_up_no_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_audits_finding_outlasts_damage_to_its_claim() {
+async fn an_audits_finding_outlasts_damage_to_all_that_was_written_for_it() {
     let folder @ Folder { store, claim, .. } = &Folder::new().await;
     folder.save(5).await;
-    let upload = store.begin(&Claim { finding: Some("dice".into()), ..claim.clone() }).await.unwrap();
-    fs::write(folder.object(Object::Claim.of(upload.generation).path()), "garbled").unwrap();
-    assert!(store.admit(&applicant(1, Start::Resume)).await.is_err(), "known issue");
+    let before = store.list().await.unwrap();
+    store.rule_out(claim, "dice".into()).await.unwrap();
+    for name in store.list().await.unwrap().names().filter(|name| !before.0.contains_key(name)) {
+        fs::write(folder.object(name.path()), "garbled").unwrap();
+    }
+    assert!(folder.refusal(&applicant(1, Start::Resume)).await.contains("an audit"));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_audits_finding_is_stored_after_a_takeover() {
+async fn an_audits_finding_binds_the_runs_that_have_taken_its_work_over_and_no_fresh_one() {
     let folder @ Folder { store, claim, .. } = &Folder::new().await;
     folder.save(5).await;
-    submit(store, &applicant(1, Start::Resume)).await.unwrap();
-    let _ = store.begin(&Claim { finding: Some("dice".into()), ..claim.clone() }).await;
-    assert!(store.admit(&applicant(2, Start::Resume)).await.is_err(), "known issue");
+    let (next, _) = submit(store, &applicant(1, Start::Resume)).await.unwrap();
+    let under_way = store.begin(&next).await.unwrap();
+    store.rule_out(claim, "dice".into()).await.unwrap();
+    under_way.finish(6, Vec::new(), Value::Null, Replaces::All).await.unwrap();
+    assert!(folder.refusal(&applicant(2, Start::Resume)).await.contains("dice"));
+    assert_eq!(store_save(store, &next, 9, &[]).await, Err(Error::RuledOut("dice".into())));
+    assert_eq!(store.manifests(&next).await, Err(Error::RuledOut("dice".into())));
+
+    let (fresh, _) = submit(store, &applicant(3, Start::Fresh)).await.unwrap();
+    store.rule_out(claim, "dice".into()).await.unwrap();
+    store_save(store, &fresh, 1, &[]).await.unwrap();
+    assert_eq!(store.list().await.unwrap().0.len(), 3);
+    submit(store, &applicant(4, Start::Resume)).await.unwrap();
 }

@@ -208,9 +208,19 @@ impl Run {
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
     }
 
-    /// Refuses a run that can't go on rightly after an upgrade. A script gets each machine's module, whose values may differ
-    /// from those in the saves and exports of an earlier one.
+    /// Refuses a run that can't go on rightly.
     pub fn check_resumable(&self) -> Result<(), String> {
+        match self.record().and_then(Record::finding) {
+            Some(finding) => {
+                Err(format!("an audit has ruled this run's saves out, so submit it again. It found: {finding}"))
+            }
+            None => self.check_release(),
+        }
+    }
+
+    /// Refuses a run that an upgrade has cut off. A script gets each machine's module, whose values may differ from those in
+    /// the saves and exports of an earlier one.
+    pub fn check_release(&self) -> Result<(), String> {
         let package = &self.spec.package;
         package.check_release()?;
         let has_old_work = |it: &Record| it.began_before_0_6() && (it.may_have_saves() || !self.early_parts.is_empty());

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::Record;
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_outside::{Claim, File, Generation, Place};
+use ledgerline_outside::{Claim, Error, File, Generation, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::{Run, session};
@@ -32,6 +32,9 @@ pub struct RunStore {
     pub stored: Option<Stored>,
     /// Why the run stores no more, if so.
     pub closed: Option<String>,
+    /// Whether that is because another run has the store. That run may share this one's work, and so must hear of a finding.
+    #[serde(default)]
+    pub is_ousted: bool,
 }
 
 impl RunStore {
@@ -69,6 +72,10 @@ pub enum StoreEdit {
     Probed(Vec<String>),
     /// Sets [`RunStore::closed`].
     Closed(String),
+    /// Another run has taken the store over.
+    Ousted,
+    /// The store has an audit's finding.
+    RuledOut,
 }
 
 impl Run {
@@ -98,6 +105,10 @@ impl Run {
                 (store.must_probe, store.must_fetch, store.software) = (false, true, Some(software))
             }
             StoreEdit::Closed(why) => store.closed = Some(why),
+            StoreEdit::Ousted => (store.closed, store.is_ousted) = (Some(Error::TakenOver.to_string()), true),
+            StoreEdit::RuledOut => {
+                (store.closed, store.is_ousted) = (Some("the audit has ruled its saves out".into()), false)
+            }
         }
         Some(())
     }

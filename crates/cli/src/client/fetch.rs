@@ -1,6 +1,6 @@
 //! `ledgerline fetch`: leaves a run's results, or else its report and the files that are ready, in an output folder.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -61,6 +61,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     {
         only.check_against(&files).map_err(exit::bad_input)?;
     }
+    let _under_way = only.is_none().then(|| fetched::under_way(&args.connect, run.id));
     let mut download = match args.out.hold()?.begin(&run)? {
         Out::Folder(folder) => Download::new(*folder),
         Out::Bucket(bucket) => return bucket.conclude(&mut client, run, &args.connect, args.json).await,
@@ -87,6 +88,16 @@ async fn file_names(client: &mut Client, id: RunId) -> Option<Vec<String>> {
 /// Does what `ledgerline fetch RUN --out OUT` does.
 pub(crate) async fn fetch(connect: &Connect, id: RunId, out: PathBuf) -> Result<()> {
     run(Args { run: id, out: Destination::Folder(out), only: Vec::new(), json: false, connect: connect.clone() }).await
+}
+
+/// Leaves a complete run's results in `out`, which does not count as the command's fetching them.
+pub(crate) async fn copy_results(connect: &Connect, run: &RunView, out: &Path) -> Result<()> {
+    let mut report = run.report().context("the run has not ended")?;
+    let mut download = Download::new(begin(Folder::hold(out)?, run)?);
+    match download.finish(&mut connect.client()?, run.id, &mut report, connect.patience).await? {
+        Some(_) => bail!("the results of run {} are lost", run.id),
+        None => Ok(()),
+    }
 }
 
 /// Makes `folder` the run's.

@@ -24,7 +24,7 @@ use crate::connect::{call, unexpected};
 use crate::progress::with_place_of_earlier_results;
 use crate::signals::block_on;
 
-pub(crate) use fetch::{begin_with, fetch};
+pub(crate) use fetch::{begin_with, copy_results, fetch};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -87,6 +87,7 @@ pub(super) async fn finish(
     connect: &Connect,
     json: bool,
 ) -> Result<()> {
+    let _under_way = out.as_ref().map(|_| crate::fetched::under_way(connect, id));
     let (mut download, bucket) = match out {
         Some(Out::Folder(folder)) => (Some(Download::new(*folder)), None),
         Some(Out::Bucket(bucket)) => (None, Some(bucket)),

@@ -8,6 +8,7 @@
 //! the task on the launcher's machine then winds the cluster up in its place.
 
 mod answers;
+mod spares;
 mod winding_up;
 
 use std::collections::BTreeMap;
@@ -157,7 +158,7 @@ pub async fn run(args: Args) -> Result<()> {
         fetched::begin(&connect)?;
         let joined = timeout(PATIENCE, until_ready(&connect, hosts.len(), args.policy.voters)).await;
         joined.with_context(|| format!("not all agents have joined: see {log}"))??;
-        ready = Some(connect);
+        ready = Some((spares::Copier::start(connect.clone(), job.clone()), connect));
         eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
         let started = command.kill_on_drop(true).spawn();
         let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
@@ -173,13 +174,15 @@ pub async fn run(args: Args) -> Result<()> {
         signal = stop.heard() => Err(anyhow!("stopped by {}", heard.insert(signal))),
     };
     let mut is_on_notice = heard == Some(NOTICE_SIGNAL);
-    if let Some(connect) = ready.filter(|_| heard.is_none() || is_on_notice) {
+    if let Some((copier, connect)) = ready.filter(|_| heard.is_none() || is_on_notice) {
         let winding_up = async {
             if heard.is_some() {
                 // Slurm may have told the agents itself.
                 let _ = tell(&mut input, &Order::Notice).await;
+                copier.finish().await;
                 return wind_up_on_notice(&connect, &job).await;
             }
+            copier.finish().await;
             let runs = winding_up::runs(&connect).await?;
             has_more_to_store = runs.iter().flat_map(|run| &run.store).any(|store| !store.has_results);
             wind_up(&connect, &runs, &job).await

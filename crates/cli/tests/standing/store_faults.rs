@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -66,6 +67,29 @@ fn of_two_commands_that_want_one_empty_store_at_once_one_is_refused() {
     let mut codes = ["sum", "warnings"].map(submit).map(|submission| submission.wait().code);
     codes.sort();
     assert_eq!(codes, [Some(0), Some(2)]);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn of_two_clusters_that_want_one_empty_store_at_once_one_is_refused() {
+    static CLAIMS: AtomicUsize = AtomicUsize::new(0);
+    let scenes = [Scene::new(), Scene::new()];
+    let s3 = S3::start(&scenes[0]);
+    let door = s3.door();
+    door.refuse(|request| {
+        if request.starts_with("PUT ") && request.contains(".claim") {
+            CLAIMS.fetch_add(1, Ordering::SeqCst);
+            wait_for("both claims", || (CLAIMS.load(Ordering::SeqCst) > 1).then_some(()));
+        }
+        None
+    });
+    let clusters = scenes.each_ref().map(|scene| cluster(scene, 2, &door.env));
+    let submit = |(at, word): (usize, _)| {
+        Run::start(&scenes[at], clusters[at].command("ana", &format!("submit --store s3://runs ./program {word}")))
+    };
+    let mut codes = [(0, "sum"), (1, "warnings")].map(submit).map(|submission| submission.wait().code);
+    codes.sort();
+    assert_eq!((codes, clusters[0].runs() + clusters[1].runs()), ([Some(0), Some(2)], 1));
 }
 
 #[test]
@@ -201,12 +225,16 @@ fn a_claim_that_fails_at_the_submission_is_made_before_any_upload_is_due() {
     let lasting = Lasting::new();
     let s3 = S3::start(&lasting.scene);
     let door = s3.door();
-    door.refuse(|request| (request.starts_with("PUT ") && request.contains(".claim")).then_some(400));
     let cluster = cluster(&lasting.scene, 3, &door.env);
-    cluster.json("ana", "submit --store s3://runs --store-every 9999 --nodes 1 --workers 1 ./held");
+    let submit = "submit --store s3://runs --resume --store-every 9999 --nodes 1 --workers 1 ./held";
+    cluster.json("ana", submit);
+    door.refuse(|request| (request.starts_with("PUT ") && request.contains(".claim")).then_some(400));
+    cluster.json("ana", submit);
+    let has_claim = || s3.curl("/ledgerline-store/00000003.claim", &["-I"]);
+    assert!(!has_claim());
     door.refuse(|_| None);
-    wait_for("the claim", || s3.curl("/ledgerline-store/00000002.claim", &["-I"]).then_some(()));
-    assert_eq!(cluster.json("ana", "ps 1 --json")["tasks_stored"], 0);
+    wait_for("the claim", || has_claim().then_some(()));
+    assert_eq!(cluster.json("ana", "ps 2 --json")["tasks_stored"], 0);
 }
 
 fn gets_a_piece(request: &str) -> bool {

@@ -49,7 +49,7 @@ impl Leader {
 /// Has the earlier run stop writing, and records a `--fresh`. Says whether that is worth another try.
 pub async fn take_over(store: &RunStore) -> bool {
     let taken = async { Outside::open(&store.place).await?.take_over(&store.claim).await };
-    !matches!(taken.await, Ok(()) | Err(Error::TakenOver))
+    !matches!(taken.await, Ok(()) | Err(Error::TakenOver | Error::RuledOut(_)))
 }
 
 /// The store of a run that may have no claim there yet.
@@ -89,11 +89,24 @@ impl Application<'_> {
         let Storing { place, every, .. } = self.storing.clone();
         let outside = Outside::open(&place).await?;
         let Admission { claim, may_write, has_work: must_fetch, .. } = self.admit(&outside, options).await?;
-        if may_write {
+        if may_write && claim.follows.is_none() {
+            // No run loses an empty store, and only a claim keeps another cluster from finding it empty too.
+            outside.take_over(&claim).await?;
+        } else if may_write {
             outside.try_writing().await?;
         }
         let closed = (!may_write).then(|| format!("it belongs to {}", claim.owner));
-        Ok(RunStore { place, every, claim, must_fetch, stored: None, closed, software: None, must_probe: false })
+        Ok(RunStore {
+            place,
+            every,
+            claim,
+            must_fetch,
+            stored: None,
+            closed,
+            software: None,
+            must_probe: false,
+            is_ousted: false,
+        })
     }
 
     /// Another user may only fetch results.

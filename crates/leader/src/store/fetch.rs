@@ -211,7 +211,13 @@ impl Leader {
     ) -> Result<Fetched> {
         let failing_since = self.live.lock().keeper(id).fetches.failing_since.take().unwrap_or_else(Instant::now);
         super::take_over(store).await;
-        let (place, mut manifests, mut unread) = (&store.place, manifests(store).await?, None);
+        let (place, mut unread) = (&store.place, None);
+        let mut manifests = match manifests(store).await {
+            Err(why @ Error::RuledOut(_)) => {
+                return Ok(Fetched::failure(format!("can't fetch from {place}: {why}"), own));
+            }
+            manifests => manifests?,
+        };
         manifests.retain(|it| own.is_none() || store.stored.is_some_and(|stored| stored.generation == it.generation));
         manifests.sort_by_cached_key(|it| !Contents::are_results(it));
         for manifest @ &Manifest { generation, tasks, .. } in &manifests {

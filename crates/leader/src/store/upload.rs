@@ -9,7 +9,7 @@ use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::Record;
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_outside::{Claim, Error, File, Outside, Replaces, Result, Upload};
+use ledgerline_outside::{Error, File, Outside, Replaces, Result, Upload};
 use ledgerline_registry::session::Answer;
 use ledgerline_registry::store::{Errand, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Ending, Run};
@@ -51,8 +51,8 @@ impl Leader {
             Load::Save => None,
             Load::Results(ending, early_parts) => Some((ending, early_parts)),
             Load::Finding(finding) => {
-                outside.begin(&Claim { finding: Some(finding), ..store.claim.clone() }).await?;
-                return Ok(StoreEdit::Closed("the audit has ruled its saves out".into()));
+                outside.rule_out(&store.claim, finding).await?;
+                return Ok(StoreEdit::RuledOut);
             }
         };
         let upload = outside.begin(&store.claim).await?;

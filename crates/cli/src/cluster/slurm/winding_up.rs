@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use ledgerline_api::{Reply, Request, RunView};
+use anyhow::{Result, anyhow, bail};
+use ledgerline_api::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
+use ledgerline_files::sync_parent;
 
+use super::spares;
 use crate::connect::Connect;
 use crate::text::printable_lines;
 use crate::{client, fetched};
@@ -30,14 +32,36 @@ pub async fn wind_up_on_notice(connect: &Connect, job: &str) -> Result<()> {
     wind_up(connect, &latest, job).await
 }
 
+/// Whether the run has results that the command has not fetched.
+pub fn is_left(connect: &Connect, run: &RunView) -> bool {
+    run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id)
+}
+
 /// Fetches the results that the command has neither fetched nor removed.
 async fn fetch_left(connect: &Connect, runs: &[RunView], job: &str) -> Result<()> {
-    let is_left = |run: &&RunView| run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id);
     let (mut lost, mut failure, mut folder) = (None, None, None);
-    for &RunView { id, .. } in runs.iter().filter(is_left) {
-        let out = folder.get_or_insert_with(|| own_folder(connect, job)).join(id.to_string());
+    let mut place_for = |id: RunId| {
+        let out = folder.get_or_insert_with(|| own_folder(connect, job, "results")).join(id.to_string());
         eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
-        match client::fetch(connect, id, out).await {
+        out
+    };
+    spares::delete_needless(connect, runs);
+    for (id, spare) in spares::all(connect) {
+        let out = place_for(id);
+        if let Err(error) = fs::rename(&spare, &out).and_then(|()| sync_parent(&out)) {
+            eprintln!("error: can't move run {id}'s results from {}: {error}", spare.display());
+            continue;
+        }
+        fetched::note(connect, id);
+        if let Some(error) =
+            runs.iter().find(|run| run.id == id && !run.results_lost).and_then(|run| run.report()?.error)
+        {
+            failure = Some(anyhow!("run {id} failed in part: {}", printable_lines(&error)));
+        }
+    }
+    spares::tidy(connect, runs);
+    for &RunView { id, .. } in runs.iter().filter(|run| is_left(connect, run)) {
+        match client::fetch(connect, id, place_for(id)).await {
             // It has failed in part.
             Err(error) if fetched::has(connect, id) => failure = Some(error),
             Err(error) => {
@@ -77,11 +101,16 @@ pub async fn wind_up(connect: &Connect, runs: &[RunView], job: &str) -> Result<(
     Ok(())
 }
 
-/// The folder for this cluster's results. It is noted beside the credentials, for whoever winds up next.
-fn own_folder(connect: &Connect, job: &str) -> PathBuf {
-    let note = connect.credentials.as_ref().expect("the launcher has made them").with_extension("results");
+/// A link beside the credentials, which names [a folder](own_folder) for whoever winds up next.
+pub fn folder_note(connect: &Connect, kind: &str) -> PathBuf {
+    connect.credentials.as_ref().expect("the launcher has made them").with_extension(kind)
+}
+
+/// This cluster's folder of this kind.
+pub fn own_folder(connect: &Connect, job: &str, kind: &str) -> PathBuf {
+    let note = folder_note(connect, kind);
     fs::read_link(&note).unwrap_or_else(|_| {
-        let folder = new_folder(&format!("ledgerline-{job}-results"));
+        let folder = new_folder(&format!("ledgerline-{job}-{kind}"));
         let _ = std::os::unix::fs::symlink(&folder, note);
         folder
     })

@@ -1,0 +1,124 @@
+//! Copies of the results that the command leaves on the cluster, made while the job still has time for them.
+//!
+//! A copy is in `RUN.partial` until it is whole. It goes when the command fetches or removes its run. Those that are left
+//! when the cluster is wound up become the job's results.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use ledgerline_api::{RunId, RunView};
+use ledgerline_files::{remove_tree, sync_parent};
+use tokio::sync::oneshot;
+
+use super::winding_up::{folder_note, is_left, own_folder, runs};
+use crate::connect::Connect;
+use crate::{client, fetched};
+
+const FOLDER: &str = "spare";
+/// A run is copied at the second look, so that a command which fetches it at once causes no copy.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_secs(60);
+
+/// Makes the copies, on a thread of its own, since a notice must be heard while a disk is slow.
+pub struct Copier {
+    stop: oneshot::Sender<()>,
+    stopped: oneshot::Receiver<()>,
+}
+
+impl Copier {
+    pub fn start(connect: Connect, job: String) -> Self {
+        let ((stop, mut is_to_stop), (has_stopped, stopped)) = (oneshot::channel(), oneshot::channel());
+        let runtime = tokio::runtime::Handle::current();
+        std::thread::spawn(move || {
+            let (_has_stopped, mut due) = (has_stopped, BTreeMap::new());
+            runtime.block_on(async {
+                loop {
+                    let look = async {
+                        if due.values().all(|&at| at > Instant::now()) {
+                            tokio::time::sleep(LOOK_EVERY).await;
+                        }
+                        runs(&connect).await
+                    };
+                    tokio::select! {
+                        biased;
+                        _ = &mut is_to_stop => break,
+                        runs = look => match runs {
+                            Ok(runs) => copy_next(&connect, &runs, &job, &mut due).await,
+                            Err(_) => due.clear(),
+                        }
+                    }
+                }
+            });
+        });
+        Self { stop, stopped }
+    }
+
+    /// Lets the copy that is under way end.
+    pub async fn finish(self) {
+        drop(self.stop);
+        let _ = self.stopped.await;
+    }
+}
+
+async fn copy_next(connect: &Connect, runs: &[RunView], job: &str, due: &mut BTreeMap<RunId, Instant>) {
+    delete_needless(connect, runs);
+    let spares = all(connect);
+    let is_at_risk = |run: &&RunView| {
+        let is_safe = spares.contains_key(&run.id) || run.store.as_ref().is_some_and(|store| store.has_results);
+        is_left(connect, run) && !is_safe && !fetched::is_under_way(connect, run.id)
+    };
+    let at = |id| due.get(&id).copied().unwrap_or(Instant::now() + LOOK_EVERY);
+    *due = runs.iter().filter(is_at_risk).map(|run| (run.id, at(run.id))).collect();
+    let Some(run) = runs.iter().find(|run| due.get(&run.id).is_some_and(|&at| at <= Instant::now())) else { return };
+    // If it fails to the last, the winding up says why.
+    let _ = copy(connect, run, &own_folder(connect, job, FOLDER).join(run.id.to_string())).await;
+    due.insert(run.id, Instant::now() + RETRY);
+}
+
+async fn copy(connect: &Connect, run: &RunView, to: &Path) -> Result<()> {
+    let draft = to.with_extension("partial");
+    // The command's own fetch may need the room.
+    let is_overtaken = async {
+        while is_left(connect, run) && !fetched::is_under_way(connect, run.id) {
+            tokio::time::sleep(crate::cluster::POLL).await;
+        }
+    };
+    let copied = tokio::select! {
+        copied = client::copy_results(connect, run, &draft) => {
+            copied.and_then(|()| Ok(fs::rename(&draft, to).and_then(|()| sync_parent(to))?))
+        }
+        () = is_overtaken => Ok(()),
+    };
+    remove_tree(&draft)?;
+    copied
+}
+
+fn folder(connect: &Connect) -> Option<PathBuf> {
+    fs::read_link(folder_note(connect, FOLDER)).ok()
+}
+
+/// The whole copies.
+pub fn all(connect: &Connect) -> BTreeMap<RunId, PathBuf> {
+    let entries = folder(connect).into_iter().flat_map(fs::read_dir).flatten().flatten();
+    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path()))).collect()
+}
+
+/// Deletes the copies of runs that the command has fetched, or has removed from these `runs`.
+pub fn delete_needless(connect: &Connect, runs: &[RunView]) {
+    let listed = BTreeSet::from_iter(runs.iter().map(|run| run.id));
+    for (_, spare) in all(connect).into_iter().filter(|&(id, _)| fetched::has(connect, id) || !listed.contains(&id)) {
+        let draft = spare.with_extension("partial");
+        let _ = fs::rename(spare, &draft).and_then(|()| remove_tree(&draft));
+    }
+}
+
+/// Deletes what a launcher that was killed had begun to copy, and the folder if it is empty then.
+pub fn tidy(connect: &Connect, runs: &[RunView]) {
+    if let Some(folder) = folder(connect) {
+        runs.iter().for_each(|run| _ = remove_tree(&folder.join(format!("{}.partial", run.id))));
+        let _ = fs::remove_dir(folder).and_then(|()| fs::remove_file(folder_note(connect, FOLDER)));
+    }
+}
