@@ -8,11 +8,6 @@ are under `crates/`.
 
 Each showed in every try on real agents of 0.6.0, and not with its trigger left out.
 
-**A relay's hung disk slows a flood to a crawl.** Ten machines read 89 MB of radar, and the disk hung on one that was both a relay and a
-holder. It was put out after 20 s, but the run then advanced once every 20 s, and showed `running`. The agent goes on serving files, and
-routes are fixed when a run opens. `serve_spans` (`blobs/src/store.rs`) sends `Wait` for 20 s and then `Failed`, and `Relay::ask` passes
-over only a silent relay, not one that refuses. Passing over one that refuses late may be enough. The test hangs a store's reads on a named pipe.
-
 **A slow upload is deleted as it arrives.** With 100 MB of tiles and 135 MB free, `submit` gave up after 150 s: "the cluster keeps losing
 the files that it was sent". A quick upload of the same files works. In `expired` (`leader/src/deletion.rs`), `is_in_the_way` overrides
 `expected`, so unconfirmed files may take only half of the free room. A fix must still keep an abandoned upload from filling a disk.
@@ -24,9 +19,6 @@ only measures the frame. A fix that splits the submission needs another.
 **One `--trust-disk` doesn't revive five voters of which four lost their disks.** It does for two of three, and three of five. In
 `vacancy` (`raft/src/recovery.rs`), the survivor and one stand-in are two of five, so no further stand-in `is_safe`. The other emptied
 agents' logs ask for the flag too.
-
-**A run that failed its audit is called resumable.** Its error says that it can't be resumed, but `wait` advises `resume`, which exits
-with 0. The run then fails again. `Ending::resumable` and `check_resumable` (`registry/src/run.rs`) ignore the record's `finding`.
 
 ## Left over from the fixes to recovery
 

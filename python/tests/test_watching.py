@@ -420,8 +420,7 @@ def should_hold(is_right):
         raise KnownIssue
 
 
-@known_issue
-def test_known_issue_a_run_that_failed_its_audit_is_not_called_resumable(cluster):
+def test_a_run_that_failed_its_audit_is_not_called_resumable(cluster):
     noise = cluster.scene.folder / "noise"
     script = cluster.scene.script(f"""
         import os, time
@@ -439,4 +438,4 @@ def test_known_issue_a_run_that_failed_its_audit_is_not_called_resumable(cluster
     noise.touch()
     run = cluster.until(lambda run: run["state"] == "failed")
     assert "can't be resumed" in run["error"]
-    should_hold(not run["resumable"])
+    assert not run["resumable"]
