@@ -113,9 +113,14 @@ def test_the_trials_of_a_cache_print_nothing(scene):
     assert lines_of(program, "--sequential") == ["overtopped"] * 40
 
 
+@pytest.mark.parametrize("prints", ["os.system('echo overtopped')", r"os.write(1, b'overtopped\n')"])
+def test_the_lines_of_a_kernels_child_process_or_library_are_shown_once(scene, prints):
+    assert lines_of(script(scene, prints)) == ["overtopped"] * 40
+
+
 @pytest.mark.xfail(reason="known issue: they count as the walk's lines", raises=AssertionError)
-def test_known_issue_the_lines_of_a_kernels_child_process_are_shown_once(scene):
-    assert lines_of(script(scene, "os.system('echo overtopped')")) == ["overtopped"] * 40
+def test_known_issue_the_lines_of_a_pure_kernels_child_process_are_shown_once(scene):
+    assert lines_of(script(scene, "os.system('echo overtopped')", pure=True)) == ["overtopped"] * 40
 
 
 def test_a_kernel_that_reads_what_a_library_prints_gets_it_in_an_audit_too(scene):
@@ -124,10 +129,18 @@ def test_a_kernel_that_reads_what_a_library_prints_gets_it_in_an_audit_too(scene
     assert lines_of(script(scene, captures), "--sequential") == ["overtopped"] * 20
 
 
-@pytest.mark.xfail(reason="known issue: a kernel's `stdout` is a stand-in", raises=AssertionError)
-def test_known_issue_a_c_kernels_stdout_is_the_programs(scene, built):
-    text = C.replace("static int warn", "static FILE *own;\nstatic int warn").replace(
-        "char text", "own = stdout; char text"
-    )
-    program = test_c_on_nodes.program(built, text.replace("return puts", "return own == stdout && puts"))
-    assert lines_of(program, "--sequential") == ["overtopped"] * 40
+def comparing_streams(built, pure):
+    """Its kernel prints only if `stdout` is what `main` saw."""
+    text = C.replace("static int warn", "static FILE *own;\nstatic int warn").replace("step == 13", str(int(pure)))
+    text = text.replace("char text", "own = stdout; char text").replace("return puts", "return own == stdout && puts")
+    return test_c_on_nodes.program(built, text)
+
+
+def test_a_c_kernels_stdout_is_the_programs(scene, built):
+    program = comparing_streams(built, pure=False)
+    assert lines_of(program) == lines_of(program, "--sequential") == ["overtopped"] * 40
+
+
+@pytest.mark.xfail(reason="known issue: a pure kernel's `stdout` is a stand-in", raises=AssertionError)
+def test_known_issue_a_pure_c_kernels_stdout_is_the_programs(scene, built):
+    assert lines_of(comparing_streams(built, pure=True)) == ["overtopped"] * 40

@@ -142,13 +142,14 @@ impl Once {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_core::control::printing::Frame;
+    use ledgerline_core::control::printing::{Frame, Kind};
 
     use super::*;
     use crate::printout::Lines;
 
     fn frame(task: u64, at_call: bool, text: &str) -> String {
-        String::from_utf8(Frame { task, at_call, text: text.as_bytes() }.encode()).unwrap()
+        let kind = if at_call { Kind::AtCall } else { Kind::Aside };
+        String::from_utf8(Frame { task, kind, text: text.as_bytes() }.encode()).unwrap()
     }
 
     /// All that a task prints, at its call.

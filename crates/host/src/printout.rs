@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_core::control::Report;
-use ledgerline_core::control::printing::Frame;
+use ledgerline_core::control::printing::{Frame, Kind};
 use parking_lot::Mutex;
 use tokio::net::unix::pipe;
 
@@ -91,6 +91,8 @@ impl<'a> Printout<'a> {
 pub(crate) struct Lines {
     /// The walk's is at 0.
     voices: HashMap<u64, Voice>,
+    /// The task for which the walk waits, or 0.
+    called: u64,
     has_begun: bool,
     /// Whether the program has ended, so that no successor will finish a line.
     is_over: bool,
@@ -98,10 +100,19 @@ pub(crate) struct Lines {
 
 impl Lines {
     pub fn take(&mut self, mut bytes: &[u8], pass: &mut dyn FnMut(Piece)) {
-        self.has_begun = true;
         while !bytes.is_empty() {
-            let Frame { task, at_call, text } = Frame::take(&mut bytes);
-            if at_call && let Some(start) = self.voices.get_mut(&0).and_then(Voice::start_of_line) {
+            let (task, at_call, text) = match Frame::take(&mut bytes) {
+                Frame { task, kind: Kind::Call, .. } => {
+                    self.called = task;
+                    continue;
+                }
+                Frame { kind: Kind::Bare, text, .. } => (self.called, self.called > 0, text),
+                Frame { task, kind, text } => (task, kind == Kind::AtCall, text),
+            };
+            self.has_begun |= !text.is_empty();
+            if at_call && text.is_empty() {
+                self.called = 0;
+            } else if at_call && let Some(start) = self.voices.get_mut(&0).and_then(Voice::start_of_line) {
                 pass(start);
             }
             if task > 0 && text.is_empty() {

@@ -1,7 +1,8 @@
 //! Tells the host which task has printed what, and keeps a kernel's reruns quiet.
 //!
 //! Threads share standard output, so the bytes are taken where the thread is still known: in `write`, in C's `stdout`
-//! and in Python's. Whatever goes round those, as a child process's output does, counts as the walk's.
+//! and in Python's. Whatever goes round those, as a child process's output does, belongs to the task for which the walk waits.
+//! So frames also say when such a task begins and ends.
 
 #[cfg(all(target_env = "gnu", any(target_arch = "x86_64", target_arch = "aarch64")))]
 #[path = "printing"]
@@ -26,16 +27,21 @@ mod hooks {
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::io::IoSlice;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_core::Digest;
-use ledgerline_core::control::printing::{FRAME_TEXT_BYTES, Frame};
+use ledgerline_core::control::printing::{FRAME_TEXT_BYTES, Frame, Kind};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fd::BorrowedFd;
 use rustix::io::Errno;
 
 use crate::kernel::Foreign;
+
+unsafe extern "C" {
+    static mut stdout: *mut libc::FILE;
+}
 
 // SAFETY: it is only looked at, and written to if it is the shown pipe.
 const STDOUT: BorrowedFd = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
@@ -44,6 +50,8 @@ const STDOUT: BorrowedFd = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) 
 static SHOWN: OnceLock<((u64, u64), u32)> = OnceLock::new();
 /// How often tasks have printed. Most never do, and need no frame for their end.
 static PRINTS: AtomicU64 = AtomicU64::new(0);
+/// Whether the host has been told that the walk waits for a task. The walk's other threads then need frames too.
+static IS_IN_CALL: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static VOICE: Cell<Voice> = const { Cell::new(Voice { task: 0, at_call: false, round: Round::Only, muted: None }) };
@@ -89,7 +97,7 @@ impl Voice {
 
     /// Output that the program or a wrapper has sent elsewhere gets no frames, since nothing would take them out again.
     fn is_framed(self) -> bool {
-        self.task > 0
+        (self.task > 0 || IS_IN_CALL.load(Relaxed))
             && SHOWN.get().is_some_and(|&(pipe, process)| target() == Some(pipe) && process == std::process::id())
     }
 
@@ -97,9 +105,14 @@ impl Voice {
         self.muted.is_some() && self.muted == target()
     }
 
-    fn frame(self, text: &[u8]) {
-        let frame = Frame { task: self.task, at_call: self.at_call, text }.encode();
-        let write = || Self { task: 0, round: Round::Only, ..self }.speak(|| rustix::io::write(STDOUT, &frame));
+    fn say(self, text: &[u8]) {
+        self.frame(if self.at_call { Kind::AtCall } else { Kind::Aside }, text);
+    }
+
+    fn frame(self, kind: Kind, text: &[u8]) {
+        let frame = Frame { task: self.task, kind, text }.encode();
+        // Unlike `write`, this has no stand-in.
+        let write = || rustix::io::writev(STDOUT, &[IoSlice::new(&frame)]);
         while let Err(Errno::INTR | Errno::AGAIN) = write() {
             _ = poll(&mut [PollFd::new(&STDOUT, PollFlags::OUT)], None);
         }
@@ -113,9 +126,6 @@ fn target() -> Option<(u64, u64)> {
 
 /// Readies a node's standard output. `shown` is its pipe, if the run's lines are taken from that.
 pub(crate) fn begin(shown: Option<(u64, u64)>) {
-    unsafe extern "C" {
-        static stdout: *mut libc::FILE;
-    }
     // C keeps whole blocks of output to a pipe. A killed node would leave half a line, and its successor's would come late.
     // SAFETY: the stream keeps its buffer, and the C library locks it for each call.
     unsafe {
@@ -142,15 +152,32 @@ pub(crate) fn as_task<T>(task: u64, code: Option<Foreign>, round: Round, kernel:
     if round == Round::First {
         FIRST_WRITES.take();
     }
-    let _stand_in = code.map(|_| hooks::StandIn::new());
     let muted = (round == Round::Again).then(target).flatten();
     let (voice, prints) =
         (Voice { task, at_call: code.is_some_and(|code| !code.pure), round, muted }, PRINTS.load(Relaxed));
+    let is_call = voice.at_call && task > 0 && voice.is_framed();
+    if is_call {
+        mark_call(true, || voice.frame(Kind::Call, &[]));
+    }
+    // The host drops the lines that a call repeats.
+    let needs_stand_in = if voice.at_call { !is_call && muted.is_some() } else { code.is_some() };
+    let _stand_in = needs_stand_in.then(hooks::StandIn::new);
     let result = voice.speak(kernel);
-    if PRINTS.load(Relaxed) != prints && voice.is_framed() {
-        voice.frame(&[]);
+    if is_call {
+        mark_call(false, || _ = voice.is_framed().then(|| voice.say(&[])));
+    } else if PRINTS.load(Relaxed) != prints && task > 0 && voice.is_framed() {
+        voice.say(&[]);
     }
     result
+}
+
+/// Has `mark` tell the host that a call begins or ends, after what C has kept of an unfinished line.
+fn mark_call(begins: bool, mark: impl FnOnce()) {
+    // SAFETY: the C library locks the stream.
+    unsafe { libc::fflush(stdout) };
+    IS_IN_CALL.store(true, Relaxed);
+    mark();
+    IS_IN_CALL.store(begins, Relaxed);
 }
 
 /// Runs a kernel once more, to check it. What it prints is dropped.
@@ -183,7 +210,7 @@ fn send(voice: Voice, text: &[u8]) -> bool {
     let is_framed = voice.is_framed();
     if is_framed {
         PRINTS.fetch_add(1, Relaxed);
-        text.chunks(FRAME_TEXT_BYTES).for_each(|text| voice.frame(text));
+        text.chunks(FRAME_TEXT_BYTES).for_each(|text| voice.say(text));
     }
     is_framed
 }
