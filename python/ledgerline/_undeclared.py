@@ -1,7 +1,7 @@
-"""Tells `ledgerline run` which files and variables a script asks for, so that it resumes only if they are unchanged.
+"""Tells the command or the agent which files and variables a script asks for, for a resume to compare.
 
-A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, and `v` for a
-variable.
+A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, `l` for a
+folder that is listed, and `v` for a variable.
 """
 
 import contextlib
@@ -20,6 +20,9 @@ _NOT_DATA = (
     *(f"{Path(file).parent}/" for file in (contextlib.__file__, __file__)),
     os.environ.get("HOME", "") + "/.",
 )
+_LISTINGS = {"os.listdir", "os.scandir"}
+# These list for their callers. Imports list too, but look for no data.
+_LISTERS = ("/glob.py", "/pathlib", "<frozen os>")
 _LOOKUPS = {"get", "getenv", "__contains__", "pop", "setdefault", "expandvars"}
 
 _told = {("w", _FILE)}
@@ -48,6 +51,13 @@ def _tell(kind: str, name: str) -> None:
 
 
 def _hear(event: str, arguments: tuple[Any, ...]) -> None:
+    if event in _LISTINGS:
+        lister = sys._getframe(1).f_code.co_filename
+        if _is_users(lister) or any(module in lister for module in _LISTERS):
+            with contextlib.suppress(OSError, TypeError):
+                folder = str(Path(os.fsdecode(arguments[0] or ".")).absolute())
+                if _is_users(f"{folder}/"):
+                    _tell("l", folder)
     if event != "open" or isinstance(arguments[0], int):
         return
     name, _, flags = arguments

@@ -83,3 +83,19 @@ def test_a_continued_run_refuses_yesterdays_rain_record_though_it_ends_dry():
     assert "there is none from" in attempt("out", 2 * 86400, DATED + RATES + '\ncontinue_from = "first"').stderr
     solve("first", 12600, DATED + RATES + "\nkeep_state = true")
     solve("out", 2 * 86400, DATED + RATES + '\ncontinue_from = "first"')
+
+
+def test_a_continued_run_may_lie_within_the_period_of_the_last_row():
+    write_grid(4, 4, 1000, lambda x, y: 1.9)
+    Path("r.csv").write_text("time,rain (mm)\n2024-04-30 00:00,5\n2024-05-01 00:00,48")
+    keys = DATED + TOTALS.replace("ending", "starting")
+    solve("first", 21600, keys + "\nkeep_state = true")
+    assert cells(solve("out", 43200, keys + '\ncontinue_from = "first"') / "depth.tif") == pytest.approx(
+        0.024, rel=0.01
+    )
+
+
+def test_a_few_dated_frames_may_not_begin_wet_hours_into_the_run():
+    write_grid(4, 4, 1000, lambda x, y: 1.9)
+    frames = ", ".join(f'[2024-05-01T0{hour}:00:00Z, "dem.asc"]' for hour in range(3, 7))
+    assert "there is none from 0 s" in attempt("out", 21600, f"{DATED}rain_mm_h = [{frames}]").stderr

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -123,22 +124,62 @@ def test_an_earlier_result_and_a_log_that_was_never_flushed_stop_no_resume(scene
     assert "going on" in scene.command(*RUN, "model.py")
 
 
-@open_bug
-def test_known_issue_a_resume_on_a_cluster_misses_an_undeclared_file(scene, monkeypatch):
-    rate, brake = (repr(str(Path(name).resolve())) for name in ("../data/rate", "brake"))
-    text = SCRIPT.format(prelude="").replace('"brake"', brake).replace("x += 1", f"x += int(Path({rate}).read_text())")
+@pytest.mark.parametrize("is_undone", [True, False])
+@pytest.mark.parametrize("through_a_store", [False, True])
+def test_a_resume_on_a_cluster_sees_an_undeclared_file(scene, monkeypatch, through_a_store, is_undone):
+    rate, log, brake = (repr(str(Path(name).resolve())) for name in ("../data/rate", "../data/log", "brake"))
+    text = SCRIPT.format(prelude=f"Path({log}).write_text(str(os.getpid()))\nPath({log}).read_text()")
+    text = text.replace('"brake"', brake).replace("x += 1", f"x += int(Path({rate}).read_text())")
     up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB", "--silence", PATIENCE
     with started(*up) as export:
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
         monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
-        scene.command("submit", "--nodes", 2, "--save-every", 0.1, scene.script(text))
+        submit = "submit", "--nodes", 2, "--save-every", 0.1, *(["--store", Path("store").resolve()] * through_a_store)
+        script = scene.script(text)
+
+        def resume(*options, code=0):
+            words = (
+                (*submit, "--resume", "--out", "out", *options, script)
+                if through_a_store
+                else ("resume", 1, "--out", "out", *options)
+            )
+            return scene.command(*words, code=code)
+
+        scene.command(*submit, script)
         until(lambda: has_saved(scene))
         scene.command("cancel", 1)
         Path("new").write_text("2")
         Path("new").replace("../data/rate")
         Path("brake").rmdir()
-        scene.command("resume", 1, "--out", "out")
-    assert ll.load("out")["total"] == 6000, "known issue"
+        for _ in range(2):
+            assert "data/rate. Undo the change" in resume(code=1)
+        if is_undone:
+            Path("../data/rate").write_text("1")
+        resume(*([] if is_undone else ["--output", "../data/rate"]))
+    assert (ll.load("out")["total"] == 3000) == is_undone
+
+
+def test_a_new_file_counts_beside_the_script_if_it_has_listed_that_kind(scene):
+    for name in "a.csv", "a.txt":
+        Path(name).write_text("1")
+    killed(scene, "rates = [file.read_text() for file in Path().glob('*.csv')]")
+    for name in "b.csv", "b.txt", "plot.py":
+        Path(name).write_text("1")
+    assert "was read: b.csv. " in scene.command(*RUN, "model.py", code=2)
+
+
+def test_a_wrapper_hides_no_program_that_was_killed_before_its_flow(scene):
+    first = scene.script("with ll.Flow() as flow:\n    flow.export(flow.tile('first', 1))")
+
+    def run(second, code):
+        Path("model").write_text(
+            f"#!/bin/sh\n{sys.executable} {first}\n{sys.executable} -c 'import os, ledgerline; {second}' | cat"
+        )
+        Path("model").chmod(0o755)
+        return scene.command("run", "--sequential", "--out", "out", "./model", code=code)
+
+    assert "was killed before it had opened its flow" in run("os.kill(os.getpid(), 9)", 1)
+    run("print(1)", 0)
 
 
 AS_FORTRAN_LOGS = """

@@ -1,5 +1,7 @@
 //! The runs that have nodes or folders on this machine.
 
+mod undeclared;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
@@ -486,7 +488,8 @@ impl Runs {
                 } else {
                     Ok((copier(), Vec::new()))
                 };
-                let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
+                let (mut exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
+                let watch = undeclared::watch(&spec.package, &mut exec, &pins, &dir, &agent.config.dir)?;
                 let reread =
                     Some(copies::reread(&spec.package, &files, &pins, exec.program.as_ref(), &agent.config.name));
                 let workplace = Workplace::new(run, files, &dir)?;
@@ -503,6 +506,7 @@ impl Runs {
                     exec,
                     pins,
                     reread,
+                    watch,
                     services,
                     logs,
                     staging,

@@ -76,6 +76,9 @@ pub struct Folders {
     /// Those of the inputs that every machine reads where they lie.
     #[serde(default)]
     pub shared: Vec<PathBuf>,
+    /// All that the program may write, and that may so have changed when the run is resumed.
+    #[serde(default)]
+    pub written: Vec<PathBuf>,
 }
 
 /// One of a package's files.
@@ -138,8 +141,8 @@ impl Package {
         let mut folders: HashSet<&Path> = self.folder.ancestors().collect();
         folders.extend(self.files.iter().flat_map(|file| file.path.ancestors().skip(1)));
         let mut seen = HashSet::new();
-        let Folders { inputs, outputs, empty, shared } = &self.folders;
-        if inputs.len().max(shared.len()) + outputs.len() + empty.len() > MAX_FILES {
+        let Folders { inputs, outputs, empty, shared, written } = &self.folders;
+        if inputs.len().max(shared.len()) + outputs.len() + empty.len().max(written.len()) > MAX_FILES {
             return Err(format!("a run has at most {MAX_FILES} folders that are empty or that its command names"));
         }
         inputs

@@ -33,11 +33,15 @@ const MACHINES_OWN: [&str; 15] = [
 
 /// How the names begin that describe a login or a batch job.
 const SESSIONS_OWN: [&str; 8] = ["LEDGERLINE_", "LSB_", "PBS_", "SGE_", "SLURM", "SSH_", "TMUX", "XDG_"];
+/// These describe a terminal or a job too.
+const TERMINALS_OWN: [&str; 8] = ["COLORTERM", "COLUMNS", "DISPLAY", "JOB_ID", "LINES", "NO_COLOR", "SHLVL", "STY"];
 
 /// Whether a variable may well differ in the next login or job, with no change to what a program computes.
 pub fn describes_the_session(name: &str) -> bool {
     let chooses_a_case = name.contains("_ARRAY") && !name.contains("JOB");
-    MACHINES_OWN.contains(&name) || SESSIONS_OWN.iter().any(|start| name.starts_with(start)) && !chooses_a_case
+    MACHINES_OWN.contains(&name)
+        || TERMINALS_OWN.contains(&name)
+        || SESSIONS_OWN.iter().any(|start| name.starts_with(start)) && !chooses_a_case
 }
 
 /// What the user has said about variables.

@@ -114,6 +114,7 @@ impl Job {
         input: &Path,
         hash: impl Fn(&Path) -> io::Result<[u8; 32]> + Sync,
     ) -> io::Result<[u8; 32]> {
+        let hash = |path: &Path| hash(path).map_err(ledgerline_files::about(path));
         let Some(set) = self.set(input) else { return hash(input) };
         Ok(set.hash(in_parallel(&Vec::from_iter(set.paths()), |path| hash(path))?))
     }

@@ -207,27 +207,72 @@ fn logs_outputs_and_files_that_were_not_read_stop_no_resume() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_resume_sees_every_change_of_what_a_program_has_not_declared() {
-    let elsewhere = tempfile::NamedTempFile::new().unwrap();
-    let [read_far, edit_far] = ["cat ", "echo 2 >"].map(|it| format!("{it}{}", elsewhere.path().display()));
-    let cases = [
-        ["", &read_far, "", &edit_far],
-        ["", "cat wet/*", "", "echo 2 >wet/more"],
-        ["", "exec 7<>rate", "echo 2 >rate", ""],
-    ];
-    assert!(cases.into_iter().any(|lines| resumed(lines).1.code == Some(2)), "known issue: the run went on");
+fn a_resume_sees_a_faraway_file_that_the_program_or_its_settings_name() {
+    let far = with_files(&["rate", "log"]);
+    let [folder, rate, log] = ["", "rate", "log"].map(|name| far.path(name).display().to_string());
+    let (settings, edit) = (format!("echo {rate} >settings"), format!("echo 2 >>{rate}; echo 2 >>{log}"));
+    for read in [&rate, "$(cat settings)", &format!("{folder}r*")] {
+        let prelude = format!("cat {read}; echo $$ >{log}");
+        resumed([&settings, &prelude, "", &edit]).1.says(2, &[&format!("was read: {rate}. ")]);
+    }
+}
+
+#[test]
+fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
+    resumed(["", "cat wet/*", "", "echo 2 >wet/more"]).1.says(2, &["was read: wet/more. "]);
+    went_on(resumed(["", "cat wet/r*; echo $$ >wet/$$.out", "", "echo 2 >wet/notes.txt; echo 2 >dry/more"]).1);
+}
+
+#[test]
+fn a_resume_sees_an_edit_of_a_file_that_the_program_holds_open() {
+    resumed(["", "exec 7<>rate", "echo 2 >rate", ""]).1.says(2, &["was read: rate. "]);
+}
+
+#[test]
+fn a_resume_is_refused_if_the_program_has_overwritten_what_it_had_just_read() {
+    resumed_after_a_pause("echo $(($(cat rate) + 1)) >rate").says(2, &["was read: rate. "]);
+    resumed_after_a_pause("cat rate; echo started >>rate").says(0, &["going on"]);
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_a_resume_sees_a_variable_that_is_not_asked_for_through_python() {
-    let scene = braked("printenv RAIN_RATE || true", &[]);
+fn known_issue_a_resume_sees_every_change_of_what_a_program_has_not_declared() {
+    let elsewhere = tempfile::NamedTempFile::new().unwrap();
+    let far = elsewhere.path().display().to_string();
+    let (read_far, edit_far) = (format!("cat $(echo {} | tr @ /)", far.replace('/', "@")), format!("echo 2 >{far}"));
+    let ends = [
+        resumed(["", &read_far, "", &edit_far]).1,
+        resumed(["echo 1 >a.csv", "cat *.csv", "", "echo 2 >b.csv"]).1,
+        resumed_after_a_pause("echo $(($(cat rate) + 1)) >new; mv new rate"),
+    ];
+    assert!(ends.iter().any(|ended| ended.code == Some(2)), "known issue: the run went on");
+}
+
+/// Kills a run of `prelude`, and resumes it with `RAIN_RATE` set.
+fn resumed_with_a_variable(before: &str, prelude: &str) -> Ended {
+    let scene = braked(prelude, &[]);
+    shell(&scene, before);
     kill(&scene, "./model");
     release(&scene);
     let mut command = scene.command(&format!("run --out out {OPTIONS} --resume ./model"));
-    command.env("RAIN_RATE", "2");
-    assert!(Run::start(&scene, command).wait().code == Some(2), "known issue: the run went on");
+    command.env("RAIN_RATE", "2").env("SLURM_JOB_ID", "2");
+    Run::start(&scene, command).wait()
+}
+
+#[test]
+fn a_resume_sees_a_variable_that_a_wrapper_or_its_executable_names() {
+    let compile =
+        r#"echo 'char *getenv(const char *); int main() { return !getenv("RAIN_RATE"); }' | cc -x c -o tool -"#;
+    resumed_with_a_variable("", "printenv RAIN_RATE || true").says(2, &["--no-env RAIN_RATE"]);
+    resumed_with_a_variable(compile, "./tool || true").says(2, &["--no-env RAIN_RATE"]);
+    went_on(resumed_with_a_variable(compile, "echo $SLURM_JOB_ID"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_resume_sees_a_variable_whose_name_is_computed_outside_python() {
+    let ended = resumed_with_a_variable("", "printenv $(echo rain_rate | tr a-z A-Z) || true");
+    assert!(ended.code == Some(2), "known issue: the run went on");
 }
 
 #[test]
@@ -423,9 +468,8 @@ fn verify_leaves_an_output_file_as_the_run_wrote_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_verify_leaves_an_output_folder_as_the_run_wrote_it() {
-    assert!(verify_keeps_the_log("logs"), "known issue: the log is written again");
+fn verify_leaves_an_output_folder_as_the_run_wrote_it() {
+    assert!(verify_keeps_the_log("logs"));
 }
 
 #[test]
@@ -438,4 +482,23 @@ fn an_interrupted_verify_puts_back_an_argument_that_was_the_runs_output() {
     signal(verify.pid(), libc::SIGTERM);
     verify.wait().says(1, &["nothing is verified"]);
     shell(&scene, "cmp log before");
+}
+
+#[test]
+fn a_killed_verify_leaves_a_copy_of_the_runs_output() {
+    let scene = quick("echo $$ >log; while test -d gate; do mkdir -p waits; sleep 0.1; done", &[]);
+    scene.run("--sequential --output log", "./model log").complete();
+    shell(&scene, "cp log before; mkdir -p gate tmp");
+    let verify = || {
+        let mut command = scene.command("verify out ./model log");
+        command.env("TMPDIR", scene.path("tmp"));
+        Run::start(&scene, command)
+    };
+    let killed = verify();
+    support::wait_for("the program", || scene.path("waits").exists().then_some(()));
+    signal(killed.pid(), libc::SIGKILL);
+    killed.wait();
+    shell(&scene, "rmdir gate");
+    verify().wait().says(0, &[]);
+    shell(&scene, "cmp before $(find tmp -name log) </dev/null");
 }

@@ -279,6 +279,11 @@ impl Coordinator {
         })
     }
 
+    /// Whether the run has an outcome, even one that has yet to be polled.
+    pub fn has_ended(&self) -> bool {
+        self.run.outcome().is_some()
+    }
+
     /// When [`poll`](Self::poll) is next due if no event comes first. Polling more often is harmless.
     pub fn deadline(&self) -> Option<Time> {
         self.run.clock.deadline().filter(|_| self.run.outcome().is_none())
@@ -627,6 +632,9 @@ impl Coordinator {
     fn report(&mut self, instance: Instance, report: Report) {
         self.pass_on_changes();
         let (run, node) = (&mut self.run, instance.node);
+        if let Report::Read(files) = report {
+            return run.record.undeclared.hear(files).unwrap_or_else(|error| run.fail(error));
+        }
         let Some(report) = self.understudies.hear(run, instance, report) else { return };
         // What a replaced process has sent may still be in use.
         if !run.is_current(instance) && !matches!(report, Report::Spoilt(_) | Report::Unchecked) {
@@ -682,7 +690,7 @@ impl Coordinator {
             }
             Report::Terminated => {}
             // The node's own agent answers this.
-            Report::Sealing(_) => {}
+            Report::Sealing(_) | Report::Read(_) => {}
             Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed(save, failure) => self.saves.failed(run, node, save, &failure),

@@ -59,6 +59,7 @@ mod startup;
 mod text;
 mod timing;
 mod trouble;
+mod undeclared;
 mod understudies;
 mod values;
 mod view;

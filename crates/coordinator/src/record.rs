@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::roster::Roster;
 use crate::timing::Times;
+use crate::undeclared::Undeclared;
 use crate::{Instance, MachineId, View};
 
 /// A run's durable state: a few dozen bytes a node. The driver stores it without looking inside.
@@ -60,6 +61,8 @@ pub struct Record {
     /// The [software](crate::Process::software) of its first process.
     #[serde(default)]
     pub(crate) software: Vec<String>,
+    #[serde(default)]
+    pub(crate) undeclared: Undeclared,
     #[serde(default)]
     pub(crate) roster: Roster,
     /// What release 0.6.0 kept in its place, with [`Assignment::late_tiles`]. The next commit drops both.
@@ -162,7 +165,7 @@ impl Record {
         let mut sums = self.retired;
         self.nodes.iter_mut().for_each(|it| add_counters(&mut sums, &std::mem::take(&mut it.counters)));
         if !self.may_have_saves() && !has_exports {
-            self.software.clear();
+            (self.software, self.undeclared) = Default::default();
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {
@@ -174,8 +177,16 @@ impl Record {
             tasks_resumed: self.floor(),
             retired: traffic(sums),
             suspect_tasks: Vec::new(),
+            undeclared: std::mem::take(&mut self.undeclared).resumed(),
             ..self.with_layouts()
         }
+    }
+
+    /// Lets the undeclared files at or under these paths change.
+    #[must_use]
+    pub fn with_outputs(mut self, paths: &[String]) -> Self {
+        self.undeclared.release(paths);
+        self
     }
 
     /// The record of a stopped run that goes on. If it `moves`, its nodes restart in their folders, and go to the

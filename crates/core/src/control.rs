@@ -441,4 +441,31 @@ pub enum Report {
     LacksInput(Option<String>),
     /// From the node's host: a line for the run's log, about what it does before the node can start.
     Note(String),
+    /// From the node's host, before anything outlives the node: the undeclared files that the program has used there.
+    Read(Vec<FileRead>),
+}
+
+/// A file that a program has used without declaring it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRead {
+    /// It is absolute.
+    pub path: String,
+    /// How it was then.
+    pub version: FileVersion,
+}
+
+impl FileRead {
+    /// How many a run keeps track of.
+    pub const MOST: usize = 256;
+}
+
+/// What tells one version of a file from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileVersion {
+    /// The hash of its bytes.
+    Contents([u8; 32]),
+    /// That of its length and time.
+    Date([u8; 32]),
+    /// It may change, as an output does.
+    Any,
 }

@@ -15,6 +15,7 @@ mod silence;
 mod software;
 mod strays;
 mod supervisor;
+pub mod undeclared;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -49,6 +50,8 @@ pub struct Setup {
     pub pins: Vec<Pin>,
     /// Checks the bytes of this machine's own copies of files, and of inputs in memory, if it has any.
     pub reread: Option<Reread>,
+    /// Notes the other files that the nodes read, if their coordinator is to hear of those.
+    pub watch: Option<undeclared::Watch>,
     /// The tasks that serve the nodes, which end when this is dropped.
     pub services: JoinSet<()>,
     /// Where the nodes' logs go.
@@ -278,9 +281,19 @@ impl HostedNodes {
             };
             match setup {
                 Ok(setup) => {
-                    node::Node { machine, setup, has_lost_copy, software, instance, borrowed_workers, dir, sink }
-                        .live(queued, killed)
-                        .await
+                    node::Node {
+                        has_read: false.into(),
+                        machine,
+                        setup,
+                        has_lost_copy,
+                        software,
+                        instance,
+                        borrowed_workers,
+                        dir,
+                        sink,
+                    }
+                    .live(queued, killed)
+                    .await
                 }
                 Err(unready) => sink(Event::Report(instance, unready.into_report())),
             }

@@ -1,4 +1,4 @@
-//! Which environment variables a program's files mention, so that `submit` can ask whether to send them.
+//! Which environment variables a program's files mention, so that `submit` can ask whether to send them, and a resume can compare them.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -36,6 +36,10 @@ impl Code {
             let kind = match &bytes[..] {
                 _ if is_python(path) => &mut code.python,
                 [b'#', b'!', ..] => &mut code.scripts,
+                b"\x7fELF" if compiled_too && let Some(constants) = constants_of(path) => {
+                    code.compiled.push(constants);
+                    return Ok(());
+                }
                 b"\x7fELF" if compiled_too => &mut code.compiled,
                 _ => return Ok(()),
             };
@@ -43,6 +47,16 @@ impl Code {
         };
         files.into_iter().try_for_each(|path| add(path.as_ref()).map_err(about(path.as_ref())))?;
         Ok(code)
+    }
+
+    /// The text of its `#!` scripts.
+    pub(crate) fn scripts(&self) -> &[Vec<u8>] {
+        &self.scripts
+    }
+
+    /// That of all its files.
+    pub(crate) fn texts(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.python.iter().chain(&self.scripts).chain(&self.compiled)
     }
 
     /// Whether `name` is a word in a script, or in Python a whole string or a word after `$`.
@@ -61,6 +75,16 @@ impl Code {
         let holds = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
         self.compiled.iter().map(Vec::as_slice).any(holds)
     }
+}
+
+/// The sections of an executable that hold its strings, if it lists them.
+fn constants_of(path: &Path) -> Option<Vec<u8>> {
+    let mut file = elf::ElfStream::<elf::endian::AnyEndian, _>::open_stream(File::open(path).ok()?).ok()?;
+    let mut section = |name| {
+        let header = *file.section_header_by_name(name).ok()??;
+        Some(file.section_data(&header).ok()?.0.to_vec())
+    };
+    Some([section(".rodata")?, section(".data").unwrap_or_default()].join(&0))
 }
 
 /// What precedes and follows each place where `word` is no part of a longer one.

@@ -41,6 +41,8 @@ pub(super) struct Node {
     pub machine: Arc<Machine>,
     pub setup: Arc<Setup>,
     pub has_lost_copy: Arc<AtomicBool>,
+    /// Whether it has reported undeclared files.
+    pub has_read: AtomicBool,
     pub software: Arc<Software>,
     pub instance: Instance,
     pub borrowed_workers: u32,
@@ -138,7 +140,10 @@ impl Node {
         let reports = self.relay_reports(reader, ask, &liveness, shown.as_ref(), new_software).shared();
         let pass = |question| match question {
             // Once the node has printed, the run's driver answers, when those lines are safe.
-            Report::Sealing(save) if !shown.as_ref().is_some_and(Printout::has_lines) => {
+            // So it does once the node has read files, which it may find to have changed.
+            Report::Sealing(save)
+                if !shown.as_ref().is_some_and(Printout::has_lines) && !self.has_read.load(Ordering::Relaxed) =>
+            {
                 _ = answer.send(Order::Seal(save))
             }
             question => (self.sink)(Event::Report(self.instance, question)),
@@ -149,7 +154,7 @@ impl Node {
             _ = process.wait() => None,
             _ = killed => None,
             _ = self.relay_orders(writer, launch, orders, answers, &liveness).then(|_| std::future::pending::<()>()) => None,
-            () = vouch(questions, || self.inputs_hold(), pass).then(|_| std::future::pending()) => None,
+            () = vouch(questions, || self.may_outlive(), pass).then(|_| std::future::pending()) => None,
             () = printed.clone().then(|_| std::future::pending()) => None,
             () = reports.clone().then(|_| sleep(DEATH)) => Some("closed its socket to its agent, and was killed"),
             verdict = liveness.lost(pid, self.setup.silence) => Some(verdict),
@@ -256,7 +261,7 @@ impl Node {
                 _ = ask.send(report);
                 continue;
             }
-            if vouches_for_inputs(&report) && !liveness.excuse(self.inputs_hold()).await {
+            if vouches_for_inputs(&report) && !liveness.excuse(self.may_outlive()).await {
                 continue;
             }
             // The coordinator has let it start, and asks for no save before it has this report.
@@ -268,6 +273,18 @@ impl Node {
             }
             (self.sink)(Event::Report(self.instance, report));
         }
+    }
+
+    /// Whether the node's work so far may outlive it. Its coordinator first hears what that may have come from.
+    async fn may_outlive(&self) -> bool {
+        if let Some(watch) = self.setup.watch.clone()
+            && let files = disk::blocking(move || watch.files()).await
+            && !files.is_empty()
+        {
+            self.has_read.store(true, Ordering::Relaxed);
+            (self.sink)(Event::Report(self.instance, Report::Read(files)));
+        }
+        self.inputs_hold().await
     }
 
     async fn inputs_hold(&self) -> bool {
@@ -322,7 +339,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::Tiles(_) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
         Report::Spoilt(_) | Report::Unchecked | Report::Terminated => false,
-        Report::LacksInput(_) | Report::Note(_) => false,
+        Report::LacksInput(_) | Report::Note(_) | Report::Read(_) => false,
     }
 }
 

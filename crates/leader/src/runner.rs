@@ -313,6 +313,7 @@ impl Runner {
                         Ok(Event::Spawned(_, process)) if self.must_probe => {
                             self.stop_to_fetch(StoreEdit::Probed(process.software))
                         }
+                        Ok(Event::Report(_, Report::Sealing(_))) if self.coordinator.has_ended() => {}
                         Ok(Event::Report(node, Report::Sealing(save))) => self.seal(machine, node, save),
                         Ok(event) => self.gate.pass(event).into_iter().for_each(|event| self.handle(event)),
                         Err((source, line)) => self.printed.take(source, line, &mut self.log),

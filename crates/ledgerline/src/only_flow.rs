@@ -65,12 +65,7 @@ pub fn forget_flows(start: &Path) -> io::Result<()> {
 /// opened counts only if the program `claims_success`, since its exit code says more.
 pub fn unfinished_flow(start: &Path, claims_success: bool) -> io::Result<Option<String>> {
     let marks = fs::read_dir(marks_beside(start))?.map(|mark| Ok(mark?.path())).collect::<io::Result<Vec<_>>>()?;
-    marks
-        .into_iter()
-        .filter(|mark| claims_success || !mark.ends_with(due_flow::MARK))
-        .min()
-        .map(fs::read_to_string)
-        .transpose()
+    marks.into_iter().filter(|mark| claims_success || !due_flow::is_one(mark)).min().map(fs::read_to_string).transpose()
 }
 
 impl Mark {

@@ -5,7 +5,6 @@ mod identity;
 mod printed;
 mod saves;
 mod state;
-mod undeclared;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -31,12 +30,12 @@ pub use self::identity::Identity;
 pub use self::printed::Printed;
 pub use self::saves::Saves;
 pub use self::state::{State, status};
-pub use self::undeclared::{Changes, Surroundings, Watch};
 use ledgerline_api::options::{RunOptions, Size, random};
 use ledgerline_files::Pin;
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::drive::{self, Step};
 use ledgerline_host::once::{Once, Piece};
+use ledgerline_host::undeclared::Watch;
 use ledgerline_host::{Command, Exec, HostedNodes, Machine, Setup};
 
 /// How often the caller is shown the run's state.
@@ -154,6 +153,7 @@ impl Launcher {
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
             reread: Some(ledgerline_host::reread(&request.pins, || Ok(()))),
+            watch: None,
             services: Default::default(),
             exec: request.exec,
             // No wrong byte can reach such a program, so the one pass that all nodes share is enough for its inputs.

@@ -11,8 +11,7 @@ use ledgerline_host::disk;
 use ledgerline_registry::format_2;
 use ledgerline_results::{FIRST_RELEASE, RELEASE};
 
-use super::undeclared::Notes;
-use super::{Changes, Identity, Surroundings};
+use super::Identity;
 
 const IDENTITY: &str = "identity";
 const RECORD: &str = "record";
@@ -59,13 +58,9 @@ impl Saves {
         self.0.join(RECORD)
     }
 
-    pub(super) fn undeclared(&self) -> PathBuf {
+    /// Where the notes are of what their program has read without declaring it.
+    pub fn undeclared(&self) -> PathBuf {
         self.0.join(UNDECLARED)
-    }
-
-    /// What has changed of all that their program was seen to read without declaring it.
-    pub fn changes(&self, around: &Surroundings) -> io::Result<Changes> {
-        Notes::load(&self.undeclared(), around).map(|notes| notes.changes(around))
     }
 
     fn identity(&self) -> Option<Identity> {

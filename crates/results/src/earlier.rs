@@ -223,10 +223,12 @@ impl Earlier {
             // The files that are still in `staging` were never published.
             let mut files = published_files(&self.out)?;
             files.retain(|file| !staging.join(file).exists());
-            if !staging.join(TILES_FILE).exists() {
-                // It may as well be the user who has removed the tiles, from results that have failed in part.
-                files.iter().try_for_each(|file| keep_for_user(&self.out, &self.out, file).map(drop))?;
-            }
+            // The tiles are written last, so a newer file has been edited. If there are none, it may as well be the user
+            // who has removed them, from results that have failed in part.
+            let written = |file: PathBuf| file.metadata().and_then(|it| it.modified()).ok();
+            let mut users =
+                files.iter().filter(|file| written(self.out.join(file)) > written(staging.join(TILES_FILE)));
+            users.try_for_each(|file| keep_for_user(&self.out, &self.out, file).map(drop))?;
             self.remove_report(&self.out)?;
             self.unpublish(&files, &[FILE_LIST])?;
         } else {

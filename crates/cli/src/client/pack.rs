@@ -230,6 +230,7 @@ fn folders(items: &[Item], outputs: &[PathBuf]) -> Result<Folders> {
     for output in outputs {
         let place = normalized(output)?;
         folders.empty.extend(place.ancestors().find(|folder| folder.is_dir()).map(Into::into));
+        folders.written.push(place);
     }
     Ok(folders)
 }

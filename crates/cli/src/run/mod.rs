@@ -17,8 +17,9 @@ use ledgerline_chunks::Origin;
 use ledgerline_coordinator::{Cause, Outcome, SaveEvery};
 use ledgerline_files::{Pin, resolved};
 use ledgerline_host::drive::until;
+use ledgerline_host::undeclared::Watch;
 use ledgerline_host::{Exec, Machine, Supervised};
-use ledgerline_local::{Identity, Notice, Request, Saves, State, Watch};
+use ledgerline_local::{Identity, Notice, Request, Saves, State};
 use ledgerline_results::{Folder, Report, START_ENV, Start};
 
 use self::admit::Checked;
@@ -144,7 +145,8 @@ impl Launch {
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
-        let watch = || Watch::begin(resume::surroundings(&self.args, job)?, saves, &self.state.scratch());
+        let watch =
+            || Watch::begin(resume::surroundings(&self.args, job)?, Some(saves.undeclared()), &self.state.scratch());
         let watch = (job.built_in.is_none()).then(watch).transpose()?;
         if let Some(folder) = watch.as_ref().and_then(Watch::beyond) {
             let folder = folder.display();

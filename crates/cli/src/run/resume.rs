@@ -6,8 +6,9 @@ use std::{env, io};
 
 use anyhow::Result;
 use ledgerline_files::resolved;
+use ledgerline_host::undeclared::{Changes, Named, Surroundings};
 use ledgerline_host::{Exec, is_python};
-use ledgerline_local::{Changes, Identity, Saves, State, Surroundings};
+use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::{EARLIER_FOLDER, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE, path_in};
 
 use super::Args;
@@ -74,8 +75,10 @@ pub(super) fn surroundings(args: &Args, job: &Job) -> io::Result<Surroundings> {
     let ours = [REPORT_FILE, TILES_FILE, EARLIER_FOLDER, PARTIAL_FOLDER].map(|name| out.join(name));
     let declared = args.declared.output.iter().map(|path| resolved(path));
     let outputs = job.outputs.iter().filter(|it| **it != out).cloned().chain(declared).chain(ours).collect();
+    let working_folder = env::current_dir()?;
     Ok(Surroundings {
-        working_folder: env::current_dir()?,
+        named: Named::by(&Vec::from_iter([&job.program].into_iter().chain(&job.inputs).cloned()), &working_folder),
+        working_folder,
         folders: folders.filter(|folder| !shared.contains(folder)).collect(),
         inputs: job.inputs.iter().chain([&job.program]).map(|path| resolved(path)).collect(),
         outputs,
@@ -86,7 +89,7 @@ pub(super) fn surroundings(args: &Args, job: &Job) -> io::Result<Surroundings> {
 
 fn refuse_changes(saves: &Saves, around: &Surroundings) -> Result<()> {
     const NAMED_MAX: usize = 10;
-    let Changes { files, variables, working_folder } = saves.changes(around).map_err(|error| {
+    let Changes { files, variables, working_folder } = Changes::since(&saves.undeclared(), around).map_err(|error| {
         bad_input(format!(
             "{error}. It lists what the saved work has read. Delete it if all of that is unchanged, or give --fresh to start anew"
         ))

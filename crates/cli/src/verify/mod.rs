@@ -44,13 +44,9 @@ pub struct Args {
 
 impl Args {
     /// Those of `--output`, and the arguments that were outputs in the run.
-    fn outputs(&self, job: &Job, report: &Report) -> Vec<PathBuf> {
-        job.inputs
-            .iter()
-            .filter(|path| inputs::is_listed_as_output(report, path))
-            .chain(&self.output)
-            .cloned()
-            .collect()
+    fn outputs(&self, job: &Job, report: &Report) -> BTreeSet<PathBuf> {
+        let named = job.inputs.iter().filter(|path| inputs::is_listed_as_output(report, path)).chain(&self.output);
+        outputs::files_of(&Vec::from_iter(named.cloned()), &self.dir, report.total_seconds)
     }
 
     fn job(&self, scratch: &Path) -> Result<Job> {
@@ -82,7 +78,7 @@ pub fn run(args: Args) -> Result<()> {
         let of_list = match &found {
             Ok(found) if is_old_flood => old_flood(&args, &found.report, scratch.path()),
             _ => match (args.job(scratch.path()), &found) {
-                (Ok(job), Ok(found)) => outputs::keeping(&args.outputs(&job, &found.report), scratch.path(), || {
+                (Ok(job), Ok(found)) => outputs::keeping(&args.outputs(&job, &found.report), || {
                     check_job(&args, &job, found, &scratch.path().join("out"))
                 }),
                 (Err(error), Ok(found)) if is_flood && inputs::lie_in(dir, &found.report) => in_place(&args, &error),

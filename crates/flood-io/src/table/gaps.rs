@@ -97,12 +97,13 @@ fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> {
     Ok(())
 }
 
-/// Whether any part of the time from `from_s` to the run's end lies among some points, which are in order.
-pub(crate) fn meets(points: &[Point], from_s: f64, run: &Run) -> bool {
+/// Whether any part of the run lies among some points, which are in order, or all of it in the period of an outer one.
+pub(crate) fn meets(points: &[Point], looks_back: bool, run: &Run) -> bool {
     let (first, last) = (points[0].time_s, points[points.len() - 1].time_s);
-    // A record that ends just as the run begins serves only a run that is shorter than its step.
-    let serves = |[.., before, _]: &[Point; 2]| run.duration_s - from_s <= last - before.time_s;
-    first < run.duration_s && (last > from_s || (last == from_s && points.last_chunk().is_none_or(serves)))
+    let is_in_the_first = |[_, second]: &[Point; 2]| looks_back && first - run.from_s <= second.time_s - first;
+    let is_in_the_last = |[before, _]: &[Point; 2]| run.duration_s - last <= last - before.time_s;
+    (first < run.duration_s || points.first_chunk().is_some_and(is_in_the_first))
+        && (last > run.from_s || points.last_chunk().map_or(last == run.from_s, is_in_the_last))
 }
 
 /// Whether no more than three frames are missing between a period and the next, which begins at `next_s`.
@@ -243,8 +244,11 @@ impl Record {
         };
         let is_dry = |end: &Point| is_nothing(end) && self.values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
-        // A few rows of rain that end with 0, or are typed, are a storm. It is dry before them.
-        let is_a_storm = self.is_rain && !is_regular(&steps) && !is_regular(early) && (is_dry(&last) || self.is_typed);
+        // A few rows of rain that end with 0, or are typed numbers, are a storm. It is dry before them.
+        let is_a_storm = self.is_rain
+            && !is_regular(&steps)
+            && !is_regular(early)
+            && (is_dry(&last) || (self.is_typed && !first.value.is_nan()));
         let is_dry_after = |time_s| points.iter().all(|point| point.time_s < time_s || is_dry(point));
         let is_stale = (is_regular(&steps) || is_regular(late))
             && (is_stale(first.time_s, last.time_s.max(4.0 * usual_s))

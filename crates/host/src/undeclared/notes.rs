@@ -6,12 +6,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, io};
 
-use ledgerline_api::hash_value;
 use ledgerline_files::{hash_file, resolved};
-use ledgerline_host::disk;
 use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
+use crate::disk;
+
+/// Stands among the variables if they have all that were set and [named](super::Named). No variable has this name.
+pub(super) const ALL_NAMED: &str = "";
 
 /// What a process has done to a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub(super) enum Act {
     Finish,
     /// It has given the name to another file, or to none.
     Replace,
+    /// It has opened a folder.
+    List,
 }
 
 /// What a file is to the run.
@@ -46,6 +50,7 @@ pub(super) enum Role {
 impl Role {
     pub fn after(before: Option<Self>, act: Act) -> Self {
         match (before, act) {
+            (None, Act::List) => Self::Input,
             (Some(settled @ (Self::Input | Self::Own)), _) => settled,
             (None | Some(Self::Opened), Act::Read) | (Some(Self::Opened), Act::Replace | Act::Finish) => Self::Input,
             (Some(Self::MadeAndRead), Act::Write | Act::Replace) => Self::Own,
@@ -73,6 +78,10 @@ pub(super) enum Look {
     Dated(u64, i64, i64),
     /// The [name](Surroundings::name_of) of what it led to.
     Link(OsString),
+    /// A folder's [files](super::listings::names_in).
+    Listed(Vec<OsString>),
+    /// The run wrote over it just after reading it, so what it read is gone.
+    Overwritten,
 }
 
 impl Look {
@@ -92,7 +101,7 @@ pub(super) struct Note {
 impl Note {
     pub fn holds(&self, path: &Path, around: &Surroundings) -> bool {
         match &self.look {
-            None => true,
+            None | Some(Look::Listed(_)) => true,
             Some(_) if self.role == Role::MadeAndRead && !path.exists() => true,
             Some(Look::Hashed(hash)) => path.is_file() && hash_file(path).is_ok_and(|now| now == *hash),
             Some(Look::Link(target)) => around.name_of(&resolved(path)) == *target,
@@ -101,9 +110,9 @@ impl Note {
     }
 }
 
-/// What a save's work may have come from. A change of its form needs another file name.
+/// What a save's work may have come from. A change of its form, other than a new last variant, needs another file name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Notes {
+pub(super) struct Notes {
     pub(super) working_folder: OsString,
     /// By their [names](Surroundings::name_of).
     pub(super) files: BTreeMap<OsString, Note>,
@@ -112,7 +121,11 @@ pub(crate) struct Notes {
 }
 
 pub(super) fn hash_of_variable(name: &str) -> [u8; 32] {
-    hash_value(&env::var_os(name))
+    hash_of(&env::var_os(name))
+}
+
+pub(super) fn hash_of(value: &impl Serialize) -> [u8; 32] {
+    blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise")).into()
 }
 
 /// What the saved work has read, and is no longer as it was.
@@ -128,22 +141,37 @@ pub struct Changes {
 
 impl Notes {
     /// Leaves out what the user has since vouched for. Release 0.6.0 kept none.
-    pub(crate) fn load(file: &Path, around: &Surroundings) -> io::Result<Self> {
+    pub(super) fn load(file: &Path, around: &Surroundings) -> io::Result<Self> {
         let mut notes: Self = disk::load(file)?.unwrap_or_default();
         notes.files.retain(|name, _| !around.is_output(&resolved(&around.working_folder.join(name))));
         notes.variables.retain(|name, _| (around.is_a_setting)(name));
         Ok(notes)
     }
+}
 
-    pub(crate) fn changes(self, around: &Surroundings) -> Changes {
-        let files =
-            self.files.into_iter().filter(|(name, note)| !note.holds(&around.working_folder.join(name), around));
-        let variables = self.variables.into_iter().filter(|(name, hash)| hash_of_variable(name) != *hash);
-        Changes {
-            files: files.map(|(name, _)| name.into()).collect(),
-            variables: variables.map(|(name, _)| name).collect(),
-            working_folder: Some(self.working_folder.into()).filter(|it| *it != around.working_folder),
+impl Changes {
+    /// Those since the notes in `file` were stored.
+    pub fn since(file: &Path, around: &Surroundings) -> io::Result<Self> {
+        let (notes, mut files) = (Notes::load(file, around)?, Vec::new());
+        for (name, note) in &notes.files {
+            let path = around.working_folder.join(name);
+            match &note.look {
+                Some(Look::Listed(then)) => files.extend(notes.new_in(&path, then, around)),
+                _ => files.extend((!note.holds(&path, around)).then(|| name.into())),
+            }
         }
+        let is_noted = |name: &str| notes.variables.contains_key(name);
+        let new = around
+            .named
+            .variables
+            .iter()
+            .filter(|name| is_noted(ALL_NAMED) && !is_noted(name) && (around.is_a_setting)(name));
+        let changed = notes.variables.iter().filter(|(name, hash)| hash_of_variable(name) != **hash);
+        Ok(Self {
+            files,
+            variables: changed.map(|(name, _)| name).chain(new).cloned().collect(),
+            working_folder: Some(notes.working_folder.into()).filter(|it| *it != around.working_folder),
+        })
     }
 }
 

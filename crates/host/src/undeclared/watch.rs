@@ -10,18 +10,21 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use ledgerline_core::control::{FileRead, FileVersion};
 use ledgerline_files::{about, hash_file, resolved};
-use ledgerline_host::disk;
 
 use super::folders::{Folders, Surroundings};
-use super::notes::{Act, Look, Note, Notes, Role, hash_of_variable};
-use crate::Saves;
+use super::notes::{ALL_NAMED, Act, Look, Note, Notes, Role, hash_of, hash_of_variable};
+use super::{listings, named};
+use crate::disk;
 
 /// Names the file to which a script adds what it asks for, wherever that lies. `_undeclared.py` has the format.
 const TOLD_ENV: &str = "LEDGERLINE_UNDECLARED_1";
 const PAUSE: Duration = Duration::from_millis(20);
 /// GDAL and NetCDF look at an old output just before they replace it. No person edits a file so soon after its first reading.
 const GLANCE: Duration = Duration::from_secs(1);
+/// An editor opens, writes and closes a file within this time. One who follows a log keeps it open.
+const EDIT: Duration = Duration::from_secs(5);
 /// A larger file counts by its length and time, and so does any once a command has hashed the second figure.
 const HASHED_FILE_BYTES: u64 = 64 << 20;
 const HASHED_BYTES: u64 = 1 << 30;
@@ -43,33 +46,42 @@ struct Watcher {
     /// The files that have come to count, and have yet to be looked at.
     unseen: Vec<OsString>,
     /// When files have become inputs, since the last save.
-    first_reads: HashMap<OsString, Instant>,
+    first_reads: HashMap<OsString, (Instant, Act)>,
+    /// The files that were open and unwritten at the last save, and that somebody has opened again: when, and how they looked.
+    reopened: HashMap<OsString, (Instant, Option<Look>)>,
+    /// Whether a script tells what it opens.
+    has_script: bool,
     hashed_bytes: u64,
     /// The files that it has hashed, until the kernel has told of that.
     own_reads: HashSet<PathBuf>,
     /// As of the last save. What is first read after that is in no saved work, so the user may still correct it.
     stored: Notes,
-    store: PathBuf,
+    store: Option<PathBuf>,
     /// Whether a file that counts in `stored` has since proved to be an output.
     is_outdated: bool,
 }
 
 impl Watch {
-    /// Goes on with the notes of these saves. It must begin before any node does.
-    pub fn begin(around: Surroundings, saves: &Saves, scratch: &Path) -> io::Result<Self> {
-        let (store, told_path) = (saves.undeclared(), scratch.join("undeclared"));
+    /// Goes on with the notes in `store`, if they are kept in a file. It must begin before any node does.
+    pub fn begin(around: Surroundings, store: Option<PathBuf>, scratch: &Path) -> io::Result<Self> {
+        let told_path = scratch.join("undeclared");
         let told = File::create(&told_path).and_then(|_| File::open(&told_path)).map_err(about(&told_path))?;
-        let stored = Notes::load(&store, &around)?;
+        let stored = store.as_ref().map(|store| Notes::load(store, &around)).transpose()?.unwrap_or_default();
+        let mut now = Notes { working_folder: around.working_folder.clone().into(), ..stored.clone() };
+        let named = around.named.variables.iter().map(String::as_str).filter(|name| (around.is_a_setting)(name));
+        now.variables.extend(named.chain([ALL_NAMED]).map(|name| (name.into(), hash_of_variable(name))));
         let watch = Self(Arc::new(Mutex::new(Watcher {
             folders: Folders::watch(&around),
             began: changed(&told_path).unwrap_or_default(),
-            now: Notes { working_folder: around.working_folder.clone().into(), ..stored.clone() },
+            now,
             around,
             told,
             told_path,
             unread: Vec::new(),
             unseen: Vec::new(),
             first_reads: HashMap::new(),
+            reopened: HashMap::new(),
+            has_script: false,
             hashed_bytes: 0,
             own_reads: HashSet::new(),
             stored,
@@ -91,13 +103,32 @@ impl Watch {
     }
 
     /// What the nodes need in their environment.
-    pub(crate) fn variable(&self) -> (OsString, OsString) {
+    pub fn variable(&self) -> (OsString, OsString) {
         (TOLD_ENV.into(), self.lock().told_path.clone().into())
     }
 
     /// Makes the notes durable, which they must be before the record names a new save. It blocks.
-    pub(crate) fn store(&self) -> io::Result<()> {
+    pub fn store(&self) -> io::Result<()> {
         self.lock().store()
+    }
+
+    /// The files that have been read or written so far, for a coordinator to note. It blocks.
+    pub(crate) fn files(&self) -> Vec<FileRead> {
+        let mut watcher = self.lock();
+        watcher.settle();
+        let read = |(name, note): (&OsString, &Note)| {
+            let version = match &note.look {
+                _ if !matches!(note.role, Role::Opened | Role::Input) => FileVersion::Any,
+                Some(Look::Hashed(hash)) => FileVersion::Contents(*hash),
+                Some(dated @ Look::Dated(..)) => FileVersion::Date(hash_of(dated)),
+                _ => return None,
+            };
+            Some(FileRead { path: watcher.around.working_folder.join(name).to_string_lossy().into(), version })
+        };
+        let mut files = Vec::from_iter(watcher.now.files.iter().filter_map(read));
+        files.sort_by_key(|file| file.version == FileVersion::Any);
+        files.truncate(FileRead::MOST);
+        files
     }
 
     fn lock(&self) -> MutexGuard<'_, Watcher> {
@@ -108,12 +139,22 @@ impl Watch {
 impl Watcher {
     fn keep_up(&mut self) {
         self.catch_up();
-        if self.is_outdated {
-            self.is_outdated = disk::store(&self.store, &self.stored).is_err();
+        if let Some(store) = self.store.as_ref().filter(|_| self.is_outdated) {
+            self.is_outdated = disk::store(store, &self.stored).is_err();
         }
     }
 
     fn store(&mut self) -> io::Result<()> {
+        self.settle();
+        if let Some(store) = self.store.as_ref().filter(|_| self.now != self.stored || self.is_outdated) {
+            disk::store(store, &self.now)?;
+            (self.stored, self.is_outdated) = (self.now.clone(), false);
+        }
+        Ok(())
+    }
+
+    /// Brings the notes up to date for a save.
+    fn settle(&mut self) {
         self.catch_up();
         for file in self.folders.unheard() {
             let note = self.now.files.get(&self.around.name_of(&file));
@@ -124,23 +165,22 @@ impl Watcher {
         self.catch_up();
         self.note_links();
         self.first_reads.clear();
-        if self.now != self.stored || self.is_outdated {
-            disk::store(&self.store, &self.now)?;
-            (self.stored, self.is_outdated) = (self.now.clone(), false);
-        }
-        Ok(())
     }
 
     fn catch_up(&mut self) {
         // Whatever a script did before it told of something is then in the kernel's queue.
         _ = self.told.read_to_end(&mut self.unread);
+        self.has_script |= !self.unread.is_empty();
         self.hear_folders();
         let whole = self.unread.iter().rposition(|&byte| byte == 0).map_or(0, |last| last + 1);
         let records = Vec::from_iter(self.unread.drain(..whole));
         for (&kind, name) in records.split(|&byte| byte == 0).filter_map(<[u8]>::split_first) {
             self.hear_script(kind, OsStr::from_bytes(name));
         }
-        std::mem::take(&mut self.unseen).into_iter().for_each(|name| self.look_at(&name));
+        // The second round is for what files of settings name.
+        for _ in 0..2 {
+            std::mem::take(&mut self.unseen).into_iter().for_each(|name| self.look_at(&name));
+        }
     }
 
     fn hear_folders(&mut self) {
@@ -157,6 +197,9 @@ impl Watcher {
             return self.now.variables.extend(setting.map(|name| (name.into(), hash_of_variable(name))));
         }
         let file = resolved(name.as_ref());
+        if kind == b'l' && file.is_dir() {
+            return self.note(&file, Act::List);
+        }
         // A library or a child may have written it, which the script doesn't know.
         let is_written = kind == b'w' || changed(&file) > Some(self.began);
         // The kernel tells of a write only once the script's buffer is flushed.
@@ -177,23 +220,58 @@ impl Watcher {
             return source_of(file).filter(|_| act == Act::Read).into_iter().for_each(|source| self.note(&source, act));
         }
         let name = self.around.name_of(file);
+        if let Some(input) = self.edited_while_open(&name, act).or_else(|| self.overwritten(file, &name, act)) {
+            return self.correct(name, Note { role: Role::Input, look: Some(input) });
+        }
         let before = self.now.files.get(&name);
         // A program may also look for a file in vain, and then make it or wait for it.
         let was_a_glance = matches!(act, Act::Write | Act::Replace)
-            && (self.first_reads.remove(&name).is_some_and(|read| read.elapsed() < GLANCE)
+            && (self.first_reads.remove(&name).is_some_and(|(read, _)| read.elapsed() < GLANCE)
                 || before.is_some_and(|it| it.look == Some(Look::Absent)));
         let role = Role::after(before.filter(|_| !was_a_glance).map(|it| it.role), act);
         if before.is_some_and(|it| it.role == role) || self.around.leaves_out(file) {
             return;
         }
         let note = Note { role, look: before.filter(|_| role.counts()).and_then(|it| it.look.clone()) };
-        self.first_reads.extend((role == Role::Input).then(|| (name.clone(), Instant::now())));
+        self.first_reads.extend((role == Role::Input).then(|| (name.clone(), (Instant::now(), act))));
         if role.counts() {
             self.unseen.push(name.clone());
-        } else if let Some(stored) = self.stored.files.get_mut(&name).filter(|it| it.role.counts()) {
-            (*stored, self.is_outdated) = (note.clone(), true);
+            self.now.files.insert(name, note);
+        } else {
+            self.correct(name, note);
+        }
+    }
+
+    /// Notes what a file has proved to be, also for the last save if that has it, or would take it for a new input.
+    fn correct(&mut self, name: OsString, note: Note) {
+        let counts = |name: &Path| self.stored.files.get(name.as_os_str()).map(|it| it.role.counts());
+        let is_listed = || Path::new(&name).parent().and_then(counts) == Some(true) && !note.role.counts();
+        if counts(name.as_ref()).map_or_else(is_listed, |did| did || note.role.counts()) {
+            self.stored.files.insert(name.clone(), note.clone());
+            self.is_outdated = true;
         }
         self.now.files.insert(name, note);
+    }
+
+    /// How a file looked that the program holds open, if this act ends somebody else's edit of it.
+    fn edited_while_open(&mut self, name: &OsStr, act: Act) -> Option<Look> {
+        let role = |notes: &Notes| notes.files.get(name).map(|it| it.role);
+        let (saved, now) = (role(&self.stored), role(&self.now));
+        if act == Act::Open && [saved, now] == [Some(Role::Opened); 2] {
+            self.reopened.insert(name.into(), (Instant::now(), self.stored.files[name].look.clone()));
+        }
+        let (opened, look) = matches!(act, Act::Read | Act::Finish).then(|| self.reopened.remove(name))??;
+        look.filter(|_| act == Act::Finish && now == Some(Role::Unfinished) && opened.elapsed() < EDIT)
+    }
+
+    /// Whether this act writes over an old file that has just been read. A library deletes its old output, and a log grows.
+    fn overwritten(&mut self, file: &Path, name: &OsStr, act: Act) -> Option<Look> {
+        self.first_reads
+            .get(name)
+            .filter(|(read, how)| (act, *how) == (Act::Write, Act::Read) && read.elapsed() < GLANCE)?;
+        let length = self.folders.lengths.get(file).filter(|length| **length > 0)?;
+        file.metadata().ok().filter(|now| now.len() <= *length)?;
+        self.first_reads.remove(name).map(|_| Look::Overwritten)
     }
 
     fn look_at(&mut self, name: &OsStr) {
@@ -201,13 +279,27 @@ impl Watcher {
             return;
         };
         let file = self.around.working_folder.join(name);
-        if let Look::Dated(bytes @ ..=HASHED_FILE_BYTES, ..) = *note.look.insert(Look::dated(&file))
+        let look = if file.is_dir() { Look::Listed(listings::names_in(&file)) } else { Look::dated(&file) };
+        if let Look::Dated(bytes @ ..=HASHED_FILE_BYTES, ..) = *note.look.insert(look)
             && self.hashed_bytes + bytes <= HASHED_BYTES
-            && let Ok(hash) = hash_file(&file)
+            && let text = named::settings(&file)
+            && let Ok(hash) = text.as_ref().map_or_else(|| hash_file(&file), |text| Ok(blake3::hash(text).into()))
         {
             (note.look, self.hashed_bytes) = (Some(Look::Hashed(hash)), self.hashed_bytes + bytes);
+            let settings =
+                text.filter(|text| note.role != Role::MadeAndRead && !self.has_script && text.contains(&b'/'));
             self.own_reads.insert(file);
             self.hear_folders();
+            settings.inspect(|text| self.follow(text));
+        }
+    }
+
+    /// Takes the faraway files that some settings name to be opened. It is too late to hear whether they were.
+    fn follow(&mut self, settings: &[u8]) {
+        for file in named::places_in(settings, &self.around.working_folder) {
+            if self.folders.add_named(&file, &self.around) && file.is_file() && changed(&file) < Some(self.began) {
+                self.note(&file, Act::Open);
+            }
         }
     }
 
@@ -227,7 +319,9 @@ impl Watcher {
 
 impl Drop for Watcher {
     fn drop(&mut self) {
-        self.keep_up();
+        if self.store.is_some() {
+            self.keep_up();
+        }
     }
 }
 

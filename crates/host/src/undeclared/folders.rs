@@ -12,11 +12,16 @@ use ledgerline_files::resolved;
 use ledgerline_results::{EARLIER_FOLDER, REPORT_FILE};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use super::Named;
 use super::notes::Act;
 
 /// The search for folders ends at either of these. Older systems give each user only 8,192 watches.
 const FOLDERS_MAX: usize = 4000;
 const ENTRIES_MAX: usize = 500_000;
+/// So many files' lengths are noted.
+const LENGTHS_MAX: usize = 2000;
+/// The folder of a run's saves within its `--state`.
+pub const STATE_FOLDER: &str = "ledgerline-state";
 
 /// Where a program is likely to find files that it doesn't declare. All paths are absolute, and without links.
 pub struct Surroundings {
@@ -24,6 +29,8 @@ pub struct Surroundings {
     pub working_folder: PathBuf,
     /// Others, such as the program's own.
     pub folders: Vec<PathBuf>,
+    /// Further places, without the folders in them.
+    pub named: Named,
     /// That of the results. It is not watched, since people look at those while the run goes on.
     pub out: PathBuf,
     /// The files and folders that are part of the run's identity.
@@ -55,7 +62,7 @@ fn name(path: &Path) -> &[u8] {
 }
 
 /// The kernel doesn't say who opens a file. These are opened by those who follow a job, by shells, and by other runs.
-fn is_read_by_others(file: &Path) -> bool {
+pub(super) fn is_read_by_others(file: &Path) -> bool {
     let name = name(file);
     let is_a_log = name.ends_with(b".log") || name == b"nohup.out" || name.starts_with(b"slurm-");
     let is_a_shells = name.starts_with(b".") && file.parent() == env::home_dir().map(|it| resolved(&it)).as_deref();
@@ -64,7 +71,7 @@ fn is_read_by_others(file: &Path) -> bool {
 
 /// Tools keep their own things in these. Python's packages are compared in another way.
 fn is_a_tools(folder: &Path) -> bool {
-    let names = [EARLIER_FOLDER, crate::state::NAMED, "site-packages"].map(str::as_bytes);
+    let names = [EARLIER_FOLDER, STATE_FOLDER, "site-packages"].map(str::as_bytes);
     name(folder).starts_with(b".") || names.contains(&name(folder)) || folder.join("pyvenv.cfg").exists()
 }
 
@@ -79,16 +86,30 @@ pub(super) struct Folders {
     has_lost_events: bool,
     /// Each link, and where it led.
     pub links: HashMap<PathBuf, PathBuf>,
+    /// Those of the nearest files, as the watch began.
+    pub lengths: HashMap<PathBuf, u64>,
+    /// Shells and Python's imports list these all the time.
+    listed_by_others: HashSet<PathBuf>,
     /// The first folder that was one too many.
     pub beyond: Option<PathBuf>,
 }
 
 impl Folders {
     pub fn watch(around: &Surroundings) -> Self {
-        let (events, (watched, found, unwatched, links)) =
-            (inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok(), Default::default());
-        let mut this = Self { events, watched, found, unwatched, has_lost_events: false, links, beyond: None };
+        let (events, watched, found, unwatched, links) = Default::default();
         let mut unseen = VecDeque::from_iter([&around.working_folder].into_iter().chain(&around.folders).cloned());
+        let (lengths, listed_by_others) = (HashMap::new(), unseen.iter().cloned().collect());
+        let mut this = Self {
+            events,
+            watched,
+            found,
+            unwatched,
+            has_lost_events: false,
+            links,
+            lengths,
+            listed_by_others,
+            beyond: None,
+        };
         let (mut folders, mut entries) = (0, 0);
         while let Some(place) = unseen.pop_front() {
             let is_a_result = place.starts_with(&around.out) && !around.working_folder.starts_with(&around.out);
@@ -114,16 +135,30 @@ impl Folders {
                     && !["/proc", "/sys", "/dev"].map(Path::new).contains(&&*path)
                 {
                     unseen.push_back(path);
+                } else if kind.is_file() && this.lengths.len() < LENGTHS_MAX {
+                    this.lengths.extend(entry.metadata().map(|it| (path, it.len())));
                 }
             }
             this.add(place);
         }
+        // A folder comes before its files.
+        around.named.places.iter().for_each(|place| _ = this.add_named(place, around));
         this
+    }
+
+    /// Watches one more file or folder, unless that is heard of already or doesn't count.
+    pub fn add_named(&mut self, place: &Path, around: &Surroundings) -> bool {
+        let is_new = if place.is_dir() { !self.found.contains(place) } else { place.is_file() && !self.has(place) };
+        let counts =
+            is_new && !around.leaves_out(place) && !place.starts_with(&around.out) && !is_read_by_others(place);
+        counts.then(|| self.add(place.into())).is_some()
     }
 
     fn add(&mut self, place: PathBuf) {
         let flags = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::CLOSE | WatchFlags::EXCL_UNLINK;
-        let flags = flags | WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
+        let flags = flags | WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE | WatchFlags::DELETE_SELF;
+        // A user may have only 128 of these, and most runs on a cluster need none.
+        self.events = self.events.take().or_else(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
         match self.events.as_ref().and_then(|events| inotify::add_watch(events, &place, flags).ok()) {
             Some(watch) => _ = self.watched.insert(watch, place.clone()),
             None => self.unwatched.push(place.clone()),
@@ -153,9 +188,14 @@ impl Folders {
                 ReadFlags::MODIFY => Act::Write,
                 ReadFlags::CLOSE_WRITE => Act::Finish,
                 ReadFlags::CREATE | ReadFlags::DELETE | ReadFlags::MOVED_FROM | ReadFlags::MOVED_TO => Act::Replace,
+                ReadFlags::DELETE_SELF => Act::Replace,
+                flags if flags == ReadFlags::OPEN | ReadFlags::ISDIR && event.file_name().is_none() => Act::List,
                 _ => continue,
             };
             let Some(place) = self.watched.get(&event.wd()) else { continue };
+            if act == Act::List && self.listed_by_others.contains(place) {
+                continue;
+            }
             let file = event.file_name().map_or(place.clone(), |name| place.join(OsStr::from_bytes(name.to_bytes())));
             acts.extend((!is_read_by_others(&file)).then_some((file, act)));
         }
@@ -166,7 +206,9 @@ impl Folders {
     pub fn unheard(&mut self) -> Vec<PathBuf> {
         let has_lost_events = std::mem::take(&mut self.has_lost_events);
         let places = self.unwatched.iter().chain(self.watched.values().filter(|_| has_lost_events));
-        let files = places.flat_map(|place| crate::saves::entries(place, "").chain([place.clone()]));
+        let files = places.flat_map(|place| {
+            fs::read_dir(place).into_iter().flatten().flatten().map(|it| it.path()).chain([place.clone()])
+        });
         files.filter(|file| !file.is_symlink() && file.is_file() && !is_read_by_others(file)).collect()
     }
 }

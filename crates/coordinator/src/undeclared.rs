@@ -1,0 +1,48 @@
+//! Holding a resumed run to the versions of the undeclared files that it read before.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+
+use ledgerline_core::control::{FileRead, FileVersion};
+use serde::{Deserialize, Serialize};
+
+/// The files by their paths, each with whether it was read before the last resume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Undeclared(BTreeMap<String, (FileVersion, bool)>);
+
+impl Undeclared {
+    pub fn resumed(mut self) -> Self {
+        self.0.values_mut().for_each(|(_, is_earlier)| *is_earlier = true);
+        self
+    }
+
+    /// Lets these files, and those in these folders, change.
+    pub fn release(&mut self, paths: &[String]) {
+        let is_named = |file: &String| paths.iter().any(|path| std::path::Path::new(file).starts_with(path));
+        self.0.iter_mut().filter(|(file, _)| is_named(file)).for_each(|(_, (version, _))| *version = FileVersion::Any);
+    }
+
+    /// Notes what a machine has read, or says why the run can't go on. A file that differs between machines is their own.
+    pub fn hear(&mut self, files: Vec<FileRead>) -> Result<(), String> {
+        let mut changed = Vec::new();
+        for FileRead { path, version } in files {
+            let has_room = self.0.len() < FileRead::MOST * if version == FileVersion::Any { 1 } else { 2 };
+            match self.0.get_mut(&path) {
+                None => self.0.extend(has_room.then_some((path, (version, false)))),
+                Some((known, _)) if version == FileVersion::Any => *known = version,
+                Some((known, _)) if *known == version || discriminant(known) != discriminant(&version) => {}
+                Some((_, true)) => changed.push(path),
+                Some((known, false)) => *known = FileVersion::Any,
+            }
+        }
+        if changed.is_empty() {
+            return Ok(());
+        }
+        Err(format!(
+            "the run can't go on, since it could mix two versions of what has changed after it was read: {}. \
+             Undo the change and resume it again, or start anew. If it makes no difference to the saved work, add --output {}",
+            changed.join(", "),
+            changed.join(" --output ")
+        ))
+    }
+}
