@@ -4,8 +4,7 @@ from itertools import product
 
 import numpy as np
 import pytest
-from conftest import open_bug
-from floods import CLOSED, attempt, centres, is_refused, known_issue, on_array, write_grid
+from floods import centres, is_refused, on_array
 
 SHIFTS = np.arange(0.05, 1, 0.2)
 east, north = centres(24, 30, 5)
@@ -151,18 +150,29 @@ def test_no_culverts_end_opens_a_dike(slant):
     assert accepted >= 25
 
 
-@known_issue
-def test_known_issue_a_culvert_in_a_ditch_of_cells_that_touch_at_corners_is_refused():
-    write_grid(20, 40, 2, lambda x, y: np.select([abs(x - 50) < 6, y == np.where(x < 30, 19, 21)], [12, 9], 9.5))
-    culvert = "rain_mm_h = 1\n[[culvert]]\nline = [[31, 19], [63, 21]]\ndiameter_m = 1\ninvert_m = [9, 9]"
-    assert "cut through the bank" not in attempt("out", 1, CLOSED + culvert).stderr
+@pytest.mark.parametrize("slant", [0.1, 0.4, 1])
+def test_a_culvert_may_end_beside_a_ditch_of_cells_that_touch_at_corners(slant):
+    x, y = centres(40, 40, 2)
+    ground = np.select([abs(x - 50) < 6, abs(y - 11.1 - slant * x) < 1], [12, 9], 9.5)
+    for at, aside in product(range(21, 42, 2), [-2, 0, 2]):
+        line = [[at, 11.1 + slant * at + aside], [63, 11.1 + slant * 63]]
+        on_array(ground, 2, 1, culvert=[{"line": line, "diameter_m": 1, "invert_m": [9, 9]}])
 
 
-@open_bug
-def test_known_issue_land_behind_a_low_wall_is_taken_for_a_berm_of_the_next_dike():
-    x, _ = centres(30, 60, 2)
-    ground = np.where(x < 20, 4, 5 - 0.002 * (x - 30) + np.clip(2 - abs(x - 55) / 4, 0, 1) - (x > 70))
-    breach = {"time_s": 0, "x": 30, "y": 30, "width_m": 20, "crest_m": 4}
-    wall = {"line": [[30, 0], [30, 60]], "breach": breach}
-    assert is_refused("can't fall to 4 m", ground, 2, weir=[{**wall, "crest_m": 8}])
-    assert is_refused("can't fall to 4 m", ground, 2, weir=[{**wall, "crest_m": 6.5}]), "known issue"
+def test_no_culverts_end_opens_the_dam_in_its_ditch():
+    x, y = centres(20, 40, 2)
+    culvert = {"line": [[31, 19], [37, 21]], "diameter_m": 1, "invert_m": [9, 9], "flap": True}
+    assert is_refused("cut through the bank", 9.5 - 0.5 * (y == np.where(x < 30, 19, 21)), 2, culvert=[culvert])
+
+
+@pytest.mark.parametrize("cell_m", [1, 2, 5])
+@pytest.mark.parametrize("slant", [0, 0.4])
+def test_land_behind_a_low_wall_is_no_berm_of_the_next_dike(cell_m, slant):
+    x, y = centres(60 // cell_m, 120 // cell_m, cell_m)
+    behind = (x - 30 - slant * y) / np.hypot(1, slant)
+    breach = {"time_s": 0, "x": 30 + 30 * slant, "y": 30, "width_m": 20, "crest_m": 4}
+    for foot_m, crest_m in [(9, 6.5), *product([17, 30], [5.8, 6, 6.5, 8])]:
+        dike = np.clip(2 - abs(behind - foot_m - 8) / 4, 0, 1) - (behind > foot_m + 20)
+        wall = {"line": [[30, 0], [30 + 60 * slant, 60]], "crest_m": crest_m, "breach": breach}
+        ground = np.where(behind < -10, 4, 5 - 0.002 * behind + dike)
+        assert is_refused("can't fall to 4 m", ground, cell_m, weir=[wall]), (foot_m, crest_m)

@@ -21,6 +21,7 @@ use crate::parts::{Holders, PartTiles};
 use crate::passed::{Depths, Passed};
 use crate::pumps::End;
 use crate::reach::Reach;
+use crate::subgrid::deepest::Deepest;
 use crate::survey::{self, Pending, Survey, Surveyor};
 use crate::tally::{Moved, Tally};
 use crate::{Model, restart_copy, stock};
@@ -67,6 +68,8 @@ pub struct Basin {
     pub culverts: Holders<Part>,
     /// The pumps', which take turns in step with those.
     pub pumps: Holders<End>,
+    /// What the snapshots of sub-grid terrain have shown.
+    pub deepest: Deepest,
     passed: Passed,
     gains: Gains,
     /// Chooses the blocks' nodes.
@@ -93,6 +96,7 @@ impl Basin {
             kept_blocks: 0,
             culverts: Holders::new(model, "culverts", |model| &model.chains.parts),
             pumps: Holders::new(model, "pumps", |model| &model.pumps.parts),
+            deepest: Deepest::default(),
             passed: Passed::new(&model.edges, layout),
             gains: Gains::new(model),
             dealer: Dealer::new(model),
@@ -120,6 +124,9 @@ impl Basin {
             basin.dealer.expect(index, f64::from(model.settings.rains));
         }
         basin.wake_blocks(flow);
+        if model.resumed.as_ref().is_some_and(|resumed| resumed.deepest.is_some()) {
+            basin.extend_deepest(flow);
+        }
         let accesses = |block: &Block, water: Tile<f32>| {
             let tiles = basin.tiles(block);
             (tiles.ground.read(), water.read(), tiles.records.update(), tiles.tally.update())
@@ -129,6 +136,14 @@ impl Basin {
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
         Ok(basin)
+    }
+
+    /// Gives each block that is awake its part of [`Self::deepest`].
+    pub fn extend_deepest(&mut self, flow: &mut Flow) {
+        for (block, tally) in self.tallies() {
+            let group = flow.group(tally);
+            self.deepest.add(flow, &self.model, &block, group);
+        }
     }
 
     /// Wakes the blocks that a survey has found water near, and moves blocks between nodes to even out their work.

@@ -15,6 +15,7 @@ use crate::kernel::records::{Line, Lines};
 use crate::kernel::{DEPTH, U, V};
 use crate::recorder::{self, record_map, water_map};
 use crate::state::regraded;
+use crate::subgrid::deepest::Deepest;
 use crate::subgrid::maps::{Quantity, refine};
 
 /// The maps to write at the end.
@@ -49,8 +50,8 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
             MapKind::TimeOfPeak => greatest.push((map, Quantity::Time(0.0))),
         }
     }
-    refine(flow, model, &water_map(model, basin, String::new(), DEPTH, end_s).planes, last);
-    refine(flow, model, &record_map(model, basin, String::new(), Line::Depth, end_s).planes, greatest);
+    refine(flow, model, (&water_map(model, basin, String::new(), DEPTH, end_s).planes, &[]), last);
+    refine_greatest(flow, model, basin, greatest);
     // This also completes the records of a continued run, and a run that continues this one needs it.
     if !scenario.maps.contains(&MapKind::MaxLevel) && scenario.subgrid.is_none() {
         let levels = regraded::max_level(flow, model, basin, KeptState::result_name(KeptState::MAX_LEVEL));
@@ -62,8 +63,19 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
 /// The greatest depths, on the grid of the maps.
 pub fn greatest_depths(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Planes {
     let mut map = record_map(model, basin, "greatest depths".to_owned(), Line::Depth, model.scenario.duration_s);
-    refine(flow, model, &map.planes.clone(), [(&mut map, Quantity::Depth)]);
+    refine_greatest(flow, model, basin, vec![(&mut map, Quantity::Depth)]);
     map.planes
+}
+
+/// Puts some maps of the records on the pixels. No pixel is shallower there than in a snapshot, or at the end.
+fn refine_greatest(flow: &mut Flow, model: &Arc<Model>, basin: &Basin, maps: Vec<(&mut Map, Quantity)>) {
+    let (end_s, mut least) = (model.scenario.duration_s, vec![basin.deepest.planes()]);
+    if let Some((first, _)) = maps.first().filter(|_| Deepest::counts(model, end_s)) {
+        let mut last = water_map(model, basin, format!("last depths for {}", first.file), DEPTH, end_s);
+        refine(flow, model, (&last.planes.clone(), &[]), [(&mut last, Quantity::Depth)]);
+        least.push(last.planes);
+    }
+    refine(flow, model, (&record_map(model, basin, String::new(), Line::Depth, end_s).planes, &least), maps);
 }
 
 /// Writes the snapshots of the basin's time, which leave the nodes as the run goes on.
@@ -71,6 +83,10 @@ pub fn write_snapshots(flow: &mut Flow, model: &Arc<Model>, basin: &mut Basin, t
     let scenario = &model.scenario;
     if scenario.snapshots.contains(&Snapshot::Velocity) {
         basin.water.sweep_keyed(flow, "fill halos", (), (), |_| None::<Read<f32>>, |(), _, _, _| ());
+    }
+    let counts = Deepest::counts(model, time_s);
+    if counts {
+        basin.extend_deepest(flow);
     }
     flow.with_scratch_tiles(|flow| {
         let mut maps = Vec::new();
@@ -95,7 +111,10 @@ pub fn write_snapshots(flow: &mut Flow, model: &Arc<Model>, basin: &mut Basin, t
             Snapshot::Depth | Snapshot::Level => &[Quantity::Depth][..],
             Snapshot::Velocity => &[Quantity::Velocity; 2],
         });
-        refine(flow, model, &depths("depth").planes, maps.iter_mut().zip(quantities.copied()));
+        let mut counted = counts.then(|| depths("counted depth"));
+        let all = maps.iter_mut().zip(quantities.copied()).chain(counted.iter_mut().zip([Quantity::Depth]));
+        refine(flow, model, (&depths("depth").planes, &[]), all);
+        counted.inspect(|depths| basin.deepest.take(flow, &depths.planes));
         flow.export_now(|flow| write_maps(flow, &scenario.mapped_terrain(time_s), &maps))
     })
 }

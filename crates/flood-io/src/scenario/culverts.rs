@@ -173,7 +173,8 @@ impl Scenario {
             }
             self.require_open_ends(&culvert, [from, to], refuse);
             for (end, point) in [from, to].into_iter().enumerate() {
-                if_cutting.extend(invert_m.map(|invert_m| (ends[end], refuse(&cuts_a_bank(point, invert_m[end])))));
+                let ends = [ends[end], ends[1 - end]];
+                if_cutting.extend(invert_m.map(|invert_m| (ends, refuse(&cuts_a_bank(point, invert_m[end])))));
             }
             culvert.strips = self.strips_on_pixels(&culvert, [from, to])?;
             self.culverts.push(culvert);
@@ -205,12 +206,12 @@ impl Scenario {
 
     /// Has [`Scenario::check`] refuse ends that open a bank, once all of them are lowered. A sub-grid cell loses only
     /// its lowest pixel, which opens none.
-    fn require_whole_banks(&mut self, ends: Vec<(Cell, Error)>) {
+    fn require_whole_banks(&mut self, ends: Vec<([Cell; 2], Error)>) {
         let Some(uncut) = self.uncut_terrain.clone().filter(|_| self.subgrid.is_none()) else { return };
         let ground = Arc::new((uncut, self.terrain.clone(), self.lasting_crests()));
-        for (cell, error) in ends {
+        for (cells, error) in ends {
             let ground = Arc::clone(&ground);
-            let is_met = move || Ok(!mouths::opens_a_bank([&ground.0, &ground.1], &ground.2, cell)?);
+            let is_met = move || Ok(!mouths::opens_a_bank([&ground.0, &ground.1], &ground.2, cells)?);
             self.requirements.push(Requirement { is_met: Arc::new(is_met), error });
         }
     }

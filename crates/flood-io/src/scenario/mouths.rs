@@ -8,17 +8,41 @@ use crate::{Cell, Raster, Result, Window};
 
 /// High ground is a bank if there is no way round it within so many cells.
 const AROUND: usize = 8;
+/// Low ground is a ditch if it has at most a third of the cells that are within so many of a corner.
+const DITCH: usize = 3;
 
-/// Whether water gets past a cell much sooner on the `cut` ground than on the `uncut`, because that cell was lowered.
-pub(super) fn opens_a_bank([uncut, cut]: [&Raster; 2], crests: &Crests, cell: Cell) -> Result<bool> {
+/// Whether water gets past a culvert's end much sooner on the `cut` ground than on the `uncut`, because its cell was
+/// lowered. Joining two parts of a ditch that touch at a corner doesn't count, unless that leads to the `other` end.
+pub(super) fn opens_a_bank([uncut, cut]: [&Raster; 2], crests: &Crests, [cell, other]: [Cell; 2]) -> Result<bool> {
     let window = Window::around([cell]).grown(AROUND);
     let (before, after, own) = (uncut.read(window)?, cut.read(window)?, window.cells() / 2);
     let is_untouched = |at: &usize| before[*at] == after[*at];
     let beside = [own - 1, own + 1, own - window.cols, own + window.cols].into_iter().filter(is_untouched);
     let lowest = beside.min_by(|&a, &b| after[a].total_cmp(&after[b]));
     let Some(from) = lowest.filter(|_| after[own] < before[own]) else { return Ok(false) };
-    let [held_m, opened_m] = [&before, &after].map(|heights| spill_levels(window, heights, crests, from));
+    let [mut held_m, opened_m] = [&before, &after].map(|heights| spill_levels(window, heights, crests, from));
+    if window.index_of(other).is_some_and(|at| opened_m[at].max(before[at]) < held_m[at] - BANK_M) {
+        return Ok(true);
+    }
+    let aside = if from.abs_diff(own) == 1 { window.cols } else { 1 };
+    for next in [own - aside, own + aside].into_iter().filter(|&next| is_one_ditch(window, &before, own, [from, next]))
+    {
+        for (held_m, level_m) in held_m.iter_mut().zip(spill_levels(window, &before, crests, next)) {
+            *held_m = held_m.min(level_m.max(before[from]));
+        }
+    }
     Ok((0..window.cells()).filter(is_untouched).any(|at| opened_m[at] < held_m[at] - BANK_M))
+}
+
+/// Whether two `low` cells of a window, which touch at a corner of its `own`, are parts of a ditch. The four cells there
+/// look just the same on a thin dike at a slant. But round a dike most ground is low, and round a ditch little is.
+fn is_one_ditch(window: Window, heights_m: &[f64], own: usize, low: [usize; 2]) -> bool {
+    let opposite = low[0] + low[1] - own;
+    let is_low = |at: &usize| heights_m[*at] < heights_m[own].min(heights_m[opposite]) - BANK_M;
+    let first = own.min(opposite).min(low[0]).min(low[1]) - (DITCH - 1) * (window.cols + 1);
+    let around = (0..2 * DITCH).flat_map(|row| (0..2 * DITCH).map(move |col| first + row * window.cols + col));
+    let around = around.filter(|&at| !heights_m[at].is_nan());
+    low.iter().all(is_low) && 3 * around.clone().filter(is_low).count() <= around.count()
 }
 
 /// For each cell of a window, the level at which water from one of them gets there.

@@ -2,7 +2,7 @@
 //!
 //! The crate's README has the laws.
 
-use ledgerline_flood_io::{Bridge, Share};
+use ledgerline_flood_io::Bridge;
 
 use super::weirs::{Approach, Orifice};
 use crate::GRAVITY;
@@ -11,6 +11,8 @@ use crate::culverts::law::{DROWNED_ORIFICE, FREE_ORIFICE};
 /// The flow comes under pressure as the water rises over the soffit by this share of the opening's height. So the discharge
 /// has no jump to chatter about.
 const TRANSITION: f64 = 0.1;
+/// A line with no stair within so many faces is as good as along the grid.
+const LEANING_FACES: usize = 64;
 
 /// A bridge at one face.
 #[derive(Clone, Copy)]
@@ -23,14 +25,20 @@ pub struct Span {
     pub length: f64,
     /// Whether a road has the rest of the face.
     pub is_narrow: bool,
+    /// 1 if water that runs east there crosses the line the same way as water that runs south, and otherwise -1.
+    pub lean: f64,
 }
 
 impl Span {
-    /// That of a `share` of a face, which stands for some `length` of line over its own side.
-    pub fn of(bridge: &Bridge, share: &Share, length: f64) -> Self {
+    /// That of the face at a `place` among the bridge's, which stands for some `length` of line over its own side.
+    pub fn of(bridge: &Bridge, place: usize, length: f64) -> Self {
         let &Bridge { soffit_m, deck_m, form_loss, .. } = bridge;
+        let (face, share) = (bridge.faces[place], bridge.shares[place]);
+        let near = (1..=LEANING_FACES).flat_map(|apart| [place.wrapping_sub(apart), place + apart]);
+        let stair = near.filter_map(|place| bridge.faces.get(place)).find(|stair| stair.is_south != face.is_south);
+        let lean = if stair.is_none_or(|stair| stair.is_rightward == face.is_rightward) { 1.0 } else { -1.0 };
         let is_narrow = share.road_m.is_some() && share.part < 1.0;
-        Self { soffit_m, form_loss: form_loss as f32, deck_m, length: share.part * length, is_narrow }
+        Self { soffit_m, form_loss: form_loss as f32, deck_m, length: share.part * length, is_narrow, lean }
     }
 
     /// A face's velocity after the piers have slowed it for some time, which is `s_m` seconds for each metre of a cell's side.

@@ -77,7 +77,7 @@ pub struct Staged<'a> {
 #[allow(missing_docs, reason = "they are the fields of `Advected`, `Pushed`, `Driven`, `Friction` and `Narrowed`")]
 pub struct Stage {
     in_line: [Cells; 2],
-    pub whole2: Cells,
+    pub across: Cells,
     brought: Cells,
     entering: Cells,
     pub velocity: Cells,
@@ -259,7 +259,7 @@ fn advect<'a, S: Simd, const HAS_TABLES: bool>(
                 let stage = &mut staged.layers[$layer];
                 stage.in_line[0].set(simd, $part, flows.parallel[0]);
                 stage.in_line[1].set(simd, $part, flows.parallel[1]);
-                stage.whole2.set(simd, $part, flows.whole2());
+                stage.across.set(simd, $part, flows.across());
                 let advected = momentum::advect(constants, &flows, depths);
                 stage.brought.set(simd, $part, advected.brought);
                 stage.entering.set(simd, $part, advected.entering);
@@ -375,7 +375,7 @@ fn rub<S: Simd, const HAS_TABLES: bool>(simd: S, constants: &Constants, rows: Ro
     let Rows { here, extras, extras_below, .. } = rows;
     for &mut Staged { col, wait, kick, ref mut layers } in staged {
         for_parts!(part, {
-            let speeds = [velocities(simd, &here[col], part), staged!(simd, layers, part, whole2)];
+            let speeds = [velocities(simd, &here[col], part), staged!(simd, layers, part, across)];
             let mut n2 = speeds[0].all(2.0 * constants.n2);
             if HAS_TABLES {
                 n2 = staged!(simd, layers, part, n2);

@@ -257,10 +257,10 @@ impl<'a, 'w> Hooks<'a, 'w> {
                 let (faces, place) = (&mut staged[patch].layers[crest.layer], sheet::place(line, crest.col));
                 if faces.depth.0[place] > 0.0 {
                     let both = |field| rows.beside(field, crest.layer, line, crest.col);
-                    let [old, _] = both(Field::velocity(crest.layer));
-                    let crosswise2 = (faces.whole2.0[place] - old * old).max(0.0);
+                    let across_m_s = faces.across.0[place];
                     if let Some(span) = crest.span {
-                        faces.velocity.0[place] = span.slowed(faces.velocity.0[place], crosswise2, kick_s_m);
+                        faces.velocity.0[place] =
+                            span.slowed(faces.velocity.0[place], across_m_s * across_m_s, kick_s_m);
                     }
                     let width = if self.tables.are_some() { faces.width.0[place] } else { 1.0 };
                     let driven = faces.velocity.0[place] * faces.depth.0[place] * self.constants.spread * width;
@@ -269,7 +269,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
                         bed_m: both(Field::Bed),
                         depth_m: both(Field::Depth),
                         in_line_m_s,
-                        crosswise2,
+                        across_m_s,
                         flux,
                         driven,
                     };

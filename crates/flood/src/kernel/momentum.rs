@@ -171,11 +171,10 @@ impl Kick {
 }
 
 impl<S: Simd, const N: usize> Flows<S, N> {
-    /// The square of the water's whole speed, with its crosswise part. It is never quite 0.
+    /// The water's velocity along the faces.
     #[inline(always)]
-    pub fn whole2(&self) -> Lanes<S, N> {
-        let across = (self.crosswise[0] + self.crosswise[1]) * 0.25;
-        across.mul_add(across, self.own.mul_add(self.own, LEAST_SPEED_M_S * LEAST_SPEED_M_S))
+    pub fn across(&self) -> Lanes<S, N> {
+        (self.crosswise[0] + self.crosswise[1]) * 0.25
     }
 }
 
@@ -387,16 +386,17 @@ pub fn drive<S: Simd>(
 }
 
 impl<S: Simd, const N: usize> Driven<S, N> {
-    /// Their friction, given their `own` velocities and their [whole speeds](Flows::whole2) from before the step. `rubbed` is
+    /// Their friction, given their `own` velocities and those [across](Flows::across) them from before the step. `rubbed` is
     /// the sum of the two cells' n², times the kick's steps.
     #[inline(always)]
     pub fn rub(
         &self,
         constants: &Constants,
-        [own, whole2]: [Lanes<S, N>; 2],
+        [own, across]: [Lanes<S, N>; 2],
         rubbed: Lanes<S, N>,
         wait: &Wait,
     ) -> Friction<S, N> {
+        let whole2 = across.mul_add(across, own.mul_add(own, LEAST_SPEED_M_S * LEAST_SPEED_M_S));
         let (whole, speed, freed) = (whole2.sqrt(), own.abs(), self.freed);
         let (mut drag, mut sideways) = (power(self.depth, &constants.drag) * rubbed, (whole - speed) * 0.5);
         // Within a film's depth of the film, the speed rises from nothing to Manning's. Such water can double in a step, so

@@ -52,6 +52,12 @@ impl<'a, S: Simd> Strips<'a, S> {
         1.0 / self.table.strips[U].len() as u8 as f32
     }
 
+    /// The width of one strip, over the side of a cell.
+    #[inline(always)]
+    fn width(&self) -> Lanes<S, 2> {
+        self.get(&self.table.widening[U], &self.table.widening[V]).mul_add(self.share(), self.share())
+    }
+
     /// The height of the lowest. Like all levels here, it is over the higher of the two cells' beds.
     #[inline(always)]
     pub fn lowest(&self) -> Lanes<S, 2> {
@@ -65,7 +71,7 @@ impl<'a, S: Simd> Strips<'a, S> {
         for (east, south) in self.table.strips[U].iter().zip(self.table.strips[V]) {
             sum = sum + (level - self.get(east, south)).max(0.0);
         }
-        sum * self.share()
+        sum * self.width()
     }
 
     /// The channel at a level.
@@ -86,7 +92,7 @@ impl<'a, S: Simd> Strips<'a, S> {
         }
         let root = flow / area;
         let (depth, manning) = (root * root, if per_n[U].is_empty() { None } else { Some(flow / eased) });
-        Channel { depth, width: area * self.share() / depth, manning }
+        Channel { depth, width: area * self.width() / depth, manning }
     }
 
     /// The depth that flows in the `channel` of the upwind `level`, given the `fall` to the next level, and the upwind `volume`.

@@ -132,9 +132,9 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
         }
     }
     for bridge in model.nearby.bridges.near(block).map(|place| &model.scenario.bridges[place]) {
-        for (face, share) in bridge.faces.iter().zip(&bridge.shares) {
+        for (place, (face, share)) in bridge.faces.iter().zip(&bridge.shares).enumerate() {
             let length = face.length_m / model.cell_m();
-            let span = Span::of(bridge, share, length);
+            let span = Span::of(bridge, place, length);
             let weirs = share.taken_from.and_then(|weir| laid.remove(&(weir, face.between())));
             let top_m = share.road_m.map_or(bridge.deck_m, |road_m| road_m.max(bridge.deck_m));
             if let Some(at) = weirs {
@@ -159,8 +159,8 @@ pub struct Passing {
     pub depth_m: [f32; 2],
     /// The last velocities of the parallel faces behind and ahead.
     pub in_line_m_s: [f32; 2],
-    /// The square of the speed along it.
-    pub crosswise2: f32,
+    /// The velocity along it.
+    pub across_m_s: f32,
     /// Its own last flux.
     pub flux: f32,
     /// The flux that it would have next, but for friction and the crest.
@@ -220,7 +220,8 @@ impl Crest {
         // Next to a wall or a road, the current doesn't show the river's way.
         let gain = self.span.filter(|_| !is_narrow && towards_m_s[from] != 0.0).map_or(1.0, |span| {
             let most = ((span.deck_m - approach.tail_m) / DROWNING_M).clamp(0.0, 1.0);
-            approach.keep_course(self.length, water.crosswise2.into(), most)
+            let crosswise_m_s = span.lean * [1.0, -1.0][from] * f64::from(water.across_m_s);
+            approach.keep_course(self.length, crosswise_m_s, most)
         });
         let mut under = Orifice::default();
         for (span, strip_m) in self.span.iter().cycle().zip(strips_m.clone()) {
@@ -289,10 +290,12 @@ impl Approach {
     /// Lets a current go under a slanting bridge without turning square to it, as it does where the bridge takes little
     /// more than its velocity head. The faces that it runs at then need more of the opening, and the others less. This
     /// returns that factor for a face with some `length` of the line, and counts the head of the whole speed.
-    /// It does at `most` a share of both.
-    fn keep_course(&mut self, length: f64, crosswise2: f64, most: f64) -> f64 {
-        let (cos, whole2) = (length.clamp(LEAST_LENGTH, 1.0), self.speed_m_s * self.speed_m_s + crosswise2);
-        let square_m_s = self.speed_m_s * cos + (crosswise2 * (1.0 - cos * cos)).sqrt();
+    /// It does at `most` a share of both. The `crosswise` speed is that towards the line's other faces. If it is away from
+    /// them, they can pass nothing against the fall, and this face needs all of the opening.
+    fn keep_course(&mut self, length: f64, crosswise_m_s: f64, most: f64) -> f64 {
+        let (cos, whole2) =
+            (length.clamp(LEAST_LENGTH, 1.0), self.speed_m_s * self.speed_m_s + crosswise_m_s * crosswise_m_s);
+        let square_m_s = self.speed_m_s * cos + crosswise_m_s.max(0.0) * (1.0 - cos * cos).sqrt();
         if square_m_s == 0.0 {
             return 1.0;
         }

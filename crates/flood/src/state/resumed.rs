@@ -14,6 +14,7 @@ use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima
 use crate::clock::{Memory, MemoryOfScheme2};
 use crate::kernel::DEPTH;
 use crate::kernel::records::{Line, Lines};
+use crate::subgrid::deepest;
 use crate::tally::{Sum, Tally};
 use crate::{SCHEME, ground, readings, survey};
 
@@ -41,6 +42,8 @@ pub struct Resumed {
     pub maxima_from_s: f64,
     /// Whether that is before the state's end, so that the maps take in its records.
     pub keeps_maxima: bool,
+    /// The [`deepest`] water of the snapshots that count, if there were any.
+    pub deepest: Option<Raster>,
     /// Some blocks' shares of the volume ledger.
     ledgers: BTreeMap<usize, [Sum; 9]>,
     water: Vec<(Raster, usize)>,
@@ -127,6 +130,8 @@ impl Resumed {
             ledgers.entry(first).or_default().iter_mut().zip(ledger).for_each(|(sum, m3)| *sum += m3);
             awake.extend(blocks.map(|block| (block, load)));
         }
+        let keeps_maxima = maxima_from_s < clocks[1].now_s;
+        let pixels = scenario.subgrid.as_ref().filter(|_| keeps_maxima && state.has(deepest::FILE));
         Ok(Self {
             fingerprint,
             is_of_this_scheme,
@@ -138,7 +143,8 @@ impl Resumed {
             passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
             maxima_from_s,
-            keeps_maxima: maxima_from_s < clocks[1].now_s,
+            keeps_maxima,
+            deepest: pixels.map(|subgrid| state.map(deepest::FILE, &subgrid.pixels)).transpose()?,
             ledgers,
             water,
             records,

@@ -25,20 +25,22 @@ pub enum Quantity {
 }
 
 /// Puts some maps on the pixels, if the terrain is sub-grid. `depths` says where their water is, and each plane is a block's.
+/// A pixel is at `least` as deep as in some maps that are on the pixels already.
 pub fn refine<'a>(
     flow: &mut Flow,
     model: &Arc<Model>,
-    depths: &Planes,
+    (depths, least): (&Planes, &[Planes]),
     maps: impl IntoIterator<Item = (&'a mut Map, Quantity)>,
 ) {
     let (maps, layout) = (Vec::from_iter(maps), model.settings.layout);
     let Some(&Subgrid { side, .. }) = model.scenario.subgrid.as_ref().filter(|_| !maps.is_empty()) else { return };
-    let by_block = |planes: &Planes| {
-        BTreeMap::from_iter(
-            planes.iter().map(|it| (layout.holding(it.cells.row as usize, it.cells.col as usize).index, it)),
-        )
+    let by_block = |planes: &Planes, side: usize| {
+        let block = |it: &Plane| layout.holding(it.cells.row as usize / side, it.cells.col as usize / side).index;
+        BTreeMap::from_iter(planes.iter().map(|it| (block(&it), it)))
     };
-    let layers = Vec::from_iter([depths].into_iter().chain(maps.iter().map(|(map, _)| &map.planes)).map(by_block));
+    let layers = [depths].into_iter().chain(maps.iter().map(|(map, _)| &map.planes));
+    let layers = Vec::from_iter(layers.map(|planes| by_block(planes, 1)));
+    let least = Vec::from_iter(least.iter().map(|planes| by_block(planes, side)));
     let rules = Arc::<[_]>::from_iter(maps.iter().map(|(map, quantity)| (*quantity, map.absent)));
     let (time_s, mut refined) = (maps[0].0.time_s, Vec::new());
     for (index, &Plane { tile, cells, .. }) in &layers[0] {
@@ -48,17 +50,22 @@ pub fn refine<'a>(
         }
         let (name, group) = (format!("{} on pixels {index}", maps[0].0.file), flow.group(tile));
         let pixels = flow.tile(&name, maps.len() * cells.refined(side).cells(), group);
-        let reads = Vec::from_iter(near.iter().map(|(_, plane)| plane.tile.read()));
+        let least = Vec::from_iter(least.iter().filter_map(|planes| planes.get(index).copied()));
+        let reads = Vec::from_iter(near.iter().map(|(_, plane)| plane).chain(&least).map(|plane| plane.tile.read()));
         let (model, rules, window) = (Arc::clone(model), Arc::clone(&rules), cells.grown(REACH));
         flow.task("map pixels", (reads, pixels.update()), move |(tiles, pixels)| {
             let mut layers = vec![vec![0.0; window.cells()]; 1 + rules.len()];
-            for ((layer, plane), tile) in near.iter().zip(tiles) {
+            let (mut tiles, mut least_m) = (tiles.into_iter(), vec![0.0; pixels.len() / rules.len()]);
+            for ((layer, plane), tile) in near.iter().zip(&mut tiles) {
                 let Some(part) = plane.cells.overlap(window) else { continue };
                 for (to, from) in window.spans(part, window.cols).zip(plane.cells.spans(part, plane.stride)) {
                     layers[*layer][to].copy_from_slice(&tile[plane.start..][from]);
                 }
             }
-            paint(&model, (cells, side, time_s), &layers, &rules, pixels)
+            for (plane, tile) in least.iter().zip(tiles) {
+                least_m.iter_mut().zip(&tile[plane.start..]).for_each(|(least, depth)| *least = depth.max(*least));
+            }
+            paint(&model, (cells, side, time_s), (&layers, &least_m), &rules, pixels)
         });
         refined.push((pixels, cells.refined(side)));
     }
@@ -71,10 +78,11 @@ pub fn refine<'a>(
 
 /// Fills the `pixels` under a block's `own` cells, which are zeros, one map after another. The `layers` have the depths and then each map's
 /// values, with the cells within [`REACH`]. The `rules` have each map's quantity, and its value on dry ground.
+/// Each pixel has at `least` some depth.
 fn paint(
     model: &Model,
     (own, side, time_s): (Window, usize, f64),
-    layers: &[Vec<f32>],
+    (layers, least): (&[Vec<f32>], &[f32]),
     rules: &[(Quantity, f32)],
     pixels: &mut [f32],
 ) -> Result<()> {
@@ -93,17 +101,22 @@ fn paint(
     let channels = Vec::from_iter(
         (0..window.cells()).map(|at| (layers[0][at] > 0.0).then(|| Shares::of(own_depths.of(at), stored[at]))),
     );
-    let wet = (0..window.cells()).filter(|&at| channels[at].is_some());
-    for [cell, pixel, source] in wet.flat_map(|at| (0..side * side).map(move |pixel| [at, pixel, at])).chain(borrowed) {
+    let (all, arrival_m) = (window.spans(own, window.cols).flatten(), model.scenario.arrival_depth_m as f32);
+    for [cell, pixel, source] in all.flat_map(|at| (0..side * side).map(move |pixel| [at, pixel, at])).chain(borrowed) {
         let (row, col) = ((cell / window.cols).wrapping_sub(REACH), (cell % window.cols).wrapping_sub(REACH));
-        // A sloping surface floods no pixel of a cell that has no time of arrival.
-        let most = if layers[0][source] < model.scenario.arrival_depth_m as f32 { layers[0][source] } else { f32::MAX };
-        let depth = depths.of(cell)[pixel].min(most);
-        let Some(shares) = channels[source].filter(|_| depth > 0.0 && row < own.rows && col < own.cols) else {
+        if row >= own.rows || col >= own.cols {
             continue;
-        };
-        let (to, flowing) =
-            ((row * side + pixel / side) * own.cols * side + col * side + pixel % side, depth.min(shares.deepest));
+        }
+        let to = (row * side + pixel / side) * own.cols * side + col * side + pixel % side;
+        // A sloping surface floods no pixel of a cell that has no time of arrival.
+        let most = if layers[0][source] < arrival_m { layers[0][source] } else { f32::MAX };
+        let depth = depths.of(cell)[pixel].min(most).max(least[to]);
+        // More than that has come round a bank, from a cell beside it.
+        let around = [cell - window.cols, cell, cell + window.cols].into_iter().flat_map(|at| at - 1..=at + 1);
+        let deeper = |a: usize, b: usize| if layers[0][b] > layers[0][a] { b } else { a };
+        let source = if depth > most { around.fold(source, deeper) } else { source };
+        let Some(shares) = channels[source].filter(|_| depth > 0.0) else { continue };
+        let flowing = depth.min(shares.deepest);
         for (map, (&(quantity, dry), values)) in rules.iter().zip(&layers[1..]).enumerate() {
             pixels[map * len + to] = match quantity {
                 Quantity::Depth => depth,

@@ -4,6 +4,8 @@
 //! two, as in any other flood. What differs is how much water the cell holds at a depth, and how much of each face is
 //! wet. The [`tables`] give both to the kernel. journal/flood-subgrid.md has the reasons.
 
+mod band;
+pub mod deepest;
 pub mod maps;
 pub mod notches;
 mod surface;

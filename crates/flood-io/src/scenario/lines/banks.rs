@@ -20,8 +20,10 @@ pub const NEAR_M: f64 = 0.1;
 const MISS_M: f64 = 5.0;
 /// A bank's flank is steeper than this.
 const FLANK: f64 = 0.05;
-/// Level ground is a berm of the bank from this share of the way up between a breach's floor and its weir's crest.
+/// Level ground may be a berm from this share of the way up between a breach's floor and its weir's crest.
 const BERM: f64 = 1.0 / 3.0;
+/// A line on a berm is at most this many metres from the flank above it.
+const BERM_M: f64 = 10.0;
 const NOTCH_CELLS_MAX: usize = 100_000;
 const SQUARE: isize = 64;
 /// So many ways out of a corner are tried on each side of the square one.
@@ -80,8 +82,20 @@ impl Survey {
     }
 
     /// The cells in a direction from one, up to the first that is down to a floor, or else to the lowest before the
-    /// next bank. They climb only the bank that they start on, and only if that is not above its weir's crest.
-    fn slope(&mut self, mut cell: [isize; 2], way: Point, [floor_m, crest_m]: [f64; 2]) -> Result<Slope> {
+    /// next bank. A bank beyond a berm is the next one, unless the weir stands for it by having its height.
+    fn slope(&mut self, cell: [isize; 2], way: Point, within_m @ [floor_m, crest_m]: [f64; 2]) -> Result<Slope> {
+        if floor_m.is_finite() {
+            let over_berm = self.walk(cell, way, within_m, floor_m + BERM * (crest_m - floor_m))?;
+            if over_berm.iter().any(|&(_, height_m)| height_m >= crest_m - BANK_M) {
+                return Ok(over_berm);
+            }
+        }
+        self.walk(cell, way, within_m, f64::INFINITY)
+    }
+
+    /// A [slope](Self::slope), if level ground above `berm_m` is a berm. It climbs only the bank that it starts on, and
+    /// only if that is not above its weir's crest.
+    fn walk(&mut self, mut cell: [isize; 2], way: Point, [floor_m, crest_m]: [f64; 2], berm_m: f64) -> Result<Slope> {
         let (cell_m, first_m) = (self.terrain.grid().cell_m(), self.height(cell)?);
         let (reach, mut slope) = ((REACH_M / cell_m).max(3.0), Slope::new());
         let (mut gone, mut least_m, mut kept) = ([0.0, 0.0], f64::INFINITY, 0);
@@ -95,7 +109,7 @@ impl Survey {
             slope.push((cell, height_m));
             (top_m, since_m) =
                 if may_climb && height_m > top_m { (height_m, height_m) } else { (top_m, since_m.min(height_m)) };
-            let is_on_berm = floor_m.is_finite() && height_m > floor_m + BERM * (crest_m - floor_m);
+            let is_on_berm = height_m > berm_m && (gone_m < BERM_M || height_m > first_m + FLANK * (gone_m - BERM_M));
             let is_on_flank = gone_m < MISS_M || is_on_berm || height_m > first_m + FLANK * gone_m;
             may_climb &= is_on_flank && since_m >= top_m - BANK_M && height_m > floor_m + NEAR_M;
             if height_m < least_m {
@@ -224,7 +238,7 @@ impl Survey {
         Ok(match short.most().filter(|_| !is_whole || short.others_m == 0.0) {
             Some([_, foot_m]) => Err(format!(
                 "can't fall to {floor_m} m, as the ground on one side of it is at {foot_m:.2} m. Give it \
-                 `crest_m = {foot_m:.2}` or more"
+                 `crest_m = {foot_m:.2}` or more. Or, if the weir stands for a bank beyond that ground, draw it on that bank"
             )),
             None => Ok(Notch { cuts: cuts.into_values().collect(), feet }),
         })
