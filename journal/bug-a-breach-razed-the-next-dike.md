@@ -15,7 +15,7 @@ Ground within 0.1 m of the floor counts as the foot. A floor that could be reach
 The crest alone is not enough, since the second dike may be the lower one. Never climbing would refuse every line that is a few metres off its bank.
 A second bank that is within 5 m or a cell of a weir on high ground, and no higher than that weir, still counts as the weir's own.
 
-A model testing this fix drew its line on a berm, and got half a notch. So level ground a third of the way up from the floor to the crest is the weir's own bank too
+A model testing this fix drew its line on a berm, and got half a notch. So level ground a third of the way up from the floor to the crest is the weir's own bank too, [within bounds](bug-land-behind-a-wall-was-a-berm.md)
 (`test_a_breach_that_is_drawn_on_a_berm_cuts_all_of_its_dike`). A state of 0.6.0 with water in a wrong notch can't be continued, and the refusal now says why.
 
 ## Tests

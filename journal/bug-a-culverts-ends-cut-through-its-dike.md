@@ -11,7 +11,7 @@ Each end was judged by the two cells in line with it, on ground that no other en
 After all ends are lowered, scenario/mouths.rs finds the level at which water from beside each one reaches every cell within 8, before and after, with the weirs' crests.
 If that falls by over 0.3 m anywhere, the end is refused. So it doesn't matter which culvert lowered the other cell, or which way the bank runs.
 The bound is that for a bank elsewhere. With 0.1 m, the bumps of a ditch would count.
-A model testing the fix had 1 of 66 sound culverts refused, in a ditch whose cells touched only at corners. That is just the shape of a thin diagonal dike, so it stays.
+A model testing the fix had 1 of 66 sound culverts refused, in a ditch whose cells touched only at corners. [That has its own page](bug-a-culvert-in-a-ditch-was-refused.md).
 
 ## Test
 

@@ -23,7 +23,4 @@ A wall guides the water, and a bump holds it back. Banks that are lower than hal
 
 `test_a_channel_at_a_slant_has_mannings_depth`. On 0.6.0 it fails at 37°, which I had not tried before, and at 45°.
 
-## Still open
-
-A channel of 28 pixels between thin walls is 40% too deep at 8 if the land behind is lower. A cell has one level, that of the side with its lowest pixel, so the land takes both wall cells.
-A cure needs two levels in a cell. A refusal would need to know where water will run, since every thin levee has such cells. I built neither.
+Thin walls with lower land behind them [had another cause](bug-thin-walls-narrowed-a-subgrid-channel.md).

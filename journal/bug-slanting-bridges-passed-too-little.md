@@ -24,7 +24,11 @@ Taking the river's projected width, as HEC-RAS does for a stated skew, gave 42 m
 ## Still open
 
 In turned channels of 20 cells, square bridges are from −5.5% to +1.9% off, and the first case is still −3.8%. A cell of width is 5% there, though that explains only 1.4% of that case.
-A skew of 40° in a channel at 17° is still −13%. There the current meets one kind of face from behind, I believe. Following that needs the sign of the crosswise speed, which the kernel doesn't keep.
+With a skew of 40° in a channel at 17°, the current meets one kind of face from behind. The other kind then has to take all of the opening, which it does now that the kernel keeps the sign of the crosswise speed.
+Over four places, that took the error from −16% to −13%, and from −7.2% to −5.6% for 25° at 10°.
+
+The rest is about one velocity head, 0.03 m, and hardly shrinks in cells of half the size (−12.8% and −11.8%). The walls' drag is a quarter of it. A bridge is a limit on each face's flux, so no water can cross a face against the fall, and the current
+has to turn to the grid's axis. A cure needs the bridge as a jump of head on each face, which is stiff under a low soffit. That was not built.
 No published case was compared.
 
 ## Tests

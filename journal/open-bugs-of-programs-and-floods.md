@@ -7,7 +7,6 @@ Only one assertion of each may fail, so a broken set-up doesn't pass for the bug
 
 | what happens | cause | in 0.6.0 |
 | --- | --- | --- |
-| A breach razes the next dike, 25 m away, and 0.98 m of water stands in a dry polder | [The rule for berms](bug-a-breach-razed-the-next-dike.md) has no greatest width. With a floor at 4 m and land at 5 m, a wall of 6.8 m shows it, and one of 7.2 m is rightly refused | the same |
 | A resume is refused for an old log that Fortran opens, closes, and writes over a second later | Opening and closing makes a file an input, so that a user's later edit counts | resumed |
 
 A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s for 3.2 s with 30 early exports. That is [a known cost](bug-a-cut-off-childs-value-was-saved.md).

@@ -41,6 +41,10 @@ def test_a_bridge_in_a_turned_channel_has_all_of_its_width_on_average():
     assert np.mean([over_its_law(45, 0, 1, shift_m) for shift_m in (0, 0.35, 0.7, 1.05)]) == pytest.approx(1, abs=0.02)
 
 
+def test_a_bridge_keeps_its_opening_where_the_current_meets_some_faces_from_behind():
+    assert over_its_law(17, 40, 2) > 0.865
+
+
 @known_issue
 @pytest.mark.parametrize(("turn", "skew", "opening_m"), [(17, 0, 1), (17, 40, 2)])
 def test_known_issue_a_bridge_in_a_turned_channel_passes_too_little(turn, skew, opening_m):

@@ -61,15 +61,29 @@ def test_a_channel_at_a_slant_has_mannings_depth(degrees):
     assert np.median(channel(16, 22, 4, degrees)["depth"]) == pytest.approx(0.969, rel=0.13)
 
 
-@known_issue
-def test_known_issue_a_channel_between_thin_walls_is_too_deep_in_subgrid_cells():
-    assert np.median(channel(18, 28, land_m=-0.5)["depth"]) == pytest.approx(0.969, rel=0.13)
+@pytest.mark.parametrize(("south", "width"), [(18, 28), (18, 20), (21, 12), (23, 35)])
+def test_a_channel_between_thin_walls_has_mannings_depth_and_speed(south, width):
+    maps = channel(south, width, land_m=-0.5)
+    assert maps["depth"] == pytest.approx(0.969, rel=0.04)
+    assert maps["max_speed"] == pytest.approx(1 / 0.969, rel=0.05)
+
+
+@pytest.mark.parametrize("degrees", [12, 30, 41])
+def test_a_channel_between_thin_walls_keeps_its_width_at_a_slant(degrees):
+    assert np.median(channel(18, 44, -0.5, degrees)["depth"]) == pytest.approx(0.969, rel=0.13)
 
 
 @known_issue
-def test_known_issue_a_subgrid_snapshot_can_be_deeper_than_the_greatest_depth():
+def test_known_issue_a_channel_between_thin_walls_that_has_no_cell_of_its_own_is_shut():
+    assert np.median(channel(18, 12, land_m=-0.5)["depth"]) == pytest.approx(0.969, rel=0.13)
+
+
+@pytest.mark.parametrize("pixels", [2, 4, 8])
+def test_no_map_of_depths_is_deeper_than_the_greatest(pixels):
     x, y = centres(120, 160, 10)
     ground = 100 - 0.02 * x + 0.2 * abs(y - 600 - 200 * np.sin(x / 170))
     lake = np.maximum(115 - ground, 0) * (x < 800)
-    maps = on_array(ground, 10, 100, 4, initial_depth=ll.flood.Raster(lake, 10), snapshot_every_s=10).maps
-    assert max((maps[f"depth_{time_s:06}s"] - maps["max_depth"]).max() for time_s in range(10, 101, 10)) < 0.1
+    maps = on_array(ground, 10, 105, pixels, initial_depth=ll.flood.Raster(lake, 10), snapshot_every_s=10).maps
+    for name in ["depth", *(f"depth_{time_s:06}s" for time_s in range(10, 101, 10))]:
+        assert (maps[name] <= maps["max_depth"]).all()
+    assert np.isfinite(maps["arrival_s"][maps["max_depth"] > 0.051]).all()
