@@ -313,6 +313,20 @@ async fn an_unreadable_copy_does_not_count_and_stays_until_a_sound_one_replaces_
 }
 
 #[tokio::test]
+async fn a_scrub_finds_one_rotten_byte_that_nobody_has_read() {
+    let world = World::new();
+    let (agent, (path, blob)) = (world.agent().await, world.file(3 << 20));
+    put(&world.modeler, agent.address, &path, blob).await.unwrap();
+    assert!(agent.store.scrub(blob).await.unwrap());
+    let (copy, mut bytes) = (agent.store.path(blob), std::fs::read(&path).unwrap());
+    bytes[2 << 20] ^= 1;
+    std::fs::remove_file(&copy).unwrap();
+    std::fs::write(&copy, bytes).unwrap();
+    assert!(!agent.store.scrub(blob).await.unwrap());
+    assert_eq!(agent.store.list().unwrap(), []);
+}
+
+#[tokio::test]
 async fn a_file_that_will_not_go_keeps_no_other() {
     let world = World::new();
     let (agent, (_, stuck), (path, sound)) = (world.agent().await, world.file(1000), world.file(2000));

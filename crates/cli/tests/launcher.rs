@@ -116,6 +116,15 @@ fn a_paused_node_is_replaced_and_the_programs_output_is_shown_once() {
 }
 
 #[test]
+fn a_node_that_is_paused_at_its_start_is_replaced() {
+    let (scene, list) = (Scene::new(), ring());
+    let pause = format!("mkdir '{}' 2>/dev/null && kill -STOP $$", scene.path("paused").display());
+    scene.script("model", &format!("{pause}\nexec {}", scene.braked(&list, u64::MAX)));
+    scene.start(&format!("{OPTIONS} --silence 1"), "./model").wait().right(&list).says(0, &["paused"]);
+    assert!(scene.path("paused").exists());
+}
+
+#[test]
 fn a_node_that_freezes_behind_a_wrapper_is_replaced_too() {
     let (scene, list) = (Scene::new(), ring());
     let mut run =

@@ -155,22 +155,12 @@ fn a_run_stops_at_its_time_limit_even_if_it_never_began_and_goes_on_from_its_sav
     let cluster = StandIn::up(&scene, "--machines 2");
     cluster.ask("ana", "submit --nodes 2 --time-limit 0.5 --wait sleep 9999").says(1, &["--time-limit of 0.5 s"]);
     scene.model("model", &list, 0, "");
-    // On a busy machine the first save may need a longer limit.
-    let saves = |(run, limit): (u64, u32)| {
-        let stopped =
-            cluster.ask("ana", &format!("submit --nodes 2 --time-limit {limit} --save-every 0.1 --wait ./model"));
-        let stopped = stopped.says(1, &[&format!("--time-limit of {limit} s")]);
-        let has_saved = cluster.json("ana", &format!("ps {run} --json"))["saves"] != 0;
-        has_saved.then(|| (run, stopped, until(&cluster, run, |_| true).tasks_saved))
-    };
-    let (run, stopped, saved) = (2..).zip([2, 8, 32]).find_map(saves).unwrap();
-    stopped.says(1, &[&format!("ledgerline resume {run}")]);
+    let stopped = cluster.ask("ana", "submit --nodes 2 --time-limit 32 --save-every 0.1 --wait ./model");
+    stopped.says(1, &["--time-limit of 32 s", "ledgerline resume 2"]);
+    let saved = until(&cluster, 2, |_| true).tasks_saved;
+    assert!(saved > 0);
     fs::remove_dir(scene.path("model.d/brake")).unwrap();
-    // On a busy machine it may need several turns.
-    let resume = || {
-        Some(cluster.ask("ana", &format!("resume {run} --out out"))).filter(|it| !it.output.contains("--time-limit"))
-    };
-    assert!(wait_for("the run to end", resume).right(&list).count("tasks_executed") <= list.tasks() - saved);
+    assert!(cluster.ask("ana", "resume 2 --out out").right(&list).count("tasks_executed") <= list.tasks() - saved);
 }
 
 #[test]
