@@ -120,7 +120,11 @@ fn a_node_that_is_paused_at_its_start_is_replaced() {
     let (scene, list) = (Scene::new(), ring());
     let pause = format!("mkdir '{}' 2>/dev/null && kill -STOP $$", scene.path("paused").display());
     scene.script("model", &format!("{pause}\nexec {}", scene.braked(&list, u64::MAX)));
-    scene.start(&format!("{OPTIONS} --silence 1"), "./model").wait().right(&list).says(0, &["paused"]);
+    scene
+        .start(&format!("{OPTIONS} --silence 1"), "./model")
+        .wait()
+        .right(&list)
+        .says(0, &["was stopped for too long"]);
     assert!(scene.path("paused").exists());
 }
 
