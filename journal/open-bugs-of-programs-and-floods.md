@@ -16,7 +16,6 @@ A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s 
 
 | what happens | found by a model testing | cause |
 | --- | --- | --- |
-| Unlike builds of one source archive are mixed. This is new | the fixes | Machines compare the source's hash and a count of compiled modules, since sound builds differ in their bytes |
 | A resume on a cluster mixes two versions of an undeclared file: 5,997 for 6,000 | its own fix | Only `run` watches what a program reads |
 | `cell.index` inside another argument takes its row for a layer | the APIs | [It is known only as a whole argument](bug-a-cells-row-was-taken-for-a-layer.md) |
 | A task on `Grid::tile` leaves old halos | the APIs | [It writes no rims](bug-for-each-left-old-halos.md) |

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import ledgerline as ll
 import pytest
-from conftest import COMMAND, PATIENCE, assert_same_bits, open_bug, started
+from conftest import COMMAND, PATIENCE, assert_same_bits, started
 
 SCRIPT = """
     import os
@@ -311,24 +311,35 @@ def test_a_wheel_that_changes_during_a_build_does_not_get_into_the_cache(scene, 
     assert {file.read_text() for file in Path("cache").rglob("drag.py")} == {"FACTOR = 2"}
 
 
-def test_machines_compare_the_source_of_a_package_and_not_what_each_has_compiled(scene, script, cluster):
-    unlike = """
-import os, zipfile
+# Its module holds the time and the folder of its build, and debugging data. The file `flags` stands for the machine.
+COMPILES = """
+import os, shutil, subprocess, zipfile
 
 def build_wheel(folder, *_):
-    with zipfile.ZipFile(made := __import__("shutil").copy({!r}, folder), "a") as archive:
-        archive.writestr("none.txt" if os.path.exists({!r}) else "compiled.so", os.urandom(8))
+    with open("fast.c", "w") as source:
+        source.write("const char *built = __FILE__ \\" \\" __TIME__; int factor(void) {{ return FACTOR; }}")
+    with zipfile.ZipFile(made := shutil.copy({wheel!r}, folder), "a") as archive:
+        if flags := open({flags!r}).read().split():
+            subprocess.run(["cc", "-g", "-shared", "-fPIC", *flags, "-ofast.so", os.path.abspath("fast.c")], check=True)
+            archive.write("fast.so")
     return os.path.basename(made)
 """
-    source_of_friction(unlike.format(str(wheel("friction", "FACTOR = 2")), str(scene.folder / "no compiler")))
-    Path("requirements.txt").write_text("--no-index\n./friction-1.0.tar.gz\n")
-    cluster("--machines", 2, "--cores", 1)
+
+
+@pytest.mark.parametrize("named", ["./friction-1.0.tar.gz", "--find-links .\nfriction==1.0"])
+@pytest.mark.parametrize("other", ["-DFACTOR=3", ""])
+def test_only_like_builds_of_one_source_share_a_run(scene, script, cluster, named, other):
+    source_of_friction(COMPILES.format(wheel=str(wheel("friction", "FACTOR = 2")), flags=str(scene.folder / "flags")))
+    Path("flags").write_text("-DFACTOR=2")
+    Path("requirements.txt").write_text(f"--no-index\n{named}\n")
+    cluster("--machines", 2, "--cores", 1, "--silence", PATIENCE)
     submit = "submit", "--nodes", 2, "--out", "out", "--requirements", "requirements.txt", script
     scene.command(*submit)
     assert factor() == 2
     shutil.rmtree(environments()[0])
-    Path("no compiler").touch()
-    assert "with 0 compiled modules" in scene.command(*submit, code=1)
+    Path("flags").write_text(other)
+    said = scene.command(*submit, code=1)
+    assert "friction from the file" in said and "pip wheel" in said
 
 
 def test_two_uploads_of_one_version_are_not_mixed(scene, script, cluster, monkeypatch):
@@ -346,25 +357,3 @@ def test_two_uploads_of_one_version_are_not_mixed(scene, script, cluster, monkey
         wheel("friction", "FACTOR = 2", more={"friction.csv": "3"})
         assert "friction from the file" in scene.command(*submit, code=1)
         server.shutdown()
-
-
-@open_bug
-def test_known_issue_unlike_builds_of_one_source_are_mixed(scene, script, cluster):
-    def compiler_gives(factor):
-        code = f"int factor(void) {{ return {factor}; }}"
-        subprocess.run(["cc", "-shared", "-o", "fast.so", "-xc", "-"], input=code, text=True, check=True)
-        loads = "import ctypes\ndef factor(): return ctypes.CDLL(__file__.replace('friction.py', 'fast.so')).factor()"
-        return str(wheel("friction", loads, more={"fast.so": Path("fast.so").read_bytes()}))
-
-    copied = f"os.path.basename(shutil.copy({compiler_gives(2)!r}, folder))"
-    source_of_friction(f"import os, shutil\ndef build_wheel(folder, *_): return {copied}")
-    script.write_text(script.read_text().replace("FACTOR", "factor()"))
-    cluster("--machines", 2, "--cores", 1, "--silence", PATIENCE)
-    submit = "submit", "--nodes", 2, "--out", "out", "--requirements", "requirements.txt", script
-    Path("requirements.txt").write_text("--no-index\n./friction-1.0.tar.gz\n")
-    scene.command(*submit)
-    assert factor() == 2
-    shutil.rmtree(environments()[0])
-    compiler_gives(3)
-    scene.command(*submit)
-    assert len(set(ll.load("out")["y"])) == 1, "known issue"

@@ -7,6 +7,8 @@ use crate::{MachineId, Process};
 
 /// In a line that says which file a package was installed from.
 const FROM: &str = " from the file ";
+/// In that line, if the machine has compiled the package.
+const COMPILED: &str = " compiled to ";
 
 impl Process {
     /// Whether work under the software of `then` may go on `now`. Up to 0.6.0, no line said which file a package came from.
@@ -48,7 +50,11 @@ fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[Strin
         if lines.is_empty() { "no such package".into() } else { lines.join(", ") }
     };
     let (now, then) = (only(software, first), only(first, software));
-    let advice = if now.contains(FROM) { ". In the requirements, `--hash` pins a package's file" } else { "" };
+    let advice = match now.contains(COMPILED) || then.contains(COMPILED) {
+        true => ". If machines compile a package differently, make its wheel with `pip wheel`, and give that",
+        false if now.contains(FROM) => ". In the requirements, `--hash` pins a package's file",
+        false => "",
+    };
     run.fail(format!(
         "the Python environment on {} has {now}, but the run began with {then}. A result could mix the two: give every \
          machine the same environment, and either restore the run's first one or start anew{advice}",

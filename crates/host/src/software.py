@@ -17,7 +17,7 @@ from collections.abc import Iterator  # noqa: E402
 from importlib import metadata, util  # noqa: E402
 from pathlib import Path  # noqa: E402
 
-# In an environment that Ledgerline has built: the hash of the file that each package came from.
+# In an environment that Ledgerline has built: the hash of the file that each package came from, and of its build.
 LISTED = Path(sys.prefix, "ledgerline-sources.json")
 SOURCES: dict[str, str] = json.loads(LISTED.read_bytes()) if LISTED.exists() else {}
 
@@ -60,7 +60,7 @@ def installers(module: str) -> list[metadata.Distribution]:
 def unreleased_code(distribution: metadata.Distribution) -> list[Path]:
     """The files that its version doesn't vouch for: those replaced, or all the code if it came from no index."""
     is_a_build = distribution.read_text("direct_url.json") is not None
-    # No two compilations are alike, so there the source vouches for compiled code.
+    # No two compilations give the same file, so there the builder's hash of the machine code stands for it.
     is_a_wheel = '.whl"' in (distribution.read_text("direct_url.json") or "")
     is_compiled_here = distribution.metadata["Name"] in SOURCES and not is_a_wheel
     found = []

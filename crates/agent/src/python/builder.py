@@ -12,6 +12,7 @@ import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import sys
 import sysconfig
@@ -27,6 +28,9 @@ AT_START = """\
 import os, sys; sys.path.sort(key={*map(os.path.abspath, os.getenv("PYTHONPATH", "").split(":"))}.__contains__)
 import os, sys; os.environ["PATH"] = ":".join(dict.fromkeys([sys.prefix + "/commands", *os.get_exec_path()]))
 """
+
+# Compiled code may hold the path at which it was built. That has this length on all machines, so that nothing shifts.
+SCRATCH_BYTES = 200
 
 
 class Failure(Exception):
@@ -61,6 +65,19 @@ def digest(file: Path) -> str:
         return hashlib.file_digest(contents, "sha256").hexdigest()
 
 
+def loaded_parts(file: Path) -> list[bytes]:
+    """What a process gets of an ELF file, less the notes. Symbols, debugging data and ids differ in equal builds."""
+    data = file.read_bytes() if file.is_file() else b""
+    if not data.startswith(b"\x7fELF"):
+        return []
+    table, entry_bytes, entries = struct.unpack_from("<40xQ10xHH", data.ljust(64))
+    if data[4:6] != b"\2\1" or not entries or table + entries * max(entry_bytes, 64) > len(data):
+        return [data]
+    loaded, note, zeros = 2, 7, 8
+    sections = (struct.unpack_from("<4xIQ8xQQ", data, table + number * entry_bytes) for number in range(entries))
+    return [data[at : at + size] for kind, flags, at, size in sections if flags & loaded and kind not in (note, zeros)]
+
+
 def is_sound(ready: Path) -> bool:
     try:
         return all(digest(ready.parent / name) == built for name, built in json.loads(ready.read_bytes()).items())
@@ -73,11 +90,14 @@ class Build:
 
     def __init__(self, order: Path, lock: int) -> None:
         self.order, self.lock = order, lock
-        self.venv, self.scratch = order.parent / "venv", order.parent / "scratch"
+        self.venv = order.parent / "venv"
+        self.scratch = Path(os.fsdecode(bytes(order.parent.resolve() / "scratch").ljust(SCRATCH_BYTES, b"_")))
         self.python = self.venv / "bin/python"
         self.site = Path(sysconfig.get_path("purelib", "venv", {"base": str(self.venv)}))
         self.lines: dict[str, list[str]] = json.loads((order / "lines.json").read_bytes())
         self.env = {**os.environ, "TMPDIR": str(self.scratch), "LEDGERLINE_ARCHIVES": order.as_uri()}
+        # Builds must not differ by their time, or by the order of a set. Zip files know no year before 1980.
+        self.env |= {"SOURCE_DATE_EPOCH": "946684800", "PYTHONHASHSEED": "0"}
         for name in "PYTHONPATH", "PIP_USER", "PIP_TARGET", "PIP_PREFIX", "PIP_QUIET":
             self.env.pop(name, None)
         self.has_pip = util.find_spec("pip") is not None
@@ -113,8 +133,18 @@ class Build:
             for package in json.loads((self.order / "report").read_bytes())["install"]:
                 source = package["download_info"]
                 known_by = source.get("archive_info", {}).get("hash") or source.get("vcs_info", {}).get("commit_id")
-                sources[package["metadata"]["name"]] = str(known_by).split("=")[-1][:12]
+                name, is_built = package["metadata"]["name"], not source["url"].endswith(".whl")
+                sources[name] = str(known_by).split("=")[-1][:12] + (self.as_compiled(name) if is_built else "")
             (self.venv / "ledgerline-sources.json").write_text(json.dumps(sources))
+
+    def as_compiled(self, name: str) -> str:
+        """Words that tell this build of a package from one with other machine code, if it has any."""
+        listed = (file for it in metadata.distributions(name=name, path=[str(self.site)]) for file in it.files or [])
+        parts = [part for file in sorted(listed) for part in loaded_parts(Path(str(file.locate())))]
+        # The folders that pip and the build make there have random names.
+        temporary = re.compile(re.escape(bytes(self.scratch)) + rb"[\w./-]*")
+        hashes = b"".join(hashlib.sha256(temporary.sub(b"", part)).digest() for part in parts)
+        return f" compiled to {hashlib.sha256(hashes).hexdigest()[:12]}" if parts else ""
 
     def put_first(self, not_pinned: set[Path]) -> None:
         (self.site / "ledgerline-first.pth").write_text(AT_START)
