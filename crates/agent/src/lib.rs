@@ -37,6 +37,7 @@ use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use ledgerline_api::client::Client;
 use ledgerline_api::options::{Size, random};
+use ledgerline_api::witness::Witness;
 use ledgerline_api::{REQUEST_BYTES, Reply, Request};
 use ledgerline_blobs::Store;
 use ledgerline_files::{about, create_durably};
@@ -114,6 +115,7 @@ pub struct Agent {
     dialer: Dialer,
     store: Store,
     memory: watch::Sender<Memory>,
+    witness: Witness,
     group: watch::Sender<Option<Group<Registry>>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
     revoked: Revocations,
@@ -158,6 +160,7 @@ pub async fn run(
         store: Store::open(dir.join(folder::STORE), address, dialer.clone())?,
         dialer,
         memory: watch::Sender::new(memory.unwrap_or_default()),
+        witness: Witness::open(Some(dir.join(folder::CONFIRMED))),
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
         revoked: Revocations::default(),
@@ -232,6 +235,7 @@ impl Agent {
 
     async fn serve_client(&self, mut link: Link) -> io::Result<()> {
         let (role, mut first, mut spoke) = (link.peer().clone(), true, std::time::Instant::now());
+        let (mut is_witness, mut told) = (false, None);
         loop {
             let request = match link::within(CLIENT_IDLE, link.recv(REQUEST_BYTES)).await {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -243,6 +247,7 @@ impl Agent {
                 let _ = timeout(LEADER_WAIT, self.leader.subscribe().wait_for(Option::is_some)).await;
             }
             let leader = self.leader.borrow().clone();
+            is_witness |= matches!(request, Request::Witness(_));
             let is_timely = ledgerline_api::client::is_timely(&request, spoke.elapsed());
             let answer = async {
                 match is_timely {
@@ -258,6 +263,10 @@ impl Agent {
                 }
             };
             spoke = std::time::Instant::now();
+            let confirmation = self.group.borrow().as_ref().filter(|_| is_witness).and_then(Group::confirmation);
+            if let Some(news) = confirmation.filter(|it| it.renew(&mut told)) {
+                link.send(&Reply::Confirmed(news)).await?;
+            }
             link.send(&reply).await?;
         }
     }
@@ -315,8 +324,17 @@ impl Agent {
         let (addresses, (found_seeds, seeds)) = (seeds.addresses.clone(), watch::channel(seeds));
         let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.config.trust_disk);
         let dialer = self.dialer.clone();
-        let config =
-            ledgerline_raft::Config { id, address, dir, bookmarks, trust_disk, dialer, seeds, hints: hints.clone() };
+        let config = ledgerline_raft::Config {
+            id,
+            address,
+            dir,
+            bookmarks,
+            trust_disk,
+            dialer,
+            seeds,
+            hints: hints.clone(),
+            confirmed: self.witness.known(),
+        };
         let group = Group::open(config).await?;
         self.group.send_replace(Some(group.clone()));
         let found = async { if founding { founding::found(self, &group, &addresses).await } else { Ok(()) } };

@@ -44,7 +44,8 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
             Some(leader) => leader,
             None => find_leader(agent).await,
         };
-        let hello = Hello { profile: agent.profile.clone(), cluster: agent.memory.borrow().cluster };
+        let cluster = agent.memory.borrow().cluster;
+        let hello = Hello { profile: agent.profile.clone(), cluster, confirmed: agent.witness.known() };
         let greet = async {
             let mut link = agent.dialer.dial(leader, Service::Agent).await?;
             io::Result::Ok((link.call(&hello, FRAME_BYTES, WELCOME_LIMIT).await?, link))
@@ -155,7 +156,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
         }
     };
     tokio::select! {
-        broken = session::speak(to, queue) => Err(broken.expect_err("this function holds a sender")),
+        broken = session::speak(to, queue, || None) => Err(broken.expect_err("this function holds a sender")),
         broken = obey => broken,
         leader = watch => Ok(leader),
         never = agent.notice.tell(&up) => never,
@@ -170,6 +171,13 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
             // A former voter follows them, to drop what they erase.
             agent.group.borrow().iter().for_each(|group| group.hint(&voters));
             remember(agent, |memory| memory.voters = voters);
+        }
+        Down::Confirmed(confirmed) => {
+            agent.group.borrow().iter().for_each(|group| _ = group.witness(confirmed));
+            if agent.witness.hear(confirmed) {
+                let agent = agent.clone();
+                tokio::task::spawn_blocking(move || agent.witness.store());
+            }
         }
         Down::Open(run, opening) => runs.open(run, opening),
         Down::Command(run, command) => runs.obey(run, &command),

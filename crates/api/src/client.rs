@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -11,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::options::random;
+use crate::witness::Witness;
 use crate::{REPLY_BYTES, Reply, Request};
 
 /// An agent answers at least this often, if only with [`Reply::Pending`].
@@ -27,6 +29,11 @@ const FEWEST_TRIES: u32 = 3;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a search that goes on is reviewed.
 pub const REVIEW_EVERY: Duration = Duration::from_secs(10);
+
+const GONE_BACK: &str = "the cluster's registry has gone back in time, and lacks work that it confirmed earlier";
+const STOPS: &str = "It has stopped for that: its agents' logs tell the admin what to do";
+const GOES_ON: &str = "It has gone on without it, so a run's number may now be another run's. Look at `ledgerline ps`, and \
+                       then repeat the command";
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -49,12 +56,19 @@ pub struct Client {
     search: Search,
     link: Option<Link>,
     patience: Duration,
+    witness: Option<Arc<Witness>>,
 }
 
 impl Client {
     /// A client that starts from `seeds`, each a `host:port`, and tries each request for `patience`.
     pub fn new(dialer: Dialer, seeds: Vec<String>, patience: Duration) -> Self {
-        Self { search: Search::new(dialer, seeds), link: None, patience }
+        Self { search: Search::new(dialer, seeds), link: None, patience, witness: None }
+    }
+
+    /// Makes it keep what the registry confirms, and hold every leader to that.
+    #[must_use]
+    pub fn with_witness(self, witness: Witness) -> Self {
+        Self { witness: Some(witness.into()), ..self }
     }
 
     /// A client with a connection of its own, which knows the agents that this one knows.
@@ -62,6 +76,7 @@ impl Client {
     pub fn another(&self) -> Self {
         let mut other = Self::new(self.search.dialer.clone(), self.search.seeds.clone(), self.patience);
         other.search.known.clone_from(&self.search.known);
+        other.witness.clone_from(&self.witness);
         other
     }
 
@@ -80,15 +95,32 @@ impl Client {
         Err(Error::Unanswered { patience, why: self.search.trouble.clone() })
     }
 
+    async fn ask(&self, link: &mut Link, is_new: bool, request: &Request, at_work: &Notify) -> io::Result<Reply> {
+        let witness = self.witness.as_deref();
+        if let Some(it) = witness.filter(|_| is_new) {
+            match exchange(link, &Request::Witness(it.known()), at_work, witness).await? {
+                Reply::Done => {}
+                Reply::GoneBack { goes_on: false } => return Ok(Reply::Refused(format!("{GONE_BACK}. {STOPS}"))),
+                Reply::GoneBack { goes_on: true } => {
+                    it.forget();
+                    return Ok(Reply::Refused(format!("{GONE_BACK}. {GOES_ON}")));
+                }
+                other => return Ok(other),
+            }
+        }
+        exchange(link, request, at_work, witness).await
+    }
+
     async fn insist(&mut self, request: &Request, at_work: &Notify) -> Result<Reply, Error> {
         let (mut put_off_since, mut tries) = (None, 0);
         loop {
             // The link is put back only between requests, so that a dropped future can't leave half a frame in it.
+            let is_new = self.link.is_none();
             let mut link = match self.link.take() {
                 Some(link) => link,
                 None => self.search.leader().await.map_err(|error| Error::Refused(error.to_string()))?.1,
             };
-            match exchange(&mut link, request, at_work).await {
+            match self.ask(&mut link, is_new, request, at_work).await {
                 Err(error) => self.search.trouble = format!("the registry's leader: {error}"),
                 Ok(Reply::Elsewhere(voters)) => self.search.known.extend(voters),
                 Ok(reply) => {
@@ -139,17 +171,26 @@ pub fn is_timely(request: &Request, quiet: Duration) -> bool {
         | R::NodeLog(..)
         | R::Results(..)
         | R::EarlyParts(..)
+        | R::Witness(..)
         | R::Names(..) => true,
     }
 }
 
-async fn exchange(link: &mut Link, request: &Request, at_work: &Notify) -> io::Result<Reply> {
+async fn exchange(
+    link: &mut Link,
+    request: &Request,
+    at_work: &Notify,
+    witness: Option<&Witness>,
+) -> io::Result<Reply> {
     let mut reply = link.call(request, REPLY_BYTES, ANSWER_LIMIT).await?;
-    while matches!(reply, Reply::Pending) {
-        at_work.notify_one();
+    loop {
+        match reply {
+            Reply::Pending => at_work.notify_one(),
+            Reply::Confirmed(confirmation) => _ = witness.filter(|it| it.hear(confirmation)).map(Witness::store),
+            reply => return Ok(reply),
+        }
         reply = within(ANSWER_LIMIT, link.recv(REPLY_BYTES)).await?;
     }
-    Ok(reply)
 }
 
 /// The addresses that `name`, a `host:port`, stands for.
@@ -264,7 +305,7 @@ async fn ask(
                 futures_util::future::select_ok(dials).await?.0
             }
         };
-        let reply = exchange(&mut link, &Request::Leader, &Notify::new()).await?;
+        let reply = exchange(&mut link, &Request::Leader, &Notify::new(), None).await?;
         Ok((link, reply))
     };
     let answer = answer.await;
@@ -273,7 +314,6 @@ async fn ask(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
     use ledgerline_wire::credentials::{Credentials, Role};

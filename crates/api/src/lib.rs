@@ -10,11 +10,13 @@ pub mod packing;
 pub mod sizing;
 pub mod store;
 mod views;
+pub mod witness;
 
 use std::net::SocketAddr;
 
 use ledgerline_blobs::Blob;
 use ledgerline_core::{NodeId, TileId};
+use ledgerline_wire::confirmation::Confirmation;
 use serde::{Deserialize, Serialize};
 
 use crate::options::{Priority, RunOptions};
@@ -79,6 +81,9 @@ pub enum Request {
     AllowHigh(String, bool),
     /// Like `Remove`, whatever the run's store lacks.
     Discard(RunId),
+    /// Shows what was last confirmed to this client, and asks for [`Reply::Confirmed`] on this link. Answered by
+    /// [`Reply::Done`] or [`Reply::GoneBack`].
+    Witness(Option<Confirmation>),
 }
 
 /// An agent's reply.
@@ -127,6 +132,13 @@ pub enum Reply {
     EarlyParts(Vec<(Blob, Vec<SocketAddr>)>),
     /// The names of the tiles whose owners have answered. A long one is cut short.
     Names(Vec<(TileId, String)>),
+    /// The registry has confirmed this much. The answer follows.
+    Confirmed(Confirmation),
+    /// The registry lacks work that it once confirmed to this client.
+    GoneBack {
+        /// Whether it has confirmed other work since. If not, it stops.
+        goes_on: bool,
+    },
 }
 
 /// Where a file is.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_api::client::{self, Client};
+use ledgerline_api::witness::Witness;
 use ledgerline_api::{Reply, Request};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
@@ -37,8 +38,17 @@ impl Connect {
         }
         let missing = || exit::bad_input("give your credentials, with --credentials FILE or LEDGERLINE_CREDENTIALS");
         let credentials = Credentials::load(self.credentials.as_ref().ok_or_else(missing)?).map_err(exit::bad_input)?;
-        Ok(Client::new(Dialer::new(&credentials)?, self.cluster.clone(), self.patience))
+        let client = Client::new(Dialer::new(&credentials)?, self.cluster.clone(), self.patience);
+        Ok(client.with_witness(Witness::open(witness_file(&credentials))))
     }
+}
+
+/// Where this user keeps what was last confirmed to these credentials.
+fn witness_file(credentials: &Credentials) -> Option<PathBuf> {
+    let folder = |name| std::env::var_os(name).map(PathBuf::from).filter(|folder| folder.is_absolute());
+    let folder = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")))?.join("ledgerline");
+    std::fs::create_dir_all(&folder).ok()?;
+    Some(folder.join(format!("confirmed-{}", &blake3::hash(credentials.to_pem().as_bytes()).to_hex()[..16])))
 }
 
 /// Like [`Client::call`], with a refusal as exit code 2.

@@ -32,6 +32,7 @@ mod submit;
 mod tally;
 mod token;
 mod voters;
+mod witnesses;
 mod zones;
 
 use std::cell::OnceCell;
@@ -44,7 +45,7 @@ use ledgerline_api::options::random;
 use ledgerline_api::{Line, Load, RunId};
 use ledgerline_coordinator::MachineId;
 use ledgerline_queue::{Intent, Room};
-use ledgerline_raft::Group;
+use ledgerline_raft::{Group, Machine};
 use ledgerline_registry::{Change, Edit, Log, Profile, Registry, machine_id};
 use ledgerline_wire::link::Dialer;
 use parking_lot::Mutex;
@@ -131,6 +132,8 @@ struct Live {
     store_turns: HashMap<String, Arc<tokio::sync::Mutex<()>>>,
     /// What the queue's last decision has set cores aside for.
     intent: Intent,
+    /// The machine of another cluster that called last, and when.
+    stranger: Option<(String, Instant)>,
     load: Load,
 }
 
@@ -182,6 +185,9 @@ impl Leader {
     /// Commits an edit. If that fails this leader steps down, and the caller is dropped.
     async fn commit(&self, edit: Edit) {
         let change = Change::In(self.fencing_token, edit);
+        if Registry::confirms(&change) {
+            self.hear_witnesses().await;
+        }
         let bytes = postcard::experimental::serialized_size(&change).unwrap_or(0);
         let committed = self.group.propose(change).await;
         self.hold_on(committed).await;

@@ -43,7 +43,13 @@ impl Leader {
         if !matches!(request, Request::Leader) && self.group.peek(|registry| registry.revoked.includes(role)) {
             return Err(format!("the credentials of {role} have been revoked: ask the cluster's admin"));
         }
+        if matches!(request, Request::Submit(_) | Request::Runs)
+            && let Some(doubt) = self.doubt_of_founding()
+        {
+            return Ok(Reply::Later(doubt));
+        }
         match request {
+            Request::Witness(known) => Ok(self.hear_client(known)),
             Request::Leader => {
                 let status = self.group.status().borrow().clone();
                 let others = status.voters.iter().filter(|&&voter| Some(voter) != status.leader);

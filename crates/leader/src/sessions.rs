@@ -88,8 +88,10 @@ impl Leader {
         let session =
             Arc::new(Session { id, profile, place, notice, ended, packing_lists, runs, down, sent, asks, unanswered });
         let (from, to) = tokio::io::split(link);
+        let mut told = None;
+        let news = || self.group.confirmation().filter(|it| it.renew(&mut told)).map(Down::Confirmed);
         let result = tokio::select! {
-            result = session::speak(to, queue) => result,
+            result = session::speak(to, queue, news) => result,
             result = self.listen(from, &session) => result,
             () = session.ended.cancelled() => Ok(()),
         };
@@ -99,12 +101,16 @@ impl Leader {
     }
 
     async fn admit(&self, hello: &Hello) -> io::Result<Verdict> {
+        if let Some(confirmed) = hello.confirmed {
+            self.group.witness(confirmed);
+        }
         self.confirm().await;
         let (Profile { name, address, boot, .. }, id) = (&hello.profile, machine_id(&hello.profile.name));
         let (cluster, enrolled) = self.group.peek(|registry| (registry.cluster, registry.machines.get(&id).cloned()));
         if hello.cluster.is_some_and(|theirs| theirs != cluster) {
             // Agents that belong elsewhere must outlast a cluster that was founded by mistake, so they are not stopped.
             log(format_args!("{name} belongs to another cluster. To move it to this one, empty its folder"));
+            self.hear_stranger(name);
             tokio::time::sleep(Duration::from_secs(1)).await;
             return Err(io::ErrorKind::PermissionDenied.into());
         }

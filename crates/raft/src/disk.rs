@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use ledgerline_files::about;
+use ledgerline_wire::confirmation::Confirmation;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -16,10 +17,11 @@ use tokio::sync::oneshot;
 
 use crate::bookmark::Bookmark;
 use crate::encoding::decode;
+use crate::evidence::{Evidence, place};
 use crate::file::{self, Job, Loaded, Writer};
 use crate::lineage::Lineage;
-use crate::log::{Change, Log};
-use crate::{Entry, LogId, Machine, Membership, RaftId, Snapshot, Types, Vote};
+use crate::log::{Change, Log, last_work_among};
+use crate::{Encoded, Entry, LogId, Machine, Membership, RaftId, Snapshot, Types, Vote};
 
 /// What is known about whether a disk has forgotten anything that its Raft id has promised.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,9 @@ pub(crate) struct Summary {
     pub moved: Vec<SocketAddr>,
     /// Its [hints](crate::Config::hints), which are all that a machine that has never voted can tell.
     pub hints: Vec<SocketAddr>,
+    pub evidence: Evidence,
+    /// Whether it has taken a lost disk's place on the admin's word, and has seen no leader since.
+    pub stands_in: bool,
 }
 
 pub(crate) fn random_id() -> io::Result<RaftId> {
@@ -69,7 +74,7 @@ struct State {
     trust: Trust,
     /// Whether this process has written the file, so that it may append to it.
     written: bool,
-    /// The last entry that may have [confirmed](Machine::confirms) something. Any may that this process has not applied.
+    /// The last entry that may have [confirmed](Machine::confirms) something.
     work: Option<LogId>,
 }
 
@@ -90,7 +95,7 @@ impl State {
             Some(_) if owner != machine => (random_id()?, log, Trust::Proven),
             Some(_) => (id, log, loaded.trust),
         };
-        Ok(Self { work: log.end(), machine, id, former_id, log, trust, written: false })
+        Ok(Self { work: log.last_work(Encoded::confirms::<M>), machine, id, former_id, log, trust, written: false })
     }
 }
 
@@ -100,7 +105,9 @@ pub fn replay<M: Machine>(format: u8, bytes: &[u8]) -> io::Result<M> {
     let State { log, .. } = State::read::<M>(&Loaded { format, bytes: bytes.to_vec(), ..Loaded::default() }, 0)?;
     let mut machine = log.snapshot.map_or_else(|| Ok(M::default()), |(_, state)| decode(&state))?;
     for entry in log.entries.values() {
-        if let EntryPayload::Normal(command) = &entry.payload {
+        if let EntryPayload::Normal(command) = &entry.payload
+            && !command.0.is_empty()
+        {
             machine.apply(decode(&command.0)?);
         }
     }
@@ -123,6 +130,7 @@ fn replaces_file(change: &Change) -> bool {
 pub(crate) struct Disk {
     state: Arc<Mutex<State>>,
     writer: mpsc::Sender<Job>,
+    confirms: fn(&Encoded) -> bool,
 }
 
 impl Disk {
@@ -141,7 +149,7 @@ impl Disk {
         // Until the first write is in place, the bookmark admits the old file too, but only if that was proven.
         let mark = (loaded.trust == Trust::Proven).then_some(loaded.mark);
         let writer = file::spawn_writer(Writer::new(dir.to_owned(), mark, bookmark))?;
-        Ok(Self { state: Arc::new(Mutex::new(state)), writer })
+        Ok(Self { state: Arc::new(Mutex::new(state)), writer, confirms: Encoded::confirms::<M> })
     }
 
     pub fn summary(&self) -> Summary {
@@ -159,8 +167,7 @@ impl Disk {
             membership: log.membership(),
             lineage: Lineage::of(log, machine, work),
             bytes: log.bytes(),
-            moved: Vec::new(),
-            hints: Vec::new(),
+            ..Summary::default()
         }
     }
 
@@ -169,9 +176,11 @@ impl Disk {
         Lineage::of(&state.log, state.machine, state.work)
     }
 
-    pub fn note_work(&self, entry: LogId) {
-        let work = &mut self.state.lock().work;
-        *work = Some(entry).max(*work);
+    /// Whether the log shows that it does not have this entry. Of one that is purged it can't tell.
+    pub fn has_lost(&self, Confirmation { group, entry, .. }: Confirmation) -> bool {
+        let log = &self.state.lock().log;
+        let is_past_the_end = log.end().is_none_or(|end| end.index < entry.1);
+        log.group == Some(group) && log.entries.get(&entry.1).map_or(is_past_the_end, |it| place(it.log_id) != entry)
     }
 
     /// Takes note that the disk has turned out to be old.
@@ -222,7 +231,7 @@ impl Disk {
             let mut state = self.state.lock();
             let former_id = if id == state.id { state.former_id } else { Some(state.id) };
             *state = State {
-                work: log.end(),
+                work: log.last_work(self.confirms),
                 machine: state.machine,
                 id,
                 former_id,
@@ -251,11 +260,19 @@ impl Disk {
     }
 
     fn start(&self, change: Change, done: Box<dyn FnOnce(io::Result<()>) + Send>) -> io::Result<()> {
+        // The work that the change adds, unless the whole log must be searched.
+        let added = match &change {
+            Change::Append(entries) => Some(last_work_among(entries.iter(), self.confirms)),
+            Change::Purge(last) => Some(Some(*last)),
+            Change::Vote(_) => Some(None),
+            Change::TruncateAfter(_) | Change::Snapshot(..) => None,
+        };
         // The lock is held until the job is queued, so that the file has the changes in memory's order.
         let mut state = self.state.lock();
         let replaces = !std::mem::replace(&mut state.written, true) || replaces_file(&change);
         let appended = (!replaces).then(|| postcard::to_stdvec(&change));
         state.log.apply(change);
+        state.work = added.map_or_else(|| state.log.last_work(self.confirms), |added| added.max(state.work));
         let bytes =
             appended.unwrap_or_else(|| postcard::to_stdvec(&(state.machine, state.id, state.former_id, &state.log)));
         let job = Job { bytes: bytes.map_err(io::Error::other)?, replaces, done };

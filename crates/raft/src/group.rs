@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Link;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
@@ -83,13 +84,13 @@ impl<M: Machine> Group<M> {
     /// Applies `command` on all members, and returns its reply once a majority has it on disk. Only the leader can.
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
         let command = Encoded(encode(&command).map_err(stopped)?);
-        let written = self.local.write(self.local.raft()?.client_write(command)).await?;
+        let written = self.local.write(self.local.sound_raft()?.client_write(command)).await?;
         decode(&written.data.0).map_err(stopped)
     }
 
     /// Looks at a state that includes every change confirmed before the call. Only the leader can.
     pub async fn read<T>(&self, look: impl FnOnce(&M) -> T) -> Result<T, Error> {
-        self.local.confirm_lead(&self.local.raft()?).await.map(|()| self.peek(look))
+        self.local.confirm_lead(&self.local.sound_raft()?).await.map(|()| self.peek(look))
     }
 
     /// Looks at this member's copy, which may be old, even older than it was before a restart.
@@ -99,6 +100,26 @@ impl<M: Machine> Group<M> {
             Some(replica) => replica.peek(look),
             None => look(&M::default()),
         }
+    }
+
+    /// The leader's word for the last work that was confirmed, for others to keep and to [show](Group::witness).
+    pub fn confirmation(&self) -> Option<Confirmation> {
+        let confirmation = self.local.running.borrow().as_ref()?.1.confirmation()?;
+        let status = self.local.status.borrow();
+        (status.leading && status.term == confirmation.by.0).then_some(confirmation)
+    }
+
+    /// Takes note of what a leader once confirmed. If the group has lost that, and has confirmed nothing since, it stops
+    /// until it has it back, or the admin [gives it up](Config::trust_disk). On a leader, it says whether that is so.
+    pub fn witness(&self, confirmation: Confirmation) -> bool {
+        self.local.network.witness(confirmation);
+        let owed = self.local.network.owed();
+        self.local.disk.lineage().lacks(owed)
+    }
+
+    /// Whether this leader's log shows that the group has gone on without what it once confirmed.
+    pub fn has_lost(&self, confirmation: Confirmation) -> bool {
+        self.local.disk.has_lost(confirmation)
     }
 
     /// The agents whose members have called this one, and its [hints](Config::hints).

@@ -7,6 +7,7 @@ mod bookmark;
 mod compaction;
 mod disk;
 mod encoding;
+mod evidence;
 mod file;
 mod group;
 mod lineage;
@@ -22,6 +23,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Dialer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -45,7 +47,8 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     /// Makes a change. Every member must get the same result, so it may use no clock, randomness or hash order.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
 
-    /// Whether `command` is work that somebody has been told is safe, and no mere housekeeping.
+    /// Whether `command` is work that somebody has been told is safe, and no mere housekeeping. What counts in one
+    /// release must count in all later ones, since [confirmations](Group::confirmation) outlive an upgrade.
     fn confirms(_command: &Self::Command) -> bool {
         true
     }
@@ -84,6 +87,8 @@ pub struct Config {
     pub seeds: watch::Receiver<Seeds>,
     /// The voters as this machine last heard of them. It asks them, and names them to members that ask.
     pub hints: Vec<SocketAddr>,
+    /// What this machine last heard to be [confirmed](Group::witness).
+    pub confirmed: Option<Confirmation>,
 }
 
 /// The agents that a member was given, as far as they have been found.
@@ -137,8 +142,16 @@ fn say(line: impl fmt::Display) {
 }
 
 /// A command or reply in the form of `encoding.rs`, which keeps the log and the network free of type parameters.
+///
+/// An empty command changes nothing, but counts as work. It records that the admin has given lost work up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Encoded(Vec<u8>);
+
+impl Encoded {
+    fn confirms<M: Machine>(&self) -> bool {
+        self.0.is_empty() || encoding::decode(&self.0).is_ok_and(|command| M::confirms(&command))
+    }
+}
 
 impl fmt::Display for Encoded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_wire::confirmation::Confirmation;
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;
+use crate::evidence::place;
 use crate::log::Log;
 
 /// Where a log comes from. Every request carries its sender's.
@@ -43,31 +45,70 @@ impl Lineage {
         Self { group: log.group, memberships, settled, end: log.end(), work, voters, votes }
     }
 
-    /// Whether this log has gone on without a change of voters that the other shows as committed.
+    /// Whether this log lacks confirmed work, and has confirmed none since.
+    pub fn lacks(&self, owed: Option<Confirmation>) -> bool {
+        self.work.map(place) < owed.map(|it| it.entry)
+    }
+
+    /// Whether it lacks that work, though a later leader has written to it.
+    pub fn has_skipped(&self, owed: Option<Confirmation>) -> bool {
+        self.lacks(owed) && self.end.map(|end| place(end).0) > owed.map(|it| it.by)
+    }
+
+    /// Whether Raft can reconcile the two logs.
+    pub fn is_kin_of(&self, other: &Self) -> bool {
+        !self.misses_a_change_of(other) && !other.misses_a_change_of(self)
+    }
+
+    /// Whether this log has gone on without a change of voters that the other shows as committed. If each has, the
+    /// branch is the one that made its own change later.
     pub fn branches_from(&self, other: &Self) -> bool {
-        let lacks = |change: LogId| {
-            self.memberships.first().is_some_and(|oldest| oldest.index <= change.index)
-                && !self.memberships.contains(&change)
-        };
-        self.group == other.group && self.end > other.settled && other.settled.is_some_and(lacks)
+        let is_elder = other.misses_a_change_of(self) && self.fork_from(other) < other.fork_from(self);
+        self.misses_a_change_of(other) && !is_elder
     }
 
     /// Whether it is to be given up for the other. Of two histories, neither may be: both are then kept, and stay apart.
-    pub fn gives_way_to(&self, other: &Self) -> bool {
-        let is_left_over = !self.votes || other.has_most_voters_of(self);
-        self.is_idle_branch_of(other)
-            || other.branches_from(self) && !other.is_idle_branch_of(self) && self.end < other.end && is_left_over
+    pub fn gives_way_to(&self, other: &Self, owed: Option<Confirmation>) -> bool {
+        if self.is_kin_of(other) {
+            return self.group == other.group && self.has_skipped(owed) && !other.lacks(owed);
+        }
+        self.is_idle_branch_of(other, owed)
+            || other.branches_from(self)
+                && !other.is_idle_branch_of(self, owed)
+                && self.end < other.end
+                && self.is_left_over_from(other)
     }
 
-    /// A branch that has confirmed work is never given up. Nor is one that has changed its voters too, or has all the
-    /// other's: the admin has restored it.
-    fn is_idle_branch_of(&self, other: &Self) -> bool {
+    /// Whether it is a branch that must be kept, of a history that may go on too.
+    pub fn is_rival_of(&self, other: &Self, owed: Option<Confirmation>) -> bool {
+        self.branches_from(other) && !self.is_idle_branch_of(other, owed) && !other.is_left_over_from(self)
+    }
+
+    /// A branch that has confirmed work is never given up. One that has changed its voters too, or has all the other's, is
+    /// given up only for work that it lacks.
+    fn is_idle_branch_of(&self, other: &Self, owed: Option<Confirmation>) -> bool {
+        let stands_alone = self.settled >= other.settled || other.voters.is_subset(&self.voters);
         self.branches_from(other)
-            && self.work.max(self.settled) < other.settled
-            && !other.voters.is_subset(&self.voters)
+            && self.work < other.fork_from(self)
+            && (!stands_alone || self.lacks(owed) && !other.lacks(owed))
     }
 
-    fn has_most_voters_of(&self, other: &Self) -> bool {
-        2 * self.voters.intersection(&other.voters).count() > other.voters.len()
+    /// Whether it is a former voter's, or can have no majority beside the other.
+    fn is_left_over_from(&self, other: &Self) -> bool {
+        !self.votes || 2 * self.voters.intersection(&other.voters).count() > self.voters.len()
+    }
+
+    fn misses_a_change_of(&self, other: &Self) -> bool {
+        self.group == other.group && self.end > other.settled && other.settled.is_some_and(|it| self.misses(it))
+    }
+
+    /// The first of its memberships that the other log misses.
+    fn fork_from(&self, other: &Self) -> Option<LogId> {
+        self.memberships.iter().copied().find(|&change| other.misses(change))
+    }
+
+    fn misses(&self, change: LogId) -> bool {
+        self.memberships.first().is_some_and(|oldest| oldest.index <= change.index)
+            && !self.memberships.contains(&change)
     }
 }

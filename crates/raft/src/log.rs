@@ -71,6 +71,13 @@ impl<N: Node> Log<N> {
     }
 }
 
+pub(crate) fn last_work_among<'a>(
+    mut entries: impl DoubleEndedIterator<Item = &'a Entry>,
+    confirms: fn(&Encoded) -> bool,
+) -> Option<LogId> {
+    entries.rfind(|it| matches!(&it.payload, EntryPayload::Normal(command) if confirms(command))).map(|it| it.log_id)
+}
+
 impl Log {
     /// The last entry, whether or not it has been purged.
     pub fn last_entry(&self) -> Option<LogId> {
@@ -80,6 +87,13 @@ impl Log {
     /// How far the entries or the snapshot reach.
     pub fn end(&self) -> Option<LogId> {
         self.last_entry().max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
+    }
+
+    /// The last entry that `confirms` something, or that may have, since it can't be read any more.
+    pub fn last_work(&self, confirms: fn(&Encoded) -> bool) -> Option<LogId> {
+        let covered = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
+        let unseen = covered.filter(|last| self.entries.get(&last.index).is_none_or(|it| it.log_id != *last));
+        last_work_among(self.entries.values(), confirms).max(self.purged).max(unseen)
     }
 
     /// The newest of its [memberships](Self::memberships).

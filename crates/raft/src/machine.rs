@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
+use ledgerline_wire::confirmation::Confirmation;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
@@ -11,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::disk::Disk;
 use crate::encoding::{decode, encode};
+use crate::evidence::place;
 use crate::log::Change;
 use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types};
 
@@ -19,6 +21,8 @@ use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes,
 struct Applied<M> {
     machine: M,
     meta: SnapshotMeta,
+    /// The last entry since the snapshot that [confirmed](Machine::confirms) something.
+    work: Option<LogId>,
 }
 
 pub(crate) struct Replica<M> {
@@ -47,15 +51,22 @@ impl<M: Machine> Replica<M> {
         look(&self.applied.read().machine)
     }
 
+    /// It holds only on a leader that has applied an entry of its own.
+    pub fn confirmation(&self) -> Option<Confirmation> {
+        let (group, applied) = (self.disk.group()?, self.applied.read());
+        Some(Confirmation { group, entry: place(applied.work?), by: place(applied.meta.last_log_id?).0 })
+    }
+
     fn apply_entry(&self, entry: Entry) -> io::Result<Encoded> {
         let mut applied = self.applied.write();
         let mut reply = Encoded::default();
         match entry.payload {
             EntryPayload::Blank => {}
+            EntryPayload::Normal(command) if command.0.is_empty() => applied.work = Some(entry.log_id),
             EntryPayload::Normal(command) => {
                 let command = decode(&command.0)?;
                 if M::confirms(&command) {
-                    self.disk.note_work(entry.log_id);
+                    applied.work = Some(entry.log_id);
                 }
                 if M::erases(&command) {
                     self.erased.send_replace(Some(entry.log_id.index));
@@ -111,7 +122,7 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotBytes) -> io::Result<()> {
         let machine = decode(&snapshot)?;
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot)).await?;
-        *self.applied.write() = Applied { machine, meta: meta.clone() };
+        *self.applied.write() = Applied { machine, meta: meta.clone(), work: None };
         // The last process may have ended between this snapshot and its purge.
         self.erased.send_replace(meta.last_log_id.map(|last| last.index));
         Ok(())

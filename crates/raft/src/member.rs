@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Link;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
@@ -20,8 +22,8 @@ use crate::disk::{Disk, Trust, random_id};
 use crate::log::Log;
 use crate::machine::Replica;
 use crate::network::{MESSAGE_LIMIT, Network, Refusal, Request, Rpc};
-use crate::recovery::{Answers, Recovery};
-use crate::{Config, Error, Machine, Member, RaftId, Snapshot, Status, Types};
+use crate::recovery::{Answers, RETRY, Recovery};
+use crate::{Config, Encoded, Error, Machine, Member, RaftId, Snapshot, Status, Types};
 
 /// After this long without word from its leader or its majority, a member says that it knows no leader.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(4);
@@ -75,6 +77,7 @@ impl<M: Machine> Local<M> {
         let own = Member { id: config.id, address: config.address };
         let network = Network::new(own, config.dialer.clone(), disk.clone());
         network.hint(&config.hints);
+        config.confirmed.into_iter().for_each(|confirmed| network.witness(confirmed));
         Self {
             network,
             running: watch::Sender::new(None),
@@ -87,6 +90,24 @@ impl<M: Machine> Local<M> {
 
     /// Runs until something fails.
     pub async fn run(&self) -> Result<Infallible, Failure> {
+        tokio::select! {
+            biased;
+            () = self.network.until_rival() => self.stop_raft().await?,
+            failed = self.take_part() => return failed,
+        }
+        std::future::pending().await
+    }
+
+    async fn stop_raft(&self) -> Result<(), Failure> {
+        let running = self.running.send_replace(None);
+        self.status.send_replace(Status::default());
+        if let Some((raft, _)) = running {
+            raft.shutdown().await?;
+        }
+        Ok(())
+    }
+
+    async fn take_part(&self) -> Result<Infallible, Failure> {
         let recovery = Recovery { config: &self.config, disk: &self.disk, network: &self.network };
         match self.disk.summary().trust {
             Trust::Proven => self.disk.rewrite().await?,
@@ -104,10 +125,9 @@ impl<M: Machine> Local<M> {
                 (id, answers) = recovery.until_outdated(self.status.subscribe()) => Next::Copy(id, answers.into()),
                 () = recovery.until_forsaken() => Next::Empty,
                 () = self.network.until_outranked() => Next::GiveWay,
+                never = self.answer_to_evidence(&raft) => never,
             };
-            self.running.send_replace(None);
-            self.status.send_replace(Status::default());
-            raft.shutdown().await?;
+            self.stop_raft().await?;
             match next {
                 Next::Copy(id, answers) => _ = recovery.restore(id, &answers).await?,
                 Next::Empty => self.disk.restore(random_id()?, Log::default()).await?,
@@ -115,6 +135,37 @@ impl<M: Machine> Local<M> {
                 Next::Retire => return Err(CHOKED.into()),
             }
         }
+    }
+
+    /// A leader that lacks confirmed work shows that the group has gone back, so that no log without it may go on. If the
+    /// admin has given that work up, it commits later work instead, after which nobody misses it.
+    async fn answer_to_evidence(&self, raft: &Raft<M>) -> ! {
+        let (mut status, mut evidence) = (self.status.subscribe(), self.network.evidence.subscribe());
+        loop {
+            drop(status.wait_for(|status| status.leading).await);
+            let given_up = evidence.borrow_and_update().given_up;
+            let owed = self.network.owed();
+            if self.disk.lineage().lacks(owed) {
+                if let (Some(owed), Ok(())) = (owed, self.confirm_lead(raft).await)
+                    && self.disk.lineage().lacks(Some(owed))
+                {
+                    self.network.witness(Confirmation { by: (0, 0), ..owed });
+                }
+            } else if self.disk.lineage().lacks(given_up) {
+                drop(self.write(raft.client_write(Encoded::default())).await);
+            } else {
+                drop(evidence.changed().await);
+                continue;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Its Raft, unless the log lacks confirmed work, and does not yet say that this is given up.
+    pub fn sound_raft(&self) -> Result<Raft<M>, Error> {
+        let (raft, group) = (self.raft()?, self.disk.group());
+        let confirmed = self.network.evidence.borrow().confirmed.filter(|it| Some(it.group) == group);
+        if self.disk.lineage().lacks(confirmed) { Err(self.not_leader()) } else { Ok(raft) }
     }
 
     /// Returns if this member leads and commits nothing, because its heartbeats arrive and its entries don't.
@@ -208,6 +259,7 @@ impl<M: Machine> Local<M> {
             let now = metrics.borrow_watched().clone();
             now.running_state.clone()?;
             let new = self.describe(&now);
+            self.network.stands_in.fetch_and(new.leader.is_none(), Ordering::Relaxed);
             self.status.send_if_modified(|status| std::mem::replace(status, new) != *status);
             // Silence changes the status too.
             if let Ok(changed) = timeout(OUT_OF_TOUCH / 8, metrics.changed()).await {
@@ -246,9 +298,9 @@ impl<M: Machine> Local<M> {
 
     pub async fn serve(&self, mut link: Link) -> io::Result<()> {
         loop {
-            let (caller, lineage, request): (Member, _, _) = link.recv(MESSAGE_LIMIT).await?;
+            let (caller, lineage, evidence, request): (Member, _, _, _) = link.recv(MESSAGE_LIMIT).await?;
             self.network.called_by(caller);
-            let is_kin = self.network.compare(&lineage);
+            let is_kin = self.network.compare(&lineage, evidence);
             match request {
                 Request::Probe(_) => reply(&mut link, Some(())).await?,
                 Request::Summary => reply(&mut link, Some(self.network.summary())).await?,

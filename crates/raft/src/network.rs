@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::{Dialer, Link, Service, within};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use crate::disk::{Disk, Summary};
+use crate::evidence::Evidence;
 use crate::lineage::Lineage;
 use crate::log::Log;
 use crate::{Member, RaftId, Snapshot, SnapshotBytes, SnapshotMeta, Types, Vote, say};
@@ -30,12 +33,13 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A large message gets time to cross a link this slow.
 const BYTES_PER_SECOND_MIN: u64 = 100_000;
 const IDLE_LINKS_MAX: usize = 4;
-const TWO_HISTORIES: &str = "the registry has two histories, since an old image went on alone. Both are kept, and `ps` \
-                             shows only one. Stop all agents, and empty the `registry` folders of the one that you give up";
+const TWO_HISTORIES: &str = "the registry has two histories, since an old image went on alone. Both are kept, and \
+                             the image's voters stop. Stop all agents, empty the `registry` folders of the history that you \
+                             give up, and start the other's voters once with --trust-disk";
 /// More than a jumbo frame holds.
 const PROBE_BYTES: usize = 16 << 10;
 
-/// It is sent after the caller's [`Member`] and [`Lineage`], and answered with its reply or a [`Refusal`].
+/// It is sent after the caller's [`Member`], [`Lineage`] and [`Evidence`], and answered with its reply or a [`Refusal`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     Summary,
@@ -88,12 +92,33 @@ pub(crate) struct Network {
     pub called_by_former_id: Arc<Notify>,
     /// The last log heard of to which this member's had to give way.
     truer: watch::Sender<Lineage>,
+    /// Whether this member's log has turned out to be a [rival](Lineage::is_rival_of) of another's.
+    is_rival: watch::Sender<bool>,
+    pub evidence: watch::Sender<Evidence>,
+    /// See [`Summary::stands_in`].
+    pub stands_in: Arc<AtomicBool>,
 }
 
 impl Network {
     pub fn new(own: Member, dialer: Dialer, disk: Disk) -> Self {
         let (idle, refusals, contacts, hints, moved, called, called_by_former_id, truer) = Default::default();
-        Self { own, dialer, disk, idle, refusals, contacts, hints, moved, called, called_by_former_id, truer }
+        let (is_rival, evidence, stands_in) = Default::default();
+        Self {
+            own,
+            dialer,
+            disk,
+            idle,
+            refusals,
+            contacts,
+            hints,
+            moved,
+            called,
+            called_by_former_id,
+            truer,
+            is_rival,
+            evidence,
+            stands_in,
+        }
     }
 
     pub fn called_by(&self, caller: Member) {
@@ -101,22 +126,54 @@ impl Network {
         self.moved.lock().remove(&caller);
     }
 
-    /// Takes note of another member's log, and says whether Raft can reconcile it with this one's.
-    pub fn compare(&self, other: &Lineage) -> bool {
-        let own = self.disk.lineage();
-        let is_kin = !own.branches_from(other) && !other.branches_from(&own);
-        if own.gives_way_to(other) {
-            self.truer.send_replace(other.clone());
-        } else if !is_kin && !other.gives_way_to(&own) {
-            static SAID: Once = Once::new();
-            SAID.call_once(|| say(TWO_HISTORIES));
-        }
-        is_kin
+    /// What this member's log must hold.
+    pub fn owed(&self) -> Option<Confirmation> {
+        let group = self.disk.group();
+        self.evidence.borrow().owed(group)
     }
 
-    /// Returns once another member has shown that this one's log must give way.
+    /// An empty disk takes note for any group, since its machine may be asked.
+    pub fn witness(&self, confirmation: Confirmation) {
+        let group = self.disk.group().or(Some(confirmation.group));
+        self.evidence
+            .send_if_modified(|own| own.add(Evidence { confirmed: Some(confirmation), given_up: None }, group));
+    }
+
+    /// Takes note of what another member has and knows, and says whether Raft may listen to it.
+    pub fn compare(&self, other: &Lineage, evidence: Evidence) -> bool {
+        let (own, group) = (self.disk.lineage(), self.disk.group());
+        if !other.branches_from(&own) {
+            self.evidence.send_if_modified(|own| own.add(evidence, group));
+        }
+        let (is_kin, owed) = (own.is_kin_of(other), self.owed());
+        if own.gives_way_to(other, owed) {
+            self.truer.send_replace(other.clone());
+        } else if !is_kin && !other.gives_way_to(&own, owed) {
+            static SAID: Once = Once::new();
+            SAID.call_once(|| say(TWO_HISTORIES));
+            self.is_rival.send_modify(|is_rival| *is_rival |= own.is_rival_of(other, owed));
+        }
+        is_kin && !other.has_skipped(owed)
+    }
+
+    /// Returns once another member or a confirmation has shown that this member's log must give way.
     pub async fn until_outranked(&self) {
-        drop(self.truer.subscribe().wait_for(|truer| self.disk.lineage().gives_way_to(truer)).await);
+        let (mut truer, mut evidence) = (self.truer.subscribe(), self.evidence.subscribe());
+        loop {
+            let (owed, own) = (self.owed(), self.disk.lineage());
+            if own.has_skipped(owed) || own.gives_way_to(&truer.borrow(), owed) {
+                return;
+            }
+            tokio::select! {
+                _ = truer.changed() => {}
+                _ = evidence.changed() => {}
+            }
+        }
+    }
+
+    /// Returns once this member's log is known to be a branch that must neither go on nor be given up.
+    pub async fn until_rival(&self) {
+        drop(self.is_rival.subscribe().wait_for(|&is_rival| is_rival).await);
     }
 
     /// Whether a message of several packets reaches a member. Its disk plays no part.
@@ -137,7 +194,8 @@ impl Network {
     /// What this member tells those that ask.
     pub fn summary(&self) -> Summary {
         let moved = self.moved.lock().iter().filter(|&(member, &at)| at != member.address).map(|(_, &at)| at).collect();
-        Summary { moved, hints: self.hints.lock().clone(), ..self.disk.summary() }
+        let (evidence, stands_in) = (*self.evidence.borrow(), self.stands_in.load(Ordering::Relaxed));
+        Summary { moved, hints: self.hints.lock().clone(), evidence, stands_in, ..self.disk.summary() }
     }
 
     pub fn address_of(&self, member: &Member) -> SocketAddr {
@@ -145,7 +203,10 @@ impl Network {
     }
 
     pub async fn ask(&self, address: SocketAddr) -> Option<Summary> {
-        self.call(address, &Request::Summary, 0).await.ok().inspect(|it: &Summary| _ = self.compare(&it.lineage))
+        self.call(address, &Request::Summary, 0)
+            .await
+            .ok()
+            .inspect(|it: &Summary| _ = self.compare(&it.lineage, it.evidence))
     }
 
     /// A member's whole log, which has about this many bytes.
@@ -164,7 +225,8 @@ impl Network {
         request: &Request,
         reply_bytes: u64,
     ) -> Result<T, Refusal> {
-        let request = &(self.own, self.disk.lineage(), request);
+        let evidence = *self.evidence.borrow();
+        let request = &(self.own, self.disk.lineage(), evidence, request);
         let bytes = postcard::experimental::serialized_size(request).unwrap_or(0) as u64 + reply_bytes;
         let timeout = CALL_TIMEOUT + Duration::from_secs(bytes / BYTES_PER_SECOND_MIN);
         let exchange = async {

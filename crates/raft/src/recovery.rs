@@ -8,16 +8,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::join_all;
+use ledgerline_wire::confirmation::Confirmation;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::lineage::Lineage;
 use crate::network::Network;
-use crate::{Config, Member, Membership, RaftId, Seeds, Status, Vote, file, say};
+use crate::{Config, LogId, Member, Membership, RaftId, Seeds, Status, Vote, file, say};
 
 /// How long members wait for a silent voter before they go on without it. Its elections and leases end far sooner.
 const GRACE: Duration = Duration::from_secs(10);
@@ -38,6 +40,8 @@ pub(crate) struct Answers {
     membership: Membership,
     /// The members, the seeds, and the voters that seeds have heard of, that did not answer.
     silent: Vec<String>,
+    /// What was known to be confirmed before anyone was asked.
+    owed: Option<Confirmation>,
 }
 
 /// What a member with an unproven disk does.
@@ -69,6 +73,15 @@ impl Recovery<'_> {
         let (mut last_verdict, mut since, mut explained) = (Verdict::Wait, Instant::now(), false);
         loop {
             let answers = self.ask().await;
+            if self.config.trust_disk
+                && answers.lack_work()
+                && answers.all_members_answered()
+                && answers.silent.is_empty()
+            {
+                say("no disk has the last work that the registry confirmed. It is given up, as --trust-disk says");
+                self.network.evidence.send_modify(|evidence| evidence.given_up = answers.owed);
+                continue;
+            }
             let verdict = answers.verdict(self.config.trust_disk);
             if verdict != last_verdict {
                 (last_verdict, since) = (verdict, Instant::now());
@@ -84,16 +97,7 @@ impl Recovery<'_> {
                 return Ok(());
             }
             if verdict == Verdict::Wait && since.elapsed() >= GRACE && !std::mem::replace(&mut explained, true) {
-                let remedy = match self.config.trust_disk {
-                    false => "and this disk was not put back, restart this agent once with --trust-disk",
-                    true => "then start agents of their names on empty folders, on any machines",
-                };
-                say(format_args!(
-                    "the registry waits for the agents at [{}]. Only they can show that no disk is damaged or was put \
-                     back from an older image. Bring them back. Take any that has left the cluster out of --join, and \
-                     restart this agent. If others are gone for good {remedy}",
-                    answers.silent.join(", ")
-                ));
+                say(answers.advice(self.config.trust_disk));
             }
             sleep(RETRY).await;
         }
@@ -101,10 +105,7 @@ impl Recovery<'_> {
 
     /// Replaces a log that has [branched off](crate::lineage) with the true one.
     pub async fn give_way(&self) -> io::Result<()> {
-        say(
-            "the registry has two histories, since an old image or backup was put back. This machine gives its own up, \
-             and takes the other from its voters",
-        );
+        say("an old image or backup of the registry was put back. This machine's log is not the one to go on from");
         self.disk.distrust();
         self.prove_disk().await
     }
@@ -117,7 +118,11 @@ impl Recovery<'_> {
             self.network.called_by_former_id.notified().await;
             let answers = self.ask().await;
             match answers.vacancy() {
-                Some(Vacancy { id, is_safe }) if is_safe || self.config.trust_disk => return (id, answers),
+                Some(Vacancy { id, is_safe }) if is_safe || self.config.trust_disk => {
+                    self.network.stands_in.store(!is_safe, Ordering::Relaxed);
+                    return (id, answers);
+                }
+                Some(Vacancy { id, .. }) if answers.heard.values().any(|(_, it)| it.stands_in) => return (id, answers),
                 Some(_) if !std::mem::replace(&mut explained, true) => say(
                     "the registry waits, because most of its voters have lost their disks, this one among them. Bring \
                      one of those disks back. To go on from the disks that are left, which may lack the last \
@@ -168,7 +173,8 @@ impl Recovery<'_> {
     pub async fn restore(&self, id: RaftId, answers: &Answers) -> io::Result<bool> {
         let mut log = self.disk.log();
         let mut votes = Vec::from_iter(answers.heard.values().map(|(_, answer)| answer.vote).chain([log.vote]));
-        let is_better = |it: &Summary| answers.is_branch(&answers.own) || (it.end, it.purged) > (log.end(), log.purged);
+        let own = answers.rank(&self.disk.summary());
+        let is_better = |it: &Summary| answers.is_branch(&answers.own) || answers.rank(it) > own;
         if let Some((address, best)) = answers.best().filter(|(_, it)| is_better(it)) {
             match self.network.copy_log(*address, best.bytes).await {
                 Some(copy) if copy.group == log.group && copy.end() >= best.end => log = copy,
@@ -180,6 +186,8 @@ impl Recovery<'_> {
             // If all these disks are old, the terms after theirs have been used, and two entries must never share an id.
             votes.push(Some(Vote::new(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), id)));
         }
+        // Later work must come after what is given up.
+        votes.push(self.network.evidence.borrow().given_up.map(|it| Vote::new(it.entry.0.0, id)));
         // Uncommitted, because the vote may be for this member, which must not take itself for that leader.
         let highest = votes.into_iter().flatten().max_by_key(|vote| vote.leader_id);
         log.vote = highest.map(|vote| Vote { committed: false, ..vote });
@@ -189,13 +197,13 @@ impl Recovery<'_> {
     /// Asks the seeds, the contacts, the members of the newest membership that any answer shows, those that have moved, and
     /// the voters that any answer hints at.
     async fn ask(&self) -> Answers {
-        let own = self.disk.summary();
+        let (owed, own) = (self.network.owed(), self.disk.summary());
         let Seeds { addresses: seeds, unresolved } = self.config.seeds.borrow().clone();
         let mut heard = BTreeMap::from([(own.machine, (self.config.address, own.clone()))]);
         let mut asked = BTreeSet::from([self.config.address]);
         let mut answered = BTreeSet::from([Member { id: own.machine, address: self.config.address }]);
         loop {
-            let memberships = unbranched(&heard).filter_map(|(_, answer)| answer.membership.as_ref());
+            let memberships = unbranched(&heard, owed).filter_map(|(_, answer)| answer.membership.as_ref());
             let membership = memberships.max_by_key(|membership| *membership.log_id()).cloned().unwrap_or_default();
             let unheard = membership.nodes().filter(|(_, member)| !heard.contains_key(&member.id));
             let mut needed: BTreeSet<_> = unheard.map(|(_, it)| it.address).collect();
@@ -216,11 +224,13 @@ impl Recovery<'_> {
                     }
                 }
                 let silent = silent.iter().map(SocketAddr::to_string).chain(unresolved).collect();
-                return Answers { own, heard, membership, silent };
+                return Answers { own, heard, membership, silent, owed };
             }
             for (&address, answer) in next.iter().zip(join_all(next.iter().map(|&it| self.network.ask(it))).await) {
                 let is_rival = |it: &Lineage| {
-                    it.branches_from(&own.lineage) && !it.gives_way_to(&own.lineage) && !own.lineage.gives_way_to(it)
+                    it.branches_from(&own.lineage)
+                        && !it.gives_way_to(&own.lineage, owed)
+                        && !own.lineage.gives_way_to(it, owed)
                 };
                 let is_ours =
                     |it: &Summary| it.group.is_none_or(|group| Some(group) == own.group) && !is_rival(&it.lineage);
@@ -235,18 +245,58 @@ impl Recovery<'_> {
 }
 
 /// The answers whose logs give way to none of the others.
-fn unbranched(heard: &Heard) -> impl Iterator<Item = &(SocketAddr, Summary)> {
-    heard.values().filter(|(_, it)| !heard.values().any(|(_, other)| it.lineage.gives_way_to(&other.lineage)))
+fn unbranched(heard: &Heard, owed: Option<Confirmation>) -> impl Iterator<Item = &(SocketAddr, Summary)> {
+    heard
+        .values()
+        .filter(move |(_, it)| !heard.values().any(|(_, other)| it.lineage.gives_way_to(&other.lineage, owed)))
 }
 
 impl Answers {
     fn is_branch(&self, disk: &Summary) -> bool {
-        unbranched(&self.heard).all(|(_, it)| it.machine != disk.machine)
+        unbranched(&self.heard, self.owed).all(|(_, it)| it.machine != disk.machine)
     }
 
     /// The disk with the most advanced log, and among equals the one that has purged most.
     fn best(&self) -> Option<&(SocketAddr, Summary)> {
-        unbranched(&self.heard).max_by_key(|(_, answer)| (answer.end, answer.purged))
+        unbranched(&self.heard, self.owed).max_by_key(|(_, answer)| self.rank(answer))
+    }
+
+    fn rank(&self, disk: &Summary) -> (bool, Option<LogId>, Option<LogId>) {
+        (!disk.lineage.lacks(self.owed), disk.end, disk.purged)
+    }
+
+    /// Whether confirmed work is on none of the disks to go on from.
+    fn lack_work(&self) -> bool {
+        self.best().is_some_and(|(_, best)| best.lineage.lacks(self.owed))
+    }
+
+    /// Why the member waits, and what ends that.
+    fn advice(&self, trust_disk: bool) -> String {
+        let silent = self.silent.join(", ");
+        let give_up = "restart this agent once with --trust-disk. That work is then lost, and its runs' numbers may be \
+                       given out again";
+        if self.lack_work() && self.silent.is_empty() {
+            return format!(
+                "the registry waits, since it has gone back in time: a machine or client knows of confirmed work that \
+                 no disk here has. Bring back the newest disk of a voter. To go on without it, {give_up}"
+            );
+        }
+        let replace = "start agents of their names on empty folders, on any machines";
+        let sound = "Only they can show that no disk is damaged or was put back from an older image";
+        let (why, remedy) = match (self.lack_work(), trust_disk) {
+            (true, _) => (
+                "It has gone back in time, and only they may have the work that was confirmed since",
+                format!("then {replace}, and {give_up}"),
+            ),
+            (false, true) => (sound, format!("then {replace}")),
+            (false, false) => {
+                (sound, "and this disk was not put back, restart this agent once with --trust-disk".into())
+            }
+        };
+        format!(
+            "the registry waits for the agents at [{silent}]. {why}. Bring them back. Take any that has left the cluster \
+             out of --join, and restart this agent. If others are gone for good {remedy}"
+        )
     }
 
     /// The trust of the disk that has this Raft id, if it has answered.
@@ -282,7 +332,9 @@ impl Answers {
         // Without witnesses the membership itself may be old, and a seed may know of a newer one.
         let is_complete =
             self.all_members_answered() && (is_witnessed_despite(1) || trust_disk || self.silent.is_empty());
-        if !self.is_voter() {
+        if self.lack_work() {
+            Verdict::Wait
+        } else if !self.is_voter() {
             if is_dispensable || self.all_members_answered() { Verdict::NewId } else { Verdict::Wait }
         } else if is_complete && self.membership.voter_ids().count() == 1 {
             Verdict::KeepId(if self.own.trust == Unsound { GRACE } else { LISTEN })
@@ -335,7 +387,7 @@ mod tests {
         let voters = 0..letters.trim_end_matches('?').len() as u64;
         let nodes: BTreeMap<_, _> = voters.map(|id| (id, Member { id, address })).collect();
         let silent = vec![address.to_string(); letters.matches(['-', '?']).count()];
-        Answers { own: heard[&0].1.clone(), heard, membership: Membership::new(None, nodes.into()), silent }
+        Answers { own: heard[&0].1.clone(), heard, membership: Membership::new(None, nodes.into()), silent, owed: None }
     }
 
     #[test]

@@ -18,7 +18,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 impl<M: Machine> Local<M> {
     pub async fn set_voters(&self, voters: &[Member]) -> Result<(), Error> {
         let _alone = self.changing_voters.lock().await;
-        self.change_voters(&self.raft()?, voters).await
+        self.change_voters(&self.sound_raft()?, voters).await
     }
 
     /// While this member leads, gives each voter's new disk the vote of its old one, and ends half-made changes.

@@ -392,8 +392,14 @@ impl ledgerline_raft::Machine for Registry {
         self.fencing_token
     }
 
+    /// Every edit that a user's command waits for.
     fn confirms(change: &Change) -> bool {
-        matches!(change, Change::In(_, Edit::Submit(..) | Edit::Resume(..) | Edit::End(..) | Edit::Revoke(..)))
+        use Edit::{AllowHigh, End, Remove, RemoveUnknown, Resume, Revoke, Stand, Submit};
+        let Change::In(_, edit) = change else { return false };
+        matches!(
+            edit,
+            Submit(..) | Resume(..) | End(..) | Remove(_) | RemoveUnknown(_) | Stand(..) | Revoke(..) | AllowHigh(..)
+        )
     }
 
     /// A run holds its variables' values and its nodes' secret.

@@ -14,6 +14,7 @@ use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
 use ledgerline_core::NodeId;
 use ledgerline_host::once::Piece;
 use ledgerline_outside::{Generation, Place};
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::frame;
 use ledgerline_wire::link::Link;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ pub struct Hello {
     pub profile: Profile,
     /// The cluster that this machine's disk belongs to, if any.
     pub cluster: Option<u64>,
+    /// The last [`Down::Confirmed`] that it has heard.
+    pub confirmed: Option<Confirmation>,
 }
 
 /// The leader's answer to a [`Hello`].
@@ -140,6 +143,8 @@ pub enum Down {
     Revoked(Revoked),
     /// After [`Up::Notice`]: the machine has handed on all that it can.
     Released,
+    /// How much the registry has confirmed. It goes with the next batch or heartbeat, and is never sent by itself.
+    Confirmed(Confirmation),
 }
 
 /// What stays of a run that is not under way.
@@ -237,10 +242,15 @@ pub fn hold_among(cores: u32) -> Option<Duration> {
     (cores > FEW_CORES).then(|| (HOLD_A_CORE * cores).min(LONGEST_HOLD))
 }
 
-/// Sends what arrives in `queue`, in batches, until it closes or the link breaks.
-pub async fn speak<T: Serialize>(mut to: WriteHalf<Link>, mut queue: mpsc::UnboundedReceiver<T>) -> io::Result<()> {
+/// Sends what arrives in `queue`, in batches, until it closes or the link breaks. Each batch takes the `news` along.
+pub async fn speak<T: Serialize>(
+    mut to: WriteHalf<Link>,
+    mut queue: mpsc::UnboundedReceiver<T>,
+    mut news: impl FnMut() -> Option<T>,
+) -> io::Result<()> {
     let mut batch = Vec::new();
     while tokio::time::timeout(HEARTBEAT, queue.recv_many(&mut batch, BATCH)).await != Ok(0) {
+        batch.extend(news());
         frame::write_async(&mut to, &batch).await?;
         batch.clear();
     }

@@ -3,6 +3,8 @@
 //! This crate knows nothing of what the messages mean.
 
 #[cfg(feature = "agent")]
+pub mod confirmation;
+#[cfg(feature = "agent")]
 pub mod credentials;
 pub mod descriptors;
 pub mod frame;

@@ -75,8 +75,15 @@ fn with_registries(cluster: &mut StandIn, line: &str) {
     for machine in &cluster.machines {
         assert!(Command::new("sh").args(["-ec", line]).current_dir(&machine.dir).status().unwrap().success());
     }
-    (0..3).for_each(|machine| cluster.restart(machine));
+    (0..3).for_each(|machine| restart_trusted(cluster, machine));
     cluster.until_whole(3);
+}
+
+/// A registry that is put back goes on only on the admin's word, since the agents know of later work.
+fn restart_trusted(cluster: &mut StandIn, machine: usize) {
+    cluster.machines[machine].command.push("--trust-disk".into());
+    cluster.restart(machine);
+    cluster.machines[machine].command.pop();
 }
 
 const BACK_UP: &str = "cp -a registry $PWD.backup";
@@ -270,9 +277,15 @@ fn founded_beside_survivors(scene: &Scene) -> StandIn<'_> {
 fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_first() {
     let scene = Scene::new();
     let mut cluster = founded_beside_survivors(&scene);
-    (2..5).for_each(|machine| cluster.restart(machine));
     let new = format!("--cluster {}", cluster.machines[0].address);
+    cluster.restart(2);
+    let doubts =
+        || cluster.ask("ana", &format!("ps {new} --patience 1")).output.contains("m2 belongs to an earlier one");
+    wait_for("the new cluster to hold back", || doubts().then_some(()));
+    cluster.kill(&[2]);
     cluster.ask("ana", &format!("submit {new} --nodes 2 --wait {}", scene.tasks(&List::ring(2, 64, 5)))).says(0, &[]);
+    (2..5).for_each(|machine| cluster.restart(machine));
+    (2..5).for_each(|machine| cluster.until_said(machine, "session with the leader"));
     cluster.ask("ana", &format!("rm 1 {new}")).says(0, &[]);
     cluster.kill(&[0, 1]);
     for machine in 0..2 {

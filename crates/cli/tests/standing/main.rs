@@ -11,6 +11,7 @@ mod deploying;
 mod faults;
 mod founding;
 mod full_disks;
+mod gone_back;
 mod hosting;
 mod machines;
 mod network;

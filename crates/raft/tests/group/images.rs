@@ -2,12 +2,21 @@
 
 use std::fs;
 
-use crate::support::{Cluster, ERASE, eventually};
+use futures_util::future::join_all;
+use ledgerline_wire::confirmation::Confirmation;
 
-/// The group grows from its `first` voters by two, and commits items 0 and 1. The first are then put back to before that, and go on
-/// alone. The later two are left stopped.
+use crate::PAST_THE_GRACE;
+use crate::support::{CHORE, Cluster, ERASE};
+
+/// The group grows from its `first` voters by two, and commits items 0 and 1. The first are then put back to before that, go on
+/// alone, and commit a chore. The later two are left stopped, and a last member has never voted.
 async fn branched(first: usize) -> Cluster {
-    let cluster = Cluster::new(first + 2, first).await;
+    branched_after(first).await.0
+}
+
+/// The same, with the confirmation of item 1.
+async fn branched_after(first: usize) -> (Cluster, Confirmation) {
+    let cluster = Cluster::new(first + 3, first).await;
     let images = Vec::from_iter((0..first).map(|id| fs::read(cluster.file(id)).unwrap()));
     // The group grows in the very term that comes next for the images.
     for id in 0..first {
@@ -15,8 +24,10 @@ async fn branched(first: usize) -> Cluster {
         cluster.start(id).await;
     }
     cluster.set_voters(&Vec::from_iter(0..first + 2)).await;
-    cluster.push(0).await;
+    // So many that no number of elections makes the branch the longer log.
+    join_all((0..100).map(|_| cluster.push(0))).await;
     cluster.push(1).await;
+    let confirmed = cluster.confirmation().await;
     tokio::join!(cluster.holds(first, 1), cluster.holds(first + 1, 1));
     for id in 0..first + 2 {
         cluster.stop(id).await;
@@ -26,8 +37,8 @@ async fn branched(first: usize) -> Cluster {
         cluster.reboot(id);
         cluster.start(id).await;
     }
-    cluster.list().await;
-    cluster
+    cluster.push(CHORE).await;
+    (cluster, confirmed)
 }
 
 async fn later_voters_return(first: usize, rebooted: bool) {
@@ -83,11 +94,10 @@ async fn a_former_voter_undoes_nothing_after_all_voters_were_restored() {
 async fn a_restored_majority_that_has_confirmed_work_keeps_it_and_takes_a_later_voter_in() {
     let cluster = branched(3).await;
     cluster.push(9).await;
-    tokio::join!(cluster.holds(0, 9), cluster.holds(1, 9), cluster.holds(2, 9));
     cluster.start(3).await;
     cluster.set_voters(&[0, 1, 3]).await;
     cluster.holds(3, 9).await;
-    assert_eq!(cluster.list().await, [9]);
+    assert_eq!(cluster.list().await, [CHORE, 9]);
 }
 
 #[tokio::test]
@@ -95,13 +105,74 @@ async fn one_later_voter_stops_an_image_from_leading() {
     let cluster = branched(1).await;
     cluster.reboot(1);
     cluster.start(1).await;
-    eventually(async || cluster.leader_now().is_none().then_some(())).await;
+    cluster.until_leaderless().await;
     cluster.start(2).await;
     assert_eq!(cluster.list().await, [0, 1]);
 }
 
-/// The list, after one of an item's two holders is put back from before it and the other stays silent.
-async fn list_after_an_old_image_is_believed(with_its_memory: bool) -> Vec<u32> {
+#[tokio::test]
+async fn an_image_that_has_restarted_gives_way_all_the_same() {
+    let cluster = branched(1).await;
+    cluster.stop(0).await;
+    cluster.start(0).await;
+    cluster.leader().await;
+    tokio::join!(cluster.start(1), cluster.start(2));
+    cluster.holds(0, 1).await;
+    assert_eq!(cluster.list().await, [0, 1]);
+}
+
+#[tokio::test]
+async fn an_image_that_has_given_out_a_vote_gives_way_to_confirmed_work() {
+    let (cluster, confirmed) = branched_after(1).await;
+    cluster.set_voters(&[0, 3]).await;
+    *cluster.remembered.lock() = Some(confirmed);
+    tokio::join!(cluster.start(1), cluster.start(2));
+    cluster.holds(0, 1).await;
+    assert_eq!(cluster.list().await, [0, 1]);
+}
+
+/// The image must stop, and the admin must be able to keep either history.
+async fn admin_chooses(keeps_the_image: bool) {
+    let cluster = branched(1).await;
+    cluster.push(9).await;
+    cluster.start(1).await;
+    cluster.group(1).call_on(cluster.member(0).address).await;
+    cluster.until_leaderless().await;
+    cluster.start(2).await;
+    assert_eq!(cluster.list().await, [0, 1]);
+    join_all((0..3).map(|id| cluster.stop(id))).await;
+    (if keeps_the_image { 1..3 } else { 0..1 }).for_each(|id| fs::remove_file(cluster.file(id)).unwrap());
+    join_all((0..3).map(|id| cluster.start(id))).await;
+    assert_eq!(cluster.list().await, if keeps_the_image { [CHORE, 9] } else { [0, 1] });
+}
+
+#[tokio::test]
+async fn an_image_that_has_confirmed_work_alone_hides_nothing_and_both_logs_survive() {
+    tokio::join!(admin_chooses(true), admin_chooses(false));
+}
+
+#[tokio::test]
+async fn the_true_log_survives_an_image_with_voters_of_its_own_although_it_has_the_later_term() {
+    let cluster = branched(1).await;
+    cluster.set_voters(&[0, 3]).await;
+    cluster.push(9).await;
+    let term = cluster.group(0).status().borrow().term;
+    tokio::join!(cluster.stop(0), cluster.stop(3));
+    for id in 1..3 {
+        cluster.reboot(id);
+        cluster.start_with(id, &[], true).await;
+    }
+    assert!(cluster.group(cluster.leader().await).status().borrow().term > term);
+    tokio::join!(cluster.start(0), cluster.start(3));
+    for id in 1..3 {
+        cluster.group(0).call_on(cluster.member(id).address).await;
+    }
+    cluster.set_voters(&[1, 2]).await;
+    assert_eq!(cluster.list().await, [0, 1]);
+}
+
+/// One of item 2's two holders is put back from before it, and the other, which is member 0, stays silent.
+async fn an_old_image_is_believed(with_its_memory: bool) -> (Cluster, Confirmation) {
     let cluster = Cluster::new(3, 3).await;
     cluster.push(1).await;
     cluster.holds(1, 1).await;
@@ -116,6 +187,7 @@ async fn list_after_an_old_image_is_believed(with_its_memory: bool) -> Vec<u32> 
     cluster.caught_up(1).await;
     cluster.stop(2).await;
     cluster.push(2).await;
+    let confirmed = cluster.confirmation().await;
     tokio::join!(cluster.stop(0), cluster.stop(1));
     fs::rename(inode, cluster.file(1)).unwrap();
     if !with_its_memory {
@@ -124,42 +196,102 @@ async fn list_after_an_old_image_is_believed(with_its_memory: bool) -> Vec<u32> 
     image.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
     cluster.start_with(1, &[], !with_its_memory).await;
     cluster.start(2).await;
-    cluster.list().await
+    (cluster, confirmed)
+}
+
+/// The vote has moved to member 0, which has confirmed item 2 and stays silent.
+async fn a_sole_voter_is_restored() -> (Cluster, Confirmation) {
+    let cluster = Cluster::new(2, 1).await;
+    cluster.set_voters(&[1]).await;
+    cluster.push(1).await;
+    let image = fs::read(cluster.file(1)).unwrap();
+    cluster.set_voters(&[0]).await;
+    cluster.push(2).await;
+    let confirmed = cluster.confirmation().await;
+    tokio::join!(cluster.stop(0), cluster.stop(1));
+    cluster.reboot(1);
+    fs::write(cluster.file(1), image).unwrap();
+    cluster.start(1).await;
+    (cluster, confirmed)
+}
+
+async fn a_witness_saves_item_2((cluster, confirmed): (Cluster, Confirmation)) {
+    cluster.push(CHORE).await;
+    let leader = cluster.group(cluster.leader().await);
+    assert!(leader.witness(confirmed));
+    assert!(leader.propose(9).await.is_err() && leader.read(|_| ()).await.is_err());
+    cluster.until_leaderless().await;
+    cluster.stays_leaderless(PAST_THE_GRACE).await;
+    cluster.start(0).await;
+    cluster.push(3).await;
+    assert_eq!(cluster.list().await, [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_witness_stops_a_voter_that_is_put_back_with_its_memory() {
+    a_witness_saves_item_2(an_old_image_is_believed(true).await).await;
+}
+
+#[tokio::test]
+async fn a_witness_stops_an_old_image_that_is_vouched_for() {
+    a_witness_saves_item_2(an_old_image_is_believed(false).await).await;
+}
+
+#[tokio::test]
+async fn a_witness_stops_a_restored_sole_voter() {
+    a_witness_saves_item_2(a_sole_voter_is_restored().await).await;
+}
+
+#[tokio::test]
+async fn a_voter_that_returns_is_not_overwritten_by_a_leader_that_lacks_what_it_confirmed() {
+    let (cluster, confirmed) = an_old_image_is_believed(true).await;
+    cluster.push(CHORE).await;
+    *cluster.remembered.lock() = Some(confirmed);
+    cluster.start(0).await;
+    tokio::join!(cluster.holds(1, 2), cluster.holds(2, 2));
+    assert_eq!(cluster.list().await, [1, 2]);
+}
+
+#[tokio::test]
+async fn work_that_no_disk_has_is_given_up_on_the_admins_word_once_and_for_all() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.push(1).await;
+    join_all((0..3).map(|id| cluster.holds(id, 1))).await;
+    let images = [0, 1, 2].map(|id| fs::read(cluster.file(id)).unwrap());
+    cluster.push(2).await;
+    let confirmed = cluster.confirmation().await;
+    *cluster.remembered.lock() = Some(confirmed);
+    for (is_put_back, trusts) in [(true, false), (false, true), (false, false)] {
+        join_all((0..3).map(|id| cluster.stop(id))).await;
+        for (id, image) in images.iter().enumerate() {
+            if is_put_back {
+                fs::write(cluster.file(id), image).unwrap();
+            }
+            cluster.start_with(id, &[], trusts && id == 2).await;
+        }
+        if is_put_back {
+            cluster.stays_leaderless(PAST_THE_GRACE).await;
+        } else {
+            assert_eq!(cluster.list().await, [1]);
+        }
+    }
+    assert!(cluster.group(cluster.leader().await).has_lost(confirmed));
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn known_issue_a_voter_that_is_put_back_with_its_memory_loses_nothing() {
-    assert_eq!(list_after_an_old_image_is_believed(true).await, [1, 2], "known issue");
+    assert_eq!(an_old_image_is_believed(true).await.0.list().await, [1, 2], "known issue");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn known_issue_an_old_image_that_is_vouched_for_loses_nothing() {
-    assert_eq!(list_after_an_old_image_is_believed(false).await, [1, 2], "known issue");
+    assert_eq!(an_old_image_is_believed(false).await.0.list().await, [1, 2], "known issue");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn known_issue_a_restored_sole_voter_that_nobody_answers_loses_nothing() {
-    let cluster = Cluster::new(2, 1).await;
-    cluster.push(1).await;
-    let image = fs::read(cluster.file(0)).unwrap();
-    cluster.set_voters(&[1]).await;
-    cluster.push(2).await;
-    tokio::join!(cluster.stop(0), cluster.stop(1));
-    cluster.reboot(0);
-    fs::write(cluster.file(0), image).unwrap();
-    cluster.start(0).await;
-    assert_eq!(cluster.list().await, [1, 2], "known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_image_that_has_confirmed_work_alone_hides_nothing() {
-    let cluster = branched(1).await;
-    cluster.push(9).await;
-    cluster.start(1).await;
-    cluster.group(1).call_on(cluster.member(0).address).await;
-    assert!(cluster.list().await.contains(&1), "known issue");
+    assert_eq!(a_sole_voter_is_restored().await.0.list().await, [1, 2], "known issue");
 }

@@ -374,8 +374,7 @@ async fn what_is_erased_leaves_the_files_of_former_voters_which_can_vote_again()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_with_four_of_five_voters_wiped_the_admin_has_to_say_so_only_once() {
+async fn with_four_of_five_voters_wiped_the_admin_has_to_say_so_only_once() {
     let cluster = Cluster::new(5, 5).await;
     cluster.push(1).await;
     cluster.holds(4, 1).await;
@@ -386,6 +385,5 @@ async fn known_issue_with_four_of_five_voters_wiped_the_admin_has_to_say_so_only
     for id in 0..5 {
         cluster.start_with(id, &[], id == 0).await;
     }
-    let list = tokio::time::timeout(Duration::from_secs(PAST_THE_GRACE.into()), cluster.list()).await;
-    assert_eq!(list.expect("known issue"), [1]);
+    assert_eq!(cluster.list().await, [1]);
 }

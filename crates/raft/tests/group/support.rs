@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use ledgerline_raft::{Config, Group, Machine, Member, Seeds};
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::credentials::{Credentials, Role};
 use ledgerline_wire::frame::HEADER_BYTES;
 use ledgerline_wire::link::{self, Dialer, Link, Service};
@@ -28,6 +29,9 @@ pub const LARGE: usize = usize::MAX;
 /// The command that empties a [`List`], and leaves none of its items in any file.
 pub const ERASE: u32 = u32::MAX;
 
+/// An item that confirms nothing to anybody.
+pub const CHORE: u32 = u32::MAX - 1;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct List(pub Vec<u32>);
 
@@ -43,6 +47,10 @@ impl Machine for List {
             _ => self.0.push(item),
         }
         self.0.len()
+    }
+
+    fn confirms(item: &u32) -> bool {
+        *item != CHORE
     }
 
     fn erases(item: &u32) -> bool {
@@ -69,6 +77,8 @@ pub struct Cluster {
     credentials: Credentials,
     hosts: Vec<Host>,
     pub cuts: Cuts,
+    /// What the machine of each member that starts knows to be confirmed.
+    pub remembered: Mutex<Option<Confirmation>>,
     /// For each term, the machines that have led in it.
     pub leaders: Arc<Mutex<BTreeMap<u64, BTreeSet<usize>>>>,
 }
@@ -77,8 +87,8 @@ impl Cluster {
     /// Starts `count` members. The first founds the group, and the first `voters` vote.
     pub async fn new(count: usize, voters: usize) -> Self {
         let credentials = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
-        let (hosts, cuts, leaders) = Default::default();
-        let mut cluster = Self { dir: tempfile::tempdir().unwrap(), credentials, hosts, cuts, leaders };
+        let (hosts, cuts, remembered, leaders) = Default::default();
+        let mut cluster = Self { dir: tempfile::tempdir().unwrap(), credentials, hosts, cuts, remembered, leaders };
         for id in 0..count {
             cluster.add_host().await;
             cluster.start(id).await;
@@ -168,6 +178,7 @@ impl Cluster {
             dialer: Dialer::new(&self.credentials).unwrap(),
             seeds: watch::channel(Seeds { addresses, unresolved: Vec::new() }).1,
             hints: Vec::new(),
+            confirmed: *self.remembered.lock(),
         };
         let group = self.runtime(id).spawn(Group::open(config)).await.unwrap().unwrap();
         let (mut status, leaders) = (group.status(), self.leaders.clone());
@@ -218,6 +229,15 @@ impl Cluster {
             eventually(async || self.group(self.leader().await).read(|list| list.0.clone()).await.ok()).await;
         list.dedup();
         list
+    }
+
+    /// What an agent or a client would keep now.
+    pub async fn confirmation(&self) -> Confirmation {
+        eventually(async || self.group(self.leader().await).confirmation()).await
+    }
+
+    pub async fn until_leaderless(&self) {
+        eventually(async || self.leader_now().is_none().then_some(())).await;
     }
 
     pub async fn holds(&self, id: usize, item: u32) {

@@ -1,0 +1,109 @@
+//! Registries that are put back from backups, and the machines and clients that know better.
+
+use std::process::Command;
+
+use crate::own_folder::{copy, put_back};
+use crate::stand_in::StandIn;
+use crate::support::{Ended, List, Run, Scene, wait_for};
+
+const WAITS: &str = "the registry waits, since it has gone back in time";
+
+/// A user's command that has a home, and so remembers.
+fn at_home(scene: &Scene, mut command: Command) -> Ended {
+    command.env("HOME", scene.path("home"));
+    Run::start(scene, command).wait()
+}
+
+fn back_up(scene: &Scene, cluster: &mut StandIn, machines: &[usize]) {
+    cluster.kill(machines);
+    machines.iter().for_each(|it| copy(scene, &format!("cluster/m{it}"), &format!("image-{it}")));
+    machines.iter().for_each(|&it| cluster.restart(it));
+}
+
+fn restore(scene: &Scene, cluster: &mut StandIn, machines: &[usize]) {
+    cluster.kill(machines);
+    machines.iter().for_each(|it| put_back(scene, &format!("image-{it}"), &format!("cluster/m{it}")));
+    machines.iter().for_each(|&it| cluster.restart(it));
+}
+
+#[test]
+fn a_machine_that_has_never_voted_stops_a_restored_voter_until_the_admin_gives_the_work_up() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
+    back_up(&scene, &mut cluster, &[0]);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    let kept = cluster.machines[1].dir.join("confirmed");
+    wait_for("it to be kept", || kept.metadata().ok().filter(|it| it.len() > 0));
+    cluster.kill(&[1]);
+    restore(&scene, &mut cluster, &[0]);
+    cluster.restart(1);
+    cluster.until_said(0, WAITS);
+    cluster.ask("ben", "ps --patience 1").says(1, &[]);
+    cluster.kill(&[0]);
+    cluster.machines[0].command.push("--trust-disk".into());
+    cluster.restart(0);
+    cluster.until_whole(1);
+    cluster.kill(&[0]);
+    cluster.machines[0].command.pop();
+    cluster.restart(0);
+    cluster.until_whole(1);
+}
+
+/// All machines are put back to before a run that only its client remembers.
+fn forgetful_of_a_run(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founded(scene, 3, "");
+    back_up(scene, &mut cluster, &[0, 1, 2]);
+    let submit = format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 2)));
+    at_home(scene, cluster.command("ana", &submit)).says(0, &[]);
+    restore(scene, &mut cluster, &[0, 1, 2]);
+    cluster.until_whole(3);
+    cluster
+}
+
+#[test]
+fn a_client_stops_a_restored_cluster_that_lacks_its_run() {
+    let scene = Scene::new();
+    let mut cluster = forgetful_of_a_run(&scene);
+    let _asks = Run::start(&scene, {
+        let mut command = cluster.command("ana", "ps");
+        command.env("XDG_STATE_HOME", scene.path("home/.local/state"));
+        command
+    });
+    (0..3).for_each(|machine| cluster.until_said(machine, "gone back in time"));
+    cluster.ask("ben", "ps --patience 1").says(1, &[]);
+}
+
+#[test]
+fn a_client_is_told_once_if_its_runs_number_has_been_given_out_again() {
+    let scene = Scene::new();
+    let cluster = forgetful_of_a_run(&scene);
+    assert_eq!(cluster.json("ben", &format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 3)))), 1);
+    at_home(&scene, cluster.command("ana", "wait 1")).says(2, &["gone back in time", "another run's"]);
+    at_home(&scene, cluster.command("ana", "ps")).says(0, &["ben"]);
+}
+
+#[test]
+fn a_restored_cluster_that_has_removed_a_run_keeps_its_leader_when_a_later_voter_boots() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 5, "");
+    let later = format!(",{},{}", cluster.machines[3].address, cluster.machines[4].address);
+    cluster.machines.iter_mut().flat_map(|it| &mut it.command).for_each(|word| *word = word.replace(&later, ""));
+    let until =
+        |cluster: &StandIn, flag, count| wait_for(flag, || (cluster.count_machines(flag) == count).then_some(()));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    until(&cluster, "voter", 3);
+    cluster.ask("ana", &format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(2, 64, 2)))).says(0, &[]);
+    back_up(&scene, &mut cluster, &[0, 1, 2]);
+    (3..5).for_each(|machine| cluster.restart(machine));
+    until(&cluster, "voter", 5);
+    // With two of the first voters down, this needs both later ones.
+    cluster.kill(&[0, 1]);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    cluster.kill(&[2, 3, 4]);
+    (0..3).for_each(|it| put_back(&scene, &format!("image-{it}"), &format!("cluster/m{it}")));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    cluster.restart(3);
+    until(&cluster, "up", 4);
+    assert_eq!(cluster.runs(), 0);
+}
