@@ -22,10 +22,11 @@ Two histories could also give one id to different entries, since both go on from
 
 A random identity for each history was the other option. It needs a new disk format, and doesn't say which history is right: after a power cut every start is from unproven disks.
 
+[A later fix](bug-a-stale-voter-unseated-a-restored-cluster.md) and [witnesses](witnesses.md) narrowed these rules.
+
 ## What is still open
 
 - A restored majority that has confirmed work keeps it, and the later history is lost. One of the two must be.
-- An image that has confirmed work, has been restarted, or has given a vote to a spare machine, stays in charge. The true log is kept, and the agents say so, but its runs are hidden until the admin chooses.
 - A branch that has both changed its members and dropped the entries from around the fork can't be told from a descendant.
 - Five tests are back as known issues. In each, every disk that answers is exactly as it was at a moment when going on was right: a voter put back with its memory, an image that the admin vouches for,
   a sole voter, an emptied founder, and a run whose record and machines are all out of sight. A rule that stopped them would stop that right case too, so the only fix is to wait for every machine that might exist.

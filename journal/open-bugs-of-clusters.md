@@ -21,10 +21,6 @@ the files that it was sent". A quick upload of the same files works. In `expired
 `REQUEST_BYTES` is 4 MiB. The agent closes the link with the frame unread, so the client says that "the run may be queued". The test
 only measures the frame. A fix that splits the submission needs another.
 
-**One `--trust-disk` doesn't revive five voters of which four lost their disks.** It does for two of three, and three of five. In
-`vacancy` (`raft/src/recovery.rs`), the survivor and one stand-in are two of five, so no further stand-in `is_safe`. The other emptied
-agents' logs ask for the flag too.
-
 **A run that failed its audit is called resumable.** Its error says that it can't be resumed, but `wait` advises `resume`, which exits
 with 0. The run then fails again. `Ending::resumable` and `check_resumable` (`registry/src/run.rs`) ignore the record's `finding`.
 
@@ -47,9 +43,5 @@ The model that made those fixes found these. For the first three, an existing st
 
 A model testing the fixes to the registry and to early exports found these. None has a test yet.
 
-- **A stale voter takes a restored cluster's leader away,** which 0.6.0 survives. Restore three voters from before the cluster grew to five, confirm only an `rm`, and boot one of the two later voters.
-  All three count as an idle branch (`Lineage::is_idle_branch_of`), give way, and wait for the voter that is gone. `Registry::confirms` leaves out `Remove`. Switching the stale machine off mends it.
 - A run may still advise a new submission although its store has the lost export.
-- From reading: a follower notes work only when it applies it, so it may give way just after a commit.
 
-It also judged `branched` in `images.rs` weaker than when it was written, since it now confirms nothing. The sole image's known-issue test doesn't check that the true log survives.

@@ -90,7 +90,7 @@ impl Client {
         let (patience, at_work) = (self.patience, Notify::new());
         tokio::select! {
             answer = self.insist(request, &at_work) => return answer,
-            () = async { while timeout(patience, at_work.notified()).await.is_ok() {} } => {}
+            () = until_quiet_for(patience, &at_work) => {}
         }
         Err(Error::Unanswered { patience, why: self.search.trouble.clone() })
     }
@@ -140,6 +140,15 @@ impl Client {
             }
             sleep(PAUSE).await;
         }
+    }
+}
+
+/// The time is counted in steps, so that a pause of this process, as in a suspended job, is not taken for the cluster's.
+async fn until_quiet_for(patience: Duration, at_work: &Notify) {
+    let mut left = patience;
+    while !left.is_zero() {
+        let is_at_work = timeout(PAUSE.min(left), at_work.notified()).await.is_ok();
+        left = if is_at_work { patience } else { left.saturating_sub(PAUSE) };
     }
 }
 
@@ -339,6 +348,26 @@ mod tests {
         };
         tokio::spawn(async move { ledgerline_wire::link::serve(listener, &machine, answer).await });
         assert!(matches!(client.call(&Request::Cluster).await, Err(Error::Unanswered { .. })));
+    }
+
+    #[tokio::test]
+    async fn a_pause_of_the_clients_own_process_uses_up_no_patience() {
+        let machine = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
+        let (dialer, listener) = (Dialer::new(&machine).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let patience = 30 * PAUSE;
+        let mut client = Client::new(dialer, vec![listener.local_addr().unwrap().to_string()], patience);
+        let answer = move |_, mut link: Link| async move {
+            link.recv::<Request>(REPLY_BYTES).await?;
+            link.send(&Reply::Leading(Vec::new())).await?;
+            link.recv::<Request>(REPLY_BYTES).await?;
+            // Both ends share this one thread.
+            static SUSPENSION: std::sync::Once = std::sync::Once::new();
+            SUSPENSION.call_once(|| std::thread::sleep(patience));
+            sleep(PAUSE).await;
+            link.send(&Reply::Done).await
+        };
+        tokio::spawn(async move { ledgerline_wire::link::serve(listener, &machine, answer).await });
+        assert!(matches!(client.call(&Request::Cluster).await, Ok(Reply::Done)));
     }
 
     #[tokio::test]

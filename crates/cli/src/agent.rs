@@ -35,7 +35,8 @@ pub struct Args {
     /// Make a new cluster, unless this machine or an agent of --join knows of one. Give it to one machine only
     #[arg(long)]
     found: bool,
-    /// Vouch that --dir was not put back from an image, so that the registry goes on without a voter that is gone
+    /// Vouch that --dir was not put back from an image, so that the registry goes on without a voter that is gone. It
+    /// also gives up confirmed work that no voter has any more
     #[arg(long)]
     trust_disk: bool,
     /// This machine's name in the cluster [default: its host name]

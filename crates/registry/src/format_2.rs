@@ -178,6 +178,7 @@ mod tests {
         let credentials = Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap();
         let config = Config {
             hints: Vec::new(),
+            confirmed: None,
             id: crate::machine_id("m0"),
             address: ([127, 0, 0, 1], 0).into(),
             dir: dir.path().into(),

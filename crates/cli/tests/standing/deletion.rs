@@ -128,7 +128,7 @@ fn results_that_an_old_registry_never_knew_hold_up_a_drain_and_outlast_a_run_of_
             cluster.restart(voter);
         }
     };
-    for (line, steps, runs) in [(BACK_UP, 5, 1), (&format!("{PUT_BACK}; rm -rf logs files/labels"), 6, 2)] {
+    for (line, steps, runs) in [(BACK_UP, 5, 1), (&format!("{PUT_BACK}; rm -rf logs files/labels confirmed"), 6, 2)] {
         on_voters(&mut cluster, line);
         assert_eq!(cluster.json("ana", &format!("submit --nodes 2 {}", scene.tasks(&List::ring(2, 64, steps)))), 1);
         (3..5).for_each(|machine| cluster.restart(machine));

@@ -105,6 +105,7 @@ fn a_number_that_a_restored_registry_gives_out_again_runs_on_an_agent_that_has_c
         cluster.kill(&[0]);
         if is_first {
             put_back(&scene, "backup", "cluster/m0");
+            cluster.machines[0].command.push("--trust-disk".into());
         }
     }
 }
