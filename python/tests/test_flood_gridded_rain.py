@@ -313,3 +313,9 @@ def test_the_refusal_of_cdos_absolute_times_names_them():
 def test_a_unit_may_stand_among_other_words():
     frames([6, 0], "rainfall rate (mm/h)").to_netcdf("r.nc")
     assert attempt("out", 3600, SITE + '"r.nc"').returncode == 0 and fallen_mm(1) == 6
+
+
+@pytest.mark.parametrize(("totals", "hours"), [("ending", [1, *range(8, 25)]), ("starting", [*range(17), 23])])
+def test_a_hole_beside_an_outer_frame_is_refused(totals, hours):
+    frames([2] * 18, "mm", hours).to_netcdf("r.nc")
+    assert "it has no frame from" in refusal(24, RUNNING.replace("running", totals))

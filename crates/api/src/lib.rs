@@ -62,7 +62,8 @@ pub enum Request {
     Cancel(RunId),
     /// Puts a failed or cancelled run back in the queue, to go on from its last save, perhaps with another number of
     /// nodes. For its owner or an admin. Answered by [`Reply::Run`], also if it is queued or under way already.
-    Resume(RunId, Option<NodeId>),
+    /// The undeclared files at these paths may have changed.
+    Resume(RunId, Option<NodeId>, Vec<String>),
     /// Has the cluster take back a run's inputs that it has lost, from the machines that the client has put them on. For
     /// its owner or an admin. Answered by [`Reply::Done`], or by [`Reply::Lost`].
     Restock(RunId, Vec<SocketAddr>),

@@ -181,7 +181,8 @@ impl Package {
     }
 
     /// Whether it runs this one of the command's own programs.
-    fn is_built_in(&self, which: &str) -> bool {
+    /// Whether its program is the command's own of this name.
+    pub fn is_built_in(&self, which: &str) -> bool {
         self.args.starts_with(&["program", which, "--"].map(|word| Arg::Text(word.into())))
     }
 

@@ -20,15 +20,18 @@ pub struct Code {
 impl Code {
     /// Reads the Python files, `#!` scripts and executables among `files`.
     pub fn of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
-        Self::read(files, true)
+        Self::read(files, |path| std::fs::read(path))
     }
 
-    /// Like [`Code::of`], without the executables.
-    pub fn source_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
-        Self::read(files, false)
+    /// Like [`Code::of`], with only the sections of an executable that hold its strings.
+    pub(crate) fn strings_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
+        Self::read(files, |path| constants_of(path).map_or_else(|| std::fs::read(path), Ok))
     }
 
-    fn read(files: impl IntoIterator<Item = impl AsRef<Path>>, compiled_too: bool) -> io::Result<Self> {
+    fn read(
+        files: impl IntoIterator<Item = impl AsRef<Path>>,
+        read_executable: fn(&Path) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Self> {
         let mut code = Self::default();
         let mut add = |path: &Path| -> io::Result<()> {
             let (mut file, mut bytes) = (File::open(path)?, Vec::new());
@@ -36,11 +39,7 @@ impl Code {
             let kind = match &bytes[..] {
                 _ if is_python(path) => &mut code.python,
                 [b'#', b'!', ..] => &mut code.scripts,
-                b"\x7fELF" if compiled_too && let Some(constants) = constants_of(path) => {
-                    code.compiled.push(constants);
-                    return Ok(());
-                }
-                b"\x7fELF" if compiled_too => &mut code.compiled,
+                b"\x7fELF" => return read_executable(path).map(|bytes| code.compiled.push(bytes)),
                 _ => return Ok(()),
             };
             file.read_to_end(&mut bytes).map(|_| kind.push(bytes))

@@ -70,7 +70,12 @@ impl Leader {
             Request::Results(id) => self.results(id),
             Request::EarlyParts(id) => self.early_parts(id),
             Request::Cancel(id) => self.cancel(role, id).await,
-            Request::Resume(id, nodes) => self.resume(role, id, nodes).await,
+            Request::Resume(id, nodes, outputs) => {
+                if !outputs.is_empty() && self.with_run(id, |_, _, run| may_change(role, id, run)).is_ok() {
+                    self.commit(Edit::Outputs(id, outputs)).await;
+                }
+                self.resume(role, id, nodes).await
+            }
             Request::Restock(id, sources) => self.restock(role, id, &sources).await,
             Request::Remove(id) => {
                 if self.with_run(id, |_, _, run| may_change(role, id, run)).is_ok() {

@@ -192,6 +192,8 @@ pub enum Edit {
     Forget(MachineId, u64),
     /// Changes what is known of a run's store.
     Store(RunId, store::StoreEdit),
+    /// Lets the undeclared files at these paths change before a stopped run is resumed.
+    Outputs(RunId, Vec<String>),
 }
 
 impl Registry {
@@ -326,6 +328,10 @@ impl Registry {
                     run.spec = run.spec.with_nodes(nodes).into();
                 }
                 run.log.push(line);
+            }
+            Edit::Outputs(id, paths) => {
+                let run = self.runs.get_mut(&id)?;
+                run.kept = run.kept.take().map(|record| record.with_outputs(&paths).into());
             }
             Edit::Remove(id) => {
                 let run = self.runs.get(&id)?;

@@ -7,7 +7,7 @@ use ledgerline_files::{Pin, resolved};
 use ledgerline_host::Exec;
 use ledgerline_host::undeclared::{Named, Surroundings, Watch};
 
-/// Begins that for a run whose folder is `dir`, within the agent's `own`. A flood reads nothing else.
+/// Begins that for a run whose folder is `dir`, within the agent's `own`. A flood or a task list reads nothing else.
 pub(crate) fn watch(
     package: &Package,
     exec: &mut Exec,
@@ -15,7 +15,10 @@ pub(crate) fn watch(
     dir: &Path,
     own: &Path,
 ) -> std::io::Result<Option<Watch>> {
-    let Some(folder) = exec.folder.as_ref().filter(|_| package.chunk_files.is_none()) else { return Ok(None) };
+    let Some(folder) = exec.folder.as_ref().filter(|_| !package.is_built_in("flood") && !package.is_built_in("tasks"))
+    else {
+        return Ok(None);
+    };
     let (files, working_folder) =
         (Vec::from_iter(pins.iter().map(|pin| PathBuf::from(pin.absolute()))), resolved(folder.as_ref()));
     let around = Surroundings {

@@ -23,6 +23,9 @@ pub(crate) struct Args {
     /// as fit the machines that are up if the cluster chose the count]
     #[arg(long, value_name = "N", value_parser = node_count())]
     nodes: Option<NodeId>,
+    /// Go on although this undeclared file, or one in this folder, has changed since the program read it
+    #[arg(long, value_name = "PATH")]
+    output: Vec<std::path::PathBuf>,
     #[command(flatten)]
     pub then: wait::Then,
     /// Print JSON objects
@@ -36,7 +39,8 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     let out = args.then.out.as_ref().map(Destination::hold).transpose()?;
     send_lost_inputs(&mut client, &args).await?;
-    let run = run_view(&mut client, Request::Resume(args.run, args.nodes)).await?;
+    let outputs = args.output.iter().map(|path| ledgerline_files::resolved(path).to_string_lossy().into()).collect();
+    let run = run_view(&mut client, Request::Resume(args.run, args.nodes, outputs)).await?;
     let (id, state) = (run.id, run.state());
     say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     if !args.then.waits() {

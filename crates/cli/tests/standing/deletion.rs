@@ -28,7 +28,7 @@ async fn a_removal_that_loses_a_race_with_a_resumption_is_refused() {
             tokio::time::sleep(Duration::from_millis(round % 12)).await;
             remover.call(&Request::Remove(run)).await
         };
-        let resume = Request::Resume(run, None);
+        let resume = Request::Resume(run, None, Vec::new());
         let (removed, _) = tokio::join!(remove, resumer.call(&resume));
         let is_there = matches!(resumer.call(&Request::Run(run)).await, Ok(Reply::Run(_)));
         assert_ne!(matches!(removed, Ok(Reply::Done)), is_there, "{removed:?}");

@@ -32,7 +32,7 @@ pub struct Named {
 impl Named {
     /// Searches a program's `files`, the programs that those run if they are wrappers, and the values of its variables.
     pub fn by(files: &[PathBuf], working_folder: &Path) -> Self {
-        let code_of = |file: &PathBuf| Some(file).filter(|it| it.is_file()).and_then(|it| Code::of([it]).ok());
+        let code_of = |file: &PathBuf| Some(file).filter(|it| it.is_file()).and_then(|it| Code::strings_of([it]).ok());
         let mut code = Vec::from_iter(files.iter().filter_map(code_of));
         let scripts = code.iter().flat_map(Code::scripts);
         let folders = [Some(working_folder), files.first().and_then(|program| program.parent())];
@@ -99,7 +99,8 @@ pub(super) fn places_in(text: &[u8], working_folder: &Path) -> BTreeSet<PathBuf>
             place.iter().count() <= 2 || [&*env::temp_dir(), "/dev/shm".as_ref(), &home].contains(&&**place);
         let is_a_source = place.extension().is_some_and(|ending| SOURCES.iter().any(|it| ending == *it));
         let is_a_tools = place.strip_prefix(&home).is_ok_and(|it| it.as_os_str().as_bytes().starts_with(b"."));
-        !(is_the_systems(place) || is_common || is_a_source || is_a_tools)
+        let is_installed = place.iter().any(|name| name == "site-packages" || name == "dist-packages");
+        !(is_the_systems(place) || is_installed || is_common || is_a_source || is_a_tools)
     };
     let paths = BTreeSet::from_iter(words(text).filter_map(begin));
     paths.iter().filter_map(|it| existing(it)).map(|it| resolved(&it)).filter(is_data).take(PLACES_MAX).collect()

@@ -1,7 +1,7 @@
 //! The period that each frame of gridded rain is of.
 
 use crate::raster::gridded::Stamp;
-use crate::table::Totals;
+use crate::table::{Totals, is_short_hole};
 
 const DAY_S: f64 = 86_400.0;
 
@@ -95,7 +95,7 @@ fn since_restarts(stamps: &[Stamp], restart_s: f64) -> Result<Vec<[f64; 2]>, Str
     }
 }
 
-/// Bounds from the frames' own times. The period at an open end is as long as the one beside it.
+/// Bounds from the frames' own times. The period at an open end is as long as the one beside it, unless that is a hole.
 fn between(stamps: &[Stamp], totals: Totals) -> Result<Vec<[f64; 2]>, String> {
     let times_s = Vec::from_iter(stamps.iter().map(|stamp| stamp.time_s));
     let ([first_s, second_s, ..], [.., before_s, last_s]) = (&times_s[..], &times_s[..]) else {
@@ -103,9 +103,13 @@ fn between(stamps: &[Stamp], totals: Totals) -> Result<Vec<[f64; 2]>, String> {
             r#"one frame with no bounds has no period. Give it in pairs, as in [[0, "rain.nc"], [3600, 0]]"#.to_owned()
         );
     };
+    let steps_s = || times_s.array_windows().map(|[from_s, to_s]| to_s - from_s);
+    let period_s = |step_s: f64, next_s: Option<f64>| {
+        next_s.filter(|next_s| !is_short_hole([0.0, *next_s], step_s)).unwrap_or(step_s)
+    };
     let ends_s = match totals {
-        Totals::Ending => [&[2.0 * first_s - second_s], &times_s[..]].concat(),
-        Totals::Starting => [&times_s[..], &[2.0 * last_s - before_s]].concat(),
+        Totals::Ending => [&[first_s - period_s(second_s - first_s, steps_s().nth(1))], &times_s[..]].concat(),
+        Totals::Starting => [&times_s[..], &[last_s + period_s(last_s - before_s, steps_s().nth_back(1))]].concat(),
         Totals::Running => return Ok(times_s.iter().map(|&time_s| [*first_s, time_s]).collect()),
     };
     Ok(ends_s.array_windows().copied().collect())
