@@ -34,6 +34,7 @@ pub struct Flow {
     pub(crate) snapshots: snapshots::Snapshots,
     pub(crate) early: early::Early,
     pub(crate) scratch: scratch::Scratch,
+    pub(crate) changes: crate::grid::Changes,
     pub(crate) totals: Totals,
     pub(crate) node: NodeId,
     /// Whether the backend has no use for other nodes' tiles.
@@ -75,6 +76,7 @@ impl Flow {
             snapshots: Default::default(),
             early: Default::default(),
             scratch: Default::default(),
+            changes: Default::default(),
             totals: Totals::default(),
             node,
             skips_tiles: false,

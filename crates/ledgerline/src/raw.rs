@@ -74,6 +74,7 @@ impl Flow {
         kernel: impl FnOnce() -> Kernel,
     ) -> Result<()> {
         let step = Step { fingerprint, accesses };
+        self.changes.note_task(accesses);
         match self.walk.skip(step) {
             Ok(true) if !self.walk.at_stop() => Ok(()),
             skipped => self.task_slowly(name, step, skipped, &mut once(kernel)),

@@ -146,16 +146,25 @@ fn cells_that_for_each_changes_reach_the_neighbours() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_cells_that_a_programs_own_task_changes_reach_the_neighbours() {
-    let cells = |side| {
+fn cells_that_any_other_task_changes_reach_the_neighbours() {
+    let cells = |side, how| {
         let (flow, layout) = (&mut Flow::sequential(None), Layout::new(8, 8).block(side, side));
-        let (mut grid, block) = (Grid::new(flow, "cells", layout, first), layout.nth(0));
+        let ([mut grid, mut other], block) = (["a", "b"].map(|it| Grid::new(flow, it, layout, first)), layout.nth(0));
         let ((tile, _), corner) = (grid.tile(&block).unwrap(), block.at(0, 3, 3));
-        grid.stencil(flow, "keep", |around| around[(0, 0)]);
-        flow.task("pour", tile.update(), move |cells| cells[corner] += 1);
-        grid.stencil(flow, "rule", |around| rule(1, |down, right| around[(down, right)]));
+        let pour = move |cells: &mut [u32]| cells[corner] ^= 0x55;
+        for _ in 0..4 {
+            let with = |block: &Block| (block.index == 0).then(|| tile.update());
+            match how {
+                "task" => flow.task("pour", tile.update(), pour),
+                "loop" => flow.sweep("pour", (), 1, |_| tile.update(), pour),
+                "visit" => other.visit(flow, "pour", (), &block, tile.update(), move |(), _, _, cells| pour(cells)),
+                _ => other.sweep(flow, "pour", (), with, move |(), _, _, cells| cells.into_iter().for_each(pour)),
+            }
+            grid.stencil(flow, "rule", |around| rule(1, |down, right| around[(down, right)]));
+        }
         grid.read(flow).unwrap()
     };
-    assert_eq!(cells(4), cells(8), "known issue");
+    for how in ["task", "loop", "visit", "sweep"] {
+        assert_eq!(cells(4, how), cells(8, how), "{how}");
+    }
 }

@@ -83,6 +83,7 @@ impl Flow {
             return Ok(());
         }
         self.walk.shrink(tile);
+        self.changes.discard(tile);
         self.task_raw(NAME, NAME.fold(0), &[Access { tile, mode: Mode::Write }], || Kernel::new(NAME, |_| Ok(())))?;
         let discarded = &mut self.scratch.discarded;
         discarded.resize(discarded.len().max(tile as usize + 1), false);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ledgerline_core::walk::Sweep;
 
-use crate::raw::Access;
+use crate::raw::{Access, TileId};
 use crate::{Accesses, Arg, Flow, Outcome};
 
 /// The tasks of a sweep that have yet to be added.
@@ -24,6 +24,9 @@ impl Visits {
             Self::Chosen => flow.walk.next_in_sweep(),
             Self::Each(places) => places.next(),
         };
+        if place.is_none() {
+            flow.changes.end_sweep();
+        }
         place.map(|place| place as usize)
     }
 }
@@ -61,19 +64,35 @@ impl Flow {
         let (series, fingerprint) = (first_output.unwrap_or(0).into(), name.fold(0));
         let sweep = Sweep { series, key: key.fold(name.fold(2)), fingerprint, tasks };
         let list = &mut |place, list: &mut Vec<_>| accesses(place as usize).list(&mut |access| list.push(access));
-        let mut visits = self.begin_sweep(sweep, list);
+        let mut visits = self.begin_sweep(sweep, &|_| None, list);
         while let Some(place) = visits.next(self) {
             self.task(name, accesses(place), kernel.clone());
         }
     }
 
-    /// Begins a sweep. If its key is new, `list` is asked for the accesses of each task.
-    pub(crate) fn begin_sweep(&mut self, sweep: Sweep, list: &mut dyn FnMut(u32, &mut Vec<Access>)) -> Visits {
-        if self.error.is_some() || self.hashes_each_task {
-            return Visits::Each(0..sweep.tasks);
-        }
-        self.backend.begin_sweep(&mut self.walk, sweep, list);
-        Visits::Chosen
+    /// Begins a sweep. If its key is new, `list` is asked for the accesses of each task, and `own` for the block whose
+    /// rims it writes.
+    pub(crate) fn begin_sweep(
+        &mut self,
+        sweep: Sweep,
+        own: &dyn Fn(u32) -> Option<TileId>,
+        list: &mut dyn FnMut(u32, &mut Vec<Access>),
+    ) -> Visits {
+        let mut written = Vec::new();
+        let mut list = |place, accesses: &mut Vec<Access>| {
+            let first = accesses.len();
+            list(place, accesses);
+            written.extend(self.changes.written(&accesses[first..]).filter(|&tile| Some(tile) != own(place)));
+        };
+        let visits = if self.error.is_some() || self.hashes_each_task {
+            (0..sweep.tasks).filter(|_| self.error.is_none()).for_each(|place| list(place, &mut Vec::new()));
+            Visits::Each(0..sweep.tasks)
+        } else {
+            self.backend.begin_sweep(&mut self.walk, sweep, &mut list);
+            Visits::Chosen
+        };
+        self.changes.begin_sweep(sweep, written);
+        visits
     }
 
     /// Whether the list's hash is to be that of releases up to 0.5, in order to verify their results.

@@ -30,14 +30,13 @@ use std::sync::Arc;
 use anyhow::{anyhow, ensure};
 use bytemuck::Pod;
 use ledgerline_core::walk::Sweep;
-use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::flow::sweeps::Visits;
 pub use crate::moves::Prospect;
 use crate::raw::{Access, Rows, TileId};
 use crate::{Accesses, Arg, BlockLabel, Flow, Group, Outcome, Placement, Read, Result, Tile, npy};
-use changes::Changes;
+pub(crate) use changes::Changes;
 pub use layout::{Block, Layout};
 use member::{BlockAccesses, Member};
 pub use prefetch::prefetch;
@@ -56,7 +55,6 @@ pub struct Grid<T> {
     /// How many of `members` took part in the last sweep. The others are not linked to their neighbours yet.
     swept: usize,
     sweeps: usize,
-    changes: Mutex<Changes>,
 }
 
 impl<T: Pod> Grid<T> {
@@ -94,16 +92,7 @@ impl<T: Pod> Grid<T> {
             layout = Layout::new(0, 0);
         }
         let places = vec![None; layout.blocks().len()];
-        Self {
-            name: name.to_owned(),
-            layout,
-            reach: None,
-            members: Vec::new(),
-            places,
-            swept: 0,
-            sweeps: 0,
-            changes: Mutex::default(),
-        }
+        Self { name: name.to_owned(), layout, reach: None, members: Vec::new(), places, swept: 0, sweeps: 0 }
     }
 
     /// Sends only the `reach[layer]` cells of each layer's halo that are nearest to the block. Kernels find zeros in
@@ -157,6 +146,7 @@ impl<T: Pod> Grid<T> {
             return flow.refuse(anyhow!("block `{name}` is added twice; add each block once"));
         }
         let tile = flow.tile_with(name, block.tile_len(), group, recipe);
+        flow.changes.add_block(tile.id());
         let (neighbours, reach) = (self.layout.neighbours(block.index), self.reach.as_deref().unwrap_or_default());
         let directions = (0..8).filter(|&direction| neighbours[direction].is_some());
         let lens = SmallVec::<[usize; 8]>::from_iter(directions.clone().map(|side| block.rim_len(side, reach)));
@@ -188,8 +178,8 @@ impl<T: Pod> Grid<T> {
         self.places[index].map(|place| place as usize)
     }
 
-    /// A block's tile, for tasks of your own, and its group. Between sweeps the halo in it is out of date, and changes
-    /// to its cells reach the neighbours only if they are made in a sweep, a [visit](Grid::visit) or [`Grid::for_each`].
+    /// A block's tile, for tasks of your own, and its group. Between sweeps the halo in it is out of date. If a task
+    /// changes its cells, one more before the next sweep or visit passes them to the neighbours.
     pub fn tile(&self, block: &Block) -> Option<(Tile<T>, Group)> {
         self.place(block.index).map(|place| (self.members[place].tile, self.members[place].group))
     }
@@ -295,9 +285,8 @@ impl<T: Pod> Grid<T> {
         kernel: impl for<'a> Fn(P, &Block, A::Slices<'a>) -> R + Clone + Send + Sync + 'static,
     ) {
         let accesses = |place: usize| with(&self.block(&self.members[place]), self.members[place].tile);
-        self.changes.lock().note(name, &self.members, |place, each| accesses(place).list(&mut |it| each(it)));
         let sweep = self.as_sweep(arg.fold(name.fold(0)), name.fold(2));
-        let mut visits = flow.begin_sweep(sweep, &mut |place, list| {
+        let mut visits = flow.begin_sweep(sweep, &|_| None, &mut |place, list| {
             accesses(place as usize).list(&mut |access| list.push(access));
         });
         while let Some(place) = visits.next(flow) {
@@ -312,10 +301,13 @@ impl<T: Pod> Grid<T> {
         Sweep { series, key, fingerprint, tasks: self.members.len() as u32 }
     }
 
-    /// Has the blocks that [`Grid::for_each`] has changed write their latest rims again.
+    /// Has the blocks that other tasks have changed write their latest rims again.
     fn pass_on_changes(&mut self, flow: &mut Flow) {
-        for place in self.changes.get_mut().take() {
+        let Some((first, last)) = self.members.first().zip(self.members.last()) else { return };
+        for tile in flow.changes.unsent(first.tile.id()..=last.tile.id()) {
+            let Ok(place) = self.members.binary_search_by_key(&tile, |member| member.tile.id()) else { continue };
             if place >= self.swept {
+                flow.changes.sent(tile);
                 self.members[place].is_introduced = true;
                 continue;
             }
@@ -341,7 +333,8 @@ impl<T: Pod> Grid<T> {
         }
         self.link_new(|place, member| place < new.start || member.is_introduced);
         // The links follow from how many members there are, and how many of those are new.
-        flow.begin_sweep(self.as_sweep(fingerprint, (turn, new).fold(key)), &mut |place, list| {
+        let own = |place: u32| Some(self.members[place as usize].tile.id());
+        flow.begin_sweep(self.as_sweep(fingerprint, (turn, new).fold(key)), &own, &mut |place, list| {
             let member = &self.members[place as usize];
             let (halo, (), tile, rims) = member.accesses(1 - turn, (), turn);
             halo.list(&mut |access| list.push(access));
@@ -421,6 +414,7 @@ impl<T: Pod> Grid<T> {
             fill_rims(&block, reach, cells, rims);
             outcome
         });
+        self.tile_id(block.index).into_iter().for_each(|tile| flow.changes.sent(tile));
     }
 
     /// Replaces every value by `rule` of the values around it in its layer, all at once.
