@@ -309,15 +309,25 @@ fn hoard(flow: &mut Flow, what: &str, rounds: u64) -> Result<()> {
                 big[WORDS - 1] = 1;
             }),
             // As an allocator of the program's own would, this bypasses `malloc`.
-            "mapping" => {
-                let mut mapping = memmap2::MmapMut::map_anon(8 * WORDS)?;
+            "mapping" | "pooled" => {
+                use memmap2::MmapMut;
+                use std::sync::Mutex;
+                static FREED: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
+                struct Block(Vec<MmapMut>, bool);
+                impl Drop for Block {
+                    fn drop(&mut self) {
+                        FREED.lock().unwrap().extend(self.0.pop().filter(|_| self.1));
+                    }
+                }
+                let mut mapping = FREED.lock().unwrap().pop().map_or_else(|| MmapMut::map_anon(8 * WORDS), Ok)?;
                 mapping.fill(1);
+                let block = Block(vec![mapping], what == "pooled");
                 MAPPED.store(round, Relaxed);
                 flow.task("step", tile.update(), move |big| {
                     // On a busy machine the walk is slower than the tasks, so the first lets it get as far ahead as it may.
                     let ticks = (0..3000).take_while(|_| round == 1 && MAPPED.load(Relaxed) < rounds);
                     ticks.for_each(|_| sleep(Duration::from_millis(10)));
-                    step(big, &[mapping[0].into()]);
+                    step(big, &[block.0[0][0].into()]);
                 });
             }
             _ => flow.task("step", tile.update(), move |big| step(big, &ones)),

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
-pub use self::unused::touch_ahead;
+pub use self::unused::{private_bytes, touch_ahead};
 
 const ALIGN: usize = 64;
 /// The size of a small page.

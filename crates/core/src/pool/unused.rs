@@ -88,3 +88,8 @@ fn map(size: usize, first: bool) -> Range<usize> {
         huge - if first { SMALL_START } else { 0 }..huge + size
     }
 }
+
+/// The most memory that the pool's private blocks can take at present.
+pub fn private_bytes() -> usize {
+    UNUSED.lock().taken
+}
