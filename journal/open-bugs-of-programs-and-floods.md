@@ -17,8 +17,6 @@ A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s 
 | what happens | found by a model testing | cause |
 | --- | --- | --- |
 | A resume on a cluster mixes two versions of an undeclared file: 5,997 for 6,000 | its own fix | Only `run` watches what a program reads |
-| `cell.index` inside another argument takes its row for a layer | the APIs | [It is known only as a whole argument](bug-a-cells-row-was-taken-for-a-layer.md) |
-| A task on `Grid::tile` leaves old halos | the APIs | [It writes no rims](bug-for-each-left-old-halos.md) |
 | Undeclared zeros with a low, winding rim are a sea | the README's limits | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |
 
 ## Once called limits
@@ -39,4 +37,4 @@ The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there
 
 - `--resume` misses a program that rewrites its own input within a second of reading it. On a slow machine, a test of that could pass by luck.
 - A state that 0.6.0 kept, with water in a notch that it cut too far, can't be continued.
-- The tests cover `resume` but not `submit --store --resume`, an index in an argument but not in a global, and a saved process id but not a saved, cached draw.
+- The tests cover `resume` but not `submit --store --resume`, and a saved process id but not a saved, cached draw.

@@ -1,5 +1,8 @@
 """Keeps NumPy from taking a cell's row and column for a layer and a row."""
 
+import io
+import pickle
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -8,6 +11,8 @@ import numpy as np
 # An index stays a plain pair, which suits one layer. So it is known by its identity.
 _INDICES: dict[tuple[int, int], tuple[int, int]] = {}
 _IDS: set[int] = set()
+# How a tuple of two whole numbers ends in a pickle.
+_A_PAIR = re.compile(rb"(K.|M..|J....)\x86", re.DOTALL)
 
 
 def index_in_layer(row: int, col: int) -> tuple[int, int]:
@@ -17,16 +22,42 @@ def index_in_layer(row: int, col: int) -> tuple[int, int]:
     return index
 
 
-def guarded(
-    body: Callable[..., Any], args: tuple[object, ...], keywords: dict[str, object] | None
-) -> Callable[..., Any]:
-    """What runs the tasks of a call on a grid with layers."""
-    if _IDS.isdisjoint(map(id, [*args, *(keywords or {}).values()])):
+def guarded(body: Callable[..., Any], places: list[int]) -> Callable[..., Any]:
+    """What runs a call's tasks, whose arguments at `places` are blocks with layers. An index may come by any way."""
+    if not _INDICES:
         return body
-    return lambda block, *rest: body(block.view(_Layers), *rest)
+    return lambda *args: body(*(arg.view(Layers) if at in places else arg for at, arg in enumerate(args)))
 
 
-class _Layers(np.ndarray[Any, Any]):
+def pickled(value: object) -> bytes:
+    """A pickle from which the indices in a value come back as themselves."""
+    plain = pickle.dumps(value, protocol=5)
+    if not (_INDICES and _A_PAIR.search(plain)):
+        return plain
+    _Pickler(file := io.BytesIO(), protocol=5).dump(value)
+    return pickle.dumps(_Pickled(file.getvalue()), protocol=5)
+
+
+class _Pickler(pickle.Pickler):
+    def persistent_id(self, value: Any) -> list[int] | None:
+        return list(value) if id(value) in _IDS else None
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, index: list[int]) -> tuple[int, int]:
+        return index_in_layer(*index)
+
+
+class _Pickled(bytes):
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _load, (bytes(self),)
+
+
+def _load(data: bytes) -> object:
+    return _Unpickler(io.BytesIO(data)).load()
+
+
+class Layers(np.ndarray[Any, Any]):
     """A block with all its layers. Its parts, and what is computed from it, are plain arrays."""
 
     def __getitem__(self, key: Any) -> Any:

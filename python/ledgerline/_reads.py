@@ -19,6 +19,7 @@ from ._variables import Outer, Variable
 
 _Part = tuple[types.FrameType, list[dis.Instruction]]
 _LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")
+_STORES = ("STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "STORE_ATTR")
 
 
 class Reads:
@@ -49,6 +50,11 @@ class Reads:
         reach.attributes |= self._named([], [(self._frame, self._block())], self.task_code)[1].attributes
         reach.explore({}, [("", field.owner.value())], given={})
         return outer.place.name in reach.attributes or bool(self.of([outer]))
+
+    def may_assign(self) -> set[str]:
+        """The names of the variables and attributes that the script may assign, from this call to the block's end."""
+        steps = [*self._block(), *(step for frame in self._callers() for step in _yet_to_run(frame))]
+        return {step.argval for step in steps if step.opname in _STORES} | _script.assigned_by_functions()
 
     def note_callers(self, function: str, outers: list[Outer]) -> bool:
         """Looks at what the functions between the block and this call go on to read. Says whether they are new.

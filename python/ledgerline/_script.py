@@ -13,6 +13,8 @@ from ._source import names_in, nodes_around, tree_of
 
 _LOOPS = (ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp)
 _SCOPES = (ast.Module, ast.FunctionDef, ast.Lambda)
+# Stands for a name that is computed.
+ANY_NAME = "*"
 
 
 def block_around(opener: types.FrameType) -> tuple[types.FrameType, range]:
@@ -51,6 +53,34 @@ def may_open_another_flow(frame: types.FrameType) -> bool:
 def mentions(name: str) -> bool:
     """Whether the source of the script, or of its own modules, uses a name."""
     return any(used == name for tree in _own_trees() for used, _ in names_in(tree))
+
+
+def assigned_by_functions() -> frozenset[str]:
+    """The outer variables and the attributes that any of their functions assigns, unless it sets up a new object."""
+    return _assigned_with(len(sys.modules))
+
+
+@functools.lru_cache(maxsize=1)
+def _assigned_with(_modules: int) -> frozenset[str]:
+    return frozenset(name for tree in _own_trees() for name in _assigned_in(tree))
+
+
+@functools.lru_cache(maxsize=64)
+def _assigned_in(tree: ast.Module) -> set[str]:
+    names = {ANY_NAME for name, _ in names_in(tree) if name in ("setattr", "globals", "exec", "__dict__", "patch")}
+    for function in (node for node in ast.walk(tree) if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)):
+        nodes = list(ast.walk(function))
+        # A generator's own variables change between the calls of its closures.
+        goes_on = any(isinstance(node, ast.Yield | ast.YieldFrom | ast.Await) for node in nodes)
+        for node in nodes:
+            match node:
+                case ast.Global(names=some) | ast.Nonlocal(names=some):
+                    names.update(some)
+                case ast.Attribute(ctx=ast.Store(), attr=name) if function.name not in ("__init__", "__post_init__"):
+                    names.add(name)
+                case ast.Name(ctx=ast.Store(), id=name) if goes_on:
+                    names.add(name)
+    return names
 
 
 def makes_unset_arrays() -> bool:

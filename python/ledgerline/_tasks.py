@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import operator
 import sys
 import types
 from collections.abc import Callable, Iterator
@@ -10,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._cells import Layers
 from ._native import quietly
 from ._values import without_padding
 
@@ -20,7 +22,11 @@ _IDENTITIES = [("os", "getpid"), ("os", "getppid"), ("socket", "gethostname"), (
 def copied(value: Any) -> Any:
     """A task's arguments. An array keeps its strides and alignment, on which compiled code may count."""
     if type(value) in (tuple, list):
-        return type(value)(map(copied, value))
+        parts = type(value)(map(copied, value))
+        # A cell's index is known by its identity.
+        return value if type(value) is tuple and all(map(operator.is_, parts, value)) else parts
+    if type(value) is Layers:
+        return copied(value.base).view(Layers)
     # The base of a tile's view is `...`.
     if not isinstance(getattr(value, "base", None), types.EllipsisType | _Memory):
         return copy.deepcopy(value)

@@ -11,7 +11,9 @@ import numpy as np
 from ._contents import is_fixed
 from ._names import assigned_in
 from ._native import Slot
+from ._reach import Place
 from ._reads import Reads
+from ._script import ANY_NAME
 from ._trials import Finding
 from ._variables import Outer, Variable
 
@@ -41,10 +43,10 @@ class Seen(NamedTuple):
 
 
 class AsCalled:
-    """Refuses any change to a variable that a waiting task of the pure kernel `name` reads.
+    """Sees to it that a task of the pure kernel `name` finds its variables as they were at its call.
 
-    Tasks overlap with the script, so nothing shows who made a change. If it might be a task's, as in a cache, or the
-    value is too large to compare around every task, the call must wait for its tasks instead.
+    Tasks may overlap with the script only if all their variables are constants. Otherwise the call waits for them.
+    A constant that changes all the same, by a way that no source shows, fails the run.
     """
 
     def __init__(self, name: str, reads: Reads) -> None:
@@ -52,16 +54,15 @@ class AsCalled:
         self.may_wait = True
         # A large read-only value is digested at its first call and at the flow's end.
         self._large: dict[Variable, Seen] = {}
-        self._named_by_script: set[Variable] = set()
         self._fixed: dict[Variable, object] = {}
 
     def allows_waiting(self, outers: list[Outer]) -> bool:
-        """Looks again at what the script names, when more of its code or the kernel's may have come into view."""
-        if self.may_wait:
-            self._named_by_script.clear()
+        """Looks again at what is assigned, when more of the script's code or the kernel's may have come into view."""
+        if self.may_wait and outers:
             self.note(outers)
             assigned = {name for code in list(self._reads.task_code) for name in assigned_in(code)}
-            self.may_wait &= not any(it.place.name in assigned or it.place.is_cached_property() for it in outers)
+            assigned |= self._reads.may_assign() if self.may_wait else set()
+            self.may_wait &= not any(_may_be_assigned(it.place, assigned) for it in outers)
         return self.may_wait
 
     def note(self, outers: Iterable[Outer]) -> list[Seen]:
@@ -82,9 +83,6 @@ class AsCalled:
             self._fixed[outer.variable] = value
             if is_large:
                 self._large[outer.variable] = seen
-        elif not is_large and (outer.variable in self._named_by_script or self._reads.may_fill(outer)):
-            # No task may change what the script reads.
-            self._named_by_script.add(outer.variable)
         else:
             self.may_wait = False
         return seen
@@ -111,3 +109,8 @@ class AsCalled:
                 "pure, so its tasks run later and would see the new value. Pass the value as an argument, or leave "
                 "out `pure=True`"
             )
+
+
+def _may_be_assigned(place: Place, assigned: set[str]) -> bool:
+    is_set_unseen = place.name.startswith("os.environ[") or place.is_cached_property()
+    return is_set_unseen or place.name in assigned or bool(place.keys and ANY_NAME in assigned)

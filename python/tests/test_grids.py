@@ -1,5 +1,6 @@
 """Tasks on one block, sweeps that only read, and maps with coordinates."""
 
+import collections
 import json
 import subprocess
 import sys
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 import rasterio
 import xarray as xr
-from conftest import ROOT, assert_same_bits, open_bug, started
+from conftest import ROOT, assert_same_bits, started
 
 PLACE = (10, 0, 500, 0, -20, 9000)
 
@@ -282,15 +283,20 @@ def test_a_sum_that_does_not_fit_its_type_fails(dtype):
     assert first == dtype(100)
 
 
-@open_bug
-def test_known_issue_an_index_inside_an_argument_takes_its_row_for_a_layer():
+@pytest.mark.parametrize("holder", [dict, collections.OrderedDict], ids=["copied", "pickled"])
+def test_an_index_may_reach_a_kernel_by_any_way(holder):
     @ll.kernel
-    def pour(h: ll.Update, source):
-        h[source["at"]] += 1
+    def pour(h: ll.Update, rain: ll.Read, source):
+        work[:] = rain[source["at"]]
+        h[source["at"]] += work
+        h[outer] += 10
 
+    work = np.zeros(2)
     with ll.Flow() as flow:
-        grid = flow.grid("h", (2, 6, 6), block=3)
+        grid, rain = flow.grid("h", (2, 6, 6), block=3), flow.grid("rain", (2, 6, 6), block=3, init=[[[1]], [[2]]])
         cell = grid.cell(0, 2)
-        cell.visit(pour, {"at": cell.index})
+        outer = cell.index
+        for _ in range(3):
+            cell.visit(pour, rain, holder(at=cell.index))
         flow.export(grid)
-    assert np.argwhere(ll.load()["h"]).tolist() == [[0, 0, 2], [1, 0, 2]], "known issue"
+    assert ll.load()["h"][:, 0, 2].tolist() == [33, 36] and ll.load()["h"].sum() == 69

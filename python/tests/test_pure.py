@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from conftest import assert_same_bits
 from test_program_order import STATE, both_ways, program
 
 # `hold` keeps the next kernel's tasks waiting until the script lets them go.
@@ -32,11 +33,18 @@ CHANGES = {
 
 @pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("calls", ["step.map(y)", "if t == 1: step(y[4])"], ids=["each round", "once"])
-def test_a_change_to_what_a_waiting_task_reads_fails_the_run(scene, change, calls):
+def test_a_task_sees_no_later_value_of_a_variable_that_the_script_changes(scene, change, calls):
     setup, store, load = CHANGES[change]
     Path("settings.py").write_text("dt = -1")
-    block = f"hold.map(y)\nfor t in range(3):\n    {store}\n    {calls}\ngo.set()"
-    error = scene.fail(*NODES, program(scene, HOLD + setup + pure(f"h += {load}"), block))
+    block = f"for t in range(3):\n    {store}\n    {calls}"
+    script = program(scene, setup + pure(f"time.sleep(0.02); h += {load}"), block)
+    assert_same_bits(scene.run(*NODES, script), scene.run("--sequential", script, out="alone"))
+
+
+def test_a_change_that_no_source_shows_fails_the_run(scene):
+    block = "hold.map(y)\nstep.map(y)\nvars(clock).update(dt=2)\ngo.set()"
+    before = HOLD + "clock = types.SimpleNamespace(dt=1)" + pure("h += clock.dt")
+    error = scene.fail(*NODES, program(scene, before, block))
     assert "changed after a call of step, which reads it" in error
 
 
@@ -88,11 +96,10 @@ def test_a_task_sees_a_large_array_as_it_was_at_the_call_however_briefly(scene, 
     assert (scene.run(*NODES, program(scene, before, block))["y"] == 1).all()
 
 
-def test_an_array_that_becomes_large_is_compared_for_the_call_that_still_waits(scene):
-    block = "step.map(y)\nflow.read(y)\nrain = np.zeros(1 << 21)\nhold.map(y)\nstep.map(y)\nrain[77] = 1\ngo.set()"
-    before = HOLD + "rain = np.zeros(100)" + pure("h += rain[77]")
-    error = scene.fail(*NODES, program(scene, before, f"{block}\nflow.read(y)\nrain[77] = 0"))
-    assert "`rain` changed after a call of step, which reads it" in error
+def test_so_it_does_an_array_that_becomes_large(scene):
+    block = "step.map(y)\nflow.read(y)\nrain = np.zeros(1 << 21)\nstep.map(y)\nrain[77] = 1\nflow.read(y)"
+    before = "rain = np.zeros(100)" + pure("time.sleep(0.02); h += rain[77]")
+    assert not scene.run(*NODES, program(scene, before, block))["y"].any()
 
 
 def test_a_task_has_the_decimal_precision_of_its_call(scene):
@@ -112,16 +119,18 @@ def test_a_change_after_the_tasks_have_ended_is_fine(scene, change, way):
     ("setup", "body", "meanwhile"),
     [
         ("dt = 2.0", "h += dt", "dt = 1.0 + t / t"),
+        ("dt = 1.0\ndef twice(it): return 2 * it", "h += twice(dt)", "other = dt"),
         ("known = {}", "h += known.setdefault(h[0], 2)", "pass"),
         ("table = None", "global table; table = table or [2]; h += table[0]", "pass"),
         ("rates = np.full(1 << 20, 2.0)", "h += rates[77]", "pass"),
     ],
-    ids=["an equal value", "a cache", "a table made at first use", "a large array that only tasks name"],
+    ids=["an equal value", "constants", "a cache", "a table made at first use", "a large array that only tasks name"],
 )
 def test_what_changes_no_result_is_fine(scene, setup, body, meanwhile):
-    # A call waits for tasks that may change what they read, so those can't be held.
+    # Only tasks that read nothing but constants outlast their call, so no others can be held.
     block = (
-        "hold.map(y)\n" * (meanwhile != "pass") + f"for t in range(1, 4):\n    step.map(y)\n    {meanwhile}\ngo.set()"
+        "hold.map(y)\n" * (meanwhile == "other = dt")
+        + f"for t in range(1, 4):\n    step.map(y)\n    {meanwhile}\ngo.set()"
     )
     assert (scene.run(*NODES, program(scene, HOLD + setup + pure(body), block))["y"] == 6).all()
 
@@ -147,10 +156,13 @@ def test_a_task_has_the_error_state_and_the_context_of_its_call(scene, way):
     assert scene.run(*way.split(), program(scene, before, block))["y"].tolist() == [102] + [52] * 5
 
 
-@pytest.mark.xfail(reason="known issue: variables are compared only before and after a task", raises=AssertionError)
-def test_known_issue_a_change_that_is_undone_within_one_task_is_not_seen(scene):
-    before = "import threading\nturn, dt = threading.Barrier(2), 1" + pure(
-        "turn.wait(); turn.wait(); h += dt; turn.wait(); turn.wait()"
-    )
-    block = "step(y[0])\nfor value in 2, 1:\n    turn.wait()\n    dt = value\n    turn.wait()"
-    assert scene.run("--nodes", 1, "--audit", 0, program(scene, before, block))["y"][0] == 1
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_task_sees_no_change_that_is_undone_while_it_runs(scene, change):
+    setup, store, load = CHANGES[change]
+    Path("settings.py").write_text("dt = -1")
+    before = f"import threading\nat = ll.local(lambda: [threading.Event() for _ in range(4)])\n{setup}"
+    before += pure(f"at()[0].set(); at()[1].wait(1); h += {load}; at()[2].set(); at()[3].wait(1)")
+    block = f"t = 1\n{store}\nstep(y[0])\nfor t, turn in (2, 0), (1, 2):\n"
+    block += f"    at()[turn].wait()\n    {store}\n    at()[turn + 1].set()\nstep(y[1])"
+    first, second, *_ = scene.run("--nodes", 1, "--audit", 0, program(scene, before, block))["y"]
+    assert first == second

@@ -33,7 +33,7 @@ impl Cell {
 impl Cell {
     /// Its row and column in each layer of the array that a kernel gets for its block, which begins with the halo.
     #[getter]
-    fn index<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+    pub fn index<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         match self.block.layers {
             1 => Ok(self.index.into_pyobject(py)?.into_any()),
             _ => py.import("ledgerline._cells")?.call_method1("index_in_layer", self.index),

@@ -225,8 +225,11 @@ impl Grid {
         let mut blocks = only.map_or(0..this.tiles.len(), |block| block.index..block.index + 1);
         let manner = kernel.pass_call(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
         let mut call = kernel.call(operands)?;
-        if let (Body::Python(body), 2..) = (&mut call.body, this.layout.layers) {
-            let guarded = py.import("ledgerline._cells")?.call_method1("guarded", (&**body, args, keywords))?;
+        let grids = (!reads).then_some(Some(this)).into_iter().chain(call.operands.iter().map(Operand::grid));
+        let layered =
+            Vec::from_iter(grids.enumerate().filter_map(|(at, grid)| (grid?.layout.layers > 1).then_some(at)));
+        if let (Body::Python(body), [_, ..]) = (&mut call.body, &layered[..]) {
+            let guarded = py.import("ledgerline._cells")?.call_method1("guarded", (&**body, layered))?;
             *body = Arc::new(guarded.unbind());
         }
         let call = Arc::new(call);
@@ -291,7 +294,9 @@ impl Grid {
             let size = format!("which has {rows} rows and {cols} columns");
             return Err(PyIndexError::new_err(format!("the cell ({row}, {col}) is outside `{name}`, {size}")));
         }
-        Ok(Cell::new(this, row as usize, col as usize))
+        let cell = Cell::new(this, row as usize, col as usize);
+        // Calls must know of the index, even if only a kernel asks for it.
+        cell.index(this.py()).map(|_| cell)
     }
 
     /// The shape of the whole grid, with layers first if there are several.
