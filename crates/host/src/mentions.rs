@@ -23,6 +23,11 @@ impl Code {
         Self::read(files, |path| std::fs::read(path))
     }
 
+    /// Like [`Code::of`], without the executables.
+    pub fn source_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
+        Self::read(files, |_| Ok(Vec::new()))
+    }
+
     /// Like [`Code::of`], with only the sections of an executable that hold its strings.
     pub(crate) fn strings_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
         Self::read(files, |path| constants_of(path).map_or_else(|| std::fs::read(path), Ok))
