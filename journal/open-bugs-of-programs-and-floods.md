@@ -7,7 +7,6 @@ Only one assertion of each may fail, so a broken set-up doesn't pass for the bug
 
 | what happens | cause | in 0.6.0 |
 | --- | --- | --- |
-| A resume is refused for an old log that Fortran opens, closes, and writes over a second later | Opening and closing makes a file an input, so that a user's later edit counts | resumed |
 
 A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s for 3.2 s with 30 early exports. That is [a known cost](bug-a-cut-off-childs-value-was-saved.md).
 
@@ -15,7 +14,6 @@ A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s 
 
 | what happens | found by a model testing | cause |
 | --- | --- | --- |
-| A resume on a cluster mixes two versions of an undeclared file: 5,997 for 6,000 | its own fix | Only `run` watches what a program reads |
 | Undeclared zeros with a low, winding rim are a sea | the README's limits | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |
 
 ## Once called limits
@@ -34,6 +32,5 @@ The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there
 
 ## With no test
 
-- `--resume` misses a program that rewrites its own input within a second of reading it. On a slow machine, a test of that could pass by luck.
 - A state that 0.6.0 kept, with water in a notch that it cut too far, can't be continued.
-- The tests cover `resume` but not `submit --store --resume`, and a saved process id but not a saved, cached draw.
+- The tests cover a saved process id but not a saved, cached draw.

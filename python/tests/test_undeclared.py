@@ -8,7 +8,7 @@ from pathlib import Path
 
 import ledgerline as ll
 import pytest
-from conftest import COMMAND, PATIENCE, open_bug, started
+from conftest import COMMAND, PATIENCE, started
 from test_requirements import has_saved, until
 
 SCRIPT = """
@@ -184,7 +184,10 @@ def test_a_wrapper_hides_no_program_that_was_killed_before_its_flow(scene):
 
 AS_FORTRAN_LOGS = """
 import ctypes, threading
-os.close(ctypes.CDLL(None).open(b"log", os.O_RDWR))
+opened = ctypes.CDLL(None).open(b"log", os.O_RDWR)
+if {is_read}:
+    os.read(opened, 9)
+os.close(opened)
 def append():
     while not os.path.isdir("go"):
         time.sleep(0.02)
@@ -194,12 +197,12 @@ threading.Thread(target=append).start()
 """
 
 
-@open_bug
-def test_known_issue_an_old_log_that_is_closed_before_its_first_write_stops_a_resume(scene):
+@pytest.mark.parametrize("is_read", [False, True])
+def test_an_old_log_that_is_closed_before_its_first_write_may_grow_unless_it_was_read(scene, is_read):
     def let_it_write():
         Path("go").mkdir()
         until(lambda: Path("log").stat().st_size > 3)
 
     Path("log").write_text("old")
-    killed(scene, AS_FORTRAN_LOGS, meanwhile=let_it_write)
-    assert scene.completes("--nodes", 1, "--resume", "model.py"), "known issue"
+    killed(scene, AS_FORTRAN_LOGS.format(is_read=is_read), meanwhile=let_it_write)
+    assert scene.completes("--nodes", 1, "--resume", "model.py") != is_read

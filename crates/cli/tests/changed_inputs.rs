@@ -123,8 +123,39 @@ fn with_writes_through_an_old_mapping(folder: &str, bytes: &[u8]) -> Ended {
     run.wait()
 }
 
+/// Whether a run fails or is right, if its input in memory is 2 during step 2 alone. It is mapped before the run or during it.
+fn withstands_an_undone_write(options: &str, is_mapped_before: bool) -> bool {
+    let (scene, input) = (Scene::new(), tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
+    scene.script("model", &format!("exec '{}' {STEPS} $1 signs", example("rain_total").display()));
+    fs::write(&input, "1").unwrap();
+    // SAFETY: nothing else changes the file.
+    let map = || unsafe { memmap2::MmapMut::map_mut(input.as_file()) }.unwrap();
+    let mut mapping = is_mapped_before.then(map);
+    (1..=2).for_each(|step| fs::create_dir_all(scene.path(&format!("signs/brake-{step}"))).unwrap());
+    let run = scene.start(options, &format!("./model {}", input.path().display()));
+    for (step, byte) in [(1, b'2'), (2, b'1')] {
+        support::wait_for("the step", || scene.path(&format!("signs/reached-{step}")).exists().then_some(()));
+        let mapping = mapping.get_or_insert_with(map);
+        // After a read, a write moves no time.
+        assert_ne!(std::hint::black_box(mapping[0]), byte);
+        mapping[0] = byte;
+        fs::remove_dir(scene.path(&format!("signs/brake-{step}"))).unwrap();
+    }
+    let ended = run.wait();
+    ended.output.contains("changed while the run was using it")
+        || number(&scene, "out/sum.bin") == (1..=STEPS).sum::<u64>()
+}
+
+#[test]
+#[ignore = "needs namespaces"]
+fn a_write_through_an_old_mapping_in_memory_that_is_undone_changes_no_result() {
+    for options in ["--sequential --audit 0", "--nodes 2 --save-every never --audit 0"] {
+        assert!(withstands_an_undone_write(options, true), "{options}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_an_input_in_memory_can_be_changed_and_changed_back_through_a_mapping() {
-    assert_eq!(with_writes_through_an_old_mapping("/dev/shm", &[2, 1]).code, Some(1), "known issue");
+    assert!(withstands_an_undone_write("--sequential --audit 0", false), "known issue");
 }

@@ -51,6 +51,14 @@ fn first_day() -> Scene {
 }
 
 #[test]
+fn a_damaged_report_does_not_switch_off_the_check_of_the_files() {
+    let scene = first_day();
+    let report = fs::read_to_string(scene.path("out/report.json")).unwrap();
+    fs::write(scene.path("out/report.json"), report.replace("checksums", "checksumr")).unwrap();
+    scene.ledgerline("verify out flood day.toml").says(1, &["report.json has other bytes"]);
+}
+
+#[test]
 fn recomputing_compares_the_programs_fields() {
     let scene = first_day();
     let mut report = ledgerline_results::Report::read(&scene.path("out")).unwrap().extra;

@@ -191,6 +191,7 @@ fn a_thousand_frames_of_rain_that_an_earlier_release_recorded_one_by_one_are_che
     write("storm.toml", &format!("{keys}\nrain_mm_h = [{}]", frames.join(",")));
     let mut report = scene.start("--nodes 1", "flood storm.toml").wait().complete().report;
     (report["provenance"]["release"], report["provenance"]["inputs"]) = ("0.5.0".into(), recorded.into());
+    report.as_object_mut().unwrap().remove("report_crc32");
     std::fs::write(scene.path("out/report.json"), report.to_string()).unwrap();
     scene.ledgerline("verify out flood storm.toml").says(1, &["partly verified", "may or may not be"]);
     std::fs::write(scene.path("500.asc"), grid(20)).unwrap();

@@ -118,6 +118,11 @@ impl Pin {
         self.0.kind == Kind::Program
     }
 
+    /// Whether it is one input file on a tmpfs or the like.
+    pub fn is_in_memory(&self) -> bool {
+        self.0.kind == Kind::Input && self.0.files.iter().any(|file| file.is_in_memory)
+    }
+
     /// Whether it is a [`Pin::copy`].
     pub fn is_copy(&self) -> bool {
         self.0.kind == Kind::Copy

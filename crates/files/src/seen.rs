@@ -82,7 +82,7 @@ pub(crate) struct SeenFile {
     /// Without it only the inode, the length and the time of modification count.
     hash: Option<Hash>,
     /// No write through a mapping moves the times of such a file.
-    is_in_memory: bool,
+    pub is_in_memory: bool,
 }
 
 impl SeenFile {

@@ -73,6 +73,8 @@ pub struct Exec {
     pub unset: Vec<OsString>,
     /// Its working folder, if not this process's.
     pub folder: Option<OsString>,
+    /// What it reads in place of some of its inputs.
+    pub copies: Vec<crate::PrivateCopy>,
 }
 
 impl Exec {
@@ -85,6 +87,7 @@ impl Exec {
             env: own.collect(),
             unset: command.get_envs().filter(|(_, value)| value.is_none()).map(|(name, _)| name.into()).collect(),
             folder: command.get_current_dir().map(Into::into),
+            copies: Vec::new(),
         }
     }
 

@@ -8,6 +8,7 @@ mod mentions;
 mod node;
 pub mod once;
 mod printout;
+mod private_copies;
 mod process;
 mod questions;
 mod reread;
@@ -37,6 +38,7 @@ use tokio::task::JoinSet;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
+pub use private_copies::PrivateCopy;
 pub use process::{Machine, Ports, raise_descriptor_limit};
 pub use reread::{Reread, reread};
 pub use strays::end_strays;

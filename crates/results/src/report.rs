@@ -119,6 +119,13 @@ impl Report {
         text(seal_of(&text(String::new())))
     }
 
+    /// Whether the report in the output folder `out` has a checksum of itself, which no longer holds.
+    pub fn is_altered(out: &Path) -> bool {
+        let text = fs::read_to_string(out.join(REPORT_FILE)).unwrap_or_default();
+        serde_json::from_str::<Versioned<Self>>(&text)
+            .is_ok_and(|it| ![String::new(), seal_of(&text)].contains(&it.report_crc32))
+    }
+
     /// Whether the file at `path` is a report that a run wrote, and that nobody has edited.
     pub(crate) fn is_unedited(path: &Path) -> bool {
         let is_sealed =

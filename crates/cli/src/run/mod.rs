@@ -154,7 +154,7 @@ impl Launch {
         }
         let request = Request {
             watch,
-            exec: Exec::of(&job.command()),
+            exec: Exec { copies: self.checked.copies.clone(), ..Exec::of(&job.command()) },
             pins: pins.clone(),
             check_inputs: ledgerline_chunks::objects::check_unchanged,
             reads_by_chunk: job.reads_by_chunk(),
@@ -216,7 +216,8 @@ impl Launch {
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
         let (machine, name) = (Machine::on_loopback()?, job.program.display());
-        let child = Supervised::start(&machine, Exec::of(&command)).await;
+        let child =
+            Supervised::start(&machine, Exec { copies: self.checked.copies.clone(), ..Exec::of(&command) }).await;
         let mut child = child.with_context(|| format!("can't start {name}"))?;
         let signal = tokio::select! {
             _ = child.wait() => None,
@@ -241,14 +242,8 @@ impl Launch {
             (Some(why), false) => bail!("{name} ended with {status}: {why}"),
         }
         // Each flow has checked the inputs as it ended. Since then, results may have replaced those in this folder.
-        let is_outside = |pin: &&Pin| !resolved(pin.absolute()).starts_with(self.folder.out());
-        self.checked
-            .start
-            .pinned
-            .iter()
-            .filter(is_outside)
-            .try_for_each(Pin::check_fully)
-            .map_err(|why| anyhow!(why))?;
+        let is_outside = |pin: &&Pin| !pin.is_program() && !resolved(pin.absolute()).starts_with(self.folder.out());
+        self.checked.pins.iter().filter(is_outside).try_for_each(Pin::check_fully).map_err(|why| anyhow!(why))?;
         ledgerline_host::disk::blocking(ledgerline_chunks::objects::check_unchanged).await?;
         let no_results = || exit::bad_input(format!("{name} ended without results: is it a Ledgerline program?"));
         self.report = self.folder.complete_pending()?.ok_or_else(no_results)?;

@@ -6,14 +6,16 @@ use std::path::Path;
 use anyhow::Result;
 use ledgerline_core::Digest;
 use ledgerline_files::in_parallel;
-use ledgerline_results::{Checksum, dump_file, published_files};
+use ledgerline_results::{Checksum, REPORT_FILE, Report, dump_file, published_files};
 
 use super::{Findings, Results};
 
 /// Checks that each result file has the bytes that its owners delivered. One that `fetch --only` left out may be missing.
 pub(super) fn check_results(dir: &Path, found: &Results) -> Result<Findings> {
     let (checksums, mut findings) = (&found.report.checksums, Findings::default());
-    if checksums.is_empty() {
+    if Report::is_altered(dir) {
+        findings.add(|| format!("{REPORT_FILE} has other bytes than the run wrote"));
+    } else if checksums.is_empty() {
         return check_results_without_checksums(dir, found);
     }
     let added = found.report.not_fetched.iter().filter(|(name, _)| dir.join(name).exists());

@@ -172,33 +172,26 @@ impl Folders {
 
     /// What has been done since the last call, in order.
     pub fn acts(&mut self) -> Vec<(PathBuf, Act)> {
-        let Some(events) = &self.events else { return Vec::new() };
-        let (mut buffer, mut acts) = ([MaybeUninit::uninit(); 16 << 10], Vec::new());
-        // A busy program never lets the queue run dry. No event has under 16 bytes.
-        let most = rustix::io::ioctl_fionread(events).unwrap_or(1 << 20) / 16;
-        let (mut reader, mut count) = (inotify::Reader::new(events, &mut buffer), 0);
-        while (count < most || !reader.is_buffer_empty())
-            && let Ok(event) = reader.next()
-        {
-            count += 1;
-            self.has_lost_events |= event.events().contains(ReadFlags::QUEUE_OVERFLOW);
-            let act = match event.events() {
+        let mut acts = Vec::new();
+        each_event(self.events.as_ref(), |flags, watch, name| {
+            self.has_lost_events |= flags.contains(ReadFlags::QUEUE_OVERFLOW);
+            let act = match flags {
                 ReadFlags::OPEN => Act::Open,
                 ReadFlags::CLOSE_NOWRITE => Act::Read,
                 ReadFlags::MODIFY => Act::Write,
                 ReadFlags::CLOSE_WRITE => Act::Finish,
                 ReadFlags::CREATE | ReadFlags::DELETE | ReadFlags::MOVED_FROM | ReadFlags::MOVED_TO => Act::Replace,
                 ReadFlags::DELETE_SELF => Act::Replace,
-                flags if flags == ReadFlags::OPEN | ReadFlags::ISDIR && event.file_name().is_none() => Act::List,
-                _ => continue,
+                flags if flags == ReadFlags::OPEN | ReadFlags::ISDIR && name.is_none() => Act::List,
+                _ => return,
             };
-            let Some(place) = self.watched.get(&event.wd()) else { continue };
+            let Some(place) = self.watched.get(&watch) else { return };
             if act == Act::List && self.listed_by_others.contains(place) {
-                continue;
+                return;
             }
-            let file = event.file_name().map_or(place.clone(), |name| place.join(OsStr::from_bytes(name.to_bytes())));
+            let file = name.map_or(place.clone(), |name| place.join(name));
             acts.extend((!is_read_by_others(&file)).then_some((file, act)));
-        }
+        });
         acts
     }
 
@@ -210,5 +203,20 @@ impl Folders {
             fs::read_dir(place).into_iter().flatten().flatten().map(|it| it.path()).chain([place.clone()])
         });
         files.filter(|file| !file.is_symlink() && file.is_file() && !is_read_by_others(file)).collect()
+    }
+}
+
+/// Gives `take` the events that are queued, each with its watch and its file's name.
+pub(super) fn each_event(events: Option<&OwnedFd>, mut take: impl FnMut(ReadFlags, i32, Option<&OsStr>)) {
+    let Some(events) = events else { return };
+    let mut buffer = [MaybeUninit::uninit(); 16 << 10];
+    // A busy program never lets the queue run dry. No event has under 16 bytes.
+    let most = rustix::io::ioctl_fionread(events).unwrap_or(1 << 20) / 16;
+    let (mut reader, mut count) = (inotify::Reader::new(events, &mut buffer), 0);
+    while (count < most || !reader.is_buffer_empty())
+        && let Ok(event) = reader.next()
+    {
+        count += 1;
+        take(event.events(), event.wd(), event.file_name().map(|name| OsStr::from_bytes(name.to_bytes())));
     }
 }

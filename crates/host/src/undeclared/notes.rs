@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, io};
@@ -82,6 +84,8 @@ pub(super) enum Look {
     Listed(Vec<OsString>),
     /// The run wrote over it just after reading it, so what it read is gone.
     Overwritten,
+    /// The length and hash of a log that was opened and not read, and may grow.
+    Beginning(u64, [u8; 32]),
 }
 
 impl Look {
@@ -104,6 +108,9 @@ impl Note {
             None | Some(Look::Listed(_)) => true,
             Some(_) if self.role == Role::MadeAndRead && !path.exists() => true,
             Some(Look::Hashed(hash)) => path.is_file() && hash_file(path).is_ok_and(|now| now == *hash),
+            Some(Look::Beginning(bytes, hash)) => File::open(path).is_ok_and(|file| {
+                blake3::Hasher::new().update_reader(file.take(*bytes)).is_ok_and(|now| now.finalize() == *hash)
+            }),
             Some(Look::Link(target)) => around.name_of(&resolved(path)) == *target,
             Some(then) => Look::dated(path) == *then,
         }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use ledgerline_core::control::{FileRead, FileVersion};
 use ledgerline_files::{about, hash_file, resolved};
 
+use super::accesses::Accesses;
 use super::folders::{Folders, Surroundings};
 use super::notes::{ALL_NAMED, Act, Look, Note, Notes, Role, hash_of, hash_of_variable};
 use super::{listings, named};
@@ -36,6 +37,7 @@ pub struct Watch(Arc<Mutex<Watcher>>);
 struct Watcher {
     around: Surroundings,
     folders: Folders,
+    accesses: Accesses,
     told: File,
     told_path: PathBuf,
     /// The start of a record that has not all arrived.
@@ -49,6 +51,8 @@ struct Watcher {
     first_reads: HashMap<OsString, (Instant, Act)>,
     /// The files that were open and unwritten at the last save, and that somebody has opened again: when, and how they looked.
     reopened: HashMap<OsString, (Instant, Option<Look>)>,
+    /// Those that count only since they were opened for update and closed.
+    only_opened: HashSet<OsString>,
     /// Whether a script tells what it opens.
     has_script: bool,
     hashed_bytes: u64,
@@ -72,6 +76,10 @@ impl Watch {
         now.variables.extend(named.chain([ALL_NAMED]).map(|name| (name.into(), hash_of_variable(name))));
         let watch = Self(Arc::new(Mutex::new(Watcher {
             folders: Folders::watch(&around),
+            accesses: store
+                .as_ref()
+                .map(|_| Accesses::in_folders(around.folders.iter().chain([&around.working_folder])))
+                .unwrap_or_default(),
             began: changed(&told_path).unwrap_or_default(),
             now,
             around,
@@ -81,6 +89,7 @@ impl Watch {
             unseen: Vec::new(),
             first_reads: HashMap::new(),
             reopened: HashMap::new(),
+            only_opened: HashSet::new(),
             has_script: false,
             hashed_bytes: 0,
             own_reads: HashSet::new(),
@@ -164,12 +173,20 @@ impl Watcher {
         }
         self.catch_up();
         self.note_links();
+        for (name, note) in &mut self.now.files {
+            if let Some(Look::Beginning(_, hash)) = note.look
+                && !self.accesses.is_unread(&self.around.working_folder.join(name))
+            {
+                note.look = Some(Look::Hashed(hash));
+            }
+        }
         self.first_reads.clear();
     }
 
     fn catch_up(&mut self) {
         // Whatever a script did before it told of something is then in the kernel's queue.
         _ = self.told.read_to_end(&mut self.unread);
+        self.accesses.hear();
         self.has_script |= !self.unread.is_empty();
         self.hear_folders();
         let whole = self.unread.iter().rposition(|&byte| byte == 0).map_or(0, |last| last + 1);
@@ -220,7 +237,8 @@ impl Watcher {
             return source_of(file).filter(|_| act == Act::Read).into_iter().for_each(|source| self.note(&source, act));
         }
         let name = self.around.name_of(file);
-        if let Some(input) = self.edited_while_open(&name, act).or_else(|| self.overwritten(file, &name, act)) {
+        let edited = self.edited_while_open(&name, act).or_else(|| self.overwritten(file, &name, act));
+        if let Some(input) = edited.or_else(|| self.old_log(file, &name, act)) {
             return self.correct(name, Note { role: Role::Input, look: Some(input) });
         }
         let before = self.now.files.get(&name);
@@ -274,6 +292,20 @@ impl Watcher {
         self.first_reads.remove(name).map(|_| Look::Overwritten)
     }
 
+    /// How a file must begin that has been opened and closed unread, if this act is the first write to it.
+    fn old_log(&mut self, file: &Path, name: &OsStr, act: Act) -> Option<Look> {
+        let note = self.now.files.get(name)?;
+        if (note.role, act) == (Role::Opened, Act::Finish) {
+            self.only_opened.insert(name.into());
+        }
+        let is_first = matches!(act, Act::Read | Act::Write) && self.only_opened.remove(name);
+        let was_a_glance = self.first_reads.get(name).is_some_and(|(read, _)| read.elapsed() < GLANCE);
+        let Some(Look::Hashed(hash)) = note.look else { return None };
+        let bytes = *self.folders.lengths.get(file)?;
+        (is_first && act == Act::Write && !was_a_glance && self.accesses.is_unread(file))
+            .then_some(Look::Beginning(bytes, hash))
+    }
+
     fn look_at(&mut self, name: &OsStr) {
         let Some(note) = self.now.files.get_mut(name).filter(|it| it.role.counts() && it.look.is_none()) else {
             return;
@@ -282,8 +314,10 @@ impl Watcher {
         let look = if file.is_dir() { Look::Listed(listings::names_in(&file)) } else { Look::dated(&file) };
         if let Look::Dated(bytes @ ..=HASHED_FILE_BYTES, ..) = *note.look.insert(look)
             && self.hashed_bytes + bytes <= HASHED_BYTES
-            && let text = named::settings(&file)
-            && let Ok(hash) = text.as_ref().map_or_else(|| hash_file(&file), |text| Ok(blake3::hash(text).into()))
+            && let text = self.accesses.unheard(&file, || named::settings(&file))
+            && let Ok(hash) = text
+                .as_ref()
+                .map_or_else(|| self.accesses.unheard(&file, || hash_file(&file)), |text| Ok(blake3::hash(text).into()))
         {
             (note.look, self.hashed_bytes) = (Some(Look::Hashed(hash)), self.hashed_bytes + bytes);
             let settings =

@@ -1,0 +1,11 @@
+# A wrapper hid a program that was killed before its flow
+
+**Found by** a model testing the command. The spin-up passed for the whole run.
+
+**Cause.** Only an exit handler left the mark.
+
+**Fix.** A program leaves it as it loads the library, and takes it back as it exits. A worker of its own parent's executable leaves none, since pools kill those.
+
+**No fix for one that never loads it.** The shell reaps `./absent | cat`, and no code of ours runs there. Even a tracer could not tell that from `./optional || true`, which must pass.
+
+**Test.** `test_a_wrapper_hides_no_program_that_was_killed_before_its_flow`.

@@ -1,0 +1,9 @@
+# A resume missed a variable outside Python
+
+**Found by** a model testing resumes. `RAIN_RATE` changed, and the run went on.
+
+**Cause.** Only Python told which variables it asked for.
+
+**Fix.** A variable counts if the program or one that it wraps mentions it, by the rule that `submit` uses. Those of a login, a terminal or a batch job don't.
+
+**Test.** `a_resume_sees_a_variable_that_a_wrapper_or_its_executable_names`.

@@ -1,0 +1,9 @@
+# `verify` rewrote an output folder
+
+**Found by** a model testing upkeep. A model reading the code added that a killed `verify` lost the copies of single files.
+
+**Cause.** Folders were not copied, since they may be huge. The copies lay in a scratch folder, which the next command deletes.
+
+**Fix.** In a folder, the files from the time of the run are kept, and small older ones too unless it holds the working folder. Newer ones are somebody else's, and are never put back. The copies outlast a kill or a failure, and the command says where they are.
+
+**Test.** `verify_leaves_an_output_folder_as_the_run_wrote_it` and `a_killed_verify_leaves_a_copy_of_the_runs_output`.
