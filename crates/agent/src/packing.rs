@@ -70,6 +70,13 @@ impl Remains {
         names.filter(|name| is_earlier(name)).chain([LIST.into()]).filter_map(|name| read(logs.join(name))).collect()
     }
 
+    /// The run's latest list, if the damaged copies in two of `all` have it between them.
+    pub fn mend_list(all: &[Self], run: RunId) -> Option<PackingList> {
+        let copies = Vec::from_iter(all.iter().flat_map(|it| fs::read(it.0.join(format!("logs/{run}/{LIST}")))));
+        let pairs = copies.iter().zip(copies.iter().cycle().skip(1)).map(|(a, b)| [a.clone(), b.clone()]);
+        pairs.flat_map(ledgerline_blobs::splices).find_map(|file| PackingList::open(&file).ok())
+    }
+
     /// Writes a part to a file, if the damaged copies in two of `all` have it between them.
     pub fn mend(all: &[Self], part: Blob, to: PathBuf) -> io::Result<Option<PathBuf>> {
         let stores = Vec::from_iter(all.iter().map(|it| it.0.join(STORE)));

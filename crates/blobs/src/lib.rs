@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{put, put_stored, read};
 pub use excerpt::{Excerpter, Original, read_excerpt};
+pub use mend::splices;
 pub use protocol::Way;
 pub use relay::{Relay, route};
 use spans::Spans;

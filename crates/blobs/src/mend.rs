@@ -17,8 +17,13 @@ use crate::Blob;
 const PIECE_BYTES: u64 = 256 << 10;
 /// What a bad sector costs.
 const PAGE_BYTES: usize = 4096;
-/// Each doubles the tries. Beyond this many, the nearest two count as one.
-const MOST_DISPUTES: usize = 10;
+/// Damage often begins and ends at a multiple of this.
+const SECTOR_BYTES: u64 = 512;
+
+/// Each dispute doubles the tries, and a try takes longer in a larger file. Beyond this many, the nearest two count as one.
+fn most_disputes(bytes: u64) -> usize {
+    22_usize.saturating_sub((bytes / PIECE_BYTES + 1).ilog2() as usize).clamp(10, 14)
+}
 
 /// Where each of a blob's pieces begins.
 pub(crate) fn starts(blob: Blob) -> impl Iterator<Item = u64> {
@@ -36,9 +41,10 @@ pub(crate) fn piece(copy: &File, blob: Blob, start: u64) -> Vec<u8> {
 
 /// Writes `blob` if the two copies have all of it between them, and says whether they do. It blocks.
 pub(crate) fn splice(copies: [&File; 2], blob: Blob, to: &Path) -> io::Result<bool> {
-    let pair = Pair { copies, blob, disputes: disputes(copies, blob) };
+    let differing = starts(blob).flat_map(|start| differences(start, copies.map(|copy| piece(copy, blob, start))));
+    let pair = Pair { copies, blob, disputes: disputes(differing, most_disputes(blob.bytes)) };
     let mut hashes = HashMap::new();
-    let Some(choice) = (0..1 << pair.disputes.len()).find(|&choice| pair.hash(choice, &mut hashes) == blob.hash) else {
+    let Some(choice) = choices(pair.disputes.len()).find(|&choice| pair.hash(choice, &mut hashes) == blob.hash) else {
         return Ok(false);
     };
     let mut file = File::create(to)?;
@@ -47,21 +53,56 @@ pub(crate) fn splice(copies: [&File; 2], blob: Blob, to: &Path) -> io::Result<bo
     Ok(Blob::of_path(to)? == blob)
 }
 
-/// The stretches in which the copies differ.
-fn disputes(copies: [&File; 2], blob: Blob) -> Vec<Range<u64>> {
+/// The ways to make a small file from two damaged copies, for a caller that can tell the right one.
+pub fn splices(mut copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
+    let bytes = copies[0].len().max(copies[1].len());
+    copies.iter_mut().for_each(|copy| copy.resize(bytes, 0));
+    let disputes = disputes(differences(0, copies.clone()), most_disputes(u64::MAX));
+    choices(disputes.len()).map(move |choice| {
+        let mut file = copies[0].clone();
+        for range in chosen(&disputes, choice).map(|it| it.start as usize..it.end as usize) {
+            file[range.clone()].copy_from_slice(&copies[1][range]);
+        }
+        file
+    })
+}
+
+fn differences(start: u64, [first, second]: [Vec<u8>; 2]) -> impl Iterator<Item = u64> {
+    (start..).zip(first.into_iter().zip(second)).filter_map(|(at, (a, b))| (a != b).then_some(at))
+}
+
+/// At `most` so many stretches, which have all the `differing` bytes.
+fn disputes(differing: impl Iterator<Item = u64>, most: usize) -> Vec<Range<u64>> {
     let mut disputes = Vec::<Range<u64>>::new();
-    for start in starts(blob) {
-        let [first, second] = copies.map(|copy| piece(copy, blob, start));
-        for (at, _) in (start..).zip(first.iter().zip(&second)).filter(|(_, (a, b))| a != b) {
-            disputes.push(at..at + 1);
-            let gap = |next: usize| disputes[next].start - disputes[next - 1].end;
-            let nearest = (1..disputes.len()).min_by_key(|&next| gap(next));
-            if let Some(next) = nearest.filter(|&next| gap(next) == 0 || disputes.len() > MOST_DISPUTES) {
-                disputes[next - 1].end = disputes.remove(next).end;
-            }
+    for at in differing {
+        match disputes.last_mut() {
+            Some(last) if last.end == at && !at.is_multiple_of(SECTOR_BYTES) => last.end += 1,
+            _ => disputes.push(at..at + 1),
+        }
+        if disputes.len() > most {
+            let next =
+                (1..disputes.len()).min_by_key(|&next| distance(disputes[next - 1].end - 1, disputes[next].start));
+            let next = next.expect("there are several");
+            disputes[next - 1].end = disputes.remove(next).end;
         }
     }
     disputes
+}
+
+/// How likely two bytes are to be damaged in different copies. Among near ones, a page's border counts for more than a sector's.
+fn distance(before: u64, after: u64) -> (u64, u32) {
+    ((after - before) / SECTOR_BYTES, (before ^ after).ilog2())
+}
+
+/// All choices, first those that change sides least often.
+fn choices(disputes: usize) -> impl Iterator<Item = Choice> {
+    let mut all = Vec::from_iter(0..1 << disputes);
+    all.sort_by_key(|choice: &Choice| (choice ^ (choice >> 1)).count_ones());
+    all.into_iter()
+}
+
+fn chosen(disputes: &[Range<u64>], choice: Choice) -> impl Iterator<Item = &Range<u64>> {
+    disputes.iter().enumerate().filter_map(move |(bit, dispute)| (choice >> bit & 1 == 1).then_some(dispute))
 }
 
 /// A bit for each dispute, which is set if the second copy is believed there.
@@ -77,8 +118,7 @@ impl Pair<'_> {
     /// The bytes of a piece that are taken from the second copy.
     fn patches(&self, start: u64, choice: Choice) -> Vec<Range<usize>> {
         let within = |at: u64| at.saturating_sub(start).min(PIECE_BYTES) as usize;
-        let chosen = self.disputes.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1);
-        chosen.map(|(_, it)| within(it.start)..within(it.end)).filter(|it| !it.is_empty()).collect()
+        chosen(&self.disputes, choice).map(|it| within(it.start)..within(it.end)).filter(|it| !it.is_empty()).collect()
     }
 
     fn piece(&self, start: u64, choice: Choice) -> Vec<u8> {
@@ -97,5 +137,34 @@ impl Pair<'_> {
                 .or_insert_with(|| hash_piece(&self.piece(start, choice), start))
         };
         Hashes::merged(self.blob.bytes, starts(self.blob).map(hash).collect()).whole
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_mended(damage: impl Fn(&mut [u8], usize)) -> bool {
+        let (dir, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        let sound = Vec::from_iter((0..900_000).map(|_| random.u8(..)));
+        let copies = [0, 1].map(|copy| {
+            let (mut bytes, path) = (sound.clone(), dir.path().join(copy.to_string()));
+            damage(&mut bytes, copy);
+            std::fs::write(&path, bytes).and_then(|()| File::open(path)).unwrap()
+        });
+        let blob = Blob { hash: blake3::hash(&sound).into(), bytes: 900_000 };
+        splice(copies.each_ref(), blob, &dir.path().join("whole")).unwrap()
+    }
+
+    #[test]
+    fn bad_sectors_of_two_copies_may_be_neighbours() {
+        for bytes in [512, 4096, 65_536] {
+            assert!(is_mended(|file, copy| file[(2 + copy) * bytes..][..bytes].fill(0)), "{bytes}");
+        }
+    }
+
+    #[test]
+    fn seven_bits_may_flip_in_each_copy_by_turns() {
+        assert!(is_mended(|file, copy| (0..7).for_each(|flip| file[flip * 100_000 + copy * 50_000] ^= 1)));
     }
 }

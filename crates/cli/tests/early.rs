@@ -468,8 +468,28 @@ fn a_saved_part_that_is_lost_comes_back_from_the_runs_store() {
     look(&cluster, "a stored save", |run| run["tasks_stored"].as_u64() >= Some(tasks_of(HALF)));
     parts_in(&scene, "cluster").pop_first().unwrap().1.iter().for_each(remove);
     cluster.ask("ana", "fetch 1 --out early").says(1, &["some could not be had"]);
+    let advice = look(&cluster, "the loss", |run| run["inputs_lost"].is_string())["inputs_lost"].to_string();
+    assert!(advice.contains("from its store") && !advice.contains("again"), "{advice}");
     frames.take("brake-30");
     frames.complete(cluster.ask("ana", "wait 1 --out out"));
+}
+
+#[test]
+fn a_lost_part_keeps_no_save_from_the_store() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    let frames = Frames::new(&scene, 1000, &["slow", "brake-30"]);
+    let submit = "submit --nodes 2 --save-every 0.1 --store store --resume";
+    cluster.json("ana", &format!("{submit} ./model"));
+    until_saved(&cluster, HALF);
+    parts_in(&scene, "cluster").pop_first().unwrap().1.iter().for_each(remove);
+    cluster.ask("ana", "fetch 1 --out early").says(1, &["some could not be had"]);
+    look(&cluster, "the loss", |run| run["inputs_lost"].is_string());
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    frames.take("brake-30");
+    cluster.ask("ana", &format!("{submit} --wait ./model")).says(3, &["are not whole: frames/0"]);
+    frames.all_but_the_lost(cluster.ask("ana", "resume 2 --out out"));
 }
 
 #[test]

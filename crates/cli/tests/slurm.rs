@@ -272,6 +272,17 @@ fn complete_results_need_no_fetch_at_a_jobs_end() {
     }
 }
 
+#[test]
+#[ignore = "needs root and Slurm"]
+fn results_outlast_a_sigterm_for_the_steps_alone_and_a_hang_up() {
+    for end in ["scancel --signal=TERM $SLURM_JOB_ID", "kill -HUP $PPID"] {
+        let scene = Scene::new();
+        let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+        let ended = sbatch(&scene, "--nodes=2 --mem=1G", &format!("{submit}\n{end}\nexec sleep 999"));
+        assert!(scene.path("ledgerline-1-results/1/tiles.jsonl").exists(), "{}", ended.output);
+    }
+}
+
 /// With `pgid`, Slurm kills the launcher as soon as the batch script's shell has died. With `linuxproc` it lives on.
 #[test]
 #[ignore = "needs root and Slurm"]

@@ -243,7 +243,7 @@ impl Saves {
         }
     }
 
-    /// A run with too few machines computes without saves. One that must reshard first can't, so it stalls.
+    /// A run with too few machines computes without saves. One that must reshard first can't, so it waits.
     pub fn watch_machines(&mut self, run: &mut Run) {
         let Some(why) = run.lack_of_machines() else { return self.narrow_since = None };
         if !run.nodes.all_running() {

@@ -191,7 +191,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
 fn state(run: &Run, saves: &Saves, stalled: Option<String>) -> (State, Option<String>) {
     let lack = run.lack_of_machines().filter(|_| run.nodes.all_running());
     let trouble = lack.as_ref().map(|why| format!("no save is made: {why}")).or_else(|| saves.error());
-    match (run.outcome(), stalled.or(lack.filter(|_| run.is_resharding()))) {
+    match (run.outcome(), stalled) {
         (Some(Outcome::Complete), _) => (State::Complete, None),
         (Some(Outcome::Cancelled), _) => (State::Failed, Some("the run was cancelled".into())),
         (Some(Outcome::Failed { error, .. }), _) => (State::Failed, Some(error.clone())),

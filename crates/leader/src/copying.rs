@@ -133,6 +133,29 @@ impl Leader {
         stream::iter(blobs).map(failure).buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await
     }
 
+    /// Has the holders of these files read them, and returns those of which each says that its copy is gone or past mending.
+    pub(super) async fn without_sound_copy(&self, blobs: Vec<Blob>) -> Vec<Blob> {
+        let lost = |blob: Blob| async move {
+            let (holders, sources, claims) = self.with(|live, _| {
+                let holders = Vec::from_iter(live.files.holders(blob).flat_map(|id| live.session(id).cloned()));
+                let sources = [live.sources(blob), live.addresses(&live.with_damaged(blob))].concat();
+                (holders, sources, Vec::from_iter(live.spared.claims(blob)))
+            });
+            // Two are asked at a time, so that one which is paused holds nobody up.
+            let ask = |holder: Arc<Session>| {
+                let hold = Ask::Hold(blob, claims.clone(), sources.clone());
+                async move { (holder.id, holder.ask(hold).await) }
+            };
+            let mut answers = stream::iter(holders).map(ask).buffer_unordered(COPIES);
+            while let Some((holder, answer)) = answers.next().await {
+                answer?.err()?;
+                self.live.lock().files.set(holder, blob, false);
+            }
+            Some(blob)
+        };
+        stream::iter(blobs).map(lost).buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await
+    }
+
     /// Makes as many of a needed file's copies as the machines that are up allow, and says whether that worked.
     async fn mend(self: &Arc<Self>, blob: Blob, want: Want) -> bool {
         let _pinned = Pinned::new(self, blob);

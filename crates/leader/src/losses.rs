@@ -98,7 +98,11 @@ impl Live {
 
     fn show_lost_inputs(&self, registry: &Registry, run: &Run, shown: &mut RunView) {
         if let Some(missing) = self.missing(run.early_parts.difference(&run.unsaved_parts).map(|&part| ((), part))) {
-            add_loss(shown, format!("some of its early exports are lost: {}", missing.advice(registry)));
+            let fix = match run.store.as_ref().filter(|store| store.closed.is_none() && store.stored.is_some()) {
+                Some(_) => "let the run end, when it takes them from its store and names any that are not there",
+                None => "submit the run again",
+            };
+            add_loss(shown, format!("some of its early exports are lost: {}", missing.advice_to(registry, fix)));
         }
         let needs = BTreeSet::from_iter(run.needs());
         let inputs = run.spec.package.all_files().filter(|file| !file.shared && needs.contains(&file.blob));

@@ -1,6 +1,7 @@
 //! Failed and cancelled runs. Their saves stay on their machines, and their files in the cluster, until they are
 //! removed. Resuming one puts it back in the queue, and its coordinator starts from its last record.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -46,7 +47,9 @@ impl Leader {
             let wanted = run.spec.package.shipped().filter(|_| is_owner && may_go_on);
             Ok((run.spec.clone(), run.copies(), Vec::from_iter(wanted)))
         })?;
-        let lost = self.without_answering_holder(wanted).await;
+        let mut lost = self.without_answering_holder(wanted.clone()).await;
+        let unanswered = HashSet::<_>::from_iter(lost.iter().copied());
+        lost.extend(self.without_sound_copy(wanted.into_iter().filter(|it| !unanswered.contains(it)).collect()).await);
         Ok(match self.take_inputs(&lost, copies, sources).await {
             Ok(_) => Reply::Done,
             // Its variables may hold secrets.

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::{StreamExt, stream};
 use ledgerline_api::RunId;
 use ledgerline_api::options::RunOptions;
 use ledgerline_api::store::StoreView;
@@ -32,6 +33,7 @@ use self::stops::Warning;
 use super::sessions::Session;
 use super::{Leader, Live};
 
+const FILES_AT_ONCE: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The pause after a failure doubles from half a second up to this, or up to `--store-every`.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -40,6 +42,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 #[derive(Serialize, Deserialize)]
 struct Contents {
     early_parts: BTreeSet<Blob>,
+    /// The run's other early parts, which were lost before they could be stored. Others may have their bytes.
+    #[serde(default)]
+    lost_parts: BTreeSet<Blob>,
     work: Work,
 }
 
@@ -102,6 +107,8 @@ pub struct Keeper {
     fetches: fetch::Fetches,
     /// The machines on which the last upload of a save failed.
     shunned: BTreeSet<MachineId>,
+    /// Since when the uploads have found an early part out of reach.
+    lacks_part_since: Option<Instant>,
     heeded: BTreeSet<Warning>,
     /// When a command last began to wait for the upload of the run, which has ended.
     awaited_since: Option<Instant>,
@@ -208,6 +215,11 @@ impl<'a> Errands<'a> {
         self.failed.lock().insert(session.id);
         Err(error)
     }
+}
+
+/// Awaits all of these errands, a few for each of the `machines` at a time, since each holds a file open there.
+async fn in_turns<T>(machines: usize, errands: Vec<impl Future<Output = T>>) -> Vec<T> {
+    stream::iter(errands).buffer_unordered(FILES_AT_ONCE * machines.max(1)).collect().await
 }
 
 impl Leader {

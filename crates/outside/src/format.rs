@@ -54,6 +54,9 @@ pub struct Claim {
     /// The submission from which it may take the store over.
     #[serde(default)]
     pub follows: Option<[u8; 32]>,
+    /// The release under which the work started. Release 0.6.0 named none.
+    #[serde(default)]
+    pub release: Option<String>,
 }
 
 /// One save of a run, or its results.

@@ -32,6 +32,8 @@ pub struct Applicant {
     pub admin: &'static str,
     /// What it does with the stored work.
     pub start: Start,
+    /// The submissions whose runs are known to have ended with nothing to store.
+    pub spent: Vec<[u8; 32]>,
 }
 
 /// What a submission may do with a store.
@@ -67,11 +69,19 @@ impl Outside {
     pub async fn admit(&self, applicant: &Applicant) -> Result<Admission> {
         // The library tells wrong keys from passing trouble in a look at one object, and not in a listing.
         self.has(Object::Claim.of(0)).await?;
-        let (listing, &Applicant { submission, identity, ref owner, admin, start }) = (self.list().await?, applicant);
+        let (listing, &Applicant { submission, identity, ref owner, admin, start, .. }) =
+            (self.list().await?, applicant);
         let last = self.latest_claim(&listing).await?;
         let follows = last.as_ref().map(|last| last.submission);
-        let claim =
-            Claim { submission, identity, start: listing.latest() + 1, owner: owner.clone(), finding: None, follows };
+        let claim = Claim {
+            submission,
+            identity,
+            start: listing.latest() + 1,
+            owner: owner.clone(),
+            finding: None,
+            follows,
+            release: Some(env!("CARGO_PKG_VERSION").into()),
+        };
         let fresh = Admission { claim, may_write: true, has_work: false, manifests: Vec::new() };
         let or_else = "choose another --store, or give --fresh to delete that work and start anew";
         let Some(last) = last else {
@@ -87,6 +97,11 @@ impl Outside {
         let refusal = match (start, identity.difference(&last.identity), self.finding(&listing, &last).await?) {
             (Start::Fresh, ..) if is_owner => return Ok(fresh),
             (Start::Fresh, ..) => return Err(last.refusal()),
+            (_, Some(_), _) if is_owner && !has_work && applicant.spent.contains(&last.submission) => return Ok(fresh),
+            (_, Some(_), _) if identity.program != last.identity.program && last.release != fresh.claim.release => {
+                let release = last.release.map_or("an earlier release".into(), |it| format!("release {it}"));
+                format!("it holds a run of another program, or of another build of it, that began under {release}. Repeat that command with that release, or {or_else}")
+            }
             (_, Some(other), _) => format!("it holds {other}. Repeat that command to resume it, or {or_else}"),
             (_, _, Some(finding)) => format!("an audit has ruled its work out, so {or_else}. It found: {finding}"),
             (Start::Resume, ..) => {

@@ -17,7 +17,7 @@ use crate::listing::Object;
 
 fn applicant(number: u8, start: Start) -> Applicant {
     let identity = Identity { program: [1; 32], args: [2; 32], inputs: [3; 32] };
-    Applicant { submission: [number; 32], identity, owner: "ana".into(), admin: "admin", start }
+    Applicant { submission: [number; 32], identity, owner: "ana".into(), admin: "admin", start, spent: Vec::new() }
 }
 
 /// Does what a submission and its run do. Returns its claim, and whether there is work to go on from.
@@ -328,4 +328,16 @@ async fn an_audits_finding_binds_the_runs_that_have_taken_its_work_over_and_no_f
     store_save(store, &fresh, 1, &[]).await.unwrap();
     assert_eq!(store.list().await.unwrap().0.len(), 3);
     submit(store, &applicant(4, Start::Resume)).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_claim_of_a_run_that_has_ended_with_no_work_keeps_no_other_command_out() {
+    let folder @ Folder { store, claim, .. } = &Folder::new().await;
+    let mut other = applicant(1, Start::Resume);
+    other.identity.program = [4; 32];
+    assert!(!folder.refusal(&other).await.contains("release"));
+    other.spent = vec![claim.submission];
+    assert!(store.admit(&other).await.is_ok());
+    store_save(store, &Claim { release: None, ..claim.clone() }, 5, &[]).await.unwrap();
+    assert!(folder.refusal(&other).await.contains("under an earlier release"));
 }

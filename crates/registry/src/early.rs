@@ -82,6 +82,21 @@ mod tests {
     }
 
     #[test]
+    fn a_resharded_save_has_the_tasks_of_no_more_parts() {
+        let of_five_tasks = |number| {
+            let mut record = json!(record_of_save(number));
+            let counters = ledgerline_core::control::Counters::default();
+            record["tasks_committed"] = json!(5);
+            record["nodes"] = json!([{ "incarnation": 0, "backups": [], "holders": [], "walked": 5, "tasks": 5, "counters": counters }]);
+            from_value(record).unwrap()
+        };
+        let mut run = stopped_with(of_five_tasks(1));
+        EarlyParts::of(&mut run).add(Blob { hash: [0; 32], bytes: 1 });
+        run.set_record(of_five_tasks(2));
+        assert_eq!(run.unsaved_parts.len(), 1);
+    }
+
+    #[test]
     fn removed_parts_that_are_never_swept_stay_within_a_bound() {
         let mut registry = Registry::default();
         for id in 0..10 {

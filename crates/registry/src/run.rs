@@ -197,12 +197,13 @@ impl Run {
         (0..record.saved_layout().nodes()).try_fold(Allotment::new(), add).unwrap_or_default()
     }
 
-    /// Replaces that record. If the new one names another save, that may have the tasks of every early part so far.
+    /// Replaces that record. If the new one names a save of other tasks, that may have those of every early part so far.
     pub(crate) fn set_record(&mut self, new: Box<Record>) {
         if let Some(store) = self.store.as_mut().filter(|_| !new.software().is_empty()) {
             store.software = Some(new.software().into());
         }
-        if self.record().and_then(Record::save) != new.save() {
+        let has_same_tasks = |old: &Record| old.has_sure_save() && new.has_sure_save() && old.floor() == new.floor();
+        if self.record().and_then(Record::save) != new.save() && !self.record().is_some_and(has_same_tasks) {
             self.unsaved_parts.clear();
         }
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);

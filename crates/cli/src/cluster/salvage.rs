@@ -82,6 +82,9 @@ fn lists_of(disks: &[Remains], id: RunId) -> (Vec<PackingList>, bool) {
             Err(_) => are_damaged = true,
         }
     }
+    if are_damaged && lists.is_empty() {
+        lists.extend(Remains::mend_list(disks, id).filter(|list| list.run == id).map(|list| (list.ended, list)));
+    }
     (lists.into_values().collect(), are_damaged)
 }
 

@@ -11,7 +11,7 @@ mod answers;
 mod spares;
 mod winding_up;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::BufRead;
@@ -27,11 +27,12 @@ use ledgerline_host::Machine;
 use ledgerline_wire::credentials::{Credentials, Role};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{ChildStdin, ChildStdout, Command};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use self::winding_up::{wind_up, wind_up_on_notice};
+use self::winding_up::{keep_spares, wind_up, wind_up_on_notice};
 use super::up::{PATIENCE, SEEDS, free_ports, until_ready};
 use crate::agent::{self, Policy};
 use crate::connect::Connect;
@@ -42,6 +43,9 @@ use crate::signals::{self, NOTICE, NOTICE_SIGNAL, Stop};
 
 /// How long the agents have to stop and delete their folders, beyond any notice, before `srun` is killed.
 const STOPPING: Duration = Duration::from_secs(30);
+
+/// What a task prints when it gets SIGTERM. Slurm may send that to a job's steps alone, as when it preempts the job.
+const HAS_NOTICE: &str = "ledgerline-notice";
 
 /// The variable in which Slurm tells a task its machine's place in the network.
 const TOPOLOGY: &str = "SLURM_TOPOLOGY_ADDR";
@@ -149,8 +153,15 @@ pub async fn run(args: Args) -> Result<()> {
     let mut srun = srun.kill_on_drop(true).spawn().context("srun")?;
     let (mut input, output) = srun.stdin.take().zip(srun.stdout.take()).expect("both are pipes");
     let (mut has_more_to_store, mut heard, mut ready, notice) = (false, None, None, args.notice.unwrap_or(NOTICE));
+    let (notices, mut tasks_on_notice) = watch::channel(BTreeSet::new());
     let command = async {
-        let briefing = brief(&mut input, output, &hosts, memory, (&admin, credentials), &args).await;
+        let mut lines = BufReader::new(output).lines();
+        let briefing = brief(&mut input, &mut lines, &hosts, memory, (&admin, credentials), &args).await;
+        tokio::spawn(async move {
+            while let Ok(Some(line)) = lines.next_line().await {
+                notices.send_if_modified(|heard| line.ends_with(HAS_NOTICE) && heard.insert(line));
+            }
+        });
         let connect = briefing.with_context(|| format!("see {log}"))?.connect();
         let mut command = Command::new(&args.command[0]);
         command.args(&args.command[1..]).env("LEDGERLINE_CLUSTER", connect.cluster.join(","));
@@ -170,11 +181,20 @@ pub async fn run(args: Args) -> Result<()> {
     let all_have_ended = || anyhow!("all agents have ended: see {log}");
     let mut result = tokio::select! {
         result = command => result,
-        _ = srun.wait() => return Err(all_have_ended()),
+        _ = srun.wait() => Err(all_have_ended()),
+        Ok(_) = tasks_on_notice.wait_for(|tasks| tasks.len() > hosts.len() / 2) => {
+            Err(anyhow!("the agents were stopped by {}", heard.insert(NOTICE_SIGNAL)))
+        }
         signal = stop.heard() => Err(anyhow!("stopped by {}", heard.insert(signal))),
     };
-    let mut is_on_notice = heard == Some(NOTICE_SIGNAL);
-    if let Some((copier, connect)) = ready.filter(|_| heard.is_none() || is_on_notice) {
+    let has_hung_up = heard == Some("SIGHUP");
+    if has_hung_up {
+        // A terminal that has closed takes no more lines.
+        let _ = File::options().append(true).open(&log).map(rustix::stdio::dup2_stderr);
+    }
+    let mut is_on_notice = has_hung_up || heard == Some(NOTICE_SIGNAL);
+    let (copier, connect) = ready.unzip();
+    if let Some((copier, connect)) = copier.zip(connect.clone()).filter(|_| heard.is_none() || is_on_notice) {
         let winding_up = async {
             if heard.is_some() {
                 // Slurm may have told the agents itself.
@@ -197,6 +217,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         result = result.and(wound_up);
     }
+    connect.iter().for_each(|connect| drop(keep_spares(connect, &job)));
     if (has_more_to_store || is_on_notice) && tell(&mut input, &Order::Leave).await.is_ok() {
         tokio::select! {
             _ = timeout(notice + STOPPING, srun.wait()) => {}
@@ -288,13 +309,13 @@ fn srun(machines: usize) -> Result<Command> {
 /// Hears every task's port, and tells them all where the others are.
 async fn brief(
     input: &mut ChildStdin,
-    output: ChildStdout,
+    lines: &mut Lines<BufReader<ChildStdout>>,
     hosts: &BTreeMap<String, IpAddr>,
     memory: BTreeMap<String, u64>,
     (admin, file): (&Credentials, PathBuf),
     args: &Args,
 ) -> Result<Briefing> {
-    let (mut lines, mut addresses) = (BufReader::new(output).lines(), BTreeMap::new());
+    let mut addresses = BTreeMap::new();
     while addresses.len() < hosts.len() {
         let line = timeout(PATIENCE, lines.next_line()).await.ok().transpose()?.flatten();
         let Some(line) = line else { bail!("only {} of {} agents have started", addresses.len(), hosts.len()) };
@@ -304,7 +325,6 @@ async fn brief(
             addresses.insert(name.to_owned(), SocketAddr::new(ip, port));
         }
     }
-    tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
     let credentials = admin.issue(Role::Machine)?.to_pem();
     let briefing = Briefing {
         addresses,
@@ -370,7 +390,10 @@ pub async fn task() -> Result<()> {
                 wound_up.unwrap_or_else(|error| ledgerline_leader::log(format_args!("error: {error:#}")));
                 Order::Leave
             }
-            signal = stop.heard() => if signal == NOTICE_SIGNAL { Order::Notice } else { Order::Stop },
+            signal = stop.heard() => if signal == NOTICE_SIGNAL {
+                let _ = crate::text::say(HAS_NOTICE);
+                Order::Notice
+            } else { Order::Stop },
         };
         signals::send(&agent, if order == Order::Stop { Signal::INT } else { Signal::TERM })?;
         (is_told, stay) = (true, stay.filter(|_| order == Order::Notice));

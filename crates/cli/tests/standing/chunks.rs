@@ -258,8 +258,7 @@ fn resume_sends_an_input_again_whose_holders_are_not_yet_known_to_be_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_first_resume_sends_an_input_again_whose_copies_have_all_rotted() {
+fn the_first_resume_sends_an_input_again_whose_copies_have_all_rotted() {
     let scene = Scene::new();
     let cluster = StandIn::up(&scene, "--machines 2 --cores 1 --silence 900");
     fs::write(scene.path("rain"), "40").unwrap();
@@ -268,7 +267,7 @@ fn known_issue_the_first_resume_sends_an_input_again_whose_copies_have_all_rotte
     for (_, copy) in holders_of(&scene.path("rain"), &cluster) {
         fs::write(scene.path("rotten"), "41").and_then(|()| fs::rename(scene.path("rotten"), copy)).unwrap();
     }
-    assert!(cluster.ask("ana", "resume 2").says(0, &[]).output.contains("sending the files"), "known issue");
+    assert!(cluster.ask("ana", "resume 2").says(0, &[]).output.contains("sending the files"));
 }
 
 #[test]

@@ -4,6 +4,10 @@ use std::fs::{self, File};
 use std::io;
 use std::process::Command;
 
+use ledgerline_blobs::Store;
+use ledgerline_wire::credentials::Credentials;
+use ledgerline_wire::link::Dialer;
+
 use crate::stand_in::StandIn;
 use crate::support::{List, MIB, Run, Scene, SmallDisks, wait_for};
 
@@ -126,4 +130,31 @@ fn rm_works_under_an_ordinary_account_on_ext4_that_root_has_filled() {
     complete_runs(&scene, &cluster, 4);
     let fill = |folder| fill_bytes(format!("/proc/{}/cwd/{folder}/stranger", holder.pid()).into());
     remove_runs(&cluster, 4, || FOLDERS.into_iter().for_each(fill));
+}
+
+#[test]
+#[ignore = "needs mount namespaces"]
+fn a_rotten_copy_gives_its_room_to_a_sound_one_and_to_nothing_less() {
+    let scene = Scene::new();
+    let (disks, cluster) = (SmallDisks::new(&scene, &["tight"], 3 * MIB), StandIn::founded(&scene, 2, "--cores 1"));
+    let [sound, rotten] = [7, 8].map(|byte| vec![byte; 2 * MIB as usize]);
+    fs::write(scene.path("rain"), &sound).unwrap();
+    scene.model("model", &List::ring(2, 64, 2), 0, "");
+    cluster.json("ana", "submit --nodes 2 --input rain ./model");
+    let holders = Vec::from_iter(cluster.machines.iter().map(|machine| machine.address));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let dialer = Dialer::new(&Credentials::load(&scene.path("cluster/machine.pem")).unwrap()).unwrap();
+        let port = crate::stand_in::low_ports(1);
+        let store = Store::open(disks.path("tight/files"), port[0].address, dialer).unwrap();
+        let blob = store.import(scene.path("rain")).await.unwrap();
+        for is_fetched in [true, false] {
+            fs::remove_file(store.path(blob)).and_then(|()| fs::write(store.path(blob), &rotten)).unwrap();
+            assert!(store.fetch(blob, &[]).await.is_err() && store.set_aside() == [blob]);
+            match is_fetched {
+                true => store.fetch(blob, &holders).await.unwrap(),
+                false => drop(store.import(scene.path("rain")).await.unwrap()),
+            }
+            assert!(fs::read(store.path(blob)).unwrap() == sound);
+        }
+    });
 }

@@ -48,6 +48,22 @@ fn the_one_machine_that_outlasts_a_notice_has_all_that_salvage_needs() {
 }
 
 #[test]
+fn packing_lists_that_are_damaged_in_different_places_mend_each_other() {
+    let (scene, list) = (Scene::new(), List::ring(2, 64, 5));
+    let cluster = StandIn::founded(&scene, 2, "--cores 1");
+    submit(&scene, &cluster, "--nodes 2", &list);
+    until_listed(&cluster, 1);
+    cluster.kill(&[0, 1]);
+    for machine in 0..2 {
+        let mut bytes = fs::read(list_on(&cluster, machine, 1)).unwrap();
+        bytes[100 + 100 * machine] ^= 1;
+        fs::write(list_on(&cluster, machine, 1), bytes).unwrap();
+    }
+    salvage(&scene, "--out saved", &[0, 1]).says(0, &[]);
+    assert_right(&scene, "saved/1", &list, 2);
+}
+
+#[test]
 fn results_outlast_the_disks_of_all_voters() {
     let (scene, list) = (Scene::new(), List::ring(3, 64, 5));
     let mut cluster = StandIn::founded(&scene, 3, "--voters 1 --cores 1");

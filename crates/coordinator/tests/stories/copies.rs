@@ -82,14 +82,15 @@ fn a_reshard_that_has_only_one_of_its_allotted_machines_commits_on_two() {
 }
 
 #[test]
-fn a_reshard_with_too_few_machines_stalls_and_then_fails_with_its_old_save() {
+fn a_reshard_with_too_few_machines_waits_and_then_fails_with_its_old_save() {
     let mut stage = on_a_cluster(4, 2, 2);
     stage.save(5);
     let good = stage.announced();
     resume(&mut stage, 2);
     stage.connect(1);
     stage.wait(20);
-    assert_eq!(stage.view().state, State::Stalled);
+    assert_eq!(stage.view().state, State::Recovering);
+    assert!(stage.view().error.unwrap().contains("a save needs 2 machines"));
     stage.wait(300);
     stage.assert_failed(1, &["a save needs 2 machines", "--nodes 4"]);
     assert_eq!((stage.announced(), stage.record.unwrap().save()), (good, good));
@@ -324,17 +325,4 @@ fn repaired_beside(with_cores: &[MachineId]) -> BTreeSet<Option<MachineId>> {
 fn a_repair_puts_copies_on_machines_without_cores_last() {
     assert_eq!(repaired_beside(&[4, 5]), BTreeSet::from([Some(4), Some(5)]));
     assert_eq!(repaired_beside(&[4]), BTreeSet::from([Some(2), Some(4)]));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_reshard_with_too_few_machines_is_no_stall_without_tiles() {
-    let mut stage = on_a_cluster(4, 2, 2);
-    stage.save(5);
-    resume(&mut stage, 2);
-    stage.connect(1);
-    stage.wait(20);
-    let view = stage.view();
-    assert!(view.error.unwrap().contains("a save needs 2 machines"));
-    assert!(view.state != State::Stalled || !view.missing_tiles.is_empty(), "known issue");
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledgerline_api::options::RunOptions;
 use ledgerline_api::store::Storing;
 use ledgerline_api::{Reply, RunId};
+use ledgerline_coordinator::Record;
 use ledgerline_outside::{Admission, Applicant, Claim, Error, Outside, Result, Start};
 use ledgerline_registry::store::RunStore;
 use ledgerline_registry::{ADMIN, Registry, Run};
@@ -30,7 +31,12 @@ impl Leader {
         let cluster = self.group.peek(|registry| registry.cluster);
         let submission = blake3::hash(format!("{cluster}\n{owner}\n{token}").as_bytes()).into();
         let Storing { identity, start, .. } = storing;
-        let applicant = Applicant { submission, identity, owner: owner.into(), admin: ADMIN, start };
+        let spent = self.group.peek(|registry| {
+            let has_work = |run: &Run| run.is_complete() || run.record().is_some_and(Record::may_have_saves);
+            let spent = registry.runs.values().filter(|run| run.ending().is_some() && !has_work(run));
+            spent.filter_map(|run| Some(run.store.as_ref()?.claim.submission)).collect()
+        });
+        let applicant = Applicant { submission, identity, owner: owner.into(), admin: ADMIN, start, spent };
         Application { leader: self, storing, applicant }
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::{join_all, try_join_all};
 use ledgerline_api::RunId;
@@ -21,7 +21,7 @@ use ledgerline_registry::{Edit, Ending, Log, Registry, Spec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::{Contents, Errands, Work, failure, refuse_to_drop};
+use super::{Contents, Errands, Work, failure, in_turns, refuse_to_drop};
 use crate::files::{Pinned, rank};
 use crate::runner::Input;
 use crate::sessions::Session;
@@ -29,6 +29,9 @@ use crate::{Leader, Live};
 
 /// How often a store that answers is asked for the same work, at the least.
 const TRIES: u32 = 4;
+/// A run that waits for its store tries its own disks again after this long, since a broken link may have been mended. The
+/// pause doubles, four times at most.
+const OWN_DISKS_AFTER: Duration = Duration::from_secs(20);
 
 /// How a run's tries to fetch have gone.
 #[derive(Default)]
@@ -37,6 +40,9 @@ pub(super) struct Fetches {
     fetched_among: BTreeSet<u64>,
     /// The same for when a fetch last failed.
     failed_among: Option<BTreeSet<u64>>,
+    /// When the run's own disks are next worth a try, and how many they have had since.
+    own_due: Option<Instant>,
+    own_tries: u32,
     /// Since when they have failed although the leader could read the store.
     failing_since: Option<Instant>,
     /// How often the work of each generation could not be fetched.
@@ -188,14 +194,20 @@ impl Leader {
         }
         // A run that has been under way here may have got the machines with its save back.
         let (pause, has_own) = (keeper.failed(&error, store.every), own.is_some());
-        if keeper.fetches.failed_among.replace(boots.clone()).is_none_or(|before| !boots.is_subset(&before)) && has_own
-        {
+        let (own_due, fetches) = (keeper.fetches.own_due, &mut keeper.fetches);
+        let is_due = move || own_due.is_some_and(|due| due <= Instant::now());
+        let has_new_machine =
+            fetches.failed_among.replace(boots.clone()).is_none_or(|before| !boots.is_subset(&before));
+        if has_own && (has_new_machine || is_due()) {
+            fetches.own_due = Some(Instant::now() + OWN_DISKS_AFTER * (1 << fetches.own_tries.min(4)));
+            fetches.own_tries += 1;
             return Ok(Some(Fetched::NOTHING));
         }
         let (leader, place) = (self.clone(), store.place.to_string());
         self.await_store(&mut live, id, (&place, &error), pause, move || {
-            let (has_new_machine, store) = (has_own && !leader.live.lock().boots().is_subset(&boots), store.clone());
-            async move { has_new_machine || manifests(&store).await.is_ok() }
+            let may_be_back = has_own && (is_due() || !leader.live.lock().boots().is_subset(&boots));
+            let store = store.clone();
+            async move { may_be_back || matches!(manifests(&store).await, Ok(_) | Err(Error::RuledOut(_))) }
         });
         Ok(None)
     }
@@ -273,7 +285,7 @@ impl Leader {
             let errands = Errands::new(id, &store.place, manifest.generation);
             let fetch = Fetch { leader: self, errands, spec: &spec, software: None, manifest, machines };
             let stored = lost.iter().filter(|&&part| manifest.files.iter().any(|file| file.blob == part));
-            let mut fetched = join_all(stored.map(|&part| fetch.get_files(vec![part]))).await;
+            let mut fetched = in_turns(machines.len(), stored.map(|&part| fetch.get_files(vec![part])).collect()).await;
             self.clear_docks(&fetch.errands).await;
             self.live.lock().keeper(id).fetches.shunned.extend(fetch.errands.failed.into_inner());
             fetched.retain(|it| !matches!(it, Err(Error::Damaged(_))));
@@ -320,7 +332,7 @@ fn refusal(own: &[String], stored: &[String], place: &Place) -> Box<Ending> {
 impl Fetch<'_> {
     async fn run(&self, own: Option<&Record>) -> Result<Fetched> {
         let &Manifest { generation, tasks, .. } = self.manifest;
-        let (Contents { early_parts, work }, options) = (Contents::of(self.manifest)?, &self.spec.options);
+        let (Contents { early_parts, lost_parts, work }, options) = (Contents::of(self.manifest)?, &self.spec.options);
         let (mut blobs, mut parts, mut record, mut ending) = (early_parts.clone(), Vec::new(), None, None);
         match work {
             Work::Save { record: stored, parts: of_nodes } if own.is_none_or(|own| own.save() == stored.save()) => {
@@ -366,7 +378,7 @@ impl Fetch<'_> {
         let stored =
             Stored { generation, save: record.as_ref().and_then(|it| it.save()), tasks, at: SystemTime::now() };
         ending.iter_mut().for_each(|ending| ending.at = stored.at);
-        Ok(Fetched { edit: StoreEdit::Fetched(stored, early_parts, record), ending, files })
+        Ok(Fetched { edit: StoreEdit::Fetched(stored, &early_parts | &lost_parts, record), ending, files })
     }
 
     /// The save may have more nodes than the run has now.
@@ -388,7 +400,9 @@ impl Fetch<'_> {
             leader.live.lock().files.confirmed(home.id, blob);
             Ok(pinned)
         };
-        let pinned = join_all(blobs.iter().copied().map(get)).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let machines = BTreeSet::from_iter(self.machines.iter().map(|it| it.id)).len();
+        let pinned = in_turns(machines, blobs.iter().copied().map(get).collect()).await;
+        let pinned = pinned.into_iter().collect::<Result<Vec<_>>>()?;
         if !leader.recount(&blobs, copies).await.is_empty() {
             return Err(Error::Failed("too few machines can hold copies of its results".into()));
         }

@@ -13,9 +13,9 @@ use ledgerline_outside::{Error, File, Outside, Replaces, Result, Upload};
 use ledgerline_registry::session::Answer;
 use ledgerline_registry::store::{Errand, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Ending, Run};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Contents, Errands, LOOK_EVERY, Load, Work};
+use super::{Contents, Errands, LOOK_EVERY, Load, Work, in_turns};
 use crate::files::rank;
 use crate::sessions::Session;
 use crate::{Leader, Live};
@@ -90,9 +90,11 @@ impl Leader {
                 trace: spec.options.trace,
                 software: store.software.clone().unwrap_or_default(),
             };
-            contents = Contents { early_parts, work };
+            contents = Contents { early_parts, lost_parts: BTreeSet::new(), work };
         } else {
             let SetAside { record, early_parts, machines } = self.set_aside(errands).await?;
+            let lost_parts = self.lost_among(id, &early_parts, &known)?;
+            let early_parts = &early_parts - &lost_parts;
             let put_part = async |(node, machine): (NodeId, Arc<Session>)| match errands
                 .ask(&machine, Errand::PutPart(node))
                 .await?
@@ -106,7 +108,7 @@ impl Leader {
             let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
             (save, tasks, files) = (record.save(), record.floor(), early?);
             files.extend(parts.iter().flat_map(|part| part.values()));
-            contents = Contents { early_parts, work: Work::Save { record, parts } };
+            contents = Contents { early_parts, lost_parts, work: Work::Save { record, parts } };
         }
         let contents = serde_json::to_value(contents).expect("the registry's types serialise");
         let replaces = match save.is_none() && files.iter().all(|file| file.generation == upload.generation) {
@@ -119,6 +121,19 @@ impl Leader {
             self.log_for(id, format!("warning: {} {}", store.place, ledgerline_api::store::grows(&why)));
         }
         Ok(Stored { generation: errands.generation, save, tasks, at: SystemTime::now() })
+    }
+
+    /// The parts that a save is stored without, so that a lost export costs no later work. Machines that are away are
+    /// awaited for the stall timeout.
+    fn lost_among(&self, id: RunId, parts: &BTreeSet<Blob>, known: &Known) -> Result<BTreeSet<Blob>> {
+        let patience = self.look(id, |run| Some(run.spec.options.stall_timeout))?;
+        let mut live = self.live.lock();
+        let unstored = parts.iter().filter(|it| !known.free.contains_key(it) && !known.of_spare.contains_key(it));
+        let lost = BTreeSet::from_iter(unstored.copied().filter(|&part| live.out_of_reach(part).is_some()));
+        let are_gone = lost.iter().all(|&part| live.is_gone(part));
+        let since = &mut live.keeper(id).lacks_part_since;
+        *since = (!are_gone).then(|| since.unwrap_or_else(Instant::now));
+        Ok(if since.is_none_or(|since| since.elapsed() >= patience) { lost } else { BTreeSet::new() })
     }
 
     pub(super) fn look<T>(&self, id: RunId, at: impl FnOnce(&Run) -> Option<T>) -> Result<T> {
@@ -222,7 +237,8 @@ impl Leader {
             }
             free.or(known.of_spare.get(&blob).copied()).ok_or(error)
         };
-        join_all(blobs.into_iter().map(put)).await.into_iter().collect()
+        let holders = self.with(|live, _| BTreeSet::from_iter(blobs.iter().flat_map(|&blob| live.files.holders(blob))));
+        in_turns(holders.len(), blobs.into_iter().map(put).collect()).await.into_iter().collect()
     }
 }
 

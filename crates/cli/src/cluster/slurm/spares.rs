@@ -116,9 +116,10 @@ pub fn delete_needless(connect: &Connect, runs: &[RunView]) {
 }
 
 /// Deletes what a launcher that was killed had begun to copy, and the folder if it is empty then.
-pub fn tidy(connect: &Connect, runs: &[RunView]) {
+pub fn tidy(connect: &Connect) {
     if let Some(folder) = folder(connect) {
-        runs.iter().for_each(|run| _ = remove_tree(&folder.join(format!("{}.partial", run.id))));
+        let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| path.extension().is_some_and(|it| it == "partial")).for_each(|path| _ = remove_tree(&path));
         let _ = fs::remove_dir(folder).and_then(|()| fs::remove_file(folder_note(connect, FOLDER)));
     }
 }

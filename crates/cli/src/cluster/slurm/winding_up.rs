@@ -37,31 +37,41 @@ pub fn is_left(connect: &Connect, run: &RunView) -> bool {
     run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id)
 }
 
+fn place_for(connect: &Connect, job: &str, id: RunId) -> PathBuf {
+    let out = own_folder(connect, job, "results").join(id.to_string());
+    eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
+    out
+}
+
+/// Makes the [`spares`] the job's results, and returns their runs. It needs no cluster.
+pub fn keep_spares(connect: &Connect, job: &str) -> Vec<RunId> {
+    let keep = |(id, spare): (RunId, PathBuf)| {
+        let out = place_for(connect, job, id);
+        let moved = fs::rename(&spare, &out).and_then(|()| sync_parent(&out));
+        moved
+            .map_err(|error| eprintln!("error: can't move run {id}'s results from {}: {error}", spare.display()))
+            .ok()?;
+        fetched::note(connect, id);
+        Some(id)
+    };
+    let kept = spares::all(connect).into_iter().filter_map(keep).collect();
+    spares::tidy(connect);
+    kept
+}
+
 /// Fetches the results that the command has neither fetched nor removed.
 async fn fetch_left(connect: &Connect, runs: &[RunView], job: &str) -> Result<()> {
-    let (mut lost, mut failure, mut folder) = (None, None, None);
-    let mut place_for = |id: RunId| {
-        let out = folder.get_or_insert_with(|| own_folder(connect, job, "results")).join(id.to_string());
-        eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
-        out
-    };
+    let (mut lost, mut failure) = (None, None);
     spares::delete_needless(connect, runs);
-    for (id, spare) in spares::all(connect) {
-        let out = place_for(id);
-        if let Err(error) = fs::rename(&spare, &out).and_then(|()| sync_parent(&out)) {
-            eprintln!("error: can't move run {id}'s results from {}: {error}", spare.display());
-            continue;
-        }
-        fetched::note(connect, id);
+    for id in keep_spares(connect, job) {
         if let Some(error) =
             runs.iter().find(|run| run.id == id && !run.results_lost).and_then(|run| run.report()?.error)
         {
             failure = Some(anyhow!("run {id} failed in part: {}", printable_lines(&error)));
         }
     }
-    spares::tidy(connect, runs);
     for &RunView { id, .. } in runs.iter().filter(|run| is_left(connect, run)) {
-        match client::fetch(connect, id, place_for(id)).await {
+        match client::fetch(connect, id, place_for(connect, job, id)).await {
             // It has failed in part.
             Err(error) if fetched::has(connect, id) => failure = Some(error),
             Err(error) => {
