@@ -22,10 +22,8 @@ agents' logs ask for the flag too.
 
 ## Left over from the fixes to recovery
 
-The model that made those fixes found these. For the first three, an existing story demands today's behaviour, and must change with it.
+The model that made those fixes found these. For the first two, an existing story demands today's behaviour, and must change with it.
 
-- **A change of node count with too few machines is `stalled`, and names no tile.** It takes `resume --nodes`. A run that the cluster sized
-  goes back to the queue after about a second. See `a_reshard_with_too_few_machines_stalls_and_then_fails_with_its_old_save`.
 - **A machine that returns with a folder that the record doesn't know costs the unsaved work.** The folder may hold a later save, so all
   nodes restart to search. See `nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_it_does_not_name`. A fix would
   look into the folder while the nodes run on.
@@ -41,7 +39,6 @@ A model testing the fixes to the registry and to early exports found these. None
 
 - **A stale voter takes a restored cluster's leader away,** which 0.6.0 survives. Restore three voters from before the cluster grew to five, confirm only an `rm`, and boot one of the two later voters.
   All three count as an idle branch (`Lineage::is_idle_branch_of`), give way, and wait for the voter that is gone. `Registry::confirms` leaves out `Remove`. Switching the stale machine off mends it.
-- A run may still advise a new submission although its store has the lost export.
 - From reading: a follower notes work only when it applies it, so it may give way just after a commit.
 
 It also judged `branched` in `images.rs` weaker than when it was written, since it now confirms nothing. The sole image's known-issue test doesn't check that the true log survives.

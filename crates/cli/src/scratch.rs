@@ -39,11 +39,11 @@ impl Scratch {
     }
 }
 
-/// Locks a new folder, and gives its owner.
-fn hold(dir: &Path) -> io::Result<(File, u32)> {
+/// Keeps a folder from being swept, and gives its owner.
+pub(crate) fn hold(dir: &Path) -> io::Result<(File, u32)> {
     let lock = File::open(dir)?;
     // On a file system without locks no sweep gets one either, so the folder is safe.
-    let _ = lock.lock();
+    let _ = lock.lock_shared();
     Ok((lock, fs::metadata(dir)?.uid()))
 }
 

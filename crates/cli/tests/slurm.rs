@@ -283,6 +283,25 @@ fn results_outlast_a_sigterm_for_the_steps_alone_and_a_hang_up() {
     }
 }
 
+/// The launcher is paused, so that it makes no spare copy. So are the tasks, while it dies and a command sweeps.
+#[test]
+#[ignore = "needs root and Slurm"]
+fn the_deputy_of_a_killed_launcher_outlasts_its_own_agent_and_another_commands_sweep() {
+    let signal = |signal, words| format!("kill -{signal} $(ps -eww -o pid,args | awk '{words} {{print $1}}')");
+    let tasks = "$4 == \"slurm-task\"";
+    let crash = signal("KILL", "$3 == \"agent\" && /--name=n1 /") + "\nkill -KILL $PPID";
+    let sweep =
+        "kill -KILL $PPID\nwhile [ -e /proc/$PPID/fd/1 ]; do sleep 0.1; done\n./ledgerline submit ./absent || true";
+    for fault in [crash, [signal("STOP", tasks), sweep.into(), signal("CONT", tasks)].join("\n")] {
+        let scene = Scene::new();
+        let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+        scene.script("inner", &format!("kill -STOP $PPID\n{submit}\n{fault}"));
+        let job = "./ledgerline cluster slurm --notice 300 ./inner || true
+            timeout 200 sh -c 'until [ -e ledgerline-1-results/1/tiles.jsonl ]; do sleep 0.1; done'";
+        sbatch(&scene, "--nodes=3 --mem=1G --no-kill", job).says(0, &[]);
+    }
+}
+
 /// With `pgid`, Slurm kills the launcher as soon as the batch script's shell has died. With `linuxproc` it lives on.
 #[test]
 #[ignore = "needs root and Slurm"]

@@ -122,21 +122,42 @@ impl Briefing {
         Connect { cluster: self.seeds(), credentials: Some(self.admin.clone()), patience: PATIENCE }
     }
 
+    /// Takes the place of this machine's agent, which has ended, for the tasks that watch its port. It returns once no other
+    /// agent is left.
+    async fn stand_in_for_agent(&self, name: &str) -> Result<()> {
+        let port = tokio::net::TcpListener::bind(self.addresses[name]).await?;
+        let others_end = async {
+            for (_, address) in self.addresses.iter().filter(|&(other, _)| other != name) {
+                until_closed(address).await;
+            }
+        };
+        tokio::select! {
+            () = others_end => {}
+            () = async { while port.accept().await.is_ok() {} } => {}
+        }
+        Ok(())
+    }
+
     /// Returns once the cluster of a launcher that was killed is wound up, by this machine or by the launcher's.
-    async fn outlive_launcher(&self, name: &str) -> Result<()> {
+    async fn outlive_launcher(&self, name: &str, its_folder: Option<File>) -> Result<()> {
         let Some((deputy, address)) = self.launcher.as_ref().and_then(|it| self.addresses.get_key_value(it)) else {
             return Ok(());
         };
         if deputy == name {
             let wound_up = wind_up_on_notice(&self.connect(), &variable("SLURM_JOB_ID")?).await;
             // This removes the launcher's.
+            drop(its_folder);
             drop(Scratch::new());
             return wound_up;
         }
-        while tokio::net::TcpStream::connect(address).await.is_ok() {
-            sleep(Duration::from_secs(1)).await;
-        }
+        until_closed(address).await;
         Ok(())
+    }
+}
+
+async fn until_closed(address: &SocketAddr) {
+    while tokio::net::TcpStream::connect(address).await.is_ok() {
+        sleep(Duration::from_secs(1)).await;
     }
 }
 
@@ -375,13 +396,22 @@ pub async fn task() -> Result<()> {
     let mut agent = parent.spawn(agent).await?;
     // Its nodes must be dead before their folders can be deleted, so it is told to stop and is waited for.
     let (mut is_told, mut has_launcher, mut stay) = (false, true, agent.stdin.take());
-    let mut outliving = std::pin::pin!(briefing.outlive_launcher(&name));
+    let is_deputy = briefing.launcher.as_ref() == Some(&name);
+    let launchers_folder = briefing.admin.parent().filter(|_| is_deputy).and_then(|dir| crate::scratch::hold(dir).ok());
+    let mut outliving = std::pin::pin!(briefing.outlive_launcher(&name, launchers_folder.map(|(lock, _)| lock)));
+    let (mut standing_in, mut has_agent) = (std::pin::pin!(briefing.stand_in_for_agent(&name)), true);
     loop {
         let order = tokio::select! {
-            status = agent.wait() => {
+            status = agent.wait(), if has_agent => {
                 let status = status?;
+                if is_deputy && stay.is_some() {
+                    ledgerline_leader::log(format_args!("the agent has ended ({status})"));
+                    has_agent = false;
+                    continue;
+                }
                 return if is_told || status.success() { Ok(()) } else { bail!("the agent has ended ({status})") };
             }
+            ended = &mut standing_in, if !has_agent => return ended,
             line = lines.recv(), if has_launcher => {
                 has_launcher = line.is_some();
                 line.and_then(|line| serde_json::from_str(&line).ok()).unwrap_or(Order::Notice)
@@ -395,7 +425,11 @@ pub async fn task() -> Result<()> {
                 Order::Notice
             } else { Order::Stop },
         };
-        signals::send(&agent, if order == Order::Stop { Signal::INT } else { Signal::TERM })?;
+        if has_agent {
+            signals::send(&agent, if order == Order::Stop { Signal::INT } else { Signal::TERM })?;
+        } else if order != Order::Notice {
+            return Ok(());
+        }
         (is_told, stay) = (true, stay.filter(|_| order == Order::Notice));
     }
 }

@@ -299,7 +299,7 @@ fn resume_sends_lost_inputs_again_and_goes_on_from_the_save() {
     let saved = cluster.json("ana", "ps 1 --json")["tasks_saved"].as_u64();
     let stored = cluster.machines.iter().flat_map(|machine| fs::read_dir(machine.dir.join("files/v1")).unwrap());
     stored.for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
-    cluster.ask("ana", "resume 1 --wait").says(1, &["no machine has a copy", "`ledgerline resume`"]);
+    cluster.ask("admin", "resume 1 --wait").says(1, &["no machine has a copy", "`ledgerline resume`"]);
 
     rot(&scene.path("dem.tif"));
     cluster.ask("ana", "resume 1").says(2, &["changed since", "Its save is kept"]);

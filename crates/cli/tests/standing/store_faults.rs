@@ -250,3 +250,39 @@ fn store_in_s3(lasting: &Lasting, cluster: &StandIn) -> u64 {
     fs::remove_dir(lasting.scene.path("held.d/brake")).unwrap();
     stored
 }
+
+#[test]
+fn more_exports_than_an_agent_may_open_files_are_stored_and_fetched() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--cores 3");
+    scene.script("frames", &format!("exec {} 900 64 {}", example("frames").display(), scene.path("").display()));
+    fs::write(scene.path("slow"), "").unwrap();
+    let submit = "submit --store store --resume --nodes 6 --wait ./frames";
+    cluster.ask("ana", submit).says(0, &[]);
+    let parts = number(&cluster.json("ana", "ps 1 --json"), "early_parts");
+    assert!(parts > 200, "{parts}");
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    cluster.kill(&[0, 1]);
+    for machine in 0..2 {
+        cluster.machines[machine].command.splice(..0, ["prlimit", "--nofile=100"].map(String::from));
+        cluster.restart(machine);
+    }
+    cluster.until_whole(2);
+    cluster.ask("ana", submit).says(0, &["fetching the work"]);
+}
+
+#[test]
+fn a_run_that_waits_for_its_store_tries_its_own_disks_again() {
+    let lasting = Lasting::new();
+    let (cluster, path) = (cluster(&lasting.scene, 3, ""), |name| lasting.scene.path(name));
+    lasting.start(&cluster, "--nodes 3 --stall-timeout 9999");
+    let stored = store_more(&cluster);
+    let taken = lose_tiles(&lasting);
+    fs::rename(path("store"), path("away")).unwrap();
+    cluster.ask("ana", "resume 1").says(0, &[]);
+    until(&cluster, |run| run["waiting"].as_str().is_some_and(|why| why.contains("store")));
+    taken.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    until(&cluster, |run| number(run, "tasks_saved") > stored);
+    fs::rename(path("away"), path("store")).unwrap();
+    lasting.finish(&cluster);
+}
