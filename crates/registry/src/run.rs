@@ -202,7 +202,8 @@ impl Run {
         if let Some(store) = self.store.as_mut().filter(|_| !new.software().is_empty()) {
             store.software = Some(new.software().into());
         }
-        let has_same_tasks = |old: &Record| old.has_sure_save() && new.has_sure_save() && old.floor() == new.floor();
+        let has_same_tasks =
+            |old: &Record| old.has_sure_save() && new.has_sure_save() && old.floor() == new.floor() && new.floor() > 0;
         if self.record().and_then(Record::save) != new.save() && !self.record().is_some_and(has_same_tasks) {
             self.unsaved_parts.clear();
         }
