@@ -1,4 +1,4 @@
-//! Which environment variables a program's files mention, so that `submit` can ask whether to send them.
+//! Which environment variables a program's files mention, so that `submit` can ask whether to send them, and a resume can compare them.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -20,15 +20,23 @@ pub struct Code {
 impl Code {
     /// Reads the Python files, `#!` scripts and executables among `files`.
     pub fn of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
-        Self::read(files, true)
+        Self::read(files, |path| std::fs::read(path))
     }
 
     /// Like [`Code::of`], without the executables.
     pub fn source_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
-        Self::read(files, false)
+        Self::read(files, |_| Ok(Vec::new()))
     }
 
-    fn read(files: impl IntoIterator<Item = impl AsRef<Path>>, compiled_too: bool) -> io::Result<Self> {
+    /// Like [`Code::of`], with only the sections of an executable that hold its strings.
+    pub(crate) fn strings_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
+        Self::read(files, |path| constants_of(path).map_or_else(|| std::fs::read(path), Ok))
+    }
+
+    fn read(
+        files: impl IntoIterator<Item = impl AsRef<Path>>,
+        read_executable: fn(&Path) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Self> {
         let mut code = Self::default();
         let mut add = |path: &Path| -> io::Result<()> {
             let (mut file, mut bytes) = (File::open(path)?, Vec::new());
@@ -36,13 +44,23 @@ impl Code {
             let kind = match &bytes[..] {
                 _ if is_python(path) => &mut code.python,
                 [b'#', b'!', ..] => &mut code.scripts,
-                b"\x7fELF" if compiled_too => &mut code.compiled,
+                b"\x7fELF" => return read_executable(path).map(|bytes| code.compiled.push(bytes)),
                 _ => return Ok(()),
             };
             file.read_to_end(&mut bytes).map(|_| kind.push(bytes))
         };
         files.into_iter().try_for_each(|path| add(path.as_ref()).map_err(about(path.as_ref())))?;
         Ok(code)
+    }
+
+    /// The text of its `#!` scripts.
+    pub(crate) fn scripts(&self) -> &[Vec<u8>] {
+        &self.scripts
+    }
+
+    /// That of all its files.
+    pub(crate) fn texts(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.python.iter().chain(&self.scripts).chain(&self.compiled)
     }
 
     /// Whether `name` is a word in a script, or in Python a whole string or a word after `$`.
@@ -61,6 +79,16 @@ impl Code {
         let holds = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
         self.compiled.iter().map(Vec::as_slice).any(holds)
     }
+}
+
+/// The sections of an executable that hold its strings, if it lists them.
+fn constants_of(path: &Path) -> Option<Vec<u8>> {
+    let mut file = elf::ElfStream::<elf::endian::AnyEndian, _>::open_stream(File::open(path).ok()?).ok()?;
+    let mut section = |name| {
+        let header = *file.section_header_by_name(name).ok()??;
+        Some(file.section_data(&header).ok()?.0.to_vec())
+    };
+    Some([section(".rodata")?, section(".data").unwrap_or_default()].join(&0))
 }
 
 /// What precedes and follows each place where `word` is no part of a longer one.
