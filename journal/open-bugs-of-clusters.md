@@ -19,10 +19,8 @@ only measures the frame. A fix that splits the submission needs another.
 
 ## Left over from the fixes to recovery
 
-The model that made those fixes found these. For the first three, an existing story demands today's behaviour, and must change with it.
+The model that made those fixes found these. For the first two, an existing story demands today's behaviour, and must change with it.
 
-- **A change of node count with too few machines is `stalled`, and names no tile.** It takes `resume --nodes`. A run that the cluster sized
-  goes back to the queue after about a second. See `a_reshard_with_too_few_machines_stalls_and_then_fails_with_its_old_save`.
 - **A machine that returns with a folder that the record doesn't know costs the unsaved work.** The folder may hold a later save, so all
   nodes restart to search. See `nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_it_does_not_name`. A fix would
   look into the folder while the nodes run on.
@@ -31,10 +29,3 @@ The model that made those fixes found these. For the first three, an existing st
 - **A machine that can't reach a run's inputs keeps its node until `--stall-timeout`,** and the run shows no error meanwhile. A model testing
   the core found that such a run failed. Now `fetch` (`agent/src/runs.rs`) blames the machine, but only at its deadline. Neither that fix
   nor the delay has a test. To see it, cut a worker off from all but the leader, and submit files that neither of the two holds.
-
-## In the last fixes
-
-A model testing the fixes to the registry and to early exports found these. None has a test yet.
-
-- A run may still advise a new submission although its store has the lost export.
-
