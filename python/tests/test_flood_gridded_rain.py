@@ -315,7 +315,7 @@ def test_a_unit_may_stand_among_other_words():
     assert attempt("out", 3600, SITE + '"r.nc"').returncode == 0 and fallen_mm(1) == 6
 
 
-@pytest.mark.parametrize(("totals", "hours"), [("ending", [1, *range(8, 25)]), ("starting", [*range(17), 23])])
+@pytest.mark.parametrize(("totals", "hours"), [("ending", [0, *range(7, 25)]), ("starting", [*range(18), 24])])
 def test_a_hole_beside_an_outer_frame_is_refused(totals, hours):
-    frames([2] * 18, "mm", hours).to_netcdf("r.nc")
+    frames([2] * 19, "mm", hours).to_netcdf("r.nc")
     assert "it has no frame from" in refusal(24, RUNNING.replace("running", totals))

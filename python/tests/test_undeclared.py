@@ -168,6 +168,34 @@ def test_a_new_file_counts_beside_the_script_if_it_has_listed_that_kind(scene):
     assert "was read: b.csv. " in scene.command(*RUN, "model.py", code=2)
 
 
+AS_ZARR_WRITES = """
+import shutil, threading
+shutil.rmtree("store")
+os.mkdir("store")
+def write(text):
+    Path("store/new").write_text(text)
+    os.replace("store/new", "store/index")
+write("1")
+Path("store/index").read_text()
+def finish():
+    while not os.path.isdir("go"):
+        time.sleep(0.02)
+    write("done")
+threading.Thread(target=finish).start()
+"""
+
+
+def test_an_output_folder_that_is_deleted_and_made_again_stops_no_resume(scene):
+    def let_it_write():
+        Path("go").mkdir()
+        until(lambda: Path("store/index").stat().st_size > 3)
+
+    Path("store").mkdir()
+    Path("store/index").write_text("old")
+    killed(scene, AS_ZARR_WRITES, meanwhile=let_it_write)
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
 def test_a_wrapper_hides_no_program_that_was_killed_before_its_flow(scene):
     first = scene.script("with ll.Flow() as flow:\n    flow.export(flow.tile('first', 1))")
 

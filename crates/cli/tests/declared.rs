@@ -169,7 +169,7 @@ fn a_refused_resume_goes_on_once_the_file_is_put_back_or_vouched_for() {
 /// Kills and resumes a run of `work`, whose launcher hears of all that at once. `rate` is edited in between.
 fn resumed_after_a_pause(work: &str) -> Ended {
     let prelude = format!("mkdir -p waits; until test -d go; do sleep 0.05; done; {work}; mkdir -p read");
-    let scene = braked(&prelude, &["rate", "other"]);
+    let scene = braked(&prelude, &["rate", "other", "old.nc", "zarr.json"]);
     let start = || scene.start("--nodes 1 --save-every 0.1 --silence 300", "./model");
     let run = start();
     support::wait_for("the program", || scene.path("waits").exists().then_some(()));
@@ -231,7 +231,8 @@ fn a_resume_sees_an_edit_of_a_file_that_the_program_holds_open() {
 #[test]
 fn a_resume_is_refused_if_the_program_has_overwritten_what_it_had_just_read() {
     resumed_after_a_pause("echo $(($(cat rate) + 1)) >rate").says(2, &["was read: rate. "]);
-    resumed_after_a_pause("cat rate; echo started >>rate").says(0, &["going on"]);
+    resumed_after_a_pause("cat rate old.nc zarr.json; echo started >>rate; echo 2 >old.nc; echo 2 >zarr.json")
+        .says(0, &["going on"]);
 }
 
 #[test]

@@ -186,6 +186,10 @@ impl Folders {
                 _ => return,
             };
             let Some(place) = self.watched.get(&watch) else { return };
+            // What is made under its name has no watch.
+            if flags == ReadFlags::DELETE_SELF {
+                self.found.remove(place);
+            }
             if act == Act::List && self.listed_by_others.contains(place) {
                 return;
             }

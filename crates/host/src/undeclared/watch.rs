@@ -282,12 +282,12 @@ impl Watcher {
         look.filter(|_| act == Act::Finish && now == Some(Role::Unfinished) && opened.elapsed() < EDIT)
     }
 
-    /// Whether this act writes over an old file that has just been read. A library deletes its old output, and a log grows.
+    /// Whether this act writes over an old file that has just been read. A log would grow.
     fn overwritten(&mut self, file: &Path, name: &OsStr, act: Act) -> Option<Look> {
         self.first_reads
             .get(name)
             .filter(|(read, how)| (act, *how) == (Act::Write, Act::Read) && read.elapsed() < GLANCE)?;
-        let length = self.folders.lengths.get(file).filter(|length| **length > 0)?;
+        let length = self.folders.lengths.get(file).filter(|length| **length > 0 && is_plain(file))?;
         file.metadata().ok().filter(|now| now.len() <= *length)?;
         self.first_reads.remove(name).map(|_| Look::Overwritten)
     }
@@ -357,6 +357,13 @@ impl Drop for Watcher {
             self.keep_up();
         }
     }
+}
+
+/// Whether a file is of a kind that no library looks at before it writes it, as those of NetCDF and Zarr do.
+fn is_plain(file: &Path) -> bool {
+    const ENDINGS: [&str; 11] = ["bin", "cfg", "csv", "dat", "ini", "json", "nml", "npy", "pkl", "toml", "txt"];
+    let is_zarrs = file.file_name().is_some_and(|name| name == "zarr.json" || name.as_bytes().starts_with(b".z"));
+    !is_zarrs && file.extension().is_none_or(|ending| ENDINGS.iter().any(|it| ending == *it))
 }
 
 fn changed(file: &Path) -> Option<(i64, i64)> {
