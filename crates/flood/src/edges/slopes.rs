@@ -12,8 +12,14 @@ pub const FITTED_CELLS: usize = 16;
 pub const FLAT: f64 = 1e-5;
 /// From this slope on, a river leaves at about its critical depth, so the exact slope no longer matters.
 const STEEP: f64 = 0.005;
-/// Slopes agree if one is at most this many times the other. Their normal depths then differ by up to a quarter.
-const AGREES: f64 = 2.0;
+/// Slopes agree if one is at most this many times the other. Their normal depths then differ by under a tenth.
+const AGREES: f64 = 4.0 / 3.0;
+/// Those of a valley are within this many times each other, even if they don't agree.
+const ALIKE: f64 = 2.0;
+/// The standard error of a slope goes by the floors of so many parts of its reach, since a bump spans many sections.
+const PARTS: usize = 8;
+/// A slope is in doubt if it would not agree with one that is so many of those errors less.
+const ERRORS: f64 = 2.0;
 /// A valley is followed for so many cells, or until its floor has risen by [`MOST_RISE_M`].
 const MOST_SECTIONS: usize = 256;
 const MOST_RISE_M: f64 = 20.0;
@@ -41,6 +47,17 @@ pub fn mean(values: &[f64]) -> f64 {
     values.iter().sum::<f64>() / values.len() as f64
 }
 
+/// The standard deviation.
+pub fn scatter(values: &[f64]) -> f64 {
+    let middle = mean(values);
+    mean(&Vec::from_iter(values.iter().map(|value| (value - middle) * (value - middle)))).sqrt()
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(0.0)
+}
+
 /// How far each value is above the fitted line.
 fn residuals(values: &[f64]) -> Vec<f64> {
     let (mean, rise, middle) = (mean(values), fitted(values), (values.len() - 1) as f64 / 2.0);
@@ -50,17 +67,27 @@ fn residuals(values: &[f64]) -> Vec<f64> {
 /// The median of the rises between all pairs of values, which a sill, a pit or an embankment does not move.
 fn median_rise(values: &[f64]) -> f64 {
     let pairs = (0..values.len()).flat_map(|to| (0..to).map(move |from| (from, to)));
-    let mut rises = Vec::from_iter(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64));
-    rises.sort_by(f64::total_cmp);
-    rises.get(rises.len() / 2).copied().unwrap_or(0.0)
+    median(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64).collect())
+}
+
+/// The standard error of that.
+fn error_of_rise(values: &[f64]) -> f64 {
+    if values.len() < PARTS {
+        return 0.0;
+    }
+    let (rise, start) = (median_rise(values), |part: usize| part * values.len() / PARTS);
+    let level = |part: usize| median((start(part)..start(part + 1)).map(|at| values[at] - rise * at as f64).collect());
+    scatter(&Vec::from_iter((0..PARTS).map(level))) * (12.0 / (PARTS - 2) as f64).sqrt() / values.len() as f64
 }
 
 /// How a valley runs to its outlet.
 pub struct Reach {
     /// The fall of its floor for each metre along it.
     pub slope: f64,
-    /// That of the half that is nearer the outlet, if it disagrees. The slope is then in doubt.
+    /// Another that would fit too, if it disagrees: that of the half nearer the outlet, or one that its bumps could hide.
     pub doubt: Option<f64>,
+    /// Whether that half is so unlike the whole that it may be no valley at all.
+    pub is_erratic: bool,
     /// The way that it runs there.
     pub downstream: Point,
     /// How far it was followed.
@@ -80,18 +107,23 @@ impl Reach {
         let downstream = (outward - shift * outward.perp()).normalize();
         let slope_of = |rise_m: f64| rise_m / cell_m * downstream.dot(outward);
         let [all, half] = [1, 2].map(|part| slope_of(median_rise(&first(&floors_m, floors_m.len().div_ceil(part)))));
-        let ratio = all.clamp(-STEEP, STEEP) / half.clamp(-STEEP, STEEP);
-        let agree = all.abs().max(half.abs()) <= FLAT || (1.0 / AGREES..=AGREES).contains(&ratio);
+        let is_within = |times: f64, other: f64| {
+            let ratio = all.clamp(-STEEP, STEEP) / other.clamp(-STEEP, STEEP);
+            all.abs().max(half.abs()) <= FLAT || (1.0 / times..=times).contains(&ratio)
+        };
+        let others = [half, all - ERRORS * slope_of(error_of_rise(&floors_m))];
         let last_m = first(&floors_m, RULED_SECTIONS);
         let (rise_m, rough_m) = (fitted(&last_m), residuals(&last_m).into_iter().map(f64::abs).fold(0.0, f64::max));
         let ruled_m = RULED * rise_m.abs() * last_m.len() as f64 + 2.0 * f64::from(f32::EPSILON) * last_m[0].abs();
         // A flat end may be one step of a terrain whose heights are rounded.
         let is_ruled = rough_m <= ruled_m && (slope_of(rise_m) > FLAT || all <= FLAT);
-        let (slope, doubt) = if is_ruled { (slope_of(rise_m), None) } else { (all, (!agree).then_some(half)) };
+        let slope = if is_ruled { slope_of(rise_m) } else { all };
+        let doubt = others.into_iter().find(|&other| !is_ruled && !is_within(AGREES, other));
+        let is_erratic = !is_ruled && !is_within(ALIKE, half);
         let width = mean(&first(&widths, MEAN_SECTIONS)) * downstream.dot(outward);
         // A change of slope further up makes no crest: that is no higher than the floor is rough near the outlet.
         let crest_m = residuals(&first(&floors_m, MEAN_SECTIONS))[0].clamp(-rough_m, rough_m);
-        Ok(Self { slope, doubt, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
+        Ok(Self { slope, doubt, is_erratic, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
     }
 }
 
