@@ -61,13 +61,22 @@ def window(path: Path, draw: np.random.Generator) -> tuple[Cells, float]:
         return np.asarray(bed.astype(float).filled(np.nan)), float(raster.res[0])
 
 
-def write(folder: Path, seed: int, terrains: list[Path]) -> tuple[str, float, str]:
-    """Writes a shower's terrain. Returns its scenario, the side of its cells, and what it is like."""
+def write(folder: Path, seed: int, terrains: list[Path], split: int = 1) -> tuple[str, float, str]:
+    """Writes a shower's terrain, with each cell `split` along both sides.
+
+    Returns its scenario, the side of its cells, and what it is like.
+    """
     draw = np.random.default_rng(seed)
     bed, cell_m = window(terrains[seed % len(terrains)], draw) if terrains else hills(draw)
     place = rasterio.Affine(cell_m, 0, 0, 0, -cell_m, SIDE * cell_m)
     with rasterio.open(folder / "bed.tif", "w", "GTiff", SIDE, SIDE, 1, None, place, "float32") as raster:
         raster.write(bed.astype(np.float32), 1)
+    if split > 1:
+        side, cell_m, finer = SIDE * split, cell_m / split, place * place.scale(1 / split)
+        with rasterio.open(folder / "bed.tif") as raster:
+            bed = raster.read(1, out_shape=(side, side), resampling=rasterio.enums.Resampling.cubic)
+        with rasterio.open(folder / "bed.tif", "w", "GTiff", side, side, 1, None, finer, "float32") as raster:
+            raster.write(bed, 1)
     manning, rain_s = float(draw.choice([0.013, 0.02, 0.035, 0.05, 0.1])), int(draw.choice([300, 600, 1200]))
     mm = round(float(np.exp(draw.uniform(np.log(1.5), np.log(25)))), 2)
     scenario = f'terrain = "bed.tif"\nmanning = {manning}\nedges = "closed"\nduration_s = {3 * rain_s}\n'
@@ -123,6 +132,7 @@ def main() -> int:
     parser.add_argument("--terrain", type=Path, action="append", default=[], help="a raster to cut catchments from")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31), help="that of the first shower")
     parser.add_argument("--count", type=int, default=45)
+    parser.add_argument("--split", type=int, default=1, help="makes the cells so many times smaller")
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--keep", type=Path, help="a folder for the scenarios and results")
     options = parser.parse_args()
@@ -132,7 +142,7 @@ def main() -> int:
         def shower(seed: int) -> list[Errors]:
             folder = (options.keep or Path(scratch)) / str(seed)
             folder.mkdir(parents=True, exist_ok=True)
-            scenario, cell_m, about = write(folder, seed, options.terrain)
+            scenario, cell_m, about = write(folder, seed, options.terrain, options.split)
             builds = [judge(it, folder / f"build{k}", scenario, cell_m) for k, it in enumerate(options.commands)]
             if any(build.peak_percent > 2 for build in builds):
                 print(f"- {about}: {', '.join(f'{build.peak_percent:.1f}%' for build in builds)}", flush=True)

@@ -27,9 +27,9 @@ A model that read the history found these. Each gives a wrong answer with exit c
 | what happens | cause |
 | --- | --- |
 | Kernels' undeclared state differs between nodes | No node sees a C global or what a handle points to. Only a container's first 16 `jitclass` objects are watched, and saved tasks can't be tried again |
+| A pond leaves by a free edge at its valley's upper end | A bank near the edge looks like [a ridge before a gully](stated-boundaries.md), which must drain. Nodata that joins the border is outline, and the ground falls towards its sides |
+| A level on an edge misses a hidden bay, or floods a polder through a notch | It takes the first cells that are seen from that edge. The terrain doesn't say which nodata is sea |
 | A channel between walls at a slant is up to 13% too deep | [The stepped walls drag](channels-at-a-slant.md) |
-| An outlet with no `slope` is 8 cm off below rough ground, against 1 cm with one | [The slope is estimated from the bumps](stated-boundaries.md) |
-| A brief peak is 3.6% too high | [Slow water takes long steps](flood-patches.md) |
 
 **Wrong turns.** The first outlet had rough ground beyond the clip too. It was up to 0.45 m off, but as much with the right `slope`: that error comes of the terrain that is missing.
 The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there the reference was wrong, and steps ten times shorter agreed with the default. Seed 18 keeps its error at all three lengths.

@@ -186,6 +186,16 @@ def test_a_drowned_bank_that_is_breached_quickly_makes_no_splash(level_m, time_s
     assert was_slowed(out)
 
 
+@pytest.mark.parametrize("other", ["", "breach = { time_s = 100, x = 500, y = 150, width_m = 30, crest_m = 17 }"])
+def test_a_drowned_bank_keeps_its_pace_in_a_continued_run_whose_weirs_are_in_another_order(other):
+    write_grid(60, 120, 5, lambda x, y: np.where(x < 450, bank(x, y), 17 + 2 * (abs(x - 500) < 10)))
+    weirs = [breach(100), f"[[weir]]\nline = [[500, 0], [500, 300]]\ncrest_m = 19.1\n{other}"]
+    solve("first", 110, f"{KEEPS}{CLOSED}initial_level_m = 16\n" + "\n".join(weirs))
+    second = solve("second", 400, CONTINUES + CLOSED + "\n".join(weirs[::-1]))
+    assert cells(second / "max_level.tif").max() < 16.11
+    assert sum("had deep water on both sides" in note for note in notes(second)) == 1
+
+
 SEAS = ", ".join(f'{{ edge = "{edge}", level_m = [[0, 10], [6000, 16]] }}' for edge in ("west", "east"))
 DROWNS = f"{CLOSED}level = [{SEAS}]\n"
 

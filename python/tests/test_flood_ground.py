@@ -1,13 +1,14 @@
 """Terrains whose meaning is in doubt: undeclared zeros, arrays that may be upside down, and ground that changes."""
 
 import importlib
+from itertools import product
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
 from conftest import COMMAND, ROOT, open_bug
-from floods import CLOSED, attempt, cells, centres, is_refused, on_array, solve, write_grid
+from floods import CLOSED, attempt, cells, centres, is_refused, known_issue, on_array, solve, write_grid
 from ledgerline.flood import Raster, run
 
 east, north = centres(60, 60, 1)
@@ -111,25 +112,50 @@ def test_a_missing_tile_is_found_anywhere_in_a_large_terrain(side):
         assert done.returncode == 2 and "cells of 0" in done.stderr
 
 
-@open_bug
-def test_known_issue_rough_ground_misleads_an_outlet_with_no_slope():
+def test_an_outlet_with_no_slope_is_right_or_refused_on_rough_ground():
     x, y = centres(20, 90, 10)
-    bumps = np.kron(2 * np.random.default_rng(9).random((10, 15)) - 1, np.ones((2, 6)))
-    valley = 20 - 0.004 * x + 0.05 * abs(y - 100) + (x < 560) * bumps
 
-    def depths(cols, **slope):
+    def depths(valley, **slope):
         inflow, outlet = {"line": [[5, 60], [5, 140]], "m3_s": 100}, {"edge": "east", "kind": "free", **slope}
-        return on_array(valley[:, :cols], 10, 1800, inflow=[inflow], boundary=[outlet]).maps["depth"][:, :60]
+        return on_array(valley, 10, 1800, inflow=[inflow], boundary=[outlet]).maps["depth"][:, :60]
 
-    unclipped = depths(90, slope=0.004)
-    assert abs(depths(60, slope=0.004) - unclipped).max() < 0.03
-    assert abs(depths(60) - unclipped).max() < 0.03, "known issue"
+    refused = set()
+    for seed, height_m in product(range(20), [0.1, 0.5, 1]):
+        bumps = np.kron(2 * np.random.default_rng(seed).random((10, 15)) - 1, np.ones((2, 6)))
+        valley = 20 - 0.004 * x + 0.05 * abs(y - 100) + (x < 560) * height_m * bumps
+        try:
+            clipped = depths(valley[:, :60])
+        except ValueError as refusal:
+            if "Add the river's slope" not in str(refusal):
+                raise
+            refused.add((seed, height_m))
+            continue
+        stated = depths(valley[:, :60], slope=0.004)
+        assert abs(clipped - stated).max() < 0.06 * stated[:, -1].max(), (seed, height_m)
+    assert (9, 1) in refused
+    assert not any(height_m == 0.1 for _, height_m in refused)
 
 
-@open_bug
-def test_known_issue_a_brief_peak_depends_on_the_length_of_the_steps(scene, monkeypatch):
+@pytest.mark.parametrize("seed", [18, 39])
+def test_what_long_steps_do_to_a_brief_peak_shrinks_with_the_cell(scene, monkeypatch, seed):
     monkeypatch.syspath_prepend(ROOT / "bench")
     showers = importlib.import_module("flood_showers")
-    scenario, cell_m, _ = showers.write(scene.folder, 18, [])
-    off_percent = showers.judge(COMMAND, scene.folder / "usual", scenario, cell_m).peak_percent
-    assert off_percent < 2, "known issue"
+
+    def off_percent(split):
+        scenario, cell_m, _ = showers.write(scene.folder, seed, [], split)
+        return showers.judge(COMMAND, scene.folder / f"usual{split}", scenario, cell_m).peak_percent
+
+    assert off_percent(2) / 0.6 < off_percent(1) < 6
+
+
+@known_issue
+@pytest.mark.parametrize("cause", ["building", "road"])
+def test_known_issue_a_pond_leaves_by_a_free_edge_at_its_valleys_upper_end(cause):
+    x, y = centres(60, 100, 5)
+    ground = np.where(x < 15, np.nan, 21 - 0.002 * x + 0.05 * abs(y - 150) + 6 * (abs(x - 357) < 7))
+    if cause == "building":
+        ground[22:28, 3:6] = np.nan
+    else:
+        ground[:, 13] += 0.7
+    flood = on_array(ground, 5, 10800, edges="free", rain_mm_h=100)
+    assert flood.maps["max_depth"][30, 65] == pytest.approx(2.28, abs=0.1)

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, mended, solve, write_grid
+from floods import CLOSED, attempt, cells, known_issue, mended, on_array, solve, write_grid
 
 
 def advised(keys, level_m, edge="east"):
@@ -75,3 +75,22 @@ def test_no_flank_is_proposed_as_the_way_out_of_a_river_between_two_levels():
     write_grid(40, 200, 10, lambda x, y: 10 - 0.002 * x - 2 * (abs(y - 200) < 50))
     levels = 'level = [{ edge = "west", level_m = 11 }, { edge = "east", level_m = 7 }]'
     assert mended(f'terrain = "dem.asc"\n{levels}') == f'edges = "closed"\nterrain = "dem.asc"\n{levels}'
+
+
+def under_a_tide_from_the_west(ground):
+    sea = {"edge": "west", "from": 0, "to": 300, "level_m": [[0, 0], [600, 2]]}
+    return on_array(ground, 5, 2400, level=[sea]).maps["depth"]
+
+
+@known_issue
+def test_known_issue_a_level_on_an_edge_misses_a_bay_behind_an_island():
+    ground = np.full((60, 60), 5.0)
+    ground[:, :30], ground[5:15, 30:50], ground[35:45, 30:50], ground[30:50, 10:16] = np.nan, 1, 1, 5
+    assert under_a_tide_from_the_west(ground)[40, 40] > 0.9
+
+
+@known_issue
+def test_known_issue_a_level_on_an_edge_floods_a_polder_through_a_notch_in_the_clip():
+    ground = np.ones((60, 60))
+    ground[:, :10], ground[:, 13:15], ground[28:33, 10:19] = np.nan, 5, np.nan
+    assert under_a_tide_from_the_west(ground)[20, 20] == 0

@@ -12,14 +12,17 @@ pub const FITTED_CELLS: usize = 16;
 pub const FLAT: f64 = 1e-5;
 /// From this slope on, a river leaves at about its critical depth, so the exact slope no longer matters.
 const STEEP: f64 = 0.005;
-/// Slopes agree if one is at most this many times the other. Their normal depths then differ by under a tenth.
+/// The slopes of an uneven floor agree if one is at most this many times the other.
+/// Their normal depths then differ by under a tenth.
 const AGREES: f64 = 4.0 / 3.0;
-/// Those of a valley are within this many times each other, even if they don't agree.
+/// Those of any floor must be within this many times each other.
 const ALIKE: f64 = 2.0;
 /// The standard error of a slope goes by the floors of so many parts of its reach, since a bump spans many sections.
 const PARTS: usize = 8;
 /// A slope is in doubt if it would not agree with one that is so many of those errors less.
 const ERRORS: f64 = 2.0;
+/// A floor is even if most of it is within this share of its fall from a straight line, whatever pools or rises it has.
+const EVEN: f64 = 0.02;
 /// A valley is followed for so many cells, or until its floor has risen by [`MOST_RISE_M`].
 const MOST_SECTIONS: usize = 256;
 const MOST_RISE_M: f64 = 20.0;
@@ -70,14 +73,14 @@ fn median_rise(values: &[f64]) -> f64 {
     median(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64).collect())
 }
 
-/// The standard error of that.
-fn error_of_rise(values: &[f64]) -> f64 {
-    if values.len() < PARTS {
-        return 0.0;
-    }
+/// The standard error of that, unless the values are even.
+fn error_of_rise(values: &[f64]) -> Option<f64> {
     let (rise, start) = (median_rise(values), |part: usize| part * values.len() / PARTS);
-    let level = |part: usize| median((start(part)..start(part + 1)).map(|at| values[at] - rise * at as f64).collect());
-    scatter(&Vec::from_iter((0..PARTS).map(level))) * (12.0 / (PARTS - 2) as f64).sqrt() / values.len() as f64
+    let levelled = Vec::from_iter(values.iter().enumerate().map(|(at, value)| value - rise * at as f64));
+    let (middle, count) = (median(levelled.clone()), values.len() as f64);
+    let is_even = median(levelled.iter().map(|value| (value - middle).abs()).collect()) <= EVEN * rise.abs() * count;
+    let parts = Vec::from_iter((0..PARTS).map(|part| median(levelled[start(part)..start(part + 1)].to_vec())));
+    (!is_even && values.len() >= PARTS).then(|| scatter(&parts) * (12.0 / (PARTS - 2) as f64).sqrt() / count)
 }
 
 /// How a valley runs to its outlet.
@@ -111,15 +114,16 @@ impl Reach {
             let ratio = all.clamp(-STEEP, STEEP) / other.clamp(-STEEP, STEEP);
             all.abs().max(half.abs()) <= FLAT || (1.0 / times..=times).contains(&ratio)
         };
-        let others = [half, all - ERRORS * slope_of(error_of_rise(&floors_m))];
+        let others = error_of_rise(&floors_m).map(|error_m| [half, all - ERRORS * slope_of(error_m)]);
         let last_m = first(&floors_m, RULED_SECTIONS);
         let (rise_m, rough_m) = (fitted(&last_m), residuals(&last_m).into_iter().map(f64::abs).fold(0.0, f64::max));
         let ruled_m = RULED * rise_m.abs() * last_m.len() as f64 + 2.0 * f64::from(f32::EPSILON) * last_m[0].abs();
         // A flat end may be one step of a terrain whose heights are rounded.
         let is_ruled = rough_m <= ruled_m && (slope_of(rise_m) > FLAT || all <= FLAT);
         let slope = if is_ruled { slope_of(rise_m) } else { all };
-        let doubt = others.into_iter().find(|&other| !is_ruled && !is_within(AGREES, other));
         let is_erratic = !is_ruled && !is_within(ALIKE, half);
+        let doubt = others.into_iter().flatten().find(|&other| !is_ruled && !is_within(AGREES, other));
+        let doubt = doubt.or(is_erratic.then_some(half));
         let width = mean(&first(&widths, MEAN_SECTIONS)) * downstream.dot(outward);
         // A change of slope further up makes no crest: that is no higher than the floor is rough near the outlet.
         let crest_m = residuals(&first(&floors_m, MEAN_SECTIONS))[0].clamp(-rough_m, rough_m);

@@ -5,30 +5,67 @@
 
 use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{Breach, Cell, KeptState, Scenario};
+use serde::{Deserialize, Serialize};
 
 use crate::Model;
 use crate::basin::Basin;
 use crate::kernel::DEPTH;
 
-/// A state's list of the breaches that were slowed. Most states have none.
-const FILE: &str = "slowed.bin";
+/// A state's list of [`Pace`]s. It has none unless a breach was slowed.
+const FILE: &str = "paces.bin";
+/// Up to scheme 7, it listed the start of each slowed breach, and its weir's place in the scenario.
+const FILE_OF_SCHEME_7: &str = "slowed.bin";
 
-/// What tells a breach from others in a later run, which may have changed its width: its start and its weir.
-fn key(breach: &Breach) -> (f64, usize) {
-    (breach.during_s.start, breach.stretches.first().map_or(0, |(weir, _)| *weir))
+/// Whether a breach was slowed. A later run knows the breach by its start and its place, and may have changed all else.
+#[derive(Serialize, Deserialize)]
+struct Pace {
+    start_s: f64,
+    /// The mean row and column of its notch.
+    place: [f64; 2],
+    is_slowed: bool,
+}
+
+impl Pace {
+    fn of(breach: &Breach, is_slowed: bool) -> Option<Self> {
+        let mean =
+            |axis: usize| breach.bank.iter().map(|cut| cut.cell[axis] as f64).sum::<f64>() / breach.bank.len() as f64;
+        (!breach.bank.is_empty()).then(|| Self { start_s: breach.during_s.start, place: [0, 1].map(mean), is_slowed })
+    }
+
+    /// Those of the run that a scenario continues.
+    fn kept(state: &KeptState, scenario: &Scenario) -> Result<Vec<Self>> {
+        if state.has(FILE) {
+            return Ok(postcard::from_bytes(&state.bytes(FILE)?).map_err(|_| state.damaged(FILE))?);
+        } else if !state.has(FILE_OF_SCHEME_7) {
+            return Ok(Vec::new());
+        }
+        let slowed: Vec<(f64, usize)> =
+            postcard::from_bytes(&state.bytes(FILE_OF_SCHEME_7)?).map_err(|_| state.damaged(FILE_OF_SCHEME_7))?;
+        let key = |breach: &Breach| (breach.during_s.start, breach.stretches.first().map_or(0, |(weir, _)| *weir));
+        // If its weir has moved in the list, only the start is left to go by.
+        let has_moved = |kept: &(f64, usize)| scenario.breaches().all(|breach| key(breach) != *kept);
+        let is_slowed =
+            |own: (f64, usize)| slowed.iter().any(|kept| *kept == own || kept.0 == own.0 && has_moved(kept));
+        Ok(scenario.breaches().filter_map(|breach| Self::of(breach, is_slowed(key(breach)))).collect())
+    }
+
+    /// Whether the nearest of those `kept` that began with a breach was slowed.
+    fn was_slowed(kept: &[Self], breach: &Breach) -> bool {
+        let Some(Self { start_s, place, .. }) = Self::of(breach, false) else { return false };
+        let apart = |other: &Self| (other.place[0] - place[0]).abs() + (other.place[1] - place[1]).abs();
+        let together = kept.iter().filter(|other| other.start_s == start_s);
+        together.min_by(|a, b| apart(a).total_cmp(&apart(b))).is_some_and(|nearest| nearest.is_slowed)
+    }
 }
 
 /// Readies a scenario for a run: breaches that began in the run that it continues keep their pace, and the rest are open.
 pub fn recall(scenario: &mut Scenario) -> Result<()> {
-    let (mut until_s, mut slowed) = (0.0, Vec::new());
-    if let Some(state) = &scenario.continue_from {
-        until_s = state.time_s();
-        if state.has(FILE) {
-            slowed = postcard::from_bytes(&state.bytes(FILE)?).map_err(|_| state.damaged(FILE))?;
-        }
-    }
+    let (until_s, kept) = match &scenario.continue_from {
+        Some(state) => (state.time_s(), Pace::kept(state, scenario)?),
+        None => (0.0, Vec::new()),
+    };
     for breach in scenario.weirs.iter_mut().flat_map(|weir| &mut weir.breach) {
-        let verdict = (breach.during_s.start < until_s).then(|| slowed.contains(&key(breach)));
+        let verdict = (breach.during_s.start < until_s).then(|| Pace::was_slowed(&kept, breach));
         breach.drowning.iter_mut().for_each(|drowning| drowning.reset(verdict));
     }
     Ok(())
@@ -73,17 +110,18 @@ pub fn settle(flow: &mut Flow, model: &Model, basin: &Basin, time_s: f64) -> Res
     Ok(!open.is_empty())
 }
 
-fn slowed(scenario: &Scenario) -> impl Iterator<Item = &Breach> {
-    scenario.breaches().filter(|breach| breach.fall_s().end > breach.during_s.end)
+fn is_slowed(breach: &Breach) -> bool {
+    breach.fall_s().end > breach.during_s.end
 }
 
-/// Writes the list into the state if it has any breach, and returns its name there.
+/// Writes the list into the state if any breach was slowed, and returns its name there.
 pub fn keep(flow: &mut Flow, model: &Model) -> Result<Option<String>> {
-    let keys = Vec::from_iter(slowed(&model.scenario).map(key));
-    if !keys.is_empty() {
-        flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&keys)?);
+    if !model.scenario.breaches().any(is_slowed) {
+        return Ok(None);
     }
-    Ok((!keys.is_empty()).then(|| FILE.to_owned()))
+    let paces = Vec::from_iter(model.scenario.breaches().filter_map(|breach| Pace::of(breach, is_slowed(breach))));
+    flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&paces)?);
+    Ok(Some(FILE.to_owned()))
 }
 
 /// What the results say of them.
@@ -97,5 +135,5 @@ pub fn notes(scenario: &Scenario) -> Vec<String> {
             fall_s.end - fall_s.start
         )
     };
-    slowed(scenario).map(note).collect()
+    scenario.breaches().filter(|breach| is_slowed(breach)).map(note).collect()
 }

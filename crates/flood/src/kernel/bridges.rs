@@ -11,11 +11,8 @@ use crate::culverts::law::DROWNED_ORIFICE;
 /// The flow comes under pressure as the water rises over the soffit by this share of the opening's height. So the discharge
 /// has no jump to chatter about.
 const TRANSITION: f64 = 0.1;
-/// The discharge coefficient while the tailwater is under the soffit. A bridge's is less than a gate's.
+/// The discharge coefficient of an opening that is not drowned. A bridge's is less than a gate's.
 const SLUICE: f64 = 0.5;
-/// It grows to the drowned one as the tailwater rises over the soffit by this share of the opening's height. A river's
-/// discharge grows faster with its depth than that, so the two can't drive each other.
-const FILLING: f64 = 0.5;
 /// A line with no stair within so many faces is as good as along the grid.
 const LEANING_FACES: usize = 64;
 
@@ -66,11 +63,9 @@ impl Span {
     pub fn orifice(&self, approach: &Approach, ground_m: f64, length: f64) -> Orifice {
         let open_m = (self.soffit_m - ground_m).max(0.0);
         let head_m = (approach.square_energy_m() - ground_m - 0.5 * open_m).max(0.0);
-        let filled = if open_m > 0.0 { (approach.tail_m - self.soffit_m) / (FILLING * open_m) } else { 0.0 };
-        let most = SLUICE + (DROWNED_ORIFICE - SLUICE) * filled.clamp(0.0, 1.0);
         Orifice {
             drowned_m: DROWNED_ORIFICE * length * open_m,
-            free_m2_s: most * length * open_m * (2.0 * GRAVITY * head_m).sqrt(),
+            free_m2_s: SLUICE * length * open_m * (2.0 * GRAVITY * head_m).sqrt(),
         }
     }
 }

@@ -259,7 +259,7 @@ impl Fall {
 pub struct Orifice {
     /// Its area for each metre of the face, times its coefficient when it is drowned.
     pub drowned_m: f64,
-    /// The most that it passes, however great the fall.
+    /// What it passes when it is not.
     pub free_m2_s: f64,
 }
 
@@ -274,7 +274,7 @@ pub struct Approach {
     /// that water which is not raised keeps its speed, however little of the line the face has.
     square_m_s: f64,
     /// The level on the other side.
-    pub tail_m: f64,
+    tail_m: f64,
     /// The discharge before the step.
     last_m2_s: f64,
     /// The discharge that a metre of head adds in one step.
