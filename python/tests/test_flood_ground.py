@@ -102,6 +102,19 @@ def test_a_key_settles_what_zeros_are(land_m):
         assert cells(solve("out", 1, keys + f'{{ file = "dem.tif", zeros = "{zeros}" }}') / "depth.tif")[0, 0] == depth
 
 
+def test_that_key_says_nothing_of_255():
+    write_without_nodata(np.where(BEYOND_A_CIRCLE, 255, 20 + ROUGH))
+    assert "cells of 255" in attempt("out", 1, 'terrain = { file = "dem.tif", zeros = "ground" }').stderr
+
+
+@pytest.mark.parametrize("degrees", [10, 30, 45])
+def test_a_house_or_a_levee_on_a_floor_of_zeros_may_be_turned(degrees):
+    turned = (east - 30 + 1j * (north - 30)) * np.exp(1j * np.radians(degrees))
+    x, y = turned.real, turned.imag
+    on_array(((abs(x) < 5) & (abs(y) < 8)) * (4 - 0.2 * abs(x)), 1, 1)
+    on_array((abs(x) < 3) * (3 - 0.005 * y), 1, 1)
+
+
 @pytest.mark.parametrize("side", [3000, 4200])
 def test_a_missing_tile_is_found_anywhere_in_a_large_terrain(side):
     for row in 66, 130:

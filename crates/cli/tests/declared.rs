@@ -503,3 +503,16 @@ fn a_killed_verify_leaves_a_copy_of_the_runs_output() {
     verify().wait().says(0, &[]);
     shell(&scene, "cmp before $(find tmp -name log) </dev/null");
 }
+
+#[test]
+fn verify_puts_nothing_back_over_another_runs_results_or_an_old_file_in_an_output_folder() {
+    let scene = quick(
+        "test ! -d meanwhile || echo 2 | tee work/b/map work/notes",
+        &["work/b/map", "work/b/report.json", "work/notes"],
+    );
+    shell(&scene, "touch -d yesterday work/notes");
+    scene.run("--sequential", "--output work ./model").complete();
+    shell(&scene, "mkdir meanwhile");
+    scene.ledgerline("verify --output work out ./model").says(0, &[]);
+    shell(&scene, "grep -q 2 work/b/map; grep -q 2 work/notes");
+}

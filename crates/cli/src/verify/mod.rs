@@ -44,9 +44,11 @@ pub struct Args {
 
 impl Args {
     /// Those of `--output`, and the arguments that were outputs in the run.
-    fn outputs(&self, job: &Job, report: &Report) -> BTreeSet<PathBuf> {
-        let named = job.inputs.iter().filter(|path| inputs::is_listed_as_output(report, path)).chain(&self.output);
-        outputs::files_of(&Vec::from_iter(named.cloned()), &self.dir, report.total_seconds)
+    fn outputs(&self, job: &Job, report: &Report) -> outputs::Outputs {
+        let all = job.inputs.iter().filter(|path| inputs::is_listed_as_output(report, path)).chain(&self.output);
+        let all = Vec::from_iter(all.map(|path| ledgerline_files::resolved(path)));
+        let guessed = outputs::written_in(&all, &self.dir, report.total_seconds);
+        outputs::Outputs { named: all.into_iter().filter(|path| path.is_file()).collect(), guessed }
     }
 
     fn job(&self, scratch: &Path) -> Result<Job> {

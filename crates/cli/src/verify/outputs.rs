@@ -8,32 +8,26 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use ledgerline_files::{about, resolved};
+use ledgerline_files::about;
 use ledgerline_results::REPORT_FILE;
 
-/// A larger file in a folder is kept only if it was written during the run.
-const SMALL_BYTES: u64 = 1 << 20;
-
-/// The files among `outputs`, and those in its folders that a run may have written, which took `seconds` and has its
-/// results in `out`. What is newer than those is somebody else's.
-pub(super) fn files_of(outputs: &[PathBuf], out: &Path, seconds: f64) -> BTreeSet<PathBuf> {
-    let (out, here) = (resolved(out), resolved(".".as_ref()));
+/// The files in some folders that a run may have written, which took `seconds` and has its results in `out`.
+pub(super) fn written_in(folders: &[PathBuf], out: &Path, seconds: f64) -> BTreeSet<PathBuf> {
     let ended = modified(&out.join(REPORT_FILE)).unwrap_or(SystemTime::now());
-    let (mut files, mut unseen) = (BTreeSet::new(), Vec::new());
-    for output in outputs.iter().map(|it| resolved(it)) {
-        files.extend(output.is_file().then(|| output.clone()));
-        // A working folder has the user's own files too.
-        unseen.push((here.starts_with(&output), output));
-    }
-    while let Some((is_mixed, folder)) = unseen.pop() {
+    let is_in_the_run = |time| ended.duration_since(time).is_ok_and(|age| age.as_secs_f64() <= seconds + 1.0);
+    let (mut files, mut unseen) = (BTreeSet::new(), folders.to_vec());
+    while let Some(folder) = unseen.pop() {
         for entry in fs::read_dir(&folder).into_iter().flatten().flatten() {
             let (path, Ok(found)) = (entry.path(), entry.metadata()) else { continue };
-            let age = found.modified().ok().and_then(|time| ended.duration_since(time).ok());
-            if found.is_dir() && path != out {
-                unseen.push((is_mixed, path));
-            } else if found.is_file()
-                && age.is_some_and(|age| age.as_secs_f64() <= seconds + 1.0 || !is_mixed && found.len() <= SMALL_BYTES)
+            // Results and saves belong to their commands.
+            let name = entry.file_name();
+            if name.to_string_lossy().trim_start_matches('.').starts_with("ledgerline")
+                || path.join(REPORT_FILE).exists()
             {
+                continue;
+            } else if found.is_dir() {
+                unseen.push(path);
+            } else if found.is_file() && found.modified().is_ok_and(is_in_the_run) {
                 files.insert(path);
             }
         }
@@ -41,8 +35,16 @@ pub(super) fn files_of(outputs: &[PathBuf], out: &Path, seconds: f64) -> BTreeSe
     files
 }
 
+/// The files to keep, without links in their paths.
+pub(super) struct Outputs {
+    pub named: BTreeSet<PathBuf>,
+    /// Another process may have written these as well.
+    pub guessed: BTreeSet<PathBuf>,
+}
+
 /// Calls `work`, and then gives some files their bytes and times back. Their copies outlast a command that can't do that.
-pub(super) fn keeping<T>(files: &BTreeSet<PathBuf>, work: impl FnOnce() -> Result<T>) -> Result<T> {
+pub(super) fn keeping<T>(Outputs { named, guessed }: &Outputs, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let files = named | guessed;
     if files.is_empty() {
         return work();
     }
@@ -59,8 +61,22 @@ pub(super) fn keeping<T>(files: &BTreeSet<PathBuf>, work: impl FnOnce() -> Resul
     eprintln!("until they are put back, the program's outputs are kept in {}", place.display());
     let result = work();
     let changed = files.iter().filter(|file| modified(file).ok() != modified(&copy_of(file)).ok());
-    let failures = Vec::from_iter(changed.filter_map(|file| copy(&copy_of(file), file).err()));
-    copies.disable_cleanup(!failures.is_empty());
+    let mut has_newer = false;
+    let mut put_back = |file: &PathBuf| {
+        if !named.contains(file) && file.exists() {
+            has_newer = true;
+            copy(file, &copy_of(file).with_added_extension("newer"))?;
+        }
+        copy(&copy_of(file), file)
+    };
+    let failures = Vec::from_iter(changed.filter_map(|file| put_back(file).err()));
+    copies.disable_cleanup(has_newer || !failures.is_empty());
+    if has_newer {
+        eprintln!(
+            "files in an output folder were put back. What had replaced them stays in {}, as *.newer",
+            place.display()
+        );
+    }
     match failures.into_iter().next() {
         Some(error) => Err(error).with_context(|| format!("can't put an output back from {}", place.display())),
         None => result,

@@ -53,6 +53,8 @@ pub(super) struct Undeclared {
     pub source: Source,
     /// What made it so.
     pub to_m: f64,
+    /// The scenario says what they are.
+    pub are_zeros_known: bool,
 }
 
 impl Undeclared {
@@ -113,7 +115,10 @@ impl Undeclared {
         // A clip may reach into one corner.
         let is_cut_off =
             rim.is_a_cut(blank >= 3, one_large_piece) || is_a_collar && one_large_piece && rim.is_a_curved_step();
-        let has_zeros = zeros > 0 && self.source.stored(0.0) == 0.0 && (is_large && stands_apart || is_cut_off);
+        let has_zeros = zeros > 0
+            && !self.are_zeros_known
+            && self.source.stored(0.0) == 0.0
+            && (is_large && stands_apart || is_cut_off);
         Ok(has_zeros.then_some(0.0).or((of_255 > 0 && most < 200.0).then_some(255.0)))
     }
 }

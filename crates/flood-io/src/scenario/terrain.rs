@@ -63,23 +63,23 @@ impl Inputs<'_> {
                     own.0, first.0
                 )));
             }
-            let (cell_m, mut source) = (raster.grid().cell_width * unit_m, source.clone());
-            source.declares_gaps |= zeros.is_some();
+            let (cell_m, source) = (raster.grid().cell_width * unit_m, source.clone());
             let heights = Heights { to_m, cell_m, source, zeros, with_zeros: with_zeros.clone() };
             Ok(raster.then(move |window, values| heights.convert(window, values)))
         })?;
         let own = terrain.clone();
         self.requirements.push(Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty });
-        let survey = (!source.declares_gaps && zeros.is_none()).then(|| {
+        let survey = (!source.declares_gaps).then(|| {
             let (own, keys) = (source.clone(), with(value.get_ref(), r#"zeros = "?""#));
-            Undeclared { terrain: terrain.clone(), source: source.clone(), to_m }.survey(move |filler| {
-                in_doubt(
-                    &own,
-                    format!("it has cells of {filler}, to which its other heights do not lead"),
-                    filler,
-                    &keys,
-                )
-            })
+            Undeclared { terrain: terrain.clone(), source: source.clone(), to_m, are_zeros_known: zeros.is_some() }
+                .survey(move |filler| {
+                    in_doubt(
+                        &own,
+                        format!("it has cells of {filler}, to which its other heights do not lead"),
+                        filler,
+                        &keys,
+                    )
+                })
         });
         self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
         match keys.cell_m {
@@ -258,7 +258,7 @@ impl Heights {
             *value = height;
             if height.abs() > HEIGHT_MAX_M && is_like_a_marker(stored) {
                 *value = f64::NAN;
-            } else if is_doubtful(&self.source, stored, height) {
+            } else if is_doubtful(&self.source, stored, height) && (stored != 0.0 || self.zeros.is_none()) {
                 doubtful.push((at, stored));
             }
         }

@@ -8,6 +8,8 @@ pub(super) const NO_SHORE_M: f64 = 5.0;
 const STEP_M: f64 = 0.5;
 /// No beach or dune rises more steeply along most of a coast.
 const SHORE_SLOPE_MAX: f64 = 0.25;
+/// Heights that are rounded to millimetres may be so far off their plane.
+const PLANE_M: f64 = 0.0025;
 /// Fewer faces than this show no shape.
 const FEW: usize = 8;
 /// The rim of a tile turns so often.
@@ -28,7 +30,7 @@ pub(super) struct Rim {
     straight: usize,
     /// Those where the land's height changes along the rim, as that of a wall or a block doesn't.
     uneven: usize,
-    /// Those where it changes inland too.
+    /// Those where it is no plane either, as a roof or a bank is.
     rough: usize,
     /// How many zeros have land to their east, west, south and north.
     sides: [usize; 4],
@@ -42,15 +44,16 @@ impl Rim {
             if is_land(heights[zero.wrapping_add_signed(inland)]) {
                 self.sides[side] += 1;
                 self.add(
-                    [inland, 2 * inland, inland + along, along].map(|by| heights[zero.wrapping_add_signed(by)]),
+                    [inland, 2 * inland, inland + along, along, 2 * inland + along]
+                        .map(|by| heights[zero.wrapping_add_signed(by)]),
                     cell_m,
                 );
             }
         }
     }
 
-    /// Counts a zero's face, given the cell beyond it, the one behind that, and the next along the rim on each side.
-    fn add(&mut self, [land_m, behind_m, next_m, next_zero_m]: [f64; 4], cell_m: f64) {
+    /// Counts a zero's face, given the cell beyond it, the one behind that, and the next along the rim beside each of the three.
+    fn add(&mut self, [land_m, behind_m, next_m, next_zero_m, next_behind_m]: [f64; 5], cell_m: f64) {
         self.faces += 1;
         self.beach += usize::from(land_m.abs() <= (SHORE_SLOPE_MAX * cell_m).clamp(STEP_M, 1.0));
         if land_m.abs() > STEP_M.max(3.0 * (behind_m - land_m).abs()) && land_m.abs() != 1.0 {
@@ -59,7 +62,12 @@ impl Rim {
             self.high += usize::from(land_m.abs() >= NO_SHORE_M.min(SHORE_SLOPE_MAX * cell_m));
             self.straight += usize::from(is_land(next_m) && next_zero_m == 0.0);
             self.uneven += usize::from(is_uneven);
-            self.rough += usize::from(is_uneven && is_land(behind_m) && behind_m != land_m);
+            self.rough += usize::from(
+                is_uneven
+                    && is_land(behind_m)
+                    && is_land(next_behind_m)
+                    && (next_behind_m - behind_m - (next_m - land_m)).abs() > PLANE_M,
+            );
         }
     }
 
