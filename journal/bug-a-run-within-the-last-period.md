@@ -4,6 +4,6 @@
 
 **Cause.** The test that a record meets the run ignored its outer rows' periods.
 
-**Fix.** They count now.
+**Fix.** That of a wet last row of rain counts now. A first version trusted any last step, and a model testing it ran a gauge that had been dead for 15 days.
 
 **Test.** `test_a_continued_run_may_lie_within_the_period_of_the_last_row`.

@@ -4,6 +4,6 @@
 
 **Cause.** A side that is straight in one system bends in another.
 
-**Fix.** vector/bending.rs halves a side until it is within a tenth of a cell, with more slack far from the terrain. Lines are left as they are, since their points carry crests and their pieces are short.
+**Fix.** vector/bending.rs halves a side until it is within a tenth of a cell, with more slack far from the terrain. A model testing that had a polygon across the 180th meridian turned inside out, so a side whose middle lands far off stays straight. Lines are left as they are, since their points carry crests and their pieces are short.
 
 **Test.** `test_a_long_side_in_degrees_bends_on_the_terrain`.

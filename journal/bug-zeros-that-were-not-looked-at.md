@@ -8,8 +8,10 @@
 
 Of 40 random fractal clips, none was refused before and 36 are now. Of 120 such coasts and archipelagos, none is refused.
 
+A model testing the fix had test beds refused once they were turned off the grid. Ground is now rough only where it is no plane.
+
 **Cost.** Under rain, a terrain of over 16 million cells with no nodata value is read once more, unless it has `zeros`.
 
 **What can't be told.** On cells of 30 m, a gap with a winding rim of 3 m has the very same numbers as a dune coast in a satellite's terrain, which must run. That stays a known issue. So does a clip that keeps two corners of the grid and a long beach. A steep island looks like a clip, and needs the key.
 
-**Test.** Five in `test_flood_ground.py`, from `test_a_coast_of_cliffs_and_a_beach_is_no_clip` on.
+**Test.** Those in `test_flood_ground.py`, from `test_a_coast_of_cliffs_and_a_beach_is_no_clip` on.

@@ -142,3 +142,14 @@ def test_rain_on_a_terrain_that_can_not_fit_in_memory_is_refused_before_it_is_re
     line = f"ulimit -v 8000000; exec {COMMAND} run --sequential --out out flood s.toml"
     done = subprocess.run(line, shell=True, capture_output=True, text=True, timeout=PATIENCE)
     assert done.returncode == 2 and "160000 by 160000 cells needs over" in done.stderr
+
+
+def test_a_side_across_the_180th_meridian_goes_the_short_way():
+    write_grid(4, 4, 10, lambda x, y: 1)
+    # At 17 degrees south, just west of it.
+    shell("gdal_translate -a_srs EPSG:32760 -a_ullr 819200 8118100 819400 8117900 dem.asc dem.tif")
+    ring = [[179.98, -17.02], [-179.98, -17.02], [-179.98, -16.98], [179.98, -16.98], [179.98, -17.02]]
+    box = {"type": "Polygon", "coordinates": [ring]}
+    Path("c.geojson").write_text(json.dumps({"type": "Feature", "properties": {"use": "wood"}, "geometry": box}))
+    results = solve("out", 3600, COVER.replace("shp", "geojson").replace("dem.asc", "dem.tif") % "wood")
+    assert cells(results / "depth.tif") == pytest.approx(0.004, rel=0.01)

@@ -319,3 +319,8 @@ def test_a_unit_may_stand_among_other_words():
 def test_a_hole_beside_an_outer_frame_is_refused(totals, hours):
     frames([2] * 19, "mm", hours).to_netcdf("r.nc")
     assert "it has no frame from" in refusal(24, RUNNING.replace("running", totals))
+
+
+def test_an_outer_frame_has_the_whole_of_a_step_that_is_meant():
+    frames([30, 0, 0, 0], "mm", [3, 9, 10, 11]).to_netcdf("r.nc")
+    assert fallen_mm(3, '{ file = "r.nc", totals = "ending", max_gap_s = 21600 }') == 15

@@ -99,3 +99,15 @@ def test_a_few_dated_frames_may_not_begin_wet_hours_into_the_run():
     write_grid(4, 4, 1000, lambda x, y: 1.9)
     frames = ", ".join(f'[2024-05-01T0{hour}:00:00Z, "dem.asc"]' for hour in range(3, 7))
     assert "there is none from 0 s" in attempt("out", 21600, f"{DATED}rain_mm_h = [{frames}]").stderr
+
+
+def test_a_long_last_step_does_not_make_an_old_record_reach_the_run():
+    assert "miss the run" in attempt_a_day("level_m", [-900, -360], TIDE).stderr
+
+
+def test_a_run_may_be_continued_within_a_wet_period_of_half_a_day():
+    write_grid(4, 4, 1000, lambda x, y: 1.9)
+    rows = [f"{datetime(2024, 5, 1) + timedelta(hours=hour)},{int(hour < 132)}" for hour in range(0, 133, 12)]
+    Path("r.csv").write_text("\n".join(["time,rain (mm/h)", *rows]))
+    solve("first", 124 * 3600, DATED + RATES + "\nkeep_state = true")
+    solve("out", 160 * 3600, DATED + RATES + '\ncontinue_from = "first"')

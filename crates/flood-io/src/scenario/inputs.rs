@@ -179,7 +179,7 @@ impl<'a> Inputs<'a> {
         if are_all_dated
             && !points.is_empty()
             && points.is_sorted_by_key(|point| point.time_s)
-            && !table::meets(&points, false, &table::Run { from_s: 0.0, ..self.run })
+            && !table::meets(&points, 0.0, &self.run)
         {
             let (first, last) = (points[0].time_s, points[points.len() - 1].time_s);
             let what = format!(

@@ -24,8 +24,9 @@ pub(super) struct Rim {
     beach: usize,
     /// Those where the land ends in a step to which its slope does not lead.
     steps: usize,
-    /// The steps that are too high or too steep for a shore.
+    /// The steps that are too high for a shore, and those that are too steep.
     high: usize,
+    steep: usize,
     /// Those where the rim goes straight on along the grid.
     straight: usize,
     /// Those where the land's height changes along the rim, as that of a wall or a block doesn't.
@@ -59,7 +60,8 @@ impl Rim {
         if land_m.abs() > STEP_M.max(3.0 * (behind_m - land_m).abs()) && land_m.abs() != 1.0 {
             let is_uneven = is_land(next_m) && next_m != land_m;
             self.steps += 1;
-            self.high += usize::from(land_m.abs() >= NO_SHORE_M.min(SHORE_SLOPE_MAX * cell_m));
+            self.high += usize::from(land_m.abs() >= NO_SHORE_M);
+            self.steep += usize::from(land_m.abs() >= SHORE_SLOPE_MAX * cell_m);
             self.straight += usize::from(is_land(next_m) && next_zero_m == 0.0);
             self.uneven += usize::from(is_uneven);
             self.rough += usize::from(
@@ -83,7 +85,9 @@ impl Rim {
         let is_a_strip =
             matches!(self.sides.map(|count| count > 0), [true, true, false, false] | [false, false, true, true]);
         let real = if one_large_piece && !is_a_strip { self.uneven } else { self.rough };
-        let is_high = 2 * self.high > self.faces && 5 * self.beach < self.faces;
+        // A test bed's walls are steep too.
+        let steep = if 10 * self.rough > self.steps { self.steep } else { 0 };
+        let is_high = 2 * self.high.max(steep) > self.faces && 5 * self.beach < self.faces;
         let is_shaped = a_collar || self.faces - self.straight <= CORNERS + self.faces / 50 || is_high;
         self.is_a_step() && 10 * real > self.steps && is_shaped
     }

@@ -97,13 +97,18 @@ fn check_rain_ends(points: &[Point], run: &Run) -> Result<(), Fault> {
     Ok(())
 }
 
-/// Whether any part of the run lies among some points, which are in order, or all of it in the period of an outer one.
-pub(crate) fn meets(points: &[Point], looks_back: bool, run: &Run) -> bool {
+/// Whether any part of the time from `from_s` to the run's end lies among some points, which are in order.
+pub(crate) fn meets(points: &[Point], from_s: f64, run: &Run) -> bool {
     let (first, last) = (points[0].time_s, points[points.len() - 1].time_s);
-    let is_in_the_first = |[_, second]: &[Point; 2]| looks_back && first - run.from_s <= second.time_s - first;
-    let is_in_the_last = |[before, _]: &[Point; 2]| run.duration_s - last <= last - before.time_s;
-    (first < run.duration_s || points.first_chunk().is_some_and(is_in_the_first))
-        && (last > run.from_s || points.last_chunk().map_or(last == run.from_s, is_in_the_last))
+    // A record that ends just as the run begins serves only a run that is shorter than its step.
+    let serves = |[.., before, _]: &[Point; 2]| run.duration_s - from_s <= last - before.time_s;
+    first < run.duration_s && (last > from_s || (last == from_s && points.last_chunk().is_none_or(serves)))
+}
+
+/// Whether a continued run lies within the period of a last row of rain, which is wet and began in the first run.
+pub(super) fn is_in_last_period(points: &[Point], run: &Run) -> bool {
+    let usual_s = median(points.array_windows().rev().take(NEAR).map(|[a, b]| b.time_s - a.time_s));
+    points.last().is_some_and(|last| !is_nothing(last) && last.time_s >= 0.0 && run.duration_s - last.time_s <= usual_s)
 }
 
 /// Whether no more than three frames are missing between a period and the next, which begins at `next_s`.
@@ -249,7 +254,8 @@ impl Record {
             && !is_regular(&steps)
             && !is_regular(early)
             && (is_dry(&last) || (self.is_typed && !first.value.is_nan()));
-        let is_dry_after = |time_s| points.iter().all(|point| point.time_s < time_s || is_dry(point));
+        let is_dry_after =
+            |time_s| steps.iter().all(|[a, b]| b.time_s <= time_s || (is_dry(b) && (self.looks_back || is_dry(a))));
         let is_stale = (is_regular(&steps) || is_regular(late))
             && (is_stale(first.time_s, last.time_s.max(4.0 * usual_s))
                 || must_be_wet_after(first.time_s, last.time_s, run).is_some_and(is_dry_after));
@@ -262,7 +268,9 @@ impl Record {
         if run.duration_s - last.time_s > reach_s(late, steps.last_chunk(), !self.looks_back)
             && (!is_dry(&last) || is_stale)
         {
-            return Err(gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last }));
+            let mut fault = gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last });
+            fault.what += if is_dry(&last) && run.from_s > 0.0 { ". Leave the series out if it is over" } else { "" };
+            return Err(fault);
         }
         Ok(())
     }

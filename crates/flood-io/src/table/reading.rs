@@ -139,7 +139,9 @@ impl Reading<'_> {
         let is_over = looks_back && points[points.len() - 1].time_s <= run.from_s;
         if is_dated
             && points.is_sorted_by_key(|point| point.time_s)
-            && (is_over || !gaps::meets(&points, looks_back, run))
+            && (is_over
+                || !(gaps::meets(&points, run.from_s, run)
+                    || quantity.is_rain() && gaps::is_in_last_period(&points, run)))
         {
             let [first, last] = [0, points.len() - 1].map(|row| time.text(&sheet.rows[row]));
             let fix = match (0.0..=run.from_s).contains(&points[points.len() - 1].time_s) && run.from_s > 0.0 {

@@ -48,6 +48,10 @@ fn add_between([from, to]: [Both; 2], onto: (&Conversion, &Grid), halvings: u32,
         return;
     }
     let [middle] = middle;
+    // A side across the 180th meridian is meant to go the short way.
+    if (middle[0] - straight[0]).abs().max((middle[1] - straight[1]).abs()) > length {
+        return;
+    }
     let off = ((middle[0] - straight[0]) * north - (middle[1] - straight[1]) * east).abs() / length;
     let allowed = (OFF_MAX * grid.cell_width).max(0.25 * distance(bounds(&[from[1], middle, to[1]]), grid));
     if off > allowed || length * grid.unit_m > LONG_M {

@@ -31,6 +31,7 @@ pub(super) fn periods(
     stamps: &[Stamp],
     zero_s: f64,
     (totals, restart_s): (Option<Totals>, Option<f64>),
+    max_gap_s: f64,
     (size, is_amount): (f64, bool),
 ) -> Result<Vec<Period>, String> {
     let bounds = match (totals, stated(stamps)) {
@@ -49,7 +50,7 @@ pub(super) fn periods(
         }
         (Some(Totals::Running), _) if let Some(restart_s) = restart_s => since_restarts(stamps, restart_s)?,
         // As in a table, a rate holds until the next time.
-        (totals, _) => between(stamps, totals.unwrap_or(Totals::Starting))?,
+        (totals, _) => between(stamps, totals.unwrap_or(Totals::Starting), max_gap_s)?,
     };
     let mut periods = Vec::<Period>::new();
     for (frame, &[from_s, to_s]) in bounds.iter().enumerate().filter(|(_, [from_s, to_s])| from_s < to_s) {
@@ -96,7 +97,7 @@ fn since_restarts(stamps: &[Stamp], restart_s: f64) -> Result<Vec<[f64; 2]>, Str
 }
 
 /// Bounds from the frames' own times. The period at an open end is as long as the one beside it, unless that is a hole.
-fn between(stamps: &[Stamp], totals: Totals) -> Result<Vec<[f64; 2]>, String> {
+fn between(stamps: &[Stamp], totals: Totals, max_gap_s: f64) -> Result<Vec<[f64; 2]>, String> {
     let times_s = Vec::from_iter(stamps.iter().map(|stamp| stamp.time_s));
     let ([first_s, second_s, ..], [.., before_s, last_s]) = (&times_s[..], &times_s[..]) else {
         return Err(
@@ -105,7 +106,7 @@ fn between(stamps: &[Stamp], totals: Totals) -> Result<Vec<[f64; 2]>, String> {
     };
     let steps_s = || times_s.array_windows().map(|[from_s, to_s]| to_s - from_s);
     let period_s = |step_s: f64, next_s: Option<f64>| {
-        next_s.filter(|next_s| !is_short_hole([0.0, *next_s], step_s)).unwrap_or(step_s)
+        next_s.filter(|next_s| step_s > max_gap_s && !is_short_hole([0.0, *next_s], step_s)).unwrap_or(step_s)
     };
     let ends_s = match totals {
         Totals::Ending => [&[first_s - period_s(second_s - first_s, steps_s().nth(1))], &times_s[..]].concat(),

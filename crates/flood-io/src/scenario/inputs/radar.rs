@@ -90,8 +90,14 @@ impl Inputs<'_> {
         let stamps = Vec::from_iter(frames.iter().map(|(stamp, _)| *stamp));
         let restart_s = keys.restart_utc_h.map(|hour| document.within(at, "restart_utc_h", hour, 0.0..=24.0));
         let restart_s = restart_s.transpose()?.map(|hour| (3600.0 * hour).round());
-        let periods = periods(&stamps, zero_s.map_err(refuse)?, (keys.totals, restart_s), (size, is_amount))
-            .map_err(|what| refuse(what.replace("KEYS", &with(value, "totals = \"?\""))))?;
+        let periods = periods(
+            &stamps,
+            zero_s.map_err(refuse)?,
+            (keys.totals, restart_s),
+            keys.max_gap_s.unwrap_or(0.0),
+            (size, is_amount),
+        )
+        .map_err(|what| refuse(what.replace("KEYS", &with(value, "totals = \"?\""))))?;
 
         let values = if is_amount { Values::Totals } else { Values::Rates };
         let record = Record {
