@@ -30,7 +30,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -51,6 +51,7 @@ use ledgerline_wire::link::{self, Dialer, Link, Service};
 use ledgerline_wire::node::Switchboard;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -66,6 +67,13 @@ const CLIENT_IDLE: Duration = Duration::from_secs(600);
 const LEADER_WAIT: Duration = Duration::from_millis(1500);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
+
+/// The registry's heartbeats have a thread of their own. It needs so little time that it gets a core at once, even while
+/// the agent's other threads are swamped, or starved by other processes.
+static RAFT: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_keep_alive(Duration::from_secs(1)).thread_name("raft").enable_all().build()
+});
 
 /// How to run an agent.
 pub struct Config {
@@ -335,7 +343,8 @@ impl Agent {
             hints: hints.clone(),
             confirmed: self.witness.known(),
         };
-        let group = Group::open(config).await?;
+        let runtime = RAFT.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+        let group = runtime.spawn(Group::open(config)).await??;
         self.group.send_replace(Some(group.clone()));
         let found = async { if founding { founding::found(self, &group, &addresses).await } else { Ok(()) } };
         let follow = seeds::follow(self, &group, &hints, found_seeds).map(Ok);

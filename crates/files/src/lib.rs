@@ -27,7 +27,7 @@ pub use lock::Lock;
 pub use parallel::in_parallel;
 pub use pin::{CHANGED_INPUT_EXIT, Pin};
 pub use tree::Tree;
-pub use urls::{in_bucket, is_object, path_or_object, refuse_url, shown};
+pub use urls::{in_bucket, is_object, path_or_object, refuse_url, shown, without_logins};
 
 /// Puts `path` in front of an error's message, and keeps its kind.
 pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

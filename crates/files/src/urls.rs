@@ -39,3 +39,21 @@ pub fn refuse_url(path: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// A message in which no URL has a user's name or password. Either may be a secret, and every user reads a run's errors.
+pub fn without_logins(text: &str) -> String {
+    let hide = |(index, rest): (usize, &str)| {
+        let authority = rest.split(|it: char| it == '/' || it.is_whitespace()).next().unwrap_or_default();
+        authority.rfind('@').filter(|_| index > 0).map_or(rest.into(), |at| format!("…{}", &rest[at..]))
+    };
+    Vec::from_iter(text.split("://").enumerate().map(hide)).join("://")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn logins_leave_urls_and_nothing_else_does() {
+        let said = "ana@h: GET http://proxy:p@ss@h:1/a@b, https://token@h and s3://runs for ben@h";
+        assert_eq!(super::without_logins(said), "ana@h: GET http://…@h:1/a@b, https://…@h and s3://runs for ben@h");
+    }
+}

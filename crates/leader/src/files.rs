@@ -343,6 +343,14 @@ impl Live {
         short
     }
 
+    /// A run that may need this machine's damaged copy of a file, to mend another with.
+    pub fn run_to_mend_from(&self, registry: &Registry, machine: MachineId) -> Option<ledgerline_api::RunId> {
+        let damaged = self.files.set_aside.get(&machine)?;
+        let is_wanted =
+            |&blob: &Blob| damaged.iter().any(|it| it.hash == blob.hash) && self.copies(registry, blob) < COPIES;
+        registry.runs.iter().find(|(_, run)| run.needs().iter().any(is_wanted)).map(|(&id, _)| id)
+    }
+
     /// Whether a file that this machine may hold is short of copies elsewhere. The machine takes no work.
     pub fn is_needed_for_files(&self, registry: &Registry, machine: MachineId) -> bool {
         let is_arriving = |&blob: &Blob| self.files.may_hold(machine, blob) && self.copies(registry, blob) < COPIES;

@@ -169,6 +169,8 @@ impl Live {
             Some(format!("the nodes of run {run}"))
         } else if self.is_needed_for_files(registry, machine) {
             Some("files that are short of a copy".into())
+        } else if let Some(run) = self.run_to_mend_from(registry, machine) {
+            Some(format!("a damaged file of run {run}, which may yet be mended. `rm {run}` gives it up"))
         } else if let Some(run) = self.lost_run_on(registry, machine) {
             Some(format!("results of a run {run} that the registry has lost: `cluster salvage` them, then `rm {run}`"))
         } else {

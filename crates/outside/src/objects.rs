@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledgerline_files::{about, create_durably, sync_parent};
+use ledgerline_files::{about, create_durably, sync_parent, without_logins};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -69,7 +69,8 @@ impl From<object_store::Error> for Error {
 
 /// A server's refusal may quote the request, and errors go to the run's log, which every user can read.
 fn without(text: String, secrets: impl Iterator<Item = String>) -> String {
-    secrets.filter(|secret| !secret.is_empty()).fold(text, |text, secret| text.replace(&secret, "…"))
+    let text = secrets.filter(|secret| !secret.is_empty()).fold(text, |text, secret| text.replace(&secret, "…"));
+    without_logins(&text)
 }
 
 impl Outside {

@@ -9,6 +9,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Link;
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 
@@ -23,16 +24,19 @@ use crate::{Config, Encoded, Error, Machine, Member, Seeds, Status};
 pub struct Group<M: Machine> {
     local: Arc<Local<M>>,
     task: Arc<Mutex<JoinSet<()>>>,
+    runtime: Handle,
 }
 
 impl<M: Machine> Clone for Group<M> {
     fn clone(&self) -> Self {
-        Self { local: self.local.clone(), task: self.task.clone() }
+        Self { local: self.local.clone(), task: self.task.clone(), runtime: self.runtime.clone() }
     }
 }
 
 impl<M: Machine> Group<M> {
     /// Opens a member. On an empty disk it stays idle until a leader adds it, or until [`Group::found`].
+    ///
+    /// It does all its work on the caller's runtime, wherever it is used from.
     pub async fn open(config: Config) -> io::Result<Self> {
         let (dir, id, vouched) = (config.dir.clone(), config.id, config.trust_disk);
         let bookmark = Bookmark::new(&config.bookmarks, id, &dir)?;
@@ -43,7 +47,7 @@ impl<M: Machine> Group<M> {
             let Err(error) = AssertUnwindSafe(running.run()).catch_unwind().await.unwrap_or(Err("it panicked".into()));
             running.status.send_replace(Status { stopped: Some(error.to_string()), ..Status::default() });
         });
-        Ok(Self { local, task: Arc::new(Mutex::new(task)) })
+        Ok(Self { local, task: Arc::new(Mutex::new(task)), runtime: Handle::current() })
     }
 
     /// Makes a new group of this member alone and waits until it leads, unless its disk or a seed knows of a group.
@@ -72,20 +76,30 @@ impl<M: Machine> Group<M> {
     /// Answers another member on a [`Service::Raft`](ledgerline_wire::link::Service::Raft) link, until it closes.
     ///
     /// It closes the link when this member stops. Callers keep their links, and would never reach its successor.
-    pub async fn serve(&self, link: Link) -> io::Result<()> {
-        let mut status = self.status();
+    pub async fn serve(&self, mut link: Link) -> io::Result<()> {
+        let (mut status, local, mut serving) = (self.status(), self.local.clone(), JoinSet::new());
+        let serve = async move {
+            link.move_here()?;
+            local.serve(link).await
+        };
+        serving.spawn_on(serve, &self.runtime);
         tokio::select! {
             biased;
             _ = status.wait_for(|status| status.stopped.is_some()) => Ok(()),
-            served = self.local.serve(link) => served,
+            Some(served) = serving.join_next() => served?,
         }
     }
 
     /// Applies `command` on all members, and returns its reply once a majority has it on disk. Only the leader can.
     pub async fn propose(&self, command: M::Command) -> Result<M::Reply, Error> {
         let command = Encoded(encode(&command).map_err(stopped)?);
-        let written = self.local.write(self.local.sound_raft()?.client_write(command)).await?;
-        decode(&written.data.0).map_err(stopped)
+        loop {
+            match self.local.write(self.local.sound_raft()?.client_write(command.clone())).await {
+                // openraft takes no command once its majority is a second late.
+                Err(Error::NotLeader(None)) if self.local.status.borrow().leading => tokio::time::sleep(RETRY).await,
+                written => return decode(&written?.data.0).map_err(stopped),
+            }
+        }
     }
 
     /// Looks at a state that includes every change confirmed before the call. Only the leader can.

@@ -9,6 +9,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::disk::Disk;
 use crate::encoding::{decode, encode};
@@ -58,7 +59,8 @@ impl<M: Machine> Replica<M> {
     }
 
     fn apply_entry(&self, entry: Entry) -> io::Result<Encoded> {
-        let mut applied = self.applied.write();
+        // A reader may take long, and heartbeats must go on meanwhile.
+        let mut applied = self.applied.try_write().unwrap_or_else(|| block_in_place(|| self.applied.write()));
         let mut reply = Encoded::default();
         match entry.payload {
             EntryPayload::Blank => {}
@@ -84,10 +86,12 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
     type SnapshotData = SnapshotBytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, snapshot) = {
-            let applied = self.applied.read();
-            (applied.meta.clone(), Arc::new(encode(&applied.machine)?))
+        let applied = self.applied.clone();
+        let build = move || {
+            let applied = applied.read();
+            encode(&applied.machine).map(|bytes| (applied.meta.clone(), Arc::new(bytes)))
         };
+        let (meta, snapshot) = spawn_blocking(build).await??;
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta, snapshot })
     }

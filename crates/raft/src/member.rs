@@ -120,6 +120,7 @@ impl<M: Machine> Local<M> {
                 failed = self.report(&raft) => return failed,
                 () = self.until_choked(&raft) => Next::Retire,
                 never = crate::compaction::keep_short(&raft, &self.disk, &self.config.dir, erased) => never,
+                never = self.keep_links() => never,
                 never = self.replace_lost_disks(&raft) => never,
                 (id, answers) = recovery.until_needed() => Next::Copy(id, answers.into()),
                 (id, answers) = recovery.until_outdated(self.status.subscribe()) => Next::Copy(id, answers.into()),
@@ -166,6 +167,17 @@ impl<M: Machine> Local<M> {
         let (raft, group) = (self.raft()?, self.disk.group());
         let confirmed = self.network.evidence.borrow().confirmed.filter(|it| Some(it.group) == group);
         if self.disk.lineage().lacks(confirmed) { Err(self.not_leader()) } else { Ok(raft) }
+    }
+
+    /// Dials the other voters ahead of an election. By then every agent is dialling them too.
+    async fn keep_links(&self) -> ! {
+        let mut status = self.status.subscribe();
+        loop {
+            drop(status.wait_for(|status| status.caught_up).await);
+            let voters = status.borrow().voters.clone();
+            join_all(voters.iter().filter(|it| it.id != self.config.id).map(|it| self.network.keep_link(it))).await;
+            sleep(OUT_OF_TOUCH).await;
+        }
     }
 
     /// Returns if this member leads and commits nothing, because its heartbeats arrive and its entries don't.
@@ -217,11 +229,15 @@ impl<M: Machine> Local<M> {
 
     /// Returns once a majority has confirmed that this member leads, and it has applied all that was committed.
     pub async fn confirm_lead(&self, raft: &Raft<M>) -> Result<(), Error> {
-        match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
-            Ok(_) => Ok(()),
-            Err(RaftError::Fatal(fatal)) => Err(stopped(fatal)),
-            Err(error) if error.forward_to_leader().is_some() => Err(self.not_leader()),
-            _ => Err(Error::Unknown),
+        loop {
+            match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
+                Ok(_) => return Ok(()),
+                Err(RaftError::Fatal(fatal)) => return Err(stopped(fatal)),
+                Err(error) if error.forward_to_leader().is_some() => return Err(self.not_leader()),
+                // openraft waits only for a second. One slow round is no reason to step down.
+                _ if self.status.borrow().leading => sleep(RETRY).await,
+                _ => return Err(Error::Unknown),
+            }
         }
     }
 
@@ -299,6 +315,9 @@ impl<M: Machine> Local<M> {
     pub async fn serve(&self, mut link: Link) -> io::Result<()> {
         loop {
             let (caller, lineage, evidence, request): (Member, _, _, _) = link.recv(MESSAGE_LIMIT).await?;
+            if self.status.borrow().stopped.is_some() {
+                return Ok(());
+            }
             self.network.called_by(caller);
             let is_kin = self.network.compare(&lineage, evidence);
             match request {

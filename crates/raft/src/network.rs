@@ -181,6 +181,13 @@ impl Network {
         self.call::<()>(self.address_of(member), &Request::Probe(vec![0; PROBE_BYTES]), 0).await.is_ok()
     }
 
+    pub async fn keep_link(&self, member: &Member) {
+        let address = self.address_of(member);
+        if self.idle.lock().get(&address).is_none_or(Vec::is_empty) {
+            let _ = self.call::<()>(address, &Request::Probe(Vec::new()), 0).await;
+        }
+    }
+
     pub fn hint(&self, voters: &[SocketAddr]) {
         self.contacts.lock().extend(voters);
         *self.hints.lock() = voters.into();

@@ -6,6 +6,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -85,6 +86,13 @@ impl Link {
     /// The socket, for its addresses.
     pub fn socket(&self) -> &TcpStream {
         self.stream.get_ref().0.get_ref()
+    }
+
+    /// Has the caller's runtime watch the socket, so that the one which accepted it can't hold it up.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let socket = self.stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     /// Sends one frame.

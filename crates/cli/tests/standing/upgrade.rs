@@ -60,13 +60,28 @@ fn an_earlier_releases_python_scripts_are_refused_only_if_they_have_saved() {
     ["0.4.0", "0.5.0"].into_iter().for_each(scripts_are_refused_only_if_they_have_saved);
 }
 
+fn all_saves(scene: &Scene) -> Vec<Vec<u8>> {
+    let files = walkdir::WalkDir::new(scene.path("cluster")).sort_by_file_name().into_iter().flatten();
+    let is_save = |path: &Path| path.parent().is_some_and(|it| it.ends_with("saves"));
+    Vec::from_iter(files.filter(|it| is_save(it.path())).map(|it| fs::read(it.path()).unwrap()))
+}
+
+#[test]
+fn a_scripts_saves_of_0_6_0_are_refused_although_its_packages_are_the_same() {
+    let scene = with_disks("0.6.0/scripts.tar.gz");
+    let before = all_saves(&scene);
+    scene.script("python", r"test $1 = -c && exec printf 'uses Python 3.11.7\nuses numpy 2.4.6\n'; exit 2");
+    let env = format!("LEDGERLINE_PYTHON={}", scene.path("python").display());
+    let cluster = StandIn::on_disks(&scene, 2, &env, OPTIONS);
+    for line in ["wait 2", "resume 1 --wait"] {
+        cluster.ask("ana", line).says(1, &["script began under another release", "submit the script again"]);
+    }
+    assert!(all_saves(&scene) == before);
+}
+
 fn scripts_are_refused_only_if_they_have_saved(release: &str) {
     let scene = with_disks(&format!("{release}/scripts.tar.gz"));
-    let saves = || {
-        let files = walkdir::WalkDir::new(scene.path("cluster")).sort_by_file_name().into_iter().flatten();
-        let is_save = |path: &Path| path.parent().is_some_and(|it| it.ends_with("saves"));
-        Vec::from_iter(files.filter(|it| is_save(it.path())).map(|it| fs::read(it.path()).unwrap()))
-    };
+    let saves = || all_saves(&scene);
     let before = saves();
     assert!(before.len() >= 8);
     // It stands in for a Python, and ends as soon as it is given the script.
