@@ -40,7 +40,7 @@ use ledgerline_api::options::{Size, random};
 use ledgerline_api::witness::Witness;
 use ledgerline_api::{REQUEST_BYTES, Reply, Request};
 use ledgerline_blobs::Store;
-use ledgerline_files::{about, create_durably};
+use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_leader::{Leader, Policy, log};
 use ledgerline_raft::Group;
@@ -285,7 +285,7 @@ impl Agent {
         let (dir, silence) = (&self.config.dir, self.config.policy.silence);
         loop {
             let trouble = tokio::select! {
-                result = uplink::keep(self, runs) => return result,
+                result = uplink::keep(self, runs) => break result?,
                 never = self.keep_member() => never,
                 trouble = watchdog::until_trouble(dir, silence) => trouble?,
             };
@@ -298,6 +298,10 @@ impl Agent {
             trouble.until_over(dir, silence).await?;
             log("the disk answers again");
         }
+        // The machine has left. It would never hear of the removals that erase runs' variables from its log.
+        self.close_member().await;
+        let registry = dir.join(folder::REGISTRY);
+        Ok(blocking(move || remove_tree(&registry).map_err(about(&registry))).await?)
     }
 
     async fn close_member(&self) {

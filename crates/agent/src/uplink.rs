@@ -18,6 +18,7 @@ use ledgerline_raft::Group;
 use ledgerline_registry::Registry;
 use ledgerline_registry::session::{self, Down, FRAME_BYTES, HEARTBEAT, Hello, Up, Verdict};
 use ledgerline_wire::link::Service;
+use ledgerline_wire::starvation;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -133,7 +134,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
             tokio::select! {
                 biased;
                 () = heard.notified() => {}
-                leader = async { sleep(HEARTBEAT * 3).await; find_leader(agent).await } => return leader,
+                leader = async { starvation::sleep(HEARTBEAT * 3).await; find_leader(agent).await } => return leader,
             }
         }
     };
@@ -155,8 +156,10 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
             }
         }
     };
+    let mut told = 1;
+    let news = || Some(starvation::stretch()).filter(|&now| std::mem::replace(&mut told, now) != now).map(Up::Starved);
     tokio::select! {
-        broken = session::speak(to, queue, || None) => Err(broken.expect_err("this function holds a sender")),
+        broken = session::speak(to, queue, news) => Err(broken.expect_err("this function holds a sender")),
         broken = obey => broken,
         leader = watch => Ok(leader),
         never = agent.notice.tell(&up) => never,

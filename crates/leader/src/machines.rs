@@ -8,6 +8,7 @@ use ledgerline_coordinator::MachineId;
 use ledgerline_raft::{Member as Voter, Status};
 use ledgerline_registry::session::HEARTBEAT;
 use ledgerline_registry::{Edit, Registry};
+use ledgerline_wire::starvation::{self, stretch};
 use tokio::time::sleep;
 
 use super::runner::Input;
@@ -45,6 +46,8 @@ pub struct Member {
     probation: Duration,
     /// Whether the runs have been told that it is late.
     is_late: bool,
+    /// The [stretch] that its agent last reported, if any.
+    pub stretch: u32,
 }
 
 impl Member {
@@ -60,7 +63,7 @@ impl Member {
         log(format_args!("{} is up", session.profile.name));
         (self.quiet, self.probation) = (Duration::ZERO, self.probation.max(PUNCTUAL_AT_FIRST));
         self.hang_up();
-        (self.session, self.is_given_up) = (Some(session), false);
+        (self.session, self.is_given_up, self.stretch) = (Some(session), false, 0);
     }
 
     pub fn hang_up(&mut self) {
@@ -205,7 +208,7 @@ impl Leader {
     /// Whether all other machines have fallen quiet, and enough of them vote to elect another leader.
     fn is_deserted(&self) -> bool {
         // By default this comes before any is lost, so that a leader that is cut off moves no node.
-        let limit = (self.policy.silence * 3 / 4).max(DESERTED_AFTER);
+        let limit = (self.policy.silence * 3 / 4).max(DESERTED_AFTER) * stretch();
         let is_quiet = |member: &Member| member.quiet + member.lost.unwrap_or_default() >= limit;
         self.voters().len() >= 3 && self.live.lock().members.iter().all(|(&id, it)| id == self.id || is_quiet(it))
     }
@@ -218,9 +221,10 @@ impl Leader {
                 return self.confirm().await;
             }
             self.with(|live, registry| {
-                let most_are_on_time = live.most_are_on_time(self.id);
+                let (most_are_on_time, own_stretch) = (live.most_are_on_time(self.id), stretch());
                 for (&id, member) in &mut live.members {
                     let silence = member.patience(&self.policy, most_are_on_time && member.session.is_some());
+                    let silence = silence * member.stretch.clamp(own_stretch, starvation::MOST);
                     if member.tick(silence) {
                         let name = registry.machines.get(&id).map_or("a machine", |machine| &machine.profile.name);
                         log(format_args!("{name} is lost"));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Link;
+use ledgerline_wire::starvation::stretch;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::raft::StreamAppendResult;
@@ -270,10 +271,16 @@ impl<M: Machine> Local<M> {
     }
 
     async fn report(&self, raft: &Raft<M>) -> Result<Infallible, Failure> {
-        let mut metrics = raft.metrics();
+        let (mut metrics, mut vote, mut voted) = (raft.metrics(), None, tokio::time::Instant::now());
         loop {
             let now = metrics.borrow_watched().clone();
             now.running_state.clone()?;
+            if vote.replace(now.vote) != Some(now.vote) {
+                voted = tokio::time::Instant::now();
+            }
+            // openraft's time-outs are fixed, so a starved member holds its elections back.
+            let quiet = now.last_leader_contact.map_or(Duration::MAX, |at| at.elapsed()).min(voted.elapsed());
+            raft.runtime_config().elect(quiet >= OUT_OF_TOUCH * (stretch() - 1));
             let new = self.describe(&now);
             self.network.stands_in.fetch_and(new.leader.is_none(), Ordering::Relaxed);
             self.status.send_if_modified(|status| std::mem::replace(status, new) != *status);
@@ -296,7 +303,7 @@ impl<M: Machine> Local<M> {
         let by_id: BTreeMap<_, _> = electorates.iter().flat_map(BTreeMap::clone).collect();
         let elected = metrics.state.is_leader();
         let heard = if elected { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let in_touch = (elected && by_id.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH);
+        let in_touch = (elected && by_id.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH * stretch());
         let leader = metrics.current_leader.filter(|_| in_touch).and_then(|id| by_id.get(&id).copied());
         let applied_own_entry = metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
         let absent = by_id.iter().filter(|&(&id, _)| elected && id != metrics.id && self.network.refusal(id).is_some());

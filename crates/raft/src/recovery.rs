@@ -13,6 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::join_all;
 use ledgerline_wire::confirmation::Confirmation;
+use ledgerline_wire::starvation::stretch;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -87,7 +88,7 @@ impl Recovery<'_> {
                 (last_verdict, since) = (verdict, Instant::now());
             }
             let id = match verdict {
-                Verdict::KeepId(wait) if since.elapsed() >= wait => Some(answers.own.id),
+                Verdict::KeepId(wait) if since.elapsed() >= wait * stretch() => Some(answers.own.id),
                 Verdict::NewId => Some(random_id()?),
                 _ => None,
             };

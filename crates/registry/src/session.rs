@@ -120,6 +120,8 @@ pub enum Up {
     Answer(u64, Result<Answer, String>),
     /// It stops after this long, or at [`Down::Released`].
     Notice(Duration),
+    /// Its [stretch](ledgerline_wire::starvation::stretch), whenever that changes. It goes with the next batch or heartbeat.
+    Starved(u32),
 }
 
 /// From the leader.

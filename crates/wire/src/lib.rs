@@ -12,6 +12,8 @@ pub mod frame;
 pub mod link;
 pub mod node;
 mod socket;
+#[cfg(feature = "agent")]
+pub mod starvation;
 mod tls;
 mod unproved;
 

@@ -17,13 +17,13 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credentials, Role};
 use crate::node::Switchboard;
 use crate::unproved::Unproved;
-use crate::{frame, socket, tls};
+use crate::{frame, socket, starvation, tls};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const ALPN: &[u8] = concat!("ledgerline/", env!("CARGO_PKG_VERSION")).as_bytes();
@@ -136,10 +136,15 @@ impl Link {
     }
 }
 
-/// Gives `work` a time limit, past which it fails with [`ErrorKind::TimedOut`].
+/// Gives `work` a time limit, past which it fails with [`ErrorKind::TimedOut`]. A [starved](starvation) process gives it more.
 pub async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    let late = |_| io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:?}"));
-    tokio::time::timeout(limit, work).await.map_err(late)?
+    tokio::select! {
+        biased;
+        done = work => done,
+        () = unconstrained(starvation::sleep(limit)) => {
+            Err(io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:?}")))
+        }
+    }
 }
 
 /// Opens links to agents. It accepts only machines of its own cluster as the other end.

@@ -22,6 +22,9 @@ from pathlib import Path
 # `pip freeze` and `pip-compile` leave these out, even if a package asks for them.
 UNLISTED = {"pip", "setuptools", "wheel", "distribute"}
 
+# In seconds. Python's own limit is 24 days.
+LONGEST_WAIT = 2_000_000
+
 # The environment's Python runs this as it starts, so that nothing of the machine's comes before what is pinned.
 # `commands` has no `python`, since the machine's own tools may look that up.
 AT_START = """\
@@ -111,9 +114,25 @@ class Build:
             self.env["PIP_CONFIG_FILE"] = os.devnull
 
     def run(self, *words: str | Path, must_work: bool = True) -> str:
-        done = subprocess.run(
-            words, cwd=self.order, env=self.env, pass_fds=[self.lock], stdout=subprocess.PIPE, stderr=subprocess.STDOUT
-        )
+        limit = os.environ.get("LEDGERLINE_BUILD_SECONDS") or "3600"
+        if not limit.isdecimal():
+            raise Failure(f"LEDGERLINE_BUILD_SECONDS is {limit!r}: give a whole number")
+        try:
+            done = subprocess.run(
+                words,
+                cwd=self.order,
+                env=self.env,
+                pass_fds=[self.lock],
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                timeout=min(int(limit), LONGEST_WAIT),
+            )
+        except subprocess.TimeoutExpired as late:
+            last = b"\n".join((late.output or b"").splitlines()[-3:]).decode(errors="replace")
+            raise Failure(
+                f"it has not ended after {limit} s. Give wheels, or set LEDGERLINE_BUILD_SECONDS higher on that "
+                f"machine. Its last words were:\n{last}"
+            ) from None
         # `pip --python` exits with its child's negative code.
         if -done.returncode % 256 in (signal.SIGKILL, signal.SIGTERM):
             signal.raise_signal(signal.SIGKILL)

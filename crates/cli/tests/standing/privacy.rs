@@ -118,3 +118,27 @@ fn a_former_sole_voter_drops_removed_variables_though_its_successor_is_gone() {
     cluster.ask("ana", "rm 1").says(0, &[]);
     wait_for("the password to go", || (!has_password()).then_some(()));
 }
+
+#[test]
+fn a_voter_that_leaves_takes_no_variables_along() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 3, "--cores 2");
+    model(&scene, "");
+    submit(&scene, &cluster, "--env BYPASS_RATE,DATABASE_URL ./model").complete();
+    cluster.ask("admin", "cluster leave m0").says(0, &["has left"]);
+    wait_for("its agent to stop", || (!crate::support::is_alive(cluster.machines[0].pid)).then_some(()));
+    let holds = |bytes: &Vec<u8>| bytes.windows(PASSWORD.len()).any(|it| it == PASSWORD.as_bytes());
+    assert!(!scene.files("cluster/m0").values().any(holds));
+}
+
+#[test]
+fn a_password_in_the_address_of_the_agents_s3_server_reaches_no_user() {
+    let (scene, closed) = (Scene::new(), crate::stand_in::low_ports(1));
+    let keys = "AWS_ACCESS_KEY_ID=some-id AWS_SECRET_ACCESS_KEY=some-key NO_PROXY=127.0.0.1";
+    let env = format!("{keys} AWS_ENDPOINT_URL=http://proxy:hunter2@{}", closed[0].address);
+    let cluster = crate::store::cluster(&scene, 2, &env);
+    scene.script("model", "exit 1");
+    let ended = cluster.ask("ben", "submit --patience 5 --store s3://runs/a ./model");
+    assert!(!ended.output.contains("hunter2"));
+    ended.says(1, &["http://…@127.0.0.1"]);
+}

@@ -133,3 +133,31 @@ fn saves_that_are_beyond_repair_hold_up_no_other() {
     until(&cluster, 6, |now| now.short_of_copies == 0);
     assert!((1..=5).all(|run| until(&cluster, run, |_| true).short_of_copies > 0));
 }
+
+#[test]
+fn a_machine_with_a_damaged_copy_that_may_mend_another_is_not_empty() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 5, "--cores 1");
+    cluster
+        .ask("ana", &format!("submit --nodes 1 --dump --wait {}", scene.tasks(&List::ring(2, 1 << 16, 1))))
+        .says(0, &[]);
+    let part = crate::copies::parts(&cluster).pop_first().unwrap();
+    let holders = crate::copies::holders(&cluster, &part);
+    cluster.kill(&holders[1..]);
+    for (&holder, at) in holders.iter().zip([10_000, 90_000]) {
+        let path = cluster.machines[holder].dir.join("files/v1").join(&part);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[at] ^= 1;
+        fs::remove_file(&path).and_then(|()| fs::write(&path, bytes)).unwrap();
+    }
+    let drain = Run::start(&scene, cluster.command("admin", &format!("cluster drain m{}", holders[0])));
+    wait_for("the reason", || {
+        let view = machine(&cluster, holders[0]);
+        assert_ne!(view["empty"], true);
+        view["needed_for"].as_str()?.contains("a damaged file of run 1").then_some(())
+    });
+    cluster.restart(holders[1]);
+    drain.wait().says(0, &["is empty"]);
+    destroy(&cluster, holders[0]);
+    cluster.ask("ana", "fetch 1 --out out").says(0, &[]);
+}

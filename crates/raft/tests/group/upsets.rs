@@ -130,3 +130,18 @@ async fn the_founder_may_go_as_soon_as_the_status_says_that_only_the_new_voters_
     cluster.push(1).await;
     assert_eq!(cluster.list().await, [1]);
 }
+
+#[tokio::test]
+async fn a_leader_fails_no_request_for_as_long_as_it_leads() {
+    let cluster = Cluster::new(2, 2).await;
+    let leader = cluster.leader().await;
+    let group = cluster.group(leader);
+    cluster.cuts.send_replace([(1 - leader, leader)].into());
+    let read = async { group.read(|_| ()).await.is_err() && group.status().borrow().leading };
+    let write = async {
+        // This outlasts the leader's lease.
+        sleep(Duration::from_secs(2)).await;
+        group.propose(1).await.is_err() && group.status().borrow().leading
+    };
+    assert_eq!(tokio::join!(read, write), (false, false));
+}
