@@ -197,7 +197,7 @@ impl Package {
             return Ok(());
         }
         Err(format!(
-            "this flood was submitted with release {}. The solver of {RELEASE} gives other results, so it can neither \
+            "this flood was submitted with release {}, and runs only under that. If it has saved, {RELEASE} can neither \
              continue those saves nor recompute them. They stay untouched until `rm`: submit the scenario again",
             self.provenance.release
         ))

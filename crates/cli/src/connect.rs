@@ -14,6 +14,8 @@ use crate::{exit, options};
 
 /// The port of an agent whose address names none.
 pub const PORT: u16 = 7411;
+const WITNESS_PREFIX: &str = "confirmed-";
+const WITNESS_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The options of every command that talks to a standing cluster.
 #[derive(clap::Args, Clone, Debug)]
@@ -48,7 +50,16 @@ fn witness_file(credentials: &Credentials) -> Option<PathBuf> {
     let folder = |name| std::env::var_os(name).map(PathBuf::from).filter(|folder| folder.is_absolute());
     let folder = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")))?.join("ledgerline");
     std::fs::create_dir_all(&folder).ok()?;
-    Some(folder.join(format!("confirmed-{}", &blake3::hash(credentials.to_pem().as_bytes()).to_hex()[..16])))
+    let own = folder.join(format!("{WITNESS_PREFIX}{}", &blake3::hash(credentials.to_pem().as_bytes()).to_hex()[..16]));
+    // Each Slurm job has credentials of its own, so a new file clears the old ones away.
+    if !own.exists() {
+        let is_old = |file: &std::fs::DirEntry| {
+            let age = file.metadata().and_then(|it| it.modified()).ok().and_then(|at| at.elapsed().ok());
+            file.file_name().to_string_lossy().starts_with(WITNESS_PREFIX) && age > Some(WITNESS_KEPT)
+        };
+        folder.read_dir().ok()?.flatten().filter(is_old).for_each(|file| _ = std::fs::remove_file(file.path()));
+    }
+    Some(own)
 }
 
 /// Like [`Client::call`], with a refusal as exit code 2.

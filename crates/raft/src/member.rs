@@ -272,6 +272,7 @@ impl<M: Machine> Local<M> {
 
     async fn report(&self, raft: &Raft<M>) -> Result<Infallible, Failure> {
         let (mut metrics, mut vote, mut voted) = (raft.metrics(), None, tokio::time::Instant::now());
+        let mut elects = true;
         loop {
             let now = metrics.borrow_watched().clone();
             now.running_state.clone()?;
@@ -280,7 +281,11 @@ impl<M: Machine> Local<M> {
             }
             // openraft's time-outs are fixed, so a starved member holds its elections back.
             let quiet = now.last_leader_contact.map_or(Duration::MAX, |at| at.elapsed()).min(voted.elapsed());
-            raft.runtime_config().elect(quiet >= OUT_OF_TOUCH * (stretch() - 1));
+            let may_elect = quiet >= OUT_OF_TOUCH / 2 * (stretch() - 1);
+            // The call wakes Raft, whose metrics then change.
+            if std::mem::replace(&mut elects, may_elect) != may_elect {
+                raft.runtime_config().elect(may_elect);
+            }
             let new = self.describe(&now);
             self.network.stands_in.fetch_and(new.leader.is_none(), Ordering::Relaxed);
             self.status.send_if_modified(|status| std::mem::replace(status, new) != *status);

@@ -83,6 +83,17 @@ fn a_client_is_told_once_if_its_runs_number_has_been_given_out_again() {
 }
 
 #[test]
+fn what_a_client_knows_of_clusters_long_gone_does_not_pile_up() {
+    let (scene, folder) = (Scene::new(), "home/.local/state/ledgerline");
+    std::fs::create_dir_all(scene.path(folder)).unwrap();
+    for name in ["confirmed-old", "notes"] {
+        std::fs::File::create(scene.path(folder).join(name)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    at_home(&scene, StandIn::up(&scene, "--machines 2").command("ana", "ps")).says(0, &[]);
+    assert_eq!(scene.names(folder), ["notes"]);
+}
+
+#[test]
 fn a_restored_cluster_that_has_removed_a_run_keeps_its_leader_when_a_later_voter_boots() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 5, "");

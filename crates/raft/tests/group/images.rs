@@ -173,7 +173,7 @@ async fn the_true_log_survives_an_image_with_voters_of_its_own_although_it_has_t
 
 /// One of item 2's two holders is put back from before it, and the other, which is member 0, stays silent.
 async fn an_old_image_is_believed(with_its_memory: bool) -> (Cluster, Confirmation) {
-    let cluster = Cluster::new(3, 3).await;
+    let mut cluster = Cluster::new(3, 3).await;
     cluster.push(1).await;
     cluster.holds(1, 1).await;
     cluster.stop(1).await;
@@ -194,7 +194,9 @@ async fn an_old_image_is_believed(with_its_memory: bool) -> (Cluster, Confirmati
         cluster.reboot(1);
     }
     image.into_iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
-    cluster.start_with(1, &[], !with_its_memory).await;
+    // At its old address, the stopped leader's last message could still bring it the item.
+    cluster.change_address(2).await;
+    cluster.start_with(1, &[2], !with_its_memory).await;
     cluster.start(2).await;
     (cluster, confirmed)
 }

@@ -1,0 +1,11 @@
+# A script's saves of 0.6.0 were taken up
+
+**Found by** a model testing the operator's tools. A script that 0.6.0 computes wrongly went on through the upgrade, and ended with 10,489 for 8,400. So did `run --resume`, and a store gave 0.6.0's results back.
+
+**Cause.** [The guard](bug-upgrade-mixed-two-releases-halos.md) knew only releases before 0.6.0, and only the registry had it.
+
+**Fix.** A script's software, which every resume and every store compares, has a line for Ledgerline's own module.
+
+**Cost.** Scripts that 0.6.0 computed rightly must start again too.
+
+**Test.** `a_scripts_saves_of_0_6_0_are_refused_although_its_packages_are_the_same`.
