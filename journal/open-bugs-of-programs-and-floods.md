@@ -7,7 +7,6 @@ Only one assertion of each may fail, so a broken set-up doesn't pass for the bug
 
 | what happens | cause | in 0.6.0 |
 | --- | --- | --- |
-| A resume is refused for an old log that Fortran opens, closes, and writes over a second later | Opening and closing makes a file an input, so that a user's later edit counts | resumed |
 
 A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s for 3.2 s with 30 early exports. That is [a known cost](bug-a-cut-off-childs-value-was-saved.md).
 
@@ -15,7 +14,6 @@ A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s 
 
 | what happens | found by a model testing | cause |
 | --- | --- | --- |
-| A resume on a cluster mixes two versions of an undeclared file: 5,997 for 6,000 | its own fix | Only `run` watches what a program reads |
 | Undeclared zeros with a low, winding rim are a sea | the README's limits | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |
 
 ## Once called limits
@@ -25,15 +23,14 @@ A model that read the history found these. Each gives a wrong answer with exit c
 | what happens | cause |
 | --- | --- |
 | Kernels' undeclared state differs between nodes | No node sees a C global or what a handle points to. Only a container's first 16 `jitclass` objects are watched, and saved tasks can't be tried again |
+| A pond leaves by a free edge at its valley's upper end | A bank near the edge looks like [a ridge before a gully](stated-boundaries.md), which must drain. Nodata that joins the border is outline, and the ground falls towards its sides |
+| A level on an edge misses a hidden bay, or floods a polder through a notch | It takes the first cells that are seen from that edge. The terrain doesn't say which nodata is sea |
 | A channel between walls at a slant is up to 13% too deep | [The stepped walls drag](channels-at-a-slant.md) |
-| An outlet with no `slope` is 8 cm off below rough ground, against 1 cm with one | [The slope is estimated from the bumps](stated-boundaries.md) |
-| A brief peak is 3.6% too high | [Slow water takes long steps](flood-patches.md) |
 
 **Wrong turns.** The first outlet had rough ground beyond the clip too. It was up to 0.45 m off, but as much with the right `slope`: that error comes of the terrain that is missing.
 The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there the reference was wrong, and steps ten times shorter agreed with the default. Seed 18 keeps its error at all three lengths.
 
 ## With no test
 
-- `--resume` misses a program that rewrites its own input within a second of reading it. On a slow machine, a test of that could pass by luck.
 - A state that 0.6.0 kept, with water in a notch that it cut too far, can't be continued.
-- The tests cover `resume` but not `submit --store --resume`, and a saved process id but not a saved, cached draw.
+- The tests cover a saved process id but not a saved, cached draw.
