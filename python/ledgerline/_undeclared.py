@@ -1,7 +1,7 @@
 """Tells the command or the agent which files and variables a script asks for, for a resume to compare.
 
 A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, `l` for a
-folder that is listed, and `v` for a variable.
+folder that is listed, and `v` for a variable. `s` only says that there is a script.
 """
 
 import contextlib
@@ -33,6 +33,7 @@ _copiers: set[tuple[CodeType, int]] = set()
 def listen() -> None:
     """Begins to tell, if the command has asked for that."""
     if _FILE:
+        _tell("s", "")
         sys.addaudithook(_hear)
         kind: Any = type(os.environ)
         kind.__getitem__, kind.keys = _telling(kind.__getitem__), _copying(kind.keys)

@@ -168,6 +168,14 @@ def test_a_new_file_counts_beside_the_script_if_it_has_listed_that_kind(scene):
     assert "was read: b.csv. " in scene.command(*RUN, "model.py", code=2)
 
 
+def test_a_folder_that_only_another_process_has_listed_may_get_new_files(scene):
+    Path("wet").mkdir()
+    Path("wet/a.csv").write_text("1")
+    killed(scene, "Path('wet/a.csv').read_text()", meanwhile=lambda: list(Path("wet").iterdir()))
+    Path("wet/b.csv").write_text("1")
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
 AS_ZARR_WRITES = """
 import shutil, threading
 shutil.rmtree("store")

@@ -218,6 +218,13 @@ fn a_resume_sees_a_faraway_file_that_the_program_or_its_settings_name() {
 }
 
 #[test]
+fn a_faraway_old_output_that_settings_name_may_be_replaced() {
+    let far = with_files(&["map"]);
+    let map = far.path("map").display().to_string();
+    went_on(resumed([&format!("echo {map} >settings"), "cat settings", &format!("rm {map}; echo 2 >{map}"), ""]).1);
+}
+
+#[test]
 fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
     resumed(["", "cat wet/*", "", "echo 2 >wet/more"]).1.says(2, &["was read: wet/more. "]);
     went_on(resumed(["", "cat wet/r*; echo $$ >wet/$$.out", "", "echo 2 >wet/notes.txt; echo 2 >dry/more"]).1);
@@ -256,7 +263,7 @@ fn resumed_with_a_variable(before: &str, prelude: &str) -> Ended {
     kill(&scene, "./model");
     release(&scene);
     let mut command = scene.command(&format!("run --out out {OPTIONS} --resume ./model"));
-    command.env("RAIN_RATE", "2").env("SLURM_JOB_ID", "2");
+    command.env("RAIN_RATE", "2").envs(["SLURM_JOB_ID", "CC", "N", "NAME"].map(|name| (name, "2")));
     Run::start(&scene, command).wait()
 }
 
@@ -266,7 +273,7 @@ fn a_resume_sees_a_variable_that_a_wrapper_or_its_executable_names() {
         r#"echo 'char *getenv(const char *); int main() { return !getenv("RAIN_RATE"); }' | cc -x c -o tool -"#;
     resumed_with_a_variable("", "printenv RAIN_RATE || true").says(2, &["--no-env RAIN_RATE"]);
     resumed_with_a_variable(compile, "./tool || true").says(2, &["--no-env RAIN_RATE"]);
-    went_on(resumed_with_a_variable(compile, "echo $SLURM_JOB_ID"));
+    went_on(resumed_with_a_variable(compile, "echo $SLURM_JOB_ID; export RAIN_RATE=1"));
 }
 
 #[test]

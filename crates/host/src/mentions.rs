@@ -73,6 +73,17 @@ impl Code {
             || self.scripts.iter().any(|text| words(text, name).next().is_some())
     }
 
+    /// A stricter test, since a refused resume costs more than a question. A script must do more than set it, and a short
+    /// name must be a whole string of an executable. Python tells what it asks for.
+    pub(crate) fn seems_to_read(&self, name: &str) -> bool {
+        let is_compiled_in = match name.len() {
+            ..3 => false,
+            3..6 => self.executable_holds(&format!("\0{name}\0")),
+            _ => self.executable_holds(name),
+        };
+        is_compiled_in || self.scripts.iter().any(|text| words(text, name).any(|(_, after)| !after.starts_with(b"=")))
+    }
+
     /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance. Only an
     /// underscore after it is taken to show a longer name: every executable has `SHARED_VTABLE`, for one.
     pub fn executable_holds(&self, name: &str) -> bool {

@@ -331,7 +331,19 @@ impl Registry {
             }
             Edit::Outputs(id, paths) => {
                 let run = self.runs.get_mut(&id)?;
+                // The record takes this to a store, but a repair of the save may yet replace it.
                 run.kept = run.kept.take().map(|record| record.with_outputs(&paths).into());
+                let Spec { options, settings, package, secret } = &*run.spec;
+                let mut spec = Spec {
+                    options: options.clone(),
+                    settings: settings.clone(),
+                    package: package.clone(),
+                    secret: *secret,
+                };
+                let written = &mut spec.package.folders.written;
+                *written =
+                    Vec::from_iter(BTreeSet::from_iter(written.drain(..).chain(paths.into_iter().map(Into::into))));
+                run.spec = spec.into();
             }
             Edit::Remove(id) => {
                 let run = self.runs.get(&id)?;

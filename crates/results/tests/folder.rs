@@ -213,6 +213,19 @@ fn a_publication_that_is_cut_short_is_undone() {
 }
 
 #[test]
+fn an_edit_after_a_publication_was_cut_short_is_kept() {
+    let run = Run::new();
+    run.publish(&[("a", 0, b"new")]).unwrap();
+    let staging = run.out.join(".ledgerline-staging");
+    fs::create_dir_all(&staging).and_then(|()| fs::rename(run.out.join(TILES_FILE), staging.join(TILES_FILE))).unwrap();
+    fs::write(run.out.join("a"), "mine").unwrap();
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(1);
+    fs::File::open(run.out.join("a")).and_then(|file| file.set_modified(later)).unwrap();
+    drop(Folder::hold(&run.out).unwrap());
+    assert_eq!(fs::read(run.out.join("ledgerline-replaced/a")).unwrap(), b"mine");
+}
+
+#[test]
 fn a_checksum_is_the_whole_files_however_it_was_cut_up() {
     let long: Vec<u8> = (0..20_000_001u32).map(|i| (i % 251) as u8).collect();
     let run = Run::new();

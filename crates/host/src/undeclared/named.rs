@@ -44,7 +44,7 @@ impl Named {
             BTreeSet::from_iter(words.into_iter().flat_map(readings).flat_map(in_folders).filter(is_a_program));
         code.extend(wrapped.iter().filter_map(code_of));
 
-        let is_named = |name: &String| code.iter().any(|it| it.source_mentions(name) || it.executable_holds(name));
+        let is_named = |name: &String| code.iter().any(|it| it.seems_to_read(name));
         let variables = BTreeSet::from_iter(set_variables().filter(is_named));
         let values = variables.iter().filter(|name| !name.ends_with("PATH")).filter_map(env::var_os);
         let more =

@@ -202,7 +202,8 @@ impl Watcher {
 
     fn hear_folders(&mut self) {
         for (file, act) in self.folders.acts() {
-            if act != Act::Read || !self.own_reads.remove(&file) {
+            // A script tells of its own listings.
+            if !(act == Act::Read && self.own_reads.remove(&file) || act == Act::List && self.has_script) {
                 self.note(&file, act);
             }
         }
@@ -212,6 +213,9 @@ impl Watcher {
         if kind == b'v' {
             let setting = name.to_str().filter(|name| (self.around.is_a_setting)(name));
             return self.now.variables.extend(setting.map(|name| (name.into(), hash_of_variable(name))));
+        }
+        if kind == b's' {
+            return;
         }
         let file = resolved(name.as_ref());
         if kind == b'l' && file.is_dir() {
@@ -328,11 +332,13 @@ impl Watcher {
         }
     }
 
-    /// Takes the faraway files that some settings name to be opened. It is too late to hear whether they were.
+    /// Takes the faraway files that some settings name for inputs, until they are written. It is too late to hear of a reading.
     fn follow(&mut self, settings: &[u8]) {
         for file in named::places_in(settings, &self.around.working_folder) {
             if self.folders.add_named(&file, &self.around) && file.is_file() && changed(&file) < Some(self.began) {
-                self.note(&file, Act::Open);
+                let name = self.around.name_of(&file);
+                self.now.files.entry(name.clone()).or_insert(Note { role: Role::MadeAndRead, look: None });
+                self.unseen.push(name);
             }
         }
     }
