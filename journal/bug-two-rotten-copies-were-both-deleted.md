@@ -14,7 +14,7 @@ Beyond ten stretches in which the copies differ, the nearest count as one. So co
 
 The leader calls a file lost only after mending has failed, and tries again every ten minutes. An early export that no save covers is computed again at once, since a save could commit meanwhile.
 
-At first the damaged copy kept out its own replacement on a full disk, as a model testing this fix found. It now goes once a sound one has been read through. The first try missed the agent's own executable, which is copied in and not fetched. Only the tester's script shows this, and no test yet.
+At first the damaged copy kept out its own replacement on a full disk, as a model testing this fix found. It now goes once a sound one has been read through. The first try missed the agent's own executable, which is copied in and not fetched. `a_rotten_copy_gives_its_room_to_a_sound_one_and_to_nothing_less` shows both ways.
 
 Cost: a damaged copy holds its room until it is replaced, and mending needs room for the file twice more. `cluster salvage` mends in the temporary folder.
 

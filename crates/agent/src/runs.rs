@@ -35,7 +35,7 @@ use super::dock::Dock;
 use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::stopwatch::Stopwatch;
-use super::supply::{News, ROUTE_PATIENCE, Supply};
+use super::supply::{News, ROUTE_PATIENCE, Supply, cut_off_after};
 use super::thin::Thinner;
 use super::turns::Turns;
 use super::{Agent, copies, executable, log, packing, parts, python};
@@ -444,6 +444,12 @@ impl Runs {
         newest.into_iter().for_each(|node| self.clone().note(run, Event::Report(node, Report::Note(line.clone()))));
     }
 
+    /// Tells why the nodes that wait for the run's files here can't start.
+    fn report_cut_off(self: Arc<Self>, run: RunId, why: &str) {
+        let nodes = self.state.lock().hosted.get(&run).map(|hosted| hosted.last_starts.clone()).unwrap_or_default();
+        nodes.into_values().for_each(|node| self.clone().note(run, Event::Report(node, Report::CutOff(why.into()))));
+    }
+
     /// Fetches the run's files and lays them out, once a node waits for that.
     fn prepare(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, work: Work, sources: Sources, turns: Turns) -> Preparing {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
@@ -465,7 +471,11 @@ impl Runs {
             let fetches =
                 shipped.zip(holders.into_iter().chain(std::iter::repeat(Vec::new()))).map(|(file, holders)| {
                     let (agent, runs, relay, route, blob) = (&agent, &runs, &relay, &route, file.blob);
-                    let from_holders = fetch(agent, blob, holders, spec.options.stall_timeout);
+                    let cut_off = move |why: &str| {
+                        let why = format!("{}: {why}", file.path.display());
+                        runs.upgrade().into_iter().for_each(|runs| runs.report_cut_off(run, &why));
+                    };
+                    let from_holders = fetch(agent, blob, holders, spec.options.stall_timeout, cut_off);
                     async move {
                         if blocking(move || executable::is(blob)).await
                             || !relay.fetch(blob, route, ROUTE_PATIENCE).await
@@ -563,8 +573,14 @@ fn claim(dir: &Path, logs: &Path, secret: &[u8; 32]) -> io::Result<()> {
 }
 
 /// Gets a run's file, asking the leader where it is whenever `sources` fail.
-async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience: Duration) -> Result<(), Unready> {
-    let (deadline, mut client, mut is_held) = (Instant::now() + patience, None, false);
+async fn fetch(
+    agent: &Agent,
+    blob: Blob,
+    mut sources: Vec<SocketAddr>,
+    patience: Duration,
+    cut_off: impl Fn(&str),
+) -> Result<(), Unready> {
+    let (began, mut client, mut is_held) = (Instant::now(), None, true);
     loop {
         let Err(error) = executable::fetch(&agent.store, blob, &sources).await else { return Ok(()) };
         // These two are all that sources can cause. Any other error is this machine's own.
@@ -572,18 +588,21 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
             return Err(error.into());
         }
         if client.is_some() {
-            if Instant::now() > deadline {
-                let machine = &agent.config.name;
-                if is_held {
-                    return Err(Unready::Machine(format!("{machine} can't reach the machines that hold it ({error})")));
-                }
+            let machine = &agent.config.name;
+            let why = format!("{machine} can't reach the machines that hold it ({error})");
+            if is_held && began.elapsed() > cut_off_after(patience) {
+                cut_off(&why);
+            }
+            if began.elapsed() > patience && is_held {
+                return Err(Unready::Machine(why));
+            } else if began.elapsed() > patience {
                 return Err(Unready::Run(format!("{machine} could get no copy of it ({error}): {SEND_AGAIN}")));
             }
             sleep(REFETCH).await;
         } else if !sources.is_empty() {
             log(format_args!("can't fetch a file yet: {error}"));
         }
-        let client = client.get_or_insert_with(|| agent.client(patience.max(REFETCH * 10)));
+        let client = client.get_or_insert_with(|| agent.client(REFETCH * 10));
         if let Ok(Reply::Located(mut found)) = client.call(&Request::Locate(vec![blob])).await {
             if found.iter().any(|location| location.gone) {
                 return Err(Unready::Run(format!("no machine has a copy of it any more: {SEND_AGAIN}")));

@@ -43,6 +43,11 @@ const RETRY: Duration = Duration::from_millis(500);
 /// A larger file that is read from end to end is fetched whole. Machines then pass it on to each other, which spares its holders.
 const RELAYED_BYTES_MIN: u64 = 1 << 20;
 
+/// How long a machine tries to reach holders that are up, before it asks for its nodes to be moved.
+pub fn cut_off_after(stall_timeout: Duration) -> Duration {
+    Duration::from_secs(10).min(stall_timeout / 2)
+}
+
 /// The process id of the node that a request comes from. It leads the group of all its processes.
 pub type Asker = Option<u32>;
 
@@ -244,7 +249,7 @@ impl Supply {
         holders: &Mutex<Vec<SocketAddr>>,
     ) -> Result<Vec<u8>, String> {
         let (began, name, path) = (Instant::now(), &self.agent.config.name, path.display());
-        let (mut patience, mut stall) = (FIRST_PATIENCE, None);
+        let (mut patience, mut stall, mut is_held) = (FIRST_PATIENCE, None, false);
         loop {
             let asked = holders.lock().clone();
             let got = if *is_common {
@@ -259,6 +264,9 @@ impl Supply {
             // The first failure may only mean that the file's copies have moved.
             if patience > FIRST_PATIENCE {
                 let why = format!("{name} can't reach any copy of {path} ({error})");
+                if is_held && began.elapsed() >= cut_off_after(self.stall_timeout) {
+                    self.report(asker, Report::CutOff(why.clone()));
+                }
                 self.stall(
                     asker,
                     &mut stall,
@@ -271,7 +279,9 @@ impl Supply {
             patience = MOST_PATIENCE.min(patience * 2);
             let _asking = self.asking.lock().await;
             if *holders.lock() == asked {
-                match self.locate(span.stored().into()).await {
+                let found = self.locate(span.stored().into()).await;
+                is_held = found.as_ref().is_none_or(|found| found.held);
+                match found {
                     Some(found) if found.gone => {
                         return Err(format!("{path}: no machine has a copy of it any more: {SEND_AGAIN}"));
                     }

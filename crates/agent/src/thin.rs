@@ -74,7 +74,7 @@ impl Thinner {
                 (self.supersede(*instance, status), answers && self.probes.count(status.probe) >= nodes)
             }
             Event::Report(_, Report::Saved(ack)) => (true, self.acks.count(ack.save) >= nodes),
-            Event::Report(_, Report::Marks(_) | Report::Tiles(_)) => (true, false),
+            Event::Report(_, Report::Marks(_) | Report::Tiles(_) | Report::RestoredTiles(..)) => (true, false),
             _ => (false, false),
         };
         self.held.entry(node).or_default().push(event);

@@ -26,8 +26,10 @@ pub use crate::views::{ClusterView, Line, Load, MachineView, RunView, Standing, 
 /// A run's number, from 1. Numbers are never reused.
 pub type RunId = u64;
 
-/// The largest request.
-pub const REQUEST_BYTES: usize = 4 << 20;
+/// How often a client repeats [`Request::Locate`] for the files that it is sending, so that the first ones are kept.
+pub const STILL_SENDING_EVERY: std::time::Duration = std::time::Duration::from_secs(10);
+/// The largest request. It has room for [the most files](package::MAX_FILES), with long paths.
+pub const REQUEST_BYTES: usize = 32 << 20;
 /// The largest reply.
 pub const REPLY_BYTES: usize = 1 << 30;
 /// The most tiles in a [`Request::Names`].

@@ -44,6 +44,8 @@ pub(crate) struct Node {
     pub status: Status,
     /// Its latest list, until that goes into the record.
     pub tiles: TileList,
+    /// The same for a save that it has restored, and that has no roster.
+    pub restored_tiles: Option<TileList>,
     pub ready: bool,
     pub computed: bool,
     pub delivered: bool,

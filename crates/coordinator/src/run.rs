@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_core::control::RunLayout;
-use ledgerline_core::control::{Counters, Order, Status};
+use ledgerline_core::control::{Counters, Order, Status, TileList};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
 use ledgerline_core::{NodeId, Position, Rule, SaveId};
@@ -458,6 +458,24 @@ impl Run {
         }
         let nodes = 0..self.layout().nodes();
         let lists = nodes.map(|node| self.nodes.edit(node, |state| std::mem::take(&mut state.tiles))).collect();
+        self.update_roster(save, lists);
+    }
+
+    /// Gives a save that was only found on the disks its roster, once all nodes have listed their parts.
+    pub fn tiles_restored(&mut self, node: NodeId, save: SaveId, tiles: TileList) {
+        if self.record.save != Some(save) || self.record.roster.save == Some(save) || self.is_resharding() {
+            return;
+        }
+        self.nodes.edit(node, |state| state.restored_tiles = Some(tiles));
+        let nodes = 0..self.layout().nodes();
+        if nodes.clone().all(|node| self.nodes[node].restored_tiles.is_some()) {
+            let lists = nodes.flat_map(|node| self.nodes.edit(node, |state| state.restored_tiles.take())).collect();
+            self.update_roster(Some(save), lists);
+            self.outbox.record_changed();
+        }
+    }
+
+    fn update_roster(&mut self, save: Option<SaveId>, lists: Vec<TileList>) {
         self.record.roster.update(save, lists);
         self.tiles.take();
         self.record.first_reads.clear();

@@ -84,7 +84,7 @@ impl Understudies {
         match report {
             Report::Spoilt(_) => return Some(report),
             Report::Missing { .. } | Report::Gone { .. } | Report::Broken(_) => self.give_up(run),
-            Report::LacksInput(Some(_)) | Report::Failed { .. } => self.give_up(run),
+            Report::LacksInput(Some(_)) | Report::CutOff(_) | Report::Failed { .. } => self.give_up(run),
             report => member.reports.push(report),
         }
         None

@@ -389,6 +389,8 @@ pub enum Report {
     NothingToCopy(u64),
     /// It comes before [`Report::Ready`], and before each part of a save is written.
     Tiles(TileList),
+    /// The same for the save that it has restored, once it has walked as far as that.
+    RestoredTiles(SaveId, TileList),
     /// An owner no longer holds a version that this node needs, so replay can't work.
     Gone {
         /// The owner.
@@ -439,6 +441,8 @@ pub enum Report {
     Terminated,
     /// From the node's host: why a part of an input is out of its machine's reach, or `None` once none is.
     LacksInput(Option<String>),
+    /// From its host, again and again: its machine has long failed to get an input that machines which are up hold.
+    CutOff(String),
     /// From the node's host: a line for the run's log, about what it does before the node can start.
     Note(String),
     /// From the node's host, before anything outlives the node: the undeclared files that the program has used there.

@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep};
 use super::Leader;
 use super::copying::Uncopied;
 use super::files::{AT_ONCE, Pinned, required};
-use super::losses::NOT_WHOLE;
 use super::tally::{Gap, Tally};
 
 /// The pause before trying again to give a part its copies.
@@ -46,7 +45,7 @@ pub struct Collection {
     /// that the registry has lost.
     adopted: Mutex<HashSet<Blob>>,
     lacks_machines: AtomicBool,
-    /// Whether the run completes without early exports that are gone. Its user has been told of them, and has resumed it.
+    /// See [`Run::accepts_losses`].
     accepts_losses: bool,
     pub tally: Tally,
 }
@@ -61,7 +60,7 @@ impl Collection {
             patience: run.spec.options.stall_timeout,
             adopted: Mutex::default(),
             lacks_machines: AtomicBool::new(false),
-            accepts_losses: run.log.lines.iter().any(|line| !line.printed && line.text.contains(NOT_WHOLE)),
+            accepts_losses: run.accepts_losses,
             tally: Tally::default(),
         }
     }

@@ -15,7 +15,6 @@ use super::tally::Gap;
 
 /// How many names a message gives.
 const NAMES_SHOWN: usize = 10;
-pub const NOT_WHOLE: &str = "these early exports are not whole";
 const UNACCOUNTED: &str = "the registry names no part with the rest. If an old copy of it was put back, submit the run \
                            again. If not, the program writes some of their bytes twice";
 
@@ -114,7 +113,7 @@ impl Live {
 
 impl Gap {
     pub fn loss(&self) -> String {
-        format!("{NOT_WHOLE}: {}", some_of(self.files.iter().cloned(), self.files.len()))
+        format!("these early exports are not whole: {}", some_of(self.files.iter().cloned(), self.files.len()))
     }
 }
 

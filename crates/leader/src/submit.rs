@@ -179,6 +179,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         kept: None,
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
+        accepts_losses: false,
         last_view: None,
         store: None,
     };

@@ -43,6 +43,11 @@ impl Saves {
                 || self.all_disks().any(|it| has_manifest(&it)))
     }
 
+    /// Whether they surely don't [exist](Self::exist). A folder that can't be listed may have them.
+    pub(super) fn are_spent(&self) -> bool {
+        can_be_listed(&self.0) && !self.exist()
+    }
+
     /// Whether a run has begun here, and is not complete.
     pub fn has_disks(&self) -> bool {
         self.all_disks().next().is_some()
@@ -122,6 +127,10 @@ impl Saves {
         self.delete();
         let _ = [IDENTITY, BEGUN_BY].map(|name| fs::remove_file(self.0.join(name)));
     }
+}
+
+pub(super) fn can_be_listed(dir: &Path) -> bool {
+    fs::read_dir(dir).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok()))
 }
 
 fn node_folders(disks: &Path) -> Vec<PathBuf> {

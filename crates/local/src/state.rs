@@ -17,7 +17,7 @@ use tokio::net::UnixListener;
 use tokio::time::{Instant, sleep};
 
 use super::Identity;
-use super::saves::{Saves, entries};
+use super::saves::{Saves, can_be_listed, entries};
 
 /// All of the state is in a folder of its own, so that the user may name one that holds other things.
 pub(crate) const NAMED: &str = ledgerline_host::undeclared::STATE_FOLDER;
@@ -123,11 +123,11 @@ impl State {
         if let Some((saves, _)) = self.run.as_ref().filter(|_| complete) {
             saves.delete();
         }
-        self.runs().filter(|saves| !saves.exist()).for_each(|it| remove(&it));
+        self.runs().filter(Saves::are_spent).for_each(|it| remove(&it));
         let has_printed = entries(&self.logs(), "").any(|log| log.metadata().is_ok_and(|log| log.len() > 0));
         let keep = (self.named || !complete) && has_printed;
         if !keep {
-            let is_wanted = self.named || self.runs().next().is_some();
+            let is_wanted = self.named || !can_be_listed(&self.dir) || self.runs().next().is_some();
             let _ = fs::remove_dir_all(if is_wanted { self.logs() } else { self.dir.clone() });
         }
         keep.then(|| self.logs())
@@ -182,5 +182,20 @@ pub fn status(parent: &Path) -> anyhow::Result<View> {
         (_, ErrorKind::NotFound) => bail!("no run is under way in {name}: give the --state of a `ledgerline run`"),
         (_, ErrorKind::ConnectionRefused) => bail!("the run in {name} was killed: repeat its command to resume it"),
         _ => Err(error).with_context(|| format!("the run in {name} does not answer")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn another_runs_saves_stay_while_they_can_not_be_listed() {
+        let out = tempfile::tempdir().unwrap();
+        let state = State::open(out.path(), false).await.unwrap();
+        let saves = state.dir().join("run-other");
+        std::os::unix::fs::symlink(out.path().join("unmounted"), &saves).unwrap();
+        state.close(true);
+        assert!(saves.is_symlink());
     }
 }

@@ -102,7 +102,10 @@ impl<K: Named> Node<K> {
 
     pub(crate) fn loaded(&mut self, manifest: &Manifest, engine: io::Result<Box<Engine<K>>>) {
         match (engine, &mut self.phase) {
-            (Ok(engine), _) => self.compute(*engine, Some(Box::new(manifest.cut.clone()))),
+            (Ok(engine), _) => {
+                self.names.restore(manifest);
+                self.compute(*engine, Some(Box::new(manifest.cut.clone())));
+            }
             // What has been damaged since the restore checked it may come from another disk.
             (Err(_), Phase::Restoring { reloads }) if *reloads < RELOADS => {
                 *reloads += 1;

@@ -100,6 +100,7 @@ impl<K: Named> Node<K> {
             Phase::Resharding(_) => return self.take_in_reshard(found),
             _ => return self.take_in_roll_call(found),
         }
+        self.names.list_restored(found).into_iter().for_each(|report| self.out.report(report));
         self.names.take_in(found);
         self.out.marks.append(&mut found.marks);
         self.engine.apply(&mut found.batch);

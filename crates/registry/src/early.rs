@@ -97,6 +97,20 @@ mod tests {
     }
 
     #[test]
+    fn a_run_accepts_losses_from_when_it_is_resumed_after_failing_for_them() {
+        use ledgerline_coordinator::{Cause, Outcome};
+        let mut registry = Registry::default();
+        registry.runs.insert(1, stopped_with(record_of_save(1)));
+        for (cause, accepts) in [(Cause::Other, false), (Cause::MissingExports, true), (Cause::Other, true)] {
+            let failure = Outcome::Failed { error: String::new(), cause, missing_tiles: Vec::new() };
+            registry.edit(Edit::End(1, crate::Ending::new(failure, Default::default(), vec![]).into(), Log::default()));
+            let line = ledgerline_api::Line { at: std::time::UNIX_EPOCH, printed: false, text: String::new() };
+            registry.edit(Edit::Resume(1, 2, line));
+            assert_eq!(registry.runs[&1].accepts_losses, accepts);
+        }
+    }
+
+    #[test]
     fn removed_parts_that_are_never_swept_stay_within_a_bound() {
         let mut registry = Registry::default();
         for id in 0..10 {

@@ -84,6 +84,9 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
+    /// Whether it completes without early exports that are gone. It has failed for some, and has been resumed.
+    #[serde(default)]
+    pub accepts_losses: bool,
     /// How it was shown when it last stopped, while it is back in the queue.
     #[serde(default)]
     pub last_view: Option<Box<View>>,

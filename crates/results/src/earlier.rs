@@ -284,9 +284,11 @@ impl Earlier {
         let (mut results, mut edited) = (Vec::new(), Vec::new());
         for (&name, found) in names.iter().zip(Checksum::of_files(aside, &names)) {
             let written = recorded.as_ref().and_then(|recorded| recorded.get(name));
-            // The first release recorded no checksums.
-            if recorded.as_ref().is_some_and(BTreeMap::is_empty) || found.is_ok_and(|found| written == Some(&found)) {
+            if found.is_ok_and(|found| written == Some(&found)) {
                 results.push(name);
+            } else if recorded.as_ref().is_some_and(BTreeMap::is_empty) {
+                // The first release recorded no checksums, so any of its files may have been edited.
+                edited.push((name, false));
             } else {
                 edited
                     .push((name, name != TILES_FILE && new.not_fetched.get(name).is_none_or(|it| written == Some(it))));

@@ -213,6 +213,24 @@ fn a_publication_that_is_cut_short_is_undone() {
 }
 
 #[test]
+fn earlier_results_that_have_no_checksums_are_not_deleted() {
+    let run = Run::new();
+    let report = run.publish(&[("a", 0, b"old")]).unwrap();
+    run.write(REPORT_FILE, &Report { checksums: Default::default(), ..report }.to_json());
+    run.write("a", "mine");
+    run.publish(&[("a", 0, b"new")]).unwrap();
+    run.has(&[("a", "new"), (&format!("{REPLACED_FOLDER}/a"), "mine")]);
+}
+
+#[test]
+fn an_early_part_is_read_from_its_next_copy_if_the_first_has_gone() {
+    let run = Run::new();
+    let copies = vec![run.scratch.path().join("shed"), run.part(1, None, &[], &[("a", 0, b"early")])];
+    run.begin(&[]).assemble_with(&[copies], &[run.part(0, None, &[0], &[])], &report(1, 1)).unwrap();
+    run.has(&[("a", "early")]);
+}
+
+#[test]
 fn a_checksum_is_the_whole_files_however_it_was_cut_up() {
     let long: Vec<u8> = (0..20_000_001u32).map(|i| (i % 251) as u8).collect();
     let run = Run::new();

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ledgerline_api::client::Client;
 use ledgerline_api::options::{Priority, RunOptions, random};
-use ledgerline_api::{Reply, Request, RunId, Submission};
+use ledgerline_api::{REQUEST_BYTES, Reply, Request, RunId, Submission};
 use serde_json::json;
 
 use super::out::{Destination, Out};
@@ -139,6 +139,13 @@ async fn submit(client: &mut Client, args: &Args, packed: &Packed, token: &str) 
         store: args.store.storing(&args.words, &packed.identity),
         sources: Vec::new(),
     };
+    // The rest is for its sources.
+    if ledgerline_wire::frame::encode(&submission)?.len() > REQUEST_BYTES - (1 << 20) {
+        return Err(exit::bad_input(format!(
+            "the list of this run's files takes about {} MiB or more, which is the limit: give it fewer files, or shorter paths",
+            REQUEST_BYTES >> 20
+        )));
+    }
     // Asking first means that a refusal, or a repeat of a confirmed submission, uploads nothing.
     let mut upload = Upload::new(args.connect.patience);
     loop {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::{StreamExt, stream};
 use ledgerline_api::client::Client;
-use ledgerline_api::{Reply, Request};
+use ledgerline_api::{Reply, Request, STILL_SENDING_EVERY};
 use ledgerline_blobs::Blob;
 use ledgerline_wire::link::Dialer;
 
@@ -44,7 +44,18 @@ impl Upload {
         lacking: Vec<Blob>,
     ) -> Result<Vec<SocketAddr>> {
         let first_try = self.sources.is_empty();
-        let trouble = match self.put_all(client, files, lacking).await {
+        let (mut other, all) = (client.another(), Request::Locate(files.keys().copied().collect()));
+        let keep_asking = async {
+            loop {
+                tokio::time::sleep(STILL_SENDING_EVERY).await;
+                let _ = other.call(&all).await;
+            }
+        };
+        let sent = tokio::select! {
+            sent = self.put_all(client, files, lacking) => sent,
+            never = keep_asking => never,
+        };
+        let trouble = match sent {
             Err(error) if exit::code_of(&error) == exit::BAD_INPUT => return Err(error),
             Err(error) => error,
             Ok(()) if first_try => return Ok(self.sources.clone()),

@@ -9,11 +9,14 @@ use ledgerline_blobs::{Blob, Store};
 use ledgerline_chunks::{Access, Commit, Origin};
 use ledgerline_files::CHANGED_INPUT_EXIT;
 
+use crate::network::Network;
 use crate::resume::until;
 use crate::stand_in::StandIn;
 use crate::support::{COMMAND, Ended, List, Run, Scene, signal, wait_for};
 
 const SIDE: u32 = 600;
+const POND: &str =
+    "terrain = { seed = 7, rows = 64, cols = 64, cell_m = 20 }\nduration_s = 60\nrain_mm_h = 50\nedges = 'closed'";
 
 /// A bumpy slope, as a GeoTIFF of one strip.
 pub fn terrain() -> Vec<u8> {
@@ -393,4 +396,39 @@ fn an_understudy_that_lacks_its_input_does_not_stop_the_nodes_beside_it() {
     nodes.filter_map(|node| node.pid).chain([late.pid]).for_each(|pid| signal(pid, libc::SIGSTOP));
     let first_trouble = until(&cluster, 1, |now| now.state != "running" || now.recoveries > 0);
     assert!(first_trouble.recoveries > 0, "no machine is lost, and the run is {}", first_trouble.state);
+}
+
+#[test]
+#[ignore = "needs network namespaces"]
+fn a_node_leaves_a_machine_that_is_cut_off_from_its_runs_inputs() {
+    for words in ["--input rain ./model", "flood pond.toml"] {
+        let scene = Scene::new();
+        let network = Network::new(&scene, 5);
+        let cluster = StandIn::on(&scene, &network, 5);
+        fs::write(scene.path("rain"), "40").unwrap();
+        fs::write(scene.path("pond.toml"), POND).unwrap();
+        scene.model("model", &List::ring(5, 64, 2), u64::MAX, "");
+        scene.model("blocker", &List::ring(5, 64, 2000), 0, "");
+        let size = "--nodes 5 --workers 2 --stall-timeout 9999";
+        cluster.json("ana", &format!("submit {size} ./blocker"));
+        until(&cluster, 1, |now| now.state == "running");
+        let files = |machine: usize| fs::read_dir(cluster.machines[machine].dir.join("files/v1")).unwrap().count();
+        let before = [0, 1, 2, 3, 4].map(files);
+        cluster.json("ana", &format!("submit {size} {words}"));
+        let alone = (0..5).find(|&it| it != cluster.leader() && files(it) == before[it]).unwrap();
+        network.refuse_calls_to_agents(alone);
+        cluster.ask("ana", "cancel 1").says(0, &[]);
+        cluster.ask("ana", "wait 2").says(0, &["moving node", &format!("m{alone} can't reach")]);
+    }
+}
+
+#[test]
+fn a_list_of_inputs_of_over_4_mib_is_submitted() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2 --cores 1 --silence 900");
+    let folder = scene.path(&format!("gauges/{}", vec!["x".repeat(200); 5].join("/")));
+    fs::create_dir_all(&folder).unwrap();
+    (0..4500).for_each(|number| fs::write(folder.join(number.to_string()), "1").unwrap());
+    scene.model("model", &List::ring(2, 64, 2), u64::MAX, "");
+    cluster.ask("ana", "submit --nodes 2 --input gauges --wait ./model").says(0, &[]);
 }

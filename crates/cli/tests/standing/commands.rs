@@ -358,8 +358,7 @@ fn submit_prints_where_a_floods_water_left() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_submission_of_30_000_files_with_ordinary_paths_fits_in_a_request() {
+fn a_submission_of_30_000_files_with_ordinary_paths_fits_in_a_request() {
     let folder = "/home/ana/projects/fennmoor/upper-basin/observations/gauges-2024";
     let input = |number| Input {
         path: format!("{folder}/station-{number:05}-discharge-2024-05-01T00-00-00Z.csv").into(),
@@ -368,5 +367,5 @@ fn known_issue_a_submission_of_30_000_files_with_ordinary_paths_fits_in_a_reques
     };
     let request = submission((0..30_000).map(input).collect(), folder);
     assert!(matches!(&request, Request::Submit(it) if it.package.check().is_ok()));
-    assert!(ledgerline_wire::frame::encode(&request).unwrap().len() <= REQUEST_BYTES, "known issue");
+    assert!(ledgerline_wire::frame::encode(&request).unwrap().len() <= REQUEST_BYTES);
 }

@@ -61,6 +61,16 @@ impl<'a> Network<'a> {
         ip(&self.machines[machine], &format!("rule {verb} ipproto tcp sport {port} blackhole"));
     }
 
+    /// Refuses a machine's new connections to agents. Those that it has, as to the leader, stay.
+    pub fn refuse_calls_to_agents(&self, machine: usize) {
+        let ([program, target], port) = (self.enter(Some(machine)), Self::address(machine).port());
+        let rules = format!(
+            "add table ip cut; add chain ip cut out {{ type filter hook output priority 0; }}; \
+             add rule ip cut out tcp dport {port} tcp flags == syn reject with tcp reset"
+        );
+        assert!(Command::new(program).args([&target, "nft", &rules]).status().unwrap().success());
+    }
+
     pub fn heal(&self, machine: usize) {
         ip(&self.hub, &format!("link set m{machine} master hub"));
     }

@@ -441,16 +441,18 @@ fn known_issue_a_run_whose_record_and_machines_are_all_out_of_sight_starts_from_
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program() {
+fn the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program() {
     let (mut stage, _, found) = with_a_later_save_on_the_disks();
-    stage.say(0, Report::Tiles(TileList { declared: vec![(9, "late".into())], ..TileList::default() }));
+    let late = TileList { declared: vec![(9, "late".into())], ..TileList::default() };
+    stage.say(0, Report::Tiles(late.clone()));
     let record = stage.record.clone();
     elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
     assert_eq!(starts(&stage), [Some(found)]);
+    stage.say(0, Report::RestoredTiles(found, late));
+    stage.say(1, Report::RestoredTiles(found, TileList::default()));
     (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineLost(id)));
     stage.wait(1);
-    assert!(stage.view().missing_tiles.contains(&"late".into()), "known issue");
+    assert!(stage.view().missing_tiles.contains(&"late".into()));
 }
 
 #[test]
@@ -480,4 +482,15 @@ fn known_issue_a_run_that_loses_its_leader_and_all_machines_before_its_first_sav
     elect(&mut stage, record, 4, &[(2, &[]), (3, &[])]);
     stage.wait(100);
     assert_eq!(starts(&stage), [None], "known issue");
+}
+
+/// The later save was on m2, which has been emptied, and on m3.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_without_its_record_a_run_waits_for_the_one_machine_beside_an_emptied_one() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.on_disks = whole(SaveId { epoch: 1, number: 1 }, 5).into();
+    elect(&mut stage, None, 4, &[(0, &[0]), (1, &[1]), (2, &[])]);
+    stage.wait(100);
+    assert_eq!(starts(&stage), [], "known issue");
 }

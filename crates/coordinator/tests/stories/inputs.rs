@@ -190,3 +190,14 @@ fn tiles_that_were_undone_do_not_stay_in_the_record() {
     stage.kill(0, None);
     assert_eq!(stage.view().missing_tiles, ["depth-0"]);
 }
+
+#[test]
+fn a_node_that_is_cut_off_from_the_inputs_tries_other_machines_for_one_stall_timeout() {
+    let mut stage = saved(false);
+    for moves in [true, false] {
+        let machine = stage.nodes[&1].machine;
+        stage.say(1, Report::CutOff("m1 can't reach any copy of dem.tif".into()));
+        assert_eq!(stage.nodes[&1].machine != machine, moves);
+        stage.wait(400);
+    }
+}

@@ -230,7 +230,11 @@ impl Leader {
             }
             manifests => manifests?,
         };
-        manifests.retain(|it| own.is_none() || store.stored.is_some_and(|stored| stored.generation == it.generation));
+        manifests.retain(|it| {
+            own.is_none()
+                || Contents::are_results(it)
+                || store.stored.is_some_and(|stored| stored.generation == it.generation)
+        });
         manifests.sort_by_cached_key(|it| !Contents::are_results(it));
         for manifest @ &Manifest { generation, tasks, .. } in &manifests {
             self.log_for(id, format!("fetching the work of {tasks} tasks from {place}"));

@@ -1,0 +1,15 @@
+# A save that was only found on the disks had no roster
+
+**Found by** the model that made the roster. If such a save was lost before the next commit, the stop named the tiles of the save before it.
+
+**Cause.** Nodes listed their tiles only at a cut, and the leader that heard those lists was gone.
+
+| option | verdict |
+| --- | --- |
+| put the lists in the record before the commit | one more write at each save, and a found save has often had no leader to write them |
+| put names in the manifests | lost with the very part whose tiles are wanted |
+| **each node lists the part that it has restored** | chosen |
+
+**Test.** `the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program`, whose scripted nodes now send that report. The simulator checks the names of every roster.
+
+**Cost.** A restarted node sends its names once more. Until all have walked back to their cuts, the older roster and the walk still serve.
