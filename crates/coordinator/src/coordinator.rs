@@ -299,6 +299,7 @@ impl Coordinator {
         let Self { run, stall, saves, partition, .. } = self;
         let stalled = stall.reason(run, &self.search, partition).or_else(|| self.lacking_inputs.reason(run));
         let mut view = view::of(run, saves, stall, &self.collection, stalled);
+        view.error = view.error.or_else(|| self.lacking_inputs.why_unstarted(run));
         let ran_for = self.collection.ran_for(run, now).unwrap_or_default();
         view.run_seconds = (run.record.times.earlier_run + ran_for).as_secs_f64();
         if run.outcome() != Some(&Outcome::Complete) {
@@ -678,6 +679,10 @@ impl Coordinator {
             Report::Exported(part) => self.vouching.exported(run, node, part),
             Report::Vouched(round) => self.vouching.vouched(node, round),
             Report::LacksInput(why) => self.lacking_inputs.hear(run, instance, why),
+            Report::CutOff(why) => {
+                self.search.node_broken(run, node);
+                self.lacking_inputs.cut_off(run, instance, why);
+            }
             Report::Note(line) => run.log(line),
             Report::Unchecked => run.leavers.unchecked(instance),
             Report::Terminated if run.nodes[node].may_have_run() && run.is_in_layout(node) => {
@@ -706,6 +711,7 @@ impl Coordinator {
                 run.nodes.edit(node, |state| (state.short_of_copies, state.lacks_part) = (false, has_part));
             }
             Report::NothingToCopy(_) => {}
+            Report::RestoredTiles(save, tiles) => run.tiles_restored(node, save, tiles),
             Report::Tiles(tiles) => run.nodes.edit(node, |state| state.tiles = tiles),
             // A node reports each version that is gone, and one roll-back answers them all.
             Report::Gone { .. } if self.recovery.will_roll_back() => {}
@@ -760,6 +766,7 @@ impl Coordinator {
         self.deadlock.compare(&run.nodes[node].status, &status);
         if self.failures.progress(node, status.counters.tasks_done) {
             self.partition.progressed();
+            self.lacking_inputs.progressed();
         }
         self.partition.note(node, !status.unreachable.is_empty(), run.now());
         self.lossy.note(node, !status.lossy.is_empty());

@@ -226,6 +226,11 @@ impl Record {
         self.save
     }
 
+    /// Whether the record has the names of that save's tiles.
+    pub fn has_roster(&self) -> bool {
+        self.roster.save == self.save
+    }
+
     /// Whether that save may lack a copy on a disk that this record names.
     pub fn is_short_of_copies(&self) -> bool {
         self.short_of_copies

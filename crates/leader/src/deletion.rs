@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_api::RunId;
+use ledgerline_api::{RunId, STILL_SENDING_EVERY};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
 use ledgerline_registry::session::{Claim, Down, Listing, Presence};
@@ -21,12 +21,14 @@ use crate::log;
 
 /// How long a client has to put a submission's files on the machines, whatever `--keep-files` says.
 const UPLOAD_LIMIT: Duration = Duration::from_secs(3600);
+/// For this long after its client's last word, an upload may take all of a disk's room.
+const UPLOAD_SILENCE: Duration = STILL_SENDING_EVERY.saturating_mul(6);
 
 /// The files that no run needs, and why they are still kept.
 #[derive(Default)]
 pub struct Spared {
     unneeded_since: HashMap<Blob, Instant>,
-    /// The files of submissions that have yet to be confirmed, and until when they are waited for.
+    /// The files of submissions that have yet to be confirmed, and when their clients last asked about them.
     expected: HashMap<Blob, Instant>,
     /// The claims that machines have shown or have been given, by the hashes of their files.
     claims: HashMap<[u8; 32], BTreeSet<Claim>>,
@@ -65,7 +67,12 @@ impl Spared {
     }
 
     pub fn expect(&mut self, blobs: &[Blob]) {
-        self.expected.extend(blobs.iter().map(|&blob| (blob, Instant::now() + UPLOAD_LIMIT)));
+        self.expected.extend(blobs.iter().map(|&blob| (blob, Instant::now())));
+    }
+
+    /// A client that sends files keeps asking about them.
+    pub fn asked_about(&mut self, blobs: &[Blob]) {
+        blobs.iter().for_each(|&blob| _ = self.expected.entry(blob).and_modify(|asked| *asked = Instant::now()));
     }
 
     pub fn is_expected(&self, blob: Blob) -> bool {
@@ -143,13 +150,14 @@ impl Live {
     /// less of each disk than it has free.
     fn expired(&mut self, registry: &Registry, keep: Duration) -> Vec<Blob> {
         let (needed, files, spared) = (self.needed(registry), &self.files, &mut self.spared);
-        spared.expected.retain(|_, until| Instant::now() < *until);
+        spared.expected.retain(|_, asked| asked.elapsed() < UPLOAD_LIMIT);
         let removed = HashSet::from_iter(registry.removed_runs());
         spared.of_lost_runs.retain(|_, (runs, _)| runs.iter().any(|run| !removed.contains(run)));
         spared.claims.values_mut().for_each(|claims| claims.retain(|claim| !removed.contains(&claim.run)));
         spared.claims.retain(|_, claims| !claims.is_empty());
         let is_spared = |blob: &Blob| {
             spared.is_claimed(registry, &removed, *blob)
+                || spared.expected.get(blob).is_some_and(|asked| asked.elapsed() < UPLOAD_SILENCE)
                 || spared.of_lost_runs.values().any(|(_, files)| files.contains(blob))
         };
         let unneeded = files.all().filter(|blob| !needed.contains_key(blob) && !is_spared(blob));
@@ -208,17 +216,19 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_an_upload_that_fits_is_kept_until_it_is_submitted() {
-        let deleted_from_a_disk_of = |total: u64| {
+    fn an_upload_that_fits_is_kept_for_as_long_as_its_client_is_heard() {
+        let deleted_from_a_disk_of = |total: u64, is_heard: bool| {
             let (mut live, upload) = (Live::default(), [1, 2, 3, 4].map(|it| Blob { hash: [it; 32], bytes: 25 << 20 }));
             live.members.entry(0).or_default();
             live.spared.expect(&upload);
+            live.spared.expected.values_mut().for_each(|asked| *asked -= UPLOAD_SILENCE);
+            live.spared.asked_about(if is_heard { &upload } else { &[] });
             live.files.listed(0, upload.into());
             live.files.measured(0, Disk { total, free: total - (100 << 20) });
             live.expired(&Registry::default(), UPLOAD_LIMIT).len()
         };
-        assert_eq!(deleted_from_a_disk_of(270 << 20), 0);
-        assert_eq!(deleted_from_a_disk_of(135 << 20), 0, "known issue");
+        assert_eq!(deleted_from_a_disk_of(270 << 20, false), 0);
+        assert_eq!(deleted_from_a_disk_of(135 << 20, false), 3);
+        assert_eq!(deleted_from_a_disk_of(135 << 20, true), 0);
     }
 }

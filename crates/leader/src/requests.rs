@@ -115,6 +115,7 @@ impl Leader {
             if live.working(registry).next().is_none() {
                 return Ok(Reply::Later("no machine is up and takes work".into()));
             }
+            live.spared.asked_about(blobs);
             let locate = |&blob: &ledgerline_blobs::Blob| {
                 let mut put_on = live.sources(blob);
                 let (held, holders) = (!put_on.is_empty(), put_on.clone());

@@ -18,7 +18,7 @@ use std::time::SystemTime;
 use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{MachineId, Place, Record, State, View};
+use ledgerline_coordinator::{Cause, MachineId, Outcome, Place, Record, State, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
@@ -317,6 +317,8 @@ impl Registry {
             }
             Edit::Resume(id, nodes, line) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.ending().is_some_and(|ending| ending.resumable))?;
+                run.accepts_losses |=
+                    matches!(run.ending()?.outcome, Outcome::Failed { cause: Cause::MissingExports, .. });
                 let Ending { at, view, .. } = run.ending()?;
                 let took = at.duration_since(run.submitted).unwrap_or_default().as_secs_f64();
                 let view = View { earlier_seconds: view.earlier_seconds + took, ..view.clone() };

@@ -605,7 +605,7 @@ impl World {
 
     fn save_with_roster(&self) -> Option<(&Record, SaveId)> {
         let record = self.registry.records.last().filter(|_| self.history.records_lost == 0)?;
-        Some((record, record.save().filter(|&save| self.history.is_last_commit(Some(save)))?))
+        Some((record, record.save().filter(|&save| self.history.is_last_commit(Some(save)) || record.has_roster())?))
     }
 
     /// A stall or a stop for a committed save names every tile of a part that has left no trace, and none that is safe in another part.
