@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Link;
+use ledgerline_wire::starvation::stretch;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use openraft::raft::StreamAppendResult;
@@ -120,6 +121,7 @@ impl<M: Machine> Local<M> {
                 failed = self.report(&raft) => return failed,
                 () = self.until_choked(&raft) => Next::Retire,
                 never = crate::compaction::keep_short(&raft, &self.disk, &self.config.dir, erased) => never,
+                never = self.keep_links() => never,
                 never = self.replace_lost_disks(&raft) => never,
                 (id, answers) = recovery.until_needed() => Next::Copy(id, answers.into()),
                 (id, answers) = recovery.until_outdated(self.status.subscribe()) => Next::Copy(id, answers.into()),
@@ -166,6 +168,17 @@ impl<M: Machine> Local<M> {
         let (raft, group) = (self.raft()?, self.disk.group());
         let confirmed = self.network.evidence.borrow().confirmed.filter(|it| Some(it.group) == group);
         if self.disk.lineage().lacks(confirmed) { Err(self.not_leader()) } else { Ok(raft) }
+    }
+
+    /// Dials the other voters ahead of an election. By then every agent is dialling them too.
+    async fn keep_links(&self) -> ! {
+        let mut status = self.status.subscribe();
+        loop {
+            drop(status.wait_for(|status| status.caught_up).await);
+            let voters = status.borrow().voters.clone();
+            join_all(voters.iter().filter(|it| it.id != self.config.id).map(|it| self.network.keep_link(it))).await;
+            sleep(OUT_OF_TOUCH).await;
+        }
     }
 
     /// Returns if this member leads and commits nothing, because its heartbeats arrive and its entries don't.
@@ -217,11 +230,15 @@ impl<M: Machine> Local<M> {
 
     /// Returns once a majority has confirmed that this member leads, and it has applied all that was committed.
     pub async fn confirm_lead(&self, raft: &Raft<M>) -> Result<(), Error> {
-        match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
-            Ok(_) => Ok(()),
-            Err(RaftError::Fatal(fatal)) => Err(stopped(fatal)),
-            Err(error) if error.forward_to_leader().is_some() => Err(self.not_leader()),
-            _ => Err(Error::Unknown),
+        loop {
+            match self.while_leading(raft.ensure_linearizable(ReadPolicy::ReadIndex)).await? {
+                Ok(_) => return Ok(()),
+                Err(RaftError::Fatal(fatal)) => return Err(stopped(fatal)),
+                Err(error) if error.forward_to_leader().is_some() => return Err(self.not_leader()),
+                // openraft waits only for a second. One slow round is no reason to step down.
+                _ if self.status.borrow().leading => sleep(RETRY).await,
+                _ => return Err(Error::Unknown),
+            }
         }
     }
 
@@ -254,10 +271,21 @@ impl<M: Machine> Local<M> {
     }
 
     async fn report(&self, raft: &Raft<M>) -> Result<Infallible, Failure> {
-        let mut metrics = raft.metrics();
+        let (mut metrics, mut vote, mut voted) = (raft.metrics(), None, tokio::time::Instant::now());
+        let mut elects = true;
         loop {
             let now = metrics.borrow_watched().clone();
             now.running_state.clone()?;
+            if vote.replace(now.vote) != Some(now.vote) {
+                voted = tokio::time::Instant::now();
+            }
+            // openraft's time-outs are fixed, so a starved member holds its elections back.
+            let quiet = now.last_leader_contact.map_or(Duration::MAX, |at| at.elapsed()).min(voted.elapsed());
+            let may_elect = quiet >= OUT_OF_TOUCH / 2 * (stretch() - 1);
+            // The call wakes Raft, whose metrics then change.
+            if std::mem::replace(&mut elects, may_elect) != may_elect {
+                raft.runtime_config().elect(may_elect);
+            }
             let new = self.describe(&now);
             self.network.stands_in.fetch_and(new.leader.is_none(), Ordering::Relaxed);
             self.status.send_if_modified(|status| std::mem::replace(status, new) != *status);
@@ -280,7 +308,7 @@ impl<M: Machine> Local<M> {
         let by_id: BTreeMap<_, _> = electorates.iter().flat_map(BTreeMap::clone).collect();
         let elected = metrics.state.is_leader();
         let heard = if elected { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let in_touch = (elected && by_id.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH);
+        let in_touch = (elected && by_id.len() == 1) || heard.is_some_and(|at| at.elapsed() < OUT_OF_TOUCH * stretch());
         let leader = metrics.current_leader.filter(|_| in_touch).and_then(|id| by_id.get(&id).copied());
         let applied_own_entry = metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
         let absent = by_id.iter().filter(|&(&id, _)| elected && id != metrics.id && self.network.refusal(id).is_some());
@@ -299,6 +327,9 @@ impl<M: Machine> Local<M> {
     pub async fn serve(&self, mut link: Link) -> io::Result<()> {
         loop {
             let (caller, lineage, evidence, request): (Member, _, _, _) = link.recv(MESSAGE_LIMIT).await?;
+            if self.status.borrow().stopped.is_some() {
+                return Ok(());
+            }
             self.network.called_by(caller);
             let is_kin = self.network.compare(&lineage, evidence);
             match request {
