@@ -13,3 +13,6 @@
 **Test.** `the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program`, whose scripted nodes now send that report. The simulator checks the names of every roster.
 
 **Cost.** A restarted node sends its names once more. Until all have walked back to their cuts, the older roster and the walk still serve.
+
+The new report changed the simulator's seeds, and 8,297 of `--focus zones` then failed a check that was wrong. A machine lost power with its first order to spawn on the way, so the leader avoided it, as it may.
+The check took it for untried, since it counted the spawns that arrived. It now counts those that are ordered.

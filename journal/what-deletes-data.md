@@ -58,5 +58,5 @@ What can't be read is never taken for absent. Paths are under `crates/`. Locks, 
 | the same, `undo_publication` | files of a publication that was cut short | they are no newer than its tiles. No report exists yet, and the saves still do |
 | `results/src/partial.rs` | files that were shown early | their checksums match, and the same command has made them again |
 | `results/src/folder.rs` | the staging folder | it holds copies. A user's file in a result's way is moved |
-| `cli/src/cluster/slurm/spares.rs` | a spare copy, as a whole folder of its own | the command has fetched or removed that run |
+| `cli/src/cluster/slurm/spares.rs` | a spare copy, as a whole folder of its own | the command has fetched or removed that run, or its fetch lacks room |
 | `cli/src/verify/outputs.rs` | what the verified program writes again | the run's own files are put back |

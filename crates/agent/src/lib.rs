@@ -21,6 +21,7 @@ mod scrub;
 mod seeds;
 mod stopwatch;
 mod supply;
+mod tenants;
 mod thin;
 mod turns;
 mod uplink;

@@ -36,6 +36,7 @@ use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::stopwatch::Stopwatch;
 use super::supply::{News, ROUTE_PATIENCE, Supply, cut_off_after};
+use super::tenants::{self, claim};
 use super::thin::Thinner;
 use super::turns::Turns;
 use super::{Agent, copies, executable, log, packing, parts, python};
@@ -312,7 +313,9 @@ impl Runs {
         // What can't be removed now is in the next inventory, and is closed again.
         let tidy = move || {
             turns.iter().for_each(Turns::close);
-            if keep != Keep::Saves {
+            if matches!(keep, Keep::Logs(secret) if tenants::set_others_aside(&dir, &logs, &secret).is_err()) {
+                return;
+            } else if keep != Keep::Saves {
                 let _ = [Some(&dir), (keep == Keep::Nothing).then_some(&logs)].map(|dir| dir.map(|it| remove_tree(it)));
                 return;
             }
@@ -551,25 +554,6 @@ impl Runs {
 /// which may be the very thing that no longer starts.
 fn copier() -> Exec {
     Exec::of(std::process::Command::new(format!("/proc/{}/exe", std::process::id())).arg("copy-saves"))
-}
-
-/// Marks `dir` as this run's, after clearing it of another run that had the same number. A registry that has lost its
-/// last submissions can give a number out again, and the new run must not go on from the old one's saves.
-///
-/// The mark is a folder's name, which a power loss can't tear.
-fn claim(dir: &Path, logs: &Path, secret: &[u8; 32]) -> io::Result<()> {
-    const MARK: &str = "run-";
-    let own = format!("{MARK}{}", &blake3::hash(secret).to_hex()[..32]);
-    for entry in std::fs::read_dir(dir)? {
-        let name = entry?.file_name();
-        if name.to_string_lossy().starts_with(MARK) && name != *own {
-            let mut nodes = ledgerline_host::folders(dir).into_iter();
-            nodes.try_for_each(|node| std::fs::remove_dir_all(ledgerline_host::node_dir(dir, node)))?;
-            packing::remove_all_but_lists(logs);
-            std::fs::remove_dir(dir.join(name))?;
-        }
-    }
-    create_durably(&dir.join(own))
 }
 
 /// Gets a run's file, asking the leader where it is whenever `sources` fail.

@@ -302,6 +302,18 @@ fn the_deputy_of_a_killed_launcher_outlasts_its_own_agent_and_another_commands_s
     }
 }
 
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_spare_copy_gives_its_room_to_the_commands_own_fetch() {
+    let scene = Scene::new();
+    let submit = format!("./ledgerline submit --dump --wait {}", scene.tasks(&List::ring(2, 2 << 20, 1)));
+    let spare = "timeout 300 sh -c 'until [ -d ledgerline-1-spare/1 ]; do sleep 0.1; done'";
+    scene.script("inner", &format!("(cd .. && {submit})\n{spare}\n../ledgerline fetch 1 --out out"));
+    let job =
+        "mkdir small && mount -t tmpfs -o size=6m small small && cd small && ../ledgerline cluster slurm ../inner";
+    sbatch(&scene, "--nodes=2 --mem=1G", job).says(0, &[]);
+}
+
 /// With `pgid`, Slurm kills the launcher as soon as the batch script's shell has died. With `linuxproc` it lives on.
 #[test]
 #[ignore = "needs root and Slurm"]

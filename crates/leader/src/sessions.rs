@@ -52,7 +52,7 @@ impl Session {
             Down::Open(run, _) | Down::Ask(_, Ask::KeepReceipt(run, _) | Ask::Store(run, ..)) => {
                 _ = self.runs.lock().insert(run)
             }
-            Down::Close(run, Keep::Logs | Keep::Nothing) => _ = self.runs.lock().remove(&run),
+            Down::Close(run, Keep::Logs(_) | Keep::Nothing) => _ = self.runs.lock().remove(&run),
             _ => {}
         }
         self.sent.fetch_add(1, Ordering::Relaxed);

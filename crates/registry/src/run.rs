@@ -248,7 +248,7 @@ impl Run {
 
     /// What a machine is to do with the run while no coordinator drives it.
     pub(crate) fn closing(&self) -> Keep {
-        if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs }
+        if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs(self.spec.secret) }
     }
 
     /// The files that the cluster must keep for it.

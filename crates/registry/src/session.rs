@@ -154,8 +154,8 @@ pub enum Down {
 pub enum Keep {
     /// Its saves and its logs, as it may be resumed.
     Saves,
-    /// Its logs, as it is complete.
-    Logs,
+    /// Its logs, as it is complete. Its secret tells it from another run of its number.
+    Logs([u8; 32]),
     /// It has been removed.
     Nothing,
 }

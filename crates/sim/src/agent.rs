@@ -163,7 +163,6 @@ impl World {
         };
         self.tell_leader(index, coordinator::Event::Spawned(index as u64, process.clone()));
         let machine = &mut self.machines[index];
-        machine.was_used = true;
         machine.children.insert(pid, Child { process, latest: LatestReports::default(), last_order: 0 });
         let fs = machine.folders.entry(instance.node).or_default().fs.clone();
         fs.set_full(machine.full_until > self.clock.now);

@@ -194,6 +194,7 @@ impl World {
             | Action::Kill(machine, _)
             | Action::Discard(machine, _)
             | Action::Order(machine, ..) => {
+                self.machines[machine as usize].was_used |= matches!(action, Action::Spawn { .. });
                 self.history.has_paused |= matches!(action, Action::Order(.., Order::Pause));
                 self.tell_agent(machine as usize, action);
             }

@@ -137,7 +137,8 @@ impl Download {
             let (bytes, free) =
                 (held.iter().map(|(blob, _)| blob.bytes).sum::<u64>(), Disk::of(self.folder.staging())?.free);
             let may_fit = bytes <= free || self.only.is_some();
-            ensure!(may_fit, "can't write the results: no room for {bytes} bytes: {free} are free");
+            let why = format!("can't write the results: no room for {bytes} bytes: {free} are free");
+            ensure!(may_fit, io::Error::new(io::ErrorKind::StorageFull, why));
             self.parts = held.iter().map(|(blob, _)| (*blob, None)).collect();
         }
         let (silence, only, held) = (self.silence, self.only.as_ref(), &spread(held));

@@ -1,5 +1,6 @@
 //! `ledgerline fetch`: leaves a run's results, or else its report and the files that are ready, in an output folder.
 
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -125,6 +126,11 @@ pub(super) async fn once_in_reach(client: &mut Client, mut run: RunView, patienc
     Ok(run)
 }
 
+fn is_for_room(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
 /// Leaves an ended run's results or its report in the download's folder, if there is one, and gives its outcome as the command's.
 pub(super) async fn conclude(
     client: &mut Client,
@@ -142,7 +148,13 @@ pub(super) async fn conclude(
     }
     match (download, outcome) {
         (Some(mut download), Outcome::Complete) => {
-            if let Some(lost) = download.finish(client, run.id, &mut report, connect.patience).await? {
+            let finished = download.finish(client, run.id, &mut report, connect.patience).await;
+            if finished.as_ref().is_err_and(is_for_room) && crate::cluster::slurm::spares::give_up(connect) {
+                download.folder.clear_staging()?;
+                let (only, mut again) = (download.only, Download::new(download.folder));
+                again.only = only;
+                return Box::pin(conclude(client, run, Some(again), connect, json)).await;
+            } else if let Some(lost) = finished? {
                 return Box::pin(conclude(client, &lost, Some(download), connect, json)).await;
             }
             if download.only.is_none() {

@@ -1,7 +1,7 @@
 //! `ledgerline cluster`: starting a cluster on this machine or under Slurm, and looking after a cluster's machines.
 
 mod salvage;
-mod slurm;
+pub(crate) mod slurm;
 mod up;
 
 use std::fmt::Write as _;

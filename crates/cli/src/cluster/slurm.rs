@@ -8,7 +8,7 @@
 //! the task on the launcher's machine then winds the cluster up in its place.
 
 mod answers;
-mod spares;
+pub(crate) mod spares;
 mod winding_up;
 
 use std::collections::{BTreeMap, BTreeSet};

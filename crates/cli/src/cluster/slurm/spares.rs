@@ -18,6 +18,8 @@ use crate::connect::Connect;
 use crate::{client, fetched};
 
 const FOLDER: &str = "spare";
+/// The note that no more copies are to be made.
+const NO_ROOM: &str = "no-room";
 /// A run is copied at the second look, so that a command which fetches it at once causes no copy.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_secs(60);
@@ -65,6 +67,9 @@ impl Copier {
 
 async fn copy_next(connect: &Connect, runs: &[RunView], job: &str, due: &mut BTreeMap<RunId, Instant>) {
     delete_needless(connect, runs);
+    if folder_note(connect, NO_ROOM).exists() {
+        return due.clear();
+    }
     let spares = all(connect);
     let is_at_risk = |run: &&RunView| {
         let is_safe = spares.contains_key(&run.id) || run.store.as_ref().is_some_and(|store| store.has_results);
@@ -110,9 +115,21 @@ pub fn all(connect: &Connect) -> BTreeMap<RunId, PathBuf> {
 pub fn delete_needless(connect: &Connect, runs: &[RunView]) {
     let listed = BTreeSet::from_iter(runs.iter().map(|run| run.id));
     for (_, spare) in all(connect).into_iter().filter(|&(id, _)| fetched::has(connect, id) || !listed.contains(&id)) {
-        let draft = spare.with_extension("partial");
-        let _ = fs::rename(spare, &draft).and_then(|()| remove_tree(&draft));
+        delete(&spare);
     }
+}
+
+/// Deletes all copies, for a fetch that lacks room, and says whether there were any.
+pub fn give_up(connect: &Connect) -> bool {
+    let spares = all(connect);
+    let gives_up = !spares.is_empty() && fs::File::create_new(folder_note(connect, NO_ROOM)).is_ok();
+    spares.values().filter(|_| gives_up).for_each(|spare| delete(spare));
+    gives_up
+}
+
+fn delete(spare: &Path) {
+    let draft = spare.with_extension("partial");
+    let _ = fs::rename(spare, &draft).and_then(|()| remove_tree(&draft));
 }
 
 /// Deletes what a launcher that was killed had begun to copy, and the folder if it is empty then.
