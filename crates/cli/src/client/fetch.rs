@@ -127,7 +127,10 @@ pub(super) async fn once_in_reach(client: &mut Client, mut run: RunView, patienc
 }
 
 fn is_for_room(error: &anyhow::Error) -> bool {
-    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    let mut causes = error.chain().filter_map(|cause| match cause.downcast_ref() {
+        Some(ledgerline_results::Error::Io { cause, .. }) => Some(cause),
+        _ => cause.downcast_ref::<io::Error>(),
+    });
     causes.any(|cause| matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
