@@ -14,3 +14,20 @@ Found by a model following up the journal's admissions. SIGTERM reached a kernel
 | Wait after any child | chosen. It slows the saves and the end of any program whose kernels start processes. A longer gap is still open |
 
 **Tests.** `test_nothing_is_kept_of_a_child_that_gets_sigterm_before_its_node`.
+
+## A second attempt
+
+The wait began at the save or the delivery, however long ago the child had ended. Now it counts from the child's end, so one early `git describe` costs a long run nothing.
+The test is `the_wait_counts_from_the_end_of_the_last_child`. A run whose kernels start children to its end still ends 5 s late.
+
+I found no way to drop that wait, or to close a longer gap. Both need the node to know that a descendant died of a signal.
+
+| way to know | against it |
+| --- | --- |
+| Take SIGCHLD on a thread of its own | Linux offers it first to the thread that forked. To block it there passes the mask on to every child |
+| Look at the zombie first, with `WNOWAIT` | It races with the kernel's own wait |
+| Stand in for `waitpid` | `pclose` and `system` call it inside the C library |
+| Any of these, if it worked | They show only a child's own status. In `solver \| tail -1` the signal ends a grandchild, and the shell exits with 0 |
+| Trace all descendants with `ptrace` | Debuggers, `sudo` and many containers would stop working |
+
+To the node, such a task is one whose child printed less. So that row stays: a kernel must check its child's exit code.

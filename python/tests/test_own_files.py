@@ -240,3 +240,41 @@ def test_an_exit_handler_may_end_the_process_with_its_own_code(scene, built, way
     text = "static void leave(void) { _exit(0); }\nint main(void) { atexit(leave); return ll_close(ll_open()); }"
     scene.run(way, program(built, text))
     assert "3" in scene.fail(way, program(built, text.replace("_exit(0)", "_Exit(3)")))
+
+
+EXITS_IN_A_KERNEL = """
+#include <stdlib.h>
+static ll_flow *flow;
+static void finish(void) { ll_close(flow); }
+static int leave(const ll_view *views, size_t count, const void *arg) { exit(CODE); }
+int main(void) {
+    flow = ll_open();
+    atexit(finish);
+    ll_task(flow, "leave", leave, &(ll_access){ll_declare(flow, "a", 4, 0, NULL, NULL, 0), LL_UPDATE}, 1, NULL, 0);
+}
+"""
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+@pytest.mark.parametrize("code", "01")
+def test_a_kernel_that_exits_fails_the_run_even_if_a_handler_closes_the_flow(scene, built, code, way):
+    assert "can't be closed inside a kernel" in scene.command(
+        "run", way, "--out", "out", program(built, EXITS_IN_A_KERNEL.replace("CODE", code)), code=1
+    )
+
+
+OUTLASTS_MAIN = """
+#include <pthread.h>
+#include <stdio.h>
+static void *write_last(void *path) { sleep(1); fputs("whole", fopen(path, "w")); return NULL; }
+int main(void) {
+    ll_close(ll_open());
+    pthread_create(&(pthread_t){0}, NULL, write_last, "gauge");
+    pthread_exit(NULL);
+}
+"""
+
+
+def test_a_program_may_end_with_its_last_thread(scene, built):
+    scene.run(*ON_A_NODE, program(built, OUTLASTS_MAIN))
+    assert Path("gauge").read_text() == "whole"

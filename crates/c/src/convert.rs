@@ -1,5 +1,6 @@
 //! From C's pointers to Rust's values, and back.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +13,20 @@ use crate::{ll_flow, ll_view};
 /// Makes a call unless an earlier one has failed, and keeps its error.
 #[inline]
 pub unsafe fn attempt<V>(flow: *mut ll_flow, call: impl FnOnce(&mut Flow) -> Result<V>) -> Option<V> {
-    unsafe { flow.as_mut() }?.flow.attempt(call)
+    inside_flow(|| unsafe { flow.as_mut() }?.flow.attempt(call))
+}
+
+thread_local! {
+    /// Whether this thread is in a call or a kernel. If a kernel calls `exit`, the program's exit handlers run there.
+    pub static IS_INSIDE_FLOW: Cell<bool> = const { Cell::new(false) };
+}
+
+#[inline]
+fn inside_flow<V>(body: impl FnOnce() -> V) -> V {
+    let outer = IS_INSIDE_FLOW.replace(true);
+    let value = body();
+    IS_INSIDE_FLOW.set(outer);
+    value
 }
 
 #[inline]
@@ -53,6 +67,6 @@ pub fn kernel_of(name: &str, function: Function, arg: &[u8]) -> Kernel {
     let arg = Argument::new(arg);
     Kernel::new(intern(name), move |views| {
         let views: SmallVec<[ll_view; 8]> = views.iter_mut().map(view_of).collect();
-        ledgerline::raw::status(unsafe { function(views.as_ptr(), views.len(), arg.pointer()) })
+        ledgerline::raw::status(inside_flow(|| unsafe { function(views.as_ptr(), views.len(), arg.pointer()) }))
     })
 }

@@ -84,6 +84,10 @@ pub unsafe extern "C" fn ll_close(flow: *mut ll_flow) -> c_int {
     if flow.is_null() {
         return exit_code(Err(anyhow!("the flow is null"))).into();
     }
+    if convert::IS_INSIDE_FLOW.get() {
+        return exit_code(Err(anyhow!("a flow can't be closed inside a kernel, or after one has called `exit`")))
+            .into();
+    }
     exit_code(unsafe { Box::from_raw(flow) }.flow.close_at_exit(Ok(()))).into()
 }
 

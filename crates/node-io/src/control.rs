@@ -103,8 +103,9 @@ impl Agent {
 
 /// Ends the process at once. Other threads are in the middle of things, so no destructor may run.
 pub fn exit(code: i32) -> ! {
-    // SAFETY: `_exit` has no preconditions.
-    unsafe { libc::_exit(code) }
+    // SAFETY: it has no preconditions. `_exit` would do the same, but a C program's may deliver the results first.
+    unsafe { libc::syscall(libc::SYS_exit_group, code) };
+    unreachable!("the process has ended")
 }
 
 impl Process {
@@ -113,6 +114,7 @@ impl Process {
         let began = Instant::now();
         loop {
             self.agent.write_reports();
+            crate::notice::note_ended_children();
             if self.agent.sleep() {
                 let Ok(order) = frame::read(&mut &self.agent.socket, ORDER_LIMIT) else { exit(0) };
                 self.post.hear(&order);

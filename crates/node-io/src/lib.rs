@@ -15,6 +15,7 @@ mod crowding;
 mod disk;
 mod floats;
 pub mod kernel;
+mod last_thread;
 mod loss;
 mod notice;
 mod pace;

@@ -11,12 +11,29 @@
 use std::mem::zeroed;
 use std::ptr::{null, null_mut};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 /// How long after its child a node may get the same SIGTERM.
 const GAP: Duration = Duration::from_secs(5);
-/// What the children had used that ended longer ago than that.
-static CHILDREN_CLEARED: AtomicI64 = AtomicI64::new(0);
+static LAST_END: Mutex<LastEnd> = Mutex::new(LastEnd { used: 0, seen_at: None });
+
+/// What all ended children have used, and when that was first seen.
+struct LastEnd {
+    used: i64,
+    seen_at: Option<Instant>,
+}
+
+impl LastEnd {
+    /// Takes in a new look, and says how much of the gap is left.
+    fn doubt_left(&mut self, used: i64, now: Instant) -> Duration {
+        if used > self.used {
+            *self = Self { used, seen_at: Some(now) };
+        }
+        self.seen_at.map_or(Duration::ZERO, |at| (at + GAP).saturating_duration_since(now))
+    }
+}
 
 /// The node's process id, and what its children had used when it became a node.
 static NODE: AtomicI64 = AtomicI64::new(0);
@@ -41,11 +58,13 @@ pub fn outlive_sigterm() {
 
 /// Returns once a SIGTERM that has ended one of the node's children would have ended the node too.
 pub fn await_own_signal() {
-    let used = use_by_children();
-    if used > CHILDREN_AT_START.load(Relaxed).max(CHILDREN_CLEARED.load(Relaxed)) && NODE.load(Relaxed) != 0 {
-        std::thread::sleep(GAP);
-        CHILDREN_CLEARED.fetch_max(used, Relaxed);
-    }
+    std::thread::sleep(note_ended_children());
+}
+
+/// Call it often, so that the gap counts from about a child's end. Says how much of it is left.
+pub fn note_ended_children() -> Duration {
+    let used = if NODE.load(Relaxed) == 0 { 0 } else { use_by_children() - CHILDREN_AT_START.load(Relaxed) };
+    LAST_END.lock().doubt_left(used, Instant::now())
 }
 
 fn our_handler() -> libc::sighandler_t {
@@ -129,6 +148,14 @@ mod tests {
         assert_eq!(end_of_node(|| _ = end_of(|| {})), Some(libc::SIGTERM));
         // SAFETY: this only changes a signal's action, in a process that is about to end.
         assert_eq!(end_of_node(|| _ = unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) }), Some(libc::SIGPWR));
+    }
+
+    #[test]
+    fn the_wait_counts_from_the_end_of_the_last_child() {
+        let (mut last, start) = (LastEnd { used: 0, seen_at: None }, Instant::now());
+        let looks = [(0, 0), (7, 1), (7, 3), (7, 60), (9, 61), (7, 62)];
+        let waits = looks.map(|(used, at)| last.doubt_left(used, start + Duration::from_secs(at)).as_secs());
+        assert_eq!(waits, [0, 5, 3, 0, 5, 4]);
     }
 
     #[test]

@@ -211,7 +211,7 @@ impl Process {
     /// Starts one of the runtime's threads.
     pub fn spawn(&'static self, name: &str, stack_bytes: usize, body: impl FnOnce() + Send + 'static) {
         let thread = std::thread::Builder::new().name(name.into()).stack_size(stack_bytes);
-        if let Err(error) = thread.spawn(|| self.guarded(body)) {
+        if let Err(error) = thread.spawn(|| crate::last_thread::as_own(|| self.guarded(body))) {
             self.agent.exit_with(Report::Broken(format!("can't start a thread: {error}")));
         }
     }
