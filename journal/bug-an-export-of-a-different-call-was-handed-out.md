@@ -8,3 +8,15 @@ Found by a model following up the journal's admissions. The run failed at its en
 A node that makes an odd call and exports the result itself has no such evidence until the lists are next compared.
 
 **Tests.** `test_nothing_is_exported_that_came_of_another_nodes_different_call`.
+
+## A node's own different call
+
+The nodes now compare their walks at each early export too. So the run fails as soon as a second node has got there, which is usually before the part is handed in. The test is `test_nodes_compare_their_calls_at_each_early_export`.
+
+A node that is ahead of all others can still hand its part in first. That stays open:
+
+| option | against it |
+| --- | --- |
+| Keep a part only once another walk agrees | A node seals no save until its parts are kept. Under a notice all nodes pause, and a paused script walks no further. So the last save would never commit |
+| Have the walk wait at each export | A healthy run would stop while the registry is down |
+| Withhold the files once the run has failed | A fetch during the run has them already |

@@ -3,9 +3,8 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
 import xarray as xr
-from conftest import assert_same_bits, compile_with
+from conftest import assert_same_bits, compile_with, open_bug
 
 SCRIPT = """
 import os, time
@@ -130,10 +129,19 @@ def test_fortran_has_the_same_calls(scene, built):
     assert (scene.run("--nodes", 2, compile_with(built, Path("program.f90"))).folder / "note.txt").read_text() == "dry"
 
 
-@pytest.mark.xfail(strict=True, reason="known issue")
-def test_known_issue_nothing_is_exported_that_came_of_a_nodes_own_different_call(scene):
+def own_odd_call(scene, meanwhile):
+    """No node gets past `pause` until an early part has been kept."""
     is_kept = "while not glob.glob('out/.ledgerline-state/*/disks-*/early/*'): time.sleep(0.05)"
-    script = ODD_CALL.replace("compare(theirs, same, os.getpid())", "put(same, os.getpid())")
+    script = ODD_CALL.replace("compare(theirs, same, os.getpid())", f"put(same, os.getpid()); {meanwhile}")
     script = scene.script("import glob" + script.replace("time.sleep(3)", is_kept))
-    scene.fail("--nodes", 2, "--audit", 0, "--save-every", "never", script)
-    assert not [*Path("out").rglob("same.npy")]
+    return scene.fail("--nodes", 2, "--audit", 0, "--save-every", "never", script)
+
+
+def test_nodes_compare_their_calls_at_each_early_export(scene):
+    assert "by position 8204, where node" in own_odd_call(scene, "pass")
+
+
+@open_bug
+def test_known_issue_nothing_is_exported_that_came_of_a_nodes_own_different_call(scene):
+    assert "different lists" in own_odd_call(scene, "pause(theirs)")
+    assert not [*Path("out").rglob("same.npy")], "known issue"

@@ -587,6 +587,11 @@ impl Walk {
         Stop { mark: (next_mark(position - 1) == position).then_some(hash), differs_from_save }
     }
 
+    /// A hash for the nodes to compare at this position, unless they do so anyway. No shift changes it.
+    pub fn extra_mark(&self) -> Option<u64> {
+        (next_mark(self.position.checked_sub(1)?) != self.position).then(|| self.running_hash())
+    }
+
     fn is_as_saved(&self, hash: u64) -> bool {
         // Release 0.1.0 saved no hash of the data.
         let (data, values) = (self.data_hash, self.values_hash);

@@ -67,6 +67,9 @@ pub(crate) trait Backend: Send {
         Ok(())
     }
 
+    /// Has the nodes compare their walks here too, just after the task that `what` describes.
+    fn mark(&mut self, _walk: &Walk, _what: String) {}
+
     /// Whether this process is one of a run's nodes.
     fn is_node(&self) -> bool {
         false

@@ -109,6 +109,10 @@ impl Backend for OnNode {
         Ok(self.program.stop(walk, what)?)
     }
 
+    fn mark(&mut self, walk: &Walk, what: String) {
+        self.program.mark(walk, what);
+    }
+
     fn is_node(&self) -> bool {
         true
     }

@@ -160,6 +160,13 @@ impl Program {
         Ok(())
     }
 
+    /// See [`Walker::mark`].
+    pub fn mark(&mut self, walk: &Walk, what: String) {
+        let mut found = self.begin_step();
+        self.walker.mark(walk, &mut found, what);
+        self.hand_over(found, None);
+    }
+
     /// Offers the program's values for comparison with the other nodes'.
     pub fn compare(&mut self, values: Values) {
         self.process.update(|state| state.node.compare(values));

@@ -217,6 +217,11 @@ impl Walker {
         if stop.differs_from_save { Err(self.diverged(format!(", at or before {}", what()))) } else { Ok(()) }
     }
 
+    /// Has the nodes compare their walks here too, just after the task that `what` describes.
+    pub fn mark<K>(&self, walk: &Walk, found: &mut Findings<K>, what: String) {
+        found.marks.extend(walk.extra_mark().map(|hash| Mark { position: walk.position(), hash, what }));
+    }
+
     /// Ends the list. After the wait, the node can [collect](crate::Node::collect) its results.
     pub fn end<K>(&mut self, walk: &Walk, found: &mut Findings<K>) -> Result<Wait, Diverged> {
         let early = || self.diverged(format!(": it ends early, after task {}", walk.tasks()));

@@ -135,6 +135,8 @@ impl Flow {
             })?;
             parts.closed(&Vec::from_iter(files.keys().map(|name| &**name)))
         })?;
+        // In a long list the next comparison may be far off, and the files would be handed out before it.
+        self.backend.mark(&self.walk, format!("task {} ({NAME})", self.walk.tasks()));
         // Nothing else waits for an export. One that fell behind would hold back this node's watermark, and so keep
         // every later version that the node reads in its owner's memory.
         if let Some(earlier) = self.early.end_call(self.walk.position()) {
