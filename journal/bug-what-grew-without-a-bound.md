@@ -22,7 +22,7 @@ These are a node's peak MiB, with tasks that each capture 1 MiB:
 | jemalloc, set to keep what is freed | | 185 | 390 |
 
 It helps, but gives no bound: if an allocator keeps its memory, waiting for the tasks does not show what they held. And tiles count too, so every program's walk waited for all its tasks as those grew, 56 times in the *river* on 12 nodes. It was not kept.
-Test: `known_issue_values_from_a_programs_own_allocator_stay_within_memory`.
+It has [since been fixed](bug-an-own-allocator-had-no-bound.md).
 
 A sender's packing history and a node's map chunks each take at most a quarter of `--memory` more. We tried taking those quarters from the tiles' share. Correct programs were then refused, and `many_tasks_that_each_barely_fit_complete` failed.
 Nor would it cover a receiver's history, which its senders choose.

@@ -24,7 +24,7 @@ A model that read the history found these. Each gives a wrong answer with exit c
 
 | what happens | cause |
 | --- | --- |
-| Kernels' undeclared state differs between nodes | No node sees a C global or what a handle points to. Only a container's first 16 `jitclass` objects are watched, and saved tasks can't be tried again |
+| Kernels' undeclared state differs between nodes | No node sees a C global or what a handle points to. [No check by samples can close this](undeclared-state.md) |
 | A channel between walls at a slant is up to 13% too deep | [The stepped walls drag](channels-at-a-slant.md) |
 | An outlet with no `slope` is 8 cm off below rough ground, against 1 cm with one | [The slope is estimated from the bumps](stated-boundaries.md) |
 | A brief peak is 3.6% too high | [Slow water takes long steps](flood-patches.md) |

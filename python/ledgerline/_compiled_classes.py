@@ -26,6 +26,17 @@ def fields(kind: type) -> dict[str, bool]:
     return {name: type(kind).__name__ in _PLAIN for name, kind in kinds.items()}
 
 
+class Numbers:
+    """The numbers that many such objects hold now."""
+
+    def __init__(self, objects: list[object]) -> None:
+        self.by_field: dict[str, list[object]] = {}
+        for it in objects:
+            for name in (name for name, is_plain in fields(type(it)).items() if is_plain):
+                if not isinstance(value := getattr(it, name), np.ndarray):
+                    self.by_field.setdefault(name, []).append(value)
+
+
 class Field:
     """A field of whichever such object a variable holds. It acts like a plain attribute, by the name of `value`."""
 

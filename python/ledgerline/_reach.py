@@ -38,7 +38,7 @@ from ._seldom import SELDOM_MEANT
 from ._source import inner, nested
 
 _DEEPEST, _MOST_SEARCHED = 8, 10_000
-# Each field of these is looked at around every task.
+# Each field of these is looked at around every task. Of a container's others, the first numbers are compared.
 _MOST_COMPILED = 16
 
 
@@ -178,6 +178,9 @@ class Reach:
                 if isinstance(item, str) and isinstance(value, dict):
                     array = _below(place, item, value.get(item))._replace(name=place.name)
                     self.places[f"{label}[{item!r}]", id(place.root)] = array
+                elif isinstance(item, _compiled_classes.Numbers):
+                    for name in sorted(self._only_read({*item.by_field})) if self._into_bases else ():
+                        self._variable(f"{label}[...].{name}", _held(name, item.by_field[name]))
                 else:
                     self._follow(label, item)
             is_subclass = isinstance(value, (*CONTAINERS, tuple, np.ndarray)) and is_own(type(value).__module__)
@@ -251,13 +254,17 @@ class Reach:
             if self._into_bases:
                 self._compiled_fields(label, place or _held(label, value))
 
+    def _only_read(self, attributes: set[str]) -> set[str]:
+        names = attributes & self.attributes
+        for code in (code for code in self.codes if names and code.co_name != "__init__"):
+            names -= names_in_code(code).assigned_attributes
+        return names
+
     def _compiled_fields(self, label: str, place: Place) -> None:
         """Those of a `jitclass` that the code reads, and assigns only in a new object."""
         plain = _compiled_classes.fields(type(place.value))
         named = plain.keys() & self.attributes
-        names = {name for name in named if plain[name]}
-        for code in (code for code in self.codes if names and code.co_name != "__init__"):
-            names -= names_in_code(code).assigned_attributes
+        names = self._only_read({name for name in named if plain[name]})
         # An object that a task puts in the variable is work space.
         if names and any(not assigned_in(code).isdisjoint([*place.keys, place.name]) for code in self.codes):
             place = _held(label, place.value)
@@ -442,7 +449,7 @@ def _functions_in(value: object) -> list[object]:
 
 
 def _search(value: object) -> list[object]:
-    """The functions, the script's classes and the first few compiled objects inside a container."""
+    """The functions, the script's classes and the compiled objects inside a container."""
     found, seen = [value], {id(value)}
     code: dict[int, object] = {}
     for item in found:
@@ -457,4 +464,5 @@ def _search(value: object) -> list[object]:
                 seen.add(id(part))
                 found.append(part)
     compiled = [item for item in found[1:] if _compiled_classes.fields(type(item))]
-    return [*code.values(), *compiled[:_MOST_COMPILED]]
+    others = [_compiled_classes.Numbers(compiled[_MOST_COMPILED:])] if len(compiled) > _MOST_COMPILED else []
+    return [*code.values(), *compiled[:_MOST_COMPILED], *others]

@@ -54,7 +54,8 @@ def _quoted(text: str) -> str:
 
 def _cells(values: ArrayLike, keys: _Keys) -> NDArray[Any]:
     """The values in C's order, and in a type that the solver reads."""
-    array = np.asanyarray(values)
+    has_masked_rows = isinstance(values, list | tuple) and any(map(np.ma.isMaskedArray, values))
+    array = np.ma.array(values) if has_masked_rows else np.asanyarray(values)
     if array.ndim != 2 or not array.size or array.dtype.kind not in "biuf":
         raise ValueError(
             f"{_label(keys)} has {array.dtype} in the shape {array.shape}. Give rows and columns of numbers"
@@ -147,7 +148,8 @@ class Document:
                 crs = value.crs or "" if value.crs is None or isinstance(value.crs, str) else value.crs.to_wkt()
                 self._is_flipped |= keys[0] == "terrain" and (transform[1] < 0 or transform[5] > 0)
                 if keys == ("terrain",):
-                    self._grid = cells.shape, transform, crs
+                    # A system may have a unit of heights, which says nothing of another array's values.
+                    self._grid = cells.shape, transform, ""
             else:
                 cells, (shape, transform, crs) = _cells(value, keys), self._terrains_grid(keys)
                 if cells.shape != tuple(shape):

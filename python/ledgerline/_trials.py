@@ -152,7 +152,7 @@ def _may_miss_a_file(outcome: object) -> bool:
     return isinstance(outcome, type) and not issubclass(outcome, LookupError)
 
 
-def _try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+def try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
     """Runs a task as if in another process."""
     with gate.closed():
         for module, name in subject.identities:
@@ -165,7 +165,7 @@ def _try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None
 def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
     """Runs a task as if in another process, and with empty caches. They stay empty, so it is for the list's end."""
     with gate.closed():
-        _try_identities(subject, args, gate)
+        try_identities(subject, args, gate)
         for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
             remembered = outcome_of(subject, args)
             cache.cache_clear()

@@ -15,7 +15,7 @@ from ._native import Error, Slot, Watch, forget_kinds
 from ._reach import Place, Reach
 from ._source import inner, name_of
 from ._state import State, for_the_script, note_changed_arrays, try_changes
-from ._trials import Finding, Subject, Witness, refuse_overwritten
+from ._trials import Finding, Subject, Witness, refuse_overwritten, try_identities
 from ._variables import END, Baseline, Outer
 from ._waiting import Seen, in_this_context
 
@@ -212,6 +212,9 @@ class Watcher:
             self._changed_by_a_task(self._outers[slot])
         if self._caches and not self._pure:
             self._look_at_caches(run)
+        # A process that goes on from a save may never run this function.
+        for witness in function.witnesses[:1] if not run and self._subject.identities else ():
+            witness.try_again(self._state.gate, try_identities)
         return returned
 
     def _look_at_caches(self, run: int) -> None:

@@ -285,3 +285,12 @@ def test_a_resume_does_not_mix_two_paths_or_times(scene, script, values):
     assert "`day`" in scene.command(*RUN, script, code=1)
     module.write_text(str(values[0]))
     assert "going on from the saves" in scene.command(*RUN, script)
+
+
+def test_a_module_runs_in_place_of_the_bytecode_of_one_with_its_size_and_time(scene, monkeypatch):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    script = scene.script("import settings\nwith ll.Flow() as flow: flow.report('rate', settings.RATE)")
+    for rate in 1, 2:
+        Path("settings.py").write_text(f"RATE = {rate}")
+        os.utime("settings.py", (1e9, 1e9))
+        assert scene.run("--nodes", 1, script).report["rate"] == rate

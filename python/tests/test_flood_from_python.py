@@ -204,3 +204,15 @@ def test_the_calibration_finds_the_roughness_on_nodes_as_it_does_alone(scene):
     results = scene.run("--nodes", 2, "--workers", 3, *words)
     assert_same_bits(results, scene.run("--sequential", *words, out="alone"))
     assert [results.report["channel"], results.report["plain"]] == pytest.approx([0.03, 0.08], rel=0.1)
+
+
+def test_a_plain_array_does_not_take_the_unit_of_the_terrains_heights():
+    crs = rasterio.CRS.from_user_input("EPSG:26918+6360")
+    in_feet = Raster(np.full((16, 16), 30.0), 20, west=5e5, south=45e5, crs=crs)
+    with pytest.raises(ValueError, match="unit"):
+        ll.flood.run({"terrain": in_feet, "edges": "closed", "duration_s": 1, "initial_depth": np.full((16, 16), 0.1)})
+
+
+def test_a_list_of_masked_rows_keeps_its_mask():
+    rows = list(np.ma.array(np.nan_to_num(HEIGHTS, nan=20), mask=np.isnan(HEIGHTS)))
+    assert (np.isnan(ll.flood.run({**RAIN, "terrain": Raster(rows, 2)}).maps["depth"]) == np.isnan(HEIGHTS)).all()

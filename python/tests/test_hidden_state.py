@@ -5,7 +5,6 @@ from pathlib import Path
 import ledgerline as ll
 import test_c_on_nodes
 from conftest import open_bug
-from test_look_alikes import with_soils
 from test_program_order import kernel, program
 
 
@@ -15,12 +14,6 @@ def test_known_issue_data_that_differs_behind_a_c_librarys_handle(scene):
     before += "handle = libc.strdup(b'%d' % os.getpid())" + kernel("h += libc.atoi(ctypes.c_void_p(handle))")
     if scene.completes("--nodes", 2, program(scene, before, "step.map(y)")):
         assert len(set(ll.load("out")["y"])) == 1, "known issue"
-
-
-@open_bug
-def test_known_issue_a_late_compiled_object_in_a_list_is_not_compared(scene):
-    script = with_soils(scene, "np.random.rand() * (i == 29)", "h += soils[i].rate")
-    assert not scene.completes("--nodes", 2, script), "known issue"
 
 
 COUNTS_IN_A_GLOBAL = r"""

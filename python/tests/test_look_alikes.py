@@ -160,6 +160,11 @@ def with_soils(scene, k, body):
     return program(scene, before, "for t in range(5):\n    step.map(y, ll.each(range(t, 30, 5)))")
 
 
+def test_the_last_of_many_compiled_objects_is_compared(scene):
+    script = with_soils(scene, "np.random.rand() * (i == 29)", "h += soils[i].rate")
+    assert "`soils[...].k`" in scene.fail("--nodes", 2, script)
+
+
 def test_compiled_objects_in_a_list_are_compared(scene):
     assert "`soils.k`" in scene.fail("--nodes", 2, with_soils(scene, "np.random.rand()", "h += soils[i].rate"))
 

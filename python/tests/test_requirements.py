@@ -357,3 +357,12 @@ def test_two_uploads_of_one_version_are_not_mixed(scene, script, cluster, monkey
         wheel("friction", "FACTOR = 2", more={"friction.csv": "3"})
         assert "friction from the file" in scene.command(*submit, code=1)
         server.shutdown()
+
+
+@pytest.mark.parametrize(("variable", "line"), [("SHELF", "--find-links /${SHELF}"), ("PIP_FIND_LINKS", "")])
+def test_an_environment_from_another_source_is_not_reused(scene, script, monkeypatch, variable, line):
+    Path("requirements.txt").write_text(f"{line}\nfriction==1.0\n")
+    for given in 2, 3:
+        monkeypatch.setenv(variable, str(wheel("friction", f"FACTOR = {given}", folder=f"shelf{given}").parent))
+        run_here(scene, script, "requirements.txt")
+        assert factor() == given

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from conftest import COMMAND, PATIENCE, open_bug
+from conftest import COMMAND, PATIENCE
 from test_program_order import kernel, program
 
 STEPS = 6000
@@ -193,7 +193,6 @@ def work(k): return np.zeros(k + 0 * n)
     assert (scene.run("--nodes", 2, "--save-every", 0.1, program(scene, before, block))["y"] // 2 == 1770).all()
 
 
-@open_bug
-def test_known_issue_a_value_that_differs_and_that_only_saved_tasks_used(scene, stopped):
-    stopped.begin(kernel("h += os.getpid()"), "for _ in range(13):\n    step.map(y)\nflow.read(y)")
-    assert not scene.completes("--resume", "--nodes", 2, stopped.script), "known issue"
+def test_a_process_id_is_refused_before_a_save_can_hide_it(scene):
+    block = "step.map(y)\nflow.read(y)\nraise SystemExit('the tasks may be saved by now')"
+    assert "depends on `os.getpid`" in scene.fail("--nodes", 2, program(scene, kernel("h += os.getpid()"), block))

@@ -4,6 +4,7 @@
 //! one whose name is computed does not.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -33,6 +34,21 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
         }
     }
     Ok(found)
+}
+
+/// Deletes the bytecode that Python has cached from an earlier file in a module's place. Python would take it for current
+/// if the two have one size, and times within one second.
+pub fn drop_stale_bytecode(module: &Path) {
+    let Some(stem) = module.file_stem().filter(|_| is_python(module)) else { return };
+    let changed = [module.metadata(), module.symlink_metadata()].into_iter().flatten();
+    let changed = changed.map(|it| (it.ctime(), it.ctime_nsec())).max();
+    let prefix = format!("{}.cpython-", stem.to_string_lossy());
+    for entry in std::fs::read_dir(module.with_file_name("__pycache__")).into_iter().flatten().flatten() {
+        let is_its = entry.file_name().to_str().is_some_and(|name| name.starts_with(&prefix) && name.ends_with(".pyc"));
+        if is_its && entry.metadata().is_ok_and(|it| Some((it.mtime(), it.mtime_nsec())) <= changed) {
+            _ = std::fs::remove_file(entry.path());
+        }
+    }
 }
 
 /// The dotted names in a file's imports, relative ones with their leading dots. `from a import b` gives `a.b`, since `b` may be a module.

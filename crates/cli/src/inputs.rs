@@ -76,6 +76,7 @@ impl Job {
                 modules.extend(own_modules(&absolute(script)?).map_err(bad_input)?);
             }
         }
+        modules.iter().for_each(|module| crate::imports::drop_stale_bytecode(module));
         self.requirements = declared.requirements.as_deref().map(|path| self.read_requirements(path)).transpose()?;
         let named = declared.input.iter().chain(self.requirements.iter().flat_map(|it| it.files())).cloned();
         self.inputs.extend(plain.into_iter().chain(modules).chain(named).chain(after_a_sign));

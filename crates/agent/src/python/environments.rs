@@ -75,7 +75,7 @@ impl Environments {
         let unready = |error: io::Error| Unready::Run(failure(&error.to_string()));
         let about_base = ask(base, None, machine).await.map_err(unready)?;
         let (contents, requirements) = blocking(move || requirements.hash().map(|hash| (hash, requirements))).await?;
-        let hash = blake3::Hash::from(hash_value(&(contents, about_base, BUILDER)));
+        let hash = blake3::Hash::from(hash_value(&(contents, requirements.sources(), about_base, BUILDER)));
         let environment = loop {
             let all = self.clone();
             let environment = blocking(move || all.hold(hash)).await?;

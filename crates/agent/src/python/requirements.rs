@@ -60,6 +60,17 @@ impl Requirements {
         self.texts.iter().chain(self.archives.iter().map(|(_, path)| path))
     }
 
+    /// The values here of the variables that its lines name, and of those that choose pip's index.
+    pub(super) fn sources(&self) -> Vec<Option<String>> {
+        static VARIABLE: LazyLock<Regex> = LazyLock::new(|| pattern(r"\$\{([A-Z0-9_]+)\}"));
+        let Lines { options, packages, ledgerline } = &self.lines;
+        let lines = options.iter().chain(packages).chain(ledgerline);
+        let named = lines.flat_map(|line| VARIABLE.captures_iter(line)).map(|it| it.extract::<1>().1[0]);
+        let has_index = !options.iter().any(|it| it == "--no-index");
+        let pips = ["PIP_INDEX_URL", "PIP_EXTRA_INDEX_URL", "PIP_FIND_LINKS", "PIP_CONFIG_FILE"];
+        named.chain(pips.into_iter().filter(|_| has_index)).map(|name| std::env::var(name).ok()).collect()
+    }
+
     /// It is the same wherever the files lie, and whatever their comments. It blocks.
     pub(super) fn hash(&self) -> io::Result<[u8; 32]> {
         let archives = in_parallel(&self.archives, |(name, path)| Blob::of_file(path).map(|it| (name.clone(), it)))?;

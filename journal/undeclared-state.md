@@ -1,0 +1,21 @@
+# Kernels' undeclared state
+
+A kernel that depends on more than its tiles and arguments can give other bits on nodes than on one machine. The audit runs a task twice in one process, so it misses whatever is constant there.
+
+## What no check can catch
+
+Take a compiled kernel that adds 1 to its tile, and adds 2 instead if two things hold: its input equals one value, and some state of its process is set. The state may be a variable in a library, or the processor's model.
+For any check that leaves one task unrepeated, choose that task's input as the value. All that the check sees is then as in a correct run, and the result is wrong.
+
+To compare the processes' memory instead would refuse correct programs. Addresses, caches and work space differ between nodes, and whether a kernel's result depends on them is undecidable.
+
+So a complete check runs every task again, in order and in one process. That is `verify --recompute`.
+
+## Two cases that are closed
+
+Both were found by a model that read the history.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A kernel added its process id. After a resume the run completed | The trial for that came at the list's end, in a process that had not run the kernel | It also follows the kernel's first task on each node | `test_a_process_id_is_refused_before_a_save_can_hide_it` |
+| The 30th `jitclass` object in a list held a random number | Only the first 16 are watched | The nodes compare the first numbers of all the others | `test_the_last_of_many_compiled_objects_is_compared` |
