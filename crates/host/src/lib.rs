@@ -8,6 +8,7 @@ mod mentions;
 mod node;
 pub mod once;
 mod printout;
+mod private_copies;
 mod process;
 mod questions;
 mod reread;
@@ -15,6 +16,7 @@ mod silence;
 mod software;
 mod strays;
 mod supervisor;
+pub mod undeclared;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -36,6 +38,7 @@ use tokio::task::JoinSet;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
+pub use private_copies::PrivateCopy;
 pub use process::{Machine, Ports, raise_descriptor_limit};
 pub use reread::{Reread, reread};
 pub use strays::end_strays;
@@ -49,6 +52,8 @@ pub struct Setup {
     pub pins: Vec<Pin>,
     /// Checks the bytes of this machine's own copies of files, and of inputs in memory, if it has any.
     pub reread: Option<Reread>,
+    /// Notes the other files that the nodes read, if their coordinator is to hear of those.
+    pub watch: Option<undeclared::Watch>,
     /// The tasks that serve the nodes, which end when this is dropped.
     pub services: JoinSet<()>,
     /// Where the nodes' logs go.
@@ -278,9 +283,19 @@ impl HostedNodes {
             };
             match setup {
                 Ok(setup) => {
-                    node::Node { machine, setup, has_lost_copy, software, instance, borrowed_workers, dir, sink }
-                        .live(queued, killed)
-                        .await
+                    node::Node {
+                        has_read: false.into(),
+                        machine,
+                        setup,
+                        has_lost_copy,
+                        software,
+                        instance,
+                        borrowed_workers,
+                        dir,
+                        sink,
+                    }
+                    .live(queued, killed)
+                    .await
                 }
                 Err(unready) => sink(Event::Report(instance, unready.into_report())),
             }

@@ -17,8 +17,9 @@ use ledgerline_chunks::Origin;
 use ledgerline_coordinator::{Cause, Outcome, SaveEvery};
 use ledgerline_files::{Pin, resolved};
 use ledgerline_host::drive::until;
+use ledgerline_host::undeclared::Watch;
 use ledgerline_host::{Exec, Machine, Supervised};
-use ledgerline_local::{Identity, Notice, Request, Saves, State, Watch};
+use ledgerline_local::{Identity, Notice, Request, Saves, State};
 use ledgerline_results::{Folder, Report, START_ENV, Start};
 
 use self::admit::Checked;
@@ -144,7 +145,8 @@ impl Launch {
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
-        let watch = || Watch::begin(resume::surroundings(&self.args, job)?, saves, &self.state.scratch());
+        let watch =
+            || Watch::begin(resume::surroundings(&self.args, job)?, Some(saves.undeclared()), &self.state.scratch());
         let watch = (job.built_in.is_none()).then(watch).transpose()?;
         if let Some(folder) = watch.as_ref().and_then(Watch::beyond) {
             let folder = folder.display();
@@ -152,7 +154,7 @@ impl Launch {
         }
         let request = Request {
             watch,
-            exec: Exec::of(&job.command()),
+            exec: Exec { copies: self.checked.copies.clone(), ..Exec::of(&job.command()) },
             pins: pins.clone(),
             check_inputs: ledgerline_chunks::objects::check_unchanged,
             reads_by_chunk: job.reads_by_chunk(),
@@ -214,7 +216,8 @@ impl Launch {
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
         let (machine, name) = (Machine::on_loopback()?, job.program.display());
-        let child = Supervised::start(&machine, Exec::of(&command)).await;
+        let child =
+            Supervised::start(&machine, Exec { copies: self.checked.copies.clone(), ..Exec::of(&command) }).await;
         let mut child = child.with_context(|| format!("can't start {name}"))?;
         let signal = tokio::select! {
             _ = child.wait() => None,
@@ -239,14 +242,8 @@ impl Launch {
             (Some(why), false) => bail!("{name} ended with {status}: {why}"),
         }
         // Each flow has checked the inputs as it ended. Since then, results may have replaced those in this folder.
-        let is_outside = |pin: &&Pin| !resolved(pin.absolute()).starts_with(self.folder.out());
-        self.checked
-            .start
-            .pinned
-            .iter()
-            .filter(is_outside)
-            .try_for_each(Pin::check_fully)
-            .map_err(|why| anyhow!(why))?;
+        let is_outside = |pin: &&Pin| !pin.is_program() && !resolved(pin.absolute()).starts_with(self.folder.out());
+        self.checked.pins.iter().filter(is_outside).try_for_each(Pin::check_fully).map_err(|why| anyhow!(why))?;
         ledgerline_host::disk::blocking(ledgerline_chunks::objects::check_unchanged).await?;
         let no_results = || exit::bad_input(format!("{name} ended without results: is it a Ledgerline program?"));
         self.report = self.folder.complete_pending()?.ok_or_else(no_results)?;
