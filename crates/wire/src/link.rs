@@ -6,6 +6,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -16,13 +17,13 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credentials, Role};
 use crate::node::Switchboard;
 use crate::unproved::Unproved;
-use crate::{frame, socket, tls};
+use crate::{frame, socket, starvation, tls};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 const ALPN: &[u8] = concat!("ledgerline/", env!("CARGO_PKG_VERSION")).as_bytes();
@@ -87,6 +88,13 @@ impl Link {
         self.stream.get_ref().0.get_ref()
     }
 
+    /// Has the caller's runtime watch the socket, so that the one which accepted it can't hold it up.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let socket = self.stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
     /// Sends one frame.
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         frame::write_async(self, message).await
@@ -128,10 +136,15 @@ impl Link {
     }
 }
 
-/// Gives `work` a time limit, past which it fails with [`ErrorKind::TimedOut`].
+/// Gives `work` a time limit, past which it fails with [`ErrorKind::TimedOut`]. A [starved](starvation) process gives it more.
 pub async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    let late = |_| io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:?}"));
-    tokio::time::timeout(limit, work).await.map_err(late)?
+    tokio::select! {
+        biased;
+        done = work => done,
+        () = unconstrained(starvation::sleep(limit)) => {
+            Err(io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:?}")))
+        }
+    }
 }
 
 /// Opens links to agents. It accepts only machines of its own cluster as the other end.
