@@ -218,6 +218,15 @@ fn a_resume_sees_a_faraway_file_that_the_program_or_its_settings_name() {
 }
 
 #[test]
+fn a_faraway_path_may_have_a_space_or_a_link_in_it() {
+    let far = with_files(&["wet day", "dry"]);
+    let [wet, dry, link] = ["wet day", "dry", "latest"].map(|name| far.path(name).display().to_string());
+    resumed(["", &format!("cat '{wet}'"), "", &format!("echo 2 >'{wet}'")]).1.says(2, &["wet day. "]);
+    let [before, after] = [dry, wet].map(|target| format!("ln -sf '{target}' {link}"));
+    resumed([&before, &format!("cat {link}"), "", &after]).1.says(2, &["latest. "]);
+}
+
+#[test]
 fn a_faraway_old_output_that_settings_name_may_be_replaced() {
     let far = with_files(&["map"]);
     let map = far.path("map").display().to_string();

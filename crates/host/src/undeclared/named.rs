@@ -102,8 +102,12 @@ pub(super) fn places_in(text: &[u8], working_folder: &Path) -> BTreeSet<PathBuf>
         let is_installed = place.iter().any(|name| name == "site-packages" || name == "dist-packages");
         !(is_the_systems(place) || is_installed || is_common || is_a_source || is_a_tools)
     };
-    let paths = BTreeSet::from_iter(words(text).filter_map(begin));
-    paths.iter().filter_map(|it| existing(it)).map(|it| resolved(&it)).filter(is_data).take(PLACES_MAX).collect()
+    let with_spaces =
+        text.split(|byte| *byte < b' ' || b"\"'".contains(byte)).filter(|it| it.len() < 256 && it.contains(&b' '));
+    let paths = BTreeSet::from_iter(
+        words(text).filter_map(begin).chain(with_spaces.filter_map(begin).filter(|it| it.exists())),
+    );
+    paths.iter().filter_map(|it| existing(it)).filter(|it| is_data(&resolved(it))).take(PLACES_MAX).collect()
 }
 
 /// What a path names, or the file with whose name it begins, or the folder in which a pattern or a format would look.

@@ -130,6 +130,7 @@ impl Watch {
                 _ if !matches!(note.role, Role::Opened | Role::Input) => FileVersion::Any,
                 Some(Look::Hashed(hash)) => FileVersion::Contents(*hash),
                 Some(dated @ Look::Dated(..)) => FileVersion::Date(hash_of(dated)),
+                Some(other @ (Look::Absent | Look::Link(_))) => FileVersion::Contents(hash_of(other)),
                 _ => return None,
             };
             Some(FileRead { path: watcher.around.working_folder.join(name).to_string_lossy().into(), version })
@@ -334,8 +335,9 @@ impl Watcher {
 
     /// Takes the faraway files that some settings name for inputs, until they are written. It is too late to hear of a reading.
     fn follow(&mut self, settings: &[u8]) {
-        for file in named::places_in(settings, &self.around.working_folder) {
-            if self.folders.add_named(&file, &self.around) && file.is_file() && changed(&file) < Some(self.began) {
+        for place in named::places_in(settings, &self.around.working_folder) {
+            let file = resolved(&place);
+            if self.folders.add_named(&place, &self.around) && file.is_file() && changed(&file) < Some(self.began) {
                 let name = self.around.name_of(&file);
                 self.now.files.entry(name.clone()).or_insert(Note { role: Role::MadeAndRead, look: None });
                 self.unseen.push(name);
