@@ -61,13 +61,15 @@ class Script:
         if not failure:
             _unfinished.await_processes()
         self._timer.cancel()
+        # Python would halt the daemon threads here. They miss their variables instead.
+        threading.excepthook = lambda _: None
         self._close(finish_files(frames) or failure)
 
     def _give_up(self) -> None:
         if names := ", ".join(f"`{it.name}`" for it in _unfinished.workers()):
             failure = (
-                f"the script looks for its results, which don't exist yet, while {names} goes on and on. "
-                "Stop that first, or load the results in another script"
+                f"the script has ended with its flow, while {names} goes on and on. "
+                "Stop and join that right after the flow's block, and load the results in another script"
             )
             self._close(failure)
             _fail(failure)

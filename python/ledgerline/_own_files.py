@@ -44,7 +44,18 @@ def finish_files(frames: Iterable[types.FrameType]) -> str | None:
                 file.close() if file.fileno() > 2 else file.flush()
     except Exception as error:
         return f"can't write the end of a file that the script has left open: {error}"
+    finally:
+        _drop_closed_streams()
     return None
+
+
+def _drop_closed_streams() -> None:
+    """Python flushes these last, and fails if they copy to a file that is closed."""
+    for name in "stdout", "stderr":
+        try:
+            getattr(sys, name).flush()
+        except Exception:
+            setattr(sys, name, getattr(sys, f"__{name}__"))
 
 
 def _drop_variables(frames: Iterable[types.FrameType]) -> None:

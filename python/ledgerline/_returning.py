@@ -6,6 +6,7 @@ so the frames are traced. Their clean-up runs by itself, a later statement raise
 
 import ast
 import dis
+import errno
 import functools
 import sys
 import types
@@ -14,6 +15,7 @@ from typing import Any
 
 from . import _unfinished
 from ._native import Error
+from ._script import outwards
 from ._source import first_line, names_in, nodes_around
 
 
@@ -31,8 +33,9 @@ class Frames:
         """Whether it was stopped while a thread or a process was still at work."""
         self._later = {frame: _later_lines(frame) if stop else {} for frame in frames}
         self._are_used = {frame for frame in frames if stop and _result_goes_to_a_call(frame)}
+        self._flags = {frame: _flags(frame) for frame in frames if stop}
         self._running: dict[types.FrameType, ast.AST] = {}
-        self._has_stopped = False
+        self._has_stopped = self._was_signalled = False
         for frame in frames:
             self._trace(frame)
 
@@ -56,16 +59,17 @@ class Frames:
         if frame not in self._later:
             return
         if event == "line" and self._stops_before_line(frame):
-            self._stop()
+            self._stop(frame)
         elif event == "return" and _instruction(frame).startswith("RETURN"):
             self.exit_code = None
             if frame in self._are_used and self._may_stop(frame):
-                self._stop()
+                self._stop(frame)
         elif event == "exception" and isinstance(argument[1], SystemExit):
             self.exit_code = argument[1].code
+            self._set_flags(frame)
         elif event == "exception" and self._lacks_results(frame, argument[1]):
             self.has_left_work = True
-            self._stop()
+            self._stop(frame)
 
     def _stops_before_line(self, frame: types.FrameType) -> bool:
         statement = self._later[frame].get(frame.f_lineno)
@@ -85,16 +89,45 @@ class Frames:
 
     def _may_stop(self, frame: types.FrameType) -> bool:
         """Unfinished work may need the later statements, which feed a thread, stop it, or complete a transaction."""
-        return self._has_stopped or not (_unfinished.workers() or _unfinished.has_transaction(frame))
+        if self._has_stopped:
+            return True
+        if _unfinished.has_transaction(self._blocks(frame)):
+            return False
+        if not _unfinished.workers():
+            return True
+        rest = {part for it in outwards(frame) for at, part in self._later.get(it, {}).items() if at >= it.f_lineno}
+        if any(isinstance(part, ast.stmt) and _unfinished.may_signal(part) for part in rest):
+            self._was_signalled = True
+            return False
+        self.has_left_work = self._was_signalled or bool(self._blocks(frame))
+        return self.has_left_work
+
+    def _blocks(self, innermost: types.FrameType) -> list[ast.AST]:
+        """The blocks round the flow whose clean-up is yet to come."""
+        blocks = []
+        for frame in outwards(innermost):
+            later = self._later.get(frame, {})
+            for node in nodes_around(frame.f_code, frame.f_lineno):
+                if (isinstance(node, ast.With) or getattr(node, "finalbody", None)) and first_line(node) not in later:
+                    blocks.append(node)
+        return blocks
 
     def _lacks_results(self, frame: types.FrameType, error: BaseException) -> bool:
         """Whether a statement that ran only for the sake of a thread or a process has looked for the run's results."""
-        is_later = isinstance(self._later[frame].get(frame.f_lineno), ast.stmt)
-        return is_later and isinstance(error, Error | FileNotFoundError) and not _unfinished.has_transaction(frame)
+        later = self._later[frame]
+        own = (node for node in nodes_around(frame.f_code, frame.f_lineno) if first_line(node) in later)
+        is_later = isinstance(later.get(frame.f_lineno), ast.stmt) and not any(map(_catches, own))
+        is_missing = isinstance(error, Error) or (isinstance(error, OSError) and error.errno in (None, errno.ENOENT))
+        return is_later and is_missing and not _unfinished.has_transaction(self._blocks(frame))
 
-    def _stop(self) -> None:
+    def _stop(self, frame: types.FrameType) -> None:
         self._has_stopped, self.exit_code = True, None
+        self._set_flags(frame)
         raise _Return
+
+    def _set_flags(self, frame: types.FrameType) -> None:
+        if self._has_stopped:
+            frame.f_locals.update(self._flags.pop(frame, {}))
 
     def _call(self, frame: types.FrameType, *_: object) -> None:
         """Gives an `__exit__` three `None`s in place of a `_Return`."""
@@ -123,12 +156,35 @@ def _later_lines(frame: types.FrameType) -> dict[int, ast.AST]:
     return later
 
 
+def _catches(node: ast.AST) -> bool:
+    if isinstance(node, ast.With):
+        return any("suppress" in dict(names_in(item)) for item in node.items)
+    return isinstance(node, ast.Try) and bool(node.handlers)
+
+
+def _flags(frame: types.FrameType) -> dict[str, object]:
+    """What later statements such as `ok = True` would tell a `finally`, which else would see a failure."""
+    flags: dict[str, object] = {}
+    around = nodes_around(frame.f_code, frame.f_lineno)
+    tries = (node for node in around if isinstance(node, ast.Try))
+    not_taken = [part for node in around if isinstance(node, ast.If) for part in node.orelse]
+    last = max((node.finalbody[0].lineno for node in tries if node.finalbody), default=0)
+    for line, statement in sorted(_later_lines(frame).items()):
+        match None if statement in not_taken else statement:
+            case ast.Assign(targets=[ast.Name(id=name)], value=ast.Constant(value=value)) if line < last:
+                flags[name] = value
+    return flags
+
+
 def _result_goes_to_a_call(frame: types.FrameType) -> bool:
     """As in `plot(main())`. An exit code does reach `sys.exit`."""
     caller = frame.f_back
     around = nodes_around(caller.f_code, caller.f_lineno) if caller else []
-    called = (next(names_in(node.func), ("", 0))[0] for node in around if isinstance(node, ast.Call))
-    return sum(name not in ("exit", "SystemExit") for name in called) > 1
+    for call in (node for node in around if isinstance(node, ast.Call)):
+        names = [name for part in [call.func, *call.args, *call.keywords] for name, _ in names_in(part)]
+        if frame.f_code.co_name in names[1:] and names[0] not in ("exit", "_exit", "SystemExit", "int"):
+            return True
+    return False
 
 
 def _instruction(frame: types.FrameType) -> str:

@@ -8,8 +8,8 @@ import threading
 import types
 from typing import Any
 
-from ._script import outwards
-from ._source import nodes_around
+_SIGNALS = {"put", "send", "set", "notify", "release", "join", "stop", "shutdown", "cancel", "close", "finish"}
+_SIGNALS |= {"terminate", "kill", "quit"}
 
 
 def workers() -> list[Any]:
@@ -39,10 +39,21 @@ def await_processes() -> None:
             child.join()
 
 
-def has_transaction(innermost: types.FrameType) -> bool:
-    """Whether a `with` block round it may have a commit to make in compiled code, as a database's connection has."""
-    around = (node for frame in outwards(innermost) for node in nodes_around(frame.f_code, frame.f_lineno))
-    if not any(isinstance(node, ast.With) for node in around):
+def may_signal(statement: ast.AST) -> bool:
+    """Whether it looks as if it feeds a thread or a process, stops it or waits for it."""
+    for node in ast.walk(statement):
+        match node:
+            case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if _SIGNALS & {*name.lower().split("_")}:
+                return True
+            case ast.Assign(value=ast.Constant(value=bool())):
+                return True
+    return False
+
+
+def has_transaction(blocks: list[ast.AST]) -> bool:
+    """Whether one of them may have a commit to make in compiled code, as a database's connection has."""
+    managers = [item.context_expr for block in blocks if isinstance(block, ast.With) for item in block.items]
+    if all(isinstance(it, ast.Call) and ast.unparse(it.func) == "open" for it in managers):
         return False
     objects = gc.get_objects()
     kinds = {id(kind) for kind in {id(type(it)): type(it) for it in objects}.values() if _commits_unseen(kind)}

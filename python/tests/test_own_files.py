@@ -9,7 +9,7 @@ import zipfile
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, compile_with
+from conftest import PATIENCE, compile_with, open_bug
 from test_c_on_nodes import program
 
 ON_A_NODE = "--nodes", 1, "--output", "gauge"
@@ -60,6 +60,8 @@ SCRIPTS = {
     "committed on success": "import contextlib\n@contextlib.contextmanager\ndef kept():\n  yield\n"
     "  open('gauge', 'w').write('whole')\nwith kept(), ll.Flow(): pass\nopen('gauge', 'w')",
     "at exit": f"import atexit\natexit.register(lambda: open('gauge', 'w').write('whole'))\n{FLOW} pass",
+    "a copy of what it prints": "import sys\nclass Tee:\n  log = open('gauge', 'w')\n"
+    f"  write, flush = log.write, log.flush\nsys.stdout = Tee()\n{FLOW} print(end='whole')",
     "gzip": f"import gzip\nclass Logs: log = gzip.open('gauge', 'wt')\n{FLOW} Logs.log.write('whole')",
     "zip": "import zipfile\ndef main():\n  log = zipfile.ZipFile('gauge', 'w')\n"
     f"  {FLOW} log.writestr('a', 'whole')\nmain()",
@@ -80,7 +82,7 @@ def test_a_kernel_keeps_no_file_open_under_plain_python(scene):
 @pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
 def test_an_exit_code_that_the_block_returns_counts(scene, way):
     script = scene.script(
-        f"import sys\ndef main():\n  {FLOW}\n    if sys.argv[1:]: return 7\n  ll.load()\nsys.exit(main())"
+        f"import sys\ndef main(n):\n  {FLOW}\n    if n > 1: return 7\n  ll.load()\nsys.exit(main(len(sys.argv)))"
     )
     scene.run(way, script)
     assert "7" in scene.fail(way, script, "fails")
@@ -173,6 +175,12 @@ ENDINGS = {
     "a block with later lines": "with Kept():\n  main()\n  try:\n    note('later')\n  finally:\n    note('later')",
     "a stack": "with contextlib.ExitStack() as stack:\n  stack.enter_context(kept())\n  main()",
     "a deaf block": "with kept():\n  with contextlib.suppress(BaseException):\n    main()\n  note('later')",
+    "a flag of success": "ok = False\ntry:\n  main()\n  note('later')\n  ok = True\n"
+    "finally:\n  note('kept' if ok else 'undone')",
+    "a monitor": "threading.Thread(target=(stop := threading.Event()).wait).start()\n"
+    "try:\n  main()\n  note('later')\nfinally:\n  stop.set()\n  note('kept')",
+    "a transaction in no block": "base = sqlite3.connect(':memory:')\nbase.execute('begin')\nnote('kept')\nmain()\n"
+    "with contextlib.nullcontext(): note('later')",
     "a use of the result": "with kept():\n  note(main() or 'later')",
     "a thread that outlasts it": "threading.Thread(target=lambda: (threading.main_thread().join(), note('kept')))"
     ".start()\nmain()",
@@ -208,7 +216,8 @@ WRITER = "(writer := threading.Thread(target=write_all, args=[words := queue.Que
 
 @pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
 def test_a_script_goes_on_until_its_thread_has_ended(scene, way):
-    later = "words.put('kept')\nwords.put(None)\nwriter.join()\nnote('later')"
+    later = "with contextlib.suppress(OSError): os.remove('none')\n"
+    later += "words.put('kept')\nwords.put(None)\nwriter.join()\nnote('later')"
     scene.run(way, "--output", "gauge", around(scene, later, WRITER))
     assert Path("gauge").read_text().split() == ["kept"]
 
@@ -278,3 +287,18 @@ int main(void) {
 def test_a_program_may_end_with_its_last_thread(scene, built):
     scene.run(*ON_A_NODE, program(built, OUTLASTS_MAIN))
     assert Path("gauge").read_text() == "whole"
+
+
+@open_bug
+def test_known_issue_a_statement_that_runs_for_a_threads_sake_reads_earlier_results(scene):
+    script = around(scene, "note(np.load('out/y.npy'))\nwords.put(None)", WRITER.replace("main()", "try: main()"))
+    script.write_text(script.read_text() + "\nfinally: words.put(None)")
+    for _ in range(2):
+        scene.run(*ON_A_NODE, script)
+    assert not Path("gauge").exists(), "known issue"
+
+
+@open_bug
+def test_known_issue_a_finally_can_find_the_exit_in_exc_info(scene):
+    scene.run(*ON_A_NODE, around(scene, "print()", "try:\n  main()\nfinally:\n  note(str(sys.exc_info()[0]))"))
+    assert Path("gauge").read_text().split() == ["None"], "known issue"
