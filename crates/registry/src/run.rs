@@ -84,6 +84,9 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
+    /// Whether it completes without early exports that are gone. It has failed for some, and has been resumed.
+    #[serde(default)]
+    pub accepts_losses: bool,
     /// How it was shown when it last stopped, while it is back in the queue.
     #[serde(default)]
     pub last_view: Option<Box<View>>,
@@ -245,7 +248,7 @@ impl Run {
 
     /// What a machine is to do with the run while no coordinator drives it.
     pub(crate) fn closing(&self) -> Keep {
-        if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs }
+        if self.ending().is_none_or(|ending| ending.resumable) { Keep::Saves } else { Keep::Logs(self.spec.secret) }
     }
 
     /// The files that the cluster must keep for it.
