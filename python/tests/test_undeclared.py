@@ -231,7 +231,8 @@ def test_a_resume_on_a_cluster_sees_a_turned_link_and_files_that_come_or_go(scen
     for name in "other", "gone":
         (data / name).write_text("2")
     (data / "latest").symlink_to("rate")
-    prelude = f"for name in 'latest', 'gone', 'new':\n    try: Path({str(data)!r}, name).read_text()\n    except OSError: pass"
+    prelude = "for name in 'latest', 'gone', 'new':\n"
+    prelude += f"    try: Path({str(data)!r}, name).read_text()\n    except OSError: pass"
     text = SCRIPT.format(prelude=prelude).replace('"brake"', repr(str(Path("brake").resolve())))
     up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB", "--silence", PATIENCE
     with started(*up) as export:
