@@ -26,6 +26,8 @@ The tables have two more entries, and the scheme is now 8.
 ## Still open
 
 A channel that has no cell of its own somewhere has no face to widen there, and is shut. It takes under two cells across.
+An inflow in such a place was poured onto the land. That is now refused, if its water would run eight cells away on the pixels before it came to its cell's (`test_an_inflow_that_would_land_behind_the_wall_of_its_channel_is_refused`).
+Further down, a refusal would need to know where water will run, since every alley between houses on a slope looks alike.
 
 ## Tests
 

@@ -73,9 +73,19 @@ def test_a_channel_between_thin_walls_keeps_its_width_at_a_slant(degrees):
     assert np.median(channel(18, 44, -0.5, degrees)["depth"]) == pytest.approx(0.969, rel=0.13)
 
 
+def test_an_inflow_that_would_land_behind_the_wall_of_its_channel_is_refused():
+    with pytest.raises(ValueError, match="smaller `cell_m`"):
+        channel(18, 12, land_m=-0.5)
+    ground = 10 - 0.001 * east + np.select([abs(north - 24) < 6, abs(north - 24) < 7], [0, 4], -0.5)
+    inflow = [{"x": 50, "y": 24.5, "m3_s": 1}]
+    with pytest.raises(ValueError, match="smaller `cell_m`"):
+        on_array(ground, 1, 60, 8, inflow=inflow)
+    assert on_array(ground, 1, 60, 4, inflow=inflow).maps["max_depth"][abs(north - 24) > 6].max() == 0
+
+
 @known_issue
 def test_known_issue_a_channel_between_thin_walls_that_has_no_cell_of_its_own_is_shut():
-    assert np.median(channel(18, 12, land_m=-0.5)["depth"]) == pytest.approx(0.969, rel=0.13)
+    assert np.median(channel(22, 12, land_m=-0.5, degrees=8)["depth"]) == pytest.approx(0.969, rel=0.13)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])

@@ -137,7 +137,7 @@ impl Scenario {
             let what = inflow.name.as_ref().map_or(format!("inflow {number}"), |name| format!("inflow {name:?}"));
             let mut parts = Vec::new();
             let cells = match (&inflow.x, inflow.y, &inflow.line) {
-                (Some(x), Some(y), None) => vec![(locate(self, what, x, y)?, grid.cell_m())],
+                (Some(x), Some(y), None) => vec![(locate(self, what.clone(), x, y)?, grid.cell_m())],
                 (None, None, Some(line)) => {
                     parts = self
                         .cells_for(&edges::points(document, &grid, &what, line)?)
@@ -147,7 +147,21 @@ impl Scenario {
                 _ => return Err(document.error(table, format_args!("{what} needs either `x` and `y`, or a `line`"))),
             };
             if let Some(subgrid) = &mut self.subgrid {
-                let heights_m = parts.iter().map(|(_, part)| subgrid.height_m(part.middle)).collect::<Result<_>>()?;
+                let heights_m: Vec<f64> =
+                    parts.iter().map(|(_, part)| subgrid.height_m(part.middle)).collect::<Result<_>>()?;
+                let low = (0..parts.len()).filter(|&at| !heights_m[at].is_nan());
+                let floor_m = low.clone().map(|at| heights_m[at]).fold(f64::INFINITY, f64::min);
+                let lowest = low.filter(|&at| heights_m[at] == floor_m).map(|at| (parts[at].1.middle, parts[at].0));
+                let point = inflow.x.as_ref().zip(inflow.y).map(|(x, y)| ([*x.get_ref(), y], cells[0].0));
+                for ([x, y], cell) in lowest.chain(point) {
+                    if subgrid.is_walled_off([x, y], cell)? {
+                        let fault = "is in a channel too narrow for the cells, so its water would land behind a wall";
+                        let fix = "Give the terrain a smaller `cell_m`, or move the inflow";
+                        return Err(
+                            document.error(table, format_args!("{what}, at x = {x:.1}, y = {y:.1}, {fault}. {fix}"))
+                        );
+                    }
+                }
                 subgrid.inflows_m.push(heights_m);
             }
             self.inflows.push(Inflow { cells, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });

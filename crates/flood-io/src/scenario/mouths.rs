@@ -46,7 +46,7 @@ fn is_one_ditch(window: Window, heights_m: &[f64], own: usize, low: [usize; 2]) 
 }
 
 /// For each cell of a window, the level at which water from one of them gets there.
-fn spill_levels(window: Window, heights_m: &[f64], crests: &Crests, from: usize) -> Vec<f64> {
+pub(super) fn spill_levels(window: Window, heights_m: &[f64], crests: &Crests, from: usize) -> Vec<f64> {
     let (mut levels_m, mut reached) = (vec![f64::INFINITY; heights_m.len()], std::collections::VecDeque::from([from]));
     let place = |at: usize| [window.col + (at % window.cols) as isize, window.row + (at / window.cols) as isize];
     levels_m[from] = heights_m[from];

@@ -4,10 +4,14 @@
 //! on the faces that are beyond it from that pixel. What a scenario places beside such a bank has to move with it.
 
 use super::{Pixels, Subgrid};
+use crate::scenario::lines::BANK_M;
+use crate::scenario::mouths::spill_levels;
 use crate::{Cell, Result, Window};
 
 /// Banks that differ by less than this are equally high.
 const ALIKE_M: f32 = 0.1;
+/// Water that gets so many cells away from a point has run off.
+const AWAY: usize = 8;
 
 impl Subgrid {
     /// The pixel under a point of the map, unless that is off the raster.
@@ -56,6 +60,24 @@ impl Subgrid {
             }
         }
         Ok(None)
+    }
+
+    /// Whether water that is poured at a point would run off, and so never come to that of the `cell` that stands for it.
+    pub(crate) fn is_walled_off(&self, point: [f64; 2], cell: Cell) -> Result<bool> {
+        let (own, window) = (Window::around([cell]), Window::around([cell]).grown(AWAY).refined(self.side));
+        let Some(pixel) = self.pixel_at(point) else { return Ok(false) };
+        let Some((place, from)) = own.refined(self.side).index_of(pixel).zip(window.index_of(pixel)) else {
+            return Ok(false);
+        };
+        let passes = self.passes(own)?;
+        if f64::from(passes.of(0)[place]) <= self.pixels.at(pixel)? + BANK_M {
+            return Ok(false);
+        }
+        let levels_m = spill_levels(window, &self.pixels.read(window)?, &Default::default(), from);
+        let lowest = window.spans(own.refined(self.side), window.cols).flatten().nth(passes.lowest(0));
+        let held_m = levels_m[lowest.expect("it is one of the cell's pixels")];
+        let is_on_rim = |at: &usize| [at / window.cols, at % window.cols].iter().any(|at| at % (window.cols - 1) == 0);
+        Ok((0..window.cells()).filter(is_on_rim).any(|at| levels_m[at] < held_m - BANK_M))
     }
 
     /// The corner of a cell that a line has to go on to, if it ends on a bank, so that no water under `top_m` gets round
