@@ -10,6 +10,7 @@ A narrow ditch at a slant is a row of cells that touch at corners. Lowering a ce
 
 The four cells at that corner look the same on a thin diagonal dike, but their surroundings don't. It is a ditch if at most a third of the 36 cells around are low. Its two parts then count as joined already.
 An end that opens a way to its culvert's other end is still refused, since that corner is then the dam that the culvert passes.
+A model testing the fix found that this looked from only one side of the corner, and only 8 cells far. It now follows the water from the other end, however far that is.
 
 Letting water through every corner would have been simpler, and would accept a cut in any thin dike at a slant.
 

@@ -18,4 +18,8 @@ Only the lowest way out is judged, as before. Ground that is missing beyond the 
 
 ## Test
 
-`test_an_outlet_with_no_slope_is_right_or_refused_on_rough_ground`, on 60 valleys.
+`test_an_outlet_on_rough_ground_is_asked_for_its_slope` and `test_an_outlet_below_small_bumps_needs_no_slope`.
+
+## Still open
+
+Bumps may line up by chance, and then show a wrong slope with little scatter. A model testing the fix found such a valley, which is accepted and 14 cm off: `test_known_issue_rough_ground_misleads_an_outlet_with_no_slope`.

@@ -1,4 +1,4 @@
-"""Drowned bridges at a slant to their river, or to the grid."""
+"""Bridges under pressure, against their laws."""
 
 import numpy as np
 import pytest
@@ -49,3 +49,23 @@ def test_a_bridge_keeps_its_opening_where_the_current_meets_some_faces_from_behi
 @pytest.mark.parametrize(("turn", "skew", "opening_m"), [(17, 0, 1), (17, 40, 2)])
 def test_known_issue_a_bridge_in_a_turned_channel_passes_too_little(turn, skew, opening_m):
     assert over_its_law(turn, skew, opening_m) == pytest.approx(1, abs=0.03)
+
+
+@known_issue
+@pytest.mark.parametrize("tail_m", [0.5, 1.2])
+def test_known_issue_a_bridge_under_a_great_fall_misses_the_published_laws(tail_m):
+    x, _ = centres(4, 60, 2)
+    flood = on_array(
+        10 + 0 * x,
+        2,
+        1500,
+        manning=np.where(x < 30, 0.2, 0.005),
+        inflow=[{"line": [[1, 0], [1, 8]], "m3_s": [[0, 0], [300, 48]]}],
+        level=[{"edge": "east", "level_m": 10 + tail_m}],
+        bridge=[{"line": [[118, 0], [118, 8]], "soffit_m": 11, "deck_m": 25}],
+        gauge=[{"name": "up", "x": 81, "y": 3}],
+        output_every_s=5,
+    )
+    up_m = flood.readings["gauges"]["up"][-60:].mean()
+    coefficient, below_m = (0.8, tail_m) if tail_m > 1 else (0.5, 0.5)
+    assert coefficient * np.sqrt(2 * 9.81 * (up_m - below_m) + (6 / up_m) ** 2) == pytest.approx(6, rel=0.05)

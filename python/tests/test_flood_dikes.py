@@ -42,6 +42,18 @@ def test_a_breach_that_is_drawn_on_a_berm_cuts_all_of_its_dike():
     assert on_array(ground, 2, 1, initial_level_m=6, weir=[weir]).maps["depth"][10:20].min() == 1
 
 
+def test_a_breach_on_a_berm_is_refused_if_only_part_of_its_dike_has_the_weirs_height():
+    x, y = centres(30, 70, 2)
+    ground = np.minimum(np.interp(abs(x - 70), [2, 7, 20, 26], [9, 7, 7, 5]), np.where(y < 26, 8.6, 9))
+
+    def weir(at):
+        breach = {"time_s": 0, "x": at, "y": 30, "width_m": 20, "crest_m": 5}
+        return [{"line": [[at, 0], [at, 60]], "crest_m": 9, "breach": breach}]
+
+    assert is_refused("draw it on that bank", ground, 2, weir=weir(54))
+    assert on_array(ground, 2, 1, initial_level_m=6, weir=weir(70)).maps["depth"][10:20].min() == 1
+
+
 def test_a_breach_leaves_a_house_at_its_dikes_foot_alone():
     ground = np.select([east < 45, east < 50, east < 55, (east < 65) & (abs(north - 60) < 5)], [5, 7, 5.5, 15], 5)
     breach = {"time_s": 0, "x": 50, "y": 60, "width_m": 40, "crest_m": 5}
@@ -124,7 +136,7 @@ def test_a_bridge_has_its_own_width_anywhere_on_the_grid(span_m, is_breach, degr
     for shift in SHIFTS:
         under, past = through(span_m, shift + 0.05, degrees, is_breach=is_breach, soffit_m=5.5)
         assert under == pytest.approx(past, rel=1e-4)
-        assert under == pytest.approx(0.5 * 0.5 * span_m * np.sqrt(2 * 9.81 * 1.75), rel=0.05)
+        assert under == pytest.approx(0.6 * 0.5 * span_m * np.sqrt(2 * 9.81 * 1.75), rel=0.05)
 
 
 def test_a_clear_span_that_is_narrower_than_a_cell_passes_what_a_gap_does():
@@ -159,10 +171,13 @@ def test_a_culvert_may_end_beside_a_ditch_of_cells_that_touch_at_corners(slant):
         on_array(ground, 2, 1, culvert=[{"line": line, "diameter_m": 1, "invert_m": [9, 9]}])
 
 
-def test_no_culverts_end_opens_the_dam_in_its_ditch():
+@pytest.mark.parametrize("end", [37, 71])
+@pytest.mark.parametrize("fall", [-0.001, 0, 0.001])
+def test_no_culverts_end_opens_the_dam_in_its_ditch(end, fall):
     x, y = centres(20, 40, 2)
-    culvert = {"line": [[31, 19], [37, 21]], "diameter_m": 1, "invert_m": [9, 9], "flap": True}
-    assert is_refused("cut through the bank", 9.5 - 0.5 * (y == np.where(x < 30, 19, 21)), 2, culvert=[culvert])
+    culvert = {"line": [[31, 19], [end, 21]], "diameter_m": 1, "invert_m": [9, 9], "flap": True}
+    ground = 9.5 - fall * (x - 30) - 0.5 * (y == np.where(x < 30, 19, 21))
+    assert is_refused("cut through the bank", ground, 2, culvert=[culvert])
 
 
 @pytest.mark.parametrize("cell_m", [1, 2, 5])

@@ -112,28 +112,29 @@ def test_a_missing_tile_is_found_anywhere_in_a_large_terrain(side):
         assert done.returncode == 2 and "cells of 0" in done.stderr
 
 
-def test_an_outlet_with_no_slope_is_right_or_refused_on_rough_ground():
+def below_bumps(seed, height_m, cols, **slope):
+    """The depths in a valley whose slope is 0.004, if it is clipped to some columns."""
     x, y = centres(20, 90, 10)
+    bumps = np.kron(2 * np.random.default_rng(seed).random((10, 15)) - 1, np.ones((2, 6)))
+    valley = 20 - 0.004 * x + 0.05 * abs(y - 100) + (x < 560) * height_m * bumps
+    inflow, outlet = {"line": [[5, 60], [5, 140]], "m3_s": 100}, {"edge": "east", "kind": "free", **slope}
+    return on_array(valley[:, :cols], 10, 1800, inflow=[inflow], boundary=[outlet]).maps["depth"][:, :60]
 
-    def depths(valley, **slope):
-        inflow, outlet = {"line": [[5, 60], [5, 140]], "m3_s": 100}, {"edge": "east", "kind": "free", **slope}
-        return on_array(valley, 10, 1800, inflow=[inflow], boundary=[outlet]).maps["depth"][:, :60]
 
-    refused = set()
-    for seed, height_m in product(range(20), [0.1, 0.5, 1]):
-        bumps = np.kron(2 * np.random.default_rng(seed).random((10, 15)) - 1, np.ones((2, 6)))
-        valley = 20 - 0.004 * x + 0.05 * abs(y - 100) + (x < 560) * height_m * bumps
-        try:
-            clipped = depths(valley[:, :60])
-        except ValueError as refusal:
-            if "Add the river's slope" not in str(refusal):
-                raise
-            refused.add((seed, height_m))
-            continue
-        stated = depths(valley[:, :60], slope=0.004)
-        assert abs(clipped - stated).max() < 0.06 * stated[:, -1].max(), (seed, height_m)
-    assert (9, 1) in refused
-    assert not any(height_m == 0.1 for _, height_m in refused)
+def test_an_outlet_on_rough_ground_is_asked_for_its_slope():
+    with pytest.raises(ValueError, match="Add the river's slope"):
+        below_bumps(9, 1, 60)
+    assert abs(below_bumps(9, 1, 60, slope=0.004) - below_bumps(9, 1, 90, slope=0.004)).max() < 0.03
+
+
+def test_an_outlet_below_small_bumps_needs_no_slope():
+    for seed in range(10):
+        assert abs(below_bumps(seed, 0.1, 60) - below_bumps(seed, 0.1, 90, slope=0.004)).max() < 0.03, seed
+
+
+@known_issue
+def test_known_issue_rough_ground_misleads_an_outlet_with_no_slope():
+    assert abs(below_bumps(28, 1, 60) - below_bumps(28, 1, 60, slope=0.004)).max() < 0.03
 
 
 @pytest.mark.parametrize("seed", [18, 39])

@@ -1,9 +1,11 @@
 """Sub-grid cells beside banks and structures, against the same floods on the pixels."""
 
+import json
+
 import ledgerline as ll
 import numpy as np
 import pytest
-from floods import centres, known_issue, on_array
+from floods import centres, known_issue, on_array, solve, write_grid
 
 east, north = centres(48, 160, 1)
 
@@ -28,6 +30,26 @@ def test_a_culvert_draws_on_all_of_its_ditch(bank, road):
     keys = {**river(bank, bank + 6, 20, 0.005), "culvert": [culvert], "gauge": [{"name": "up", "x": 75, "y": bank + 3}]}
     fine, *coarse = (on_array(ground, 1, 400, it, **keys).readings["levels"]["up"][-1] for it in (1, 4, 8))
     assert coarse == pytest.approx([fine] * 2, abs=0.2)
+
+
+def test_a_low_bridge_opens_from_the_pixels_under_it():
+    cos, sin = np.cos(np.radians(20)), np.sin(np.radians(20))
+    x, y = centres(123, 129, 2)
+    along, aside = (x - 130) * cos + (y - 124) * sin, (y - 124) * cos - (x - 130) * sin
+
+    def at(along, aside):
+        return {"x": 130 + along * cos - aside * sin, "y": 124 + along * sin + aside * cos}
+
+    keys = {
+        "manning": 0.03,
+        "inflow": [{**at(-100, 0.5), "m3_s": 6}],
+        "boundary": [{"edge": "east", "kind": "free", "slope": 0.004}],
+        "bridge": [{"line": [list(at(0.5, it).values()) for it in (-20, 20)], "soffit_m": 10.35, "deck_m": 13}],
+        "gauge": [{**at(-40, 0.5), "name": "up"}],
+    }
+    ground = np.minimum(10 - 0.004 * along + aside**2 / 100, 15)
+    fine, coarse = (on_array(ground, 2, 2500, it, **keys).readings["levels"]["up"][-1] for it in (1, 4))
+    assert coarse == pytest.approx(fine, abs=0.07)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])
@@ -97,3 +119,19 @@ def test_no_map_of_depths_is_deeper_than_the_greatest(pixels):
     for name in ["depth", *(f"depth_{time_s:06}s" for time_s in range(10, 101, 10))]:
         assert (maps[name] <= maps["max_depth"]).all()
     assert np.isfinite(maps["arrival_s"][maps["max_depth"] > 0.051]).all()
+
+
+@pytest.mark.parametrize("listed", [[], ["max_level.tif"]], ids=["as kept", "as 0.6.0 listed it"])
+def test_a_flood_with_no_map_of_levels_is_continued(listed):
+    write_grid(16, 32, 1, lambda x, y: 5)
+    keys = """terrain = { files = "dem.asc", cell_m = 4, subgrid = true }
+        edges = "closed"
+        maps = ["max_depth"]
+        inflow = [{ x = 5, y = 5, m3_s = 1 }]\n"""
+    index = solve("first", 20, keys + "keep_state = true") / "state/state.json"
+    state = json.loads(index.read_text())
+    index.write_text(json.dumps({**state, "files": state["files"] + listed}))
+    # The report would show that edit.
+    (index.parents[1] / "report.json").unlink()
+    second, whole = solve("second", 40, keys + 'continue_from = "first"'), solve("whole", 40, keys)
+    assert (second / "max_depth.tif").read_bytes() == (whole / "max_depth.tif").read_bytes()

@@ -58,11 +58,13 @@ impl KeptState {
     pub fn open(results: &Path) -> Result<KeptState> {
         let folder = results.join(FOLDER);
         let path = folder.join(INDEX);
-        let index: Index =
+        let mut index: Index =
             serde_json::from_str(&text::read_lossy(&path)?).map_err(|error| Error::in_file(&path, error))?;
         if !(1..=VERSION).contains(&index.version) {
             return Err(Error::in_file(&path, format_args!("this Ledgerline reads only versions 1 to {VERSION}")));
         }
+        // A sub-grid state has no such map and needs none, but 0.6.0 listed it.
+        index.files.retain(|file| !index.subgrid || file != Self::MAX_LEVEL);
         Ok(KeptState { folder, index })
     }
 

@@ -10,6 +10,8 @@ use crate::{Cell, Raster, Result, Window};
 const AROUND: usize = 8;
 /// Low ground is a ditch if it has at most a third of the cells that are within so many of a corner.
 const DITCH: usize = 3;
+/// At most so many cells are searched for a way between a culvert's ends.
+const SEARCHED_MAX: usize = 1 << 20;
 
 /// Whether water gets past a culvert's end much sooner on the `cut` ground than on the `uncut`, because its cell was
 /// lowered. Joining two parts of a ditch that touch at a corner doesn't count, unless that leads to the `other` end.
@@ -21,17 +23,32 @@ pub(super) fn opens_a_bank([uncut, cut]: [&Raster; 2], crests: &Crests, [cell, o
     let lowest = beside.min_by(|&a, &b| after[a].total_cmp(&after[b]));
     let Some(from) = lowest.filter(|_| after[own] < before[own]) else { return Ok(false) };
     let [mut held_m, opened_m] = [&before, &after].map(|heights| spill_levels(window, heights, crests, from));
-    if window.index_of(other).is_some_and(|at| opened_m[at].max(before[at]) < held_m[at] - BANK_M) {
-        return Ok(true);
-    }
     let aside = if from.abs_diff(own) == 1 { window.cols } else { 1 };
     for next in [own - aside, own + aside].into_iter().filter(|&next| is_one_ditch(window, &before, own, [from, next]))
     {
+        if is_bypassed([uncut, cut], crests, [cell, other])? {
+            return Ok(true);
+        }
         for (held_m, level_m) in held_m.iter_mut().zip(spill_levels(window, &before, crests, next)) {
             *held_m = held_m.min(level_m.max(before[from]));
         }
     }
     Ok((0..window.cells()).filter(is_untouched).any(|at| opened_m[at] < held_m[at] - BANK_M))
+}
+
+/// Whether lowering the `cell` at a culvert's end may let water from beside it get to the `other` end over the ground.
+fn is_bypassed([uncut, cut]: [&Raster; 2], crests: &Crests, [cell, other]: [Cell; 2]) -> Result<bool> {
+    let apart = cell.row.abs_diff(other.row).max(cell.col.abs_diff(other.col));
+    let window = Window::around([cell, other]).grown(AROUND + apart / 2);
+    if window.cells() > SEARCHED_MAX {
+        return Ok(true);
+    }
+    let [own, from] = [cell, other].map(|end| window.index_of(end).expect("it is around both"));
+    let mut heights_m = cut.read(window)?;
+    let opened_m = spill_levels(window, &heights_m, crests, from);
+    heights_m[own] = uncut.at(cell)?;
+    let held_m = spill_levels(window, &heights_m, crests, from);
+    Ok([own - 1, own + 1, own - window.cols, own + window.cols].iter().any(|&at| opened_m[at] < held_m[at] - BANK_M))
 }
 
 /// Whether two `low` cells of a window, which touch at a corner of its `own`, are parts of a ditch. The four cells there

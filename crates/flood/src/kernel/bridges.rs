@@ -6,13 +6,11 @@ use ledgerline_flood_io::Bridge;
 
 use super::weirs::{Approach, Orifice};
 use crate::GRAVITY;
-use crate::culverts::law::DROWNED_ORIFICE;
+use crate::culverts::law::{DROWNED_ORIFICE, FREE_ORIFICE};
 
 /// The flow comes under pressure as the water rises over the soffit by this share of the opening's height. So the discharge
 /// has no jump to chatter about.
 const TRANSITION: f64 = 0.1;
-/// The discharge coefficient of an opening that is not drowned. A bridge's is less than a gate's.
-const SLUICE: f64 = 0.5;
 /// A line with no stair within so many faces is as good as along the grid.
 const LEANING_FACES: usize = 64;
 
@@ -77,7 +75,7 @@ impl Span {
         let head_m = (approach.square_energy_m() - ground_m - 0.5 * open_m).max(0.0);
         Orifice {
             drowned_m: DROWNED_ORIFICE * length * open_m,
-            free_m2_s: SLUICE * length * open_m * (2.0 * GRAVITY * head_m).sqrt(),
+            free_m2_s: FREE_ORIFICE * length * open_m * (2.0 * GRAVITY * head_m).sqrt(),
         }
     }
 }

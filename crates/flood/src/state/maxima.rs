@@ -17,7 +17,7 @@ pub fn keep(flow: &mut Flow, model: &Model) -> Result<Vec<String>> {
         flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&from_s)?);
         files.push(FILE.to_owned());
     }
-    if !model.scenario.maps.contains(&MapKind::MaxLevel) {
+    if !model.scenario.maps.contains(&MapKind::MaxLevel) && model.scenario.subgrid.is_none() {
         files.push(KeptState::MAX_LEVEL.to_owned());
     }
     Ok(files)

@@ -114,7 +114,8 @@ pub fn settle(
         if past.is_regraded && model.scenario.subgrid.is_some() {
             return Err(bad_input(
                 "`continue_from`: with `subgrid`, the ground can't change between runs. Keep the first run's terrain, \
-                 buildings and culverts' inverts, and its weirs too once one has been breached",
+                 buildings and culverts' inverts, and its weirs too once one has been breached. If you changed \
+                 nothing, an earlier release cut a breach too far: run it from the start",
             ));
         } else if past.is_regraded {
             resumed.regraded = regraded::Regraded::open(state, &model.scenario).map_err(bad_input)?;

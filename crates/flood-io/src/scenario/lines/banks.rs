@@ -24,6 +24,8 @@ const FLANK: f64 = 0.05;
 const BERM: f64 = 1.0 / 3.0;
 /// A line on a berm is at most this many metres from the flank above it.
 const BERM_M: f64 = 10.0;
+/// A gap is refused if more than this share of it could fall only through a bank that may be its own.
+const DOUBTFUL: f64 = 0.03;
 const NOTCH_CELLS_MAX: usize = 100_000;
 const SQUARE: isize = 64;
 /// So many ways out of a corner are tried on each side of the square one.
@@ -85,15 +87,15 @@ impl Survey {
     /// next bank. A bank beyond a berm is the next one, unless the weir stands for it by having its height.
     fn slope(&mut self, cell: [isize; 2], way: Point, within_m @ [floor_m, crest_m]: [f64; 2]) -> Result<Slope> {
         if floor_m.is_finite() {
-            let over_berm = self.walk(cell, way, within_m, floor_m + BERM * (crest_m - floor_m))?;
+            let over_berm = self.walk(cell, way, within_m, BERM_M)?;
             if over_berm.iter().any(|&(_, height_m)| height_m >= crest_m - BANK_M) {
                 return Ok(over_berm);
             }
         }
-        self.walk(cell, way, within_m, f64::INFINITY)
+        self.walk(cell, way, within_m, 0.0)
     }
 
-    /// A [slope](Self::slope), if level ground above `berm_m` is a berm. It climbs only the bank that it starts on, and
+    /// A [slope](Self::slope), if a berm is at most `berm_m` wide. It climbs only the bank that it starts on, and
     /// only if that is not above its weir's crest.
     fn walk(&mut self, mut cell: [isize; 2], way: Point, [floor_m, crest_m]: [f64; 2], berm_m: f64) -> Result<Slope> {
         let (cell_m, first_m) = (self.terrain.grid().cell_m(), self.height(cell)?);
@@ -109,7 +111,8 @@ impl Survey {
             slope.push((cell, height_m));
             (top_m, since_m) =
                 if may_climb && height_m > top_m { (height_m, height_m) } else { (top_m, since_m.min(height_m)) };
-            let is_on_berm = height_m > berm_m && (gone_m < BERM_M || height_m > first_m + FLANK * (gone_m - BERM_M));
+            let is_on_berm = height_m > floor_m + BERM * (crest_m - floor_m)
+                && (gone_m < berm_m || height_m > first_m + FLANK * (gone_m - berm_m));
             let is_on_flank = gone_m < MISS_M || is_on_berm || height_m > first_m + FLANK * gone_m;
             may_climb &= is_on_flank && since_m >= top_m - BANK_M && height_m > floor_m + NEAR_M;
             if height_m < least_m {
@@ -126,6 +129,14 @@ impl Survey {
     fn slopes(&mut self, pass: &Pass, within_m: [f64; 2]) -> Result<Option<[Slope; 2]>> {
         let [before, after] = [0, 1].map(|side| self.slope(pass.face.between()[side], away(pass, side), within_m));
         Ok(Some([before?, after?]).filter(|slopes| slopes.iter().all(|slope| !slope.is_empty())))
+    }
+
+    /// Whether both slopes of a face would get down to a floor, if all high ground beside it were a berm of its bank.
+    fn may_be_on_berm(&mut self, pass: &Pass, floor_m: f64) -> Result<bool> {
+        let within_m = [floor_m, pass.crest_m];
+        let [before, after] =
+            [0, 1].map(|side| self.walk(pass.face.between()[side], away(pass, side), within_m, f64::INFINITY));
+        Ok(top_and_foot(&[before?, after?])[1] <= floor_m + NEAR_M)
     }
 
     /// At a bend, the slopes that are `square` to the arms part on the outside. Inside they cross, and may run along the
@@ -205,7 +216,7 @@ impl Survey {
         cells_cut: usize,
     ) -> Result<Result<Notch, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
-        let (mut feet, mut lowest_m) = (None, f64::INFINITY);
+        let (mut feet, mut lowest_m, mut doubtful_m) = (None, f64::INFINITY, 0.0);
         for (piece, bend) in gap.iter().zip(gaps::bends(gap)) {
             let Some(square) = self.slopes(&piece.pass, [floor_m, piece.pass.crest_m])? else { continue };
             let (mut slopes, mut others) = (square.clone(), square.to_vec());
@@ -217,6 +228,9 @@ impl Survey {
             }
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
+            if foot_m > floor_m + NEAR_M && self.may_be_on_berm(&piece.pass, floor_m)? {
+                doubtful_m += piece.length_m();
+            }
             let to_m = foot_m.max(floor_m);
             if to_m < lowest_m && !slopes.iter().any(|slope| is_barred(slope, &piece.pass, floor_m, network)) {
                 let ends = slopes.each_ref().map(|slope| slope[slope.len() - 1]);
@@ -235,7 +249,9 @@ impl Survey {
             }
         }
         // The ends of a whole weir may climb the sides of its valley.
-        Ok(match short.most().filter(|_| !is_whole || short.others_m == 0.0) {
+        let fault = short.most().filter(|_| !is_whole || short.others_m == 0.0);
+        let is_doubtful = doubtful_m > DOUBTFUL * (short.faults_m + short.others_m);
+        Ok(match if is_doubtful { short.middle() } else { fault } {
             Some([_, foot_m]) => Err(format!(
                 "can't fall to {floor_m} m, as the ground on one side of it is at {foot_m:.2} m. Give it \
                  `crest_m = {foot_m:.2}` or more. Or, if the weir stands for a bank beyond that ground, draw it on that bank"
@@ -277,7 +293,12 @@ impl Tally {
 
     /// If most of the line has it, the fault with the middle foot.
     pub fn most(&mut self) -> Option<[f64; 2]> {
+        self.middle().filter(|_| self.faults_m > self.others_m)
+    }
+
+    /// The same if any of it has.
+    fn middle(&mut self) -> Option<[f64; 2]> {
         self.faults.sort_by(|a, b| a[1].total_cmp(&b[1]));
-        (self.faults_m > self.others_m).then(|| self.faults[self.faults.len() / 2])
+        self.faults.get(self.faults.len() / 2).copied()
     }
 }

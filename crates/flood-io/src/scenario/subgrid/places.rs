@@ -66,15 +66,14 @@ impl Subgrid {
     pub(crate) fn is_walled_off(&self, point: [f64; 2], cell: Cell) -> Result<bool> {
         let (own, window) = (Window::around([cell]), Window::around([cell]).grown(AWAY).refined(self.side));
         let Some(pixel) = self.pixel_at(point) else { return Ok(false) };
-        let Some((place, from)) = own.refined(self.side).index_of(pixel).zip(window.index_of(pixel)) else {
-            return Ok(false);
-        };
-        let passes = self.passes(own)?;
+        let Some(from) = window.index_of(pixel) else { return Ok(false) };
+        let passes = self.passes(Window::new(pixel.row / self.side, pixel.col / self.side, 1, 1))?;
+        let place = pixel.row % self.side * self.side + pixel.col % self.side;
         if f64::from(passes.of(0)[place]) <= self.pixels.at(pixel)? + BANK_M {
             return Ok(false);
         }
         let levels_m = spill_levels(window, &self.pixels.read(window)?, &Default::default(), from);
-        let lowest = window.spans(own.refined(self.side), window.cols).flatten().nth(passes.lowest(0));
+        let lowest = window.spans(own.refined(self.side), window.cols).flatten().nth(self.passes(own)?.lowest(0));
         let held_m = levels_m[lowest.expect("it is one of the cell's pixels")];
         let is_on_rim = |at: &usize| [at / window.cols, at % window.cols].iter().any(|at| at % (window.cols - 1) == 0);
         Ok((0..window.cells()).filter(is_on_rim).any(|at| levels_m[at] < held_m - BANK_M))
