@@ -30,7 +30,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -40,7 +40,7 @@ use ledgerline_api::options::{Size, random};
 use ledgerline_api::witness::Witness;
 use ledgerline_api::{REQUEST_BYTES, Reply, Request};
 use ledgerline_blobs::Store;
-use ledgerline_files::{about, create_durably};
+use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_leader::{Leader, Policy, log};
 use ledgerline_raft::Group;
@@ -51,6 +51,7 @@ use ledgerline_wire::link::{self, Dialer, Link, Service};
 use ledgerline_wire::node::Switchboard;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -66,6 +67,13 @@ const CLIENT_IDLE: Duration = Duration::from_secs(600);
 const LEADER_WAIT: Duration = Duration::from_millis(1500);
 /// The pause before a member whose disk has failed is opened again.
 const REOPEN: Duration = Duration::from_secs(2);
+
+/// The registry's heartbeats have a thread of their own. It needs so little time that it gets a core at once, even while
+/// the agent's other threads are swamped, or starved by other processes.
+static RAFT: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).thread_keep_alive(Duration::from_secs(1)).thread_name("raft").enable_all().build()
+});
 
 /// How to run an agent.
 pub struct Config {
@@ -277,7 +285,7 @@ impl Agent {
         let (dir, silence) = (&self.config.dir, self.config.policy.silence);
         loop {
             let trouble = tokio::select! {
-                result = uplink::keep(self, runs) => return result,
+                result = uplink::keep(self, runs) => break result?,
                 never = self.keep_member() => never,
                 trouble = watchdog::until_trouble(dir, silence) => trouble?,
             };
@@ -290,6 +298,10 @@ impl Agent {
             trouble.until_over(dir, silence).await?;
             log("the disk answers again");
         }
+        // The machine has left. It would never hear of the removals that erase runs' variables from its log.
+        self.close_member().await;
+        let registry = dir.join(folder::REGISTRY);
+        Ok(blocking(move || remove_tree(&registry).map_err(about(&registry))).await?)
     }
 
     async fn close_member(&self) {
@@ -335,7 +347,8 @@ impl Agent {
             hints: hints.clone(),
             confirmed: self.witness.known(),
         };
-        let group = Group::open(config).await?;
+        let runtime = RAFT.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+        let group = runtime.spawn(Group::open(config)).await??;
         self.group.send_replace(Some(group.clone()));
         let found = async { if founding { founding::found(self, &group, &addresses).await } else { Ok(()) } };
         let follow = seeds::follow(self, &group, &hints, found_seeds).map(Ok);
