@@ -21,8 +21,3 @@ The manuals jump from the sluice to the drowned law once the tailwater touches t
 | from 0.5 to 0.8, as the tailwater rises by half the opening's height | The cell below a narrow span is too deep, I believe because its jet has no speed. One span passed 17.0 to 19.4 m³/s, by its angle to the grid |
 
 The test is `test_known_issue_a_bridge_under_a_great_fall_misses_the_published_laws`.
-
-## A second fault, which is fixed
-
-In sub-grid cells, the opening began at strips that count [the ground on the way](flood-subgrid.md), so the water above a low bridge stood too high. It now begins at the pixels under it.
-The test is `test_a_low_bridge_opens_from_the_pixels_under_it`.

@@ -1,11 +1,12 @@
 """Sub-grid cells beside banks and structures, against the same floods on the pixels."""
 
-import json
+import shutil
 
 import ledgerline as ll
 import numpy as np
 import pytest
-from floods import centres, known_issue, on_array, solve, write_grid
+from conftest import ROOT
+from floods import cells, centres, known_issue, on_array, solve, write_grid
 
 east, north = centres(48, 160, 1)
 
@@ -32,24 +33,17 @@ def test_a_culvert_draws_on_all_of_its_ditch(bank, road):
     assert coarse == pytest.approx([fine] * 2, abs=0.2)
 
 
-def test_a_low_bridge_opens_from_the_pixels_under_it():
-    cos, sin = np.cos(np.radians(20)), np.sin(np.radians(20))
-    x, y = centres(123, 129, 2)
-    along, aside = (x - 130) * cos + (y - 124) * sin, (y - 124) * cos - (x - 130) * sin
-
-    def at(along, aside):
-        return {"x": 130 + along * cos - aside * sin, "y": 124 + along * sin + aside * cos}
-
+@known_issue
+def test_known_issue_a_bridge_in_a_road_that_is_narrower_than_a_subgrid_cell_passes_too_much():
+    ground = np.where((abs(east - 52) < 3) & (abs(north - 24) > 10), 10, 5)
     keys = {
-        "manning": 0.03,
-        "inflow": [{**at(-100, 0.5), "m3_s": 6}],
-        "boundary": [{"edge": "east", "kind": "free", "slope": 0.004}],
-        "bridge": [{"line": [list(at(0.5, it).values()) for it in (-20, 20)], "soffit_m": 10.35, "deck_m": 13}],
-        "gauge": [{**at(-40, 0.5), "name": "up"}],
+        "initial_level_m": 7,
+        "level": [{"edge": "west", "level_m": 7.5}, {"edge": "east", "level_m": 7}],
+        "bridge": [{"line": [[51.9, 14], [51.9, 34]], "soffit_m": 6, "deck_m": 10}],
+        "output_every_s": 10,
     }
-    ground = np.minimum(10 - 0.004 * along + aside**2 / 100, 15)
-    fine, coarse = (on_array(ground, 2, 2500, it, **keys).readings["levels"]["up"][-1] for it in (1, 4))
-    assert coarse == pytest.approx(fine, abs=0.07)
+    fine, coarse = (on_array(ground, 1, 300, it, **keys).readings["structures"]["bridge 1"][10:] for it in (1, 8))
+    assert coarse.mean() == pytest.approx(fine.mean(), rel=0.1)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])
@@ -121,17 +115,17 @@ def test_no_map_of_depths_is_deeper_than_the_greatest(pixels):
     assert np.isfinite(maps["arrival_s"][maps["max_depth"] > 0.051]).all()
 
 
-@pytest.mark.parametrize("listed", [[], ["max_level.tif"]], ids=["as kept", "as 0.6.0 listed it"])
-def test_a_flood_with_no_map_of_levels_is_continued(listed):
+def test_a_flood_with_no_map_of_levels_is_continued():
     write_grid(16, 32, 1, lambda x, y: 5)
     keys = """terrain = { files = "dem.asc", cell_m = 4, subgrid = true }
         edges = "closed"
         maps = ["max_depth"]
         inflow = [{ x = 5, y = 5, m3_s = 1 }]\n"""
-    index = solve("first", 20, keys + "keep_state = true") / "state/state.json"
-    state = json.loads(index.read_text())
-    index.write_text(json.dumps({**state, "files": state["files"] + listed}))
-    # The report would show that edit.
-    (index.parents[1] / "report.json").unlink()
-    second, whole = solve("second", 40, keys + 'continue_from = "first"'), solve("whole", 40, keys)
-    assert (second / "max_depth.tif").read_bytes() == (whole / "max_depth.tif").read_bytes()
+    solve("first", 20, keys + "keep_state = true")
+    shutil.copytree(ROOT / "crates/flood/tests/fixtures/kept-subgrid", "of-0.6.0")
+    whole, second, upgraded = (
+        cells(solve("out", 40, keys + more) / "max_depth.tif")
+        for more in ("", 'continue_from = "first"', 'continue_from = "of-0.6.0"')
+    )
+    assert (second == whole).all()
+    assert upgraded == pytest.approx(whole, abs=0.005)

@@ -19,7 +19,6 @@ const LEANING_FACES: usize = 64;
 pub struct Span {
     soffit_m: f64,
     form_loss: f32,
-    sills_m: [f32; 8],
     /// The height that water spills over.
     pub deck_m: f64,
     /// Its length there, over the side of a cell.
@@ -39,15 +38,7 @@ impl Span {
         let stair = near.filter_map(|place| bridge.faces.get(place)).find(|stair| stair.is_south != face.is_south);
         let lean = if stair.is_none_or(|stair| stair.is_rightward == face.is_rightward) { 1.0 } else { -1.0 };
         let is_narrow = share.road_m.is_some() && share.part < 1.0;
-        Self {
-            soffit_m,
-            form_loss: form_loss as f32,
-            sills_m: share.sills_m,
-            deck_m,
-            length: share.part * length,
-            is_narrow,
-            lean,
-        }
+        Self { soffit_m, form_loss: form_loss as f32, deck_m, length: share.part * length, is_narrow, lean }
     }
 
     /// A face's velocity after the piers have slowed it for some time, which is `s_m` seconds for each metre of a cell's side.
@@ -67,10 +58,7 @@ impl Span {
     }
 
     /// The opening under pressure, along some `length` of the bridge, over the side of a cell.
-    ///
-    /// A sub-grid `strip`, by its rank and its height, may count higher ground on the way to it. The opening doesn't.
-    pub fn orifice(&self, approach: &Approach, strip: (usize, f64), length: f64) -> Orifice {
-        let ground_m = strip.1.min(self.sills_m[strip.0].into());
+    pub fn orifice(&self, approach: &Approach, ground_m: f64, length: f64) -> Orifice {
         let open_m = (self.soffit_m - ground_m).max(0.0);
         let head_m = (approach.square_energy_m() - ground_m - 0.5 * open_m).max(0.0);
         Orifice {

@@ -224,8 +224,8 @@ impl Crest {
             approach.keep_course(self.length, crosswise_m_s, most)
         });
         let mut under = Orifice::default();
-        for (span, strip) in self.span.iter().cycle().zip(strips_m.clone().enumerate()) {
-            let Orifice { drowned_m, free_m2_s } = span.orifice(&approach, strip, span.length * each * gain);
+        for (span, strip_m) in self.span.iter().cycle().zip(strips_m.clone()) {
+            let Orifice { drowned_m, free_m2_s } = span.orifice(&approach, strip_m, span.length * each * gain);
             under = Orifice { drowned_m: under.drowned_m + drowned_m, free_m2_s: under.free_m2_s + free_m2_s };
         }
         let flux = approach.discharge_m2_s(crests.clone().flat_map(on_strips), under) as f32 * spread;

@@ -1,15 +1,14 @@
 //! Laying a bridge on the faces, so that no water gets between it and the lines that it meets, and so that its opening
 //! between them is as wide as its line is long.
 
-use std::fmt;
 use std::ops::Range;
 
 use super::faces::Face;
 use super::joints::{self, MEET};
 use super::plane::{Point, ahead, crossing, distance, foot, nearest};
+use crate::Result;
 use crate::scenario::Scenario;
 use crate::scenario::document::{Document, Keys, title};
-use crate::{Pixels, Result, Window};
 
 /// A weir goes on from a bridge, as its road, if the cosine of the angle between them is over this.
 const IN_LINE: f64 = 0.7;
@@ -17,7 +16,7 @@ const IN_LINE: f64 = 0.7;
 const GAP_MOVES: f64 = 1.5;
 
 /// How much of one of its faces a bridge has.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub struct Share {
     /// Its length there, over the face's.
     pub part: f64,
@@ -25,21 +24,11 @@ pub struct Share {
     pub road_m: Option<f64>,
     /// The place in the scenario of a weir that has this face too, and leaves that part to the bridge.
     pub taken_from: Option<usize>,
-    /// On sub-grid terrain, the heights of the pixels' sills along the face, the lowest first. Any others are nodata.
-    pub sills_m: [f32; 8],
-}
-
-/// Kept states hold a hash of this text, so it leaves out what follows from the terrain.
-impl fmt::Debug for Share {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut out = out.debug_struct("Share");
-        out.field("part", &self.part).field("road_m", &self.road_m).field("taken_from", &self.taken_from).finish()
-    }
 }
 
 impl Share {
     /// All of the face.
-    pub const WHOLE: Share = Share { part: 1.0, road_m: None, taken_from: None, sills_m: [Pixels::NODATA; _] };
+    pub const WHOLE: Share = Share { part: 1.0, road_m: None, taken_from: None };
 }
 
 /// A bridge's faces, in the order of its line.
@@ -87,19 +76,7 @@ impl Scenario {
         let mut span = self.between_abutments(&line, abutments)?;
         self.cover_gaps(&mut span, length);
         self.reach_walls(&mut span, soffit_m)?;
-        self.sound_pixels(&mut span)?;
         Ok(Ok(span))
-    }
-
-    /// Finds each face's [sills](Share::sills_m).
-    fn sound_pixels(&self, span: &mut Span) -> Result<()> {
-        let Some(subgrid) = &self.subgrid else { return Ok(()) };
-        for (face, Share { sills_m, .. }) in span {
-            let passes = subgrid.passes(Window { row: face.row, col: face.col, rows: 2, cols: 2 })?;
-            sills_m.iter_mut().zip(passes.sills(0, face.is_south)).for_each(|(sill_m, found_m)| *sill_m = found_m);
-            sills_m.sort_by(f32::total_cmp);
-        }
-        Ok(())
     }
 
     /// Takes an end of a bridge's line onto what it meets.
@@ -169,7 +146,7 @@ impl Scenario {
                 }
                 face.is_rightward ^= its == end;
                 beyond_m[end] += face.length_m;
-                span.push((face, Share { part: 1.0, road_m: Some(road_m), taken_from: Some(weir), ..Share::WHOLE }));
+                span.push((face, Share { part: 1.0, road_m: Some(road_m), taken_from: Some(weir) }));
             }
         }
         for (abutment, mut beyond_m) in abutments.into_iter().zip(beyond_m) {
@@ -227,7 +204,7 @@ impl Scenario {
         for (weir, gap_m) in gaps.filter(|(_, gap_m)| gap_m.end - gap_m.start <= (length + MEET) * cell_m) {
             let open = |(face, along_m, crest_m): (Face, Range<f64>, f64)| {
                 let part = (along_m.end.min(gap_m.end) - along_m.start.max(gap_m.start)) / face.length_m;
-                let share = Share { part, road_m: (part < 1.0 - 1e-6).then_some(crest_m), ..Share::WHOLE };
+                let share = Share { part, road_m: (part < 1.0 - 1e-6).then_some(crest_m), taken_from: None };
                 (part > 1e-6).then(|| (face, share, span.iter().position(|(own, _)| own.between() == face.between())))
             };
             let gap = Vec::from_iter(self.weirs[*weir].crests().filter_map(open));

@@ -62,14 +62,9 @@ impl Pixels {
 
     /// Of passes, the level from which water crosses a cell's east or south face.
     pub fn sill(&self, cell: usize, is_south: bool) -> f32 {
-        self.sills(cell, is_south).fold(Self::NODATA, f32::min)
-    }
-
-    /// The same for each pair of pixels along that face.
-    pub(crate) fn sills(&self, cell: usize, is_south: bool) -> impl Iterator<Item = f32> {
         let [next, along, across] = if is_south { [self.cols, self.side, 1] } else { [1, 1, self.side] };
         let (before, after) = (&self.of(cell)[(self.side - 1) * along..], self.of(cell + next));
-        (0..self.side).map(move |line| before[line * across].max(after[line * across]))
+        (0..self.side).map(|line| before[line * across].max(after[line * across])).fold(Self::NODATA, f32::min)
     }
 
     /// The place of a cell's lowest pixel.
