@@ -1,7 +1,6 @@
 """Terrains whose meaning is in doubt: undeclared zeros, arrays that may be upside down, and ground that changes."""
 
 import importlib
-from itertools import product
 from pathlib import Path
 
 import numpy as np
