@@ -201,3 +201,15 @@ fn a_node_that_is_cut_off_from_the_inputs_tries_other_machines_for_one_stall_tim
         stage.wait(400);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_damaged_copy_that_parts_the_walks_is_named() {
+    let mut stage = saved(true);
+    for node in [0, 1] {
+        stage.say(node, Report::Marks(vec![Mark { position: 70, hash: node.into(), what: "task 70".into() }]));
+    }
+    stage.say(1, Report::Spoilt("m1's copy of rain.csv is damaged".into()));
+    assert_eq!(stage.view().state, State::Failed);
+    assert!(stage.view().error.unwrap().contains("rain.csv"), "known issue");
+}
