@@ -7,3 +7,5 @@
 **Fix.** It holds the drain up until the file has two sound copies, or its run is removed. The drain names the run.
 
 **Test.** `a_machine_with_a_damaged_copy_that_may_mend_another_is_not_empty`.
+
+If both holders drained, neither was asked to mend, and the drain never ended. `Leader::mend` now asks them first: `two_damaged_copies_mend_each_other_while_both_machines_drain`.

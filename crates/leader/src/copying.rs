@@ -171,7 +171,7 @@ impl Leader {
             (homes, if matches!(want, Want::On(_)) { Spread { zones: 0, ..spread } } else { spread })
         });
         let damaged = self.live.lock().with_damaged(blob);
-        if self.live.lock().sources(blob).is_empty() {
+        if damaged.len() > 1 {
             // Only a machine with a damaged copy can mend, and one that drains is no home.
             let menders = self.with(|live, _| Vec::from_iter(damaged.iter().flat_map(|&id| live.session(id).cloned())));
             let _ = self.hold(blob, &menders, Spread { machines: 1, zones: 0 }, &[]).await;

@@ -304,3 +304,37 @@ fn known_issue_an_emptied_founder_that_nobody_answers_shows_no_empty_cluster() {
     let listed = founded_beside_survivors(&scene).ask("ana", "ps --patience 60");
     assert_ne!(listed.code, Some(0), "known issue: a second cluster answers");
 }
+
+#[test]
+fn two_damaged_copies_mend_each_other_while_both_machines_drain() {
+    let (scene, list) = (Scene::new(), List::ring(1, 1 << 16, 1));
+    let cluster = StandIn::founded(&scene, 5, "--cores 1");
+    cluster.ask("ana", &format!("submit --nodes 1 --dump --wait {}", scene.tasks(&list))).says(0, &[]);
+    let part = parts(&cluster).pop_first().unwrap();
+    let both = holders(&cluster, &part);
+    for &machine in &both {
+        let path = cluster.machines[machine].dir.join("files/v1").join(&part);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[10_000 * (machine + 1)] ^= 1;
+        fs::write(scene.path("rotten"), bytes).and_then(|()| fs::rename(scene.path("rotten"), path)).unwrap();
+    }
+    let drain = |machine| Run::start(&scene, cluster.command("admin", &format!("cluster drain m{machine}")));
+    Vec::from_iter(both.iter().map(drain)).into_iter().for_each(|drain| _ = drain.wait().says(0, &[]));
+    cluster.kill(&both);
+    cluster.ask("ana", "fetch 1 --out out").right(&list);
+}
+
+#[test]
+fn a_run_of_an_old_registry_takes_its_results_from_its_store() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 3");
+    let (list, _) = crate::resume::start(&scene, &cluster, "--nodes 3 --store store");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    with_registries(&mut cluster, BACK_UP);
+    cluster.ask("ana", "resume 1").says(0, &[]);
+    crate::resume::finish(&scene, &cluster, &list);
+    let has_saves = || cluster.machines.iter().any(|machine| machine.dir.join("runs/1").exists());
+    wait_for("the saves to go", || (!has_saves()).then_some(()));
+    with_registries(&mut cluster, PUT_BACK);
+    cluster.ask("ana", "resume 1 --out out").right(&list).says(0, &["fetching the work"]);
+}
