@@ -294,3 +294,19 @@ def test_a_module_runs_in_place_of_the_bytecode_of_one_with_its_size_and_time(sc
         Path("settings.py").write_text(f"RATE = {rate}")
         os.utime("settings.py", (1e9, 1e9))
         assert scene.run("--nodes", 1, script).report["rate"] == rate
+
+
+def test_a_resume_does_not_mix_the_data_of_two_builds_of_a_package(scene, script):
+    site = Path(os.environ["PYTHONPATH"])
+
+    def build(table):
+        install(site, 1, "1.0")
+        (site / "table.csv").write_bytes(table)
+        digest = urlsafe_b64encode(sha256(table).digest()).decode().rstrip("=")
+        (site / "friction-0.dist-info/RECORD").write_text(f"friction.py,,\ntable.csv,sha256={digest},\n")
+        (site / "friction-0.dist-info/direct_url.json").write_text('{"dir_info": {}}')
+
+    build(b"1")
+    interrupt_locally(scene, script)
+    build(b"2")
+    assert "has friction 1.0 with hash" in scene.command(*RUN, script, code=1)

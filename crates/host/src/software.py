@@ -58,11 +58,12 @@ def installers(module: str) -> list[metadata.Distribution]:
 
 
 def unreleased_code(distribution: metadata.Distribution) -> list[Path]:
-    """The files that its version doesn't vouch for: those replaced, or all the code if it came from no index."""
+    """The files that its version doesn't vouch for: those replaced, or all if it came from no index."""
     is_a_build = distribution.read_text("direct_url.json") is not None
     # No two compilations give the same file, so there the builder's hash of the machine code stands for it.
     is_a_wheel = '.whl"' in (distribution.read_text("direct_url.json") or "")
-    is_compiled_here = distribution.metadata["Name"] in SOURCES and not is_a_wheel
+    is_pinned = distribution.metadata["Name"] in SOURCES
+    is_compiled_here = is_pinned and not is_a_wheel
     found = []
     for listed in sorted(distribution.files or []):
         file = Path(str(listed.locate()))
@@ -70,7 +71,8 @@ def unreleased_code(distribution: metadata.Distribution) -> list[Path]:
         is_data = listed.hash and file.suffix != ".pyc" and not listed.parts[0].endswith(".dist-info")
         if listed.parts[0] == ".." or not (is_code or is_data) or not file.is_file():
             continue
-        if (is_a_build and is_code) or not is_as_listed(file, listed.hash):
+        is_vouched = not is_a_build or (not is_code and is_pinned)
+        if not is_vouched or not is_as_listed(file, listed.hash):
             found.append(file)
     return found
 
