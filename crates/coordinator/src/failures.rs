@@ -24,6 +24,8 @@ pub(crate) struct Failures {
     counts: BTreeMap<NodeId, u32>,
     /// When a node was first unable to go on where it was, since then.
     broken_since: Option<Time>,
+    /// For each node that can't go on, and has got no further since: when that began, when it last said so, and how often.
+    stuck: BTreeMap<NodeId, (Time, Time, u32)>,
     /// How the node that ended last did so, and its last line of output, if it had any.
     last_exit: Option<(String, String)>,
 }
@@ -37,6 +39,7 @@ impl Failures {
             *most = tasks_done;
             self.counts.clear();
             self.broken_since = None;
+            self.stuck.remove(&node);
         }
         is_further
     }
@@ -91,6 +94,15 @@ impl Failures {
     /// The node can't go on where it is. The second time in a row, another machine's disk is tried.
     pub fn broken(&mut self, run: &mut Run, node: NodeId, error: &str) {
         run.log(format!("{} can't go on: {error}", run.describe(node)));
+        // Other nodes may get further without this one for hours, which clears its count each time.
+        let now = run.now();
+        let streak = self.stuck.get(&node).filter(|&&(_, last, _)| now < last + run.config.patience);
+        let (since, times) = streak.map_or((now, 1), |&(since, _, times)| (since, times + 1));
+        self.stuck.insert(node, (since, now, times));
+        if run.is_in_layout(node) && times > 2 * run.config.restart_limit && now > since + 2 * run.config.stall_timeout
+        {
+            return fail_for_node(run, format!("{} can't go on anywhere. The last time: {error}", run.describe(node)));
+        }
         self.restart_or_move(run, node, error);
     }
 

@@ -122,6 +122,20 @@ fn a_resumed_run_does_without_a_folder_in_which_no_node_can_start() {
 }
 
 #[test]
+fn a_node_that_no_disk_takes_fails_the_run_although_another_gets_further() {
+    let mut stage = Stage::new(2, 3, |config| config.stall_timeout = std::time::Duration::from_secs(5));
+    stage.save(5);
+    for tasks in 100..130 {
+        if stage.view().state != State::Failed {
+            stage.set(0, |status| status.counters.tasks_done = tasks);
+            stage.say(1, Report::Broken("the disk is full".into()));
+            stage.wait(1);
+        }
+    }
+    stage.assert_failed(1, &["node 1", "the disk is full"]);
+}
+
+#[test]
 fn a_node_gets_past_any_number_of_full_disks_to_one_with_room() {
     let mut stage = Stage::new(2, 2, |_| {});
     stage.save(5);
