@@ -4,8 +4,8 @@
 
 **Cause.** [The guard](bug-upgrade-mixed-two-releases-halos.md) knew only releases before 0.6.0, and only the registry had it.
 
-**Fix.** A script's software, which every resume and every store compares, has a line for Ledgerline's own module.
+**Fix.** A script's software, which every resume and every store compares, has one more line if its own sources have pure kernels. At first every script got it, which refused sound saves.
 
-**Cost.** Scripts that 0.6.0 computed rightly must start again too.
+**Cost.** Such scripts must start again even if 0.6.0 computed them rightly. Pure kernels in installed packages are not seen.
 
-**Test.** `a_scripts_saves_of_0_6_0_are_refused_although_its_packages_are_the_same`.
+**Test.** `saves_of_0_6_0_are_refused_if_the_script_has_pure_kernels`, and `an_ordinary_scripts_saves_of_0_6_0_are_not_refused`.

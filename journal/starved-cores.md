@@ -19,6 +19,8 @@ Hundreds of agents on a few cores lost their leader again and again, and healthy
 | The load average | It knows nothing of affinity or of a cgroup's quota |
 | **The kernel's count of the main thread's waits for a core** | chosen. Up to a mean of 15 ms a turn, nothing changes |
 
+A queue of over 200 runs on 150 agents, once let go, cost four more leaders in 20 s before, and none after. Four healthy agents were still given up for a while.
+
 The first try told openraft at every look whether it may hold an election. That call wakes it, which caused the next look, so every agent spun.
 
 **Costs.** An agent has one more thread. A starved cluster takes up to a minute to notice a real loss. A leader that is cut off steps down after 4 s, where a request used to end it after 1.2 s.

@@ -20,6 +20,17 @@ in every request. A log *lacks* it if its own last such entry is earlier.
 | A flag of its own for giving work up | `--trust-disk` already meant that for a lost majority. It gives nothing up while any voter or seed is silent |
 | Stop an image that has confirmed work too | A machine that was off for a month would stop a cluster that was restored on purpose, and no log could hold both. A client is told once, by a refusal |
 
+## What a model testing this found
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After a lost majority, one `--trust-disk` left no leader if the survivor lagged | Only the flagged member could give work up, and a member didn't notice that its own election had skipped the work | Any member's flag counts, and a member that lacks work looks again twice a second |
+| A restore drill elsewhere made its user's next command stop the healthy cluster | The copy's term is the clock's second, and so later | A history that booted while this member ran is a copy. Only its client is told |
+| A restart of the agents forgot what a client had shown | It was only in memory | An agent that has no leader stores it |
+| After an `rm`, a client isn't told that its run's number is another's | The entry is purged, so the log can't tell | **Open.** Snapshots would have to keep where each term ended |
+
+If the healthy cluster's leader has restarted since a drill, it looks just like a restored one, and stops. `--trust-disk` then loses nothing of its own.
+
 ## Costs
 
 Restoring all voters now needs `--trust-disk` once, if anyone remembers later work. A command makes one more round trip, and writes 100 bytes. A heartbeat is up to 50 bytes longer after

@@ -17,6 +17,7 @@ use ledgerline_host::disk::{self, blocking};
 use ledgerline_raft::Group;
 use ledgerline_registry::Registry;
 use ledgerline_registry::session::{self, Down, FRAME_BYTES, HEARTBEAT, Hello, Up, Verdict};
+use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::link::Service;
 use ledgerline_wire::starvation;
 use tokio::sync::{Notify, mpsc};
@@ -76,10 +77,14 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
     }
 }
 
-async fn find_leader(agent: &Agent) -> SocketAddr {
+async fn find_leader(agent: &Arc<Agent>) -> SocketAddr {
+    // If a client has stopped the registry, a restart must not undo that.
+    let keep_evidence = || bear_witness(agent, agent.group.borrow().as_ref().and_then(Group::witnessed));
+    keep_evidence();
     let mut introductions = JoinSet::new();
     let mut review = |search: &Search| {
         log(format_args!("still looking for the leader: {}", search.trouble));
+        keep_evidence();
         let Memory { cluster, voters } = agent.memory.borrow().clone();
         if cluster.is_some() {
             // Silence proves nothing about a disk. It is far more often a switch or a power cut.
@@ -177,10 +182,7 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         }
         Down::Confirmed(confirmed) => {
             agent.group.borrow().iter().for_each(|group| _ = group.witness(confirmed));
-            if agent.witness.hear(confirmed) {
-                let agent = agent.clone();
-                tokio::task::spawn_blocking(move || agent.witness.store());
-            }
+            bear_witness(agent, Some(confirmed));
         }
         Down::Open(run, opening) => runs.open(run, opening),
         Down::Command(run, command) => runs.obey(run, &command),
@@ -196,6 +198,13 @@ async fn obey(agent: &Arc<Agent>, runs: &Arc<Runs>, up: &mpsc::UnboundedSender<U
         Down::Ask(number, ask) => runs.answer(ask, up.clone(), number),
         Down::Revoked(revoked) => agent.revoked.set(revoked),
         Down::Released => agent.notice.released.notify_one(),
+    }
+}
+
+fn bear_witness(agent: &Arc<Agent>, confirmed: Option<Confirmation>) {
+    if confirmed.is_some_and(|it| agent.witness.hear(it)) {
+        let agent = agent.clone();
+        tokio::task::spawn_blocking(move || agent.witness.store());
     }
 }
 

@@ -9,14 +9,13 @@ use crate::{MachineId, Process};
 const FROM: &str = " from the file ";
 /// In that line, if the machine has compiled the package.
 const COMPILED: &str = " compiled to ";
+/// The line of a script that has pure kernels. Earlier releases let those see later values of its variables.
+const PURE: &str = "pure kernels as of 0.6.1";
 
 impl Process {
-    /// The line for Ledgerline's own module. A release that changes any script's values must put its number here.
-    pub const OWN_MODULE: &str = "Ledgerline's module as of 0.6.1";
-
-    /// Whether work under the software of `then` may go on `now`.
+    /// Whether work under the software of `then` may go on `now`. Up to 0.6.0, no line said which file a package came from.
     pub fn is_same_software(now: &[String], then: &[String]) -> bool {
-        now == then
+        now == then || now.iter().filter(|line| !line.contains(FROM)).eq(then)
     }
 }
 
@@ -25,7 +24,7 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
     if only_copies(run, machine) || software.is_empty() || software == run.record.software {
         return;
     }
-    if run.record.software.is_empty() {
+    if run.record.software.is_empty() || Process::is_same_software(software, &run.record.software) {
         run.record.software = software.to_vec();
         return;
     }
@@ -37,7 +36,7 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
 pub(crate) fn check_folder(run: &mut Run, node: NodeId) {
     let Some((process, machine)) = run.nodes[node].process.clone().zip(run.machine_of(node)) else { return };
     let (now, then) = (&process.software, &process.software_of_folder);
-    if !only_copies(run, machine) && !now.is_empty() && !then.is_empty() && now != then {
+    if !only_copies(run, machine) && !now.is_empty() && !then.is_empty() && !Process::is_same_software(now, then) {
         refuse(run, machine, now, then);
     }
 }
@@ -48,9 +47,9 @@ fn only_copies(run: &Run, machine: MachineId) -> bool {
 }
 
 fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[String]) {
-    let has_ours = |lines: &[String]| lines.iter().any(|line| line == Process::OWN_MODULE);
+    let has_ours = |lines: &[String]| lines.iter().any(|line| line == PURE);
     if has_ours(software) && !has_ours(first) {
-        let why = "this script began under another release, whose Python module can give other values, and a result \
+        let why = "this script began under another release, whose pure kernels can give other values, and a result \
                    could mix the two. Its saves are kept: run or submit the script again, from the start";
         return run.fail(why.into());
     }
@@ -69,4 +68,17 @@ fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[Strin
          machine the same environment, and either restore the run's first one or start anew{advice}",
         run.hosts.name_of(machine)
     ));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_that_names_no_files_is_held_only_to_its_versions() {
+        let now = ["drag 1.0", "drag from the file 6e1b"].map(String::from);
+        assert!(Process::is_same_software(&now, &now[..1]));
+        assert!(!Process::is_same_software(&now, &["drag 0.9".into()]));
+        assert!(!Process::is_same_software(&now, &["drag 1.0".into(), "drag from the file 960b".into()]));
+    }
 }

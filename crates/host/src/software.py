@@ -119,6 +119,8 @@ def describe(files: list[str]) -> dict[str, str]:
         found[f"{name} from the file"] = f"{SOURCES[name]} with {compiled} compiled modules"
     # Its own releases say whether they can go on from a save.
     found.pop("ledgerline", None)
+    if any(re.search(rb"\bpure\s*=(?!\s*False\b)", Path(file).read_bytes()) for file in files):
+        found["pure kernels"] = "as of 0.6.1"
     return found
 
 

@@ -4,7 +4,6 @@ use std::io;
 use std::path::Path;
 use std::process::Stdio;
 
-use ledgerline_coordinator::Process;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -51,8 +50,7 @@ impl Software {
             return Err(io::Error::other(format!("its Python can't list its packages ({}): {why}", said.status)));
         }
         let text = String::from_utf8_lossy(&said.stdout);
-        let mut lines = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("uses ")).map(String::from));
-        lines.push(Process::OWN_MODULE.into());
+        let lines = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("uses ")).map(String::from));
         *latest = Some((Instant::now(), lines.clone()));
         Ok(lines)
     }

@@ -58,6 +58,8 @@ pub(crate) struct Summary {
     pub evidence: Evidence,
     /// Whether it has taken a lost disk's place on the admin's word, and has seen no leader since.
     pub stands_in: bool,
+    /// See [`Config::trust_disk`](crate::Config::trust_disk).
+    pub has_admins_word: bool,
 }
 
 pub(crate) fn random_id() -> io::Result<RaftId> {

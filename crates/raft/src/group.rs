@@ -136,6 +136,27 @@ impl<M: Machine> Group<M> {
         self.local.disk.has_lost(confirmation)
     }
 
+    /// Whether it comes from voters that have all booted while this member ran, and so from a copy of the group.
+    pub fn is_of_a_copy(&self, Confirmation { group, entry: ((term, _), _), .. }: Confirmation) -> bool {
+        self.local.disk.group() == Some(group) && term > self.local.opened.max(self.local.status.borrow().term)
+    }
+
+    /// The last confirmation that it has been shown, by anyone.
+    pub fn witnessed(&self) -> Option<Confirmation> {
+        self.local.network.owed()
+    }
+
+    /// Whether one of these `voters` shows a log that has all of this member's history.
+    pub async fn is_superseded_by(&self, voters: &[SocketAddr]) -> bool {
+        let others = voters.iter().filter(|&&it| it != self.local.config.address);
+        let answers = join_all(others.map(|&it| self.local.network.ask(it))).await;
+        let own = self.local.disk.summary();
+        answers
+            .iter()
+            .flatten()
+            .any(|it| it.group == own.group && it.lineage.is_kin_of(&own.lineage) && it.end >= own.end)
+    }
+
     /// The agents whose members have called this one, and its [hints](Config::hints).
     pub fn contacts(&self) -> Vec<SocketAddr> {
         self.local.network.contacts.lock().iter().copied().collect()

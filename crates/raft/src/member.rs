@@ -19,11 +19,11 @@ use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::disk::{Disk, Trust, random_id};
+use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::log::Log;
 use crate::machine::Replica;
 use crate::network::{MESSAGE_LIMIT, Network, Refusal, Request, Rpc};
-use crate::recovery::{Answers, RETRY, Recovery};
+use crate::recovery::{Answers, RETRY, Recovery, term_of_the_clock};
 use crate::{Config, Encoded, Error, Machine, Member, RaftId, Snapshot, Status, Types};
 
 /// After this long without word from its leader or its majority, a member says that it knows no leader.
@@ -43,6 +43,8 @@ pub(crate) struct Local<M: Machine> {
     pub running: watch::Sender<Option<(Raft<M>, Replica<M>)>>,
     pub status: watch::Sender<Status>,
     pub changing_voters: Mutex<()>,
+    /// The [`term_of_the_clock`] when it was opened.
+    pub opened: u64,
 }
 
 /// What a member stops Raft for.
@@ -84,6 +86,7 @@ impl<M: Machine> Local<M> {
             running: watch::Sender::new(None),
             status: watch::Sender::default(),
             changing_voters: Mutex::default(),
+            opened: term_of_the_clock(),
             config,
             disk,
         }
@@ -334,7 +337,10 @@ impl<M: Machine> Local<M> {
             let is_kin = self.network.compare(&lineage, evidence);
             match request {
                 Request::Probe(_) => reply(&mut link, Some(())).await?,
-                Request::Summary => reply(&mut link, Some(self.network.summary())).await?,
+                Request::Summary => {
+                    let summary = Summary { has_admins_word: self.config.trust_disk, ..self.network.summary() };
+                    reply(&mut link, Some(summary)).await?
+                }
                 Request::Log => reply(&mut link, Some(self.disk.log())).await?,
                 Request::Raft { machine, group, .. } if machine != self.config.id || !self.disk.join(group) => {
                     return Err(io::Error::other("the request is for another machine, or another group"));

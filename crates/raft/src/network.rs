@@ -167,6 +167,8 @@ impl Network {
             tokio::select! {
                 _ = truer.changed() => {}
                 _ = evidence.changed() => {}
+                // Its own log may be the next to change, as when it is elected.
+                () = tokio::time::sleep(Duration::from_millis(500)), if own.lacks(owed) => {}
             }
         }
     }

@@ -30,6 +30,11 @@ const LISTEN: Duration = Duration::from_secs(1);
 const FOLLOW_EVERY: Duration = Duration::from_secs(5);
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
 
+/// The term with which voters go on if none of their disks is proven.
+pub(crate) fn term_of_the_clock() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
 /// Each machine's answer.
 type Heard = BTreeMap<u64, (SocketAddr, Summary)>;
 
@@ -74,11 +79,7 @@ impl Recovery<'_> {
         let (mut last_verdict, mut since, mut explained) = (Verdict::Wait, Instant::now(), false);
         loop {
             let answers = self.ask().await;
-            if self.config.trust_disk
-                && answers.lack_work()
-                && answers.all_members_answered()
-                && answers.silent.is_empty()
-            {
+            if answers.may_give_up(self.config.trust_disk) {
                 say("no disk has the last work that the registry confirmed. It is given up, as --trust-disk says");
                 self.network.evidence.send_modify(|evidence| evidence.given_up = answers.owed);
                 continue;
@@ -185,7 +186,7 @@ impl Recovery<'_> {
         }
         if answers.heard.values().all(|(_, it)| it.trust != Trust::Proven || it.membership.is_none()) {
             // If all these disks are old, the terms after theirs have been used, and two entries must never share an id.
-            votes.push(Some(Vote::new(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), id)));
+            votes.push(Some(Vote::new(term_of_the_clock(), id)));
         }
         // Later work must come after what is given up.
         votes.push(self.network.evidence.borrow().given_up.map(|it| Vote::new(it.entry.0.0, id)));
@@ -269,6 +270,13 @@ impl Answers {
     /// Whether confirmed work is on none of the disks to go on from.
     fn lack_work(&self) -> bool {
         self.best().is_some_and(|(_, best)| best.lineage.lacks(self.owed))
+    }
+
+    /// Whether there is such work, nobody is left to wait for, and the admin has given some member the word.
+    fn may_give_up(&self, trust_disk: bool) -> bool {
+        let mut members = self.membership.nodes().filter_map(|(_, member)| self.heard.get(&member.id));
+        let has_word = trust_disk || members.any(|(_, it)| it.has_admins_word);
+        has_word && self.lack_work() && self.all_members_answered() && self.silent.is_empty()
     }
 
     /// Why the member waits, and what ends that.

@@ -64,12 +64,17 @@ fn forgetful_of_a_run(scene: &Scene) -> StandIn<'_> {
 fn a_client_stops_a_restored_cluster_that_lacks_its_run() {
     let scene = Scene::new();
     let mut cluster = forgetful_of_a_run(&scene);
-    let _asks = Run::start(&scene, {
+    let asks = Run::start(&scene, {
         let mut command = cluster.command("ana", "ps");
         command.env("XDG_STATE_HOME", scene.path("home/.local/state"));
         command
     });
     (0..3).for_each(|machine| cluster.until_said(machine, "gone back in time"));
+    cluster.kill(&[0, 1, 2]);
+    drop(asks);
+    (0..3).for_each(|machine| cluster.restart(machine));
+    let before = cluster.logged().matches("gone back in time").count();
+    wait_for("it to stop again", || (cluster.logged().matches("gone back in time").count() > before).then_some(()));
     cluster.ask("ben", "ps --patience 1").says(1, &[]);
 }
 
@@ -80,6 +85,29 @@ fn a_client_is_told_once_if_its_runs_number_has_been_given_out_again() {
     assert_eq!(cluster.json("ben", &format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 3)))), 1);
     at_home(&scene, cluster.command("ana", "wait 1")).says(2, &["gone back in time", "another run's"]);
     at_home(&scene, cluster.command("ana", "ps")).says(0, &["ben"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_users_rm_spares_a_lost_run_of_the_same_number() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "");
+    let submit = |steps| format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(2, 64, steps)));
+    back_up(&scene, &mut cluster, &[0, 1]);
+    cluster.ask("ben", &submit(2)).says(0, &[]);
+    let list = scene.path("cluster/m1/logs/1/packing-list");
+    wait_for("its packing list", || list.exists().then_some(()));
+    let bens = std::fs::read(&list).unwrap();
+    restore(&scene, &mut cluster, &[0, 1]);
+    cluster.ask("ana", &submit(3)).says(0, &[]);
+    wait_for("the new packing list", || list.exists().then_some(()));
+    // This is where a machine that was not put back keeps the list of the lost run.
+    let kept = list.with_extension("1");
+    std::fs::write(&kept, bens).unwrap();
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("her list to go", || (!list.exists()).then_some(()));
+    cluster.ask("ana", &submit(4)).says(0, &[]);
+    assert!(kept.exists(), "known issue: ben's run can't be salvaged any more");
 }
 
 #[test]

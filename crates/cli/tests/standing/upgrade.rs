@@ -66,13 +66,27 @@ fn all_saves(scene: &Scene) -> Vec<Vec<u8>> {
     Vec::from_iter(files.filter(|it| is_save(it.path())).map(|it| fs::read(it.path()).unwrap()))
 }
 
+/// A cluster whose stand-in for a Python lists the fixture's packages and `more`, and ends as soon as it is given the script.
+fn under_the_same_packages<'a>(scene: &'a Scene, more: &str) -> StandIn<'a> {
+    let list = format!(r"printf 'uses Python 3.11.7\nuses numpy 2.4.6\n{more}'");
+    scene.script("python", &format!("test $1 = -c && exec {list}; echo the script has started >&2; exit 2"));
+    StandIn::on_disks(scene, 2, &format!("LEDGERLINE_PYTHON={}", scene.path("python").display()), OPTIONS)
+}
+
 #[test]
-fn a_scripts_saves_of_0_6_0_are_refused_although_its_packages_are_the_same() {
+fn an_ordinary_scripts_saves_of_0_6_0_are_not_refused() {
+    let scene = with_disks("0.6.0/scripts.tar.gz");
+    let cluster = under_the_same_packages(&scene, "");
+    for line in ["wait 2", "resume 1 --wait"] {
+        cluster.ask("ana", line).says(1, &["the script has started"]);
+    }
+}
+
+#[test]
+fn saves_of_0_6_0_are_refused_if_the_script_has_pure_kernels() {
     let scene = with_disks("0.6.0/scripts.tar.gz");
     let before = all_saves(&scene);
-    scene.script("python", r"test $1 = -c && exec printf 'uses Python 3.11.7\nuses numpy 2.4.6\n'; exit 2");
-    let env = format!("LEDGERLINE_PYTHON={}", scene.path("python").display());
-    let cluster = StandIn::on_disks(&scene, 2, &env, OPTIONS);
+    let cluster = under_the_same_packages(&scene, "uses pure kernels as of 0.6.1");
     for line in ["wait 2", "resume 1 --wait"] {
         cluster.ask("ana", line).says(1, &["script began under another release", "submit the script again"]);
     }

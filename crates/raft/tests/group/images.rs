@@ -255,6 +255,34 @@ async fn a_voter_that_returns_is_not_overwritten_by_a_leader_that_lacks_what_it_
 }
 
 #[tokio::test]
+async fn one_word_of_the_admins_revives_a_lost_majority_whose_survivor_lacks_confirmed_work() {
+    let revives = async |voters: usize, rebooted: bool| {
+        let cluster = Cluster::new(voters, voters).await;
+        cluster.push(1).await;
+        cluster.holds(1, 1).await;
+        cluster.stop(1).await;
+        cluster.push(2).await;
+        *cluster.remembered.lock() = Some(cluster.confirmation().await);
+        join_all((0..voters).map(|id| cluster.stop(id))).await;
+        (0..voters).filter(|&id| id != 1).for_each(|id| fs::remove_file(cluster.file(id)).unwrap());
+        if rebooted {
+            cluster.reboot(1);
+        }
+        join_all((0..voters).map(|id| cluster.start_with(id, &[], id == 0))).await;
+        assert_eq!(cluster.list().await[..1], [1]);
+    };
+    tokio::join!(revives(3, false), revives(3, true), revives(5, false));
+}
+
+#[tokio::test]
+async fn an_old_image_supersedes_no_later_voters_log() {
+    let cluster = branched(1).await;
+    cluster.push(9).await;
+    cluster.start(1).await;
+    assert!(!cluster.group(1).is_superseded_by(&[cluster.member(0).address]).await);
+}
+
+#[tokio::test]
 async fn work_that_no_disk_has_is_given_up_on_the_admins_word_once_and_for_all() {
     let cluster = Cluster::new(3, 3).await;
     cluster.push(1).await;
@@ -296,4 +324,39 @@ async fn known_issue_an_old_image_that_is_vouched_for_loses_nothing() {
 #[should_panic(expected = "known issue")]
 async fn known_issue_a_restored_sole_voter_that_nobody_answers_loses_nothing() {
     assert_eq!(a_sole_voter_is_restored().await.0.list().await, [1, 2], "known issue");
+}
+
+/// A sole voter that was put back from before item 2, and has gone on with `later`.
+async fn has_gone_on_with(later: [u32; 2]) -> (Cluster, Confirmation) {
+    let cluster = Cluster::new(1, 1).await;
+    let image = fs::read(cluster.file(0)).unwrap();
+    cluster.push(2).await;
+    let confirmed = cluster.confirmation().await;
+    cluster.stop(0).await;
+    cluster.reboot(0);
+    fs::write(cluster.file(0), image).unwrap();
+    cluster.start(0).await;
+    for item in later {
+        cluster.push(item).await;
+    }
+    (cluster, confirmed)
+}
+
+#[tokio::test]
+async fn only_a_history_that_has_booted_since_this_one_is_a_copy() {
+    let (cluster, lost) = has_gone_on_with([3, 4]).await;
+    let (group, own) = (cluster.group(0), cluster.confirmation().await);
+    let drill = Confirmation { entry: ((own.by.0 + 60, 0), 0), ..own };
+    assert_eq!([lost, own, drill].map(|it| group.is_of_a_copy(it)), [false, false, true]);
+    assert!(group.has_lost(lost));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_loss_is_told_although_the_log_has_been_purged_since() {
+    const ITEM: u32 = 0x5ec2_e75e;
+    let (cluster, lost) = has_gone_on_with([ITEM, ERASE]).await;
+    let has_item = || fs::read(cluster.file(0)).unwrap().windows(4).any(|it| it == ITEM.to_be_bytes());
+    crate::support::eventually(async || (!has_item()).then_some(())).await;
+    assert!(cluster.group(0).has_lost(lost), "known issue");
 }
