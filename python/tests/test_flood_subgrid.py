@@ -1,9 +1,12 @@
 """Sub-grid cells beside banks and structures, against the same floods on the pixels."""
 
+import shutil
+
 import ledgerline as ll
 import numpy as np
 import pytest
-from floods import centres, known_issue, on_array
+from conftest import ROOT
+from floods import cells, centres, known_issue, on_array, solve, write_grid
 
 east, north = centres(48, 160, 1)
 
@@ -28,6 +31,19 @@ def test_a_culvert_draws_on_all_of_its_ditch(bank, road):
     keys = {**river(bank, bank + 6, 20, 0.005), "culvert": [culvert], "gauge": [{"name": "up", "x": 75, "y": bank + 3}]}
     fine, *coarse = (on_array(ground, 1, 400, it, **keys).readings["levels"]["up"][-1] for it in (1, 4, 8))
     assert coarse == pytest.approx([fine] * 2, abs=0.2)
+
+
+@known_issue
+def test_known_issue_a_bridge_in_a_road_that_is_narrower_than_a_subgrid_cell_passes_too_much():
+    ground = np.where((abs(east - 52) < 3) & (abs(north - 24) > 10), 10, 5)
+    keys = {
+        "initial_level_m": 7,
+        "level": [{"edge": "west", "level_m": 7.5}, {"edge": "east", "level_m": 7}],
+        "bridge": [{"line": [[51.9, 14], [51.9, 34]], "soffit_m": 6, "deck_m": 10}],
+        "output_every_s": 10,
+    }
+    fine, coarse = (on_array(ground, 1, 300, it, **keys).readings["structures"]["bridge 1"][10:] for it in (1, 8))
+    assert coarse.mean() == pytest.approx(fine.mean(), rel=0.1)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])
@@ -73,9 +89,19 @@ def test_a_channel_between_thin_walls_keeps_its_width_at_a_slant(degrees):
     assert np.median(channel(18, 44, -0.5, degrees)["depth"]) == pytest.approx(0.969, rel=0.13)
 
 
+def test_an_inflow_that_would_land_behind_the_wall_of_its_channel_is_refused():
+    with pytest.raises(ValueError, match="smaller `cell_m`"):
+        channel(18, 12, land_m=-0.5)
+    ground = 10 - 0.001 * east + np.select([abs(north - 24) < 6, abs(north - 24) < 7], [0, 4], -0.5)
+    inflow = [{"x": 50, "y": 24.5, "m3_s": 1}]
+    with pytest.raises(ValueError, match="smaller `cell_m`"):
+        on_array(ground, 1, 60, 8, inflow=inflow)
+    assert on_array(ground, 1, 60, 4, inflow=inflow).maps["max_depth"][abs(north - 24) > 6].max() == 0
+
+
 @known_issue
 def test_known_issue_a_channel_between_thin_walls_that_has_no_cell_of_its_own_is_shut():
-    assert np.median(channel(18, 12, land_m=-0.5)["depth"]) == pytest.approx(0.969, rel=0.13)
+    assert np.median(channel(22, 12, land_m=-0.5, degrees=8)["depth"]) == pytest.approx(0.969, rel=0.13)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])
@@ -87,3 +113,19 @@ def test_no_map_of_depths_is_deeper_than_the_greatest(pixels):
     for name in ["depth", *(f"depth_{time_s:06}s" for time_s in range(10, 101, 10))]:
         assert (maps[name] <= maps["max_depth"]).all()
     assert np.isfinite(maps["arrival_s"][maps["max_depth"] > 0.051]).all()
+
+
+def test_a_flood_with_no_map_of_levels_is_continued():
+    write_grid(16, 32, 1, lambda x, y: 5)
+    keys = """terrain = { files = "dem.asc", cell_m = 4, subgrid = true }
+        edges = "closed"
+        maps = ["max_depth"]
+        inflow = [{ x = 5, y = 5, m3_s = 1 }]\n"""
+    solve("first", 20, keys + "keep_state = true")
+    shutil.copytree(ROOT / "crates/flood/tests/fixtures/kept-subgrid", "of-0.6.0")
+    whole, second, upgraded = (
+        cells(solve("out", 40, keys + more) / "max_depth.tif")
+        for more in ("", 'continue_from = "first"', 'continue_from = "of-0.6.0"')
+    )
+    assert (second == whole).all()
+    assert upgraded == pytest.approx(whole, abs=0.005)

@@ -5,7 +5,7 @@ mod undeclared;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -35,7 +35,8 @@ use super::dock::Dock;
 use super::output::{self, Output};
 use super::room::{self, Workplace};
 use super::stopwatch::Stopwatch;
-use super::supply::{News, ROUTE_PATIENCE, Supply};
+use super::supply::{News, ROUTE_PATIENCE, Supply, cut_off_after};
+use super::tenants::{self, claim};
 use super::thin::Thinner;
 use super::turns::Turns;
 use super::{Agent, copies, executable, log, packing, parts, python};
@@ -312,7 +313,9 @@ impl Runs {
         // What can't be removed now is in the next inventory, and is closed again.
         let tidy = move || {
             turns.iter().for_each(Turns::close);
-            if keep != Keep::Saves {
+            if matches!(keep, Keep::Logs(secret) if tenants::set_others_aside(&dir, &logs, &secret).is_err()) {
+                return;
+            } else if keep != Keep::Saves {
                 let _ = [Some(&dir), (keep == Keep::Nothing).then_some(&logs)].map(|dir| dir.map(|it| remove_tree(it)));
                 return;
             }
@@ -444,6 +447,12 @@ impl Runs {
         newest.into_iter().for_each(|node| self.clone().note(run, Event::Report(node, Report::Note(line.clone()))));
     }
 
+    /// Tells why the nodes that wait for the run's files here can't start.
+    fn report_cut_off(self: Arc<Self>, run: RunId, why: &str) {
+        let nodes = self.state.lock().hosted.get(&run).map(|hosted| hosted.last_starts.clone()).unwrap_or_default();
+        nodes.into_values().for_each(|node| self.clone().note(run, Event::Report(node, Report::CutOff(why.into()))));
+    }
+
     /// Fetches the run's files and lays them out, once a node waits for that.
     fn prepare(self: &Arc<Self>, run: RunId, spec: Arc<Spec>, work: Work, sources: Sources, turns: Turns) -> Preparing {
         let (agent, dir, logs) = (self.agent.clone(), self.dir(run), self.logs(run));
@@ -465,7 +474,11 @@ impl Runs {
             let fetches =
                 shipped.zip(holders.into_iter().chain(std::iter::repeat(Vec::new()))).map(|(file, holders)| {
                     let (agent, runs, relay, route, blob) = (&agent, &runs, &relay, &route, file.blob);
-                    let from_holders = fetch(agent, blob, holders, spec.options.stall_timeout);
+                    let cut_off = move |why: &str| {
+                        let why = format!("{}: {why}", file.path.display());
+                        runs.upgrade().into_iter().for_each(|runs| runs.report_cut_off(run, &why));
+                    };
+                    let from_holders = fetch(agent, blob, holders, spec.options.stall_timeout, cut_off);
                     async move {
                         if blocking(move || executable::is(blob)).await
                             || !relay.fetch(blob, route, ROUTE_PATIENCE).await
@@ -543,28 +556,15 @@ fn copier() -> Exec {
     Exec::of(std::process::Command::new(format!("/proc/{}/exe", std::process::id())).arg("copy-saves"))
 }
 
-/// Marks `dir` as this run's, after clearing it of another run that had the same number. A registry that has lost its
-/// last submissions can give a number out again, and the new run must not go on from the old one's saves.
-///
-/// The mark is a folder's name, which a power loss can't tear.
-fn claim(dir: &Path, logs: &Path, secret: &[u8; 32]) -> io::Result<()> {
-    const MARK: &str = "run-";
-    let own = format!("{MARK}{}", &blake3::hash(secret).to_hex()[..32]);
-    for entry in std::fs::read_dir(dir)? {
-        let name = entry?.file_name();
-        if name.to_string_lossy().starts_with(MARK) && name != *own {
-            let mut nodes = ledgerline_host::folders(dir).into_iter();
-            nodes.try_for_each(|node| std::fs::remove_dir_all(ledgerline_host::node_dir(dir, node)))?;
-            packing::remove_all_but_lists(logs);
-            std::fs::remove_dir(dir.join(name))?;
-        }
-    }
-    create_durably(&dir.join(own))
-}
-
 /// Gets a run's file, asking the leader where it is whenever `sources` fail.
-async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience: Duration) -> Result<(), Unready> {
-    let (deadline, mut client, mut is_held) = (Instant::now() + patience, None, false);
+async fn fetch(
+    agent: &Agent,
+    blob: Blob,
+    mut sources: Vec<SocketAddr>,
+    patience: Duration,
+    cut_off: impl Fn(&str),
+) -> Result<(), Unready> {
+    let (began, mut client, mut is_held) = (Instant::now(), None, true);
     loop {
         let Err(error) = executable::fetch(&agent.store, blob, &sources).await else { return Ok(()) };
         // These two are all that sources can cause. Any other error is this machine's own.
@@ -572,18 +572,21 @@ async fn fetch(agent: &Agent, blob: Blob, mut sources: Vec<SocketAddr>, patience
             return Err(error.into());
         }
         if client.is_some() {
-            if Instant::now() > deadline {
-                let machine = &agent.config.name;
-                if is_held {
-                    return Err(Unready::Machine(format!("{machine} can't reach the machines that hold it ({error})")));
-                }
+            let machine = &agent.config.name;
+            let why = format!("{machine} can't reach the machines that hold it ({error})");
+            if is_held && began.elapsed() > cut_off_after(patience) {
+                cut_off(&why);
+            }
+            if began.elapsed() > patience && is_held {
+                return Err(Unready::Machine(why));
+            } else if began.elapsed() > patience {
                 return Err(Unready::Run(format!("{machine} could get no copy of it ({error}): {SEND_AGAIN}")));
             }
             sleep(REFETCH).await;
         } else if !sources.is_empty() {
             log(format_args!("can't fetch a file yet: {error}"));
         }
-        let client = client.get_or_insert_with(|| agent.client(patience.max(REFETCH * 10)));
+        let client = client.get_or_insert_with(|| agent.client(REFETCH * 10));
         if let Ok(Reply::Located(mut found)) = client.call(&Request::Locate(vec![blob])).await {
             if found.iter().any(|location| location.gone) {
                 return Err(Unready::Run(format!("no machine has a copy of it any more: {SEND_AGAIN}")));
