@@ -36,6 +36,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use ledgerline_api::client::Client;
 use ledgerline_api::options::{Size, random};
 use ledgerline_api::witness::Witness;
@@ -300,7 +301,12 @@ impl Agent {
             log("the disk answers again");
         }
         // The machine has left. It would never hear of the removals that erase runs' variables from its log.
+        let (group, voters) = (self.group.borrow().clone(), self.voters());
+        let is_superseded = OptionFuture::from(group.as_ref().map(|it| it.is_superseded_by(&voters))).await;
         self.close_member().await;
+        if is_superseded != Some(true) {
+            return Ok(());
+        }
         let registry = dir.join(folder::REGISTRY);
         Ok(blocking(move || remove_tree(&registry).map_err(about(&registry))).await?)
     }

@@ -68,7 +68,7 @@ fn all_saves(scene: &Scene) -> Vec<Vec<u8>> {
 
 /// A cluster whose stand-in for a Python lists the fixture's packages and `more`, and ends as soon as it is given the script.
 fn under_the_same_packages<'a>(scene: &'a Scene, more: &str) -> StandIn<'a> {
-    let list = format!(r"printf 'uses Python 3.11.7\nuses numpy 2.4.6\n{more}'");
+    let list = format!(r"printf 'uses Python 3.11.7\nuses numpy 2.4.6\nuses threadpoolctl 3.8.0\n{more}'");
     scene.script("python", &format!("test $1 = -c && exec {list}; echo the script has started >&2; exit 2"));
     StandIn::on_disks(scene, 2, &format!("LEDGERLINE_PYTHON={}", scene.path("python").display()), OPTIONS)
 }
@@ -85,12 +85,13 @@ fn an_ordinary_scripts_saves_of_0_6_0_are_not_refused() {
 #[test]
 fn saves_of_0_6_0_are_refused_if_the_script_has_pure_kernels() {
     let scene = with_disks("0.6.0/scripts.tar.gz");
-    let before = all_saves(&scene);
     let cluster = under_the_same_packages(&scene, "uses pure kernels as of 0.6.1");
     for line in ["wait 2", "resume 1 --wait"] {
         cluster.ask("ana", line).says(1, &["script began under another release", "submit the script again"]);
     }
-    assert!(all_saves(&scene) == before);
+    assert!(
+        [1, 2].iter().all(|run| cluster.json("ana", &format!("ps {run} --json"))["tasks_saved"].as_u64() >= Some(20))
+    );
 }
 
 fn scripts_are_refused_only_if_they_have_saved(release: &str) {

@@ -250,7 +250,10 @@ async fn a_voter_that_returns_is_not_overwritten_by_a_leader_that_lacks_what_it_
     cluster.push(CHORE).await;
     *cluster.remembered.lock() = Some(confirmed);
     cluster.start(0).await;
-    tokio::join!(cluster.holds(1, 2), cluster.holds(2, 2));
+    cluster.holds(1, 2).await;
+    // The true log has the last member's former address.
+    cluster.set_voters(&[0, 1, 2]).await;
+    cluster.holds(2, 2).await;
     assert_eq!(cluster.list().await, [1, 2]);
 }
 
@@ -263,7 +266,7 @@ async fn one_word_of_the_admins_revives_a_lost_majority_whose_survivor_lacks_con
         cluster.stop(1).await;
         cluster.push(2).await;
         *cluster.remembered.lock() = Some(cluster.confirmation().await);
-        join_all((0..voters).map(|id| cluster.stop(id))).await;
+        join_all((0..voters).filter(|&id| id != 1).map(|id| cluster.stop(id))).await;
         (0..voters).filter(|&id| id != 1).for_each(|id| fs::remove_file(cluster.file(id)).unwrap());
         if rebooted {
             cluster.reboot(1);
