@@ -6,4 +6,4 @@ The first guess blamed `View::seconds_left`, and the expected failure gave the c
 untrue: it divided its time by `duration_s`, and so claimed the earlier run's hours as its work. The run's expected length came of the same figure, and
 that decides whether moving tiles pays. So the flood now reports the share of its own period, and the coordinator is unchanged.
 
-**Test:** `a_continued_runs_progress_counts_from_its_own_start`, which replaces the coordinator's.
+**Test:** `a_continued_runs_progress_counts_from_its_own_start`. The coordinator's stays as a known issue, for a user's program that reports as the flood did.

@@ -6,7 +6,10 @@ A C kernel's `stdout` was a stand-in, so it differed from the pointer that `main
 ## Fix
 
 That fix asked which thread had printed. But for an ordinary Python, C or Fortran kernel the walk waits, so time tells as much. Node 0 now puts a frame before and after each such
-task, and the host gives it all bare bytes between them. Such a kernel needs no stand-in. An audit's second run needs no muting there either, since its lines have the first run's identities, and are dropped as repeats.
+task, and the host gives it all bare bytes between them. Such a kernel needs no stand-in. A child's lines in an audit's second run have the first run's identities, and are dropped as repeats.
+
+I first let that replace the muting of audits on nodes. A model testing the fix then got 8 lines for 4 tasks, since each had a time in it. So the second run has the stand-in again,
+and `test_an_audit_adds_no_line_even_if_its_text_differs` shows it.
 
 | way | outcome |
 | --- | --- |

@@ -129,6 +129,12 @@ def test_a_kernel_that_reads_what_a_library_prints_gets_it_in_an_audit_too(scene
     assert lines_of(script(scene, captures), "--sequential") == ["overtopped"] * 20
 
 
+def test_an_audit_adds_no_line_even_if_its_text_differs(scene, built):
+    text = C.replace('return puts("overtopped")', r'static int calls; return printf("call %d\n", calls++)')
+    Path("killed").touch()
+    assert len(lines_of(test_c_on_nodes.program(built, text))) == 40
+
+
 def comparing_streams(built, pure):
     """Its kernel prints only if `stdout` is what `main` saw."""
     text = C.replace("static int warn", "static FILE *own;\nstatic int warn").replace("step == 13", str(int(pure)))

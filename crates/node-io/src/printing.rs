@@ -159,8 +159,7 @@ pub(crate) fn as_task<T>(task: u64, code: Option<Foreign>, round: Round, kernel:
     if is_call {
         mark_call(true, || voice.frame(Kind::Call, &[]));
     }
-    // The host drops the lines that a call repeats.
-    let needs_stand_in = if voice.at_call { !is_call && muted.is_some() } else { code.is_some() };
+    let needs_stand_in = if voice.at_call { muted.is_some() } else { code.is_some() };
     let _stand_in = needs_stand_in.then(hooks::StandIn::new);
     let result = voice.speak(kernel);
     if is_call {

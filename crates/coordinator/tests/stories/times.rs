@@ -102,3 +102,17 @@ fn going_on_after_a_stop_is_no_recovery() {
     assert_eq!((view.state, view.tasks_saved), (State::Running, 10));
     assert_eq!(view.recoveries, 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_time_left_leaves_out_the_progress_that_a_run_began_with() {
+    let mut stage = Stage::new(1, 1, |config| config.save_every = SaveEvery::Never);
+    for done in 0..=5 {
+        stage.wait(done.min(1));
+        stage.set(0, |status| status.progress = Some(750_000 + 10_000 * done as u32));
+        stage.work(done);
+    }
+    let left = stage.view().seconds_left().unwrap();
+    assert_eq!(stage.view().fraction(), Some(0.8));
+    assert!((left - 20.0).abs() < 5.0, "known issue: {left}");
+}
