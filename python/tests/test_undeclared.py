@@ -8,7 +8,7 @@ from pathlib import Path
 
 import ledgerline as ll
 import pytest
-from conftest import COMMAND, PATIENCE, started
+from conftest import COMMAND, PATIENCE, open_bug, started
 from test_requirements import has_saved, until
 
 SCRIPT = """
@@ -168,6 +168,14 @@ def test_a_new_file_counts_beside_the_script_if_it_has_listed_that_kind(scene):
     assert "was read: b.csv. " in scene.command(*RUN, "model.py", code=2)
 
 
+def test_a_folder_that_only_another_process_has_listed_may_get_new_files(scene):
+    Path("wet").mkdir()
+    Path("wet/a.csv").write_text("1")
+    killed(scene, "Path('wet/a.csv').read_text()", meanwhile=lambda: list(Path("wet").iterdir()))
+    Path("wet/b.csv").write_text("1")
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
 AS_ZARR_WRITES = """
 import shutil, threading
 shutil.rmtree("store")
@@ -196,18 +204,46 @@ def test_an_output_folder_that_is_deleted_and_made_again_stops_no_resume(scene):
     assert "going on" in scene.command(*RUN, "model.py")
 
 
-def test_a_wrapper_hides_no_program_that_was_killed_before_its_flow(scene):
+def after_a_flow(scene, line):
+    """Runs a wrapper whose second step loads Ledgerline and runs a line, behind a pipe."""
     first = scene.script("with ll.Flow() as flow:\n    flow.export(flow.tile('first', 1))")
+    Path("model").write_text(
+        f"#!/bin/sh\n{sys.executable} {first}\n{sys.executable} -c 'import os, ledgerline; {line}' | cat"
+    )
+    Path("model").chmod(0o755)
+    words = [COMMAND, "run", "--sequential", "--out", "out", "./model"]
+    return subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
 
-    def run(second, code):
-        Path("model").write_text(
-            f"#!/bin/sh\n{sys.executable} {first}\n{sys.executable} -c 'import os, ledgerline; {second}' | cat"
-        )
-        Path("model").chmod(0o755)
-        return scene.command("run", "--sequential", "--out", "out", "./model", code=code)
 
-    assert "was killed before it had opened its flow" in run("os.kill(os.getpid(), 9)", 1)
-    run("print(1)", 0)
+def test_a_wrapper_hides_no_program_that_was_killed_before_its_flow(scene):
+    done = after_a_flow(scene, "os.kill(os.getpid(), 9)")
+    assert done.returncode == 1 and "was killed before it had opened its flow" in done.stderr
+    after_a_flow(scene, "print(1)").check_returncode()
+
+
+@open_bug
+def test_known_issue_a_last_step_that_skips_its_exit_handlers_counts_as_killed(scene):
+    assert after_a_flow(scene, "os._exit(0)").returncode == 0, "known issue"
+
+
+def test_a_resume_on_a_cluster_sees_a_turned_link_and_files_that_come_or_go(scene, monkeypatch):
+    data = Path("../data").resolve()
+    for name in "other", "gone":
+        (data / name).write_text("2")
+    (data / "latest").symlink_to("rate")
+    prelude = "for name in 'latest', 'gone', 'new':\n"
+    prelude += f"    try: Path({str(data)!r}, name).read_text()\n    except OSError: pass"
+    text = SCRIPT.format(prelude=prelude).replace('"brake"', repr(str(Path("brake").resolve())))
+    up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB", "--silence", PATIENCE
+    with started(*up) as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        scene.command("submit", "--nodes", 2, "--save-every", 0.1, scene.script(text))
+        until(lambda: has_saved(scene))
+        scene.command("cancel", 1)
+        subprocess.run("ln -sf other latest; mv gone new", shell=True, cwd=data, check=True)
+        Path("brake").rmdir()
+        assert f"{data}/gone, {data}/latest, {data}/new. " in scene.command("resume", 1, "--out", "out", code=1)
 
 
 AS_FORTRAN_LOGS = """

@@ -33,7 +33,7 @@ extern "C" fn at_load() {
         // A program may end its own workers by killing them.
         let executable = |pid| fs::read_link(format!("/proc/{pid}/exe")).ok();
         if executable(process::id()) != executable(std::os::unix::process::parent_id()) {
-            let why = "a program was killed before it had opened its flow. Put `set -e -o pipefail` in the script to see which";
+            let why = "a program was killed before it had opened its flow, or ended by `exec` or `_exit`. Let it exit normally";
             _ = fs::write(RUNNING.get_or_init(|| mark.with_extension(process::id().to_string())), why);
         }
         LOADER.store(process::id(), Relaxed);

@@ -147,7 +147,9 @@ impl Folders {
     }
 
     /// Watches one more file or folder, unless that is heard of already or doesn't count.
-    pub fn add_named(&mut self, place: &Path, around: &Surroundings) -> bool {
+    pub fn add_named(&mut self, named: &Path, around: &Surroundings) -> bool {
+        let place = &*resolved(named);
+        self.links.extend(named.ancestors().any(Path::is_symlink).then(|| (named.into(), place.into())));
         let is_new = if place.is_dir() { !self.found.contains(place) } else { place.is_file() && !self.has(place) };
         let counts =
             is_new && !around.leaves_out(place) && !place.starts_with(&around.out) && !is_read_by_others(place);
