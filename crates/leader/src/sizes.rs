@@ -23,7 +23,7 @@ const SPARE_MEMORY: u64 = 4;
 pub struct Machines {
     /// Those that are up and take work.
     pub up: Room,
-    /// Those that take work whenever they are up.
+    /// Those that take work whenever they are up, and the reclaimed ones that have yet to be replaced.
     enrolled: Room,
     memory_per_core: u64,
     /// How many machines with cores are up, and the most that any save needs.
@@ -36,7 +36,9 @@ pub struct Machines {
 impl Live {
     pub(super) fn machines(&self, registry: &Registry) -> Machines {
         let enrolled = registry.members().filter(|&(id, _)| registry.is_active(id));
-        let enrolled = Room::from_iter(enrolled.map(|(id, machine)| (id, machine.profile.size)));
+        let enrolled = Room::from_iter(
+            enrolled.map(|(id, machine)| (id, machine.profile.size)).chain(registry.forgotten_sizes.clone()),
+        );
         let memory_per_core = memory_per_core(&Vec::from_iter(enrolled.values().copied()));
         let up = self.capacity(registry);
         let with_cores = up.values().filter(|size| size.cores > 0).count() as u32;

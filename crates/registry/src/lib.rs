@@ -69,6 +69,9 @@ pub struct Registry {
     /// How many reclaimed machines have been forgotten, and have had no other come in their place.
     #[serde(default)]
     pub forgotten: usize,
+    /// What those machines offered, as far as that is known. A run may wait for their successors.
+    #[serde(default)]
+    pub forgotten_sizes: BTreeMap<MachineId, Size>,
 }
 
 /// The modelers whose credentials are no longer accepted.
@@ -251,11 +254,15 @@ impl Registry {
                 let standing = self.machines.get(&id).map(|old| old.standing).filter(|&old| old != Standing::Left);
                 let takes_a_place = profile.no_vote && profile.size.cores > 0 && !self.machines.contains_key(&id);
                 self.forgotten = self.forgotten.saturating_sub(takes_a_place.into());
+                if self.forgotten_sizes.remove(&id).is_none() && takes_a_place {
+                    self.forgotten_sizes.pop_first();
+                }
                 self.machines.insert(id, Enrolled { profile, standing: standing.unwrap_or(Standing::Active) });
             }
             Edit::Forget(id, boot) => {
                 self.machines.get(&id).filter(|machine| machine.profile.boot == boot)?;
-                self.machines.remove(&id);
+                let size = self.machines.remove(&id)?.profile.size;
+                self.forgotten_sizes.extend((size.cores > 0).then_some((id, size)));
                 self.forgotten = self.forgotten.saturating_add(1);
             }
             Edit::Stand(id, standing) => {

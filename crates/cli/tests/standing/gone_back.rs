@@ -111,6 +111,23 @@ fn known_issue_a_users_rm_spares_a_lost_run_of_the_same_number() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_that_completed_after_the_backup_is_not_called_lost() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1 --cores 1 --trust-disk");
+    let (list, _) = crate::resume::start(&scene, &cluster, "--nodes 2 --stall-timeout 5");
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    back_up(&scene, &mut cluster, &[0]);
+    crate::resume::finish(&scene, &cluster, &list);
+    cluster.kill(&[0]);
+    put_back(&scene, "image-0/registry", "cluster/m0/registry");
+    cluster.kill(&[1]);
+    [1, 0].into_iter().for_each(|machine| cluster.restart(machine));
+    let ended = cluster.ask("ana", "resume 1 --wait");
+    assert!(ended.code == Some(0) || ended.output.contains("salvage"), "known issue");
+}
+
+#[test]
 fn what_a_client_knows_of_clusters_long_gone_does_not_pile_up() {
     let (scene, folder) = (Scene::new(), "home/.local/state/ledgerline");
     std::fs::create_dir_all(scene.path(folder)).unwrap();

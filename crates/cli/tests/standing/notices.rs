@@ -191,8 +191,7 @@ fn an_agent_that_has_never_found_a_leader_stops_at_once_and_a_founder_must_vote(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_now() {
+fn a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_now() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 3, "--forget-after 0.5");
     cluster.machines[..2].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
@@ -203,5 +202,8 @@ fn known_issue_a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_
     let listed = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().len();
     wait_for("it to be forgotten", || (listed() == 2).then_some(()));
     let ended = cluster.ask("ana", &format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 2))));
-    assert!(ended.code == Some(0), "known issue: it is refused as too large for the cluster");
+    ended.says(0, &[]);
+    cluster.ask("ana", &format!("submit --nodes 1 --workers 1000 {}", scene.tasks(&List::ring(2, 64, 2)))).says(2, &[]);
+    cluster.restart(2);
+    cluster.ask("ana", "wait 1").says(0, &[]);
 }
