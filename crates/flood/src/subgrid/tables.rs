@@ -94,7 +94,7 @@ impl Form {
     /// How many there are.
     #[inline(always)]
     pub fn entries(self) -> usize {
-        self.side * (self.side + if self.has_roughness { 4 } else { 2 }) + 2
+        self.side * (self.side + if self.has_roughness { 4 } else { 2 }) + if self.side > 0 { 2 } else { 0 }
     }
 }
 
