@@ -29,7 +29,7 @@ The tests in `test_own_files.py` pass on Python 3.11, 3.12 and 3.14.
 | A `finally` stopped a monitor's thread, so the statements before it ran, and copied an earlier run's result | The script goes on only as far as statements that seem to signal a thread. That is judged by names. Those before such a statement still run |
 | An uncommitted connection in no `with` block kept the script going | Only the blocks round the flow count |
 | `sys.exit(main(parse_args()))` dropped a returned code | Only a call that takes the function's result counts |
-| A `finally` deleted good output, since `ok = True` was skipped | Such constants are assigned all the same |
+| A `finally` deleted good output, since `ok = True` was skipped | Such constants are assigned, if only prints are skipped before them. At first all were, and a `finally` then deleted a file that a skipped line was to archive |
 | A later statement caught a missing file's error itself, and still ended the script | That no longer counts as missing the results |
 | A `sys.stdout` that copies to a log failed a sequential run, once the log was closed | Python gets its own stream back |
 | A daemon thread printed a `NameError` | Its errors are dropped once the script has ended |

@@ -33,7 +33,7 @@ class Frames:
         """Whether it was stopped while a thread or a process was still at work."""
         self._later = {frame: _later_lines(frame) if stop else {} for frame in frames}
         self._are_used = {frame for frame in frames if stop and _result_goes_to_a_call(frame)}
-        self._flags = {frame: _flags(frame) for frame in frames if stop}
+        self._flags = _flags(frames) if stop else {}
         self._running: dict[types.FrameType, ast.AST] = {}
         self._has_stopped = self._was_signalled = False
         for frame in frames:
@@ -148,6 +148,8 @@ def _later_lines(frame: types.FrameType) -> dict[int, ast.AST]:
     """The lines that a `return` here would skip, each with its outermost statement or `except` clause."""
     line, later = frame.f_lineno, dict[int, ast.AST]()
     for node in nodes_around(frame.f_code, line):
+        if isinstance(node, ast.FunctionDef):
+            later.clear()
         is_ending = isinstance(node, ast.With) and line < node.body[0].lineno
         for part in () if is_ending else ast.iter_child_nodes(node):
             if isinstance(part, ast.stmt | ast.ExceptHandler) and part not in getattr(node, "finalbody", ()):
@@ -162,18 +164,31 @@ def _catches(node: ast.AST) -> bool:
     return isinstance(node, ast.Try) and bool(node.handlers)
 
 
-def _flags(frame: types.FrameType) -> dict[str, object]:
-    """What later statements such as `ok = True` would tell a `finally`, which else would see a failure."""
-    flags: dict[str, object] = {}
-    around = nodes_around(frame.f_code, frame.f_lineno)
-    tries = (node for node in around if isinstance(node, ast.Try))
-    not_taken = [part for node in around if isinstance(node, ast.If) for part in node.orelse]
-    last = max((node.finalbody[0].lineno for node in tries if node.finalbody), default=0)
-    for line, statement in sorted(_later_lines(frame).items()):
-        match None if statement in not_taken else statement:
-            case ast.Assign(targets=[ast.Name(id=name)], value=ast.Constant(value=value)) if line < last:
-                flags[name] = value
+def _flags(frames: list[types.FrameType]) -> dict[types.FrameType, dict[str, object]]:
+    """What later statements such as `ok = True` would tell a `finally`. After skipped work, they would be untrue."""
+    flags: dict[types.FrameType, dict[str, object]] = {}
+    for frame in frames:
+        around = nodes_around(frame.f_code, frame.f_lineno)
+        tries = (node for node in around if isinstance(node, ast.Try))
+        last = max((node.finalbody[0].lineno for node in tries if node.finalbody), default=0)
+        not_taken = [part for node in around if isinstance(node, ast.If) for part in node.orelse]
+        for line, statement in sorted(_later_lines(frame).items()):
+            match None if statement in not_taken else statement:
+                case ast.Assign(targets=[ast.Name(id=name)], value=ast.Constant(value=value)):
+                    flags.setdefault(frame, {}).update({name: value} if line < last else {})
+                case ast.ExceptHandler() | ast.Return(value=ast.Constant() | ast.Name() | None):
+                    pass
+                case ast.Expr(value=ast.Call(func=ast.Name(id="print"))) if _calls_in(statement) == 1:
+                    pass
+                case _:
+                    return flags
+        if _result_goes_to_a_call(frame):
+            break
     return flags
+
+
+def _calls_in(statement: ast.AST) -> int:
+    return sum(isinstance(node, ast.Call) for node in ast.walk(statement))
 
 
 def _result_goes_to_a_call(frame: types.FrameType) -> bool:

@@ -43,6 +43,8 @@ def may_signal(statement: ast.AST) -> bool:
     """Whether it looks as if it feeds a thread or a process, stops it or waits for it."""
     for node in ast.walk(statement):
         match node:
+            case ast.Call(func=ast.Attribute(attr="join", value=ast.Constant() | ast.Attribute(attr="path"))):
+                pass
             case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if _SIGNALS & {*name.lower().split("_")}:
                 return True
             case ast.Assign(value=ast.Constant(value=bool())):

@@ -175,10 +175,8 @@ ENDINGS = {
     "a block with later lines": "with Kept():\n  main()\n  try:\n    note('later')\n  finally:\n    note('later')",
     "a stack": "with contextlib.ExitStack() as stack:\n  stack.enter_context(kept())\n  main()",
     "a deaf block": "with kept():\n  with contextlib.suppress(BaseException):\n    main()\n  note('later')",
-    "a flag of success": "ok = False\ntry:\n  main()\n  note('later')\n  ok = True\n"
-    "finally:\n  note('kept' if ok else 'undone')",
     "a monitor": "threading.Thread(target=(stop := threading.Event()).wait).start()\n"
-    "try:\n  main()\n  note('later')\nfinally:\n  stop.set()\n  note('kept')",
+    "try:\n  main()\n  note(os.path.join('later'))\nfinally:\n  stop.set()\n  note('kept')",
     "a transaction in no block": "base = sqlite3.connect(':memory:')\nbase.execute('begin')\nnote('kept')\nmain()\n"
     "with contextlib.nullcontext(): note('later')",
     "a use of the result": "with kept():\n  note(main() or 'later')",
@@ -302,3 +300,20 @@ def test_known_issue_a_statement_that_runs_for_a_threads_sake_reads_earlier_resu
 def test_known_issue_a_finally_can_find_the_exit_in_exc_info(scene):
     scene.run(*ON_A_NODE, around(scene, "print()", "try:\n  main()\nfinally:\n  note(str(sys.exc_info()[0]))"))
     assert Path("gauge").read_text().split() == ["None"], "known issue"
+
+
+def flag_after(scene, in_main, in_try):
+    rest = f"ok = False\ntry:\n  main()\n  {in_try}\n  ok = True\nfinally:\n  note(ok)"
+    scene.run(*ON_A_NODE, around(scene, in_main, rest))
+    return Path("gauge").read_text().split()[-1] == "True"
+
+
+def test_a_finally_sees_a_flag_of_success_unless_work_before_it_was_skipped(scene):
+    assert flag_after(scene, "print('done')", "print('done')")
+    assert not flag_after(scene, "", "note('archived')")
+    assert not flag_after(scene, "note('archived')", "")
+
+
+@open_bug
+def test_known_issue_a_finally_misses_a_flag_of_success_after_skipped_analysis(scene):
+    assert flag_after(scene, "ll.load()", ""), "known issue"
