@@ -13,8 +13,8 @@ pub const FLAT: f64 = 1e-5;
 /// From this slope on, a river leaves at about its critical depth, so the exact slope no longer matters.
 const STEEP: f64 = 0.005;
 /// The slopes of an uneven floor agree if one is at most this many times the other.
-/// Their normal depths then differ by about a tenth at most.
-const AGREES: f64 = 1.4;
+/// Their normal depths then differ by about an eighth at most.
+const AGREES: f64 = 1.5;
 /// Those of any floor must be within this many times each other.
 const ALIKE: f64 = 2.0;
 /// The standard error of a slope goes by the floors of so many parts of its reach, since a bump spans many sections.
