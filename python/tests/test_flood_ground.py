@@ -133,9 +133,7 @@ def below_bumps(seed, height_m, cols, **slope):
     return on_array(valley[:, :cols], 10, 1800, inflow=[inflow], boundary=[outlet]).maps["depth"][:, :60]
 
 
-def test_an_outlet_on_rough_ground_is_asked_for_its_slope():
-    with pytest.raises(ValueError, match="Add the river's slope"):
-        below_bumps(9, 1, 60)
+def test_an_outlet_on_rough_ground_is_right_with_a_stated_slope():
     assert abs(below_bumps(9, 1, 60, slope=0.004) - below_bumps(9, 1, 90, slope=0.004)).max() < 0.03
 
 
@@ -145,8 +143,9 @@ def test_an_outlet_below_small_bumps_needs_no_slope():
 
 
 @known_issue
-def test_known_issue_rough_ground_misleads_an_outlet_with_no_slope():
-    assert abs(below_bumps(28, 1, 60) - below_bumps(28, 1, 60, slope=0.004)).max() < 0.03
+@pytest.mark.parametrize("seed", [9, 28])
+def test_known_issue_rough_ground_misleads_an_outlet_with_no_slope(seed):
+    assert abs(below_bumps(seed, 1, 60) - below_bumps(seed, 1, 60, slope=0.004)).max() < 0.03
 
 
 @pytest.mark.parametrize("seed", [18, 39])

@@ -134,7 +134,7 @@ impl Edges {
             let is_own = |index: usize| stretch(index) == owner;
             for (rank, (foot, valley)) in site.valleys(VALLEY_M, is_own).take(MOST_VALLEYS).enumerate() {
                 let reach = site.reach(foot, is_own)?;
-                if reach.slope <= FLAT || rank > 0 && reach.is_erratic || site.is_flank(&valley, reach.slope) {
+                if reach.slope <= FLAT || rank > 0 && reach.doubt.is_some() || site.is_flank(&valley, reach.slope) {
                     continue;
                 }
                 for index in valley {

@@ -127,12 +127,12 @@ fn check_slope(site: &Site<'_>) -> Result<()> {
         if reach.doubt.is_none() && reach.slope > FLAT {
             return Ok(());
         }
-        doubts.extend(reach.doubt.map(|other| (owner, foot, reach, other)));
+        doubts.extend(reach.doubt.map(|nearer| (owner, foot, reach, nearer)));
     }
-    let Some((owner, foot, reach, other)) = doubts.first() else { return Ok(()) };
+    let Some((owner, foot, reach, nearer)) = doubts.first() else { return Ok(()) };
     Err(refusal(format!(
         "{owner} is the lowest way out, and the bed's slope towards {} is in doubt: it is {:.5} over the last {:.0} m, \
-         but that bed is so uneven that it may be {other:.5}. Add the river's slope to the table, such as:\n\n{}",
+         and {nearer:.5} over the last half of that. Add the river's slope to the table, such as:\n\n{}",
         site.place(*foot),
         reach.slope,
         reach.length_m,

@@ -10,7 +10,7 @@ use super::cells::Cells;
 use super::claims::{self, Owner};
 use super::compass::{ALL, centre, step};
 use super::outline::Outline;
-use super::slopes::{Reach, fitted, scatter};
+use super::slopes::{Reach, fitted, mean};
 use super::{levees, words};
 use crate::inlets::{self, Inlet};
 
@@ -174,4 +174,10 @@ impl<'a> Site<'a> {
         let outward = self.outline.normal(&self.valley(foot, 4.0 * LEVEL_M, passes));
         Reach::measure(&self.beds, self.grid().cell_m(), self.outline[foot].cell, outward)
     }
+}
+
+/// The standard deviation.
+fn scatter(values: &[f64]) -> f64 {
+    let middle = mean(values);
+    mean(&Vec::from_iter(values.iter().map(|value| (value - middle) * (value - middle)))).sqrt()
 }

@@ -12,17 +12,8 @@ pub const FITTED_CELLS: usize = 16;
 pub const FLAT: f64 = 1e-5;
 /// From this slope on, a river leaves at about its critical depth, so the exact slope no longer matters.
 const STEEP: f64 = 0.005;
-/// The slopes of an uneven floor agree if one is at most this many times the other.
-/// Their normal depths then differ by about an eighth at most.
-const AGREES: f64 = 1.5;
-/// Those of any floor must be within this many times each other.
-const ALIKE: f64 = 2.0;
-/// The standard error of a slope goes by the floors of so many parts of its reach, since a bump spans many sections.
-const PARTS: usize = 8;
-/// A slope is in doubt if it would not agree with one that is so many of those errors less.
-const ERRORS: f64 = 2.0;
-/// A floor is even if most of it is within this share of its fall from a straight line, whatever pools or rises it has.
-const EVEN: f64 = 0.02;
+/// Slopes agree if one is at most this many times the other. Their normal depths then differ by up to a quarter.
+const AGREES: f64 = 2.0;
 /// A valley is followed for so many cells, or until its floor has risen by [`MOST_RISE_M`].
 const MOST_SECTIONS: usize = 256;
 const MOST_RISE_M: f64 = 20.0;
@@ -50,17 +41,6 @@ pub fn mean(values: &[f64]) -> f64 {
     values.iter().sum::<f64>() / values.len() as f64
 }
 
-/// The standard deviation.
-pub fn scatter(values: &[f64]) -> f64 {
-    let middle = mean(values);
-    mean(&Vec::from_iter(values.iter().map(|value| (value - middle) * (value - middle)))).sqrt()
-}
-
-fn median(mut values: Vec<f64>) -> f64 {
-    values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied().unwrap_or(0.0)
-}
-
 /// How far each value is above the fitted line.
 fn residuals(values: &[f64]) -> Vec<f64> {
     let (mean, rise, middle) = (mean(values), fitted(values), (values.len() - 1) as f64 / 2.0);
@@ -70,27 +50,17 @@ fn residuals(values: &[f64]) -> Vec<f64> {
 /// The median of the rises between all pairs of values, which a sill, a pit or an embankment does not move.
 fn median_rise(values: &[f64]) -> f64 {
     let pairs = (0..values.len()).flat_map(|to| (0..to).map(move |from| (from, to)));
-    median(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64).collect())
-}
-
-/// The standard error of that, unless the values are even.
-fn error_of_rise(values: &[f64]) -> Option<f64> {
-    let (rise, start) = (median_rise(values), |part: usize| part * values.len() / PARTS);
-    let levelled = Vec::from_iter(values.iter().enumerate().map(|(at, value)| value - rise * at as f64));
-    let (middle, count) = (median(levelled.clone()), values.len() as f64);
-    let is_even = median(levelled.iter().map(|value| (value - middle).abs()).collect()) <= EVEN * rise.abs() * count;
-    let parts = Vec::from_iter((0..PARTS).map(|part| median(levelled[start(part)..start(part + 1)].to_vec())));
-    (!is_even && values.len() >= PARTS).then(|| scatter(&parts) * (12.0 / (PARTS - 2) as f64).sqrt() / count)
+    let mut rises = Vec::from_iter(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64));
+    rises.sort_by(f64::total_cmp);
+    rises.get(rises.len() / 2).copied().unwrap_or(0.0)
 }
 
 /// How a valley runs to its outlet.
 pub struct Reach {
     /// The fall of its floor for each metre along it.
     pub slope: f64,
-    /// Another that would fit too, if it disagrees: that of the half nearer the outlet, or one that its bumps could hide.
+    /// That of the half that is nearer the outlet, if it disagrees. The slope is then in doubt.
     pub doubt: Option<f64>,
-    /// Whether that half is so unlike the whole that it may be no valley at all.
-    pub is_erratic: bool,
     /// The way that it runs there.
     pub downstream: Point,
     /// How far it was followed.
@@ -110,24 +80,18 @@ impl Reach {
         let downstream = (outward - shift * outward.perp()).normalize();
         let slope_of = |rise_m: f64| rise_m / cell_m * downstream.dot(outward);
         let [all, half] = [1, 2].map(|part| slope_of(median_rise(&first(&floors_m, floors_m.len().div_ceil(part)))));
-        let is_within = |times: f64, other: f64| {
-            let ratio = all.clamp(-STEEP, STEEP) / other.clamp(-STEEP, STEEP);
-            all.abs().max(half.abs()) <= FLAT || (1.0 / times..=times).contains(&ratio)
-        };
-        let others = error_of_rise(&floors_m).map(|error_m| [half, all - ERRORS * slope_of(error_m)]);
+        let ratio = all.clamp(-STEEP, STEEP) / half.clamp(-STEEP, STEEP);
+        let agree = all.abs().max(half.abs()) <= FLAT || (1.0 / AGREES..=AGREES).contains(&ratio);
         let last_m = first(&floors_m, RULED_SECTIONS);
         let (rise_m, rough_m) = (fitted(&last_m), residuals(&last_m).into_iter().map(f64::abs).fold(0.0, f64::max));
         let ruled_m = RULED * rise_m.abs() * last_m.len() as f64 + 2.0 * f64::from(f32::EPSILON) * last_m[0].abs();
         // A flat end may be one step of a terrain whose heights are rounded.
         let is_ruled = rough_m <= ruled_m && (slope_of(rise_m) > FLAT || all <= FLAT);
-        let slope = if is_ruled { slope_of(rise_m) } else { all };
-        let is_erratic = !is_ruled && !is_within(ALIKE, half);
-        let doubt = others.into_iter().flatten().find(|&other| !is_ruled && !is_within(AGREES, other));
-        let doubt = doubt.or(is_erratic.then_some(half));
+        let (slope, doubt) = if is_ruled { (slope_of(rise_m), None) } else { (all, (!agree).then_some(half)) };
         let width = mean(&first(&widths, MEAN_SECTIONS)) * downstream.dot(outward);
         // A change of slope further up makes no crest: that is no higher than the floor is rough near the outlet.
         let crest_m = residuals(&first(&floors_m, MEAN_SECTIONS))[0].clamp(-rough_m, rough_m);
-        Ok(Self { slope, doubt, is_erratic, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
+        Ok(Self { slope, doubt, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
     }
 }
 
