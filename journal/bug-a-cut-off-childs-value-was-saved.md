@@ -31,3 +31,5 @@ I found no way to drop that wait, or to close a longer gap. Both need the node t
 | Trace all descendants with `ptrace` | Debuggers, `sudo` and many containers would stop working |
 
 To the node, such a task is one whose child printed less. So that row stays: a kernel must check its child's exit code.
+
+A model testing the fix measured that wait. A run whose kernel starts a child took 5.8 s for 0.9 s, and 13.8 s for 3.2 s with 30 early exports.

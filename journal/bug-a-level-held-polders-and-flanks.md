@@ -16,7 +16,7 @@
 Banks were sought only near the whole series' peak, and a river's flank has no bank at all.
 
 **The fix.** edges/polders.rs parts the held cells into basins at several heights, and doubts one that lies behind the others. It also doubts a flank that a river runs along.
-The scenario is refused with the `from` and `to` that leave those out, and with the stretches to split it into if all is shore. [The rules](../crates/flood/README.md#cells-that-a-level-may-not-mean) are in the crate's README.
+The scenario is refused with the `from` and `to` that leave those out, and with the stretches to split it into if all is shore. [Stated boundaries](stated-boundaries.md) have since replaced those rules.
 
 A second reader tried 200 random ellipses and turned rectangles across one straight dike. In 0.4.0 the polder floods in 199. Now those are refused, and with the printed keys no polder gets wet.
 

@@ -1,17 +1,12 @@
 # Open bugs of clusters
 
-None of these loses confirmed data or gives a wrong result, so they came last, and time ran out. Unless an entry says otherwise, no fix
-was tried, and the cause comes from reading the code and the logs. [The README](../README.md#known-issues) names each one's test. Paths
-are under `crates/`.
-
-## Found by a model testing the operator's tools
-
-Each showed in every try on real agents of 0.6.0, and not with its trigger left out.
-
+Neither of these loses confirmed data or gives a wrong result, so they came last. No fix
+was tried, and the cause comes from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
+and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
 ## Left over from the fixes to recovery
 
-The model that made those fixes found these. For the first two, an existing story demands today's behaviour, and must change with it.
+The model that made those fixes found these. For each, an existing story demands today's behaviour, and must change with it.
 
 - **A machine that returns with a folder that the record doesn't know costs the unsaved work.** The folder may hold a later save, so all
   nodes restart to search. See `nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_it_does_not_name`. A fix would

@@ -1,14 +1,7 @@
 # Open bugs of programs and floods
 
-These were still open in 0.6.1, and had no test. [The README](../README.md#known-issues) names the tests that they have now.
+These are open in 0.6.1. [The README](../README.md#known-issues) names their tests, and lists the other open bugs.
 Only one assertion of each may fail, so a broken set-up doesn't pass for the bug.
-
-## Found by a model that tested the second round of fixes
-
-| what happens | cause | in 0.6.0 |
-| --- | --- | --- |
-
-A kernel that starts a child also makes a run wait: 5.8 s for 0.9 s, and 13.8 s for 3.2 s with 30 early exports. That is [a known cost](bug-a-cut-off-childs-value-was-saved.md).
 
 ## Left by those who made the fixes
 
