@@ -36,6 +36,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [early-exports](early-exports.md) | results that leave a run while it goes on, and stay out of its saves |
 | [lost-early-exports](lost-early-exports.md) | where their copies go, and computing a lost one again |
 | [pure-kernels-and-their-variables](pure-kernels-and-their-variables.md) | holding a task that runs later to what its call saw |
+| [how-a-script-ends](how-a-script-ends.md) | ending a script as if its functions returned |
+| [undeclared-state](undeclared-state.md) | what no check by samples can catch in a kernel |
 
 ## Saves and recovery
 
@@ -69,6 +71,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [saves-during-a-replay](saves-during-a-replay.md) | why losses every few seconds starved saves, and the cut that allows for a replay |
 | [cheap-losses](cheap-losses.md) | where the seconds of a loss go, and understudies against more nodes a machine |
 | [roster](roster.md) | keeping tiles' names in the record, so that a stop can name them |
+| [what-a-resume-can-not-know](what-a-resume-can-not-know.md) | the changes that no watch can tell apart |
 
 ## The standing cluster
 
@@ -96,6 +99,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [deep-queue](deep-queue.md) | keeping the leader's work from growing with the queue, and agents without a leader from swamping the voters |
 | [giving-way](giving-way.md) | priorities, fair shares, and runs that grow and shrink |
 | [forty-modelers](forty-modelers.md) | where a crowded cluster's cores go, and one node for a small flood |
+| [witnesses](witnesses.md) | agents and clients that notice when the registry goes back in time |
+| [starved-cores](starved-cores.md) | keeping a leader when agents wait for cores |
 - [Opening results in place](results-in-place.md)
 
 ## The flood solver
@@ -137,6 +142,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-subgrid](flood-subgrid.md) | cells that keep their pixels: the formulas that were tried, their errors, and what thin banks do |
 | [flood-rounds](flood-rounds.md) | a flood's time outside the kernel: idle workers, tasks in pieces, and quicker maps |
 | [flood-shared-rows](flood-shared-rows.md) | copying less in a task, and giving its lower rows to idle workers |
+| [brief-peaks](brief-peaks.md) | why brief peaks keep their long steps |
 - [Losses that are taken from the rain](losses-from-rain.md)
 
 ## A flood's inputs and maps
@@ -164,6 +170,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | page | subject |
 | --- | --- |
 | [what-stays-by-design](what-stays-by-design.md) | four limits that were examined as bugs |
+| [admitted-losses](admitted-losses.md) | each loss that 0.6.0 admitted, with its verdict |
+| [what-deletes-data](what-deletes-data.md) | every place that deletes or overwrites users' data |
 | [simulator](simulator.md) | its shape, the bugs that it found, and its long runs |
 | [one node](one-node.md) | the node as a state machine with two drivers, what that cost, and the faults planted in it |
 | [promise-check](promise-check.md) | clients' records under faults, held against each promise |
@@ -520,5 +528,93 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`verify` left a child, emptied a log and passed a new input](bug-verify-left-a-child-and-emptied-a-log.md)
 - [A run on one machine redid work when it spread out](bug-work-redone-on-one-machine.md)
 - [Zeros round a clip, or in a missing tile, were a sea](bug-zeros-round-a-clip-were-a-sea.md)
+- [30,000 inputs did not fit in a submission](bug-30000-inputs-did-not-fit.md)
+- [A bridge passes more than the published law](bug-a-bridge-passes-more-than-the-published-law.md)
+- [A resume on a cluster mixed two versions of a file](bug-a-clusters-resume-mixed-two-versions.md)
+- [A continued flood showed too little time left](bug-a-continued-flood-showed-too-little-time.md)
+- [A culvert in a ditch was refused for cutting a bank](bug-a-culvert-in-a-ditch-was-refused.md)
+- [A damaged copy of an input is blamed on the program](bug-a-damaged-input-is-blamed-on-the-program.md)
+- [A drain let a copy go that could have mended the other](bug-a-drain-let-a-damaged-copy-go.md)
+- [A run that had failed its audit was called resumable](bug-a-failed-audit-was-called-resumable.md)
+- [A few dated frames could begin hours into the run](bug-a-few-frames-began-late.md)
+- [Two kinds of array were misread in `ll.flood.run`](bug-a-floods-arrays-were-misread.md)
+- [A save that was only found on the disks had no roster](bug-a-found-save-had-no-roster.md)
+- [A hole beside the first or last frame passed](bug-a-hole-beside-an-outer-frame.md)
+- [A kernel kept a script's files open](bug-a-kernel-kept-a-scripts-files-open.md)
+- [A kernel's child's lines counted as the walk's](bug-a-kernels-childs-lines-were-the-walks.md)
+- [The deputy of a killed launcher could not keep a job's results](bug-a-launchers-deputy-failed.md)
+- [A line of the log decided whether a run could complete without its lost exports](bug-a-log-line-decided-on-losses.md)
+- [One lost export kept every later save from the store](bug-a-lost-export-stopped-all-storing.md)
+- [A mapped input in memory was changed and changed back](bug-a-mapped-input-in-memory.md)
+- [A new leader raised a false alarm](bug-a-new-leader-raised-a-false-alarm.md)
+- [A node that no disk took restarted without end](bug-a-node-restarted-without-end.md)
+- [A node stayed on a machine that couldn't reach its inputs](bug-a-node-stayed-cut-off-from-its-inputs.md)
+- [A notice that missed the launcher dropped a Slurm job's results](bug-a-notice-for-the-steps-dropped-results.md)
+- [A wrapper hid a program that was killed before its flow](bug-a-program-killed-before-its-flow.md)
+- [A pure task saw a passing value](bug-a-pure-task-saw-a-passing-value.md)
+- [A rebuilt package's data was mixed](bug-a-rebuilt-packages-data-was-mixed.md)
+- [A relay's hung disk slowed a flood to a crawl](bug-a-relays-hung-disk-slowed-a-flood.md)
+- [A replaced object was not named](bug-a-replaced-object-was-not-named.md)
+- [A reported NaN was `null`](bug-a-reported-nan-was-null.md)
+- [A resume counted as a recovery](bug-a-resume-counted-as-a-recovery.md)
+- [An exit code that the block returned was dropped](bug-a-returned-exit-code-was-dropped.md)
+- [A rewritten Zarr store stopped a resume](bug-a-rewritten-zarr-store-stopped-a-resume.md)
+- [After a partition was mended, a run waited for a store that it didn't need](bug-a-run-waited-for-a-needless-store.md)
+- [A run within a record's last period was refused](bug-a-run-within-the-last-period.md)
+- [A script's clean-up deleted its output](bug-a-scripts-clean-up-deleted-its-output.md)
+- [A script's saves of 0.6.0 were taken up](bug-a-scripts-saves-of-0-6-0-were-taken-up.md)
+- [A slow upload was deleted as it arrived](bug-a-slow-upload-was-deleted.md)
+- [A run that had stored nothing kept other commands from its store](bug-a-spent-claim-locked-a-store.md)
+- [A stale voter unseated a restored cluster](bug-a-stale-voter-unseated-a-restored-cluster.md)
+- [A store lost an audit's finding](bug-a-store-lost-an-audits-finding.md)
+- [A sub-grid bridge has the opening of its faces](bug-a-subgrid-bridge-opens-at-its-faces.md)
+- [A sub-grid state listed a map that it lacked](bug-a-subgrid-state-listed-a-missing-map.md)
+- [An exit handler that called `_exit(0)` failed the run](bug-a-sudden-exit-failed-the-run.md)
+- [A suspended client gave up as it woke](bug-a-suspended-client-gave-up.md)
+- [A task on a block left old halos](bug-a-task-on-a-block-left-old-halos.md)
+- [A terrain too large for the machine hung or aborted](bug-a-terrain-too-large-for-the-machine.md)
+- [A wait for memory was blamed on cores](bug-a-wait-for-memory-was-blamed-on-cores.md)
+- [A change of node count with too few machines was `stalled`, and named no tile](bug-a-waiting-reshard-was-called-stalled.md)
+- [A run advised a new submission for an export that its store had](bug-advice-ignored-the-store.md)
+- [An edit after a cut-off publication was deleted](bug-an-edit-after-a-cut-off-publication.md)
+- [An empty pool of reclaimable machines refused runs](bug-an-empty-pool-refused-runs.md)
+- [An environment's build never ended](bug-an-environments-build-never-ended.md)
+- [An index in a variable took its row for a layer](bug-an-index-in-a-variable-took-its-row-for-a-layer.md)
+- [An old log stopped a resume](bug-an-old-log-stopped-a-resume.md)
+- [A run of a restored registry ignored its stored results](bug-an-old-registry-ignored-stored-results.md)
+- [Arguments from a program's own allocator had no bound](bug-an-own-allocator-had-no-bound.md)
+- [Another index's environment was reused](bug-another-indexs-environment-was-reused.md)
+- ["Any one zone may go" ignored machines without a zone](bug-any-zone-may-go-ignored-a-machine.md)
+- [Running totals that start again each day had no way in](bug-daily-running-totals.md)
+- [Rain missed a terrain whose datum has no direct shift](bug-datums-with-no-direct-shift.md)
+- [Land behind a low wall was taken for a berm](bug-land-behind-a-wall-was-a-berm.md)
+- [Levels in hours since the start did not have to cover the run](bug-levels-since-the-start-held.md)
+- [A polygon's long side was converted only at its ends](bug-long-sides-of-polygons.md)
+- [The US National Atlas was projected on an ellipsoid](bug-national-atlas-on-an-ellipsoid.md)
+- [Copies with neighbouring bad sectors did not mend each other](bug-neighbouring-damage-was-not-mended.md)
+- [Packed rain above a stale range was dry](bug-packed-rain-above-a-stale-range.md)
+- [Reordered weirs lost a breach's slow fall](bug-reordered-weirs-lost-a-breachs-pace.md)
+- [Results waited on a Slurm job's disks until its last 25 seconds](bug-results-waited-for-a-jobs-end.md)
+- [A resume missed a new file in a listed folder](bug-resume-missed-a-new-file.md)
+- [A resume missed a variable outside Python](bug-resume-missed-a-wrappers-variable.md)
+- [A resume missed an edit of a file that the program held open](bug-resume-missed-an-edit-of-an-open-file.md)
+- [A resume missed faraway files of compiled programs](bug-resume-missed-faraway-files.md)
+- [A resume took a rewritten input for an output](bug-resume-took-a-rewritten-input-for-an-output.md)
+- [Rough ground misled an outlet with no slope](bug-rough-ground-misled-an-outlet.md)
+- [Stale bytecode ran in place of a module](bug-stale-bytecode-ran.md)
+- [Fetching thousands of stored exports used up an agent's open files](bug-stored-exports-used-up-open-files.md)
+- [The first `resume` did not send a rotten input again](bug-the-first-resume-missed-rotten-inputs.md)
+- [The page showed untrue things](bug-the-page-showed-untrue-things.md)
+- [The "wettest member" was not the wettest](bug-the-wettest-member-was-not.md)
+- [Thin walls narrowed a sub-grid channel](bug-thin-walls-narrowed-a-subgrid-channel.md)
+- [Two clusters both accepted a run for one empty store](bug-two-clusters-took-one-empty-store.md)
+- [Two endings of a C program hung](bug-two-endings-of-a-c-program-hung.md)
+- [A password in errors, and variables on a machine that had left](bug-two-secrets-that-stayed.md)
+- [A unit among words was refused, and two refusals gave a wrong reason](bug-units-among-words.md)
+- [Unlike builds of one source were mixed](bug-unlike-builds-were-mixed.md)
+- [`verify` passed a damaged report](bug-verify-passed-a-damaged-report.md)
+- [`verify` rewrote an output folder](bug-verify-rewrote-an-output-folder.md)
+- [A continued run took yesterday's rain record](bug-yesterdays-rain-record.md)
+- [Undeclared zeros passed unseen, and a coast of cliffs was refused](bug-zeros-that-were-not-looked-at.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

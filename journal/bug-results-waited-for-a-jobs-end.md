@@ -17,4 +17,4 @@
 **Cost.** A script that fetches late writes its results twice, and has both copies during that fetch. A model testing this fix found that a disk with room for one copy then failed the fetch.
 So a fetch that lacks room deletes the spares, and no more are made: `a_spare_copy_gives_its_room_to_the_commands_own_fetch`.
 
-**What stays** is a limit: a job that is killed less than one copy's time after a run's end. The bytes can't be moved faster, and the only copies go with the job.
+**What stays** is a known issue: a job that is killed less than one copy's time after a run's end. The bytes can't be moved faster, and the only copies go with the job.
