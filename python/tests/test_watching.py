@@ -439,3 +439,9 @@ def test_a_run_that_failed_its_audit_is_not_called_resumable(cluster):
     run = cluster.until(lambda run: run["state"] == "failed")
     assert "can't be resumed" in run["error"]
     assert not run["resumable"]
+
+
+def test_ps_works_where_it_may_write_no_file(cluster):
+    cluster.submit("short", nodes=3, hold_seconds=0)
+    fresh = {**os.environ, "XDG_STATE_HOME": str(cluster.scene.folder / "state")}
+    assert b"short" in subprocess.check_output(["sh", "-c", 'ulimit -f 0; "$0" ps', COMMAND], env=fresh)

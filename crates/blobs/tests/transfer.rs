@@ -419,3 +419,14 @@ impl Drop for Pipe {
         let _ = fs::remove_file(&self.0);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_copies_with_many_damaged_places_mend_each_other() {
+    let is_mended = |flips: usize| {
+        let damaged = |copy: usize| Vec::from_iter((0..1024 * flips).map(|at| u8::from(at % 1024 == 512 * copy)));
+        ledgerline_blobs::splices([0, 1].map(damaged)).any(|file| !file.contains(&1))
+    };
+    assert!(is_mended(5));
+    assert!(is_mended(8), "known issue");
+}

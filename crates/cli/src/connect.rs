@@ -9,6 +9,7 @@ use ledgerline_api::witness::Witness;
 use ledgerline_api::{Reply, Request};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
+use rustix::process::{Resource, getrlimit};
 
 use crate::{exit, options};
 
@@ -47,6 +48,10 @@ impl Connect {
 
 /// Where this user keeps what was last confirmed to these credentials.
 fn witness_file(credentials: &Credentials) -> Option<PathBuf> {
+    // The first byte would end the process.
+    if getrlimit(Resource::Fsize).current == Some(0) {
+        return None;
+    }
     let folder = |name| std::env::var_os(name).map(PathBuf::from).filter(|folder| folder.is_absolute());
     let folder = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")))?.join("ledgerline");
     std::fs::create_dir_all(&folder).ok()?;
