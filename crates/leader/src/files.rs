@@ -281,7 +281,8 @@ impl Live {
     }
 
     /// The best machines to hold a file: first those that do or did, or that `hints` names, and last those with no room. The
-    /// zones take turns. An input goes by its bundle, and takes no hints.
+    /// zones take turns. An input goes by its bundle, and takes no hints. No store has it, so one of its machines can't be
+    /// reclaimed, if there is such a machine.
     pub fn homes_for(&self, registry: &Registry, blob: Blob, copies: usize, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
         let bundle = self.files.bundles.get(&blob);
         let hints = if bundle.is_some() { &[] } else { hints };
@@ -292,6 +293,10 @@ impl Live {
         let is_last_resort = |it: &Session| (it.is_on_notice(), !is_named(it) && self.room_on(it.id) < blob.bytes);
         let mut homes: Vec<_> = self.keepers(registry, copies).collect();
         homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(it.id)));
+        let lasting = homes.iter().position(|it| !it.profile.no_vote && is_last_resort(it) == (false, false));
+        if let Some(place) = lasting.filter(|&place| bundle.is_some() && place >= copies) {
+            homes[..=place].rotate_right(1);
+        }
         homes.chunk_by_mut(|a, b| is_last_resort(a) == is_last_resort(b)).for_each(alternate_zones);
         homes.into_iter().take(TRIES).cloned().collect()
     }

@@ -193,3 +193,24 @@ fn a_queued_run_whose_input_is_gone_says_so_and_fails_by_its_name() {
     cluster.ask("ana", "cancel 1").says(0, &[]);
     cluster.ask("ana", "wait 2").says(1, &["rain.csv", "no machine has a copy"]);
 }
+
+#[test]
+fn every_input_has_a_copy_on_a_machine_that_can_not_be_reclaimed() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 6, "--voters 1 --cores 1");
+    for worker in 1..6 {
+        cluster.kill(&[worker]);
+        cluster.machines[worker].command.push("--no-vote".into());
+        cluster.restart(worker);
+    }
+    wait_for("the workers", || (cluster.count_machines("no_vote") == 5).then_some(()));
+    // The later runs stay in the queue, so no node fetches their inputs.
+    scene.model("model", &List::ring(6, 64, 1000), 0, "");
+    cluster.json("ana", "submit --nodes 6 ./model");
+    for number in 0..8 {
+        std::fs::write(scene.path("rain"), format!("{number} mm")).unwrap();
+        cluster.json("ana", "submit --nodes 6 --input rain ./model");
+        let blob = ledgerline_blobs::Blob::of_file(&scene.path("rain")).unwrap();
+        assert!(ledgerline_blobs::Store::path_in(&cluster.machines[0].dir.join("files"), blob).exists());
+    }
+}
