@@ -158,6 +158,6 @@ fn a_machine_with_a_damaged_copy_that_may_mend_another_is_not_empty() {
     });
     cluster.restart(holders[1]);
     drain.wait().says(0, &["is empty"]);
-    destroy(&cluster, holders[0]);
+    crate::copies::destroy(&cluster, &holders[..1]);
     cluster.ask("ana", "fetch 1 --out out").says(0, &[]);
 }
