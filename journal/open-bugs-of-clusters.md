@@ -13,3 +13,12 @@ The model that made those fixes found these. For each, an existing story demands
   look into the folder while the nodes run on.
 - **A run that loses its leader and all its machines before its first save waits for them.** The new leader can't tell the record from an
   old one. See `a_run_without_a_save_waits_only_for_its_own_machines`. A fix needs proof from the registry that the record is the newest.
+
+## Found by a model checking the record of clients' requests
+
+No fix was tried, and none has a test. The causes come from reading.
+
+- **Another run's file fails a resumed script.** This is new in 0.6.1. A script reads `/cases/NAME.txt`, and a second run reads its own corrected file there. The agent watches the folder that the script names,
+  and `hear_folders` (`host/src/undeclared/watch.rs`) counts any process's reads, although a script tells of its own.
+- **A run that never saves gets ahead of a higher one.** `queue/src/round.rs` drops the demands that don't fit the machines that are up, before it asks whether a higher run waits. An agent that is down for 6 s is enough.
+- **Such a run is "about to start" while it is held back.** `Waits::explain` doesn't know that rule of `order.rs`.
