@@ -567,7 +567,10 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A run that had stored nothing kept other commands from its store](bug-a-spent-claim-locked-a-store.md)
 - [A stale voter unseated a restored cluster](bug-a-stale-voter-unseated-a-restored-cluster.md)
 - [A store lost an audit's finding](bug-a-store-lost-an-audits-finding.md)
-- [A sub-grid bridge has the opening of its faces](bug-a-subgrid-bridge-opens-at-its-faces.md)
+- [A sub-grid bridge had the opening of its faces](bug-a-subgrid-bridge-opens-at-its-faces.md)
+- [A level missed a hidden bay, and flooded a polder through a notch](bug-a-level-missed-a-bay-and-held-a-notch.md)
+- [A pond left by its valley's upper end](bug-a-pond-left-by-its-valleys-upper-end.md)
+- [A state with water in a notch that 0.6.0 cut too far was refused](bug-a-state-with-a-far-notch-was-refused.md)
 - [A sub-grid state listed a map that it lacked](bug-a-subgrid-state-listed-a-missing-map.md)
 - [An exit handler that called `_exit(0)` failed the run](bug-a-sudden-exit-failed-the-run.md)
 - [A suspended client gave up as it woke](bug-a-suspended-client-gave-up.md)

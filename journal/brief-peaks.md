@@ -16,7 +16,8 @@ Their peaks differ by 13 to 43% between the first and the last of those grids, s
 
 Of 200 fresh showers from seed 70,000, ten were over 2% off, and the worst 5.8%, which is past the script's own limit of 5%. With `--split 2` all ten are closer, and none is over 1.9%.
 
-`test_what_long_steps_do_to_a_brief_peak_shrinks_with_the_cell` replaces an expected failure that asked one shower for 2%. The second row would have passed that, and cured nothing.
+No row of the table brings every shower within 2%, so the bug is open. `test_known_issue_a_brief_peak_depends_on_the_length_of_the_steps` asks one shower for that, and
+`test_what_long_steps_do_to_a_brief_peak_shrinks_with_the_cell` bounds the error.
 
 ## Ponds across two patches
 

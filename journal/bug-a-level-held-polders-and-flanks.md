@@ -34,4 +34,4 @@ A second reader tried 200 random ellipses and turned rectangles across one strai
 
 **The cost.** A level on true shore may be refused, and has to be split. Rough coasts on a round clip usually are.
 
-**Still open.** A polder that meets the outline only in a notch looks like a bay, and is held. The test is `test_known_issue_a_level_holds_a_polder_through_a_notch_in_the_clip`.
+A polder that meets the outline only in a notch has [its own page](bug-a-level-missed-a-bay-and-held-a-notch.md).

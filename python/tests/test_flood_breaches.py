@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from conftest import ROOT
 from floods import CLOSED, attempt, cells, solve, write_grid
 from test_flood_studies import CONTINUES, DRAINS_EAST, KEEPS, column, notes
 
@@ -204,3 +205,17 @@ def test_a_bank_that_drowns_during_the_run_makes_no_splash_on_any_nodes_and_bloc
     write_grid(60, 120, 5, bank)
     holds, fails = solve("holds", 6400, DROWNS + LEVEE), solve("fails", 6400, DROWNS + breach(6200))
     assert cells(fails / "max_level.tif").max() < cells(holds / "max_level.tif").max() + 0.1
+
+
+@pytest.mark.parametrize(("kept", "stands_again"), [("cells", True), ("subgrid", True), ("no-other-way", False)])
+def test_a_state_of_0_6_0_keeps_the_water_in_a_notch_that_it_cut_too_far(kept, stands_again):
+    shutil.copytree(ROOT / "crates/flood/tests/fixtures/kept-far-notch" / kept, ".", dirs_exist_ok=True)
+    keys = Path("first.toml").read_text().removeprefix("duration_s = 90\n")
+    second = solve("second", 100, 'continue_from = "first"\n' + keys)
+    assert ("stands again" in str(notes(second))) == stands_again
+    assert "differ from the run" not in str(notes(second))
+    for out in second, solve("third", 110, 'continue_from = "second"\n' + keys):
+        assert_balanced(out)
+        assert json.loads((out / "volume.json").read_text())["infiltration_m3"] == 0
+    widened = keys.replace("width_m = 12", "width_m = 12.5")
+    assert attempt("widened", 100, 'continue_from = "first"\n' + widened).returncode == 2

@@ -161,13 +161,34 @@ def test_what_long_steps_do_to_a_brief_peak_shrinks_with_the_cell(scene, monkeyp
 
 
 @known_issue
-@pytest.mark.parametrize("cause", ["building", "road"])
-def test_known_issue_a_pond_leaves_by_a_free_edge_at_its_valleys_upper_end(cause):
+def test_known_issue_a_brief_peak_depends_on_the_length_of_the_steps(scene, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "bench")
+    showers = importlib.import_module("flood_showers")
+    scenario, cell_m, _ = showers.write(scene.folder, 18, [])
+    assert showers.judge(COMMAND, scene.folder / "usual", scenario, cell_m).peak_percent < 2
+
+
+@pytest.mark.parametrize("turns", range(4))
+@pytest.mark.parametrize(
+    ("where", "rise_m"),
+    [
+        (np.s_[22:28, 3:6], np.nan),
+        (np.s_[27:34, 3:11], np.nan),
+        (np.s_[:, 13], 0.7),
+        (np.s_[:, 16:19], 1),
+        (np.s_[:, 7:10], 0.7),
+    ],
+)
+def test_a_pond_stays_at_its_valleys_upper_end_behind_a_road_or_a_building(where, rise_m, turns):
     x, y = centres(60, 100, 5)
     ground = np.where(x < 15, np.nan, 21 - 0.002 * x + 0.05 * abs(y - 150) + 6 * (abs(x - 357) < 7))
-    if cause == "building":
-        ground[22:28, 3:6] = np.nan
-    else:
-        ground[:, 13] += 0.7
-    flood = on_array(ground, 5, 10800, edges="free", rain_mm_h=100)
-    assert flood.maps["max_depth"][30, 65] == pytest.approx(2.28, abs=0.1)
+    ground[where] += rise_m
+    flood = on_array(np.rot90(ground, turns), 5, 10800, edges="free", rain_mm_h=100)
+    assert np.rot90(flood.maps["max_depth"], -turns)[30, 65] == pytest.approx(2.28, abs=0.1)
+
+
+def test_a_gully_behind_a_ridge_and_a_river_of_nodata_drain_on_high_ground():
+    x, y = centres(60, 100, 5)
+    ridge = 21 + 0.05 * abs(y - 150) + np.minimum(0.1 * x, 4 - 0.05 * (x - 40))
+    for ground in ridge, np.where((abs(y - 150) < 10) & (x < 25), np.nan, ridge):
+        assert np.nanmax(on_array(ground, 5, 3600, edges="free", rain_mm_h=100).maps["max_depth"][:, :8]) < 0.05

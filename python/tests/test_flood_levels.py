@@ -1,8 +1,11 @@
 """Which cells a `[[level]]` holds, on a terrain that is clipped."""
 
+import re
+import tomllib
+
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, known_issue, mended, on_array, solve, write_grid
+from floods import CLOSED, attempt, cells, mended, on_array, solve, write_grid
 
 
 def advised(keys, level_m, edge="east"):
@@ -77,20 +80,73 @@ def test_no_flank_is_proposed_as_the_way_out_of_a_river_between_two_levels():
     assert mended(f'terrain = "dem.asc"\n{levels}') == f'edges = "closed"\nterrain = "dem.asc"\n{levels}'
 
 
-def under_a_tide_from_the_west(ground):
-    sea = {"edge": "west", "from": 0, "to": 300, "level_m": [[0, 0], [600, 2]]}
-    return on_array(ground, 5, 2400, level=[sea]).maps["depth"]
+def under_a_tide(ground, turns, spans=((0, 300),), level_m=2, **more):
+    """The depths under a tide from the west, which is solved after some quarter turns of the terrain."""
+    tide = {"level_m": [[0, 0], [600, level_m]]}
+    edge = ["west", "south", "east", "north"][turns]
+    levels = [{"edge": edge, "from": start, "to": end, **tide} for start, end in spans]
+    levels += [{"line": line, **tide} for line in more.pop("lines", [])]
+    return np.rot90(on_array(np.rot90(ground, turns), 5, 2400, level=levels, **more).maps["depth"], -turns)
 
 
-@known_issue
-def test_known_issue_a_level_on_an_edge_misses_a_bay_behind_an_island():
+def refusal(why, ground, turns, **keys):
+    """What a refusal says, and the line that it ends with."""
+    with pytest.raises(ValueError, match=why) as refused:
+        under_a_tide(ground, turns, **keys)
+    words, line = str(refused.value).split("\n\n")
+    return words, tomllib.loads(line)["line"]
+
+
+def coast_with_two_bays():
     ground = np.full((60, 60), 5.0)
-    ground[:, :30], ground[5:15, 30:50], ground[35:45, 30:50], ground[30:50, 10:16] = np.nan, 1, 1, 5
-    assert under_a_tide_from_the_west(ground)[40, 40] > 0.9
+    ground[:, :30], ground[5:15, 30:50], ground[35:45, 30:50] = np.nan, 1, 1
+    return ground
 
 
-@known_issue
-def test_known_issue_a_level_on_an_edge_floods_a_polder_through_a_notch_in_the_clip():
+@pytest.mark.parametrize("turns", range(4))
+@pytest.mark.parametrize("has_a_spit", [False, True])
+def test_a_bay_that_a_level_cannot_see_has_to_be_named(turns, has_a_spit):
+    ground = coast_with_two_bays()
+    ground[30:50, 10:16] = 5
+    if has_a_spit:
+        ground[50:54, 10:30] = 5
+    _, line = refusal("which other land hides", ground, turns)
+    assert under_a_tide(ground, turns, lines=[line])[40, 40] > 0.9
+    assert under_a_tide(ground, turns, boundary=[{"line": line, "kind": "closed"}])[40, 40] == 0
+
+
+def test_a_bay_that_is_partly_seen_or_fills_from_another_needs_no_name():
+    ground = coast_with_two_bays()
+    ground[38:50, 10:16] = 5
+    assert under_a_tide(ground, 0)[40, 40] > 0.9
+    ground[30:50, 10:16], ground[5:45, 45:50] = 5, 1
+    assert under_a_tide(ground, 0)[40, 40] > 0.9
+
+
+def notched_dike():
     ground = np.ones((60, 60))
     ground[:, :10], ground[:, 13:15], ground[28:33, 10:19] = np.nan, 5, np.nan
-    assert under_a_tide_from_the_west(ground)[20, 20] == 0
+    return ground
+
+
+@pytest.mark.parametrize("turns", range(4))
+def test_a_level_floods_no_polder_through_a_notch_in_the_clip_unless_told_to(turns):
+    words, line = refusal("leads through a bank", notched_dike(), turns)
+    start, end = map(float, re.search(r"leave out . = (\S+) to (\S+)\. ", words).groups())
+    spans = [(0, start), (end, 300)]
+    depths = under_a_tide(notched_dike(), turns, spans)
+    assert depths[:, 15:][np.isfinite(depths[:, 15:])].max() == 0 and depths[20, 11] > 0.9
+    assert under_a_tide(notched_dike(), turns, spans, lines=[line])[20, 20] > 0.9
+
+
+def test_a_notch_is_in_doubt_if_the_tide_tops_its_dike_later_or_it_has_a_twin():
+    ground = notched_dike()
+    refusal("leads through a bank", ground, 0, level_m=6)
+    ground[36:38, 10:19] = np.nan
+    refusal("leads through a bank", ground, 0)
+
+
+def test_a_cove_between_cliffs_is_no_notch():
+    ground = np.full((60, 60), 5.0)
+    ground[:, :10], ground[24:37, 17:30], ground[28:33, 10:19] = np.nan, 1, np.nan
+    assert under_a_tide(ground, 0)[30, 25] > 0.9

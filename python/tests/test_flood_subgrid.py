@@ -33,13 +33,14 @@ def test_a_culvert_draws_on_all_of_its_ditch(bank, road):
     assert coarse == pytest.approx([fine] * 2, abs=0.2)
 
 
-@known_issue
-def test_known_issue_a_bridge_in_a_road_that_is_narrower_than_a_subgrid_cell_passes_too_much():
-    ground = np.where((abs(east - 52) < 3) & (abs(north - 24) > 10), 10, 5)
+@pytest.mark.parametrize(("road", "span"), [(52, 20), (52, 4), (51, 3), (53, 11), (48, 20)])
+def test_a_bridge_in_a_road_that_is_narrower_than_a_cell_has_the_opening_under_its_line(road, span):
+    south = 24 - span // 2
+    ground = np.where((abs(east - road) < 3) & ((north < south) | (north > south + span)), 10, 5)
     keys = {
         "initial_level_m": 7,
         "level": [{"edge": "west", "level_m": 7.5}, {"edge": "east", "level_m": 7}],
-        "bridge": [{"line": [[51.9, 14], [51.9, 34]], "soffit_m": 6, "deck_m": 10}],
+        "bridge": [{"line": [[road - 0.1, south], [road - 0.1, south + span]], "soffit_m": 6, "deck_m": 10}],
         "output_every_s": 10,
     }
     fine, coarse = (on_array(ground, 1, 300, it, **keys).readings["structures"]["bridge 1"][10:] for it in (1, 8))

@@ -61,7 +61,7 @@ use solve::Opening;
 use state::{Resumed, Totals};
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
-pub const SCHEME: u32 = 8;
+pub const SCHEME: u32 = 9;
 /// The acceleration of gravity in m/s².
 const GRAVITY: f64 = 9.81;
 /// Water no deeper than this over a face does not flow.
@@ -162,6 +162,8 @@ pub struct Model {
     /// Likewise.
     pumps: Pumps,
     nearby: Nearby,
+    /// The [scale](subgrid::openings::scale) of each bridge's opening.
+    opening_scales: Vec<f64>,
     /// Each block's, once this process has needed it.
     boundaries: Vec<OnceLock<Box<Boundary>>>,
     /// See [`Model::with_every_task_cut`].
@@ -207,7 +209,9 @@ impl Model {
         }
         scenario.maxima_from_s = resumed.as_ref().map(|resumed| resumed.maxima_from_s).or(scenario.maxima_from_s);
         let fingerprint = resumed.as_ref().map_or(fingerprint, |resumed| resumed.fingerprint.fold(fingerprint));
+        let opening_scales = scenario.bridges.iter().map(|bridge| subgrid::openings::scale(&scenario, bridge));
         let model = Self {
+            opening_scales: opening_scales.collect::<Result<_>>()?,
             members,
             wave_width,
             membership: None,

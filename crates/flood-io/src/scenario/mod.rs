@@ -74,6 +74,8 @@ pub struct Scenario {
     pub initial: Initial,
     /// The state to go on from, in place of that water.
     pub continue_from: Option<KeptState>,
+    /// The refusal of a breach that only release 0.6.0 would cut. It holds unless that state has the same weirs.
+    pub unless_already_cut: Option<Error>,
     /// Whether to leave such a state in the results.
     pub keep_state: bool,
     /// Whether the maps keep every bit. They do unless it is `Some(false)`.
@@ -127,6 +129,8 @@ pub struct Scenario {
     requirements: Vec<Requirement>,
     checks: Arc<[Check]>,
     sides: sides::Sides,
+    /// Each breach that has begun in a kept state and that release 0.6.0 cut otherwise, with the place of its weir.
+    former_breaches: Vec<(usize, Breach)>,
 }
 
 /// What at least one cell of a raster, or along a line, must be, which no single window can tell.
@@ -269,6 +273,7 @@ impl Scenario {
             soil: None,
             initial: Initial::Dry,
             continue_from: None,
+            unless_already_cut: None,
             keep_state: false,
             exact_maps: None,
             inflows: Vec::new(),
@@ -298,6 +303,7 @@ impl Scenario {
             requirements: Vec::new(),
             checks: Arc::default(),
             sides: sides::Sides::default(),
+            former_breaches: Vec::new(),
         }
     }
 

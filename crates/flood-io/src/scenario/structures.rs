@@ -63,6 +63,8 @@ pub struct Bridge {
     pub shares: Vec<Share>,
     /// Those of a section on its line, by which a continued run knows it.
     pub place: Vec<Face>,
+    /// The area of its opening, if the pixels of sub-grid terrain show that better than its faces do.
+    pub opening_m2: Option<f64>,
     /// The height of its underside.
     pub soffit_m: f64,
     /// The height that water spills over, which is no lower.
@@ -172,7 +174,7 @@ impl Scenario {
         let form_loss = document.optional("form_loss", &keys.form_loss, 0.0..=100.0)?.unwrap_or(0.0);
         let line = self.lay(document, what, &keys.line)?;
         let refuse = |fault| document.error(&keys.line, format_args!("{what} {fault}"));
-        let (faces, shares): (Vec<_>, Vec<_>) =
+        let (mut faces, shares): (Vec<_>, Vec<_>) =
             self.span(&line, soffit_m, earlier_ends)?.map_err(refuse)?.into_iter().unzip();
         self.require_faces(document, what, &keys.line, &faces)?;
         let is_walled = |face: &Face| crests.get(&face.between()).is_some_and(|&crest_m| crest_m >= soffit_m);
@@ -189,8 +191,9 @@ impl Scenario {
         let fault = format_args!("{what} has a `soffit_m` of {soffit_m}, which is nowhere above the ground. {fix}");
         let is_open = move |beds_m: [f64; 2]| beds_m.iter().all(|&bed_m| bed_m < soffit_m);
         self.require_any_ground(document.error(&keys.soffit_m, fault), (&line, &faces), is_open);
+        let opening_m2 = self.fit_to_pixels(&line, soffit_m, &mut faces, &shares)?;
         let place = self.faces_across(line)?;
-        self.bridges.push(Bridge { name, faces, shares, place, soffit_m, deck_m, form_loss });
+        self.bridges.push(Bridge { name, faces, shares, place, opening_m2, soffit_m, deck_m, form_loss });
         Ok(())
     }
 }

@@ -70,7 +70,9 @@ pub fn owners(scenario: &Scenario, outline: &Outline, beds: &Cells<'_>) -> Resul
             refusal(format!("{owner}: its `line` is over {REACH} cells from the terrain's outline at {place}. {fix}"))
         };
         let mut faces = match *stretch {
-            Stretch::Edge { edge, cells, .. } if matches!(owner, Owner::Level(_)) => first_seen(outline, edge, cells),
+            Stretch::Edge { edge, cells, .. } if matches!(owner, Owner::Level(_)) => {
+                first_seen(outline, edge, abreast(outline, edge, cells))
+            }
             Stretch::Edge { edge, cells, .. } => {
                 abreast(outline, edge, cells).filter(|&at| outline[at].side == edge).collect()
             }
@@ -139,12 +141,24 @@ fn abreast(outline: &Outline, edge: Edge, cells: Window) -> impl Iterator<Item =
     outline.all().filter(move |&at| (first..first + cells.cells()).contains(&place(edge, outline[at].cell)))
 }
 
-/// The first face that is seen from each of some cells on an edge.
-fn first_seen(outline: &Outline, edge: Edge, cells: Window) -> Vec<usize> {
+/// The first of some faces that is seen from each cell on an edge, in the order of those cells.
+fn first_seen(outline: &Outline, edge: Edge, faces: impl Iterator<Item = usize>) -> Vec<usize> {
     let (mut firsts, outward) = (BTreeMap::new(), |index: usize| centre(outline[index].cell).dot(heading(edge)));
-    for index in abreast(outline, edge, cells).filter(|&at| outline[at].facing == edge) {
+    for index in faces.filter(|&at| outline[at].facing == edge) {
         let first = firsts.entry(place(edge, outline[index].cell)).or_insert(index);
         *first = if outward(index) > outward(*first) { index } else { *first };
     }
     firsts.into_values().collect()
+}
+
+/// The side of each piece of terrain that is turned to some cells on an edge, with all its inlets.
+pub fn front(outline: &Outline, edge: Edge, cells: Window) -> Vec<usize> {
+    let (faces, mut front) = (Vec::from_iter(abreast(outline, edge, cells)), Vec::new());
+    for ring in faces.chunk_by(|&a, &b| outline[a].ring == outline[b].ring) {
+        let seen = first_seen(outline, edge, ring.iter().copied());
+        let Some((&low, &high)) = seen.first().zip(seen.last()) else { continue };
+        let [first, last] = if matches!(edge, Edge::North | Edge::East) { [low, high] } else { [high, low] };
+        front.extend(std::iter::successors(Some(first), |&at| (at != last).then(|| outline.moved(at, 1))));
+    }
+    front
 }

@@ -7,17 +7,15 @@ use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Scenario, Stretch, Win
 use serde::{Deserialize, Serialize};
 
 use super::claims::Owner;
-use super::compass::{ALL, heading, opposite, step};
+use super::compass::{ALL, heading, step};
 use super::laws::Law;
 use super::rating::Rating;
-use super::rules;
-use super::site::{LEVEL_M, Site};
+use super::site::{Site, VALLEY_M};
 use super::slopes::{FILLED_M, FITTED_CELLS, FLAT, Reach, fitted};
 use super::words::{self, refusal};
+use super::{rises, rules};
 use crate::inlets::Inlet;
 
-/// A river's slope holds for the faces of its valley, up to this height over the lowest.
-const VALLEY_M: f64 = 5.0;
 /// So many valleys of one stretch have their slopes measured.
 const MOST_VALLEYS: usize = 8;
 /// A river's slope does not hold for a face that the river runs along, by a cosine of less than this from square.
@@ -102,10 +100,7 @@ impl Edges {
                 Beyond::Free | Beyond::Closed => (),
             }
         }
-        // The terrain's low end is within a valley's height of its lowest place, and under all of the opposite side.
-        let floors_m = ALL.map(|side| outline.floor_m(outline.all().filter(|&at| outline[at].side == side)));
-        let low_end_m =
-            ALL.map(|side| floors_m[opposite(side) as usize].min(outline.floor_m(outline.all()) + VALLEY_M));
+        let walls = if scenario.edges == io::Edges::Free { rises::walls(site)? } else { Vec::new() };
         let held = outline.all().filter(|&at| matches!(site.owners[at], Owner::Level(_))).map(|at| outline[at].cell);
         let sources: HashSet<Cell> = site.inflows.iter().flatten().map(Inlet::cell).chain(held).collect();
         for (index, (post, &owner)) in outline.posts.iter().zip(&site.owners).enumerate() {
@@ -116,7 +111,8 @@ impl Edges {
                 _ if sources.contains(&post.cell) => None,
                 Some(Beyond::Free) if lake_m > 0.0 => Some(Law::Lake(lake_m as f32)),
                 _ if laws.contains_key(&index) => laws.remove(&index),
-                _ => local_law(site, index, site.is_rest(index) && post.bed_m >= low_end_m[post.side as usize])?,
+                _ if site.is_rest(index) && walls[index] => None,
+                _ => local_law(site, index)?,
             };
             let side = if let Some(&Stretch::Edge { edge, .. }) = owner.stretch(scenario) { edge } else { post.side };
             self.faces.extend(law.map(|law| Face { cell: post.cell, facing: post.facing, side, owner, law }));
@@ -210,17 +206,13 @@ fn uniform_laws(site: &Site<'_>, owner: Owner, slope: f64) -> Result<Laws> {
     Ok(laws)
 }
 
-/// The law of a free face, from the beds inward of it. It is a wall if the terrain is only one cell deep, or if it is on
-/// high ground that rises towards it.
-fn local_law(site: &Site<'_>, index: usize, is_high: bool) -> Result<Option<Law>> {
-    let beds_m = site.beds.inward(site.outline[index].cell, site.outline[index].facing, 2 * FITTED_CELLS)?;
-    let (near_m, far_m) = beds_m.split_at(FITTED_CELLS.min(beds_m.len()));
-    let (&[own_m, inner_m, ..], slope) = (near_m, fitted(near_m) / site.grid().cell_m()) else { return Ok(None) };
-    if slope > FLAT {
-        return Ok(Some(Law::Falling(slope as f32, site.pool_m(index)? as f32)));
-    }
-    let rises = slope < -FLAT && near_m.iter().all(|&bed_m| bed_m < own_m + LEVEL_M);
-    // Rain runs down every valley, so a pool or an embankment at the end of one must not pass for a rise.
-    let is_valley = site.scenario.has_rain() && (fitted(far_m) > 0.0 || far_m.iter().any(|&bed_m| bed_m > own_m));
-    Ok(if is_high && rises && !is_valley { None } else { Some(Law::Flat(inner_m as f32 - own_m as f32)) })
+/// The law of a free face, from the beds inward of it. It is a wall if the terrain is only one cell deep.
+fn local_law(site: &Site<'_>, index: usize) -> Result<Option<Law>> {
+    let beds_m = site.beds.inward(site.outline[index].cell, site.outline[index].facing, FITTED_CELLS)?;
+    let (&[own_m, inner_m, ..], slope) = (&beds_m[..], fitted(&beds_m) / site.grid().cell_m()) else { return Ok(None) };
+    Ok(Some(if slope > FLAT {
+        Law::Falling(slope as f32, site.pool_m(index)? as f32)
+    } else {
+        Law::Flat(inner_m as f32 - own_m as f32)
+    }))
 }

@@ -5,8 +5,8 @@
 //!
 //! 1. Tools: `compass`, `cells`, `slopes`, `rating`, `laws`.
 //! 2. The outline, and the faces that each table names: `outline`, `words`, `slivers`, `lines`, `claims`, `levees`, `site`.
-//! 3. What a scenario must say: `advice`, `rules`.
-//! 4. The outcome: `faces`, `report`.
+//! 3. What a scenario must say: `advice`, `shores`, `rules`.
+//! 4. The outcome: `rises`, `faces`, `report`.
 
 mod advice;
 mod cells;
@@ -19,7 +19,9 @@ mod lines;
 mod outline;
 mod rating;
 pub mod report;
+mod rises;
 mod rules;
+mod shores;
 mod site;
 mod slivers;
 mod slopes;

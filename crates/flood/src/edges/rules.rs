@@ -8,7 +8,7 @@ use super::compass::{centre, heading, name};
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
 use super::slopes::FLAT;
 use super::words::{self, refusal};
-use super::{advice, slivers};
+use super::{advice, shores, slivers};
 use crate::inlets::Inlet;
 
 /// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond.
@@ -35,12 +35,12 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
              a gauge's zero, give that zero's height as `offset_m`"
         )));
     }
-    let Stretch::Edge { edge, is_whole: true, .. } = level.stretch else { return Ok(()) };
+    let Stretch::Edge { edge, cells, is_whole } = level.stretch else { return Ok(()) };
     let outward = |at: usize| centre(outline[at].cell).dot(heading(edge));
     let front = site.faces(owner).map(outward).fold(f64::NEG_INFINITY, f64::max);
     let is_low = |at: &usize| outline[*at].bed_m < peak_m;
-    let set_back = site.faces(owner).filter(|at| is_low(at) && outward(*at) < front);
-    let Some(behind) = outline.lowest(set_back) else { return Ok(()) };
+    let set_back = site.faces(owner).filter(|at| is_whole && is_low(at) && outward(*at) < front);
+    let Some(behind) = outline.lowest(set_back) else { return shores::check(site, index, edge, cells) };
     // The low ground that is nearest to the edge, as far as it faces that way.
     let is_shore = |at: usize| is_low(&at) && outline[at].side == edge;
     let nearest = site.faces(owner).filter(|&at| is_shore(at)).max_by(|&a, &b| outward(a).total_cmp(&outward(b)));

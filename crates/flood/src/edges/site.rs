@@ -16,6 +16,8 @@ use crate::inlets::{self, Inlet};
 
 /// Places on the outline that differ by less than this are equally low.
 pub const LEVEL_M: f64 = 0.5;
+/// A river's slope holds for the faces of its valley, up to this height over the lowest.
+pub const VALLEY_M: f64 = 5.0;
 /// No river stands higher over its bed than this.
 pub const HIGHEST_RIVER_M: f64 = 30.0;
 /// A source touches the faces that have at most so many cells between them and it.

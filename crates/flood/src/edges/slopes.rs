@@ -48,7 +48,7 @@ fn residuals(values: &[f64]) -> Vec<f64> {
 }
 
 /// The median of the rises between all pairs of values, which a sill, a pit or an embankment does not move.
-fn median_rise(values: &[f64]) -> f64 {
+pub fn median_rise(values: &[f64]) -> f64 {
     let pairs = (0..values.len()).flat_map(|to| (0..to).map(move |from| (from, to)));
     let mut rises = Vec::from_iter(pairs.map(|(from, to)| (values[to] - values[from]) / (to - from) as f64));
     rises.sort_by(f64::total_cmp);

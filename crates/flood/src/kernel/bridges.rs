@@ -19,6 +19,8 @@ const LEANING_FACES: usize = 64;
 pub struct Span {
     soffit_m: f64,
     form_loss: f32,
+    /// The factor on its opening that the pixels of sub-grid terrain call for.
+    scale: f64,
     /// The height that water spills over.
     pub deck_m: f64,
     /// Its length there, over the side of a cell.
@@ -31,14 +33,14 @@ pub struct Span {
 
 impl Span {
     /// That of the face at a `place` among the bridge's, which stands for some `length` of line over its own side.
-    pub fn of(bridge: &Bridge, place: usize, length: f64) -> Self {
+    pub fn of(bridge: &Bridge, place: usize, length: f64, scale: f64) -> Self {
         let &Bridge { soffit_m, deck_m, form_loss, .. } = bridge;
         let (face, share) = (bridge.faces[place], bridge.shares[place]);
         let near = (1..=LEANING_FACES).flat_map(|apart| [place.wrapping_sub(apart), place + apart]);
         let stair = near.filter_map(|place| bridge.faces.get(place)).find(|stair| stair.is_south != face.is_south);
         let lean = if stair.is_none_or(|stair| stair.is_rightward == face.is_rightward) { 1.0 } else { -1.0 };
         let is_narrow = share.road_m.is_some() && share.part < 1.0;
-        Self { soffit_m, form_loss: form_loss as f32, deck_m, length: share.part * length, is_narrow, lean }
+        Self { soffit_m, form_loss: form_loss as f32, scale, deck_m, length: share.part * length, is_narrow, lean }
     }
 
     /// A face's velocity after the piers have slowed it for some time, which is `s_m` seconds for each metre of a cell's side.
@@ -62,8 +64,8 @@ impl Span {
         let open_m = (self.soffit_m - ground_m).max(0.0);
         let head_m = (approach.square_energy_m() - ground_m - 0.5 * open_m).max(0.0);
         Orifice {
-            drowned_m: DROWNED_ORIFICE * length * open_m,
-            free_m2_s: FREE_ORIFICE * length * open_m * (2.0 * GRAVITY * head_m).sqrt(),
+            drowned_m: DROWNED_ORIFICE * self.scale * length * open_m,
+            free_m2_s: FREE_ORIFICE * self.scale * length * open_m * (2.0 * GRAVITY * head_m).sqrt(),
         }
     }
 }

@@ -131,10 +131,11 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
             crests.push((row, crest));
         }
     }
-    for bridge in model.nearby.bridges.near(block).map(|place| &model.scenario.bridges[place]) {
+    for number in model.nearby.bridges.near(block) {
+        let bridge = &model.scenario.bridges[number];
         for (place, (face, share)) in bridge.faces.iter().zip(&bridge.shares).enumerate() {
             let length = face.length_m / model.cell_m();
-            let span = Span::of(bridge, place, length);
+            let span = Span::of(bridge, place, length, model.opening_scales[number]);
             let weirs = share.taken_from.and_then(|weir| laid.remove(&(weir, face.between())));
             let top_m = share.road_m.map_or(bridge.deck_m, |road_m| road_m.max(bridge.deck_m));
             if let Some(at) = weirs {

@@ -24,7 +24,11 @@ pub fn gather(flow: &mut Flow, model: &Model, name: &'static str, jobs: Vec<Job<
 ///
 /// Coarse rain is hashed on its own pixels, and where those lie is hashed once for all its frames.
 pub fn of(flow: &mut Flow, model: &Model) -> Result<([u64; 3], Vec<f64>)> {
-    let scenario = &model.scenario;
+    named(flow, model, "digest", &model.scenario)
+}
+
+/// The same of another `scenario` than the model's, by tasks with another name.
+pub fn named(flow: &mut Flow, model: &Model, name: &'static str, scenario: &Scenario) -> Result<([u64; 3], Vec<f64>)> {
     let terrain = Field::Raster(scenario.terrain.clone());
     let pixels = scenario.subgrid.as_ref().map(|_| Field::Raster(scenario.mapped_terrain(0.0)));
     let soil = scenario.soil.iter().flat_map(|soil| &soil.parameters).map(|field| (2, field));
@@ -50,7 +54,7 @@ pub fn of(flow: &mut Flow, model: &Model) -> Result<([u64; 3], Vec<f64>)> {
         }
     }
     rasters.extend(in_sets(&own_pixels));
-    let hashes = hash(flow, model, "digest", &rasters, hashes)?;
+    let hashes = hash(flow, model, name, &rasters, hashes)?;
     let rain = scenario.rain.iter().enumerate().map(|(number, spell)| match (&spell.m_s, grid_of_spell.get(&number)) {
         (Field::Uniform(m_s), _) => *m_s,
         (Field::Raster(_), None) => stand_in(hashes[3 + number]),

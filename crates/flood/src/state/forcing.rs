@@ -117,8 +117,16 @@ mod tests {
         let [place, faces] = [2.0, 3.0].map(|north| grid.faces_along(&[[2.0, 0.0], [2.0, north]]));
         let (kept, name) = (text(&(&place, 1.0, 2.0, 0.0)).fold(0), String::new());
         let mut scenario = Scenario::new(Raster::from_fn(grid, |_| 0.0), 1.0);
-        scenario.bridges =
-            vec![Bridge { name, faces, shares: vec![], place, soffit_m: 1.0, deck_m: 2.0, form_loss: 0.0 }];
+        scenario.bridges = vec![Bridge {
+            name,
+            faces,
+            shares: vec![],
+            place,
+            opening_m2: None,
+            soffit_m: 1.0,
+            deck_m: 2.0,
+            form_loss: 0.0,
+        }];
         assert_eq!(weirs(&scenario, 1.0, 0), kept);
     }
 

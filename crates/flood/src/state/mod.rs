@@ -16,6 +16,7 @@ mod maxima;
 mod passed;
 pub mod past;
 mod pumps;
+mod recut;
 pub mod regraded;
 mod resumed;
 mod unrecorded;

@@ -10,7 +10,7 @@ use ledgerline_flood_io::{Convert, KeptState, Map, Scenario, write_maps};
 use serde::{Deserialize, Serialize};
 
 use super::history::{History, RAIN};
-use super::{Resumed, digests, forcing, regraded, unrecorded};
+use super::{Resumed, digests, forcing, recut, regraded, unrecorded};
 use crate::basin::Basin;
 use crate::edges::Edges;
 use crate::kernel::DEPTH;
@@ -60,8 +60,8 @@ pub fn settle(
     }
     let (rasters, rain) = digests::of(flow, &model)?;
     let own = History::of(&model.scenario, &rain);
-    let parts = |scenario: &Scenario, time_s| forcing::parts(scenario, rasters, time_s);
-    let mut past = Past { parts: parts(&model.scenario, model.scenario.duration_s), history: own, ..Past::default() };
+    let parts = forcing::parts(&model.scenario, rasters, model.scenario.duration_s);
+    let mut past = Past { parts, history: own, ..Past::default() };
     let gauges =
         model.scenario.gauges.iter().map(|gauge| (format!("gauge {:?}", gauge.name), forcing::text(&gauge.cell)));
     let sections =
@@ -78,12 +78,22 @@ pub fn settle(
         if let Some(kept) = kept {
             kept.check_meters(&past)?;
             kept.check_breaches(&model.scenario, end_s)?;
+            let scheme = model.resumed.as_ref().expect("the model has opened its state").scheme;
             // Up to scheme 6, a state knew nothing of its bridges' shares.
-            let mut compared = model.scenario.clone();
-            if model.resumed.as_ref().is_some_and(|resumed| resumed.scheme < 7) {
-                compared.bridges.iter_mut().for_each(|bridge| bridge.shares.clear());
+            let as_kept = |scenario: &Scenario, rasters| {
+                let mut compared = scenario.clone();
+                compared.bridges.iter_mut().filter(|_| scheme < 7).for_each(|bridge| bridge.shares.clear());
+                forcing::parts(&compared, rasters, end_s)
+            };
+            let former = recut::former(&model.scenario, scheme)?;
+            let former = former.filter(|former| as_kept(former, rasters)[3] == kept.parts[3]);
+            let now = match &former {
+                Some(former) => as_kept(former, digests::named(flow, &model, "former digest", former)?.0),
+                None => as_kept(&model.scenario, rasters),
+            };
+            if now[3] != kept.parts[3] {
+                recut::check_cuts(&model.scenario)?;
             }
-            let now = parts(&compared, end_s);
             changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
             let is_same_ground = changed.is_empty();
             let earlier = digests::as_in_version(flow, &model, state.version(), &rain)?;
@@ -98,11 +108,16 @@ pub fn settle(
             past.notes.extend(snapshots);
             changed.extend(series);
             let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground && is_same_rain);
-            model.resumed = Some(resumed.map_err(bad_input)?);
             let may_have_other_notches =
                 now[3] != kept.parts[3] && kept.breaches_s.iter().any(|&time_s| time_s < end_s);
             past.is_regraded = kept.is_regraded || now[0] != kept.parts[0] || may_have_other_notches;
+            if former.is_some() {
+                past.is_regraded |= model.scenario.subgrid.is_none();
+                past.notes.push(recut::NOTE.to_owned());
+            }
+            model.resumed.insert(resumed.map_err(bad_input)?).former = former;
         } else {
+            recut::check_cuts(&model.scenario)?;
             unrecorded::check(flow, &model, state)?;
             past.is_regraded = true;
             past.notes.push(format!(
@@ -114,8 +129,7 @@ pub fn settle(
         if past.is_regraded && model.scenario.subgrid.is_some() {
             return Err(bad_input(
                 "`continue_from`: with `subgrid`, the ground can't change between runs. Keep the first run's terrain, \
-                 buildings and culverts' inverts, and its weirs too once one has been breached. If you changed \
-                 nothing, an earlier release cut a breach too far: run it from the start",
+                 buildings and culverts' inverts, and its weirs too once one has been breached",
             ));
         } else if past.is_regraded {
             resumed.regraded = regraded::Regraded::open(state, &model.scenario).map_err(bad_input)?;

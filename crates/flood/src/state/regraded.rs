@@ -83,8 +83,9 @@ impl Regraded {
     }
 
     /// Refuses ground that has changed under a flood, which would lift or drop that water.
-    pub fn check(&self, scenario: &Scenario, window: Window) -> Result<()> {
-        let (maps, notch) = (self.waters(), notch(scenario, window));
+    pub fn check(&self, scenario: &Scenario, former: Option<&Scenario>, window: Window) -> Result<()> {
+        let notches = former.into_iter().chain([scenario]).flat_map(|it| notch(it, window));
+        let (maps, notch) = (self.waters(), BTreeSet::from_iter(notches));
         for (at, (depth_m, is_changed)) in
             self.depth.read(window)?.into_iter().zip(self.misfits(window, maps)?).enumerate()
         {
@@ -94,7 +95,7 @@ impl Regraded {
                 let (x, y) = self.terrain.grid().centre(cell);
                 let or_a_notch = match scenario.breaches().next() {
                     Some(_) => {
-                        ". If you changed nothing, release 0.6.0 or earlier cut a breach too far there: run it from the start"
+                        ". If an earlier release cut a breach too far there, keep its weirs as they were, or run it from the start"
                     }
                     None => "",
                 };

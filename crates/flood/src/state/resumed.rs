@@ -10,7 +10,7 @@ use super::culverts::{self, KeptCulverts};
 use super::passed::{self, Totals};
 use super::pumps::{self, KeptPumps};
 use super::regraded::Regraded;
-use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima, record_map};
+use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima, record_map, recut};
 use crate::clock::{Memory, MemoryOfScheme2};
 use crate::kernel::DEPTH;
 use crate::kernel::records::{Line, Lines};
@@ -38,6 +38,8 @@ pub struct Resumed {
     pub passed: Totals,
     /// What it takes to go on, if the terrain may have changed.
     pub regraded: Option<Regraded>,
+    /// The scenario with the notches that the state has, if those are [not its own](super::recut).
+    pub former: Option<Scenario>,
     /// The time from which the records count.
     pub maxima_from_s: f64,
     /// Whether that is before the state's end, so that the maps take in its records.
@@ -142,6 +144,7 @@ impl Resumed {
             pumps: KeptPumps::open(state, &named(pumps::FILE), scenario)?,
             passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
+            former: None,
             maxima_from_s,
             keeps_maxima,
             deepest: pixels.map(|subgrid| state.map(deepest::FILE, &subgrid.pixels)).transpose()?,
@@ -161,9 +164,13 @@ impl Resumed {
     pub fn pour(&self, scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
         let beds = ground::heights(scenario, block)?;
         let own = ground::own_window(block);
-        self.regraded.iter().try_for_each(|regraded| regraded.check(scenario, own))?;
+        self.regraded.iter().try_for_each(|regraded| regraded.check(scenario, self.former.as_ref(), own))?;
         for (map, layer) in &self.water {
-            for (at, (value, bed)) in map.read(ground::window(block))?.into_iter().zip(&beds).enumerate() {
+            let mut values = map.read(ground::window(block))?;
+            if let Some(former) = self.former.as_ref().filter(|_| *layer == DEPTH) {
+                recut::keep_volumes([former, scenario], self.clock.now_s, ground::window(block), &mut values)?;
+            }
+            for (at, (value, bed)) in values.into_iter().zip(&beds).enumerate() {
                 let (row, col) = (at / block.stride, at % block.stride);
                 if *layer == DEPTH && value.is_nan() != bed.is_nan() && ground::owns(block, row, col) {
                     let cell = Cell { row: block.row + row - block.halo, col: block.col + col - block.halo };
@@ -186,7 +193,10 @@ impl Resumed {
     }
 
     fn displaced(&self, scenario: &Scenario, window: Window) -> Result<Vec<(usize, f32)>> {
-        self.regraded.as_ref().map_or(Ok(Vec::new()), |regraded| regraded.displaced(scenario, window))
+        self.regraded
+            .as_ref()
+            .filter(|_| self.former.is_none())
+            .map_or(Ok(Vec::new()), |regraded| regraded.displaced(scenario, window))
     }
 
     /// Gives a block its records and its share of the ledger, in which the water that a bank displaces has soaked away.

@@ -8,5 +8,6 @@ mod band;
 pub mod deepest;
 pub mod maps;
 pub mod notches;
+pub mod openings;
 mod surface;
 pub mod tables;

@@ -46,11 +46,18 @@ pub struct Notch {
 pub struct Survey {
     terrain: Raster,
     squares: HashMap<[isize; 2], Vec<f64>>,
+    /// Whether a slope climbs whatever it meets until it has once fallen.
+    climbs_any_bank: bool,
 }
 
 impl Survey {
     pub fn new(terrain: &Raster) -> Self {
-        Survey { terrain: terrain.clone(), squares: HashMap::new() }
+        Survey { terrain: terrain.clone(), squares: HashMap::new(), climbs_any_bank: false }
+    }
+
+    /// One that cuts the notches of release 0.6.0, which its kept states have water in.
+    pub fn of_0_6_0(terrain: &Raster) -> Self {
+        Survey { climbs_any_bank: true, ..Self::new(terrain) }
     }
 
     fn height(&mut self, cell: [isize; 2]) -> Result<f64> {
@@ -86,7 +93,9 @@ impl Survey {
     /// The cells in a direction from one, up to the first that is down to a floor, or else to the lowest before the
     /// next bank. A bank beyond a berm is the next one, unless the weir stands for it by having its height.
     fn slope(&mut self, cell: [isize; 2], way: Point, within_m @ [floor_m, crest_m]: [f64; 2]) -> Result<Slope> {
-        if floor_m.is_finite() {
+        if self.climbs_any_bank {
+            return self.walk(cell, way, [floor_m, f64::INFINITY], 0.0);
+        } else if floor_m.is_finite() {
             let over_berm = self.walk(cell, way, within_m, BERM_M)?;
             if over_berm.iter().any(|&(_, height_m)| height_m >= crest_m - BANK_M) {
                 return Ok(over_berm);
@@ -114,7 +123,8 @@ impl Survey {
             let is_on_berm = height_m > floor_m + BERM * (crest_m - floor_m)
                 && (gone_m < berm_m || height_m > first_m + FLANK * (gone_m - berm_m));
             let is_on_flank = gone_m < MISS_M || is_on_berm || height_m > first_m + FLANK * gone_m;
-            may_climb &= is_on_flank && since_m >= top_m - BANK_M && height_m > floor_m + NEAR_M;
+            let is_own_bank = is_on_flank && height_m > floor_m + NEAR_M;
+            may_climb &= since_m >= top_m - BANK_M && (is_own_bank || self.climbs_any_bank);
             if height_m < least_m {
                 (least_m, kept) = (height_m, slope.len());
             }
@@ -228,7 +238,7 @@ impl Survey {
             }
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
-            if foot_m > floor_m + NEAR_M && self.may_be_on_berm(&piece.pass, floor_m)? {
+            if foot_m > floor_m + NEAR_M && !self.climbs_any_bank && self.may_be_on_berm(&piece.pass, floor_m)? {
                 doubtful_m += piece.length_m();
             }
             let to_m = foot_m.max(floor_m);

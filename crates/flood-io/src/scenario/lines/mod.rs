@@ -7,6 +7,7 @@ mod gaps;
 mod joints;
 mod levees;
 mod notches;
+mod openings;
 pub(super) mod plane;
 mod spans;
 mod weirs;

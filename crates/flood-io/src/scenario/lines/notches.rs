@@ -15,7 +15,7 @@ const STAIRS_MAX: f64 = 200.0;
 const STAIR_S: f64 = 0.25;
 
 /// A cell of a notch.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Cut {
     /// Its row and column.
     pub cell: [isize; 2],
@@ -68,6 +68,14 @@ impl Scenario {
     /// The breaches of all weirs.
     pub fn breaches(&self) -> impl Iterator<Item = &Breach> {
         self.weirs.iter().flat_map(|weir| &weir.breach)
+    }
+
+    /// A copy with the notches that release 0.6.0 would have cut in the state that it continues, if those are not its own.
+    pub fn as_cut_by_0_6_0(&self) -> Option<Scenario> {
+        let mut former = (!self.former_breaches.is_empty()).then(|| self.clone())?;
+        self.former_breaches.iter().for_each(|(weir, breach)| former.weirs[*weir].breach = Some(breach.clone()));
+        former.terrain = former.terrain_at(0.0);
+        Some(former)
     }
 
     /// The places in a window that breaches have cut in the moments before a time, each with a height that the ground

@@ -11,13 +11,13 @@ use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::{Point, distance, foot};
 use super::{Breach, Drowning, Laid, Weir};
-use crate::Result;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
 use crate::scenario::edges::{outside, points};
 use crate::scenario::inputs::number;
 use crate::scenario::sides::Sides;
 use crate::scenario::{Scenario, Subgrid};
 use crate::table::LEVEL;
+use crate::{Raster, Result};
 
 /// How messages name a table, by its place in the scenario.
 fn name(tables: &[WeirKeys], place: usize) -> String {
@@ -60,13 +60,24 @@ impl Scenario {
             for table in &laid.levee.tables {
                 let Some(keys) = &tables[table.place].breach else { continue };
                 let what = format!("the breach of {}", name(tables, table.place));
-                let breach = Some(self.read_breach(document, (&what, keys), (weir, &table.along), &network)?);
-                match &mut self.weirs[weir] {
-                    Weir { breach: first @ None, .. } => *first = breach,
-                    &mut Weir { crest_m, .. } => {
-                        self.weirs.push(Weir { faces: Vec::new(), crest_m, steps: Vec::new(), breach });
+                let read = |survey| self.read_breach(document, (&what, keys), (weir, &table.along), (&network, survey));
+                let former = self.continue_from.as_ref().and_then(|state| {
+                    read(Survey::of_0_6_0).ok().filter(|breach| breach.during_s.start < state.time_s())
+                });
+                let breach = match (read(Survey::new), &former) {
+                    (Err(refusal), Some(former)) => {
+                        self.unless_already_cut = Some(refusal);
+                        former.clone()
                     }
+                    (breach, _) => breach?,
+                };
+                let Weir { crest_m, breach: ref first, .. } = self.weirs[weir];
+                let owner = if first.is_none() { weir } else { self.weirs.len() };
+                if owner != weir {
+                    self.weirs.push(Weir { faces: Vec::new(), crest_m, steps: Vec::new(), breach: None });
                 }
+                self.former_breaches.extend(former.filter(|it| it.bank != breach.bank).map(|it| (owner, it)));
+                self.weirs[owner].breach = Some(breach);
             }
         }
         // Tables whose crests go on from each other are judged together, since one short piece may well be buried.
@@ -204,7 +215,7 @@ impl Scenario {
         document: &Document,
         (what, table): (&str, &Spanned<BreachKeys>),
         (weir, along): (usize, &Range<f64>),
-        network: &Network<'_>,
+        (network, survey): (&Network<'_>, fn(&Raster) -> Survey),
     ) -> Result<Breach> {
         let (grid, keys) = (self.terrain.grid(), table.get_ref());
         let refuse = |fault: String| document.error(table, format_args!("{what} {fault}"));
@@ -233,7 +244,7 @@ impl Scenario {
         let top_m = top_m.ok_or_else(|| refuse("parts no two cells. Widen it, or use smaller cells".to_owned()))?;
         let crest_m = keys.crest_m.map(|m| document.within(table, "crest_m", m, LEVEL.range[0]..=top_m));
         let banks = self.subgrid.as_ref().map_or_else(|| self.terrain.clone(), |it| self.notched(&it.banks(), 1, 0.0));
-        let (crest_m, is_whole, mut survey) = (crest_m.transpose()?, keys.width_m.is_none(), Survey::new(&banks));
+        let (crest_m, is_whole, mut survey) = (crest_m.transpose()?, keys.width_m.is_none(), survey(&banks));
         let stretches = network.stretches(weir, &gap, crest_m).map_err(refuse)?;
         let notch = match crest_m {
             Some(floor_m) => {

@@ -1,0 +1,57 @@
+//! Continuing a state of 0.6.0, whose breaches cut on through any bank that stood near their own.
+//!
+//! Those banks stand again, and each cell keeps its volume of water. A breach that has no other way through keeps
+//! its old notch.
+
+use std::collections::BTreeSet;
+
+use ledgerline::{Result, bad_input};
+use ledgerline_flood_io::{Scenario, Subgrid, Window};
+
+use crate::ground::drowned;
+
+/// The scheme of that release.
+const SCHEME: u32 = 6;
+/// What the summary says of it.
+pub const NOTE: &str = "release 0.6.0 cut a breach through more than its own bank. That ground stands again, with the \
+                        water on top of it";
+
+/// A scenario as the state of some `scheme` that it continues had it, if that had other notches by its end.
+pub fn former(scenario: &Scenario, scheme: u32) -> Result<Option<Scenario>> {
+    let Some(mut former) = (scheme == SCHEME).then(|| scenario.as_cut_by_0_6_0()).flatten() else {
+        return Ok(None);
+    };
+    drowned::recall(&mut former)?;
+    Ok(Some(former))
+}
+
+/// Refuses a breach that only that release would cut, in a scenario whose weirs are not known to be those of its state.
+pub fn check_cuts(scenario: &Scenario) -> Result<()> {
+    scenario.unless_already_cut.clone().map_or(Ok(()), |refusal| Err(bad_input(refusal)))
+}
+
+/// Turns the depths of a window's cells on the `former` ground at a time into those that hold as much now.
+pub fn keep_volumes([former, now]: [&Scenario; 2], time_s: f64, window: Window, depths_m: &mut [f64]) -> Result<()> {
+    // Any other cell's depth is its volume.
+    let Some(Subgrid { side, .. }) = now.subgrid else { return Ok(()) };
+    let notches = [former, now].into_iter().flat_map(|it| it.notch_floors(window, time_s));
+    let grounds = [former, now].map(|it| (it.mapped_terrain(time_s), it.terrain_at(time_s)));
+    for at in BTreeSet::from_iter(notches.map(|(at, _)| at).filter(|&at| depths_m[at] > 0.0)) {
+        let [down, right] = [at / window.cols, at % window.cols].map(|cells| cells as isize);
+        let cell = Window { row: window.row + down, col: window.col + right, rows: 1, cols: 1 };
+        // The heights of its pixels over its bed, to which a culvert may have lowered the first.
+        let [before_m, after_m] = grounds.each_ref().map(|(pixels, beds)| {
+            let (mut heights_m, bed_m) = (pixels.read(cell.refined(side))?, beds.read(cell)?[0]);
+            heights_m.retain(|height_m| !height_m.is_nan());
+            heights_m.sort_unstable_by(f64::total_cmp);
+            let others_m = heights_m.iter().skip(1).map(|height_m| height_m - bed_m);
+            Ok::<_, ledgerline::Error>(Vec::from_iter([0.0].into_iter().chain(others_m)))
+        });
+        let (before_m, mut after_m) = (before_m?, after_m?);
+        if before_m != after_m {
+            let sum_m = before_m.iter().map(|height_m| (depths_m[at] - height_m).max(0.0)).sum();
+            depths_m[at] = Subgrid::level(&mut after_m, sum_m);
+        }
+    }
+    Ok(())
+}
