@@ -30,10 +30,11 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a search that goes on is reviewed.
 pub const REVIEW_EVERY: Duration = Duration::from_secs(10);
 
-const GONE_BACK: &str = "the cluster's registry has gone back in time, and lacks work that it confirmed earlier";
-const STOPS: &str = "It has stopped for that: its agents' logs tell the admin what to do";
-const GOES_ON: &str = "It has gone on without it, so a run's number may now be another run's. Look at `ledgerline ps`, and \
-                       then repeat the command";
+const STOPS: &str = "the cluster's registry has gone back in time, and lacks work that it confirmed earlier. It has \
+                     stopped for that: its agents' logs tell the admin what to do";
+const GOES_ON: &str = "the cluster's registry lacks work that was confirmed to you. It has gone back in time, unless you \
+                       have used a copy of it, and so a run's number may now be another run's. Look at `ledgerline ps`, \
+                       and then repeat the command";
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -100,10 +101,10 @@ impl Client {
         if let Some(it) = witness.filter(|_| is_new) {
             match exchange(link, &Request::Witness(it.known()), at_work, witness).await? {
                 Reply::Done => {}
-                Reply::GoneBack { goes_on: false } => return Ok(Reply::Refused(format!("{GONE_BACK}. {STOPS}"))),
+                Reply::GoneBack { goes_on: false } => return Ok(Reply::Refused(STOPS.into())),
                 Reply::GoneBack { goes_on: true } => {
                     it.forget();
-                    return Ok(Reply::Refused(format!("{GONE_BACK}. {GOES_ON}")));
+                    return Ok(Reply::Refused(GOES_ON.into()));
                 }
                 other => return Ok(other),
             }

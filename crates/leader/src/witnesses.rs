@@ -27,11 +27,12 @@ impl Leader {
         }
     }
 
-    /// Answers a client that shows what was last confirmed to it.
+    /// Answers a client that shows what was last confirmed to it. Unlike a machine, it may have talked to a copy of the cluster.
     pub(super) fn hear_client(&self, known: Option<Confirmation>) -> Reply {
         match known {
-            Some(known) if self.group.is_of_a_copy(known) => Reply::GoneBack { goes_on: true },
-            Some(known) if self.group.witness(known) => Reply::GoneBack { goes_on: false },
+            Some(known) if !self.group.may_be_of_a_copy(known) && self.group.witness(known) => {
+                Reply::GoneBack { goes_on: false }
+            }
             Some(known) if self.group.has_lost(known) => Reply::GoneBack { goes_on: true },
             _ => Reply::Done,
         }

@@ -8,7 +8,6 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 
 use ledgerline_files::about;
-use ledgerline_wire::confirmation::Confirmation;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -17,7 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::bookmark::Bookmark;
 use crate::encoding::decode;
-use crate::evidence::{Evidence, place};
+use crate::evidence::Evidence;
 use crate::file::{self, Job, Loaded, Writer};
 use crate::lineage::Lineage;
 use crate::log::{Change, Log, last_work_among};
@@ -176,13 +175,6 @@ impl Disk {
     pub fn lineage(&self) -> Lineage {
         let state = self.state.lock();
         Lineage::of(&state.log, state.machine, state.work)
-    }
-
-    /// Whether the log shows that it does not have this entry. Of one that is purged it can't tell.
-    pub fn has_lost(&self, Confirmation { group, entry, .. }: Confirmation) -> bool {
-        let log = &self.state.lock().log;
-        let is_past_the_end = log.end().is_none_or(|end| end.index < entry.1);
-        log.group == Some(group) && log.entries.get(&entry.1).map_or(is_past_the_end, |it| place(it.log_id) != entry)
     }
 
     /// Takes note that the disk has turned out to be old.

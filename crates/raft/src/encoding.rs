@@ -18,6 +18,20 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     rmp_serde::from_slice(&lz4_flex::block::decompress_size_prepended(bytes).map_err(unreadable)?).map_err(unreadable)
 }
 
+/// Encodes two values. [`decode`] reads the first alone.
+pub(crate) fn encode_both(first: &impl Serialize, second: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut bytes = rmp_serde::to_vec_named(first).map_err(io::Error::other)?;
+    rmp_serde::encode::write_named(&mut bytes, second).map_err(io::Error::other)?;
+    Ok(lz4_flex::block::compress_prepend_size(&bytes))
+}
+
+/// The second value is the default if only one was encoded.
+pub(crate) fn decode_both<A: DeserializeOwned, B: DeserializeOwned + Default>(bytes: &[u8]) -> io::Result<(A, B)> {
+    let mut rest = &lz4_flex::block::decompress_size_prepended(bytes).map_err(unreadable)?[..];
+    let first = rmp_serde::from_read(&mut rest).map_err(unreadable)?;
+    Ok((first, if rest.is_empty() { B::default() } else { rmp_serde::from_slice(rest).map_err(unreadable)? }))
+}
+
 /// Converts a value from the postcard of format 2, which has the layout of `Old`. It fails unless a `New` keeps all of it.
 pub(crate) fn upgrade<Old, New>(bytes: &[u8]) -> io::Result<Vec<u8>>
 where
@@ -64,6 +78,13 @@ mod tests {
         #[serde(default)]
         added: u8,
         size: u32,
+    }
+
+    #[test]
+    fn a_second_value_may_be_missing_or_ignored() {
+        let (one, two) = (encode(&7).unwrap(), encode_both(&7, &8).unwrap());
+        assert_eq!([&one, &two].map(|it| decode_both(it).unwrap()), [(7, 0), (7, 8)]);
+        assert_eq!(decode::<u8>(&two).unwrap(), 7);
     }
 
     #[test]

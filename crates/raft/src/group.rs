@@ -131,14 +131,15 @@ impl<M: Machine> Group<M> {
         self.local.disk.lineage().lacks(owed)
     }
 
-    /// Whether this leader's log shows that the group has gone on without what it once confirmed.
+    /// Whether this leader's history has gone on without what was once confirmed.
     pub fn has_lost(&self, confirmation: Confirmation) -> bool {
-        self.local.disk.has_lost(confirmation)
+        self.local.running.borrow().as_ref().is_some_and(|(_, replica)| replica.has_lost(confirmation))
     }
 
-    /// Whether it comes from voters that have all booted while this member ran, and so from a copy of the group.
-    pub fn is_of_a_copy(&self, Confirmation { group, entry: ((term, _), _), .. }: Confirmation) -> bool {
-        self.local.disk.group() == Some(group) && term > self.local.opened.max(self.local.status.borrow().term)
+    /// Whether it may come from a copy of the group: from voters that had all been restored or rebooted, in an era in which
+    /// this leader's history has no part.
+    pub fn may_be_of_a_copy(&self, confirmation: Confirmation) -> bool {
+        self.local.running.borrow().as_ref().is_some_and(|(_, replica)| !replica.shares_the_era_of(confirmation))
     }
 
     /// The last confirmation that it has been shown, by anyone.

@@ -16,6 +16,7 @@ mod machine;
 mod member;
 mod network;
 mod recovery;
+mod reigns;
 mod reserve;
 mod voters;
 

@@ -12,9 +12,10 @@ use tokio::sync::watch;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use crate::disk::Disk;
-use crate::encoding::{decode, encode};
+use crate::encoding::{decode, decode_both, encode, encode_both};
 use crate::evidence::place;
 use crate::log::Change;
+use crate::reigns::Reigns;
 use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes, SnapshotMeta, Types};
 
 /// A machine, and how much of the log it has seen.
@@ -22,6 +23,7 @@ use crate::{Encoded, Entry, LogId, Machine, Membership, Snapshot, SnapshotBytes,
 struct Applied<M> {
     machine: M,
     meta: SnapshotMeta,
+    reigns: Reigns,
     /// The last entry since the snapshot that [confirmed](Machine::confirms) something.
     work: Option<LogId>,
 }
@@ -58,6 +60,17 @@ impl<M: Machine> Replica<M> {
         Some(Confirmation { group, entry: place(applied.work?), by: place(applied.meta.last_log_id?).0 })
     }
 
+    /// Whether the entry is not among those that it has applied.
+    pub fn has_lost(&self, Confirmation { group, entry: (writer, index), .. }: Confirmation) -> bool {
+        let (is_ours, applied) = (self.disk.group() == Some(group), self.applied.read());
+        let is_past_the_end = applied.meta.last_log_id.is_none_or(|end| end.index < index);
+        is_ours && (is_past_the_end || applied.reigns.writer_of(index).is_some_and(|it| it != writer))
+    }
+
+    pub fn shares_the_era_of(&self, Confirmation { entry: (writer, _), .. }: Confirmation) -> bool {
+        self.applied.read().reigns.share_the_era_of(writer)
+    }
+
     fn apply_entry(&self, entry: Entry) -> io::Result<Encoded> {
         // A reader may take long, and heartbeats must go on meanwhile.
         let mut applied = self.applied.try_write().unwrap_or_else(|| block_in_place(|| self.applied.write()));
@@ -78,6 +91,7 @@ impl<M: Machine> Replica<M> {
             EntryPayload::Membership(new) => applied.meta.last_membership = Membership::new(Some(entry.log_id), new),
         }
         applied.meta.last_log_id = Some(entry.log_id);
+        applied.reigns.note(entry.log_id);
         Ok(reply)
     }
 }
@@ -89,7 +103,7 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
         let applied = self.applied.clone();
         let build = move || {
             let applied = applied.read();
-            encode(&applied.machine).map(|bytes| (applied.meta.clone(), Arc::new(bytes)))
+            encode_both(&applied.machine, &applied.reigns).map(|bytes| (applied.meta.clone(), Arc::new(bytes)))
         };
         let (meta, snapshot) = spawn_blocking(build).await??;
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot.clone())).await?;
@@ -124,9 +138,10 @@ impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: SnapshotBytes) -> io::Result<()> {
-        let machine = decode(&snapshot)?;
+        let (machine, mut reigns): (M, Reigns) = decode_both(&snapshot)?;
+        meta.last_log_id.into_iter().for_each(|last| reigns.note(last));
         self.disk.commit(Change::Snapshot(meta.clone(), snapshot)).await?;
-        *self.applied.write() = Applied { machine, meta: meta.clone(), work: None };
+        *self.applied.write() = Applied { machine, meta: meta.clone(), reigns, work: None };
         // The last process may have ended between this snapshot and its purge.
         self.erased.send_replace(meta.last_log_id.map(|last| last.index));
         Ok(())

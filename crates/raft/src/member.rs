@@ -23,7 +23,7 @@ use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::log::Log;
 use crate::machine::Replica;
 use crate::network::{MESSAGE_LIMIT, Network, Refusal, Request, Rpc};
-use crate::recovery::{Answers, RETRY, Recovery, term_of_the_clock};
+use crate::recovery::{Answers, RETRY, Recovery};
 use crate::{Config, Encoded, Error, Machine, Member, RaftId, Snapshot, Status, Types};
 
 /// After this long without word from its leader or its majority, a member says that it knows no leader.
@@ -43,8 +43,6 @@ pub(crate) struct Local<M: Machine> {
     pub running: watch::Sender<Option<(Raft<M>, Replica<M>)>>,
     pub status: watch::Sender<Status>,
     pub changing_voters: Mutex<()>,
-    /// The [`term_of_the_clock`] when it was opened.
-    pub opened: u64,
 }
 
 /// What a member stops Raft for.
@@ -86,7 +84,6 @@ impl<M: Machine> Local<M> {
             running: watch::Sender::new(None),
             status: watch::Sender::default(),
             changing_voters: Mutex::default(),
-            opened: term_of_the_clock(),
             config,
             disk,
         }

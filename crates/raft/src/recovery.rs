@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_wire::confirmation::Confirmation;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::disk::{Disk, Summary, Trust, random_id};
 use crate::lineage::Lineage;
 use crate::network::Network;
+use crate::reigns::term_of_a_new_era;
 use crate::{Config, LogId, Member, Membership, RaftId, Seeds, Status, Vote, file, say};
 
 /// How long members wait for a silent voter before they go on without it. Its elections and leases end far sooner.
@@ -29,11 +30,6 @@ const LISTEN: Duration = Duration::from_secs(1);
 /// How often a member that has lost its vote asks whether the voters have purged their logs.
 const FOLLOW_EVERY: Duration = Duration::from_secs(5);
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
-
-/// The term with which voters go on if none of their disks is proven.
-pub(crate) fn term_of_the_clock() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
 
 /// Each machine's answer.
 type Heard = BTreeMap<u64, (SocketAddr, Summary)>;
@@ -186,7 +182,7 @@ impl Recovery<'_> {
         }
         if answers.heard.values().all(|(_, it)| it.trust != Trust::Proven || it.membership.is_none()) {
             // If all these disks are old, the terms after theirs have been used, and two entries must never share an id.
-            votes.push(Some(Vote::new(term_of_the_clock(), id)));
+            votes.push(Some(Vote::new(term_of_a_new_era(), id)));
         }
         // Later work must come after what is given up.
         votes.push(self.network.evidence.borrow().given_up.map(|it| Vote::new(it.entry.0.0, id)));

@@ -1,6 +1,7 @@
 //! Registries that are put back from backups, and the machines and clients that know better.
 
 use std::process::Command;
+use std::time::Duration;
 
 use crate::own_folder::{copy, put_back};
 use crate::stand_in::StandIn;
@@ -76,6 +77,25 @@ fn a_client_stops_a_restored_cluster_that_lacks_its_run() {
     let before = cluster.logged().matches("gone back in time").count();
     wait_for("it to stop again", || (cluster.logged().matches("gone back in time").count() > before).then_some(()));
     cluster.ask("ben", "ps --patience 1").says(1, &[]);
+}
+
+/// The cluster is off during the trial, and then boots just as a restored one does.
+#[test]
+fn a_trial_on_a_copy_of_a_cluster_does_not_stop_the_real_one() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 3, "");
+    back_up(&scene, &mut cluster, &[0, 1, 2]);
+    (0..3).for_each(|it| copy(&scene, &format!("image-{it}"), &format!("real-{it}")));
+    restore(&scene, &mut cluster, &[0, 1, 2]);
+    at_home(&scene, cluster.command("ana", &format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 2)))))
+        .says(0, &[]);
+    // An era is named by its second.
+    std::thread::sleep(Duration::from_secs(1));
+    (0..3).for_each(|it| copy(&scene, &format!("real-{it}"), &format!("image-{it}")));
+    restore(&scene, &mut cluster, &[0, 1, 2]);
+    at_home(&scene, cluster.command("ana", "ps")).says(2, &["unless you have used a copy"]);
+    at_home(&scene, cluster.command("ana", "ps")).says(0, &[]);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
 }
 
 #[test]

@@ -346,20 +346,26 @@ async fn has_gone_on_with(later: [u32; 2]) -> (Cluster, Confirmation) {
 }
 
 #[tokio::test]
-async fn only_a_history_that_has_booted_since_this_one_is_a_copy() {
+async fn only_work_of_an_era_in_which_this_history_has_no_part_may_be_a_copys() {
     let (cluster, lost) = has_gone_on_with([3, 4]).await;
     let (group, own) = (cluster.group(0), cluster.confirmation().await);
-    let drill = Confirmation { entry: ((own.by.0 + 60, 0), 0), ..own };
-    assert_eq!([lost, own, drill].map(|it| group.is_of_a_copy(it)), [false, false, true]);
-    assert!(group.has_lost(lost));
+    let in_term = |term| Confirmation { entry: ((term, 0), own.entry.1), ..own };
+    let (elected_later, drill) = (in_term(own.by.0 + 60), in_term(own.by.0 / 2));
+    assert_eq!([lost, own, elected_later, drill].map(|it| group.may_be_of_a_copy(it)), [false, false, false, true]);
+    assert_eq!([lost, own, elected_later, drill].map(|it| group.has_lost(it)), [true, false, true, true]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_loss_is_told_although_the_log_has_been_purged_since() {
+async fn a_loss_is_told_although_the_log_has_been_purged_since() {
     const ITEM: u32 = 0x5ec2_e75e;
     let (cluster, lost) = has_gone_on_with([ITEM, ERASE]).await;
+    let kept = cluster.confirmation().await;
     let has_item = || fs::read(cluster.file(0)).unwrap().windows(4).any(|it| it == ITEM.to_be_bytes());
     crate::support::eventually(async || (!has_item()).then_some(())).await;
-    assert!(cluster.group(0).has_lost(lost), "known issue");
+    for _ in 0..2 {
+        assert_eq!([lost, kept].map(|it| cluster.group(0).has_lost(it)), [true, false]);
+        cluster.stop(0).await;
+        cluster.start(0).await;
+        cluster.leader().await;
+    }
 }
