@@ -10,7 +10,7 @@ use ledgerline_blobs::Blob;
 
 use crate::commands::{client, endless};
 use crate::copies::{holders, parts};
-use crate::stand_in::StandIn;
+use crate::stand_in::{Machine, StandIn};
 use crate::support::{List, Run, Scene, wait_for};
 use crate::tokens::submission;
 
@@ -114,8 +114,7 @@ fn results_that_an_old_registry_never_knew_stay_on_machines_that_have_nothing_el
 fn results_that_an_old_registry_never_knew_hold_up_a_drain_and_outlast_a_run_of_their_number() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 5, "");
-    let workers = format!(",{},{}", cluster.machines[3].address, cluster.machines[4].address);
-    cluster.machines.iter_mut().flat_map(|it| &mut it.command).for_each(|word| *word = word.replace(&workers, ""));
+    cluster.join_only(3);
     cluster.machines[..3].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
     cluster.machines[3..].iter_mut().for_each(|it| it.command.push("--no-vote".into()));
     (0..5).for_each(|machine| cluster.restart(machine));
@@ -144,6 +143,18 @@ fn results_that_an_old_registry_never_knew_hold_up_a_drain_and_outlast_a_run_of_
     let _drain = Run::start(&scene, cluster.command("admin", "cluster drain m3"));
     let status = || cluster.json("admin", "cluster status --json").to_string();
     wait_for("the reason", || status().contains("run 1 that the registry has lost").then_some(()));
+    cluster.ask("ana", "rm --force 1").says(0, &[]);
+    let salvage = |out| scene.ledgerline(&format!("cluster salvage --out {out} cluster/m3 cluster/m4"));
+    let is_alone = |machine: &Machine| {
+        fs::read_dir(machine.dir.join("logs/1")).expect("the lost run's list stays").count() == 1
+    };
+    wait_for("her list to go", || cluster.machines[3..].iter().all(is_alone).then_some(()));
+    salvage("lost --run 1").says(0, &[]);
+    assert_eq!(scene.files("lost/1")["tiles.jsonl"], scene.files("all-1/1")["tiles.jsonl"]);
+    assert!(status().contains("run 1 that the registry has lost"));
+    cluster.ask("admin", "rm --force 1").says(0, &[]);
+    let has_logs = || cluster.machines.iter().any(|machine| machine.dir.join("logs/1").exists());
+    wait_for("all to go", || (parts(&cluster).is_empty() && !has_logs()).then_some(()));
 }
 
 #[tokio::test]
@@ -254,13 +265,8 @@ fn an_unreadable_copy_of_results_goes_with_its_run() {
 /// off, and have founded a cluster by the time that the others are back.
 fn founded_beside_survivors(scene: &Scene) -> StandIn<'_> {
     let mut cluster = StandIn::founding(scene, 5, "--cores 1 --keep-files 0");
-    let seeds = format!("{},{}", cluster.machines[0].address, cluster.machines[1].address);
-    for machine in 0..5 {
-        let words = &mut cluster.machines[machine].command;
-        let join = words.iter().position(|word| word == "--join").unwrap();
-        words[join + 1].clone_from(&seeds);
-        cluster.restart(machine);
-    }
+    cluster.join_only(2);
+    (0..5).for_each(|machine| cluster.restart(machine));
     cluster.until_whole(5);
     let tasks = scene.tasks(&List::ring(3, 4096, 5));
     cluster.ask("ana", &format!("submit --nodes 3 --copies 3 --out before {tasks}")).says(0, &[]);
@@ -283,10 +289,17 @@ fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_f
         || cluster.ask("ana", &format!("ps {new} --patience 1")).output.contains("m2 belongs to an earlier one");
     wait_for("the new cluster to hold back", || doubts().then_some(()));
     cluster.kill(&[2]);
-    cluster.ask("ana", &format!("submit {new} --nodes 2 --wait {}", scene.tasks(&List::ring(2, 64, 5)))).says(0, &[]);
-    (2..5).for_each(|machine| cluster.restart(machine));
-    (2..5).for_each(|machine| cluster.until_said(machine, "session with the leader"));
-    cluster.ask("ana", &format!("rm 1 {new}")).says(0, &[]);
+    let submit = format!("submit {new} --nodes 2 --wait {}", scene.tasks(&List::ring(2, 64, 5)));
+    cluster.ask("ana", &submit).says(0, &[]);
+    let refusals = |cluster: &mut StandIn, machine| cluster.logged().matches(&format!("m{machine} belongs to another")).count();
+    for machine in 2..5 {
+        let before = refusals(&mut cluster, machine);
+        cluster.restart(machine);
+        wait_for("it to be refused", || (refusals(&mut cluster, machine) > before).then_some(()));
+    }
+    cluster.ask("ana", &submit).says(0, &[]);
+    cluster.ask("ana", &format!("rm 1 2 {new}")).says(0, &[]);
+    assert_eq!(cluster.json("ana", &format!("cluster status --json {new}"))["machines"].as_array().unwrap().len(), 2);
     cluster.kill(&[0, 1]);
     for machine in 0..2 {
         fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();

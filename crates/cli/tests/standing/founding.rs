@@ -63,10 +63,8 @@ fn an_emptied_founder_that_knows_of_nobody_else_is_called_by_its_cluster() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 4, "--voters 3 --replace-voter 1");
     let founder = cluster.machines[0].address.to_string();
-    for machine in 0..4 {
-        set_join(&mut cluster, machine, &founder);
-        cluster.restart(machine);
-    }
+    cluster.join_only(1);
+    (0..4).for_each(|machine| cluster.restart(machine));
     cluster.until_whole(3);
     cluster.ask("admin", "credentials revoke ben").says(0, &[]);
     wipe(&cluster, &[0]);
@@ -131,12 +129,6 @@ fn waits(cluster: &mut StandIn) -> bool {
     waits && !answers(cluster)
 }
 
-fn set_join(cluster: &mut StandIn, machine: usize, agents: &str) {
-    let words = &mut cluster.machines[machine].command;
-    let join = words.iter().position(|word| word == "--join").unwrap();
-    words[join + 1] = agents.into();
-}
-
 #[test]
 fn a_former_sole_voter_that_is_put_back_waits_for_the_agents_that_it_joins() {
     let scene = Scene::new();
@@ -155,7 +147,7 @@ fn a_restored_sole_voter_waits_for_a_voter_that_an_agent_of_its_join_has_heard_o
     until_remembered(&cluster, witness, voter);
     revoke_and_put_back(&scene, &cluster, &[0, 1, 2]);
     let join = cluster.machines[witness].address.to_string();
-    set_join(&mut cluster, 0, &join);
+    cluster.set_join(0, &join);
     [0, witness].into_iter().for_each(|machine| cluster.restart(machine));
     assert!(waits(&mut cluster), "the old image leads");
     rejoins_with_nothing_lost(&mut cluster, &[voter]);
@@ -166,7 +158,7 @@ fn a_restored_sole_voter_waits_for_names_that_dont_resolve() {
     let scene = Scene::new();
     let mut cluster = former_sole_voter_put_back(&scene);
     // A name with an empty label fails without a question to any name server.
-    set_join(&mut cluster, 0, "m1..test:7411,m2..test:7411");
+    cluster.set_join(0, "m1..test:7411,m2..test:7411");
     cluster.restart(0);
     assert!(waits(&mut cluster), "the old image leads");
     cluster.until_said(0, "waits for the agents at [m1..test:7411, m2..test:7411]");
@@ -180,7 +172,7 @@ fn a_sole_voter_in_doubt_leads_once_the_names_of_its_join_resolve() {
     take_image(&scene, &cluster);
     put_back(&scene, "image", "cluster/m0");
     let join = format!("m1..test:{}", cluster.machines[1].address.port());
-    set_join(&mut cluster, 0, &join);
+    cluster.set_join(0, &join);
     fs::write(scene.path("hosts"), "").unwrap();
     let own_hosts =
         ["unshare", "--map-root-user", "--mount", "sh", "-c", r#"mount --bind hosts /etc/hosts && exec "$@""#, "sh"];
@@ -196,7 +188,7 @@ fn a_sole_voter_whose_agent_merely_restarts_waits_for_no_name() {
     let scene = Scene::new();
     let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
     cluster.kill(&[0]);
-    set_join(&mut cluster, 0, "m1..test:7411");
+    cluster.set_join(0, "m1..test:7411");
     cluster.restart(0);
     cluster.until_whole(1);
 }
@@ -223,7 +215,7 @@ fn a_restored_sole_voter_waits_for_a_machine_that_had_left_and_has_since_taken_i
     assert_eq!(cluster.leader(), 3);
     revoke_and_put_back(&scene, &cluster, &[0, 2, 3]);
     let join = format!("{},{}", cluster.machines[1].address, cluster.machines[3].address);
-    set_join(&mut cluster, 0, &join);
+    cluster.set_join(0, &join);
     (0..2).for_each(|machine| cluster.restart(machine));
     assert!(waits(&mut cluster), "the old image leads");
     rejoins_with_nothing_lost(&mut cluster, &[2, 3]);
@@ -246,7 +238,7 @@ fn a_sole_voter_waits_for_no_voter_that_only_a_machine_outside_its_join_remember
     copy(&scene, &format!("cluster/m{voter}"), "image");
     put_back(&scene, "image", &format!("cluster/m{voter}"));
     let join = cluster.machines[other].address.to_string();
-    set_join(&mut cluster, voter, &join);
+    cluster.set_join(voter, &join);
     // With its seed silent, the voter waits until the first machine has called it.
     cluster.kill(&[other]);
     [voter, 0].into_iter().for_each(|machine| cluster.restart(machine));
@@ -270,7 +262,7 @@ fn the_logs_advice_ends_the_wait_for_a_machine_that_has_left() {
     cluster.until_said(0, "Take any that has left the cluster out of --join");
     cluster.kill(&[0]);
     let other = cluster.machines[1].address.to_string();
-    set_join(&mut cluster, 0, &other);
+    cluster.set_join(0, &other);
     cluster.restart(0);
     wait_for("both machines", || (cluster.count_machines("up") == 2).then_some(()));
 }

@@ -3,8 +3,10 @@
 use std::process::Command;
 use std::time::Duration;
 
+use serde_json::Value;
+
 use crate::own_folder::{copy, put_back};
-use crate::stand_in::StandIn;
+use crate::stand_in::{Machine, StandIn};
 use crate::support::{Ended, List, Run, Scene, wait_for};
 
 const WAITS: &str = "the registry waits, since it has gone back in time";
@@ -108,43 +110,32 @@ fn a_client_is_told_once_if_its_runs_number_has_been_given_out_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_users_rm_spares_a_lost_run_of_the_same_number() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founded(&scene, 2, "");
-    let submit = |steps| format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(2, 64, steps)));
-    back_up(&scene, &mut cluster, &[0, 1]);
-    cluster.ask("ben", &submit(2)).says(0, &[]);
-    let list = scene.path("cluster/m1/logs/1/packing-list");
-    wait_for("its packing list", || list.exists().then_some(()));
-    let bens = std::fs::read(&list).unwrap();
-    restore(&scene, &mut cluster, &[0, 1]);
-    cluster.ask("ana", &submit(3)).says(0, &[]);
-    wait_for("the new packing list", || list.exists().then_some(()));
-    // This is where a machine that was not put back keeps the list of the lost run.
-    let kept = list.with_extension("1");
-    std::fs::write(&kept, bens).unwrap();
-    cluster.ask("ana", "rm 1").says(0, &[]);
-    wait_for("her list to go", || (!list.exists()).then_some(()));
-    cluster.ask("ana", &submit(4)).says(0, &[]);
-    assert!(kept.exists(), "known issue: ben's run can't be salvaged any more");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_completed_after_the_backup_is_not_called_lost() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founded(&scene, 2, "--voters 1 --cores 1 --trust-disk");
-    let (list, _) = crate::resume::start(&scene, &cluster, "--nodes 2 --stall-timeout 5");
-    cluster.ask("ana", "cancel 1").says(0, &[]);
-    back_up(&scene, &mut cluster, &[0]);
-    crate::resume::finish(&scene, &cluster, &list);
-    cluster.kill(&[0]);
-    put_back(&scene, "image-0/registry", "cluster/m0/registry");
-    cluster.kill(&[1]);
-    [1, 0].into_iter().for_each(|machine| cluster.restart(machine));
-    let ended = cluster.ask("ana", "resume 1 --wait");
-    assert!(ended.code == Some(0) || ended.output.contains("salvage"), "known issue");
+fn a_run_that_completed_after_the_backup_is_complete() {
+    for is_cancelled in [true, false] {
+        let scene = Scene::new();
+        let mut cluster = StandIn::founded(&scene, 2, "--voters 1 --cores 1 --trust-disk");
+        let (list, _) = crate::resume::start(&scene, &cluster, "--nodes 2");
+        if is_cancelled {
+            cluster.ask("ana", "cancel 1").says(0, &[]);
+        }
+        back_up(&scene, &mut cluster, &[0]);
+        scene.release();
+        cluster.ask("ana", if is_cancelled { "resume 1 --out out" } else { "wait 1 --out out" }).right(&list);
+        let is_packed = |it: &Machine| it.dir.join("logs/1/packing-list").exists() && !it.dir.join("runs/1").exists();
+        wait_for("its saves to go", || cluster.machines.iter().all(is_packed).then_some(()));
+        cluster.kill(&[0, 1]);
+        put_back(&scene, "image-0/registry", "cluster/m0/registry");
+        [1, 0].into_iter().for_each(|machine| cluster.restart(machine));
+        crate::resume::until(&cluster, 1, |now| now.state == "complete");
+        cluster.ask("ana", "fetch 1 --out again").says(0, &[]);
+        assert_eq!(scene.files("again")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
+        let report = |out: &str| {
+            let mut report: Value = serde_json::from_slice(&std::fs::read(scene.path(out).join("report.json")).unwrap()).unwrap();
+            report.as_object_mut().unwrap().retain(|name, _| !["total_seconds", "report_crc32"].contains(&&**name));
+            report
+        };
+        assert_eq!(report("again"), report("out"));
+    }
 }
 
 #[test]
@@ -162,8 +153,7 @@ fn what_a_client_knows_of_clusters_long_gone_does_not_pile_up() {
 fn a_restored_cluster_that_has_removed_a_run_keeps_its_leader_when_a_later_voter_boots() {
     let scene = Scene::new();
     let mut cluster = StandIn::founding(&scene, 5, "");
-    let later = format!(",{},{}", cluster.machines[3].address, cluster.machines[4].address);
-    cluster.machines.iter_mut().flat_map(|it| &mut it.command).for_each(|word| *word = word.replace(&later, ""));
+    cluster.join_only(3);
     let until =
         |cluster: &StandIn, flag, count| wait_for(flag, || (cluster.count_machines(flag) == count).then_some(()));
     (0..3).for_each(|machine| cluster.restart(machine));

@@ -106,6 +106,19 @@ impl<'a> StandIn<'a> {
         cluster
     }
 
+    /// Gives a machine's agent this `--join` from its next start on.
+    pub fn set_join(&mut self, machine: usize, agents: &str) {
+        let words = &mut self.machines[machine].command;
+        let join = words.iter().position(|word| word == "--join").unwrap();
+        words[join + 1] = agents.into();
+    }
+
+    /// Has every `--join` name only the first `count` agents.
+    pub fn join_only(&mut self, count: usize) {
+        let agents = Vec::from_iter(self.machines[..count].iter().map(|it| it.address.to_string())).join(",");
+        (0..self.machines.len()).for_each(|machine| self.set_join(machine, &agents));
+    }
+
     /// The process of `cluster up`.
     pub fn launcher(&self) -> u32 {
         self.processes[0].pid()

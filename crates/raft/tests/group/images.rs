@@ -138,8 +138,12 @@ async fn admin_chooses(keeps_the_image: bool) {
     cluster.start(1).await;
     cluster.group(1).call_on(cluster.member(0).address).await;
     cluster.until_leaderless().await;
+    // The true log has one of its three voters, so neither history may answer.
+    assert!(cluster.group(0).read(|_| ()).await.is_err() && cluster.group(0).propose(8).await.is_err());
+    cluster.stays_leaderless(PAST_THE_GRACE).await;
     cluster.start(2).await;
     assert_eq!(cluster.list().await, [0, 1]);
+    assert_eq!(cluster.group(0).status().borrow().leader, None);
     join_all((0..3).map(|id| cluster.stop(id))).await;
     (if keeps_the_image { 1..3 } else { 0..1 }).for_each(|id| fs::remove_file(cluster.file(id)).unwrap());
     join_all((0..3).map(|id| cluster.start(id))).await;

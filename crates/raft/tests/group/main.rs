@@ -386,4 +386,11 @@ async fn with_four_of_five_voters_wiped_the_admin_has_to_say_so_only_once() {
         cluster.start_with(id, &[], id == 0).await;
     }
     assert_eq!(cluster.list().await, [1]);
+    for id in 0..5 {
+        tokio::join!(cluster.caught_up(id), cluster.holds(id, 1));
+    }
+    // The three that had no word of their own must be a majority.
+    tokio::join!(cluster.stop(0), cluster.stop(4));
+    cluster.push(2).await;
+    assert_eq!(cluster.list().await, [1, 2]);
 }
