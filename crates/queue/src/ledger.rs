@@ -20,8 +20,6 @@ pub(crate) struct Ledger<'a> {
     pub coming_cores: u64,
     /// The cores that the priorities which have had their turn have left for the others to share.
     pub unshared: u64,
-    /// Whether a run of one of those priorities still waits.
-    pub higher_waits: bool,
     stopping: HashSet<RunId>,
     pub decision: Decision,
 }
@@ -36,7 +34,6 @@ impl<'a> Ledger<'a> {
             taken: capacity.keys().map(|&id| (id, Size::default())).collect(),
             coming_cores: 0,
             unshared: capacity.values().map(|&size| u64::from(usable(size))).sum(),
-            higher_waits: false,
             stopping: HashSet::new(),
             decision: Decision::default(),
         };

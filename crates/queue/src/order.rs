@@ -109,7 +109,8 @@ impl Level {
         while let Some(Reverse((.., at))) = turns.pop() {
             let demand = lines[at].pop_front().expect("only a line with a run in it has a turn");
             let open = demand.open.map(|open| (open.is_elastic, open.wants(0)));
-            let kind = (at, demand.nodes, demand.node_size.cores, demand.node_size.memory, demand.spread, open);
+            let size = (demand.nodes, demand.node_size.cores, demand.node_size.memory);
+            let kind = (at, size, demand.spread, open, demand.never_saves);
             if !demand.home.is_empty() {
                 self.consider(demand, round);
             } else if !passed_over.contains(&kind) && !self.consider(demand, round) {
@@ -142,8 +143,7 @@ impl Level {
 
     /// Serves a run if it can have room and no reservation forbids it, and says whether it did.
     fn consider(&mut self, demand: &Demand, round: &mut Round) -> bool {
-        // It could not be made to give the room back.
-        if demand.never_saves && round.ledger.higher_waits {
+        if round.ledger.decision.intent.holds_back(demand).is_some() {
             return false;
         }
         let offer = round.offer(demand, round.priority != Priority::High);

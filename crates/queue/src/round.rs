@@ -139,8 +139,12 @@ impl<'r, 'a> Round<'r, 'a> {
     }
 
     pub fn still_waiting(&self) -> Vec<&'r Demand> {
+        self.unserved(self.waiting).collect()
+    }
+
+    fn unserved<'d>(&self, among: &'d [Demand]) -> impl Iterator<Item = &'d Demand> + use<'d> {
         let served: HashSet<RunId> = self.served.iter().map(|(demand, _)| demand.run).collect();
-        self.waiting.iter().filter(|demand| !served.contains(&demand.run)).collect()
+        among.iter().filter(move |demand| !served.contains(&demand.run))
     }
 
     pub fn waited(&self, run: RunId) -> Duration {
@@ -212,7 +216,9 @@ impl<'r, 'a> Round<'r, 'a> {
 
     /// Leaves the rest to the lower priorities.
     pub fn close(self) {
-        self.ledger.higher_waits |= !self.by_width.is_empty();
+        // A run that doesn't fit the machines that are up counts too, since the others may be back in a moment.
+        let oldest = self.unserved(&self.situation.waiting).find(|demand| demand.priority == self.priority);
+        self.ledger.decision.intent.unserved.extend(oldest.map(|demand| (self.priority, demand.run)));
         self.ledger.unshared = self.ledger.unshared.saturating_sub(self.held.values().map(|held| held.all).sum());
     }
 }

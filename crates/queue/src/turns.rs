@@ -79,6 +79,7 @@ fn is_kept_out(demand: &Demand, priority: Priority, situation: &Situation) -> bo
     let least = demand.open.map(|_| demand.least_cores(&situation.capacity));
     let fits = least
         .map_or_else(|| demand.fits(&left), |least| demand.fitted(&left, least).is_some_and(|it| it.cores() >= least));
+    let stands_before = |other: &Demand| demand.never_saves || could_start(other, situation);
     left != situation.capacity && !(fits && demand.can_restart(&left))
-        || situation.waiting.iter().any(|other| other.priority > priority && could_start(other, situation))
+        || situation.waiting.iter().any(|other| other.priority > priority && stands_before(other))
 }

@@ -21,9 +21,17 @@ pub struct Intent {
     pub(crate) held_for: BTreeMap<RunId, Priority>,
     /// The one of each priority that gets the room of runs that end.
     pub(crate) kept_for: BTreeMap<Priority, RunId>,
+    /// The oldest of each priority that has neither started nor had room held.
+    pub(crate) unserved: BTreeMap<Priority, RunId>,
 }
 
 impl Intent {
+    /// The waiting run that `demand` must not pass, since it could not be made to give the room back.
+    pub(crate) fn holds_back(&self, demand: &Demand) -> Option<RunId> {
+        let (&priority, &run) = self.unserved.last_key_value()?;
+        (demand.never_saves && priority > demand.priority && run != demand.run).then_some(run)
+    }
+
     /// Whether a run of a higher priority than this waits for the runs that are stopping.
     pub fn is_pressing(&self, priority: Priority) -> bool {
         self.held_for.values().any(|&other| other > priority)
@@ -81,7 +89,9 @@ impl Waits {
         });
         let lower = Vec::from_iter(self.never_save.iter().filter(|it| it.1 < demand.priority).map(|it| it.0));
         let stuck = (!lower.is_empty()).then(|| format!("{} can't save, and so can't give way", runs(&lower)));
-        let lack = self.lack(demand).or_else(|| kept.is_none().then(|| "it is about to start".into()));
+        let behind = |run| format!("it can't save, and so doesn't start while run {run} waits");
+        let lack = self.intent.holds_back(demand).map(behind).or_else(|| self.lack(demand));
+        let lack = lack.or_else(|| kept.is_none().then(|| "it is about to start".into()));
         let holders = (!self.holders.is_empty()).then(|| self.holders.clone());
         Vec::from_iter([lack, kept, holders, stuck].into_iter().flatten()).join("; ")
     }

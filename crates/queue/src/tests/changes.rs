@@ -59,6 +59,52 @@ fn a_run_that_never_saves_is_not_stopped_and_does_not_start_before_a_higher_one(
     assert!(jobs[1].starts[0].0 == jobs[0].ended.unwrap() && jobs[2].starts[0].0 >= jobs[1].ended.unwrap());
 }
 
+/// Run 0 holds two of eight cores for 20 s, and run 1 waits for all eight. Run 2 is low, and never saves.
+fn behind_a_higher_run(others: impl IntoIterator<Item = Job>) -> World {
+    let mut never_saves = Job::fixed("ben", 2, 99.0).with(Low).at(2.0);
+    never_saves.demand.never_saves = true;
+    let jobs = [Job::fixed("duty", 2, 20.0).with(High), Job::fixed("duty", 8, 5.0).with(High).at(1.0), never_saves];
+    let mut world = World::new(4, 2, jobs.into_iter().chain(others).collect());
+    world.until(5.0);
+    world
+}
+
+fn take_an_idle_machine_down(world: &mut World) {
+    let Situation { capacity, running, .. } = &mut world.situation;
+    let idle = *capacity.keys().find(|id| !running[0].allotment.contains_key(id)).unwrap();
+    capacity.remove(&idle);
+}
+
+#[test]
+fn a_run_that_never_saves_says_which_run_holds_it_back() {
+    let why = "it can't save, and so doesn't start while run 1 waits; duty holds 2 (run 0)";
+    assert_eq!(behind_a_higher_run([]).explain(2), why);
+}
+
+#[test]
+fn a_run_that_never_saves_stays_behind_a_higher_one_while_a_machine_is_down() {
+    let mut world = behind_a_higher_run([]);
+    let whole = world.situation.capacity.clone();
+    take_an_idle_machine_down(&mut world);
+    world.until(11.0).situation.capacity = whole;
+    let jobs = &world.until(300.0).jobs;
+    assert!(jobs[1].starts[0].0 == jobs[0].ended.unwrap() && jobs[2].starts[0].0 >= jobs[1].ended.unwrap());
+}
+
+#[test]
+fn a_run_that_never_saves_gets_its_turn_behind_a_higher_one_that_never_fits() {
+    let mut world = behind_a_higher_run([]);
+    take_an_idle_machine_down(&mut world);
+    let jobs = &world.until(1.1 * HOUR).jobs;
+    assert!(jobs[1].starts.is_empty() && jobs[2].ended.is_some(), "{jobs:?}");
+}
+
+#[test]
+fn a_run_that_never_saves_holds_back_no_later_run_of_its_size() {
+    let world = behind_a_higher_run([Job::fixed("ben", 2, 99.0).with(Low).at(3.0)]);
+    assert_eq!(world.jobs[3].wait(), 0.0);
+}
+
 #[test]
 fn a_low_run_gets_turns_although_higher_runs_always_fill_the_cluster() {
     for (priority, hours) in [(Normal, 1.5), (High, 2.5)] {
