@@ -562,6 +562,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [After a partition was mended, a run waited for a store that it didn't need](bug-a-run-waited-for-a-needless-store.md)
 - [A run within a record's last period was refused](bug-a-run-within-the-last-period.md)
 - [A script's clean-up deleted its output](bug-a-scripts-clean-up-deleted-its-output.md)
+- [The guesses at a script's end were wrong](bug-guesses-at-a-scripts-end.md)
 - [A script's saves of 0.6.0 were taken up](bug-a-scripts-saves-of-0-6-0-were-taken-up.md)
 - [A slow upload was deleted as it arrived](bug-a-slow-upload-was-deleted.md)
 - [A run that had stored nothing kept other commands from its store](bug-a-spent-claim-locked-a-store.md)

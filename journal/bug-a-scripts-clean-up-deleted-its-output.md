@@ -6,6 +6,6 @@ Found by a model testing earlier fixes. A `with` block round the function that h
 
 **Fix.** [One rule](how-a-script-ends.md), on nodes and sequentially. A node now waits for threads and processes, as Python does.
 
-**Cost.** While such a thread lives, the statements after the flow run on every node. A script that loads its results before it stops its thread, or inside an open transaction, now fails with the reason. It used to lose those writes.
+**Cost.** A script that loads its results before it stops its thread, or inside an open transaction, now fails with the reason. It used to lose those writes.
 
 **Tests:** `test_a_script_ends_as_if_its_functions_returned`, and the four after it.

@@ -15,8 +15,8 @@ from ._returning import Frames
 from ._script import outwards
 
 _AFTER_THE_BLOCK = (
-    "the script went on after its flow, since it may open another or had a thread or a transaction to finish, and "
-    "failed. The results don't exist yet"
+    "the script went on after its flow, to clean up or since it may open another, and failed. "
+    "The results don't exist yet"
 )
 # How long threads and processes get to end, once the lines that might stop them have been skipped.
 _PATIENCE_S = 60.0
@@ -31,7 +31,7 @@ class Script:
     def __init__(self, session: Session, frame: types.FrameType, stop: bool) -> None:
         self._session, self._pid = session, os.getpid()
         # Sequentially the command sees the exit code, and a debugger may be tracing.
-        self._frames = Frames(list(outwards(frame)) if stop or _process.ON_NODE else [], stop)
+        self._frames = Frames(list(outwards(frame)) if stop or _process.ON_NODE else [], stop, self._refuse)
         self._timer = threading.Timer(_PATIENCE_S, self._give_up)
         self._timer.daemon = True
         Script._ending[self._pid] = self
@@ -46,7 +46,7 @@ class Script:
         failure = f"{_AFTER_THE_BLOCK}\n{_process.describe(uncaught)}" if uncaught else _failure_of(code)
         if failure:
             self._finish(failure) if _process.ON_NODE else self._close(failure)
-        elif self._frames.has_left_work:
+        elif self._frames.has_stopped:
             self._timer.start()
 
     def _finish(self, failure: str | None = None) -> None:
@@ -67,12 +67,14 @@ class Script:
 
     def _give_up(self) -> None:
         if names := ", ".join(f"`{it.name}`" for it in _unfinished.workers()):
-            failure = (
+            self._refuse(
                 f"the script has ended with its flow, while {names} goes on and on. "
-                "Stop and join that right after the flow's block, and load the results in another script"
+                "Stop and join that right after the flow's block, or in a `finally`"
             )
-            self._close(failure)
-            _fail(failure)
+
+    def _refuse(self, failure: str) -> NoReturn:
+        self._close(failure)
+        _fail(failure)
 
     def _close(self, failure: str | None) -> None:
         """A node never returns from this."""

@@ -10,7 +10,7 @@ from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, ov
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _ending, _halos, _outputs, _process, _script, _values
+from . import _ending, _halos, _later, _outputs, _process, _script, _values
 from ._dataset import Crs, Dataset
 from ._kernel import Block
 from ._native import Array, Cell, Error, Grid, Placement, Session, Tile, Tiles
@@ -58,6 +58,10 @@ class Flow:
         self._settings.enter_context(_process.catching_compiled_errors())
         self._settings.enter_context(_process.telling_tasks_lines_apart())
         self._opened = Session()
+        doubt = _later.missed_by_a_finally(sys._getframe(1)) if _process.LAUNCHED else None
+        if doubt and not _script.may_open_another_flow(sys._getframe(1)):
+            with self._settings:
+                self._opened.close(doubt)
         self._state = State(self._opened, sys._getframe(1))
         self._settings.enter_context(self._state.opened())
         Flow._first = self if _process.LAUNCHED else None

@@ -1,22 +1,26 @@
-"""Ends a script as if each function round its flow returned there.
+"""Ends a script as if each function round its flow returned, at the first statement that is not to run.
 
-So `with` blocks end well, `finally` runs, and no `except` or later statement does. Python can't make a frame return,
-so the frames are traced. Their clean-up runs by itself, a later statement raises `_Return`, and nothing sees that.
+So `with` blocks end well, `finally` runs, and no `except` does. Python can't make a frame return, so the frames are
+traced. That statement raises `_Return`, and nothing sees that.
 """
 
 import ast
+import ctypes
 import dis
-import errno
 import functools
 import sys
 import types
 import weakref
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NoReturn
 
-from . import _unfinished
-from ._native import Error
+from . import _later, _unfinished
 from ._script import outwards
-from ._source import first_line, names_in, nodes_around
+
+_OPEN_TRANSACTION = (
+    "the script ends with its flow, before line {} of {}, while a database's transaction is open. "
+    "Commit that right after the flow's block"
+)
 
 
 class _Return(SystemExit):
@@ -26,27 +30,29 @@ class _Return(SystemExit):
 class Frames:
     """Traces the frames round an ended flow. Unless they are to `stop`, the script goes on as plain Python."""
 
-    def __init__(self, frames: list[types.FrameType], stop: bool) -> None:
+    def __init__(self, frames: list[types.FrameType], stop: bool, refuse: Callable[[str], NoReturn]) -> None:
         self.exit_code: object = None
         """Python tells that to no exit handler."""
-        self.has_left_work = False
-        """Whether it was stopped while a thread or a process was still at work."""
-        self._later = {frame: _later_lines(frame) if stop else {} for frame in frames}
-        self._are_used = {frame for frame in frames if stop and _result_goes_to_a_call(frame)}
-        self._flags = _flags(frames) if stop else {}
-        self._running: dict[types.FrameType, ast.AST] = {}
-        self._has_stopped = self._was_signalled = False
+        self._stops, self._refuse = stop, refuse
+        self._later = {frame: _later.lines(frame) if stop else {} for frame in frames}
+        self._running: ast.AST | None = None
+        self._return: _Return | None = None
         for frame in frames:
             self._trace(frame)
 
+    @property
+    def has_stopped(self) -> bool:
+        """Whether a statement was skipped."""
+        return self._return is not None
+
     def _trace(self, frame: types.FrameType) -> None:
-        frame.f_trace, frame.f_trace_lines = functools.partial(self._step), bool(self._later[frame])
+        frame.f_trace, frame.f_trace_lines = functools.partial(self._step), self._stops
         # Python ends all tracing when a trace function raises, and then drops that function.
         weakref.finalize(frame.f_trace, self._trace_again, frame).atexit = False
         sys.settrace(self._call)
 
     def _trace_again(self, frame: types.FrameType) -> None:
-        if self._has_stopped and frame in self._later:
+        if self.has_stopped and frame in self._later:
             self._trace(frame)
 
     def release(self) -> list[types.FrameType]:
@@ -58,148 +64,58 @@ class Frames:
     def _step(self, frame: types.FrameType, event: str, argument: Any) -> None:
         if frame not in self._later:
             return
-        if event == "line" and self._stops_before_line(frame):
-            self._stop(frame)
+        # The blocks round a `NOP` may not cover it.
+        if event == "line" and self._stops and _instruction(frame) != "NOP":
+            self._before(self._later[frame].get(frame.f_lineno), frame)
         elif event == "return" and _instruction(frame).startswith("RETURN"):
             self.exit_code = None
-            if frame in self._are_used and self._may_stop(frame):
+            if self._stops and _later.result_goes_to_a_call(frame):
                 self._stop(frame)
         elif event == "exception" and isinstance(argument[1], SystemExit):
             self.exit_code = argument[1].code
-            self._set_flags(frame)
-        elif event == "exception" and self._lacks_results(frame, argument[1]):
-            self.has_left_work = True
+
+    def _before(self, later: ast.AST | None, frame: types.FrameType) -> None:
+        """The frame is about to run a line of a `later` statement or clause, or else of its clean-up."""
+        is_returning = isinstance(sys.exception(), _Return)
+        if later is None:
+            if is_returning:
+                ctypes.pythonapi.PyErr_SetHandledException(None)
+        elif isinstance(later, ast.ExceptHandler) and not is_returning:
+            # What comes of a real failure is for the script to say.
+            self._stops = False
+        elif self.has_stopped or not (later is self._running or self._is_to_run(later, frame)):
             self._stop(frame)
+        else:
+            self._running = later
 
-    def _stops_before_line(self, frame: types.FrameType) -> bool:
-        statement = self._later[frame].get(frame.f_lineno)
-        # The blocks round a `NOP` may not cover it.
-        if statement is None or _instruction(frame) == "NOP":
-            return False
-        if isinstance(statement, ast.ExceptHandler):
-            self._has_stopped = isinstance(sys.exception(), _Return)
-            if not self._has_stopped:
-                # What comes of a real failure is for the script to say.
-                self._later, self._are_used = {it: {} for it in self._later}, set()
-            return self._has_stopped
-        if self._running.get(frame) is statement:
-            return self._has_stopped
-        self._running[frame] = statement
-        return self._may_stop(frame)
+    def _is_to_run(self, statement: ast.AST, frame: types.FrameType) -> bool:
+        """Clean-up and threads may depend on it, as on `ok = True` or `stop.set()`."""
+        return _later.is_harmless(statement) and bool(any(map(self._blocks, outwards(frame))) or _unfinished.workers())
 
-    def _may_stop(self, frame: types.FrameType) -> bool:
-        """Unfinished work may need the later statements, which feed a thread, stop it, or complete a transaction."""
-        if self._has_stopped:
-            return True
-        if _unfinished.has_transaction(self._blocks(frame)):
-            return False
-        if not _unfinished.workers():
-            return True
-        rest = {part for it in outwards(frame) for at, part in self._later.get(it, {}).items() if at >= it.f_lineno}
-        if any(isinstance(part, ast.stmt) and _unfinished.may_signal(part) for part in rest):
-            self._was_signalled = True
-            return False
-        self.has_left_work = self._was_signalled or bool(self._blocks(frame))
-        return self.has_left_work
+    def _stop(self, frame: types.FrameType) -> NoReturn:
+        # Compiled code would see the exception, and roll back.
+        if any(_unfinished.has_transaction(block, it) for it in outwards(frame) for block in self._blocks(it)):
+            self._refuse(_OPEN_TRANSACTION.format(frame.f_lineno, frame.f_code.co_filename))
+        self._return, self.exit_code = _Return(), None
+        raise self._return
 
-    def _blocks(self, innermost: types.FrameType) -> list[ast.AST]:
+    def _blocks(self, frame: types.FrameType) -> list[ast.stmt]:
         """The blocks round the flow whose clean-up is yet to come."""
-        blocks = []
-        for frame in outwards(innermost):
-            later = self._later.get(frame, {})
-            for node in nodes_around(frame.f_code, frame.f_lineno):
-                if (isinstance(node, ast.With) or getattr(node, "finalbody", None)) and first_line(node) not in later:
-                    blocks.append(node)
-        return blocks
-
-    def _lacks_results(self, frame: types.FrameType, error: BaseException) -> bool:
-        """Whether a statement that ran only for the sake of a thread or a process has looked for the run's results."""
-        later = self._later[frame]
-        own = (node for node in nodes_around(frame.f_code, frame.f_lineno) if first_line(node) in later)
-        is_later = isinstance(later.get(frame.f_lineno), ast.stmt) and not any(map(_catches, own))
-        is_missing = isinstance(error, Error) or (isinstance(error, OSError) and error.errno in (None, errno.ENOENT))
-        return is_later and is_missing and not _unfinished.has_transaction(self._blocks(frame))
-
-    def _stop(self, frame: types.FrameType) -> None:
-        self._has_stopped, self.exit_code = True, None
-        self._set_flags(frame)
-        raise _Return
-
-    def _set_flags(self, frame: types.FrameType) -> None:
-        if self._has_stopped:
-            frame.f_locals.update(self._flags.pop(frame, {}))
+        return [block for block in _later.blocks(frame) if block.lineno not in self._later.get(frame, {})]
 
     def _call(self, frame: types.FrameType, *_: object) -> None:
         """Gives an `__exit__` three `None`s in place of a `_Return`."""
-        kind, error, traceback = sys.exc_info()
-        if kind is not _Return or frame.f_back not in self._later:
+        if not self._return or frame.f_back not in self._later:
             return
+        parts = _Return, self._return, self._return.__traceback__
 
         def hidden(value: object) -> object:
-            return None if value is kind or value is error or value is traceback else value
+            return None if any(value is part for part in parts) else value
 
         variables = frame.f_locals
         for name in {*variables} & {*frame.f_code.co_varnames}:
             value = variables[name]
             variables[name] = tuple(map(hidden, value)) if type(value) is tuple else hidden(value)
-
-
-def _later_lines(frame: types.FrameType) -> dict[int, ast.AST]:
-    """The lines that a `return` here would skip, each with its outermost statement or `except` clause."""
-    line, later = frame.f_lineno, dict[int, ast.AST]()
-    for node in nodes_around(frame.f_code, line):
-        if isinstance(node, ast.FunctionDef):
-            later.clear()
-        is_ending = isinstance(node, ast.With) and line < node.body[0].lineno
-        for part in () if is_ending else ast.iter_child_nodes(node):
-            if isinstance(part, ast.stmt | ast.ExceptHandler) and part not in getattr(node, "finalbody", ()):
-                lines = range(first_line(part), (part.end_lineno or 0) + 1)
-                later.update(dict.fromkeys(lines if lines.start > line else (), part))
-    return later
-
-
-def _catches(node: ast.AST) -> bool:
-    if isinstance(node, ast.With):
-        return any("suppress" in dict(names_in(item)) for item in node.items)
-    return isinstance(node, ast.Try) and bool(node.handlers)
-
-
-def _flags(frames: list[types.FrameType]) -> dict[types.FrameType, dict[str, object]]:
-    """What later statements such as `ok = True` would tell a `finally`. After skipped work, they would be untrue."""
-    flags: dict[types.FrameType, dict[str, object]] = {}
-    for frame in frames:
-        around = nodes_around(frame.f_code, frame.f_lineno)
-        tries = (node for node in around if isinstance(node, ast.Try))
-        last = max((node.finalbody[0].lineno for node in tries if node.finalbody), default=0)
-        not_taken = [part for node in around if isinstance(node, ast.If) for part in node.orelse]
-        for line, statement in sorted(_later_lines(frame).items()):
-            match None if statement in not_taken else statement:
-                case ast.Assign(targets=[ast.Name(id=name)], value=ast.Constant(value=value)):
-                    flags.setdefault(frame, {}).update({name: value} if line < last else {})
-                case ast.ExceptHandler() | ast.Return(value=ast.Constant() | ast.Name() | None):
-                    pass
-                case ast.Expr(value=ast.Call(func=ast.Name(id="print"))) if _calls_in(statement) == 1:
-                    pass
-                case _:
-                    return flags
-        if _result_goes_to_a_call(frame):
-            break
-    return flags
-
-
-def _calls_in(statement: ast.AST) -> int:
-    return sum(isinstance(node, ast.Call) for node in ast.walk(statement))
-
-
-def _result_goes_to_a_call(frame: types.FrameType) -> bool:
-    """As in `plot(main())`. An exit code does reach `sys.exit`."""
-    caller = frame.f_back
-    around = nodes_around(caller.f_code, caller.f_lineno) if caller else []
-    for call in (node for node in around if isinstance(node, ast.Call)):
-        names = [name for part in [call.func, *call.args, *call.keywords] for name, _ in names_in(part)]
-        if frame.f_code.co_name in names[1:] and names[0] not in ("exit", "_exit", "SystemExit", "int"):
-            return True
-    return False
 
 
 def _instruction(frame: types.FrameType) -> str:

@@ -2,14 +2,11 @@
 
 import ast
 import contextlib
-import gc
+import functools
 import sys
 import threading
 import types
 from typing import Any
-
-_SIGNALS = {"put", "send", "set", "notify", "release", "join", "stop", "shutdown", "cancel", "close", "finish"}
-_SIGNALS |= {"terminate", "kill", "quit"}
 
 
 def workers() -> list[Any]:
@@ -39,36 +36,15 @@ def await_processes() -> None:
             child.join()
 
 
-def may_signal(statement: ast.AST) -> bool:
-    """Whether it looks as if it feeds a thread or a process, stops it or waits for it."""
-    for node in ast.walk(statement):
-        match node:
-            case ast.Call(func=ast.Attribute(attr="join", value=ast.Constant() | ast.Attribute(attr="path"))):
-                pass
-            case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if _SIGNALS & {*name.lower().split("_")}:
+def has_transaction(block: ast.AST, frame: types.FrameType) -> bool:
+    """Whether it has a commit to make in compiled code, as a database's connection has."""
+    named = (it for item in getattr(block, "items", ()) for it in (item.context_expr, item.optional_vars))
+    for name in (ast.unparse(it) for it in named if isinstance(it, ast.Name | ast.Attribute)):
+        variable, *attributes = name.split(".")
+        # A closed one may raise anything.
+        with contextlib.suppress(Exception):
+            manager = functools.reduce(getattr, attributes, {**frame.f_globals, **frame.f_locals}[variable])
+            is_compiled = not isinstance(type(manager).__exit__, types.FunctionType)
+            if is_compiled and hasattr(manager, "commit") and getattr(manager, "in_transaction", True):
                 return True
-            case ast.Assign(value=ast.Constant(value=bool())):
-                return True
-    return False
-
-
-def has_transaction(blocks: list[ast.AST]) -> bool:
-    """Whether one of them may have a commit to make in compiled code, as a database's connection has."""
-    managers = [item.context_expr for block in blocks if isinstance(block, ast.With) for item in block.items]
-    if all(isinstance(it, ast.Call) and ast.unparse(it.func) == "open" for it in managers):
-        return False
-    objects = gc.get_objects()
-    kinds = {id(kind) for kind in {id(type(it)): type(it) for it in objects}.values() if _commits_unseen(kind)}
-    return any(_is_open(it) for it in objects if id(type(it)) in kinds)
-
-
-def _commits_unseen(kind: type) -> bool:
-    methods = {name: vars(base)[name] for base in kind.__mro__[::-1] for name in {"commit", "__exit__"} & {*vars(base)}}
-    return len(methods) == 2 and not isinstance(methods["__exit__"], types.FunctionType)
-
-
-def _is_open(connection: object) -> bool:
-    # A closed one may raise anything.
-    with contextlib.suppress(Exception):
-        return bool(getattr(connection, "in_transaction", True))
     return False

@@ -9,7 +9,7 @@ import zipfile
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, compile_with, open_bug
+from conftest import PATIENCE, compile_with
 from test_c_on_nodes import program
 
 ON_A_NODE = "--nodes", 1, "--output", "gauge"
@@ -214,8 +214,7 @@ WRITER = "(writer := threading.Thread(target=write_all, args=[words := queue.Que
 
 @pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
 def test_a_script_goes_on_until_its_thread_has_ended(scene, way):
-    later = "with contextlib.suppress(OSError): os.remove('none')\n"
-    later += "words.put('kept')\nwords.put(None)\nwriter.join()\nnote('later')"
+    later = "print(time.time())\nwords.put('kept')\nwords.put(None)\nfor it in [writer]: it.join()\nnote('later')"
     scene.run(way, "--output", "gauge", around(scene, later, WRITER))
     assert Path("gauge").read_text().split() == ["kept"]
 
@@ -231,7 +230,7 @@ def test_a_databases_transaction_is_committed_or_the_run_fails(scene):
     rest += "with base:\n  base.execute('insert into runs values (1)')\n  main()\nos.remove('gauge')"
     scene.run(*ON_A_NODE, around(scene, "print('done')", rest))
     assert sqlite3.connect("gauge").execute("select n from runs").fetchall() == [(1,)]
-    assert "a transaction to finish" in scene.fail(*ON_A_NODE, around(scene, "ll.load()", rest))
+    assert "transaction is open" in scene.fail(*ON_A_NODE, around(scene, "ll.load()", rest))
 
 
 @pytest.mark.parametrize("later", ["", "ll.load()"])
@@ -287,33 +286,47 @@ def test_a_program_may_end_with_its_last_thread(scene, built):
     assert Path("gauge").read_text() == "whole"
 
 
-@open_bug
-def test_known_issue_a_statement_that_runs_for_a_threads_sake_reads_earlier_results(scene):
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_no_statement_reads_earlier_results_for_a_threads_sake(scene, way):
     script = around(scene, "note(np.load('out/y.npy'))\nwords.put(None)", WRITER.replace("main()", "try: main()"))
     script.write_text(script.read_text() + "\nfinally: words.put(None)")
     for _ in range(2):
-        scene.run(*ON_A_NODE, script)
-    assert not Path("gauge").exists(), "known issue"
+        scene.run(way, script)
+    assert not Path("gauge").exists()
 
 
-@open_bug
-def test_known_issue_a_finally_can_find_the_exit_in_exc_info(scene):
-    scene.run(*ON_A_NODE, around(scene, "print()", "try:\n  main()\nfinally:\n  note(str(sys.exc_info()[0]))"))
-    assert Path("gauge").read_text().split() == ["None"], "known issue"
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_a_finally_finds_no_exception(scene, way):
+    rest = "try:\n  with kept(), Kept():\n    main()\nfinally:\n  note(sys.exc_info()[0])"
+    scene.run(way, around(scene, "try: ll.load()\nfinally: note('later')", rest))
+    assert Path("gauge").read_text().split() == ["kept", "kept", "None"]
 
 
-def flag_after(scene, in_main, in_try):
-    rest = f"ok = False\ntry:\n  main()\n  {in_try}\n  ok = True\nfinally:\n  note(ok)"
-    scene.run(*ON_A_NODE, around(scene, in_main, rest))
-    return Path("gauge").read_text().split()[-1] == "True"
+def with_a_flag(scene, in_main, in_try, flag="ok"):
+    rest = f"{flag} = False\ntry:\n  main()\n  {in_try}\n  {flag} = True\nfinally:\n  note({flag})\nll.load()"
+    return around(scene, in_main, rest)
 
 
-def test_a_finally_sees_a_flag_of_success_unless_work_before_it_was_skipped(scene):
-    assert flag_after(scene, "print('done')", "print('done')")
-    assert not flag_after(scene, "", "note('archived')")
-    assert not flag_after(scene, "note('archived')", "")
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_a_finally_sees_what_is_set_right_after_the_flow(scene, way):
+    scene.run(way, with_a_flag(scene, "print(f'took {time.time():.0f} s')\nreturn 0", "print('done')"))
+    assert Path("gauge").read_text().split() == ["True"]
 
 
-@open_bug
-def test_known_issue_a_finally_misses_a_flag_of_success_after_skipped_analysis(scene):
-    assert flag_after(scene, "ll.load()", ""), "known issue"
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+@pytest.mark.parametrize("lines", [("ll.load()", "", "ok"), ("", "note('archived')", "note.ok")])
+def test_a_finally_that_would_miss_its_flag_is_refused_before_the_flow(scene, way, lines):
+    script = with_a_flag(scene, *lines)
+    script.write_text(script.read_text().replace("flow.export(", "note('began'); flow.export("))
+    assert f"`finally` reads `{lines[2]}`" in scene.fail(way, script)
+    assert not Path("gauge").exists() or Path("gauge").read_text().split() == ["False"]
+
+
+def test_a_finally_may_read_a_name_that_only_another_function_or_branch_sets(scene):
+    rest = "word = 'kept'\ntry:\n  if word:\n    main()\n  else:\n    word = input()\nfinally:\n  note(word)"
+    scene.run(*ON_A_NODE, around(scene, "word = ll.load()", rest))
+    assert Path("gauge").read_text().split() == ["kept"]
+
+
+def test_no_later_statement_runs_unless_clean_up_or_a_thread_may_need_it(scene):
+    assert "later" not in scene.command("run", *ON_A_NODE, "--out", "out", around(scene, "print('later')", "main()"))

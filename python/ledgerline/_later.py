@@ -1,0 +1,104 @@
+"""Reads what a script would do after its flow's block."""
+
+import ast
+import types
+from collections.abc import Iterator
+
+from ._contents import is_own
+from ._script import outwards
+from ._source import first_line, names_in, nodes_around
+
+# docs/python.md lists these. None of them looks at a file, so none can take earlier results for this run's.
+_PRINTING = {"print", "debug", "info", "warning", "time", "perf_counter", "monotonic", "len", "round", "int", "float"}
+_SIGNALS = {"set", "put", "put_nowait", "stop", "shutdown", "cancel", "terminate", "kill", "join", "wait"}
+_SIGNALS |= {"flush", "close", "commit"}
+_PLAIN = ast.Assign | ast.AugAssign | ast.AnnAssign | ast.Expr | ast.Return | ast.Pass | ast.If | ast.For | ast.With
+
+
+def is_harmless(statement: ast.AST) -> bool:
+    """Whether it only assigns, prints or gives a signal, as to a thread."""
+    for node in ast.walk(statement):
+        match node:
+            case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if name in _PRINTING:
+                pass
+            case ast.Call(func=ast.Attribute(attr=name)) if name in _SIGNALS and len(node.args) <= 1:
+                pass
+            case ast.Call() | ast.stmt() if not isinstance(node, _PLAIN):
+                return False
+    return True
+
+
+def lines(frame: types.FrameType) -> dict[int, ast.stmt | ast.ExceptHandler]:
+    """The lines that a `return` here would skip, each with its outermost statement or `except` clause."""
+    parts = (part for node in _around(frame) for part in _after(node, frame.f_lineno))
+    return {line: part for part in parts for line in range(first_line(part), (part.end_lineno or 0) + 1)}
+
+
+def blocks(frame: types.FrameType) -> list[ast.stmt]:
+    """The script's own blocks round that line which have clean-up to do."""
+    return [node for node in _around(frame) if isinstance(node, ast.stmt) and _cleans_up(node, frame)]
+
+
+def result_goes_to_a_call(frame: types.FrameType) -> bool:
+    """As in `plot(main())`. An exit code does reach `sys.exit`."""
+    for call in (node for node in (_around(frame.f_back) if frame.f_back else []) if isinstance(node, ast.Call)):
+        names = [name for part in [call.func, *call.args, *call.keywords] for name, _ in names_in(part)]
+        if frame.f_code.co_name in names[1:] and names[0] not in ("exit", "_exit", "SystemExit", "int"):
+            return True
+    return False
+
+
+def missed_by_a_finally(opener: types.FrameType) -> str | None:
+    """Says why the script can't end with the flow that `opener` opens, if a `finally` reads what it would skip."""
+    unset = set[str]()
+    first: tuple[str, int] | None = None
+    for frame in outwards(opener):
+        for node in _around(frame):
+            if first and isinstance(node, ast.Assign):
+                unset |= _places([node], ast.Store)
+            for part in (part for part in _after(node, frame.f_lineno) if isinstance(part, ast.stmt)):
+                first = first or (None if is_harmless(part) else (frame.f_code.co_filename, part.lineno))
+                unset |= _places([part], ast.Store) if first and not isinstance(part, ast.FunctionDef) else set()
+            last = node.finalbody if isinstance(node, ast.Try) and _cleans_up(node, frame) else []
+            if first and (missed := unset & _places(last, ast.Load) - _places(last, ast.Store)):
+                return (
+                    f"a script ends with its flow, so it would skip all from line {first[1]} of {first[0]}. But a "
+                    f"`finally` reads `{min(missed)}`, which is set there. Set that right after the flow's block, or "
+                    "move the rest to another script"
+                )
+        unset -= {*frame.f_code.co_varnames}
+        if frame.f_back and result_goes_to_a_call(frame):
+            first = first or (frame.f_back.f_code.co_filename, frame.f_back.f_lineno)
+    return None
+
+
+def _around(frame: types.FrameType) -> Iterator[ast.AST]:
+    """The parts of a frame's code that span its line, innermost first."""
+    for node in reversed(nodes_around(frame.f_code, frame.f_lineno)):
+        yield node
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+            return
+
+
+def _after(node: ast.AST, line: int) -> list[ast.stmt | ast.ExceptHandler]:
+    """The parts of `node` that may follow that line, but for a `finally`."""
+    if isinstance(node, ast.With) and line < node.body[0].lineno:
+        return []
+    is_in_a_branch = isinstance(node, ast.If) and node.body[0].lineno <= line <= (node.body[-1].end_lineno or 0)
+    left_out = getattr(node, "orelse" if is_in_a_branch else "finalbody", ())
+    parts = (part for part in ast.iter_child_nodes(node) if isinstance(part, ast.stmt | ast.ExceptHandler))
+    return [part for part in parts if first_line(part) > line and part not in left_out]
+
+
+def _cleans_up(node: ast.AST, frame: types.FrameType) -> bool:
+    if not is_own(frame.f_globals.get("__name__")):
+        return False
+    if isinstance(node, ast.Try):
+        return bool(node.finalbody) and frame.f_lineno < node.finalbody[0].lineno
+    return isinstance(node, ast.With)
+
+
+def _places(statements: list[ast.stmt], use: type[ast.expr_context]) -> set[str]:
+    """The variables, attributes and items that they read or that they assign."""
+    nodes = (node for statement in statements for node in ast.walk(statement))
+    return {ast.unparse(node) for node in nodes if isinstance(getattr(node, "ctx", None), use)}
