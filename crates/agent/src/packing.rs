@@ -34,6 +34,18 @@ pub(crate) async fn keep(logs: PathBuf, list: Vec<u8>) -> io::Result<Answer> {
     .await
 }
 
+/// The lists among a run's `logs`, the latest last, each with its file. It blocks.
+pub(crate) fn lists_in(logs: &Path) -> impl Iterator<Item = (PathBuf, io::Result<PackingList>)> {
+    let is_earlier =
+        |name: &str| name.split_once('.').is_some_and(|(it, end)| it == LIST && end.parse::<f64>().is_ok());
+    let names = fs::read_dir(logs).into_iter().flatten().flatten().flat_map(|it| it.file_name().into_string());
+    let read = |path: PathBuf| {
+        let list = if_present(fs::read(&path).and_then(|file| PackingList::open(&file))).map_err(about(&path));
+        Some((path, list.transpose()?))
+    };
+    names.filter(move |name| is_earlier(name)).chain([LIST.into()]).filter_map(move |name| read(logs.join(name)))
+}
+
 /// Deletes the logs of a run whose number has been given out again. It blocks.
 pub(crate) fn remove_all_but_lists(logs: &Path) {
     let files = fs::read_dir(logs).into_iter().flatten().flatten();
@@ -60,14 +72,7 @@ impl Remains {
 
     /// Its lists of the runs that have had this number.
     pub fn lists(&self, run: RunId) -> Vec<io::Result<PackingList>> {
-        let logs = self.0.join(format!("logs/{run}"));
-        let is_earlier =
-            |name: &str| name.split_once('.').is_some_and(|(it, end)| it == LIST && end.parse::<f64>().is_ok());
-        let names = fs::read_dir(&logs).into_iter().flatten().flatten().flat_map(|it| it.file_name().into_string());
-        let read = |path: PathBuf| {
-            if_present(fs::read(&path).and_then(|file| PackingList::open(&file))).map_err(about(&path)).transpose()
-        };
-        names.filter(|name| is_earlier(name)).chain([LIST.into()]).filter_map(|name| read(logs.join(name))).collect()
+        lists_in(&self.0.join(format!("logs/{run}"))).map(|(_, list)| list).collect()
     }
 
     /// The run's latest list, if the damaged copies in two of `all` have it between them.

@@ -310,19 +310,20 @@ impl Runs {
         let mut state = self.state.lock();
         let (dead, turns) = state.hosted.remove(&run).map(|hosted| (hosted.nodes.dismiss(), hosted.turns)).unzip();
         let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
+        let store = self.agent.store.clone();
         // What can't be removed now is in the next inventory, and is closed again.
         let tidy = move || {
             turns.iter().for_each(Turns::close);
-            if matches!(keep, Keep::Logs(secret) if tenants::set_others_aside(&dir, &logs, &secret).is_err()) {
-                return;
-            } else if keep != Keep::Saves {
-                let _ = [Some(&dir), (keep == Keep::Nothing).then_some(&logs)].map(|dir| dir.map(|it| remove_tree(it)));
-                return;
-            }
-            let _ = remove_tree(&dir.join("files"));
-            ledgerline_host::folders(&dir)
-                .into_iter()
-                .for_each(|node| _ = std::fs::remove_file(ledgerline_host::node_dir(&dir, node).join(PART_FILE)));
+            let _ = match keep {
+                Keep::Saves => {
+                    let part = |node| ledgerline_host::node_dir(&dir, node).join(PART_FILE);
+                    ledgerline_host::folders(&dir).into_iter().for_each(|node| _ = std::fs::remove_file(part(node)));
+                    remove_tree(&dir.join("files"))
+                }
+                Keep::Logs(secret) => tenants::set_others_aside(&dir, &logs, &secret).and_then(|()| remove_tree(&dir)),
+                Keep::Others(removed) => tenants::remove(&dir, &logs, &removed, || parts::claims(&store).collect()),
+                Keep::Nothing => remove_tree(&dir).and(remove_tree(&logs)),
+            };
         };
         let closing = futures_util::future::join(join_all(earlier), join_all(dead)).then(|_| blocking(tidy));
         let closing = self.hosting.spawn(closing).map(drop).boxed().shared();
@@ -402,6 +403,11 @@ impl Runs {
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
             Ask::KeepPackingList(run, list) => packing::keep(self.logs(run), list).await,
+            Ask::PackingLists(run) => {
+                let logs = self.logs(run);
+                let read = move || packing::lists_in(&logs).flat_map(|(_, list)| list).map(|it| it.seal()).collect();
+                Ok(Answer::PackingLists(blocking(read).await))
+            }
             Ask::Store(run, place, generation, errand) => {
                 if let Errand::Install(_, secret) = errand {
                     self.close(run, Keep::Saves);

@@ -164,6 +164,7 @@ pub fn is_timely(request: &Request, quiet: Duration) -> bool {
         | R::Resume(..)
         | R::Remove(..)
         | R::Discard(..)
+        | R::RemoveLost(..)
         | R::Move(..)
         | R::Stand(..)
         | R::Revoke(..)

@@ -87,6 +87,8 @@ pub enum Request {
     /// Shows what was last confirmed to this client, and asks for [`Reply::Confirmed`] on this link. Answered by
     /// [`Reply::Done`] or [`Reply::GoneBack`].
     Witness(Option<Confirmation>),
+    /// Removes the runs of this number that the registry has lost. For an admin. Answered by [`Reply::Done`].
+    RemoveLost(RunId),
 }
 
 /// An agent's reply.

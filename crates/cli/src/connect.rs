@@ -39,10 +39,20 @@ impl Connect {
         if self.cluster.is_empty() {
             return Err(exit::bad_input("say where the cluster is, with --cluster HOST or LEDGERLINE_CLUSTER"));
         }
-        let missing = || exit::bad_input("give your credentials, with --credentials FILE or LEDGERLINE_CREDENTIALS");
-        let credentials = Credentials::load(self.credentials.as_ref().ok_or_else(missing)?).map_err(exit::bad_input)?;
+        let credentials = self.load_credentials()?;
         let client = Client::new(Dialer::new(&credentials)?, self.cluster.clone(), self.patience);
         Ok(client.with_witness(Witness::open(witness_file(&credentials))))
+    }
+
+    /// Forgets what the registry has confirmed to these credentials.
+    pub fn forget_confirmed(&self) -> Result<()> {
+        Witness::open(witness_file(&self.load_credentials()?)).forget();
+        Ok(())
+    }
+
+    fn load_credentials(&self) -> Result<Credentials> {
+        let missing = || exit::bad_input("give your credentials, with --credentials FILE or LEDGERLINE_CREDENTIALS");
+        Credentials::load(self.credentials.as_ref().ok_or_else(missing)?).map_err(exit::bad_input)
     }
 }
 

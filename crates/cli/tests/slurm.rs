@@ -308,7 +308,7 @@ fn a_spare_copy_gives_its_room_to_the_commands_own_fetch() {
     let scene = Scene::new();
     let submit = format!("./ledgerline submit --dump --wait {}", scene.tasks(&List::ring(2, 2 << 20, 1)));
     let spare = "timeout 300 sh -c 'until [ -d ledgerline-1-spare/1 ]; do sleep 0.1; done'";
-    scene.script("inner", &format!("(cd .. && {submit})\n{spare}\n../ledgerline fetch 1 --out out"));
+    scene.script("inner", &format!("(cd .. && {submit})\n{spare}\ncd ..\n./ledgerline fetch 1 --out small/out"));
     let job =
         "mkdir small && mount -t tmpfs -o size=6m small small && cd small && ../ledgerline cluster slurm ../inner";
     sbatch(&scene, "--nodes=2 --mem=1G", job).says(0, &[]);

@@ -1,6 +1,7 @@
 //! What every driver of a coordinator does alike, on one machine or many.
 
 use ledgerline_coordinator::{Action, Instance, MachineId, Outcome, Record, State, View};
+use ledgerline_core::control::{Counters, WalkEnd};
 use ledgerline_results::{Report, Status};
 
 use crate::Command;
@@ -60,6 +61,30 @@ pub fn last_view(mut view: View, outcome: &Outcome) -> View {
     view.readout.map = None;
     view.nodes.iter_mut().for_each(|node| (node.pid, node.address) = (None, None));
     view
+}
+
+/// A view of a complete run that has this [`report`].
+pub fn view_of(report: &Report) -> View {
+    let &Report { tiles, tasks, list_hash, tasks_executed, transfers, transfer_bytes, backup_bytes, .. } = report;
+    View {
+        tasks_done: tasks,
+        walk: Some(WalkEnd { tasks, tiles, list_hash, ..WalkEnd::default() }),
+        counters: Counters {
+            tasks_done: tasks,
+            tasks_executed,
+            transfers,
+            transfer_bytes,
+            backup_bytes,
+            peak_receive_bytes: report.peak_receive_bytes,
+            peak_memory_bytes: report.peak_memory_bytes,
+            ..Counters::default()
+        },
+        saves: report.saves,
+        recoveries: report.recoveries,
+        run_seconds: report.run_seconds,
+        earlier_seconds: report.total_seconds,
+        ..View::default()
+    }
 }
 
 /// The report of a run that has ended, or is being collected. The caller adds the time since the run was last resumed to `total_seconds`.

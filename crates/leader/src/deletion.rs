@@ -12,7 +12,7 @@ use ledgerline_api::{RunId, STILL_SENDING_EVERY};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
 use ledgerline_registry::session::{Claim, Down, Listing, Presence};
-use ledgerline_registry::{Edit, Registry, Run};
+use ledgerline_registry::{Edit, Registry, Run, receipt};
 use tokio::time::Instant;
 
 use super::sessions::Session;
@@ -57,7 +57,7 @@ impl Spared {
     fn is_claimed(&self, registry: &Registry, removed: &HashSet<RunId>, blob: Blob) -> bool {
         self.claims(blob).any(|claim| {
             let is_settled = |run: &Run| run.is_complete() && run.spec.receipt(blob) == claim.receipt;
-            !removed.contains(&claim.run) && !registry.runs.get(&claim.run).is_some_and(is_settled)
+            !is_void(registry, removed, &blob.hash, claim) && !registry.runs.get(&claim.run).is_some_and(is_settled)
         })
     }
 
@@ -81,6 +81,16 @@ impl Spared {
 
     pub fn arrived(&mut self, blobs: &[Blob]) {
         blobs.iter().for_each(|blob| _ = self.expected.remove(blob));
+    }
+}
+
+/// Whether the run that has this claim on a file is removed. It may be a lost one, whose number a known run has too.
+fn is_void(registry: &Registry, removed: &HashSet<RunId>, file: &[u8; 32], claim: Claim) -> bool {
+    let secret = registry.runs.get(&claim.run).map(|run| &run.spec.secret);
+    let secret = secret.or_else(|| Some(&registry.removed.get(&claim.run)?.secret));
+    match secret.is_some_and(|secret| receipt(secret, file) != claim.receipt) {
+        true => registry.removed_unknown.contains(&claim.run),
+        false => removed.contains(&claim.run),
     }
 }
 
@@ -116,10 +126,11 @@ impl Live {
     /// A run that the registry has lost, and of which this machine holds results. Nothing copies those.
     pub fn lost_run_on(&self, registry: &Registry, machine: MachineId) -> Option<RunId> {
         self.session(machine)?;
+        let removed = registry.removed_runs().collect();
         self.files.held_by(machine).find_map(|blob| {
-            let is_lost = |claim: &Claim| match registry.runs.get(&claim.run) {
-                Some(run) => run.spec.receipt(blob) != claim.receipt,
-                None => !registry.is_removed(claim.run),
+            let is_lost = |claim: &Claim| {
+                registry.runs.get(&claim.run).is_none_or(|run| run.spec.receipt(blob) != claim.receipt)
+                    && !is_void(registry, &removed, &blob.hash, *claim)
             };
             self.spared.claims(blob).find(is_lost).map(|claim| claim.run)
         })
@@ -153,7 +164,7 @@ impl Live {
         spared.expected.retain(|_, asked| asked.elapsed() < UPLOAD_LIMIT);
         let removed = HashSet::from_iter(registry.removed_runs());
         spared.of_lost_runs.retain(|_, (runs, _)| runs.iter().any(|run| !removed.contains(run)));
-        spared.claims.values_mut().for_each(|claims| claims.retain(|claim| !removed.contains(&claim.run)));
+        spared.claims.iter_mut().for_each(|(file, it)| it.retain(|&claim| !is_void(registry, &removed, file, claim)));
         spared.claims.retain(|_, claims| !claims.is_empty());
         let is_spared = |blob: &Blob| {
             spared.is_claimed(registry, &removed, *blob)

@@ -175,7 +175,9 @@ impl Live {
         } else if let Some(run) = self.run_to_mend_from(registry, machine) {
             Some(format!("a damaged file of run {run}, which may yet be mended. `rm {run}` gives it up"))
         } else if let Some(run) = self.lost_run_on(registry, machine) {
-            Some(format!("results of a run {run} that the registry has lost: `cluster salvage` them, then `rm {run}`"))
+            Some(format!(
+                "results of a run {run} that the registry has lost: `cluster salvage` them, then `rm --lost {run}`"
+            ))
         } else {
             self.list_that_needs(registry, machine)
         }

@@ -1,7 +1,10 @@
 //! Keeping a complete run's packing list on every machine that holds one of its parts, final or early.
 //!
 //! So results that are whole on some disks can be salvaged from them if the registry is gone. A list is sent only after
-//! the run's completion is committed, and goes with the run's logs. The cluster itself never relies on one.
+//! the run's completion is committed, and goes with the run's logs. The cluster itself reads one only
+//! if its registry [has lost that completion](lost_endings).
+
+mod lost_endings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -84,6 +84,7 @@ impl Leader {
                 self.remove(role, id).await
             }
             Request::Discard(id) => self.remove(role, id).await,
+            Request::RemoveLost(id) => self.remove_lost(role, id).await,
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
             Request::AllowHigh(name, is_allowed) => self.allow_high(role, name, is_allowed).await,
@@ -243,22 +244,21 @@ impl Leader {
         let not_ended = || format!("run {id} has not ended: cancel it first, or wait for it");
         let is_unknown =
             |registry: &Registry| (1..=registry.last_run).contains(&id) && !registry.runs.contains_key(&id);
-        let (edit, blobs) = if self.group.peek(|registry| registry.is_removed(id)) {
+        if self.group.peek(|registry| registry.is_removed(id)) {
             return Ok(Reply::Done);
         } else if *role == Role::Admin && self.group.peek(is_unknown) {
-            (Edit::RemoveUnknown(id), Vec::new())
-        } else {
-            let blobs = self.with_run(id, |_, _, run| {
-                may_change(role, id, run)?;
-                run.ending().ok_or_else(not_ended)?;
-                Ok(run.needs().into_iter().chain(run.spec.package.shipped()).collect())
-            });
-            match blobs {
-                Err(_) if self.group.peek(|registry| registry.is_removed(id)) => return Ok(Reply::Done),
-                blobs => (Edit::Remove(id), blobs?),
-            }
+            return self.remove_lost(role, id).await;
+        }
+        let blobs = self.with_run(id, |_, _, run| {
+            may_change(role, id, run)?;
+            run.ending().ok_or_else(not_ended)?;
+            Ok(run.needs().into_iter().chain(run.spec.package.shipped()).collect())
+        });
+        let blobs: Vec<_> = match blobs {
+            Err(_) if self.group.peek(|registry| registry.is_removed(id)) => return Ok(Reply::Done),
+            blobs => blobs?,
         };
-        self.commit(edit).await;
+        self.commit(Edit::Remove(id)).await;
         self.with(|live, registry| {
             // A resumption may have been committed first.
             if !registry.is_removed(id) {
@@ -268,6 +268,22 @@ impl Leader {
             live.delete_unneeded(registry, blobs);
             Ok(Reply::Done)
         })
+    }
+
+    async fn remove_lost(&self, role: &Role, id: RunId) -> Verdict {
+        if *role != Role::Admin {
+            return Err(format!("only the admin may remove a lost run, and these credentials are for {role}"));
+        } else if !self.group.peek(|registry| (1..=registry.last_run).contains(&id)) {
+            return Err(format!("no run has had the number {id}"));
+        }
+        self.commit(Edit::RemoveUnknown(id)).await;
+        self.with(|live, registry| {
+            // Beside a later run of the number, a lost one's packing lists and saves go with that.
+            if registry.is_removed(id) {
+                deletion::close(live.sessions(), registry, id);
+            }
+        });
+        Ok(Reply::Done)
     }
 
     fn move_node(&self, role: &Role, id: RunId, node: NodeId, incarnation: Incarnation) -> Verdict {

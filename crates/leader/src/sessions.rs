@@ -52,7 +52,7 @@ impl Session {
             Down::Open(run, _) | Down::Ask(_, Ask::KeepReceipt(run, _) | Ask::Store(run, ..)) => {
                 _ = self.runs.lock().insert(run)
             }
-            Down::Close(run, Keep::Logs(_) | Keep::Nothing) => _ = self.runs.lock().remove(&run),
+            Down::Close(run, Keep::Logs(_) | Keep::Others(_) | Keep::Nothing) => _ = self.runs.lock().remove(&run),
             _ => {}
         }
         self.sent.fetch_add(1, Ordering::Relaxed);
@@ -212,6 +212,7 @@ impl Leader {
         self.take_back_parts(registry, &inventory, &files.held);
         live.files.listed_anew(session.id, files.held);
         live.files.listed_aside(session.id, files.set_aside);
+        self.take_back_results(registry, session, &inventory);
         live.note_folders(registry, session, &inventory);
         for (id, run) in &live.runs {
             run.introduce(session, inventory.remove(id).unwrap_or_default(), registry);

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::coverage::Coverage;
 pub use crate::log::Log;
-pub use crate::run::{Contents, Ending, Run, Spec, Stage};
+pub use crate::run::{Contents, Ending, Removed, Run, Spec, Stage, receipt};
 use crate::session::Keep;
 
 /// How far removals fill [`Registry::removed_parts`] while some machine is off. Its copies of further parts go once it is
@@ -57,9 +57,13 @@ pub struct Registry {
     starts: u64,
     /// Who is shut out.
     pub revoked: Revoked,
-    /// The numbers of runs that this registry never had, and that the admin has removed from the disks.
+    /// The numbers of runs that this registry never had, and that the admin has removed from the disks. It may have
+    /// given one to another run.
     #[serde(default)]
-    removed_unknown: BTreeSet<RunId>,
+    pub removed_unknown: BTreeSet<RunId>,
+    /// What is known of removed runs. Earlier releases kept nothing, so all that has such a run's number goes.
+    #[serde(default)]
+    pub removed: BTreeMap<RunId, Removed>,
     /// The parts of removed runs' results, until every machine has been seen without them.
     #[serde(default)]
     pub removed_parts: BTreeSet<Blob>,
@@ -182,7 +186,7 @@ pub enum Edit {
     Superfluous(RunId, BTreeSet<Blob>),
     /// Adds early parts that a machine has kept for a run, and that an old registry does not name.
     FoundParts(RunId, BTreeSet<Blob>),
-    /// Has the machines delete what they keep of a run whose number was skipped.
+    /// Has the machines delete what they keep of the runs of this number that this registry never had.
     RemoveUnknown(RunId),
     /// These of the [`Registry::removed_parts`] are on no disk, or belong to another run.
     Swept(BTreeSet<Blob>),
@@ -197,6 +201,8 @@ pub enum Edit {
     Store(RunId, store::StoreEdit),
     /// Lets the undeclared files at these paths change before a stopped run is resumed.
     Outputs(RunId, Vec<String>),
+    /// Ends a run as it was completed in a history that this registry has lost, with these early parts.
+    FoundResults(RunId, Box<Ending>, BTreeSet<Blob>),
 }
 
 impl Registry {
@@ -209,7 +215,7 @@ impl Registry {
     /// this registry may be older than the run.
     pub fn removed_runs(&self) -> impl Iterator<Item = RunId> {
         let submitted = self.tokens.values().map(|&(id, _)| id);
-        submitted.filter(|id| !self.runs.contains_key(id)).chain(self.removed_unknown.iter().copied())
+        submitted.chain(self.removed_unknown.iter().copied()).filter(|id| !self.runs.contains_key(id))
     }
 
     /// Whether the run is one of the [`Registry::removed_runs`].
@@ -221,7 +227,8 @@ impl Registry {
     pub fn keep(&self, id: RunId) -> Keep {
         match self.runs.get(&id) {
             Some(run) => run.closing(),
-            None if self.is_removed(id) => Keep::Nothing,
+            None if self.removed_unknown.contains(&id) => Keep::Nothing,
+            None if self.is_removed(id) => self.removed.get(&id).map_or(Keep::Nothing, |&run| Keep::Others(run)),
             None => Keep::Saves,
         }
     }
@@ -358,19 +365,24 @@ impl Registry {
                 let run = self.runs.get(&id)?;
                 let room = MOST_REMOVED_PARTS.saturating_sub(self.removed_parts.len());
                 self.removed_parts.extend(run.ending()?.parts.iter().chain(&run.early_parts).take(room));
+                self.removed.insert(id, Removed { secret: run.spec.secret, ended: run.ending()?.at });
                 self.runs.remove(&id);
             }
-            Edit::RemoveUnknown(id) if id <= self.last_run && !self.runs.contains_key(&id) => {
-                self.removed_unknown.insert(id);
-            }
-            Edit::RemoveUnknown(_) => {}
+            Edit::RemoveUnknown(id) => self.removed_unknown.extend((id <= self.last_run).then_some(id)),
             Edit::Swept(parts) => self.removed_parts.retain(|part| !parts.contains(part)),
             Edit::FoundParts(id, parts) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;
                 (&parts - &run.early_parts).into_iter().for_each(|part| early::EarlyParts::of(run).add(part));
             }
+            Edit::FoundResults(id, ending, early_parts) => {
+                let run = self.runs.get_mut(&id).filter(|run| !run.is_complete())?;
+                run.spec = run.spec.with_nodes(ending.parts.len() as NodeId).into();
+                (run.early_parts, run.unsaved_parts) = (early_parts, BTreeSet::new());
+                (run.stage, run.kept, run.last_view) = (Stage::Ended(ending), None, None);
+                run.log.close();
+            }
             Edit::Superfluous(id, parts) => {
-                let run = self.runs.get_mut(&id)?;
+                let run = self.runs.get_mut(&id).filter(|run| !run.is_complete())?;
                 (run.early_parts, run.unsaved_parts) = (&run.early_parts - &parts, &run.unsaved_parts - &parts);
             }
             Edit::EarlyPart(id, part) => {
@@ -378,7 +390,7 @@ impl Registry {
                 early::EarlyParts::of(run).add(part);
             }
             Edit::Redone(id, parts) => {
-                let mut early = early::EarlyParts::of(self.runs.get_mut(&id)?);
+                let mut early = early::EarlyParts::of(self.runs.get_mut(&id).filter(|run| !run.is_complete())?);
                 parts.iter().for_each(|part| early.forget(part));
             }
             Edit::Store(id, edit) => self.runs.get_mut(&id)?.edit_store(edit)?,
@@ -429,7 +441,7 @@ impl ledgerline_raft::Machine for Registry {
         )
     }
 
-    /// A run holds its variables' values and its nodes' secret.
+    /// A run holds its variables' values.
     fn erases(change: &Change) -> bool {
         matches!(change, Change::In(_, Edit::Remove(_)))
     }

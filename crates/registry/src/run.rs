@@ -39,8 +39,7 @@ impl Spec {
 
     /// What a machine notes down to say that this early part is this run's, and no other's of the same number.
     pub fn receipt(&self, part: Blob) -> u64 {
-        let hash = blake3::keyed_hash(&self.secret, &part.hash);
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        receipt(&self.secret, &part.hash)
     }
 
     /// The same run with another number of nodes, each as large as before.
@@ -53,6 +52,20 @@ impl Spec {
             secret: self.secret,
         }
     }
+}
+
+/// The [`Spec::receipt`] of the run with this secret, for the part with this hash.
+pub fn receipt(secret: &[u8; 32], part: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(*blake3::keyed_hash(secret, part).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// What tells the files of a removed run from those of another, to which an old registry has given the same number.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removed {
+    /// Its [`Spec::secret`], which opens nothing any more.
+    pub secret: [u8; 32],
+    /// When it ended, as its packing list says.
+    pub ended: SystemTime,
 }
 
 /// A submitted run.

@@ -22,7 +22,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 
 use crate::store::{Errand, Part};
-use crate::{Contents, Coverage, Profile, Revoked, Spec};
+use crate::{Contents, Coverage, Profile, Removed, Revoked, Spec};
 
 /// The longest that either end says nothing.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -156,7 +156,9 @@ pub enum Keep {
     Saves,
     /// Its logs, as it is complete. Its secret tells it from another run of its number.
     Logs([u8; 32]),
-    /// It has been removed.
+    /// What other runs of its number have left, as it has been removed.
+    Others(Removed),
+    /// All runs of its number have been removed.
     Nothing,
 }
 
@@ -205,6 +207,8 @@ pub enum Ask {
     Scrub(Blob),
     /// Keep this sealed [packing list](ledgerline_api::packing::PackingList), synced, until the run is removed.
     KeepPackingList(RunId, Vec<u8>),
+    /// The packing lists of the runs that have had this number.
+    PackingLists(RunId),
     /// Do this for one generation of a run's store.
     Store(RunId, Place, Generation, Errand),
 }
@@ -231,6 +235,8 @@ pub enum Answer {
     Surveyed(Coverage),
     /// The end of the log.
     Log(String),
+    /// The packing lists that can be read, sealed.
+    PackingLists(Vec<Vec<u8>>),
     /// The store has the part, as these files.
     Uploaded(Part),
     /// What was to be fetched from the store is missing or damaged there.

@@ -26,6 +26,10 @@ pub(crate) struct RemoveArgs {
     /// Don't wait for a run's last save or its results to reach its --store, and remove it even if they can't
     #[arg(long)]
     force: bool,
+    /// For the admin: remove only what machines keep of a run that a restored registry has lost. A later run that has got
+    /// the same number stays
+    #[arg(long, conflicts_with = "force")]
+    lost: bool,
     #[command(flatten)]
     args: Args,
 }
@@ -34,8 +38,13 @@ pub(super) async fn cancel(args: Args) -> Result<()> {
     for_each(args, Request::Cancel).await
 }
 
-pub(super) async fn remove(RemoveArgs { force, args }: RemoveArgs) -> Result<()> {
-    for_each(args, if force { Request::Discard } else { Request::Remove }).await
+pub(super) async fn remove(RemoveArgs { force, lost, args }: RemoveArgs) -> Result<()> {
+    let request = match (lost, force) {
+        (true, _) => Request::RemoveLost,
+        (_, true) => Request::Discard,
+        _ => Request::Remove,
+    };
+    for_each(args, request).await
 }
 
 /// One run's refusal doesn't spare the runs after it, and nor does a wait for its store.

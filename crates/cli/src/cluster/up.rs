@@ -49,6 +49,9 @@ pub struct Args {
     /// How long the agents may take to save and store their runs after SIGTERM. SIGINT stops them at once [default: 25]
     #[arg(long, value_name = "SECONDS", value_parser = crate::options::seconds)]
     notice: Option<Duration>,
+    /// Go on from DIR as it is, although it was put back from a backup. What the cluster has confirmed since is given up
+    #[arg(long)]
+    trust_disk: bool,
     #[command(flatten)]
     policy: Policy,
 }
@@ -102,8 +105,17 @@ pub async fn run(args: Args) -> Result<()> {
     }
     publish(&dir.join(LIST), &serde_json::to_string_pretty(&List { format: FORMAT, machines })?)?;
     let connect = Connect { cluster: seeds, credentials: Some(dir.join("admin.pem")), patience: PATIENCE };
+    if args.trust_disk {
+        connect.forget_confirmed()?;
+    }
+    let advise = |error: anyhow::Error| match args.trust_disk {
+        true => error,
+        false => {
+            error.context("the cluster has not come up. If its folder was put back from a backup, add --trust-disk")
+        }
+    };
     tokio::select! {
-        ready = until_ready(&connect, addresses.len(), args.policy.voters) => ready?,
+        ready = until_ready(&connect, addresses.len(), args.policy.voters) => ready.map_err(advise)?,
         Some(ended) = agents.join_next() => bail!(ended?),
         _ = stop.heard() => return Ok(()),
     }
@@ -177,6 +189,7 @@ fn plan(args: &Args, dir: &Path, index: usize, address: SocketAddr, seeds: &[Str
         format!("--memory={}", args.memory.unwrap_or(whole.memory / u64::from(args.machines))),
     ];
     command.extend(args.policy.words().into_iter().chain((index == 0).then(|| "--found".into())));
+    command.extend(args.trust_disk.then(|| "--trust-disk".into()));
     command.extend(args.notice.map(|notice| format!("--notice={}", notice.as_secs_f64())));
     Ok(StandIn { dir: dir.join(&name), name, address, pid: 0, command })
 }

@@ -10,6 +10,7 @@ use ledgerline_blobs::Blob;
 
 use crate::commands::{client, endless};
 use crate::copies::{holders, parts};
+use crate::own_folder::copy;
 use crate::stand_in::{Machine, StandIn};
 use crate::support::{List, Run, Scene, wait_for};
 use crate::tokens::submission;
@@ -110,10 +111,13 @@ fn results_that_an_old_registry_never_knew_stay_on_machines_that_have_nothing_el
     wait_for("the part to go", || parts(&cluster).is_empty().then_some(()));
 }
 
-#[test]
-fn results_that_an_old_registry_never_knew_hold_up_a_drain_and_outlast_a_run_of_their_number() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founding(&scene, 5, "");
+fn is_draining_a_lost_run(cluster: &StandIn) -> bool {
+    cluster.json("admin", "cluster status --json").to_string().contains("`cluster salvage` them, then `rm --lost 1`")
+}
+
+/// Two runs have had the number 1, and both can be salvaged. The registry never knew the first, which holds up m3's drain.
+fn draining_a_lost_run_whose_number_is_taken(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founding(scene, 5, "--keep-files 0");
     cluster.join_only(3);
     cluster.machines[..3].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
     cluster.machines[3..].iter_mut().for_each(|it| it.command.push("--no-vote".into()));
@@ -140,21 +144,35 @@ fn results_that_an_old_registry_never_knew_hold_up_a_drain_and_outlast_a_run_of_
         scene.ledgerline(&salvage.replace("saved", "all")).says(0, &[]);
         assert_eq!(scene.names(&format!("all-{runs}")).len(), runs);
     }
-    let _drain = Run::start(&scene, cluster.command("admin", "cluster drain m3"));
-    let status = || cluster.json("admin", "cluster status --json").to_string();
-    wait_for("the reason", || status().contains("run 1 that the registry has lost").then_some(()));
+    let _drain = Run::start(scene, cluster.command("admin", "cluster drain m3"));
+    wait_for("the reason", || is_draining_a_lost_run(&cluster).then_some(()));
+    cluster
+}
+
+#[test]
+fn a_users_rm_spares_a_lost_run_of_the_same_number() {
+    let scene = Scene::new();
+    let cluster = draining_a_lost_run_whose_number_is_taken(&scene);
     cluster.ask("ana", "rm --force 1").says(0, &[]);
-    let salvage = |out| scene.ledgerline(&format!("cluster salvage --out {out} cluster/m3 cluster/m4"));
-    let is_alone = |machine: &Machine| {
-        fs::read_dir(machine.dir.join("logs/1")).expect("the lost run's list stays").count() == 1
-    };
+    let is_alone = |it: &Machine| fs::read_dir(it.dir.join("logs/1")).expect("the lost run's list stays").count() == 1;
     wait_for("her list to go", || cluster.machines[3..].iter().all(is_alone).then_some(()));
-    salvage("lost --run 1").says(0, &[]);
+    scene.ledgerline("cluster salvage --out lost cluster/m3 cluster/m4").says(0, &[]);
     assert_eq!(scene.files("lost/1")["tiles.jsonl"], scene.files("all-1/1")["tiles.jsonl"]);
-    assert!(status().contains("run 1 that the registry has lost"));
-    cluster.ask("admin", "rm --force 1").says(0, &[]);
+    assert!(is_draining_a_lost_run(&cluster));
+    cluster.ask("admin", "rm --lost 1").says(0, &[]);
     let has_logs = || cluster.machines.iter().any(|machine| machine.dir.join("logs/1").exists());
     wait_for("all to go", || (parts(&cluster).is_empty() && !has_logs()).then_some(()));
+}
+
+#[test]
+fn the_removal_of_a_lost_run_ends_a_drain_and_spares_the_run_that_has_its_number() {
+    let scene = Scene::new();
+    let cluster = draining_a_lost_run_whose_number_is_taken(&scene);
+    cluster.ask("ana", "rm --lost 1").says(2, &["only the admin"]);
+    cluster.ask("admin", "rm --lost 2").says(2, &["no run"]);
+    cluster.ask("admin", "rm --lost 1").says(0, &[]);
+    cluster.ask("admin", "cluster drain m3").says(0, &["is empty"]);
+    cluster.ask("ana", "fetch 1 --out out").right(&List::ring(2, 64, 6));
 }
 
 #[tokio::test]
@@ -179,12 +197,15 @@ fn results_stay_if_an_old_registry_knows_their_run_only_as_cancelled() {
     cluster.ask("ana", "resume 1").says(0, &[]);
     crate::resume::finish(&scene, &cluster, &list);
     let results = parts(&cluster);
-    with_registries(&mut cluster, PUT_BACK);
+    // Its packing lists would complete it.
+    with_registries(&mut cluster, &format!("{PUT_BACK}; mv logs $PWD.logs"));
     (0..3).for_each(|machine| sweep(&mut cluster, machine));
     assert_eq!((cluster.json("ana", "ps 1 --json")["state"].as_str(), parts(&cluster)), (Some("cancelled"), results));
+    (0..3).for_each(|it| copy(&scene, &format!("cluster/m{it}.logs/."), &format!("cluster/m{it}/logs")));
     scene.ledgerline("cluster salvage --out saved cluster/m0 cluster/m1 cluster/m2").says(0, &["saved/1"]);
     cluster.ask("ana", "rm 1").says(0, &[]);
-    wait_for("the results to go", || parts(&cluster).is_empty().then_some(()));
+    let has_logs = || cluster.machines.iter().any(|machine| machine.dir.join("logs/1").exists());
+    wait_for("the results to go", || (parts(&cluster).is_empty() && !has_logs()).then_some(()));
 }
 
 #[test]
@@ -291,7 +312,8 @@ fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_f
     cluster.kill(&[2]);
     let submit = format!("submit {new} --nodes 2 --wait {}", scene.tasks(&List::ring(2, 64, 5)));
     cluster.ask("ana", &submit).says(0, &[]);
-    let refusals = |cluster: &mut StandIn, machine| cluster.logged().matches(&format!("m{machine} belongs to another")).count();
+    let refusals =
+        |cluster: &mut StandIn, machine| cluster.logged().matches(&format!("m{machine} belongs to another")).count();
     for machine in 2..5 {
         let before = refusals(&mut cluster, machine);
         cluster.restart(machine);

@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::own_folder::{copy, put_back};
 use crate::stand_in::{Machine, StandIn};
-use crate::support::{Ended, List, Run, Scene, wait_for};
+use crate::support::{Ended, List, Run, Scene, is_alive, signal, wait_for};
 
 const WAITS: &str = "the registry waits, since it has gone back in time";
 
@@ -130,12 +130,42 @@ fn a_run_that_completed_after_the_backup_is_complete() {
         cluster.ask("ana", "fetch 1 --out again").says(0, &[]);
         assert_eq!(scene.files("again")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
         let report = |out: &str| {
-            let mut report: Value = serde_json::from_slice(&std::fs::read(scene.path(out).join("report.json")).unwrap()).unwrap();
+            let mut report: Value =
+                serde_json::from_slice(&std::fs::read(scene.path(out).join("report.json")).unwrap()).unwrap();
             report.as_object_mut().unwrap().retain(|name, _| !["total_seconds", "report_crc32"].contains(&&**name));
             report
         };
         assert_eq!(report("again"), report("out"));
     }
+}
+
+#[test]
+fn a_stand_in_that_is_put_back_starts_with_the_flag_that_its_error_names() {
+    let scene = Scene::new();
+    let up = |options: &str| {
+        let _ = std::fs::remove_file(scene.path("cluster/env"));
+        let mut command = scene.command(&format!("cluster up --dir cluster --machines 2 {options}"));
+        command.env("XDG_STATE_HOME", scene.path("home/.local/state"));
+        Run::start(&scene, command)
+    };
+    let stop = |cluster: StandIn| {
+        signal(cluster.launcher(), libc::SIGINT);
+        let has_ended = || !is_alive(cluster.launcher()) && cluster.machines.iter().all(|it| !is_alive(it.pid));
+        wait_for("it to stop", || has_ended().then_some(()));
+    };
+    let cluster = StandIn::up(&scene, "--machines 2");
+    let revoke = || cluster.command("admin", "credentials revoke ben");
+    let (first, again) = (revoke(), revoke());
+    cluster.machines.iter().for_each(|it| signal(it.pid, libc::SIGSTOP));
+    copy(&scene, "cluster", "image");
+    cluster.machines.iter().for_each(|it| signal(it.pid, libc::SIGCONT));
+    at_home(&scene, first).says(0, &[]);
+    stop(cluster);
+    put_back(&scene, "image", "cluster");
+    up("").wait().says(2, &["gone back in time", "add --trust-disk"]);
+    let _up = up("--trust-disk");
+    wait_for("it to come up", || scene.path("cluster/env").exists().then_some(()));
+    at_home(&scene, again).says(0, &[]);
 }
 
 #[test]

@@ -120,7 +120,8 @@ pub fn folder_note(connect: &Connect, kind: &str) -> PathBuf {
 pub fn own_folder(connect: &Connect, job: &str, kind: &str) -> PathBuf {
     let note = folder_note(connect, kind);
     fs::read_link(&note).unwrap_or_else(|_| {
-        let folder = new_folder(&format!("ledgerline-{job}-{kind}"));
+        // The command's clients read the note too, and may be in any folder.
+        let folder = std::env::current_dir().unwrap_or_default().join(new_folder(&format!("ledgerline-{job}-{kind}")));
         let _ = std::os::unix::fs::symlink(&folder, note);
         folder
     })
