@@ -562,6 +562,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [After a partition was mended, a run waited for a store that it didn't need](bug-a-run-waited-for-a-needless-store.md)
 - [A run within a record's last period was refused](bug-a-run-within-the-last-period.md)
 - [A script's clean-up deleted its output](bug-a-scripts-clean-up-deleted-its-output.md)
+- [A C program's threads held up its node](bug-a-c-programs-threads-held-up-its-node.md)
+- [Small numbers of different types had one digest](bug-small-numbers-had-one-digest.md)
+- [A pure kernel saw a later state of a `local`, or a later working folder](bug-pure-kernels-saw-a-later-local-or-folder.md)
+- [A trial's process id was another node's](bug-a-trials-process-id-was-another-nodes.md)
+- [A wrapper's last step looked killed](bug-a-last-step-looked-killed.md)
 - [The guesses at a script's end were wrong](bug-guesses-at-a-scripts-end.md)
 - [A script's saves of 0.6.0 were taken up](bug-a-scripts-saves-of-0-6-0-were-taken-up.md)
 - [A slow upload was deleted as it arrived](bug-a-slow-upload-was-deleted.md)

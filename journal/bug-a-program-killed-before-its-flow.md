@@ -6,7 +6,7 @@
 
 **Fix.** A program leaves it as it loads the library, and takes it back as it exits. A worker of its own parent's executable leaves none, since pools kill those.
 
-**Cost.** A step after the last flow that loads the library and ends by `exec` or `_exit` leaves the same mark, and now fails the run. That is kept, since the other error was a wrong result.
+**Cost.** [A step that ends without its exit handlers](bug-a-last-step-looked-killed.md) left the same mark.
 
 **No fix for one that never loads it.** The shell reaps `./absent | cat`, and no code of ours runs there. Even a tracer could not tell that from `./optional || true`, which must pass.
 

@@ -94,7 +94,7 @@ def is_fixed(value: object) -> bool:
     if id(value) in _HANDLES:
         return not _arrays_in(value)
     is_wrapper = callable(value) and isinstance(getattr(value, "__dict__", {}).get("__wrapped__"), types.FunctionType)
-    kinds = *SCALARS, *_CODE, types.NoneType, range, np.dtype, PurePath, Local
+    kinds = *SCALARS, *_CODE, types.NoneType, range, np.dtype, PurePath
     return is_wrapper or (isinstance(value, kinds) and not isinstance(value, np.void))
 
 

@@ -2,14 +2,16 @@
 
 import atexit
 import contextlib
+import functools
 import os
 import sys
 import threading
 import types
-from typing import ClassVar, NoReturn
+from collections.abc import Callable
+from typing import Any, ClassVar, NoReturn
 
 from . import _process, _unfinished
-from ._native import Error, Session
+from ._native import Error, Session, leave_on_purpose
 from ._own_files import finish_files
 from ._returning import Frames
 from ._script import outwards
@@ -100,5 +102,19 @@ def _close_and_exit(status: int) -> NoReturn:
     _exit_at_once(status)
 
 
+def _on_purpose(leave: Callable[..., NoReturn]) -> Any:
+    """Wraps a way to end that runs no exit handler. To a sequential run's command, it would look like a kill."""
+
+    @functools.wraps(leave)
+    def tell_and_leave(*args: Any, **keywords: Any) -> NoReturn:
+        if leave is not _exit_at_once or 0 in (*args, *keywords.values()):
+            leave_on_purpose()
+        leave(*args, **keywords)
+
+    return tell_and_leave
+
+
 if _process.ON_NODE:
     os._exit = _close_and_exit
+elif _process.LAUNCHED:
+    os._exit, os.execv, os.execve = map(_on_purpose, (os._exit, os.execv, os.execve))

@@ -15,6 +15,8 @@ _LOOPS = (ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.Gener
 _SCOPES = (ast.Module, ast.FunctionDef, ast.Lambda)
 # Stands for a name that is computed.
 ANY_NAME = "*"
+# Stands for what `os.chdir` assigns.
+WORKING_FOLDER = "."
 
 
 def block_around(opener: types.FrameType) -> tuple[types.FrameType, range]:
@@ -68,6 +70,7 @@ def _assigned_with(_modules: int) -> frozenset[str]:
 @functools.lru_cache(maxsize=64)
 def _assigned_in(tree: ast.Module) -> set[str]:
     names = {ANY_NAME for name, _ in names_in(tree) if name in ("setattr", "globals", "exec", "__dict__", "patch")}
+    names |= {WORKING_FOLDER for name, _ in names_in(tree) if name == "chdir"}
     for function in (node for node in ast.walk(tree) if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)):
         nodes = list(ast.walk(function))
         # A generator's own variables change between the calls of its closures.

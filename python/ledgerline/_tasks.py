@@ -4,8 +4,10 @@ import contextlib
 import copy
 import operator
 import sys
+import threading
 import types
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -73,8 +75,11 @@ def as_if_elsewhere(module: types.ModuleType, name: str) -> Iterator[None]:
     """Has one of those functions give another answer."""
     function = getattr(module, name)
     here = function()
-    setattr(module, name, lambda: here + 1 if isinstance(here, int) else f"~{here}~")
-    try:
-        yield
-    finally:
-        setattr(module, name, function)
+    # A live thread's id is no other process's, so files that are named by it are this one's too. And `/proc` has it.
+    with ThreadPoolExecutor(1) as idle:
+        other = idle.submit(threading.get_native_id).result() if isinstance(here, int) else f"~{here}~"
+        setattr(module, name, lambda: other)
+        try:
+            yield
+        finally:
+            setattr(module, name, function)

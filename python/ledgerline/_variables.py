@@ -33,6 +33,8 @@ class Variable:
     def __init__(self, label: str, session: Session, met: int | None) -> None:
         name, bracket, scope = label.partition(" (")
         scope, closing, path = scope.partition(")")
+        self.path = f"{name}{path}".split(".")
+        """The names of the objects that lead to it, and its own."""
         self.shown = f"`{name}{path}`{bracket}{scope}{closing}"
         self.what = f"the variable {self.shown}" + (f" (from call {met} on)" if met else "")
         self.trail = session.trail(self.what)

@@ -9,11 +9,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ._contents import is_fixed
+from ._local import Local
 from ._names import assigned_in
 from ._native import Slot
-from ._reach import Place
 from ._reads import Reads
-from ._script import ANY_NAME
+from ._script import ANY_NAME, WORKING_FOLDER, assigned_by_functions
 from ._trials import Finding
 from ._variables import Outer, Variable
 
@@ -56,13 +56,20 @@ class AsCalled:
         self._large: dict[Variable, Seen] = {}
         self._fixed: dict[Variable, object] = {}
 
-    def allows_waiting(self, outers: list[Outer]) -> bool:
-        """Looks again at what is assigned, when more of the script's code or the kernel's may have come into view."""
+    def allows_waiting(self, outers: list[Outer], given: Iterable[object]) -> bool:
+        """Looks again at what is assigned, when more of the script's code or the kernel's may have come into view.
+
+        `given` is the script's code in the calls' arguments.
+        """
+        # No task has its own copy of these.
+        self.may_wait &= (
+            not any(isinstance(it, Local) for it in given) and WORKING_FOLDER not in assigned_by_functions()
+        )
         if self.may_wait and outers:
             self.note(outers)
             assigned = {name for code in list(self._reads.task_code) for name in assigned_in(code)}
             assigned |= self._reads.may_assign() if self.may_wait else set()
-            self.may_wait &= not any(_may_be_assigned(it.place, assigned) for it in outers)
+            self.may_wait &= not any(_may_be_assigned(it, assigned) for it in outers)
         return self.may_wait
 
     def note(self, outers: Iterable[Outer]) -> list[Seen]:
@@ -111,6 +118,9 @@ class AsCalled:
             )
 
 
-def _may_be_assigned(place: Place, assigned: set[str]) -> bool:
+def _may_be_assigned(outer: Outer, assigned: set[str]) -> bool:
+    """It, or any of the objects that lead to it."""
+    place = outer.place
+    names = {place.name, *outer.variable.path}
     is_set_unseen = place.name.startswith("os.environ[") or place.is_cached_property()
-    return is_set_unseen or place.name in assigned or bool(place.keys and ANY_NAME in assigned)
+    return is_set_unseen or bool(names & assigned) or bool(place.keys and ANY_NAME in assigned)

@@ -97,7 +97,8 @@ class Watcher:
         for outer in self._outers.values():
             outer.variable.latest = outer
         self._note_callers()
-        if self._pure and _process.ON_NODE and not self._function.as_called.allows_waiting(self._subject.read):
+        given = dict(self._given.latest.values())
+        if self._pure and _process.ON_NODE and not self._function.as_called.allows_waiting(self._subject.read, given):
             self.native.forbid_waiting()
         # A function that is defined anew for each call must not pay for large arrays each time.
         if _process.ON_NODE and (is_first or not self._pure) and (calls or _is_power(self._function.calls)):

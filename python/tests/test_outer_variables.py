@@ -163,6 +163,7 @@ LEFT = {
     "a flag in an array": ("wet = np.zeros(1)", FLAG.format(set="wet[0] = 1", get="wet[0]"), ONE_TRIPS, "wet"),
     "a flag in a set": ("wet = set()", FLAG.format(set="wet.add(1)", get="wet"), ONE_TRIPS, "wet"),
     "a flag that was None": ("wet = None", "global wet\n" + FLAG.format(set="wet = 1", get="wet"), ONE_TRIPS, "wet"),
+    "a flag that was 0": ("wet = 0", "global wet\n" + FLAG.format(set="wet = True", get="wet"), ONE_TRIPS, "wet"),
     "a flag that is set and cleared": ("on = [0]", LATE + "on[0] = 1 - on[0]\n    h += on[0]", STEPS, "on"),
     "a default": ("def bump(n=[0]):\n    n[0] += 1\n    return n[0]", LATE + "h += bump()", STEPS, "n"),
     "a late draw": ("rng = np.random.default_rng(1)", LATE + "h += rng.random()", STEPS, "rng"),

@@ -286,6 +286,28 @@ def test_a_program_may_end_with_its_last_thread(scene, built):
     assert Path("gauge").read_text() == "whole"
 
 
+THREADS = """
+#include <pthread.h>
+#include <stdio.h>
+static void *work(void *_) { fputs("whole", fopen("gauge", "w")); ll_close(ll_open()); return NULL; }
+FILE *fdopen(int, const char *); int ftrylockfile(FILE *); void funlockfile(FILE *);
+void *await_line(void *stream) { fgetc(stream); return NULL; }
+int main(void) { pthread_t thread; MAIN; }
+"""
+MAINS = {
+    "the flow's thread is the last": "pthread_create(&thread, NULL, work, NULL); pthread_exit(NULL)",
+    "the flow's thread is joined": "pthread_create(&thread, NULL, work, NULL); pthread_join(thread, NULL)",
+    "a thread reads a stream": 'int ends[2]; if (pipe(ends)) return 1; FILE *stream = fdopen(ends[0], "r");'
+    "pthread_create(&thread, NULL, await_line, stream); while (!ftrylockfile(stream)) funlockfile(stream); work(NULL)",
+}
+
+
+@pytest.mark.parametrize("how", MAINS)
+def test_a_programs_threads_hold_up_no_node(scene, built, how):
+    scene.run(*ON_A_NODE, program(built, THREADS.replace("MAIN", MAINS[how])))
+    assert Path("gauge").read_text() == "whole"
+
+
 @pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
 def test_no_statement_reads_earlier_results_for_a_threads_sake(scene, way):
     script = around(scene, "note(np.load('out/y.npy'))\nwords.put(None)", WRITER.replace("main()", "try: main()"))

@@ -24,7 +24,9 @@ def pure(body):
 
 CHANGES = {
     **{name: STATE[name] for name in ("global", "module", "class", "dict with a file", "array", "method")},
-    **{name: STATE[name] for name in ("name in text", "environment")},
+    **{name: STATE[name] for name in ("name in text", "environment", "working folder")},
+    "local": ("model = ll.local(types.SimpleNamespace)", "model().load = t", "model().load"),
+    "a new object": ("clock = types.SimpleNamespace(dt=0)", "clock = types.SimpleNamespace(dt=t)", "clock.dt"),
     "object": ("clock = types.SimpleNamespace()", "clock.dt = t", "clock.dt"),
     "through a function": ("def tick(t):\n    global dt\n    dt = t", "tick(t)", "dt"),
     "function": ("", "rate = [np.floor, np.sqrt, lambda it: it][t]", "rate(2.5)"),
@@ -39,6 +41,12 @@ def test_a_task_sees_no_later_value_of_a_variable_that_the_script_changes(scene,
     block = f"for t in range(3):\n    {store}\n    {calls}"
     script = program(scene, setup + pure(f"time.sleep(0.02); h += {load}"), block)
     assert_same_bits(scene.run(*NODES, script), scene.run("--sequential", script, out="alone"))
+
+
+def test_a_task_sees_no_later_state_of_a_local_that_it_is_given(scene):
+    before = "@ll.kernel(pure=True)\ndef step(h: ll.Update, model):\n    time.sleep(0.02); h += len(model())"
+    block = "model = ll.local(list)\nfor t in range(4):\n    model().append(t)\n    step.map(y, model)"
+    assert (scene.run(*NODES, program(scene, before, block))["y"] == 10).all()
 
 
 def test_a_change_that_no_source_shows_fails_the_run(scene):

@@ -1,5 +1,8 @@
 """The reruns that test a task's variables never disturb a correct script, and find what an incorrect one leaves."""
 
+import textwrap
+from pathlib import Path
+
 import numpy as np
 import pytest
 import xarray
@@ -345,3 +348,15 @@ SET_BY_THE_SCRIPT = "for t in (2, 3, 1, 0):\n    {} = t\n    step.map(y)"
 def test_a_stand_in_for_a_cache_spoils_no_correct_script(scene, before, value, block):
     script = program(scene, f"@functools.cache\n{before}" + kernel(f"h += {value}"), block)
     assert scene.run("--nodes", 2, script)["y"].tolist() == [6] * 6
+
+
+def test_a_trials_process_id_is_no_other_processes(scene):
+    body = """
+        status = dict(line.split(":", 1) for line in open(f"/proc/{os.getpid()}/status"))
+        h += status["Tgid"].strip() == os.readlink("/proc/self")
+        open("real" if os.getpid() == int(status["Tgid"]) else "false", "w").close()
+    """
+    # The next process id is not one of this process's threads.
+    before = "import subprocess\nsubprocess.run('true')" + kernel(textwrap.dedent(body))
+    assert (scene.run("--sequential", program(scene, before, "step.map(y)"))["y"] == 1).all()
+    assert Path("false").exists()

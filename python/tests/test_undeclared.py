@@ -9,6 +9,7 @@ from pathlib import Path
 import ledgerline as ll
 import pytest
 from conftest import COMMAND, PATIENCE, open_bug, started
+from test_c_on_nodes import program
 from test_requirements import has_saved, until
 
 SCRIPT = """
@@ -221,9 +222,31 @@ def test_a_wrapper_hides_no_program_that_was_killed_before_its_flow(scene):
     after_a_flow(scene, "print(1)").check_returncode()
 
 
+@pytest.mark.parametrize("line", ["os._exit(0)", 'os.execlp("true", "true")', 'os.execvpe("true", ["true"], {})'])
+def test_a_last_step_may_skip_its_exit_handlers(scene, line):
+    after_a_flow(scene, line).check_returncode()
+
+
+def test_a_last_step_that_fails_by_a_sudden_exit_fails_the_run(scene):
+    assert "or failed by `_exit`" in after_a_flow(scene, "os._exit(3)").stderr
+
+
+def after_a_flow_in_c(scene, built, statement):
+    """The same with a program that opens a flow only if it is given an argument."""
+    step = program(
+        built, f"int main(int count, char **_) {{ if (count > 1) return ll_close(ll_open()); {statement}; }}"
+    )
+    words = [COMMAND, "run", "--sequential", "--out", "out", "sh", "-c", f"{step} flow; {step} | cat"]
+    return subprocess.run(words, timeout=PATIENCE).returncode
+
+
+def test_a_compiled_last_step_may_end_by_a_sudden_exit(scene, built):
+    assert [after_a_flow_in_c(scene, built, f"_exit({code})") for code in (0, 3)] == [0, 1]
+
+
 @open_bug
-def test_known_issue_a_last_step_that_skips_its_exit_handlers_counts_as_killed(scene):
-    assert after_a_flow(scene, "os._exit(0)").returncode == 0, "known issue"
+def test_known_issue_a_compiled_last_step_that_calls_exec_counts_as_killed(scene, built):
+    assert after_a_flow_in_c(scene, built, 'execlp("true", "true", NULL)') == 0, "known issue"
 
 
 def test_a_resume_on_a_cluster_sees_a_turned_link_and_files_that_come_or_go(scene, monkeypatch):

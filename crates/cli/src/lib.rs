@@ -69,6 +69,9 @@ enum Command {
     /// What an agent runs in place of a run's program, to copy its save
     #[command(hide = true)]
     CopySaves,
+    /// What the builder of a Python environment runs, to compare what it has compiled
+    #[command(hide = true)]
+    LoadedSections { file: std::path::PathBuf },
 }
 
 /// Runs the command that `arguments` give, the program's name first, and returns its exit code.
@@ -93,6 +96,7 @@ pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         Command::Cluster(command) => cluster::run(command),
         Command::Program(args) => program::run(args),
         Command::CopySaves => program::copy_saves(),
+        Command::LoadedSections { file } => ledgerline_agent::python::print_loaded_sections(&file).map_err(Into::into),
     };
     exit::code(result)
 }

@@ -33,7 +33,7 @@ extern "C" fn at_load() {
         // A program may end its own workers by killing them.
         let executable = |pid| fs::read_link(format!("/proc/{pid}/exe")).ok();
         if executable(process::id()) != executable(std::os::unix::process::parent_id()) {
-            let why = "a program was killed before it had opened its flow, or ended by `exec` or `_exit`. Let it exit normally";
+            let why = "a program was killed before it had opened its flow, or failed by `_exit`. If it calls `exec`, let it exit instead";
             _ = fs::write(RUNNING.get_or_init(|| mark.with_extension(process::id().to_string())), why);
         }
         LOADER.store(process::id(), Relaxed);
@@ -46,6 +46,13 @@ extern "C" fn at_exit(status: c_int, _: *mut c_void) {
     let why = "a program failed before it had opened its flow. Put `set -e -o pipefail` in the script to see which";
     if LOADER.load(Relaxed) == process::id() {
         _ = mark().filter(|_| status & 0xFF != 0).map(|mark| fs::write(mark, why));
+    }
+    leave_on_purpose();
+}
+
+/// For a program that is about to end, or to become another. It allocates nothing, so a signal's handler may call it.
+pub fn leave_on_purpose() {
+    if LOADER.load(Relaxed) == process::id() {
         _ = RUNNING.get().map(fs::remove_file);
     }
 }

@@ -54,6 +54,8 @@ pub use access::{Accesses, Read, Tile, Written};
 pub use arg::Arg;
 pub use array::Array;
 pub use bytemuck::{Pod, Zeroable};
+#[doc(hidden)]
+pub use due_flow::leave_on_purpose;
 pub use error::{Error, Result, bad_input};
 pub use flow::Flow;
 pub use flow::scratch::ScratchTiles;

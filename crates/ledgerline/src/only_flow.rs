@@ -37,11 +37,41 @@ fn end_closed(outcome: Result<()>) {
 /// A node never gets to the very end of its exit, where these are flushed.
 pub(crate) fn flush_streams() -> Result<()> {
     _ = io::Write::flush(&mut io::stdout());
-    // SAFETY: a null stream stands for all of them.
-    match unsafe { libc::fflush(std::ptr::null_mut()) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()).context("can't write the end of a file that the program has left open"),
+    flush_c_streams().context("can't write the end of a file that the program has left open")
+}
+
+/// Those with something to write. `fflush(NULL)` would wait for any other too, as for one that a thread is reading.
+#[cfg(target_env = "gnu")]
+fn flush_c_streams() -> io::Result<()> {
+    unsafe extern "C" {
+        fn _IO_list_lock();
+        fn _IO_list_unlock();
+        fn _IO_iter_begin() -> *mut c_void;
+        fn _IO_iter_end() -> *mut c_void;
+        fn _IO_iter_next(at: *mut c_void) -> *mut c_void;
+        fn _IO_iter_file(at: *mut c_void) -> *mut libc::FILE;
+        fn __fpending(stream: *mut libc::FILE) -> usize;
     }
+    // SAFETY: no stream is closed while the list is locked.
+    unsafe {
+        _IO_list_lock();
+        let (mut at, mut outcome) = (_IO_iter_begin(), Ok(()));
+        while at != _IO_iter_end() {
+            let stream = _IO_iter_file(at);
+            if __fpending(stream) > 0 && libc::fflush(stream) != 0 {
+                outcome = Err(io::Error::last_os_error());
+            }
+            at = _IO_iter_next(at);
+        }
+        _IO_list_unlock();
+        outcome
+    }
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn flush_c_streams() -> io::Result<()> {
+    // SAFETY: a null stream stands for all of them.
+    if unsafe { libc::fflush(std::ptr::null_mut()) } == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// A file that says why a sequential run is not complete. It lies beside the command's `start` file, from a flow's
@@ -122,6 +152,9 @@ impl Drop for NotesExit {
 
 /// For a program that calls `_exit`. If one of its exit handlers does, the last handler would never run, so it runs now.
 pub fn before_sudden_exit(status: c_int) {
+    if status & 0xFF == 0 {
+        due_flow::leave_on_purpose();
+    }
     if IS_EXITING.load(Relaxed) && CLOSER.load(Relaxed) == process::id() {
         at_exit(status, std::ptr::null_mut());
     }

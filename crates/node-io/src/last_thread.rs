@@ -13,25 +13,46 @@ pub fn as_own(body: impl FnOnce()) {
     OWN_THREADS.fetch_sub(1, SeqCst);
 }
 
-/// If this is the main thread and ever ends by itself, it waits for the program's other threads, and then exits.
-pub fn watch_main() {
-    let (mut key, is_main) = (0, rustix::thread::gettid() == rustix::process::getpid());
+/// If this thread ever ends by itself, the process exits once the program's other threads have ended too.
+pub fn watch_this_thread() {
+    let mut key = 0;
     // SAFETY: the destructor is a plain function, and ignores the value, which only has to be other than null.
     unsafe {
-        if is_main && libc::pthread_key_create(&mut key, Some(ended)) == 0 {
+        if libc::pthread_key_create(&mut key, Some(ended)) == 0 {
             libc::pthread_setspecific(key, std::ptr::dangling());
         }
     }
 }
 
 extern "C" fn ended(_: *mut c_void) {
-    let is_last = || {
+    if rustix::thread::gettid() == rustix::process::getpid() {
+        exit_after_the_others()
+    }
+    // This thread can't wait, since another may join it.
+    _ = std::thread::Builder::new().spawn(|| {
+        as_own(|| {
+            wait_until(main_has_ended);
+            exit_after_the_others()
+        })
+    });
+}
+
+/// The main thread stays in the list when it has ended.
+fn exit_after_the_others() -> ! {
+    wait_until(|| {
         let own = OWN_THREADS.load(SeqCst);
         let all = std::fs::read_dir("/proc/self/task").map(Iterator::count);
         all.is_ok_and(|all| all <= 1 + own.min(OWN_THREADS.load(SeqCst)))
-    };
-    while !is_last() {
+    });
+    std::process::exit(0)
+}
+
+fn main_has_ended() -> bool {
+    std::fs::read_to_string("/proc/self/status").is_ok_and(|status| status.contains("\nState:\tZ"))
+}
+
+fn wait_until(holds: impl Fn() -> bool) {
+    while !holds() {
         std::thread::sleep(Duration::from_millis(20));
     }
-    std::process::exit(0)
 }

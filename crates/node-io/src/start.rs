@@ -37,7 +37,7 @@ pub fn join() -> Option<(Walk, Program, Courier)> {
         eprintln!("error: can't join the run: {error}. Build the program with the cluster's version of Ledgerline");
         exit(1)
     });
-    crate::last_thread::watch_main();
+    crate::last_thread::watch_this_thread();
     crash::note_crashes_in(launch.dir.join(CRASH_FILE));
     Some(start(launch, control, listener))
 }

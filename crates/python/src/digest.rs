@@ -90,6 +90,12 @@ impl<'py> Digester<'py> {
         matches!(self.purpose, Purpose::Saves | Purpose::EarlierSaves)
     }
 
+    /// What a kind's digests begin with. A small number cancels a small value, so that `0` and `True` have one digest.
+    /// Only a digest that no save holds is free to avoid that.
+    fn tag(&self, kind: u64) -> u64 {
+        if self.purpose == Purpose::Local { kind.fold(0) } else { kind }
+    }
+
     fn pays(&mut self, cost: u64) -> bool {
         self.cost += cost;
         !matches!(self.purpose, Purpose::Glance(most) if self.cost > most)
@@ -97,11 +103,11 @@ impl<'py> Digester<'py> {
 
     fn digest(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
         if let Ok(float) = value.cast::<PyFloat>() {
-            return Ok(float.value().fold(1));
+            return Ok(float.value().fold(self.tag(1)));
         } else if let Some(int) = value.cast_exact::<PyInt>().ok().and_then(|int| int.extract::<i64>().ok()) {
-            return Ok(int.fold(2));
+            return Ok(int.fold(self.tag(2)));
         } else if let Ok(flag) = value.cast_exact::<PyBool>() {
-            return Ok(flag.is_true().fold(3));
+            return Ok(flag.is_true().fold(self.tag(3)));
         } else if value.is_none() {
             return Ok(4);
         } else if let Some(text) = value.cast::<PyString>().ok().and_then(|text| text.to_str().ok()) {
@@ -142,7 +148,7 @@ impl<'py> Digester<'py> {
             let flat = || items.iter().flat_map(<[_; 2]>::from).collect::<Vec<_>>().into_iter();
             return self.items(2 * items.len(), flat);
         } else if let Ok(array) = value.cast::<PyUntypedArray>() {
-            let shape = array.shape().fold(7);
+            let shape = array.shape().fold(self.tag(7));
             if self.is_for_saves() {
                 return Ok(shape);
             }
@@ -168,7 +174,7 @@ impl<'py> Digester<'py> {
             len if !self.pays((len / BYTES_A_UNIT) as u64) => bytes
                 .chunks(len.div_ceil(SAMPLES).max(8))
                 .fold(0, |hash, part| fold_bytes(hash, &part[..part.len().min(8)])),
-            ..=64 => fold_bytes(9, bytes),
+            ..=64 => fold_bytes(self.tag(9), bytes),
             _ => digest_of(bytes),
         }
     }
@@ -178,9 +184,9 @@ impl<'py> Digester<'py> {
         I: Iterator<Item = Bound<'py, PyAny>>,
     {
         if !self.pays(len as u64 * ITEM) {
-            return Ok(len.fold(10));
+            return Ok(len.fold(self.tag(10)));
         }
-        items().try_fold(len.fold(10), |hash, item| Ok(self.digest(&item)?.fold(hash)))
+        items().try_fold(len.fold(self.tag(10)), |hash, item| Ok(self.digest(&item)?.fold(hash)))
     }
 }
 

@@ -28,6 +28,12 @@ use pyo3::prelude::*;
 
 pyo3::create_exception!(ledgerline, Error, pyo3::exceptions::PyException, "The run has failed.");
 
+/// Says that the process ends well, or becomes another program, without its exit handlers.
+#[pyfunction]
+fn leave_on_purpose() {
+    ledgerline::leave_on_purpose();
+}
+
 // The check for kept views counts references, and the kernels' guards share state, both without locks of their own.
 #[pymodule(name = "_native", gil_used = true)]
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
@@ -53,6 +59,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(flood::solve_flood, module)?)?;
     module.add_function(wrap_pyfunction!(kinds::forget_kinds, module)?)?;
     module.add_function(wrap_pyfunction!(printing::take_printed, module)?)?;
+    module.add_function(wrap_pyfunction!(leave_on_purpose, module)?)?;
     module.add_function(wrap_pyfunction!(printing::quietly, module)?)?;
     module.add_function(wrap_pyfunction!(own::without_mirror, module)?)?;
     module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)

@@ -1,7 +1,7 @@
-"""Builds a virtual environment on this Python, with pip. Its first argument is the release of Ledgerline.
+"""Builds a virtual environment on this Python, with pip. Its first arguments are Ledgerline's release and its command.
 
-With no other, it prints what an environment would take from this Python. The second is the folder of an order, inside
-the folder to build in. If the build fails, it leaves the reason there, in the file `error`. Or the second is an
+With no other, it prints what an environment would take from this Python. The third is the folder of an order, inside
+the folder to build in. If the build fails, it leaves the reason there, in the file `error`. Or the third is an
 environment's file `ready`, and it prints whether the files that this lists are as they were built.
 """
 
@@ -12,7 +12,6 @@ import os
 import re
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import sysconfig
@@ -68,19 +67,6 @@ def digest(file: Path) -> str:
         return hashlib.file_digest(contents, "sha256").hexdigest()
 
 
-def loaded_parts(file: Path) -> list[bytes]:
-    """What a process gets of an ELF file, less the notes. Symbols, debugging data and ids differ in equal builds."""
-    data = file.read_bytes() if file.is_file() else b""
-    if not data.startswith(b"\x7fELF"):
-        return []
-    table, entry_bytes, entries = struct.unpack_from("<40xQ10xHH", data.ljust(64))
-    if data[4:6] != b"\2\1" or not entries or table + entries * max(entry_bytes, 64) > len(data):
-        return [data]
-    loaded, note, zeros = 2, 7, 8
-    sections = (struct.unpack_from("<4xIQ8xQQ", data, table + number * entry_bytes) for number in range(entries))
-    return [data[at : at + size] for kind, flags, at, size in sections if flags & loaded and kind not in (note, zeros)]
-
-
 def is_sound(ready: Path) -> bool:
     try:
         return all(digest(ready.parent / name) == built for name, built in json.loads(ready.read_bytes()).items())
@@ -91,8 +77,8 @@ def is_sound(ready: Path) -> bool:
 class Build:
     """One build, whose processes all hold `lock`, so that no other starts while any of them can still write."""
 
-    def __init__(self, order: Path, lock: int) -> None:
-        self.order, self.lock = order, lock
+    def __init__(self, order: Path, lock: int, command: str) -> None:
+        self.order, self.lock, self.command = order, lock, command
         self.venv = order.parent / "venv"
         self.scratch = Path(os.fsdecode(bytes(order.parent.resolve() / "scratch").ljust(SCRATCH_BYTES, b"_")))
         self.python = self.venv / "bin/python"
@@ -159,11 +145,17 @@ class Build:
     def as_compiled(self, name: str) -> str:
         """Words that tell this build of a package from one with other machine code, if it has any."""
         listed = (file for it in metadata.distributions(name=name, path=[str(self.site)]) for file in it.files or [])
-        parts = [part for file in sorted(listed) for part in loaded_parts(Path(str(file.locate())))]
+        parts = [part for file in sorted(listed) for part in self.loaded_parts(Path(str(file.locate())))]
         # The folders that pip and the build make there have random names.
         temporary = re.compile(re.escape(bytes(self.scratch)) + rb"[\w./-]*")
         hashes = b"".join(hashlib.sha256(temporary.sub(b"", part)).digest() for part in parts)
         return f" compiled to {hashlib.sha256(hashes).hexdigest()[:12]}" if parts else ""
+
+    def loaded_parts(self, file: Path) -> list[bytes]:
+        """Those of a compiled file that are the same in equal builds."""
+        data = file.read_bytes() if file.is_file() else b""
+        listed = self.run(self.command, "loaded-sections", file) if data.startswith(b"\x7fELF") else ""
+        return [data[int(at) : int(at) + int(size)] for at, size in re.findall(r"(?m)^(\d+) (\d+)$", listed)]
 
     def put_first(self, not_pinned: set[Path]) -> None:
         (self.site / "ledgerline-first.pth").write_text(AT_START)
@@ -203,7 +195,7 @@ class Build:
         shutil.rmtree(self.scratch, ignore_errors=True)
 
 
-def main(release: str, order: str | None = None) -> None:
+def main(release: str, command: str, order: str | None = None) -> None:
     if order is None:
         lent = [(name, package.version, package.locate_file("")) for name, package in to_lend(release).items()]
         print(release, sys.executable, sys.version, lent)
@@ -216,7 +208,7 @@ def main(release: str, order: str | None = None) -> None:
         with ready.with_name("lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not ready.exists():
-                Build(Path(order), lock.fileno()).fill(release)
+                Build(Path(order), lock.fileno(), command).fill(release)
                 files = (it for it in ready.with_name("venv").rglob("*") if it.is_file() and not it.is_symlink())
                 listed = Path(order, "ready")
                 listed.write_text(json.dumps({str(file.relative_to(ready.parent)): digest(file) for file in files}))

@@ -135,7 +135,8 @@ impl Environments {
 
 fn builder(base: &Path) -> Command {
     let mut command = Command::new(base);
-    command.args(["-P", "-c", BUILDER, RELEASE]);
+    // This path works even after an upgrade has replaced the file.
+    command.args(["-P", "-c", BUILDER, RELEASE, &format!("/proc/{}/exe", std::process::id())]);
     command
 }
 
