@@ -29,3 +29,10 @@ two recoveries for one in `scale.rs`, and four copies for three in `chunks.rs`. 
 One full run hung in `test_a_node_whose_script_has_ended_still_gives_first_values_to_a_restarted_one`. Its kernel marked the reading node by `os.getpid()`.
 But a kernel's trial for hidden state falsifies that number by one, and the two nodes had consecutive ids. So both took themselves for the reader, and waited for each other.
 The test now reads `/proc/self`.
+
+## A set-up that still takes several tries
+
+`test_a_machine_is_lost_during_a_save` freezes a backup, and needs the next save to start. None does if the backup was frozen with a probe unanswered, so the test then wakes it and freezes it again. What it asserts is tried once.
+The other order has a story of its own, `a_backup_that_freezes_with_a_probe_unanswered_holds_up_saves_only_until_it_is_lost`.
+
+We tried to force the order by holding all kernels at a lock until everything was saved, and freezing then. That never comes: a save waits for the tasks that are running. Nor can a view tell a save that is held so from one that is about to commit.

@@ -176,3 +176,22 @@ fn a_collection_that_outlasts_its_record_completes_with_the_list_that_it_gathere
     let view = stage.view();
     assert_eq!((view.state, view.tasks_done, view.walk), (State::Complete, 12, Some(end)));
 }
+
+#[test]
+fn a_backup_that_freezes_with_a_probe_unanswered_holds_up_saves_only_until_it_is_lost() {
+    let mut stage = Stage::new(2, 3, |_| {});
+    stage.save(5);
+    stage.work(8);
+    stage.wait(1);
+    stage.frozen.push(1);
+    stage.acknowledge(8);
+    let committed = stage.announced();
+    stage.work(9);
+    stage.wait(2);
+    assert_eq!((stage.announced(), stage.view().tasks_saved), (committed, 10));
+    stage.frozen.clear();
+    stage.happen(Event::MachineLost(stage.nodes[&1].machine));
+    assert_eq!(stage.nodes[&1].start.as_ref().unwrap().save, committed);
+    stage.save(12);
+    assert_eq!(stage.view().tasks_saved, 24);
+}

@@ -31,6 +31,8 @@ pub struct Stage {
     pub nodes: BTreeMap<NodeId, Node>,
     /// The nodes that can't restore.
     pub doomed: Vec<NodeId>,
+    /// The nodes that do nothing that they are told.
+    pub frozen: Vec<NodeId>,
     /// The saves that no node can restore.
     pub rotten: Vec<SaveId>,
     /// What these machines say in place of starting a node.
@@ -72,6 +74,7 @@ impl Stage {
             record: None,
             nodes,
             doomed,
+            frozen: Vec::new(),
             rotten: Vec::new(),
             refusals: BTreeMap::new(),
             nameless,
@@ -126,6 +129,9 @@ impl Stage {
     }
 
     pub fn obey(&mut self, node: NodeId, order: &Order) {
+        if self.frozen.contains(&node) {
+            return;
+        }
         if let Order::Start(start) = order {
             self.nodes.get_mut(&node).unwrap().start = Some(start.clone());
         }
