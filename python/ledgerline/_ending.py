@@ -117,4 +117,4 @@ def _on_purpose(leave: Callable[..., NoReturn]) -> Any:
 if _process.ON_NODE:
     os._exit = _close_and_exit
 elif _process.LAUNCHED:
-    os._exit, os.execv, os.execve = map(_on_purpose, (os._exit, os.execv, os.execve))
+    os._exit, os.execv, os.execve = _on_purpose(os._exit), _on_purpose(os.execv), _on_purpose(os.execve)
