@@ -27,6 +27,7 @@ __all__ = [
     "fail_compiled_kernel",
     "flood_grid",
     "forget_kinds",
+    "leave_on_purpose",
     "quietly",
     "solve_flood",
     "take_printed",
