@@ -2,6 +2,9 @@
 //!
 //! Only the hash of the whole is known. Where the copies differ, one of them is right, so each choice is tried. BLAKE3 is
 //! a tree, so a try hashes only the pieces that no earlier try has.
+//!
+//! A sector that can't be read, or was never written, is blank. So the search first takes each such sector from the other
+//! copy, however many there are. It is repeated without that, since a sound sector may be blank too.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -41,12 +44,12 @@ pub(crate) fn piece(copy: &File, blob: Blob, start: u64) -> Vec<u8> {
 
 /// Writes `blob` if the two copies have all of it between them, and says whether they do. It blocks.
 pub(crate) fn splice(copies: [&File; 2], blob: Blob, to: &Path) -> io::Result<bool> {
-    let differing = starts(blob).flat_map(|start| differences(start, copies.map(|copy| piece(copy, blob, start))));
-    let pair = Pair { copies, blob, disputes: disputes(differing, most_disputes(blob.bytes)) };
-    let mut hashes = HashMap::new();
-    let Some(choice) = choices(pair.disputes.len()).find(|&choice| pair.hash(choice, &mut hashes) == blob.hash) else {
-        return Ok(false);
+    let search = |fills_blanks| {
+        let (pair, mut hashes) = (Pair::new(copies, blob, fills_blanks), HashMap::new());
+        let choice = choices(pair.disputes.len()).find(|&choice| pair.hash(choice, &mut hashes) == blob.hash)?;
+        Some((pair, choice))
     };
+    let Some((pair, choice)) = [true, false].into_iter().find_map(search) else { return Ok(false) };
     let mut file = File::create(to)?;
     starts(blob).try_for_each(|start| file.write_all(&pair.piece(start, choice)))?;
     // An ailing disk may not give the same bytes twice.
@@ -57,6 +60,10 @@ pub(crate) fn splice(copies: [&File; 2], blob: Blob, to: &Path) -> io::Result<bo
 pub fn splices(mut copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
     let bytes = copies[0].len().max(copies[1].len());
     copies.iter_mut().for_each(|copy| copy.resize(bytes, 0));
+    [with_blanks_filled(copies.clone()), copies].into_iter().flat_map(splices_of)
+}
+
+fn splices_of(copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
     let disputes = disputes(differences(0, copies.clone()), most_disputes(u64::MAX));
     choices(disputes.len()).map(move |choice| {
         let mut file = copies[0].clone();
@@ -65,6 +72,19 @@ pub fn splices(mut copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
         }
         file
     })
+}
+
+fn with_blanks_filled(mut copies: [Vec<u8>; 2]) -> [Vec<u8>; 2] {
+    let [firsts, seconds] = copies.each_mut().map(|copy| copy.chunks_mut(SECTOR_BYTES as usize));
+    let is_blank = |sector: &[u8]| sector.iter().all(|&byte| byte == 0);
+    for (first, second) in firsts.zip(seconds) {
+        if is_blank(first) {
+            first.copy_from_slice(second);
+        } else if is_blank(second) {
+            second.copy_from_slice(first);
+        }
+    }
+    copies
 }
 
 fn differences(start: u64, [first, second]: [Vec<u8>; 2]) -> impl Iterator<Item = u64> {
@@ -111,10 +131,23 @@ type Choice = u32;
 struct Pair<'a> {
     copies: [&'a File; 2],
     blob: Blob,
+    fills_blanks: bool,
     disputes: Vec<Range<u64>>,
 }
 
-impl Pair<'_> {
+impl<'a> Pair<'a> {
+    fn new(copies: [&'a File; 2], blob: Blob, fills_blanks: bool) -> Self {
+        let pair = Self { copies, blob, fills_blanks, disputes: Vec::new() };
+        let differing = starts(blob).flat_map(|start| differences(start, pair.sides(start)));
+        Self { disputes: disputes(differing, most_disputes(blob.bytes)), ..pair }
+    }
+
+    /// A piece as each copy has it.
+    fn sides(&self, start: u64) -> [Vec<u8>; 2] {
+        let sides = self.copies.map(|copy| piece(copy, self.blob, start));
+        if self.fills_blanks { with_blanks_filled(sides) } else { sides }
+    }
+
     /// The bytes of a piece that are taken from the second copy.
     fn patches(&self, start: u64, choice: Choice) -> Vec<Range<usize>> {
         let within = |at: u64| at.saturating_sub(start).min(PIECE_BYTES) as usize;
@@ -122,7 +155,7 @@ impl Pair<'_> {
     }
 
     fn piece(&self, start: u64, choice: Choice) -> Vec<u8> {
-        let [mut first, second] = self.copies.map(|copy| piece(copy, self.blob, start));
+        let [mut first, second] = self.sides(start);
         self.patches(start, choice).into_iter().for_each(|patch| first[patch.clone()].copy_from_slice(&second[patch]));
         first
     }
@@ -144,9 +177,11 @@ impl Pair<'_> {
 mod tests {
     use super::*;
 
+    const BLANK_FROM: usize = 890_000;
+
     fn is_mended(damage: impl Fn(&mut [u8], usize)) -> bool {
         let (dir, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
-        let sound = Vec::from_iter((0..900_000).map(|_| random.u8(..)));
+        let sound = Vec::from_iter((0..900_000).map(|at| if at < BLANK_FROM { random.u8(..) } else { 0 }));
         let copies = [0, 1].map(|copy| {
             let (mut bytes, path) = (sound.clone(), dir.path().join(copy.to_string()));
             damage(&mut bytes, copy);
@@ -159,8 +194,21 @@ mod tests {
     #[test]
     fn bad_sectors_of_two_copies_may_be_neighbours() {
         for bytes in [512, 4096, 65_536] {
-            assert!(is_mended(|file, copy| file[(2 + copy) * bytes..][..bytes].fill(0)), "{bytes}");
+            assert!(is_mended(|file, copy| file[(2 + copy) * bytes..][..bytes].fill(1)), "{bytes}");
         }
+    }
+
+    #[test]
+    fn any_number_of_sectors_may_be_blank_beside_some_flipped_bits() {
+        assert!(is_mended(|file, copy| {
+            (0..200).for_each(|sector| file[(8 * sector + 4 * copy) * 512..][..512].fill(0));
+            (0..3).for_each(|flip| file[850_000 + flip * 10_000 + copy * 5000] ^= 1);
+        }));
+    }
+
+    #[test]
+    fn a_sector_that_is_rightly_blank_may_be_damaged_in_the_other_copy() {
+        assert!(is_mended(|file, copy| file[copy * (BLANK_FROM + 5000)] ^= 1));
     }
 
     #[test]

@@ -421,11 +421,17 @@ impl Drop for Pipe {
 }
 
 #[test]
+fn small_copies_with_many_blank_sectors_mend_each_other() {
+    let damaged = |copy: usize| Vec::from_iter((0..512 * 100).map(|at| u8::from(at / 512 % 2 == copy)));
+    assert!(ledgerline_blobs::splices([0, 1].map(damaged)).any(|file| !file.contains(&0)));
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_copies_with_many_damaged_places_mend_each_other() {
     let is_mended = |flips: usize| {
-        let damaged = |copy: usize| Vec::from_iter((0..1024 * flips).map(|at| u8::from(at % 1024 == 512 * copy)));
-        ledgerline_blobs::splices([0, 1].map(damaged)).any(|file| !file.contains(&1))
+        let damaged = |copy: usize| Vec::from_iter((0..1024 * flips).map(|at| 2 + u8::from(at % 1024 == 512 * copy)));
+        ledgerline_blobs::splices([0, 1].map(damaged)).any(|file| !file.contains(&3))
     };
     assert!(is_mended(5));
     assert!(is_mended(8), "known issue");
