@@ -616,5 +616,9 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [`verify` rewrote an output folder](bug-verify-rewrote-an-output-folder.md)
 - [A continued run took yesterday's rain record](bug-yesterdays-rain-record.md)
 - [Undeclared zeros passed unseen, and a coast of cliffs was refused](bug-zeros-that-were-not-looked-at.md)
+- [A run went back although one machine might have had its save](bug-one-copy-destroyed-and-one-away.md)
+- [A returning machine's old folder cost the unsaved work](bug-an-old-folder-cost-the-unsaved-work.md)
+- [A damaged input was blamed on the program](bug-a-damaged-input-was-blamed-on-the-program.md)
+- [Copies with many bad sectors did not mend each other](bug-many-bad-sectors-were-not-mended.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

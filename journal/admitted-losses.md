@@ -6,7 +6,7 @@ Each loss of saved or confirmed work that the journal or the README admitted at 
 | --- | --- |
 | The registry goes back in time | [See there](witnesses.md) |
 | One lost early export costs the whole run | Fixed: it costs that file. It still [stopped all storing](bug-a-lost-export-stopped-all-storing.md), which is fixed too |
-| With an old record, one copy is destroyed and the other is away | Open, and reproduced. See below |
+| With an old record, one copy is destroyed and the other is away | [Fixed](bug-one-copy-destroyed-and-one-away.md) |
 | A zombie node vouches for an old record | Fixed wherever a later folder is in reach: `nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_it_does_not_name`. With none, nothing can tell |
 | An old record gives an incarnation out twice | *Read.* No loss of its own: [meeting the twin begins a new epoch](bug-old-record-passes.md), and save numbers leap |
 | One rotten chunk condemns a copy | [Fixed](bug-two-rotten-copies-were-both-deleted.md), and [again for neighbouring sectors](bug-neighbouring-damage-was-not-mended.md) |
@@ -21,11 +21,6 @@ Each loss of saved or confirmed work that the journal or the README admitted at 
 | Two leaders shed copies at once; rot hides in the page cache | *Read.* Each keeps the first holders of one ranking, so the very first is deleted by neither. `Store::scrub` drops the cache before it reads |
 | A folder of the agent's is not synced | *Read.* Files, labels, receipts, packing lists and run folders each sync their folder before the answer |
 | A repeated command deletes `ledgerline-partial/` | [Fixed](bug-a-failed-fetch-deleted-snapshots.md) |
-
-## One copy destroyed and one away
-
-With a lost record, the search waits only while as many machines are away as a part has copies. An emptied machine looks like one that never had the run, so the search takes an older save.
-Waiting for every single machine would cure it, but would stall a run that has lost one machine for good, which it must survive. A fix needs a lasting record of emptied disks, and the registry is what was put back. None was built.
 
 ## Half of the work
 

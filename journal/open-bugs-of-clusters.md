@@ -8,9 +8,6 @@ and lists the other open bugs. For their causes, see [the admitted losses](admit
 
 The model that made those fixes found these. For each, an existing story demands today's behaviour, and must change with it.
 
-- **A machine that returns with a folder that the record doesn't know costs the unsaved work.** The folder may hold a later save, so all
-  nodes restart to search. See `nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_it_does_not_name`. A fix would
-  look into the folder while the nodes run on.
 - **A run that loses its leader and all its machines before its first save waits for them.** The new leader can't tell the record from an
   old one. See `a_run_without_a_save_waits_only_for_its_own_machines`. A fix needs proof from the registry that the record is the newest.
 

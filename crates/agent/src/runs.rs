@@ -5,7 +5,7 @@ mod undeclared;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,13 +17,14 @@ use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
+use ledgerline_core::control::{Cores, PART_FILE, Report, SAVES_FOLDER, early_part};
 use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Ports, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
 use ledgerline_registry::session::{Answer, Ask, Keep, Listing, Opening, Presence, Sources, Up};
 use ledgerline_registry::store::Errand;
+use ledgerline_store::{RealFs, saves_on};
 use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -131,11 +132,7 @@ impl Runs {
         let runs = self.clone();
         let mut inventory: BTreeMap<RunId, Presence> = blocking(move || {
             let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();
-            let presence = |run| Presence {
-                folders: ledgerline_host::folders(&runs.dir(run)),
-                receipts: parts::receipts(&runs.dir(run)),
-                ..Presence::default()
-            };
+            let presence = |run| Presence { receipts: parts::receipts(&runs.dir(run)), ..folders_in(&runs.dir(run)) };
             found.into_iter().map(|run| (run, presence(run))).collect()
         })
         .await;
@@ -334,8 +331,7 @@ impl Runs {
     /// Tells the leader which of a stopped run's nodes have a folder here. None has a process.
     pub async fn recall(&self, run: RunId) {
         let dir = self.dir(run);
-        let presence =
-            Presence { folders: blocking(move || ledgerline_host::folders(&dir)).await, ..Presence::default() };
+        let presence = blocking(move || folders_in(&dir)).await;
         if let Some(uplink) = &self.state.lock().uplink {
             let _ = uplink.send(Up::Present(run, presence));
         }
@@ -548,6 +544,16 @@ impl Runs {
         };
         prepare.map_err(blame).boxed().shared()
     }
+}
+
+/// The nodes' folders in a run's, and their saves. It blocks.
+fn folders_in(dir: &Path) -> Presence {
+    let folders = ledgerline_host::folders(dir);
+    let saves_of = |&node: &NodeId| {
+        let disk = RealFs::new(ledgerline_host::node_dir(dir, node).join(SAVES_FOLDER));
+        saves_on(&disk).into_iter().flatten().map(move |save| (node, save))
+    };
+    Presence { saves: folders.iter().flat_map(saves_of).collect(), folders, ..Presence::default() }
 }
 
 /// What copies a stopped run's save: this agent's own executable. So a repair needs nothing of the run's program,

@@ -9,6 +9,7 @@ use ledgerline_core::names::MAX_NODES;
 use ledgerline_core::{NodeId, Rule, TileId};
 
 use crate::balance::Balance;
+use crate::blame;
 use crate::collection::Collection;
 use crate::crowding::Crowding;
 use crate::deadlock::Deadlock;
@@ -144,6 +145,9 @@ impl Coordinator {
             return;
         }
         run.clock.advance(now);
+        if run.blame.is_some() {
+            return blame::hear(run, event);
+        }
         match event {
             Event::MachineUp(machine) => self.machine_up(machine),
             Event::MachineLate(machine) => run.hosts.late.extend(run.hosts.is_connected(machine).then_some(machine)),
@@ -191,6 +195,10 @@ impl Coordinator {
     /// Decides what follows from the events so far and from the time, and returns what to do.
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
         self.run.clock.begin_poll(now);
+        if self.run.blame.is_some() {
+            blame::poll(&mut self.run);
+            return self.run.outbox.drain_ready();
+        }
         if !self.run.repairs {
             self.timer.poll(&mut self.run, self.partition.is_stalled());
         }
@@ -261,17 +269,17 @@ impl Coordinator {
         let refuse: &[fn(&mut Self)] = &[|this| Failures::end_for_finding(&mut this.run)];
         let steps = if self.run.record.finding.is_some() { refuse } else { compute };
         for step in if self.run.repairs { repair } else { steps } {
-            if self.run.outcome().is_none() {
+            if !self.has_ended() {
                 step(self);
                 self.pass_on_changes();
             }
         }
         self.collection.record_time(&mut self.run);
-        let run = &mut self.run;
-        leavers::record(run);
-        if run.outcome().is_some() {
-            run.outbox.close();
+        leavers::record(&mut self.run);
+        if self.has_ended() {
+            self.run.outbox.close();
         }
+        let run = &mut self.run;
         let copies_wait = run.record.save.is_some() && !run.copies_are_made();
         run.outbox.drain(|| {
             run.record.short_of_copies = copies_wait;
@@ -279,9 +287,9 @@ impl Coordinator {
         })
     }
 
-    /// Whether the run has an outcome, even one that has yet to be polled.
+    /// Whether the run is over, even if its outcome has yet to be polled.
     pub fn has_ended(&self) -> bool {
-        self.run.outcome().is_some()
+        self.run.outcome().is_some() || self.run.blame.is_some()
     }
 
     /// When [`poll`](Self::poll) is next due if no event comes first. Polling more often is harmless.
@@ -526,10 +534,9 @@ impl Coordinator {
             self.vouching.ask_again();
             self.collection.count_again();
         }
-        for node in machine.folders.into_iter().filter(|&node| usize::from(node) < MAX_NODES) {
+        for &node in machine.folders.iter().filter(|&&node| usize::from(node) < MAX_NODES) {
             self.run.hosts.add_folder(node, machine.id);
-            let last_start = machine.last_starts.iter().copied().find(|it| it.node == node);
-            self.search.folder_seen(&mut self.run, (node, machine.id), last_start, arrival.first_meeting);
+            self.search.folder_seen(&mut self.run, node, &machine, arrival.first_meeting);
         }
         if arrival.was_away {
             self.stall.retry_now();
@@ -674,8 +681,10 @@ impl Coordinator {
             Report::Ready => run.nodes.edit(node, |state| state.ready = true),
             Report::Status(status) => self.status(node, status),
             Report::Readout(readout) => run.readout.update(readout),
-            Report::Marks(marks) => run.walks.passed(node, marks).unwrap_or_else(|error| run.fail(error)),
-            Report::Values(values) => self.values.now.add(node, values).unwrap_or_else(|error| run.fail(error)),
+            Report::Marks(marks) => run.walks.passed(node, marks).unwrap_or_else(|error| run.blame_program(error)),
+            Report::Values(values) => {
+                self.values.now.add(node, values).unwrap_or_else(|error| run.blame_program(error))
+            }
             Report::Exported(part) => self.vouching.exported(run, node, part),
             Report::Vouched(round) => self.vouching.vouched(node, round),
             Report::LacksInput(why) => self.lacking_inputs.hear(run, instance, why),
@@ -696,7 +705,7 @@ impl Coordinator {
             Report::Terminated => {}
             // The node's own agent answers this.
             Report::Sealing(_) | Report::Read(_) => {}
-            Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.fail(error)),
+            Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.blame_program(error)),
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed(save, failure) => self.saves.failed(run, node, save, &failure),
             Report::CopyFailed(failure) => self.relocation.copy_failed(run, node, &failure),
@@ -723,7 +732,7 @@ impl Coordinator {
             Report::Computed => {
                 run.nodes.edit(node, |state| state.computed = true);
                 if run.all_computed() {
-                    self.values.now.judge().unwrap_or_else(|error| run.fail(error));
+                    self.values.now.judge().unwrap_or_else(|error| run.blame_program(error));
                     self.collection.all_computed(run.now());
                 }
             }
@@ -738,9 +747,7 @@ impl Coordinator {
             }
             Report::Spoilt(error) => run.fail(error),
             Report::NotDeterministic(error) => Failures::not_deterministic(run, error),
-            Report::Failed { error, bad_input: true } => {
-                run.end(Outcome::Failed { error, cause: Cause::BadInput, missing_tiles: Vec::new() });
-            }
+            Report::Failed { error, bad_input: true } => run.blame_program_for(Cause::BadInput, error),
             Report::Failed { error, .. } => missing::fail_for_node(run, error),
         }
         self.pass_on_changes();

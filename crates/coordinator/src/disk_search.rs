@@ -17,8 +17,8 @@ use ledgerline_core::{NodeId, Rule, SaveId};
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
 use crate::vigil::{Fragment, Vigil};
-use crate::{Instance, MachineId, SaveEvery};
-use folders::{Folder, Folders, layout_of, tasks, walked};
+use crate::{Instance, Machine, MachineId, SaveEvery};
+use folders::{Folders, layout_of, tasks, walked};
 use review::Review;
 
 /// How far the record's save can be trusted. It goes down this list, and back to `Searching` if the record proves to be old.
@@ -170,9 +170,9 @@ impl DiskSearch {
         self.unusable.clear();
     }
 
-    /// An agent lists a folder. At its `first_meeting` with this coordinator, that is an earlier one's. The agent may
-    /// remember the `last_start` of a process there.
-    pub fn folder_seen(&mut self, run: &mut Run, folder: Folder, last_start: Option<Instance>, first_meeting: bool) {
+    /// An agent lists a folder. At its `first_meeting` with this coordinator, that is an earlier one's.
+    pub fn folder_seen(&mut self, run: &mut Run, node: NodeId, machine: &Machine, first_meeting: bool) {
+        let folder = (node, machine.id);
         if self.is_sure() || self.folders.is_listed(folder) {
             return;
         }
@@ -180,7 +180,7 @@ impl DiskSearch {
         if !first_meeting {
             return;
         }
-        self.review.meet(run, folder, last_start);
+        self.review.meet(run, node, machine);
         if !self.folders.new.contains(&folder) {
             self.folders.old.insert(folder);
         }
@@ -303,7 +303,7 @@ impl DiskSearch {
         if self.is_sure() || self.settled_in == Some(epoch) || !run.copies_are_made() {
             return;
         }
-        let is_safe = self.has_seen_all(run) && run.parts_short() == 0 && !self.folders.may_miss_a_part(run);
+        let is_safe = self.has_seen_all(run) && run.parts_short() == 0 && !self.folders.may_miss_a_part(run, false);
         // A record that needs a save which no disk has is old, and doesn't know which one was last called saved.
         let is_there = |save: &SaveId| self.folders.manifests().any(|(_, ack)| ack.save == *save);
         let Some(needed) = run.record.needed_saves().filter(|saves| is_safe && saves.iter().all(is_there)) else {
@@ -357,7 +357,7 @@ impl DiskSearch {
         let Some(save) = run.record.save.filter(doubtful) else { return false };
         // A save that may have been called saved is given up only if it is damaged, and not if it is out of reach.
         let may_have_counted = run.record.doubt.is_some() || self.tasks_safe >= run.record.tasks_in_save();
-        if !run.config.rules.on(Rule::DisksAreTheTruth) || may_have_counted && self.folders.may_miss_a_part(run) {
+        if !run.config.rules.on(Rule::DisksAreTheTruth) || may_have_counted && self.folders.may_miss_a_part(run, true) {
             return false;
         }
         self.unusable.push(save);
@@ -405,9 +405,9 @@ impl DiskSearch {
         let best = saves
             .into_iter()
             .max_by_key(|acks| (tasks(acks), is_on_record(acks), acks.len() == run.config.nodes.into()));
-        if self.may_miss_a_save(run, best.is_some()) {
-            let is_later = |fragment: &Fragment| best.as_ref().is_none_or(|acks| fragment.walked > walked(acks));
-            let latest = self.folders.fragments().filter(is_later).max_by_key(|fragment| fragment.walked);
+        let is_later = |fragment: &Fragment| best.as_ref().is_none_or(|acks| fragment.walked > walked(acks));
+        let latest = self.folders.fragments().filter(is_later).max_by_key(|fragment| fragment.walked);
+        if self.may_miss_a_save(run, best.is_some(), latest.is_some()) {
             self.vigil.keep(run, latest);
             return false;
         }
@@ -494,9 +494,10 @@ impl DiskSearch {
 
     /// Whether the record is in doubt, and going on from what is in sight could throw saved work away. A repair deletes
     /// nothing, so it need not wait.
-    fn may_miss_a_save(&self, run: &Run, has_whole_save: bool) -> bool {
+    fn may_miss_a_save(&self, run: &Run, has_whole_save: bool, has_later_fragment: bool) -> bool {
         let would_start_anew = !has_whole_save && run.record.save.is_none();
         (run.record.doubt.is_some() && self.trust != Trust::Chosen && !run.repairs)
-            && (self.folders.may_miss_a_part(run) || would_start_anew && self.folders.may_have_remnants_of_a_commit())
+            && (self.folders.may_miss_a_part(run, has_later_fragment)
+                || would_start_anew && self.folders.may_have_remnants_of_a_commit())
     }
 }

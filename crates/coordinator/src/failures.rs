@@ -68,7 +68,7 @@ impl Failures {
     pub fn kernel_failed(&mut self, run: &mut Run, node: NodeId, task: u64, error: &str) {
         if run.record.suspect_tasks.contains(&task) {
             let node = run.describe(node);
-            return run.fail(format!("{error}. It failed twice, on {node}: fix the kernel or its input"));
+            return run.blame_program(format!("{error}. It failed twice, on {node}: fix the kernel or its input"));
         }
         run.record.suspect_tasks.push(task);
         self.restart(run, node, 1, error);

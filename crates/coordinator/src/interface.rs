@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ledgerline_core::control::{Order, Peer, Report};
-use ledgerline_core::{Incarnation, NodeId};
+use ledgerline_core::{Incarnation, NodeId, SaveId};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
@@ -80,6 +80,8 @@ pub struct Machine {
     pub spare_workers: u32,
     /// The nodes of this run that have a folder here.
     pub folders: Vec<NodeId>,
+    /// The saves of which each of those folders has a part. Only nodes that outlive their coordinator need this.
+    pub saves: Vec<(NodeId, SaveId)>,
     /// The last process that was started in each of those folders, as far as the agent remembers.
     pub last_starts: Vec<Instance>,
     /// This run's live processes here, of any epoch or incarnation.

@@ -47,9 +47,14 @@ impl Leavers {
         self.lacks_word |= self.awaited.extract_if(.., |_, (place, _)| *place == machine).count() > 0;
     }
 
-    /// The machines whose word is awaited.
-    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
-        self.awaited.values().map(|&(machine, _)| machine)
+    /// Those of which word is awaited, with their machines.
+    pub fn awaited(&self) -> impl Iterator<Item = (Instance, MachineId)> {
+        self.awaited.iter().map(|(&instance, &(machine, _))| (instance, machine))
+    }
+
+    /// When the wait for them is given up, if there are any.
+    pub fn deadline(&self) -> Option<Time> {
+        self.awaited.values().map(|&(_, since)| since + PATIENCE).min()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,8 +64,7 @@ impl Leavers {
 
 /// Has the nodes go back to the save, if they may hold what nobody vouches for.
 pub(crate) fn poll(run: &mut Run) {
-    let since = run.leavers.awaited.values().map(|&(_, since)| since).min();
-    let is_overdue = since.is_some_and(|since| run.clock.due(since + PATIENCE));
+    let is_overdue = run.leavers.deadline().is_some_and(|deadline| run.clock.due(deadline));
     let lacks_word = take(&mut run.leavers.lacks_word) && run.config.has_inputs;
     if is_overdue || lacks_word {
         run.note(Change::Unvouched);

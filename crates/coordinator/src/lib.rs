@@ -21,6 +21,7 @@
 //! module is one policy, which owns its state and acts on the `Run`. `coordinator.rs` routes events to them.
 
 mod balance;
+mod blame;
 mod clock;
 mod collection;
 mod commit_test;

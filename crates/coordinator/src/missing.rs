@@ -105,7 +105,7 @@ pub(crate) fn stranded(run: &Run) -> BTreeSet<NodeId> {
 pub(crate) fn fail_for_node(run: &mut Run, error: String) {
     let missing = Missing::parts(run, stranded(run).into_iter().map(|node| (node, None)));
     if missing.tiles.is_empty() {
-        return run.fail(error);
+        return run.blame_program(error);
     }
     run.fail_for_tiles(format!("{}. Also, {error}", missing.describe(run)), missing.tiles);
 }

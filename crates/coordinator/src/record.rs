@@ -309,6 +309,11 @@ impl Record {
         self.past_epochs.iter().any(|last| last.epoch == save.epoch && save.number <= last.number)
     }
 
+    /// Whether this is the record's save, or one that the run has gone past.
+    pub(crate) fn has_passed(&self, save: SaveId) -> bool {
+        self.save.is_some_and(|own| own.epoch == save.epoch && save.number <= own.number) || self.has_left_behind(save)
+    }
+
     pub(crate) fn tasks_in_save(&self) -> u64 {
         self.nodes.iter().map(|assignment| assignment.tasks).sum()
     }

@@ -89,6 +89,8 @@ pub(crate) struct Run {
     pub hosts: Hosts,
     pub nodes: Nodes,
     pub leavers: Leavers,
+    /// The failure that it ends with, [unless an input is damaged](crate::blame).
+    pub blame: Option<Outcome>,
     pub walks: Walks,
     pub readout: ledgerline_core::control::Readout,
     /// The nodes to spawn, with where and the earliest time.
@@ -126,6 +128,7 @@ impl Run {
             hosts: Hosts::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
             leavers: Leavers::new(&record),
+            blame: None,
             walks: Walks::default(),
             readout: Default::default(),
             to_spawn: BTreeMap::new(),
@@ -396,14 +399,11 @@ impl Run {
         if self.nodes[node].phase == Phase::Unplaced {
             return;
         }
-        let had_run = self.nodes[node].may_have_run() && self.is_in_layout(node) && !self.is_rearranging();
+        let had_run = self.may_have_computed(node);
         if let Some(machine) = self.machine_of(node) {
             self.outbox.push(Action::Kill(machine, self.instance(node)));
-            let has_process = self.nodes[node].process.is_some() && self.hosts.is_connected(machine);
-            if self.config.copies_inputs && had_run {
-                self.leavers.add(self.instance(node), has_process.then_some(machine), now);
-            }
         }
+        self.await_word_of(node);
         let dir = self.nodes[node].dir.clone();
         let lost_prefix = self.nodes[node].furthest_prefix();
         let mut next = Node { dir, lost_prefix, short_of_copies: self.has_part(node), ..Node::default() };
@@ -416,6 +416,19 @@ impl Run {
         let loses_work = had_run && old.pause != Pause::Saved;
         self.note(Change::Restarted { node, prefix: old.status.prefix, loses_work });
         self.clock.wake_at(now);
+    }
+
+    fn may_have_computed(&self, node: NodeId) -> bool {
+        self.nodes[node].may_have_run() && self.is_in_layout(node) && !self.is_rearranging()
+    }
+
+    /// The node's process is about to be killed. It is a [leaver](crate::leavers) if it may have used its machine's inputs.
+    pub fn await_word_of(&mut self, node: NodeId) {
+        let is_leaver = self.config.copies_inputs && self.may_have_computed(node);
+        if let Some(machine) = self.machine_of(node).filter(|_| is_leaver) {
+            let has_process = self.nodes[node].process.is_some() && self.hosts.is_connected(machine);
+            self.leavers.add(self.instance(node), has_process.then_some(machine), self.now());
+        }
     }
 
     /// Restarts all nodes by choice, which counts as no recovery.

@@ -154,7 +154,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
     let copies_wait = run.record.save.is_some() && !run.copies_are_made();
     let mut machines: Vec<MachineId> = run.record.nodes.iter().filter_map(|assignment| assignment.machine).collect();
     machines.extend(run.hosts.with_folders().filter(|_| copies_wait));
-    machines.extend(run.leavers.machines());
+    machines.extend(run.leavers.awaited().map(|(_, machine)| machine));
     machines.sort_unstable();
     machines.dedup();
     View {

@@ -362,7 +362,7 @@ impl Runner {
     fn machine_up(
         &mut self,
         session: Arc<Session>,
-        Presence { folders, last_starts, processes, output, clock, .. }: Presence,
+        Presence { folders, saves, last_starts, processes, output, clock, .. }: Presence,
     ) {
         let (id, name) = (session.id, session.profile.name.clone());
         if let Some((process, _)) = processes.first().filter(|_| self.must_probe) {
@@ -387,6 +387,7 @@ impl Runner {
             has_no_cores,
             spare_workers,
             folders,
+            saves,
             last_starts,
             processes,
         };

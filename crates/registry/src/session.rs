@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_api::RunId;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
-use ledgerline_core::NodeId;
+use ledgerline_core::{NodeId, SaveId};
 use ledgerline_host::once::Piece;
 use ledgerline_outside::{Generation, Place};
 use ledgerline_wire::confirmation::Confirmation;
@@ -67,6 +67,8 @@ pub enum Verdict {
 pub struct Presence {
     /// The nodes that have a folder here.
     pub folders: Vec<NodeId>,
+    /// The saves of which each of those has a part.
+    pub saves: Vec<(NodeId, SaveId)>,
     /// The last process that this start of the agent has been told to start in each.
     pub last_starts: Vec<Instance>,
     /// The nodes that run here, each with the reports that a new coordinator must hear again.

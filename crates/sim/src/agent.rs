@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_coordinator::{self as coordinator, Action, Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Report};
-use ledgerline_store::MemFs;
+use ledgerline_store::{MemFs, saves_on};
 
 use crate::conditions::SILENCE;
 use crate::dice::Micros;
@@ -73,6 +73,9 @@ impl World {
     /// What an agent says when it connects.
     pub fn introduce(&self, index: usize) -> coordinator::Machine {
         let machine = &self.machines[index];
+        let saves = |(&node, folder): (&NodeId, &Folder)| {
+            saves_on(&folder.fs).into_iter().flatten().map(move |save| (node, save))
+        };
         coordinator::Machine {
             id: index as u64,
             name: format!("m{index}"),
@@ -81,6 +84,7 @@ impl World {
             has_no_cores: !self.has_cores(index),
             spare_workers: 2,
             folders: machine.folders.keys().copied().collect(),
+            saves: machine.folders.iter().flat_map(saves).collect(),
             last_starts: machine.last_starts.values().copied().collect(),
             processes: machine.children.values().map(|child| (child.process.clone(), child.latest.clone())).collect(),
         }

@@ -117,15 +117,14 @@ impl History {
     }
 
     /// The fewest tasks that the run may go on from. A registry that has lost its true record must still find what it
-    /// once called saved, unless a fault has destroyed a copy of some part while the others were out of reach, or no
-    /// disk within reach had a trace of that save.
+    /// once called saved, unless faults have hit every copy of some part, or no disk
+    /// within reach had a trace of that save.
     fn floor(&self) -> u64 {
         let Some(unseen) = &self.unseen_without_record else {
             return self.last_committed.map_or(0, |(_, tasks)| tasks);
         };
         let is_excused = |manifest: &Manifest| {
-            let is_damaged = self.disks_of(manifest).iter().any(|&disk| self.is_hit(disk, manifest.save));
-            self.is_struck(manifest, unseen) && (is_damaged || self.is_done_without(manifest) || self.was_out_of_sight)
+            self.is_struck(manifest, &BTreeSet::new()) || self.was_out_of_sight && self.is_struck(manifest, unseen)
         };
         let mut saved = self.manifests.values().filter(|manifest| self.stands_for_confirmed(manifest.save));
         if saved.any(|manifest| is_excused(manifest)) { 0 } else { self.confirmed }

@@ -26,6 +26,8 @@ pub struct Registry {
     poll_at: Option<Micros>,
     /// The parts that the leader is gathering. A later call for them replaces an earlier one.
     collecting: Vec<(MachineId, Instance)>,
+    /// Whether the leader has asked its admin to have destroyed machines leave the cluster.
+    asks_admin: bool,
 }
 
 impl World {
@@ -163,6 +165,7 @@ impl World {
     fn poll(&mut self) {
         let now = self.time();
         self.registry.poll_at = None;
+        self.let_destroyed_machines_leave();
         let Some(leader) = &mut self.registry.leader else { return };
         let (actions, deadline) = (leader.poll(now), leader.deadline());
         if let Some(deadline) = deadline {
@@ -173,6 +176,15 @@ impl World {
         }
         actions.into_iter().for_each(|action| self.act(action));
         self.check_repairs();
+    }
+
+    /// The admin does as the leader asks, unless enough machines are gone to have held all copies of a part.
+    fn let_destroyed_machines_leave(&mut self) {
+        let is_destroyed = |id: MachineId| self.machines[id as usize].away_until == Micros::MAX;
+        let destroyed = (0..self.machines.len() as MachineId).filter(|&id| is_destroyed(id));
+        if self.registry.asks_admin && destroyed.count() < self.conditions.coordinator.machines.into() {
+            self.registry.leader.iter_mut().for_each(|leader| leader.keep_members(|id| !is_destroyed(id)));
+        }
     }
 
     fn act(&mut self, action: Action) {
@@ -217,6 +229,10 @@ impl World {
             Action::Log(line) => {
                 self.say(|| format!("LOG {line}"));
                 self.check_log(&line);
+                if line.contains("gone for good leave the cluster") {
+                    self.registry.asks_admin = true;
+                    self.poll_soon();
+                }
             }
             Action::End(coordinator::Outcome::Cancelled) => self.resume(),
             Action::End(outcome) => self.outcome = Some(outcome),

@@ -39,6 +39,7 @@ pub use file_chunk::FileChunk;
 pub use fs::{Fs, MemFs, RealFs};
 pub use gathering::Gathering;
 pub use heap::Key;
+pub use record::saves_on;
 pub use restoring::Restoring;
 pub use session::Session;
 pub use spill::{Spill, Spilled};

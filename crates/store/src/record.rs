@@ -4,6 +4,7 @@ mod version_1;
 mod version_2;
 mod version_3;
 
+use std::io;
 use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
@@ -13,8 +14,8 @@ use ledgerline_core::{NodeId, SaveId};
 use ledgerline_files::{Envelope, Trailer};
 use serde::{Deserialize, Serialize};
 
-use crate::Key;
 use crate::space::Extents;
+use crate::{Fs, Key};
 
 const ENVELOPE: Envelope = Envelope { magic: b"LLSAVE\r\n", trailer: Trailer::Xxh3 };
 /// The version of the manifest file, and of the tiles file that it describes.
@@ -38,6 +39,15 @@ pub(crate) fn manifest_name(owner: NodeId, save: SaveId) -> String {
 pub(crate) fn parse_name(name: &str) -> Option<(NodeId, bool)> {
     let (owner, rest) = name.split_once('.')?;
     Some((owner.parse().ok()?, rest.ends_with(".manifest")))
+}
+
+/// The save of each manifest on a disk, by the files' names alone. So a node may be at work on it meanwhile.
+pub fn saves_on(fs: &dyn Fs) -> io::Result<Vec<SaveId>> {
+    let save = |name: &String| {
+        let (epoch, number) = name.strip_suffix(".manifest")?.split_once('.')?.1.split_once('-')?;
+        Some(SaveId { epoch: u64::from_str_radix(epoch, 16).ok()?, number: number.parse().ok()? })
+    };
+    Ok(fs.list()?.iter().filter_map(save).collect())
 }
 
 /// The keys of the bytes that a disk must hold for a manifest, each once, in the order of the entries.

@@ -69,10 +69,20 @@ impl Folders {
         self.unvisited.iter().copied().filter(|&(_, machine)| run.hosts.is_connected(machine))
     }
 
-    /// Whether enough machines are out of sight to hold all copies of some part.
-    pub fn may_miss_a_part(&self, run: &Run) -> bool {
+    /// Whether the machines out of sight could hold all the copies that are left of some part.
+    ///
+    /// A record in doubt can't say what has been destroyed. So a machine without a folder of the run may have been emptied,
+    /// and if a save in sight `lacks_a_part`, any one machine may have its last copy.
+    pub fn may_miss_a_part(&self, run: &Run, lacks_a_part: bool) -> bool {
         let unlisted = self.unlisted.iter().map(|&(_, machine)| machine);
-        BTreeSet::from_iter(run.awaited_machines().chain(unlisted)).len() >= run.machines_needed()
+        let mut suspects = BTreeSet::from_iter(run.awaited_machines().chain(unlisted));
+        if suspects.is_empty() || !run.record.is_in_doubt() {
+            return suspects.len() >= run.machines_needed();
+        }
+        let with_folders = BTreeSet::from_iter(self.old.iter().map(|&(_, machine)| machine));
+        let machines = run.record.first_save_on.clone().unwrap_or_else(|| run.hosts.iter().map(|(id, _)| id).collect());
+        suspects.extend(machines.difference(&with_folders));
+        lacks_a_part || suspects.len() >= run.machines_needed()
     }
 
     /// Whether a save of which some parts are missing may have committed all the same.

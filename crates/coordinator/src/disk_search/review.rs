@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
+use ledgerline_core::NodeId;
+
 use super::folders::{Folder, folders_of};
 use crate::run::Run;
-use crate::{Instance, MachineId, SaveEvery, Time};
+use crate::{Instance, Machine, MachineId, SaveEvery, Time};
 
 #[derive(Default)]
 pub(super) struct Review {
@@ -41,16 +43,19 @@ impl Review {
         self.homes.is_some()
     }
 
-    /// An agent lists a folder that an earlier coordinator made. It may remember the `last_start` of a process there.
-    pub fn meet(&mut self, run: &Run, (node, machine): Folder, last_start: Option<Instance>) {
+    /// An agent lists a folder that an earlier coordinator made.
+    pub fn meet(&mut self, run: &Run, node: NodeId, machine: &Machine) {
         let is_on_record =
-            self.homes.as_ref().is_some_and(|homes| homes.get(usize::from(node)) == Some(&Some(machine)));
+            self.homes.as_ref().is_some_and(|homes| homes.get(usize::from(node)) == Some(&Some(machine.id)));
+        let may_have_later_save =
+            machine.saves.iter().any(|&(disk, save)| disk == node && !run.record.has_passed(save));
         // The node may have gone on there after this record, whose own nodes were given up and know nothing of that.
-        if !is_on_record && run.config.save_every != SaveEvery::Never {
+        if !is_on_record && may_have_later_save && run.config.save_every != SaveEvery::Never {
             // Under a later record, the node would have come back as a later incarnation.
             let is_earlier =
                 |last: Instance, moved: &Instance| last.epoch == moved.epoch && last.incarnation < moved.incarnation;
-            match self.left_folders.get(&(node, machine)) {
+            let last_start = machine.last_starts.iter().copied().find(|it| it.node == node);
+            match self.left_folders.get(&(node, machine.id)) {
                 Some(moved) => self.has_met_left_folder |= !last_start.is_some_and(|last| is_earlier(last, moved)),
                 None => self.must_search = true,
             }

@@ -18,7 +18,26 @@ fn whole(save: SaveId, tasks: u64) -> [Ack; 2] {
 }
 
 fn with_folders(id: MachineId, folders: &[NodeId]) -> Event {
-    Event::MachineUp(Machine { id, name: format!("m{id}"), share: 1, folders: folders.into(), ..Machine::default() })
+    with_saves(id, folders, &[])
+}
+
+/// Its agent lists these saves in each folder.
+fn with_saves(id: MachineId, folders: &[NodeId], saves: &[SaveId]) -> Event {
+    let (name, saves) = (format!("m{id}"), folders.iter().flat_map(|&node| saves.iter().map(move |&it| (node, it))));
+    Event::MachineUp(Machine {
+        id,
+        name,
+        share: 1,
+        folders: folders.into(),
+        saves: saves.collect(),
+        ..Machine::default()
+    })
+}
+
+/// The save after the record's, which a node may have been writing when it left a folder.
+fn next_save(stage: &Stage) -> SaveId {
+    let save = stage.announced().unwrap();
+    SaveId { number: save.number + 1, ..save }
 }
 
 /// All processes end, and a new leader takes `record`. It knows of `members` machines, and hears from those in `up`.
@@ -166,7 +185,7 @@ fn nodes_that_were_given_up_do_not_vouch_for_an_old_record_beside_a_folder_that_
     stage.on_disks = [whole(old, 5), whole(new, 8)].concat();
     stage.actions.clear();
     stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, record, stage.now);
-    stage.run.handle(stage.now, with_folders(2, &[0, 1]));
+    stage.run.handle(stage.now, with_saves(2, &[0, 1], &[new]));
     stage.connect(2);
     assert_eq!((starts(&stage), stage.view().tasks_saved), (vec![Some(new)], 16));
 }
@@ -347,7 +366,7 @@ fn a_folder_that_the_record_knows_to_be_left_restarts_nobody_unless_a_machine_is
         stage.happen(Event::Move(1));
         stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
         (0..members).for_each(|id| stage.run.name_machine(id, &format!("m{id}")));
-        stage.run.handle(stage.now, with_folders(left, &[1]));
+        stage.run.handle(stage.now, with_saves(left, &[1], &[next_save(&stage)]));
         stage.connect(4);
         stage.wait(30);
         assert_eq!(stage.incarnations()[0] > 0, members == 5);
@@ -364,9 +383,10 @@ fn with_a_machine_out_of_sight_a_left_folder_restarts_nobody_if_no_later_process
         stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
         (0..5).for_each(|id| stage.run.name_machine(id, &format!("m{id}")));
         let last_starts = vec![Instance { incarnation: first.incarnation + later_by, ..first }];
+        let (folders, saves) = (vec![1], vec![(1, next_save(&stage))]);
         stage
             .run
-            .handle(stage.now, Event::MachineUp(Machine { id, folders: vec![1], last_starts, ..Machine::default() }));
+            .handle(stage.now, Event::MachineUp(Machine { id, folders, saves, last_starts, ..Machine::default() }));
         stage.connect(4);
         stage.wait(30);
         assert_eq!(stage.incarnations()[0] > 0, restarts);
@@ -456,20 +476,23 @@ fn the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_machine_that_returns_with_an_unknown_folder_costs_no_work() {
-    let mut stage = Stage::new(2, 2, |_| {});
-    stage.save(5);
-    stage.on_disks = whole(stage.announced().unwrap(), 5).into();
-    stage.work(9);
-    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
-    stage.connect(2);
-    assert_eq!((stage.view().state, stage.incarnations()), (State::Running, vec![0, 0]));
-    stage.actions.clear();
-    stage.happen(with_folders(2, &[0]));
-    stage.wait(20);
-    assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 10));
-    assert_eq!(starts(&stage), [], "known issue");
+fn a_machine_that_returns_with_an_unknown_folder_costs_work_only_if_that_may_have_a_later_save() {
+    for (other_epoch, later_by, restarts) in [(0, -1, false), (0, 0, false), (0, 1, true), (1, -1, true)] {
+        let mut stage = Stage::new(2, 2, |_| {});
+        [3, 5].into_iter().for_each(|tasks| stage.save(tasks));
+        let save = stage.announced().unwrap();
+        stage.on_disks = whole(save, 5).into();
+        stage.work(9);
+        stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+        stage.connect(2);
+        assert_eq!((stage.view().state, stage.incarnations()), (State::Running, vec![0, 0]));
+        stage.actions.clear();
+        let held = SaveId { epoch: save.epoch ^ other_epoch, number: save.number.saturating_add_signed(later_by) };
+        stage.happen(with_saves(2, &[0], &[held]));
+        stage.wait(20);
+        assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 10));
+        assert_eq!(starts(&stage), Vec::from_iter(restarts.then_some(Some(save))));
+    }
 }
 
 /// The new leader can't tell this record from an old one, whose machines may hold a save.
@@ -486,11 +509,56 @@ fn known_issue_a_run_that_loses_its_leader_and_all_machines_before_its_first_sav
 
 /// The later save was on m2, which has been emptied, and on m3.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_without_its_record_a_run_waits_for_the_one_machine_beside_an_emptied_one() {
-    let mut stage = Stage::new(2, 2, |_| {});
-    stage.on_disks = whole(SaveId { epoch: 1, number: 1 }, 5).into();
-    elect(&mut stage, None, 4, &[(0, &[0]), (1, &[1]), (2, &[])]);
-    stage.wait(100);
-    assert_eq!(starts(&stage), [], "known issue");
+fn without_its_record_a_run_waits_for_the_one_machine_beside_an_emptied_one_until_it_returns_or_leaves() {
+    for returns in [true, false] {
+        let (mut stage, [old, new]) = (Stage::new(2, 2, |_| {}), [1, 9].map(|number| SaveId { epoch: 1, number }));
+        stage.on_disks = whole(old, 5).into();
+        elect(&mut stage, None, 4, &[(0, &[0]), (1, &[1]), (2, &[])]);
+        stage.wait(100);
+        assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
+        assert!(stage.view().error.unwrap().contains("Bring back m3, or"));
+        if returns {
+            stage.on_disks.extend(whole(new, 8));
+            stage.happen(with_folders(3, &[0]));
+        } else {
+            stage.run.keep_members(|machine| machine < 3);
+            stage.wait(1);
+        }
+        assert_eq!(starts(&stage), [Some(if returns { new } else { old })]);
+    }
+}
+
+#[test]
+fn a_record_from_before_the_first_save_is_not_believed_while_one_machine_is_emptied_and_its_partner_is_away() {
+    for is_back_at_once in [true, false] {
+        let mut stage = Stage::new(2, 2, |_| {});
+        let old = stage.record.clone();
+        stage.save(5);
+        let up: [(_, &[NodeId]); 2] = [(2, &[]), (0, &[])];
+        elect(&mut stage, old, 3, &up[..1 + usize::from(is_back_at_once)]);
+        stage.wait(20);
+        if !is_back_at_once {
+            stage.happen(with_folders(0, &[]));
+        }
+        stage.wait(100);
+        assert_eq!((stage.view().state, starts(&stage)), (State::Stalled, vec![]));
+        assert!(stage.view().error.unwrap().contains("Bring back m1, or"));
+    }
+}
+
+/// Node 1's part of the later save is gone from m0 and m1, or has rotted there. Its last copy is on m2.
+#[test]
+fn without_its_record_a_run_waits_for_one_machine_if_a_later_save_lacks_a_part() {
+    for has_rotted in [false, true] {
+        let (mut stage, [old, new]) = (Stage::new(2, 2, |_| {}), [1, 9].map(|number| SaveId { epoch: 1, number }));
+        stage.on_disks = [&whole(old, 5), &whole(new, 8)[..1 + usize::from(has_rotted)]].concat();
+        stage.rotten = vec![new];
+        elect(&mut stage, None, 3, &[(0, &[0]), (1, &[1])]);
+        stage.wait(100);
+        assert_eq!((stage.view().state, starts(&stage).contains(&Some(old))), (State::Stalled, false));
+        (stage.on_disks, stage.rotten) = ([whole(old, 5), whole(new, 8)].concat(), vec![]);
+        stage.happen(with_folders(2, &[1]));
+        stage.wait(20);
+        assert_eq!((stage.view().state, stage.view().tasks_saved), (State::Running, 16));
+    }
 }

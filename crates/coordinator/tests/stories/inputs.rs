@@ -119,6 +119,7 @@ fn a_value_from_before_the_save_is_still_compared_after_a_loss() {
     stage.save(9);
     lose(&mut stage, 1);
     stage.say(0, value("the rate", 2));
+    end_the_killed(&mut stage);
     stage.assert_failed(1, &["the rate differs between two starts"]);
 }
 
@@ -202,14 +203,50 @@ fn a_node_that_is_cut_off_from_the_inputs_tries_other_machines_for_one_stall_tim
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_damaged_copy_that_parts_the_walks_is_named() {
-    let mut stage = saved(true);
+type Scene = fn(&mut Stage);
+
+/// Ways for a program to fail, each with a word of its error.
+const MISTAKES: [(Scene, &str); 3] = [
+    (part_the_walks, "different lists"),
+    (|stage| stage.say(0, Report::Failed { error: "no such column".into(), bad_input: true }), "no such column"),
+    (|stage| (0..2).for_each(|_| stage.say(0, Report::Panicked { task: 7, error: "NaN".into() })), "failed twice"),
+];
+
+fn part_the_walks(stage: &mut Stage) {
     for node in [0, 1] {
         stage.say(node, Report::Marks(vec![Mark { position: 70, hash: node.into(), what: "task 70".into() }]));
     }
-    stage.say(1, Report::Spoilt("m1's copy of rain.csv is damaged".into()));
-    assert_eq!(stage.view().state, State::Failed);
-    assert!(stage.view().error.unwrap().contains("rain.csv"), "known issue");
+}
+
+#[test]
+fn a_damaged_copy_is_named_in_place_of_the_mistake_that_came_of_it() {
+    for (mistake, _) in MISTAKES {
+        let mut stage = saved(true);
+        mistake(&mut stage);
+        assert_eq!((stage.view().error, stage.run.has_ended()), (None, true));
+        stage.say(2, Report::Spoilt("m2's copy of rain.csv is damaged".into()));
+        stage.assert_failed(1, &["rain.csv"]);
+    }
+}
+
+#[test]
+fn a_program_is_blamed_once_its_machines_have_found_no_damage_or_can_not_say() {
+    let endings: [Scene; 4] = [
+        end_the_killed,
+        |stage| (0..3).for_each(|node| lose(stage, node)),
+        |stage| stage.wait(60),
+        |stage| stage.happen(Event::Cancel),
+    ];
+    for ((mistake, word), ending) in MISTAKES.into_iter().flat_map(|it| endings.map(|ending| (it, ending))) {
+        let mut stage = saved(true);
+        mistake(&mut stage);
+        ending(&mut stage);
+        assert_eq!(stage.view().state, State::Failed);
+        assert!(stage.view().error.unwrap().contains(word));
+    }
+}
+
+fn end_the_killed(stage: &mut Stage) {
+    let killed = |action: &Action| if let Action::Kill(_, instance) = action { Some(*instance) } else { None };
+    Vec::from_iter(stage.actions.iter().filter_map(killed)).into_iter().for_each(|instance| end(stage, instance));
 }
