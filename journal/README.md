@@ -575,6 +575,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A store lost an audit's finding](bug-a-store-lost-an-audits-finding.md)
 - [A sub-grid bridge had the opening of its faces](bug-a-subgrid-bridge-opens-at-its-faces.md)
 - [A level missed a hidden bay, and flooded a polder through a notch](bug-a-level-missed-a-bay-and-held-a-notch.md)
+- [A breach opened the levee beside it](bug-a-breach-opened-the-levee-beside-it.md)
 - [A pond left by its valley's upper end](bug-a-pond-left-by-its-valleys-upper-end.md)
 - [A state with water in a notch that 0.6.0 cut too far was refused](bug-a-state-with-a-far-notch-was-refused.md)
 - [A sub-grid state listed a map that it lacked](bug-a-subgrid-state-listed-a-missing-map.md)

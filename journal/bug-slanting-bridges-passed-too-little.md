@@ -21,9 +21,19 @@ With half of that face given to the next, both are 40.0 m. The scatter of 0.6 m 
 A great fall does turn the water square to the line, so the weight is needed. I chose 0.1 on these cases, and then tried −35° with 2.5 m, which went from −13% to within 3%.
 Taking the river's projected width, as HEC-RAS does for a stated skew, gave 42 m for 40, but made the turned channel worse.
 
+## The wall's true place
+
+Square bridges in turned channels of 20 cells were still from −6.0% to +1.8% off. That scatter followed the length of their open faces, since half a stair is right only on average.
+lines/walls.rs now finds each wall on 41 lines beside the bridge's, and takes their mean as far as the wall is straight. The same 16 bridges are from −1.8% to −0.6% off, part of which is the walls' drag. The first case is −0.4%.
+
+| where the gained width goes | a skew of 45° |
+| --- | --- |
+| to all faces alike | −3.7% |
+| each end's own to its last face | −3.4% to +1.3%, by its place |
+| **half of the sum to each end** | −0.6% |
+
 ## Still open
 
-In turned channels of 20 cells, square bridges are from −5.5% to +1.9% off, and the first case is still −3.8%. A cell of width is 5% there, though that explains only 1.4% of that case.
 With a skew of 40° in a channel at 17°, the current meets one kind of face from behind. The other kind then has to take all of the opening, which it does now that the kernel keeps the sign of the crosswise speed.
 Over four places, that took the error from −16% to −13%, and from −7.2% to −5.6% for 25° at 10°.
 
@@ -33,5 +43,5 @@ No published case was compared.
 
 ## Tests
 
-In python/tests/test_flood_bridges.py, `test_a_skewed_bridge_passes_its_law` and `test_a_bridge_in_a_turned_channel_has_all_of_its_width_on_average` fail on 0.6.0.
-`test_known_issue_a_bridge_in_a_turned_channel_passes_too_little` has the rest.
+In python/tests/test_flood_bridges.py, `test_a_skewed_bridge_passes_its_law` and `test_a_bridge_in_a_turned_channel_has_all_of_its_width` fail on 0.6.0.
+`test_known_issue_a_skewed_bridge_in_a_turned_channel_passes_too_little` has the rest.

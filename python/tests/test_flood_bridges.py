@@ -37,8 +37,9 @@ def test_a_skewed_bridge_passes_its_law(skew, opening_m):
     assert over_its_law(0, skew, opening_m) == pytest.approx(1, abs=0.03)
 
 
-def test_a_bridge_in_a_turned_channel_has_all_of_its_width_on_average():
-    assert np.mean([over_its_law(45, 0, 1, shift_m) for shift_m in (0, 0.35, 0.7, 1.05)]) == pytest.approx(1, abs=0.02)
+@pytest.mark.parametrize(("turn", "shift_m"), [(17, 0), (8, 1), (30, 0), (45, 0.35), (45, 1.05), (63, 0.6)])
+def test_a_bridge_in_a_turned_channel_has_all_of_its_width(turn, shift_m):
+    assert over_its_law(turn, 0, 1, shift_m) == pytest.approx(1, abs=0.02)
 
 
 def test_a_bridge_keeps_its_opening_where_the_current_meets_some_faces_from_behind():
@@ -46,9 +47,8 @@ def test_a_bridge_keeps_its_opening_where_the_current_meets_some_faces_from_behi
 
 
 @known_issue
-@pytest.mark.parametrize(("turn", "skew", "opening_m"), [(17, 0, 1), (17, 40, 2)])
-def test_known_issue_a_bridge_in_a_turned_channel_passes_too_little(turn, skew, opening_m):
-    assert over_its_law(turn, skew, opening_m) == pytest.approx(1, abs=0.03)
+def test_known_issue_a_skewed_bridge_in_a_turned_channel_passes_too_little():
+    assert over_its_law(17, 40, 2) == pytest.approx(1, abs=0.03)
 
 
 @known_issue

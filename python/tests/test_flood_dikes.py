@@ -191,3 +191,43 @@ def test_land_behind_a_low_wall_is_no_berm_of_the_next_dike(cell_m, slant):
         wall = {"line": [[30, 0], [30 + 60 * slant, 60]], "crest_m": crest_m, "breach": breach}
         ground = np.where(behind < -10, 4, 5 - 0.002 * behind + dike)
         assert is_refused("can't fall to 4 m", ground, cell_m, weir=[wall]), (foot_m, crest_m)
+
+
+def between_two_levees(seed, cell_m):
+    """How far each cell is east of a levee that leans, and the line of a dam to another, which is 40 m east of that."""
+    random = np.random.default_rng(seed)
+    (x, y), (west, lean, south, north) = centres(160 // cell_m, 160 // cell_m, cell_m), random.uniform(-1, 1, 4)
+
+    def on_levee(side, y):
+        return [60 + 2 * west + 40 * side + 0.25 * lean * (y - 80), y]
+
+    return x - on_levee(0, y)[0], on_levee, [on_levee(0, 80 + 5 * south), on_levee(1, 80 + 5 * north)]
+
+
+@pytest.mark.parametrize("are_banks", [False, True])
+def test_a_breach_of_a_cross_dam_leaves_the_levees_at_its_ends_alone(are_banks):
+    cell_m = 2 if are_banks else 4
+    for seed in range(16):
+        east, on_levee, line = between_two_levees(seed, cell_m)
+        ground = 10 + 3.0 * (are_banks & (abs(abs(east - 20) - 20) < 4))
+        levees = [{"line": [on_levee(side, 0), on_levee(side, 160)], "crest_m": 13} for side in (0, 1) if not are_banks]
+        dam = {"line": line, "crest_m": 12, "breach": {"time_s": 100, "duration_s": 20, "crest_m": 10}}
+        inflow = [{"x": on_levee(0.5, 20)[0], "y": 20, "m3_s": 20}]
+        depths = on_array(ground, cell_m, 200, weir=[*levees, dam], inflow=inflow).maps["max_depth"]
+        assert depths[abs(east - 20) > 25].max() == 0, seed
+        assert depths[0].max() > 0.1, seed
+
+
+def test_a_breach_that_ends_short_of_a_cross_dike_floods_only_its_own_compartment():
+    (x, y), random = centres(24, 24, 4), np.random.default_rng(0)
+    for x0, y0, lean, skew in random.uniform([38, 46, -0.4, -0.6], [42, 50, 0.4, 0.6], (60, 4)):
+        levee = [[x0 + lean * (north - y0), north] for north in (0, 96, y0 + 5 / np.hypot(1, lean))]
+        breach = {"time_s": 10, "x": levee[2][0], "y": levee[2][1], "width_m": 9}
+        weirs = [
+            {"line": levee[:2], "crest_m": 13, "breach": breach},
+            {"line": [[x0, y0], [96, y0 + skew * (96 - x0)]], "crest_m": 13},
+        ]
+        sea = [{"edge": "west", "level_m": [[0, 10], [30, 11.3]]}]
+        depths = on_array(10 + 0 * x, 4, 100, weir=weirs, level=sea).maps["max_depth"]
+        assert depths[(x > x0 + lean * (y - y0) + 4) & (y < y0 + skew * (x - x0) - 4)].max() == 0
+        assert depths[0, -1] > 0.1

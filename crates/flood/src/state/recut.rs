@@ -1,4 +1,4 @@
-//! Continuing a state of 0.6.0, whose breaches cut on through any bank that stood near their own.
+//! Continuing a state of 0.6.0, whose breaches also opened banks and weirs that stood near their own.
 //!
 //! Those banks stand again, and each cell keeps its volume of water. A breach that has no other way through keeps
 //! its old notch.
@@ -13,8 +13,8 @@ use crate::ground::drowned;
 /// The scheme of that release.
 const SCHEME: u32 = 6;
 /// What the summary says of it.
-pub const NOTE: &str = "release 0.6.0 cut a breach through more than its own bank. That ground stands again, with the \
-                        water on top of it";
+pub const NOTE: &str = "release 0.6.0 cut a breach through more than its own bank or weir. The rest stands again, and \
+                        any water that was in its place is on top of it";
 
 /// A scenario as the state of some `scheme` that it continues had it, if that had other notches by its end.
 pub fn former(scenario: &Scenario, scheme: u32) -> Result<Option<Scenario>> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4};
+use std::ops::RangeInclusive;
 
 use super::faces::{Face, Pass};
 use super::gaps::{self, Network, Piece};
@@ -46,21 +47,17 @@ pub struct Notch {
 pub struct Survey {
     terrain: Raster,
     squares: HashMap<[isize; 2], Vec<f64>>,
-    /// Whether a slope climbs whatever it meets until it has once fallen.
-    climbs_any_bank: bool,
+    /// Whether it cuts as that release did, whose slopes climbed whatever they met until they had once fallen.
+    pub is_of_0_6_0: bool,
 }
 
 impl Survey {
     pub fn new(terrain: &Raster) -> Self {
-        Survey { terrain: terrain.clone(), squares: HashMap::new(), climbs_any_bank: false }
+        Survey { terrain: terrain.clone(), squares: HashMap::new(), is_of_0_6_0: false }
     }
 
-    /// One that cuts the notches of release 0.6.0, which its kept states have water in.
-    pub fn of_0_6_0(terrain: &Raster) -> Self {
-        Survey { climbs_any_bank: true, ..Self::new(terrain) }
-    }
-
-    fn height(&mut self, cell: [isize; 2]) -> Result<f64> {
+    /// That of a cell, by its column and its row.
+    pub fn height(&mut self, cell: [isize; 2]) -> Result<f64> {
         // A line moves on, so it seldom needs an old square again.
         if self.squares.len() > 256 {
             self.squares.clear();
@@ -93,7 +90,7 @@ impl Survey {
     /// The cells in a direction from one, up to the first that is down to a floor, or else to the lowest before the
     /// next bank. A bank beyond a berm is the next one, unless the weir stands for it by having its height.
     fn slope(&mut self, cell: [isize; 2], way: Point, within_m @ [floor_m, crest_m]: [f64; 2]) -> Result<Slope> {
-        if self.climbs_any_bank {
+        if self.is_of_0_6_0 {
             return self.walk(cell, way, [floor_m, f64::INFINITY], 0.0);
         } else if floor_m.is_finite() {
             let over_berm = self.walk(cell, way, within_m, BERM_M)?;
@@ -124,7 +121,7 @@ impl Survey {
                 && (gone_m < berm_m || height_m > first_m + FLANK * (gone_m - berm_m));
             let is_on_flank = gone_m < MISS_M || is_on_berm || height_m > first_m + FLANK * gone_m;
             let is_own_bank = is_on_flank && height_m > floor_m + NEAR_M;
-            may_climb &= since_m >= top_m - BANK_M && (is_own_bank || self.climbs_any_bank);
+            may_climb &= since_m >= top_m - BANK_M && (is_own_bank || self.is_of_0_6_0);
             if height_m < least_m {
                 (least_m, kept) = (height_m, slope.len());
             }
@@ -215,6 +212,21 @@ impl Survey {
         })
     }
 
+    /// Where a weir's faces start, less those at its ends that are inside ground well above their crest, such as the banks
+    /// that a dam is tied into.
+    fn between_abutments(&mut self, passes: &[Pass]) -> Result<RangeInclusive<f64>> {
+        let mut first_free = |passes: &mut dyn Iterator<Item = &Pass>| {
+            for pass in passes {
+                if !self.beside(&pass.face)?.iter().any(|&bed_m| bed_m > pass.crest_m + BANK_M) {
+                    return Ok(Some(pass.start_m));
+                }
+            }
+            Ok(None)
+        };
+        let ends = first_free(&mut passes.iter())?.zip(first_free(&mut passes.iter().rev())?);
+        Ok(ends.filter(|_| !self.is_of_0_6_0).map_or(0.0..=f64::INFINITY, |(first_m, last_m)| first_m..=last_m))
+    }
+
     /// The notch of a gap that falls to a floor, after others have cut some cells, or else why it can't
     /// fall that far.
     pub fn cut(
@@ -227,7 +239,11 @@ impl Survey {
     ) -> Result<Result<Notch, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
         let (mut feet, mut lowest_m, mut doubtful_m) = (None, f64::INFINITY, 0.0);
-        for (piece, bend) in gap.iter().zip(gaps::bends(gap)) {
+        let free_m = self.between_abutments(network.passes(gap[0].weir))?;
+        // A gap that is all inside such ground was put there on purpose.
+        let is_free = |piece: &Piece| free_m.contains(&piece.pass.start_m);
+        let is_buried = !gap.iter().any(is_free);
+        for (piece, bend) in gap.iter().zip(gaps::bends(gap)).filter(|(piece, _)| is_buried || is_free(piece)) {
             let Some(square) = self.slopes(&piece.pass, [floor_m, piece.pass.crest_m])? else { continue };
             let (mut slopes, mut others) = (square.clone(), square.to_vec());
             // All of a weir opens wherever it can.
@@ -238,7 +254,7 @@ impl Survey {
             }
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
-            if foot_m > floor_m + NEAR_M && !self.climbs_any_bank && self.may_be_on_berm(&piece.pass, floor_m)? {
+            if foot_m > floor_m + NEAR_M && !self.is_of_0_6_0 && self.may_be_on_berm(&piece.pass, floor_m)? {
                 doubtful_m += piece.length_m();
             }
             let to_m = foot_m.max(floor_m);

@@ -34,6 +34,12 @@ impl Face {
         Cell { row: self.row.max(0) as usize, col: self.col.max(0) as usize }
     }
 
+    /// Its middle, in cells from the grid's corner.
+    pub(super) fn middle(&self) -> Point {
+        let [before, after] = self.between();
+        [0, 1].map(|axis| 0.5 * (before[axis] + after[axis] + 1) as f64)
+    }
+
     /// The column and the row of the cell before it, and of the cell after it. They tell it from every other face.
     pub fn between(&self) -> [[isize; 2]; 2] {
         [[self.col, self.row], [self.col + isize::from(!self.is_south), self.row + isize::from(self.is_south)]]

@@ -10,6 +10,7 @@ mod notches;
 mod openings;
 pub(super) mod plane;
 mod spans;
+mod walls;
 mod weirs;
 
 use std::fmt;

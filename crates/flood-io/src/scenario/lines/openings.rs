@@ -2,7 +2,7 @@
 
 use super::banks::Survey;
 use super::faces::{Face, Pass};
-use super::plane::{Point, direction, foot, nearest};
+use super::plane::{Point, abreast};
 use super::{Share, joints};
 use crate::Result;
 use crate::scenario::Scenario;
@@ -35,10 +35,7 @@ impl Scenario {
             m2 += beyond_m2[..beyond_m2.iter().position(|&m2| m2 == 0.0).unwrap_or(0)].iter().sum::<f64>();
         }
         for face in faces {
-            let [before, after] = face.between();
-            let middle = [0, 1].map(|axis| 0.5 * (before[axis] + after[axis] + 1) as f64);
-            let legs = line.array_windows().map(|&[from, to]| (foot([from, to], middle), direction(from, to)));
-            let (_, heading) = nearest(legs, middle).expect("a line has two points");
+            let (_, heading) = abreast(line, face.middle());
             face.length_m = heading[usize::from(!face.is_south)].abs() * self.terrain.grid().cell_m();
         }
         Ok((m2 > 0.0).then_some(m2))

@@ -34,6 +34,13 @@ pub fn nearest<T>(points: impl Iterator<Item = (Point, T)>, point: Point) -> Opt
     points.min_by(|a, b| distance(a.0, point).total_cmp(&distance(b.0, point)))
 }
 
+/// The point that is abreast of a point on a line's nearest leg, or beyond that leg's end, and the leg's direction.
+pub fn abreast(line: &[Point], point: Point) -> (Point, Point) {
+    let legs = line.array_windows().map(|&[from, to]| (foot([from, to], point), direction(from, to)));
+    let (foot, heading) = nearest(legs, point).expect("a line has two points");
+    ([0, 1].map(|axis| foot[axis] + ahead(foot, point, heading) * heading[axis]), heading)
+}
+
 /// The share of the way along a path at which a segment crosses or touches it.
 pub fn crossing(path: [Point; 2], segment: [Point; 2]) -> Option<f64> {
     let aside = |[[x0, y0], [x1, y1]]: [Point; 2], [x, y]: Point| (x1 - x0) * (y - y0) - (y1 - y0) * (x - x0);

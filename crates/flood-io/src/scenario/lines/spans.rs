@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::faces::Face;
 use super::joints::{self, MEET};
 use super::plane::{Point, ahead, crossing, distance, foot, nearest};
+use super::walls;
 use crate::Result;
 use crate::scenario::Scenario;
 use crate::scenario::document::{Document, Keys, title};
@@ -75,7 +76,9 @@ impl Scenario {
         let length: f64 = drawn.array_windows().map(|&[from, to]| distance(from, to)).sum();
         let mut span = self.between_abutments(&line, abutments)?;
         self.cover_gaps(&mut span, length);
-        self.reach_walls(&mut span, soffit_m)?;
+        if self.subgrid.is_none() {
+            walls::reach(&self.terrain, (drawn, soffit_m), &mut span)?;
+        }
         Ok(Ok(span))
     }
 
@@ -163,21 +166,6 @@ impl Scenario {
             span.reverse();
         }
         Ok(span)
-    }
-
-    /// A line at a slant may follow a wall of the terrain for one stair before it goes into it. No water passes that
-    /// face, but on average half of it is over the channel. The open face next to it gets that half.
-    fn reach_walls(&self, span: &mut Span, soffit_m: f64) -> Result<()> {
-        let mut survey = super::Survey::new(&self.terrain);
-        let mut open_sides = |face| survey.beside(&face).map(|beds_m| beds_m.iter().filter(|&&m| m < soffit_m).count());
-        for (at, next) in (1..span.len()).flat_map(|at| [(at, at - 1), (at - 1, at)]) {
-            let ((stair, share), face) = (span[at], span[next].0);
-            let is_stair = self.subgrid.is_none() && stair.is_south != face.is_south && face.length_m > 0.0;
-            if is_stair && open_sides(stair)? == 1 && open_sides(face)? == 2 {
-                span[next].1.part += 0.5 * share.part * (stair.length_m / face.length_m).min(1.0);
-            }
-        }
-        Ok(())
     }
 
     /// A weir's faces from one of its ends on, with the heights of its crest.

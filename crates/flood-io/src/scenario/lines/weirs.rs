@@ -11,13 +11,13 @@ use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::{Point, distance, foot};
 use super::{Breach, Drowning, Laid, Weir};
+use crate::Result;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
 use crate::scenario::edges::{outside, points};
 use crate::scenario::inputs::number;
 use crate::scenario::sides::Sides;
 use crate::scenario::{Scenario, Subgrid};
 use crate::table::LEVEL;
-use crate::{Raster, Result};
 
 /// How messages name a table, by its place in the scenario.
 fn name(tables: &[WeirKeys], place: usize) -> String {
@@ -60,11 +60,14 @@ impl Scenario {
             for table in &laid.levee.tables {
                 let Some(keys) = &tables[table.place].breach else { continue };
                 let what = format!("the breach of {}", name(tables, table.place));
-                let read = |survey| self.read_breach(document, (&what, keys), (weir, &table.along), (&network, survey));
-                let former = self.continue_from.as_ref().and_then(|state| {
-                    read(Survey::of_0_6_0).ok().filter(|breach| breach.during_s.start < state.time_s())
-                });
-                let breach = match (read(Survey::new), &former) {
+                let read = |is_of_0_6_0| {
+                    self.read_breach(document, (&what, keys), (weir, &table.along), (&network, is_of_0_6_0))
+                };
+                let former = self
+                    .continue_from
+                    .as_ref()
+                    .and_then(|state| read(true).ok().filter(|breach| breach.during_s.start < state.time_s()));
+                let breach = match (read(false), &former) {
                     (Err(refusal), Some(former)) => {
                         self.unless_already_cut = Some(refusal);
                         former.clone()
@@ -76,7 +79,11 @@ impl Scenario {
                 if owner != weir {
                     self.weirs.push(Weir { faces: Vec::new(), crest_m, steps: Vec::new(), breach: None });
                 }
-                self.former_breaches.extend(former.filter(|it| it.bank != breach.bank).map(|it| (owner, it)));
+                self.former_breaches.extend(
+                    former
+                        .filter(|it| (&it.bank, &it.stretches) != (&breach.bank, &breach.stretches))
+                        .map(|it| (owner, it)),
+                );
                 self.weirs[owner].breach = Some(breach);
             }
         }
@@ -215,7 +222,7 @@ impl Scenario {
         document: &Document,
         (what, table): (&str, &Spanned<BreachKeys>),
         (weir, along): (usize, &Range<f64>),
-        (network, survey): (&Network<'_>, fn(&Raster) -> Survey),
+        (network, is_of_0_6_0): (&Network<'_>, bool),
     ) -> Result<Breach> {
         let (grid, keys) = (self.terrain.grid(), table.get_ref());
         let refuse = |fault: String| document.error(table, format_args!("{what} {fault}"));
@@ -231,7 +238,7 @@ impl Scenario {
                     let place = format!("{what}, at x = {x}, y = {y}, is {apart_m:.0} m from its line");
                     return Err(document.error(table, place + ". Move it onto the line"));
                 }
-                network.gap(weir, middle, width_m).map_err(refuse)?
+                network.gap(weir, middle, width_m, is_of_0_6_0).map_err(refuse)?
             }
             _ => {
                 let fix = "Give `x`, `y` and `width_m`, or none of them for the whole weir";
@@ -244,8 +251,9 @@ impl Scenario {
         let top_m = top_m.ok_or_else(|| refuse("parts no two cells. Widen it, or use smaller cells".to_owned()))?;
         let crest_m = keys.crest_m.map(|m| document.within(table, "crest_m", m, LEVEL.range[0]..=top_m));
         let banks = self.subgrid.as_ref().map_or_else(|| self.terrain.clone(), |it| self.notched(&it.banks(), 1, 0.0));
-        let (crest_m, is_whole, mut survey) = (crest_m.transpose()?, keys.width_m.is_none(), survey(&banks));
-        let stretches = network.stretches(weir, &gap, crest_m).map_err(refuse)?;
+        let (crest_m, is_whole, mut survey) = (crest_m.transpose()?, keys.width_m.is_none(), Survey::new(&banks));
+        survey.is_of_0_6_0 = is_of_0_6_0;
+        let stretches = network.stretches(weir, &gap, crest_m, is_of_0_6_0).map_err(refuse)?;
         let notch = match crest_m {
             Some(floor_m) => {
                 let cells_cut = self.breaches().map(|breach| breach.bank.len()).sum();
