@@ -562,6 +562,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [After a partition was mended, a run waited for a store that it didn't need](bug-a-run-waited-for-a-needless-store.md)
 - [A run within a record's last period was refused](bug-a-run-within-the-last-period.md)
 - [A script's clean-up deleted its output](bug-a-scripts-clean-up-deleted-its-output.md)
+- [A plain array was turned over beside a file whose rows start in the south](bug-an-array-beside-a-south-up-file.md)
+- [Stale bytecode ran for modules in other folders](bug-stale-bytecode-in-other-folders.md)
+- [A static Fortran program crashed at its exit](bug-a-static-fortran-program-crashed.md)
+- [Wrapped scripts, C programs and `ll.flood.run` mixed two releases](bug-programs-mixed-two-releases.md)
+- [A trial left the first step in a kernel's own file](bug-a-trial-rewrote-a-kernels-file.md)
 - [A C program's threads held up its node](bug-a-c-programs-threads-held-up-its-node.md)
 - [Small numbers of different types had one digest](bug-small-numbers-had-one-digest.md)
 - [A pure kernel saw a later state of a `local`, or a later working folder](bug-pure-kernels-saw-a-later-local-or-folder.md)

@@ -16,6 +16,7 @@ __all__ = [
     "Kernel",
     "MemoryRaster",
     "Placement",
+    "Release",
     "Session",
     "Slot",
     "Tile",
@@ -27,6 +28,7 @@ __all__ = [
     "fail_compiled_kernel",
     "flood_grid",
     "forget_kinds",
+    "is_flipped",
     "leave_on_purpose",
     "quietly",
     "solve_flood",
@@ -134,8 +136,13 @@ class Placement:
     def by_hand(groups: ArrayLike, nodes: ArrayLike | None = None) -> Placement: ...
 
 @final
+class Release:
+    def allow(self, what: str) -> None: ...
+
+@final
 class Session:
     def __new__(cls) -> Self: ...
+    def release(self) -> Release: ...
     def end(self) -> None: ...
     def close(self, error: str | None) -> None: ...
     def nodes(self) -> int: ...
@@ -236,5 +243,6 @@ class MemoryRaster:
     @property
     def path(self) -> str: ...
 
+def is_flipped(path: str) -> bool: ...
 def flood_grid(scenario: str) -> tuple[list[int], list[float]]: ...
 def solve_flood(scenario: str, threads: int | None) -> tuple[dict[str, Any], str]: ...

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._dataset import Crs
-from ._native import MemoryRaster, flood_grid
+from ._native import MemoryRaster, flood_grid, is_flipped
 
 # Under these keys, an array of rows and columns is a raster. Elsewhere it is a list of pairs or points.
 _RASTER_KEYS = {"terrain", "manning", "infiltration_mm_h", "initial_depth"}
@@ -65,6 +65,13 @@ def _cells(values: ArrayLike, keys: _Keys) -> NDArray[Any]:
     return np.require(array, array.dtype if array.dtype in (np.uint8, np.float32) else np.float64, ["C", "A", "E"])
 
 
+def _is_labelled_otherwise(array: Any) -> bool:
+    """Whether it is an array of xarray's whose own y rises, or whose x falls. Whole numbers may just count."""
+    axes = (np.asarray(array.coords.get(name, ())) for name in getattr(array, "dims", ()))
+    steps = [np.diff(axis[:2]).sum() if axis.dtype.kind == "f" else 0 for axis in axes]
+    return bool(steps) and (steps[0] > 0 or steps[1] < 0)
+
+
 def _transform(raster: Raster, rows: int, keys: _Keys) -> list[float]:
     """GDAL's six numbers."""
     if raster.cell_size is not None and raster.cell_size > 0 and raster.transform is None:
@@ -83,7 +90,7 @@ class Document:
         self._scenario = scenario
         self._rasters: dict[int, tuple[object, MemoryRaster, _Keys]] = {}
         self._grid: tuple[Sequence[int], Sequence[float], str] | None = None
-        self._is_flipped = False
+        self._terrains: list[str] = []
         self._lines: list[tuple[str, _Keys]] = []
 
     def text(self) -> str:
@@ -121,7 +128,7 @@ class Document:
             case float() | np.floating():
                 return repr(float(value))
             case str() | os.PathLike():
-                return _quoted(os.fsdecode(value))
+                return self._file(os.fsdecode(value), keys)
             case datetime.date():
                 return value.isoformat()
             case Raster():
@@ -146,24 +153,33 @@ class Document:
                 cells = _cells(value.values, keys)
                 transform = _transform(value, len(cells), keys)
                 crs = value.crs or "" if value.crs is None or isinstance(value.crs, str) else value.crs.to_wkt()
-                self._is_flipped |= keys[0] == "terrain" and (transform[1] < 0 or transform[5] > 0)
                 if keys == ("terrain",):
                     # A system may have a unit of heights, which says nothing of another array's values.
                     self._grid = cells.shape, transform, ""
             else:
                 cells, (shape, transform, crs) = _cells(value, keys), self._terrains_grid(keys)
+                if _is_labelled_otherwise(value):
+                    raise ValueError(
+                        f"{_label(keys)} has coordinates that don't start in the north-west, as an array's rows and "
+                        "columns must. Sort it, or say where it lies, with ll.flood.Raster(values, transform=...)"
+                    )
                 if cells.shape != tuple(shape):
                     raise ValueError(
                         f"{_label(keys)} has the shape {cells.shape}, and the terrain {tuple(shape)}. "
                         "Say where it lies, with ll.flood.Raster(values, cell_size, west=..., south=...)"
                     )
             self._rasters[id(value)] = value, MemoryRaster(cells, transform, crs), keys
-        return _quoted(self._rasters[id(value)][1].path)
+        return self._file(self._rasters[id(value)][1].path, keys)
+
+    def _file(self, text: str, keys: _Keys) -> str:
+        if keys[0] == "terrain":
+            self._terrains.append(text)
+        return _quoted(text)
 
     def _terrains_grid(self, asker: _Keys) -> tuple[Sequence[int], Sequence[float], str]:
         if asker[0] == "terrain" or self._scenario.get("terrain") is None:
             raise ValueError("scenario['terrain'] must be a path, or ll.flood.Raster(heights, cell_size)")
-        if self._is_flipped:
+        if any(map(is_flipped, self._terrains)):
             raise ValueError(
                 f"{_label(asker)} could be in the order of the terrain's array, or start in the north-west as maps do. "
                 "Say where it lies, with ll.flood.Raster(values, transform=...)"

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from . import _tasks
+from . import _rewritten, _tasks
 from ._native import Error
 from ._variables import Outer, Variable
 
@@ -99,7 +99,8 @@ class Witness:
             try:
                 for outer, then, _ in earlier:
                     outer.assign(then)
-                trial(subject, self._args, gate)
+                with _rewritten.put_back():
+                    trial(subject, self._args, gate)
             finally:
                 for outer, _, now in earlier:
                     outer.assign(now)

@@ -86,6 +86,8 @@ class Watcher:
                 forget_kinds()
             name = name_of(self._source)
             self._function = self._state.function(getattr(found, "__code__", None) or name, name)
+            if self._pure:
+                self._state.release.allow("pure kernels")
             self._state.watchers.add(self)
             self._function.calls += 1
             self._function.is_pure |= self._pure

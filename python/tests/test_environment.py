@@ -287,13 +287,19 @@ def test_a_resume_does_not_mix_two_paths_or_times(scene, script, values):
     assert "going on from the saves" in scene.command(*RUN, script)
 
 
-def test_a_module_runs_in_place_of_the_bytecode_of_one_with_its_size_and_time(scene, monkeypatch):
+@pytest.mark.parametrize("how", ["beside", "lib", "lib/settings.py", "PYTHONPATH"])
+def test_a_module_runs_in_place_of_the_bytecode_of_one_with_its_size_and_time(scene, monkeypatch, how):
     monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
-    script = scene.script("import settings\nwith ll.Flow() as flow: flow.report('rate', settings.RATE)")
+    if how == "PYTHONPATH":
+        monkeypatch.setenv(how, "lib")
+    Path("lib").mkdir()
+    module, options = Path("." if how == "beside" else "lib", "settings.py"), ["--input", how] * how.startswith("lib")
+    flow = "with ll.Flow() as flow: flow.report('rate', settings.RATE)"
+    script = scene.script(f"import sys\nsys.path.append('lib')\nimport settings\n{flow}")
     for rate in 1, 2:
-        Path("settings.py").write_text(f"RATE = {rate}")
-        os.utime("settings.py", (1e9, 1e9))
-        assert scene.run("--nodes", 1, script).report["rate"] == rate
+        module.write_text(f"RATE = {rate}")
+        os.utime(module, (1e9, 1e9))
+        assert scene.run("--nodes", 1, *options, script).report["rate"] == rate
 
 
 def test_a_resume_does_not_mix_the_data_of_two_builds_of_a_package(scene, script):

@@ -30,6 +30,12 @@ def test_a_fortran_unit_that_is_left_open(scene, built):
     assert Path("gauge").read_text() == "whole\n"
 
 
+def test_a_fortran_program_may_be_linked_statically(scene, built):
+    Path("gauge.f90").write_text(FORTRAN)
+    scene.run(*ON_A_NODE, compile_with(built, Path("gauge.f90"), "-static"))
+    assert Path("gauge").read_text() == "whole\n"
+
+
 AT_EXIT = r"""
 #include <stdio.h>
 static void write_last(void) { fputs("whole\n", fopen(PATH, "w")); }

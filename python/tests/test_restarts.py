@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from conftest import COMMAND, PATIENCE
+from conftest import COMMAND, PATIENCE, open_bug
 from test_program_order import kernel, program
 
 STEPS = 6000
@@ -196,3 +196,46 @@ def work(k): return np.zeros(k + 0 * n)
 def test_a_process_id_is_refused_before_a_save_can_hide_it(scene):
     block = "step.map(y)\nflow.read(y)\nraise SystemExit('the tasks may be saved by now')"
     assert "depends on `os.getpid`" in scene.fail("--nodes", 2, program(scene, kernel("h += os.getpid()"), block))
+
+
+# While the brake is on, the saves lack the note of their release, as those of 0.6.0 do.
+AS_IN_0_6_0 = """
+if os.path.exists({brake!r}):
+    ll._native.Session.release = lambda _: types.SimpleNamespace(allow=len)
+"""
+CHANGED = {
+    "pure kernels": ("def step(h: ll.Update): h += 1\nstep = ll.kernel(step, **{'pu' 're': True})", "step.map(y)", ""),
+    "flood solver": (kernel("with contextlib.suppress(ValueError): ll.flood.run({})\nh += 1"), "", "step.map(y)"),
+}
+
+
+@pytest.mark.parametrize("what", CHANGED)
+@pytest.mark.parametrize("is_earlier", [True, False])
+def test_saves_of_an_earlier_release_are_refused_for_what_has_changed_since(stopped, what, is_earlier):
+    before, first, last = CHANGED[what]
+    earlier = AS_IN_0_6_0.format(brake=str(stopped.brake)) * is_earlier
+    stopped.begin(f"import contextlib\n{earlier}{before}\n", first, last=last)
+    if is_earlier:
+        assert all(f"another release, whose {what}" in stopped.refusal(nodes) for nodes in (2, 3))
+    else:
+        assert (stopped.result(3) == 1).all()
+
+
+def test_saves_of_an_earlier_release_go_on_otherwise(stopped):
+    stopped.begin(AS_IN_0_6_0.format(brake=str(stopped.brake)), "")
+    assert (stopped.result(2) == 0).all()
+
+
+@pytest.mark.parametrize("rate", ["0.0 if value == 5000000 else 3", "[0 if value == 5000000 else True]"])
+def test_a_variable_that_becomes_a_small_number_of_another_type_is_refused(stopped, rate):
+    stopped.begin(f"rate = {rate}" + kernel("h += rate"), "step.map(y)")
+    stopped.value.write_text("1")
+    assert "`rate`" in stopped.refusal(2)
+
+
+@open_bug
+def test_known_issue_the_arguments_1_and_2_0_pass_for_each_other(stopped):
+    stopped.begin(kernel("h += x", parameters="h: ll.Update, x"), "step.map(y, 1 if value == 5000000 else 2.0)")
+    stopped.value.write_text("1")
+    resume = [COMMAND, "run", "--resume", "--out", "out", "--output", stopped.value, "--nodes", "2", stopped.script]
+    assert subprocess.run(resume, timeout=PATIENCE).returncode == 1, "known issue"

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray
+from conftest import open_bug
 from test_program_order import both_ways, kernel, program
 
 WORK = "work = np.zeros(8)\n"
@@ -360,3 +361,24 @@ def test_a_trials_process_id_is_no_other_processes(scene):
     before = "import subprocess\nsubprocess.run('true')" + kernel(textwrap.dedent(body))
     assert (scene.run("--sequential", program(scene, before, "step.map(y)"))["y"] == 1).all()
     assert Path("false").exists()
+
+
+def last_written(scene, way, writes, step="h += rate()"):
+    before = "import socket, subprocess\nwork = np.zeros(1)\nrate = functools.cache(lambda: 1)"
+    script = program(scene, before + kernel(f"{step}\n{writes}"), "for _ in range(40): step(y[0])")
+    scene.run(*way.split(), "--output", "latest", script)
+    return float(Path("latest").read_text())
+
+
+@both_ways
+@pytest.mark.parametrize("step", ["h += rate()", "np.add(h, 1, out=work); h[:] = work", "h += 1; socket.gethostname()"])
+@pytest.mark.parametrize("writes", ["np.savetxt('latest', h)", "np.savetxt('new', h); os.replace('new', 'latest')"])
+def test_a_trial_leaves_no_earlier_state_in_a_kernels_file(scene, way, writes, step):
+    assert last_written(scene, way, writes, step) == 40
+
+
+@open_bug
+def test_known_issue_a_trial_leaves_an_earlier_state_in_a_file_that_python_does_not_open(scene):
+    assert last_written(scene, "--sequential", "subprocess.run(f'echo {h[0]} >latest', shell=True)") == 40, (
+        "known issue"
+    )

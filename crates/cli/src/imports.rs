@@ -17,7 +17,21 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
     // Python looks beside a link's target, and a cluster's copy of the script lies where the link does.
     let target = if script.is_symlink() { script.canonicalize()? } else { script.into() };
     let roots = BTreeSet::from_iter([script, &target].into_iter().filter_map(Path::parent));
-    let (mut found, mut unread) = (BTreeSet::new(), vec![script.to_owned()]);
+    let mut found = modules_in(&roots, vec![script.into()])?;
+    found.retain(|module| module != script && *module != target);
+    Ok(found)
+}
+
+/// What some files import from the folders of `PYTHONPATH`, but for those of installed packages.
+pub fn modules_on_the_path(importers: Vec<PathBuf>) -> BTreeSet<PathBuf> {
+    let Some(path) = std::env::var_os("PYTHONPATH") else { return BTreeSet::new() };
+    let is_own = |folder: &PathBuf| !folder.ends_with("site-packages") && !folder.ends_with("dist-packages");
+    let folders = Vec::from_iter(std::env::split_paths(&path).filter(is_own));
+    modules_in(&folders.iter().map(|it| &**it).collect(), importers).unwrap_or_default()
+}
+
+fn modules_in(roots: &BTreeSet<&Path>, mut unread: Vec<PathBuf>) -> Result<BTreeSet<PathBuf>> {
+    let mut found = BTreeSet::new();
     while let Some(file) = unread.pop() {
         let text = std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
         let files_of = |name: &String| {
@@ -28,7 +42,7 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
             }
         };
         for module in imports(&String::from_utf8_lossy(&text)).iter().flat_map(files_of).collect::<Vec<_>>() {
-            if module != script && module != target && found.insert(module.clone()) && is_python(&module) {
+            if found.insert(module.clone()) && is_python(&module) {
                 unread.push(module);
             }
         }
@@ -37,8 +51,12 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
 }
 
 /// Deletes the bytecode that Python has cached from an earlier file in a module's place. Python would take it for current
-/// if the two have one size, and times within one second.
-pub fn drop_stale_bytecode(module: &Path) {
+/// if the two have one size, and times within one second. A folder stands for all the modules in it.
+pub fn drop_stale_bytecode(path: &Path) {
+    WalkDir::new(path).into_iter().flatten().for_each(|entry| drop_stale_bytecode_of(entry.path()));
+}
+
+fn drop_stale_bytecode_of(module: &Path) {
     let Some(stem) = module.file_stem().filter(|_| is_python(module)) else { return };
     let changed = [module.metadata(), module.symlink_metadata()].into_iter().flatten();
     let changed = changed.map(|it| (it.ctime(), it.ctime_nsec())).max();

@@ -14,7 +14,7 @@ use ledgerline_host::is_python;
 use ledgerline_results::{Provenance, RELEASE, Source, Start, path_in};
 
 use crate::exit::bad_input;
-use crate::imports::own_modules;
+use crate::imports::{drop_stale_bytecode, modules_on_the_path, own_modules};
 use crate::job::Job;
 use crate::program::BuiltIn;
 
@@ -76,12 +76,16 @@ impl Job {
                 modules.extend(own_modules(&absolute(script)?).map_err(bad_input)?);
             }
         }
-        modules.iter().for_each(|module| crate::imports::drop_stale_bytecode(module));
         self.requirements = declared.requirements.as_deref().map(|path| self.read_requirements(path)).transpose()?;
         let named = declared.input.iter().chain(self.requirements.iter().flat_map(|it| it.files())).cloned();
         self.inputs.extend(plain.into_iter().chain(modules).chain(named).chain(after_a_sign));
         let mut folders = HashSet::new();
         self.inputs.retain(|path| *path != self.program && (!path.is_dir() || folders.insert(absolute(path).ok())));
+        if self.built_in.is_none() {
+            let sources = self.inputs.iter().chain([&self.program]).filter(|it| is_python(it) && it.is_file());
+            let on_the_path = modules_on_the_path(sources.cloned().collect());
+            self.inputs.iter().chain(&on_the_path).for_each(|path| drop_stale_bytecode(path));
+        }
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 pub(crate) mod compared;
 pub(crate) mod early;
 mod foreign;
+pub(crate) mod release;
 pub(crate) mod scratch;
 mod snapshots;
 pub(crate) mod sweeps;

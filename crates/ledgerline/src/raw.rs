@@ -21,6 +21,7 @@ pub use crate::backend::{Shape, VariableLog, WaitWrapper};
 pub use crate::error::exit_code;
 pub use crate::exports::Rows;
 pub use crate::flow::compared::digest_of;
+pub use crate::flow::release::Release;
 use crate::kernel::FloatingPoint;
 pub use crate::kernel::{Foreign, Kernel};
 pub use crate::reduce::{FAN_IN, Join, Op, RawReduction, folding, joins};

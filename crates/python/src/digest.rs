@@ -1,6 +1,7 @@
 //! The digest of any Python value. `ledgerline._contents` takes apart the kinds that are not known here.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ledgerline::Arg;
 use ledgerline::raw::{digest_of, fold_bytes};
@@ -23,6 +24,9 @@ const SAMPLES: usize = 8;
 
 /// What is nested deeper is digested afterwards, so that the stack stays small.
 const DEPTH: usize = 24;
+
+/// Whether an earlier release began the run.
+pub static HAS_EARLIER_SAVES: AtomicBool = AtomicBool::new(false);
 
 /// What a digest is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,9 +95,10 @@ impl<'py> Digester<'py> {
     }
 
     /// What a kind's digests begin with. A small number cancels a small value, so that `0` and `True` have one digest.
-    /// Only a digest that no save holds is free to avoid that.
+    /// What is compared with the digests in earlier saves must stay so.
     fn tag(&self, kind: u64) -> u64 {
-        if self.purpose == Purpose::Local { kind.fold(0) } else { kind }
+        let stays = self.is_for_saves() || (self.purpose != Purpose::Local && HAS_EARLIER_SAVES.load(Relaxed));
+        if stays { kind } else { kind.fold(0) }
     }
 
     fn pays(&mut self, cost: u64) -> bool {

@@ -59,6 +59,12 @@ pub fn flood_grid(py: Python, scenario: String) -> PyResult<Place> {
     aside(py, scenario, |scenario, _| Ok(place(scenario.terrain.grid())))
 }
 
+/// Whether a raster's file starts elsewhere than in the north-west.
+#[pyfunction]
+pub fn is_flipped(path: std::path::PathBuf) -> bool {
+    io::Raster::is_flipped(&path)
+}
+
 /// Returns the result files by name, and the report's fields as JSON. A map is its array and its transform.
 #[pyfunction]
 pub fn solve_flood(py: Python, scenario: String, threads: Option<usize>) -> PyResult<(Py<PyDict>, String)> {

@@ -46,6 +46,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<grid::Grid>()?;
     module.add_class::<kernel::Kernel>()?;
     module.add_class::<session::Placement>()?;
+    module.add_class::<session::Release>()?;
     module.add_class::<session::Session>()?;
     module.add_class::<tiles::Array>()?;
     module.add_class::<tiles::Tile>()?;
@@ -56,6 +57,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<watch::Watch>()?;
     module.add_function(wrap_pyfunction!(unset::clear_new_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(flood::flood_grid, module)?)?;
+    module.add_function(wrap_pyfunction!(flood::is_flipped, module)?)?;
     module.add_function(wrap_pyfunction!(flood::solve_flood, module)?)?;
     module.add_function(wrap_pyfunction!(kinds::forget_kinds, module)?)?;
     module.add_function(wrap_pyfunction!(printing::take_printed, module)?)?;

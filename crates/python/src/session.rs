@@ -72,6 +72,17 @@ pub struct Session {
     variable_log: Option<VariableLog>,
 }
 
+/// Which release began a run.
+#[pyclass(frozen, module = "ledgerline._native")]
+pub struct Release(raw::Release);
+
+#[pymethods]
+impl Release {
+    fn allow(&self, what: &str) -> PyResult<()> {
+        self.0.allow(what).map_err(|error| crate::Error::new_err(error.to_string()))
+    }
+}
+
 /// An `init` function or a fold.
 #[derive(FromPyObject)]
 pub struct Code {
@@ -207,6 +218,12 @@ impl Session {
         keep_temporaries();
         let flow = py.detach(Flow::open);
         Self { variable_log: flow.variable_log(), walker: Arc::new(Walker::new(flow)), totals: Mutex::default() }
+    }
+
+    fn release(&self) -> PyResult<Release> {
+        let release = self.walker.quickly(|flow| Ok(flow.release()))?;
+        crate::digest::HAS_EARLIER_SAVES.store(release.is_earlier, std::sync::atomic::Ordering::Relaxed);
+        Ok(Release(release))
     }
 
     fn end(&self, py: Python) -> PyResult<()> {

@@ -33,6 +33,11 @@ impl Raster {
         Ok(Raster::open_with_source(path)?.0)
     }
 
+    /// Whether this is a single raster whose rows start in the south, or whose columns start in the east.
+    pub fn is_flipped(path: &Path) -> bool {
+        open(path).is_ok_and(|(_, _, source, _)| source.is_flipped)
+    }
+
     pub(crate) fn open_with_source(path: &Path) -> Result<(Raster, Source)> {
         open_raster(path, None)
     }
