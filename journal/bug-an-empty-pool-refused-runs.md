@@ -1,11 +1,14 @@
 # An empty pool of reclaimable machines refused runs
 
-**Found by** a model testing clusters. Once all machines with `--no-vote` had been forgotten, `submit` said that a run could never start.
+**Found by** a model testing clusters. Once all machines with `--no-vote` had been forgotten, `submit` said that a run could never start, and refused `--copies 3`.
 
 **Cause.** The registry kept only how many it had forgotten.
 
-**Fix.** It keeps their sizes too, until others take their places. They count like machines that are down.
+**Fix.** It keeps their sizes too. While the pool is empty, they count like machines that are down.
 
-**Cost.** If the pool has shrunk for good, a run that needs it waits and says why, in place of a refusal.
+**What failed.** At first each counted until another joined in its place. A model testing the core showed that an autoscaler's successors join before the old ones are forgotten, so the pool counted twice for good.
+A run that fitted only the old machines' memory was then never fitted anew. The registry can't tell a successor from an addition, so a pool that has any machine now counts as it is.
 
-**Test.** `a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_now`.
+**Cost.** While the pool is empty, a run that is too large for the next one may be accepted. It waits and says why. A run that is too large for a pool that has only shrunk is refused, as in 0.6.0.
+
+**Tests.** `a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_now`, `a_pool_of_three_that_is_empty_for_now_takes_a_run_with_three_copies` and `a_pool_that_was_replaced_before_it_was_forgotten_counts_once`.

@@ -2,7 +2,7 @@
 //!
 //! Thousands of runs may wait. So the locks are held only to copy what the queue needs, and it decides without them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -62,6 +62,8 @@ struct Snapshot {
     situation: Situation,
     /// The waiting runs' specs. A decision about a run counts only if its spec is still this one.
     specs: HashMap<RunId, Arc<Spec>>,
+    /// Those of them that were sent back to the queue.
+    sent_back: HashSet<RunId>,
 }
 
 /// A decision, and what must be committed before its runs start.
@@ -73,12 +75,13 @@ struct Plan {
 
 impl Snapshot {
     fn decide(self, queue: &mut Queue) -> Plan {
-        let Self { machines, mut situation, specs } = self;
+        let Self { machines, mut situation, specs, sent_back } = self;
         let edit = |run, size| (run, Edit::Refit(run, Box::new(size)));
         let mut refits = Vec::new();
         // A run that the machines no longer suit is fitted anew, and is weighed at the next decision.
         situation.waiting.retain(|demand| {
-            let size = demand.open.is_none().then(|| machines.refit(demand, &specs[&demand.run])).flatten();
+            let refit = if sent_back.contains(&demand.run) { Machines::refit_unasked } else { Machines::refit };
+            let size = demand.open.is_none().then(|| refit(&machines, demand, &specs[&demand.run])).flatten();
             size.map(|size| refits.push(edit(demand.run, size))).is_none()
         });
         let decision = queue.decide(situation);
@@ -126,11 +129,12 @@ impl Live {
             registry.runs.iter().filter(|(id, run)| matches!(run.stage, Stage::Queued) && !held.contains_key(id));
         let queued =
             queued.filter(|&(&id, run)| self.under_way(id).is_none() && !self.is_handing_on(registry, id, run));
+        let sent_back = queued.clone().filter(|(_, run)| run.started.is_some()).map(|(&id, _)| id).collect();
         let (waiting, specs) =
             queued.map(|(&id, run)| (machines.demand(registry, id, run), (id, run.spec.clone()))).unzip();
         let (capacity, running) = (machines.up.clone(), self.running(registry, &machines));
         let situation = Situation { capacity, running, waiting, last_served: registry.last_served.clone(), now };
-        Snapshot { machines, situation, specs }
+        Snapshot { machines, situation, specs, sent_back }
     }
 
     pub(super) fn reasons(&self, registry: &Registry) -> Reasons {

@@ -23,7 +23,7 @@ const SPARE_MEMORY: u64 = 4;
 pub struct Machines {
     /// Those that are up and take work.
     pub up: Room,
-    /// Those that take work whenever they are up, and the reclaimed ones that have yet to be replaced.
+    /// Those that take work whenever they are up, and those that are [`awaited`].
     enrolled: Room,
     memory_per_core: u64,
     /// How many machines with cores are up, and the most that any save needs.
@@ -33,12 +33,17 @@ pub struct Machines {
     pub is_settled: bool,
 }
 
+/// The reclaimed machines that were forgotten, while their pool is empty. Beside others they may have been replaced.
+pub fn awaited(registry: &Registry) -> Room {
+    let has_pool = registry.members().any(|(_, it)| it.profile.no_vote && it.profile.size.cores > 0);
+    if has_pool { Room::new() } else { registry.forgotten_sizes.clone() }
+}
+
 impl Live {
     pub(super) fn machines(&self, registry: &Registry) -> Machines {
         let enrolled = registry.members().filter(|&(id, _)| registry.is_active(id));
-        let enrolled = Room::from_iter(
-            enrolled.map(|(id, machine)| (id, machine.profile.size)).chain(registry.forgotten_sizes.clone()),
-        );
+        let enrolled =
+            Room::from_iter(enrolled.map(|(id, machine)| (id, machine.profile.size)).chain(awaited(registry)));
         let memory_per_core = memory_per_core(&Vec::from_iter(enrolled.values().copied()));
         let up = self.capacity(registry);
         let with_cores = up.values().filter(|size| size.cores > 0).count() as u32;
@@ -134,6 +139,13 @@ impl Machines {
         }
         let fitted = Demand { open: Some(open), ..demand.clone() }.fitted(&self.up, demand.cores())?;
         Some(size_of(&fitted, options))
+    }
+
+    /// The same for a run that was sent back to the queue, and that nobody has resumed since. A program keeps the node
+    /// count of its save.
+    pub fn refit_unasked(&self, demand: &Demand, spec: &Spec) -> Option<(RunOptions, Settings)> {
+        let is_elastic = self.open(&spec.options).is_some_and(|open| open.is_elastic);
+        self.refit(demand, spec).filter(|(new, _)| is_elastic || demand.saved_nodes.is_none_or(|it| it == new.nodes))
     }
 
     /// If a run could not start even with all machines that are up idle: why, and what would help.

@@ -16,7 +16,7 @@ use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 use super::copying::Uncopied;
 use super::files::{AT_ONCE, COPIES, Pinned, machines_with_cores};
 use super::token::Job;
-use super::{Leader, Live, drain, store};
+use super::{Leader, Live, drain, sizes, store};
 
 const TEXT_BYTES: usize = 200;
 /// The most runs that one owner may have in the queue. The registry holds them all in memory.
@@ -159,6 +159,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
     }
     let (copies, saves) = (usize::from(options.copies), options.save_every != SaveEvery::Never);
     let machines = if saves { machines_with_cores(registry) } else { registry.members().count() };
+    let machines = machines + sizes::awaited(registry).len();
     if copies > machines.max(COPIES) {
         return Err(format!("--copies {copies} needs as many machines with cores, and the cluster has {machines}"));
     }

@@ -207,3 +207,36 @@ fn a_run_waits_for_a_pool_of_reclaimable_machines_that_is_empty_for_now() {
     cluster.restart(2);
     cluster.ask("ana", "wait 1").says(0, &[]);
 }
+
+#[test]
+fn a_pool_that_was_replaced_before_it_was_forgotten_counts_once() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 4, "--forget-after 0.5");
+    cluster.machines[..2].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
+    cluster.machines[2..].iter_mut().for_each(|it| it.command.extend(["--no-vote".into(), "--cores=1".into()]));
+    (0..4).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(2);
+    give_notice(&cluster, &[2]);
+    let listed = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().len();
+    wait_for("it to be forgotten", || (listed() == 3).then_some(()));
+    let submit = |nodes| cluster.ask("ana", &format!("submit --nodes {nodes} {}", scene.tasks(&List::ring(2, 64, 2))));
+    submit(2).says(2, &["could never start"]);
+    submit(1).says(0, &[]);
+}
+
+#[test]
+fn a_pool_of_three_that_is_empty_for_now_takes_a_run_with_three_copies() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 6, "--forget-after 0.5");
+    cluster.machines[..3].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
+    cluster.machines[3..].iter_mut().for_each(|it| it.command.push("--no-vote".into()));
+    (0..6).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(3);
+    give_notice(&cluster, &[3, 4, 5]);
+    let listed = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().len();
+    wait_for("them to be forgotten", || (listed() == 3).then_some(()));
+    let list = List::ring(3, 64, 2);
+    cluster.ask("ana", &format!("submit --nodes 3 --copies 3 {}", scene.tasks(&list))).says(0, &[]);
+    (3..6).for_each(|machine| cluster.restart(machine));
+    cluster.ask("ana", "wait 1 --out out").exact(&list);
+}

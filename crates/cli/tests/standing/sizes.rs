@@ -1,6 +1,7 @@
 //! The size that a run gets when its user names none.
 
 use crate::commands::endless;
+use crate::repair::until_logged;
 use crate::resume::{start, until};
 use crate::stand_in::StandIn;
 use crate::support::{List, Scene, Task, wait_for};
@@ -78,6 +79,27 @@ fn a_resumed_run_is_fitted_to_the_machines_that_are_up_if_the_cluster_chose_its_
     let ended = cluster.ask("ana", "wait 1 --out out").right(&list);
     assert_eq!(ended.count("nodes"), 3);
     assert!(ended.count("tasks_executed") <= list.tasks() - before.tasks_saved, "{}", ended.report);
+}
+
+#[test]
+fn a_program_that_has_given_way_keeps_its_node_count_while_a_machine_is_down() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    let (list, _) = start(&scene, &cluster, "--name unsized");
+    let run = |cluster: &StandIn| cluster.json("ana", "ps 1 --json");
+    cluster.json("admin", &format!("submit --priority high --nodes 2 {}", scene.tasks(&endless())));
+    wait_for("it to give way", || (run(&cluster)["state"] == "queued").then_some(()));
+    let lost = (cluster.leader() + 1) % 4;
+    cluster.kill(&[lost]);
+    until_logged(&mut cluster, &format!("m{lost} is lost"));
+    cluster.ask("admin", "cancel 2").says(0, &[]);
+    // The queue has weighed run 1 on the three machines before it starts this one.
+    cluster.ask("ben", &format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(2, 64, 2)))).says(0, &[]);
+    assert_eq!(run(&cluster)["node_count"], 4);
+    cluster.ask("ana", "ps 1").says(0, &["too few machines are up"]);
+    cluster.restart(lost);
+    scene.release();
+    assert_eq!(cluster.ask("ana", "wait 1 --out out").right(&list).count("nodes"), 4);
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# A program was shrunk in the queue
+
+**Found by** a model testing the core. The cluster had given a script six nodes. It gave way to a high run, and one machine rebooted meanwhile. The script went on with four nodes for good, and one whose tiles follow `flow.nodes` failed.
+The same happened when a pool came back from a notice, and one machine dialled a moment after the others.
+
+**Cause.** The queue fitted every waiting run whose size it had chosen to the machines that were up. The manual allows that for a program only after `resume`.
+
+**Fix.** A program that was sent back to the queue keeps the node count of its save. A resumed one is still fitted, also while it waits.
+
+**Cost.** If the machine never returns, the program waits. `ps` says so, and names the `resume --nodes` that ends the wait.
+
+**Test.** `a_program_that_has_given_way_keeps_its_node_count_while_a_machine_is_down`.
