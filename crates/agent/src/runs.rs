@@ -5,7 +5,7 @@ mod undeclared;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,13 +17,14 @@ use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{Cores, PART_FILE, Report, early_part};
+use ledgerline_core::control::{Cores, PART_FILE, Report, SAVES_FOLDER, early_part};
 use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Ports, Preparing, Setup, Unready};
 use ledgerline_registry::Spec;
 use ledgerline_registry::session::{Answer, Ask, Keep, Listing, Opening, Presence, Sources, Up};
 use ledgerline_registry::store::Errand;
+use ledgerline_store::{RealFs, saves_on};
 use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -131,11 +132,7 @@ impl Runs {
         let runs = self.clone();
         let mut inventory: BTreeMap<RunId, Presence> = blocking(move || {
             let found = ["runs", "logs"].map(|kind| disk::numbered(&runs.agent.config.dir.join(kind), "")).concat();
-            let presence = |run| Presence {
-                folders: ledgerline_host::folders(&runs.dir(run)),
-                receipts: parts::receipts(&runs.dir(run)),
-                ..Presence::default()
-            };
+            let presence = |run| Presence { receipts: parts::receipts(&runs.dir(run)), ..folders_in(&runs.dir(run)) };
             found.into_iter().map(|run| (run, presence(run))).collect()
         })
         .await;
@@ -310,19 +307,20 @@ impl Runs {
         let mut state = self.state.lock();
         let (dead, turns) = state.hosted.remove(&run).map(|hosted| (hosted.nodes.dismiss(), hosted.turns)).unzip();
         let (earlier, dir, logs) = (state.stopping.remove(&run), self.dir(run), self.logs(run));
+        let store = self.agent.store.clone();
         // What can't be removed now is in the next inventory, and is closed again.
         let tidy = move || {
             turns.iter().for_each(Turns::close);
-            if matches!(keep, Keep::Logs(secret) if tenants::set_others_aside(&dir, &logs, &secret).is_err()) {
-                return;
-            } else if keep != Keep::Saves {
-                let _ = [Some(&dir), (keep == Keep::Nothing).then_some(&logs)].map(|dir| dir.map(|it| remove_tree(it)));
-                return;
-            }
-            let _ = remove_tree(&dir.join("files"));
-            ledgerline_host::folders(&dir)
-                .into_iter()
-                .for_each(|node| _ = std::fs::remove_file(ledgerline_host::node_dir(&dir, node).join(PART_FILE)));
+            let _ = match keep {
+                Keep::Saves => {
+                    let part = |node| ledgerline_host::node_dir(&dir, node).join(PART_FILE);
+                    ledgerline_host::folders(&dir).into_iter().for_each(|node| _ = std::fs::remove_file(part(node)));
+                    remove_tree(&dir.join("files"))
+                }
+                Keep::Logs(secret) => tenants::set_others_aside(&dir, &logs, &secret).and_then(|()| remove_tree(&dir)),
+                Keep::Others(removed) => tenants::remove(&dir, &logs, &removed, || parts::claims(&store).collect()),
+                Keep::Nothing => remove_tree(&dir).and(remove_tree(&logs)),
+            };
         };
         let closing = futures_util::future::join(join_all(earlier), join_all(dead)).then(|_| blocking(tidy));
         let closing = self.hosting.spawn(closing).map(drop).boxed().shared();
@@ -334,8 +332,7 @@ impl Runs {
     /// Tells the leader which of a stopped run's nodes have a folder here. None has a process.
     pub async fn recall(&self, run: RunId) {
         let dir = self.dir(run);
-        let presence =
-            Presence { folders: blocking(move || ledgerline_host::folders(&dir)).await, ..Presence::default() };
+        let presence = blocking(move || folders_in(&dir)).await;
         if let Some(uplink) = &self.state.lock().uplink {
             let _ = uplink.send(Up::Present(run, presence));
         }
@@ -402,6 +399,11 @@ impl Runs {
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
             Ask::KeepPackingList(run, list) => packing::keep(self.logs(run), list).await,
+            Ask::PackingLists(run) => {
+                let logs = self.logs(run);
+                let read = move || packing::lists_in(&logs).flat_map(|(_, list)| list).map(|it| it.seal()).collect();
+                Ok(Answer::PackingLists(blocking(read).await))
+            }
             Ask::Store(run, place, generation, errand) => {
                 if let Errand::Install(_, secret) = errand {
                     self.close(run, Keep::Saves);
@@ -548,6 +550,16 @@ impl Runs {
         };
         prepare.map_err(blame).boxed().shared()
     }
+}
+
+/// The nodes' folders in a run's, and their saves. It blocks.
+fn folders_in(dir: &Path) -> Presence {
+    let folders = ledgerline_host::folders(dir);
+    let saves_of = |&node: &NodeId| {
+        let disk = RealFs::new(ledgerline_host::node_dir(dir, node).join(SAVES_FOLDER));
+        saves_on(&disk).into_iter().flatten().map(move |save| (node, save))
+    };
+    Presence { saves: folders.iter().flat_map(saves_of).collect(), folders, ..Presence::default() }
 }
 
 /// What copies a stopped run's save: this agent's own executable. So a repair needs nothing of the run's program,
