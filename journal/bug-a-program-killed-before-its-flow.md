@@ -11,3 +11,18 @@
 **No fix for one that never loads it.** The shell reaps `./absent | cat`, and no code of ours runs there. Even a tracer could not tell that from `./optional || true`, which must pass.
 
 **Test.** `test_a_wrapper_hides_no_program_that_was_killed_before_its_flow`.
+
+## Making the shell strict
+
+I tried `SHELLOPTS` in a sequential run's environment, which sets options in every Bash below it. The table has the run's exit codes.
+
+| wrapper | should be | as it is | `pipefail` | `errexit` too |
+| --- | --- | --- | --- | --- |
+| `flow; ./absent \| cat` | 1 | 0 | 1 | 1 |
+| the same, and then `echo done` | 1 | 0 | 0 | 1 |
+| the first, under Dash | 1 | 0 | 0 | 0 |
+| `flow; seq 999999 \| head -1` | 0 | 0 | 1 | 1 |
+| `flow; grep -c warning log; echo done` | 0 | 0 | 0 | 1 |
+| `set -e; n=$(grep warning log \| wc -l); flow` | 0 | 0 | 1 | 1 |
+
+Either setting fails correct wrappers, and neither reaches `/bin/sh` on Debian.

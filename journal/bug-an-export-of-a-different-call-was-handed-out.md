@@ -20,3 +20,15 @@ A node that is ahead of all others can still hand its part in first. That stays 
 | Keep a part only once another walk agrees | A node seals no save until its parts are kept. Under a notice all nodes pause, and a paused script walks no further. So the last save would never commit |
 | Have the walk wait at each export | A healthy run would stop while the registry is down |
 | Withhold the files once the run has failed | A fetch during the run has them already |
+
+### Waiting for a second walk, as built
+
+The coordinator left a part unanswered until another node had passed the exporter's latest mark. On two nodes, one had 40 s of tasks before five exports of the other.
+
+| script | as it is | with the wait |
+| --- | --- | --- |
+| The exports come of an odd call | fails, and leaves five wrong files | fails, and leaves none |
+| It is correct, saves each second, and gets SIGTERM after 10 s | 102 of 106 tasks saved, five files, and it stops at once | nothing saved, no file, and it takes 25 s to stop |
+
+So I took it out: a correct run would lose all its work to spare a broken one five files, in a folder that says the run is not complete. To keep the part at once and only show it later would do neither harm.
+But each part would need its position, and the registry the last one agreed. That changes both formats, and was not built.
