@@ -99,16 +99,36 @@ fn a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file() {
         fs::create_dir(scene.path("brake")).unwrap();
         scene.script("model", &format!("cd '{}'\nprintf begun:\n./program warnings {tail}", scene.path("").display()));
         let cluster = StandIn::up(&scene, "--machines 3");
+        // What is still in `tee` when a run stops is lost. It writes its file after its output.
+        let until_passed_on = |copy| {
+            let has_a_line = || fs::read_to_string(scene.path(copy)).ok().filter(|text| text.contains('\n'));
+            wait_for("a line through the pipe", has_a_line)
+        };
         cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
         until(&cluster, 1, |now| now.tasks_saved >= 500);
+        copy.map(until_passed_on);
         cluster.ask("ana", "cancel 1").says(0, &[]);
+        copy.inspect(|copy| fs::remove_file(scene.path(copy)).unwrap());
+        cluster.ask("ana", "resume 1").says(0, &[]);
+        copy.map(until_passed_on);
         scene.release();
-        cluster.ask("ana", "resume 1 --out out").complete();
+        cluster.ask("ana", "wait 1 --out out").complete();
         let mut texts = Vec::from_iter(copy.map(|copy| fs::read_to_string(scene.path(copy)).unwrap()));
         texts.extend(["logs 1", "logs 1 --node 0"].map(|command| cluster.ask("ana", command).says(0, &[]).output));
         assert!(texts.iter().all(|text| text.contains("no convergence") && !text.contains("tasks go on")));
         assert_eq!(printed(&cluster, "begun:").len(), 1);
     }
+}
+
+/// `sort` holds all lines until its input ends.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_lines_that_are_still_in_a_wrappers_filter_at_the_end_are_shown() {
+    let scene = Scene::new();
+    scene.script("model", &format!("cd '{}'\n./program warnings | sort", scene.path("").display()));
+    let cluster = StandIn::up(&scene, "--machines 3");
+    cluster.ask("ana", "submit --nodes 2 --out out ./model").complete();
+    assert_eq!(printed(&cluster, "no convergence").len(), 1000, "known issue");
 }
 
 #[test]
