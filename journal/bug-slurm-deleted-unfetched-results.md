@@ -9,7 +9,7 @@ job's credentials. So a script that also talks to another cluster notes nothing 
 
 Failing the job alone would still have lost the results. Fetching every run would have doubled the disk and time of every job.
 
-**Tests.** `results_that_a_job_has_not_fetched_outlast_it` and `a_job_whose_results_can_not_be_kept_fails`, under a real Slurm. Both failed before.
+**Tests.** `results_that_a_job_has_not_fetched_outlast_it` and `a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvaged`, under a real Slurm. Both failed before.
 
 **A gap in the fix.** A model testing the operator's tools ran `cluster slurm` twice in one job. Each cluster numbers its runs from 1, so the second fetch replaced the first one's results, with exit code 0.
 A requeued job keeps its number too. Now each cluster makes a folder of its own: the first free one of `ledgerline-JOB-results`, `-results-2` and so on.

@@ -26,3 +26,6 @@ The first try told openraft at every look whether it may hold an election. That 
 **Costs.** An agent has one more thread. A starved cluster takes up to a minute to notice a real loss. A leader that is cut off steps down after 4 s, where a request used to end it after 1.2 s.
 
 **What stays.** At this load the leader gets 3% of a core, and `ps` may run out of patience. 1,000 agents were not tried.
+
+**What stays.** An agent can say that it is starved only when it gets a turn. Until then the leader hears just what it would from a machine that hangs, which it must replace. So the first long wait
+can still cost a healthy machine, and a command's patience can end. `known_issue_agents_that_get_no_core_for_a_while_are_waited_for` pauses agents to show both.

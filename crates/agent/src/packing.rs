@@ -54,7 +54,7 @@ pub(crate) fn remove_all_but_lists(logs: &Path) {
         .for_each(|it| _ = fs::remove_file(it.path()));
 }
 
-/// An agent's `--dir`, or a copy of its `logs` and `files`. It is only read, and its methods block.
+/// An agent's `--dir`, or a copy of its `logs` and `files`. Its methods block.
 pub struct Remains(PathBuf);
 
 impl Remains {
@@ -63,6 +63,11 @@ impl Remains {
         fs::read_dir(dir.join(STORE)).map_err(about(&dir.join(STORE)))?;
         if_present(fs::read_dir(dir.join("logs"))).map_err(about(&dir.join("logs")))?;
         Ok(Self(dir.into()))
+    }
+
+    /// Moves all that is needed to salvage its runs into another folder of the same file system.
+    pub fn move_to(self, folder: &Path) -> io::Result<()> {
+        ["logs", STORE].into_iter().try_for_each(|name| fs::rename(self.0.join(name), folder.join(name)))
     }
 
     /// The runs of which it has saves, logs or a list.

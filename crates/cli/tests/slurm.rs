@@ -149,6 +149,13 @@ fn a_command_that_leaves_a_run_unfinished_fails_the_job() {
     sbatch(&scene, "--nodes=2 --mem=1G", "./ledgerline submit --nodes 2 sleep 9999").says(1, &["before run 1"]);
 }
 
+const TASKS: &str = "$4 == \"slurm-task\"";
+
+/// A job's line that signals those of its processes which this awk pattern picks.
+fn signal(signal: &str, pattern: &str) -> String {
+    format!("kill -{signal} $(ps -eww -o pid,args | awk '{pattern} {{print $1}}')")
+}
+
 /// A job's line that outlasts a run, as other work might, without taking its exit code.
 fn until_ended(run: u32) -> String {
     format!("until ./ledgerline ps {run} --json | grep -q '\"state\":\"failed'; do sleep 0.1; done")
@@ -211,6 +218,7 @@ fn results_that_a_job_has_not_fetched_outlast_it() {
         sbatch(&scene, "--nodes=2 --mem=1G", &job.join("\n")).says(code, &["ledgerline-1-results/2"]);
         assert_eq!(scene.names("ledgerline-1-results"), ["2"]);
         assert_eq!(scene.files("ledgerline-1-results/2")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
+        assert!(scene.names("tmp").is_empty() && !scene.names("").iter().any(|name| name.contains("unfetched")));
     }
 }
 
@@ -227,11 +235,34 @@ fn a_second_cluster_of_a_job_spares_the_results_of_the_first() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
-fn a_job_whose_results_can_not_be_kept_fails() {
+fn a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvaged() {
+    for (proctrack, end) in [("linuxproc", "exit"), ("pgid", "scancel $SLURM_JOB_ID; sleep 999")] {
+        let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
+        fs::write(scene.path("proctrack"), proctrack).unwrap();
+        let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&list));
+        let job = format!("touch ledgerline-1-results ledgerline-1-spare\n{submit}\n{end}");
+        let ended = sbatch(&scene, "--nodes=2 --mem=1G", &job);
+        if end == "exit" {
+            ended.says(1, &["the results of run 1 are not copied out"]);
+        }
+        let kept = Vec::from_iter(scene.names("tmp").iter().map(|name| format!("tmp/{name}")));
+        assert!(kept.iter().all(|folder| scene.names(folder) == ["files", "logs"]), "{kept:?}");
+        scene.ledgerline(&format!("cluster salvage --out saved {}", kept.join(" "))).says(0, &["saved/1"]);
+        assert!(scene.names("").iter().any(|name| name.starts_with("ledgerline-1-unfetched")));
+    }
+}
+
+/// The launcher is paused, so that the job ends before it has made a copy.
+#[test]
+#[ignore = "needs root and Slurm"]
+#[should_panic(expected = "known issue")]
+fn known_issue_results_outlast_a_job_that_is_killed_before_they_are_copied_out() {
     let scene = Scene::new();
-    let tasks = scene.tasks(&List::ring(2, 4096, 5));
-    let job = format!("touch ledgerline-1-results\n./ledgerline submit --nodes 2 --wait {tasks}");
-    sbatch(&scene, "--nodes=2 --mem=1G", &job).says(1, &["the results of run 1 are lost with the cluster"]);
+    let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+    let job = format!("kill -STOP $PPID\n{submit}\n{}\nkill -KILL $PPID", signal("KILL", TASKS));
+    let ended = sbatch(&scene, "--nodes=2 --mem=1G", &job);
+    assert!(ended.output.contains("complete: "), "{}", ended.output);
+    assert!(scene.path("ledgerline-1-results/1").exists(), "known issue: they are only in the scratch folders");
 }
 
 #[test]
@@ -287,12 +318,10 @@ fn results_outlast_a_sigterm_for_the_steps_alone_and_a_hang_up() {
 #[test]
 #[ignore = "needs root and Slurm"]
 fn the_deputy_of_a_killed_launcher_outlasts_its_own_agent_and_another_commands_sweep() {
-    let signal = |signal, words| format!("kill -{signal} $(ps -eww -o pid,args | awk '{words} {{print $1}}')");
-    let tasks = "$4 == \"slurm-task\"";
     let crash = signal("KILL", "$3 == \"agent\" && /--name=n1 /") + "\nkill -KILL $PPID";
     let sweep =
         "kill -KILL $PPID\nwhile [ -e /proc/$PPID/fd/1 ]; do sleep 0.1; done\n./ledgerline submit ./absent || true";
-    for fault in [crash, [signal("STOP", tasks), sweep.into(), signal("CONT", tasks)].join("\n")] {
+    for fault in [crash, [signal("STOP", TASKS), sweep.into(), signal("CONT", TASKS)].join("\n")] {
         let scene = Scene::new();
         let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
         scene.script("inner", &format!("kill -STOP $PPID\n{submit}\n{fault}"));

@@ -2,13 +2,15 @@
 //!
 //! One `srun` starts a task on every machine, which becomes its agent. Each task prints its name and a free port. The
 //! launcher answers on their standard input with a [`Briefing`], so the credentials never lie on shared storage. Each
-//! further line is an [`Order`]. Once an agent has ended, its folder is deleted.
+//! further line is an [`Order`]. Once an agent has ended, its folder is deleted, but for
+//! [`unfetched`] results.
 //!
 //! Slurm may kill the launcher as soon as a job ends, while the tasks have time left. So an input that closes is a notice, and
 //! the task on the launcher's machine then winds the cluster up in its place.
 
 mod answers;
 pub(crate) mod spares;
+mod unfetched;
 mod winding_up;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +30,8 @@ use ledgerline_wire::credentials::{Credentials, Role};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
-use tokio::process::{ChildStdin, ChildStdout, Command};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -95,6 +98,8 @@ struct Briefing {
     /// The launcher's machine, if Slurm has started it, and the admin's credentials there.
     launcher: Option<String>,
     admin: PathBuf,
+    /// The marker of [`unfetched`] results.
+    unfetched: PathBuf,
 }
 
 /// What the launcher tells every task later.
@@ -355,6 +360,7 @@ async fn brief(
         notice: args.notice.unwrap_or(NOTICE),
         no_zones: args.no_zones,
         launcher: variable("SLURMD_NODENAME").ok(),
+        unfetched: unfetched::begin(&file, &variable("SLURM_JOB_ID")?)?,
         admin: file,
     };
     tell(input, &briefing).await?;
@@ -377,11 +383,11 @@ pub async fn task() -> Result<()> {
         _ = stop.heard() => return Ok(()),
     };
     let scratch = Scratch::new()?;
-    let credentials = scratch.path().join("machine.pem");
+    let (folder, credentials) = (scratch.path().join("agent"), scratch.path().join("machine.pem"));
     Credentials::from_pem(&briefing.credentials)?.save(&credentials)?;
     let Size { cores, memory } = allotted_size(briefing.memory.get(&name).copied());
     let mut agent = Command::new(std::env::current_exe()?);
-    agent.arg("agent").arg("--dir").arg(scratch.path().join("agent")).arg("--credentials").arg(credentials);
+    agent.arg("agent").arg("--dir").arg(&folder).arg("--credentials").arg(credentials);
     agent.arg("--bookmarks").arg(scratch.path());
     agent.args([format!("--name={name}"), format!("--listen={}", briefing.addresses[&name])]);
     agent.args([format!("--cores={cores}"), format!("--memory={memory}")]);
@@ -393,13 +399,27 @@ pub async fn task() -> Result<()> {
         agent.env_remove(TOPOLOGY);
     }
     let parent = Machine::on_loopback()?;
-    let mut agent = parent.spawn(agent).await?;
+    let agent = parent.spawn(agent).await?;
+    let ended = attend(agent, &name, &briefing, lines, stop).await;
+    unfetched::leave_behind(&folder, &briefing.unfetched, &variable("SLURM_JOB_ID")?)
+        .context("can't keep the results")?;
+    ended
+}
+
+/// Passes orders and signals on to the agent of the machine `name`, until it has ended.
+async fn attend(
+    mut agent: Child,
+    name: &str,
+    briefing: &Briefing,
+    mut lines: UnboundedReceiver<String>,
+    mut stop: Stop,
+) -> Result<()> {
     // Its nodes must be dead before their folders can be deleted, so it is told to stop and is waited for.
     let (mut is_told, mut has_launcher, mut stay) = (false, true, agent.stdin.take());
-    let is_deputy = briefing.launcher.as_ref() == Some(&name);
+    let is_deputy = briefing.launcher.as_deref() == Some(name);
     let launchers_folder = briefing.admin.parent().filter(|_| is_deputy).and_then(|dir| crate::scratch::hold(dir).ok());
-    let mut outliving = std::pin::pin!(briefing.outlive_launcher(&name, launchers_folder.map(|(lock, _)| lock)));
-    let (mut standing_in, mut has_agent) = (std::pin::pin!(briefing.stand_in_for_agent(&name)), true);
+    let mut outliving = std::pin::pin!(briefing.outlive_launcher(name, launchers_folder.map(|(lock, _)| lock)));
+    let (mut standing_in, mut has_agent) = (std::pin::pin!(briefing.stand_in_for_agent(name)), true);
     loop {
         let order = tokio::select! {
             status = agent.wait(), if has_agent => {

@@ -87,6 +87,24 @@ fn a_machine_that_wakes_after_it_was_replaced_has_its_nodes_killed_and_gets_long
     run.finish();
 }
 
+/// A paused agent stands for one that waits for a core. Only at its next turn could it say that it is starved.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_agents_that_get_no_core_for_a_while_are_waited_for() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "--voters 1");
+    let (leader, worker) = (cluster.machines[0].pid, cluster.machines[1].pid);
+    signal(leader, libc::SIGSTOP);
+    let is_answered = cluster.ask("ana", "ps --patience 1").code == Some(0);
+    signal(leader, libc::SIGCONT);
+    cluster.until_whole(1);
+    signal(worker, libc::SIGSTOP);
+    wait_for("it to be missed", || (cluster.count_machines("up") == 1).then_some(()));
+    signal(worker, libc::SIGCONT);
+    cluster.until_whole(1);
+    assert!(is_answered && !cluster.logged().contains("m1 is lost"), "known issue: they were given up");
+}
+
 #[test]
 fn runs_queue_for_memory_and_one_that_crashes_harms_no_other() {
     let scene = Scene::new();

@@ -13,6 +13,7 @@ use ledgerline_api::{RunId, RunView};
 use ledgerline_files::{remove_tree, sync_parent};
 use tokio::sync::oneshot;
 
+use super::unfetched;
 use super::winding_up::{folder_note, is_left, own_folder, runs};
 use crate::connect::Connect;
 use crate::{client, fetched};
@@ -70,13 +71,9 @@ async fn copy_next(connect: &Connect, runs: &[RunView], job: &str, due: &mut BTr
     if folder_note(connect, NO_ROOM).exists() {
         return due.clear();
     }
-    let spares = all(connect);
-    let is_at_risk = |run: &&RunView| {
-        let is_safe = spares.contains_key(&run.id) || run.store.as_ref().is_some_and(|store| store.has_results);
-        is_left(connect, run) && !is_safe && !fetched::is_under_way(connect, run.id)
-    };
+    let at_risk = unfetched::among(connect, runs).into_iter().filter(|run| !fetched::is_under_way(connect, run.id));
     let at = |id| due.get(&id).copied().unwrap_or(Instant::now() + LOOK_EVERY);
-    *due = runs.iter().filter(is_at_risk).map(|run| (run.id, at(run.id))).collect();
+    *due = at_risk.map(|run| (run.id, at(run.id))).collect();
     let Some(run) = runs.iter().find(|run| due.get(&run.id).is_some_and(|&at| at <= Instant::now())) else { return };
     // If it fails to the last, the winding up says why.
     let _ = copy(connect, run, &own_folder(connect, job, FOLDER).join(run.id.to_string())).await;

@@ -8,14 +8,18 @@ use ledgerline_api::{Reply, Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
 use ledgerline_files::sync_parent;
 
-use super::spares;
+use super::{spares, unfetched};
 use crate::connect::Connect;
 use crate::text::printable_lines;
 use crate::{client, fetched};
 
+/// Lists the runs, and [marks](unfetched::mark) what is at risk.
 pub async fn runs(connect: &Connect) -> Result<Vec<RunView>> {
     match connect.client()?.call(&Request::Runs).await? {
-        Reply::Runs(runs) => Ok(runs),
+        Reply::Runs(runs) => {
+            unfetched::mark(connect, &runs);
+            Ok(runs)
+        }
         _ => bail!("the cluster lists no runs"),
     }
 }
@@ -61,7 +65,7 @@ pub fn keep_spares(connect: &Connect, job: &str) -> Vec<RunId> {
 
 /// Fetches the results that the command has neither fetched nor removed.
 async fn fetch_left(connect: &Connect, runs: &[RunView], job: &str) -> Result<()> {
-    let (mut lost, mut failure) = (None, None);
+    let (mut left, mut failure) = (None, None);
     spares::delete_needless(connect, runs);
     for id in keep_spares(connect, job) {
         if let Some(error) =
@@ -76,13 +80,16 @@ async fn fetch_left(connect: &Connect, runs: &[RunView], job: &str) -> Result<()
             Err(error) if fetched::has(connect, id) => failure = Some(error),
             Err(error) => {
                 eprintln!("error: can't fetch run {id}: {error:#}");
-                lost.get_or_insert(id);
+                left.get_or_insert(id);
             }
             Ok(()) => {}
         }
     }
-    if let Some(id) = lost {
-        bail!("the results of run {id} are lost with the cluster");
+    unfetched::mark(connect, runs);
+    if let Some(id) = left {
+        let marker = unfetched::marker(connect);
+        let advice = if marker.exists() { format!(": see {}", marker.display()) } else { String::new() };
+        bail!("the results of run {id} are not copied out{advice}");
     }
     failure.map_or(Ok(()), Err)
 }

@@ -1,0 +1,62 @@
+//! Results that a job ends too soon to copy out. Its machines leave them behind, for `cluster salvage`.
+//!
+//! A task may have nobody left to ask by then. So there is a *marker* in the job's folder, for as long as some results are
+//! on the cluster alone.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use ledgerline_agent::Remains;
+use ledgerline_api::RunView;
+
+use super::spares;
+use super::winding_up::{folder_note, is_left};
+use crate::connect::Connect;
+
+const MARKER: &str = "unfetched";
+
+/// Names the marker of the cluster that has these credentials, for whoever [marks](mark).
+pub fn begin(credentials: &Path, job: &str) -> io::Result<PathBuf> {
+    let marker = std::path::absolute(format!("ledgerline-{job}-{MARKER}-{}.txt", std::process::id()))?;
+    std::os::unix::fs::symlink(&marker, credentials.with_extension(MARKER)).map(|()| marker)
+}
+
+pub fn marker(connect: &Connect) -> PathBuf {
+    fs::read_link(folder_note(connect, MARKER)).unwrap_or_default()
+}
+
+/// Those of `runs` whose results are on the cluster alone.
+pub fn among<'a>(connect: &Connect, runs: &'a [RunView]) -> Vec<&'a RunView> {
+    let spares = spares::all(connect);
+    let is_safe = |run: &RunView| spares.contains_key(&run.id) || run.store.as_ref().is_some_and(|it| it.has_results);
+    runs.iter().filter(|run| is_left(connect, run) && !is_safe(run)).collect()
+}
+
+/// Makes or removes the marker.
+pub fn mark(connect: &Connect, runs: &[RunView]) {
+    let ids = Vec::from_iter(among(connect, runs).iter().map(|run| run.id));
+    let text = format!(
+        "The results of the runs {ids:?} have not been copied out. If the job has ended, its machines have left them in \
+         $TMPDIR/ledgerline-JOB-kept.*. Copy those folders to one place, and give them to `ledgerline cluster salvage`.\n"
+    );
+    let _ = if ids.is_empty() { fs::remove_file(marker(connect)) } else { fs::write(marker(connect), text) };
+}
+
+/// Moves the results out of the folder of an agent that has ended, if the marker is there.
+pub fn leave_behind(agents_folder: &Path, marker: &Path, job: &str) -> io::Result<()> {
+    // NFS asks its server only when a file is opened.
+    if fs::File::open(marker).is_err() {
+        return Ok(());
+    }
+    let remains = Remains::open(agents_folder)?;
+    if remains.runs().into_iter().any(|run| !remains.lists(run).is_empty()) {
+        let (name, private) = (format!("ledgerline-{job}-kept."), fs::Permissions::from_mode(0o700));
+        let kept = tempfile::Builder::new().prefix(&name).permissions(private).tempdir()?.keep();
+        remains.move_to(&kept)?;
+        let host = gethostname::gethostname();
+        ledgerline_leader::log(format_args!("{} leaves unfetched results in {}", host.display(), kept.display()));
+    }
+    Ok(())
+}
