@@ -6,6 +6,6 @@
 
 **Fix.** A script's software, which every resume and every store compares, has one more line if its own sources have pure kernels. At first every script got it, which refused sound saves.
 
-**Cost.** Such scripts must start again even if 0.6.0 computed them rightly. Pure kernels in installed packages are not seen.
+**Cost.** Such scripts must start again even if 0.6.0 computed them rightly. Pure kernels in installed packages [came later](bug-pure-kernels-in-packages-went-on-from-0-6-0.md).
 
 **Test.** `saves_of_0_6_0_are_refused_if_the_script_has_pure_kernels`, and `an_ordinary_scripts_saves_of_0_6_0_are_not_refused`.

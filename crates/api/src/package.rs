@@ -180,20 +180,14 @@ impl Package {
         Ok(())
     }
 
-    /// Whether it runs this one of the command's own programs.
     /// Whether its program is the command's own of this name.
     pub fn is_built_in(&self, which: &str) -> bool {
         self.args.starts_with(&["program", which, "--"].map(|word| Arg::Text(word.into())))
     }
 
-    /// The same with the command of another release.
-    fn is_other_releases(&self, built_in: &str) -> bool {
-        self.provenance.release != RELEASE && self.is_built_in(built_in)
-    }
-
     /// Refuses a flood that was submitted before an upgrade. Its command can't talk to today's agents.
     pub fn check_release(&self) -> Result<(), String> {
-        if !self.is_other_releases("flood") {
+        if !self.is_built_in("flood") || self.provenance.release == RELEASE {
             return Ok(());
         }
         Err(format!(
@@ -215,8 +209,8 @@ impl Package {
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let (mut pins, mut program) = (Vec::new(), None);
-        // A task list's result does not depend on the build, so after an upgrade the agent's own executable runs it.
-        let runs_agent = self.is_other_releases("tasks") || by_chunk.as_ref().is_some_and(|it| it.is_agents_own);
+        // A task list's result does not depend on the build, so the agent's own executable runs it, also after an upgrade.
+        let runs_agent = self.is_built_in("tasks") || by_chunk.as_ref().is_some_and(|it| it.is_agents_own);
         for (index, file) in self.unchecked_files().iter().enumerate() {
             let place = mirror(&file.path);
             place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;

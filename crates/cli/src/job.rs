@@ -4,7 +4,7 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -101,9 +101,17 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
     /// Runs a [`Job::command`] to its end, without its standard output. It can't outlive this process. If it fails,
     /// the error begins with `upshot`.
     pub fn run_alone(&self, command: &Command, upshot: &str) -> Result<()> {
-        let status = crate::signals::block_on(async {
+        match self.status_alone(Exec::of(command))? {
+            status if status.success() => Ok(()),
+            status => Err(failure_alone(status, upshot)),
+        }
+    }
+
+    /// The same, but it only says how the program has ended.
+    pub fn status_alone(&self, exec: Exec) -> Result<ExitStatus> {
+        crate::signals::block_on(async {
             let (machine, mut stop) = (Machine::on_loopback()?, crate::signals::Stop::new()?);
-            let child = Supervised::start_quietly(&machine, Exec::of(command)).await;
+            let child = Supervised::start_quietly(&machine, exec).await;
             let mut child = child.with_context(|| format!("can't start {}", self.program.display()))?;
             // The caller may have files to put back.
             tokio::select! {
@@ -111,12 +119,13 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
                 _ = stop.heard() => child.kill(),
             }
             Ok(child.wait().await?)
-        })?;
-        if !status.success() {
-            return Err(exit::like_program(status, format!("{upshot}: the sequential run failed ({status})")));
-        }
-        Ok(())
+        })
     }
+}
+
+/// The error for a program that has failed in [`Job::status_alone`].
+pub fn failure_alone(status: ExitStatus, upshot: &str) -> anyhow::Error {
+    exit::like_program(status, format!("{upshot}: the sequential run failed ({status})"))
 }
 
 /// Checks the input that `words` name, before anything starts. A task list is compiled into the folder `scratch`,

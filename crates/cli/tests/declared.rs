@@ -520,15 +520,49 @@ fn a_killed_verify_leaves_a_copy_of_the_runs_output() {
     shell(&scene, "cmp before $(find tmp -name log) </dev/null");
 }
 
+/// Verifies a run that writes `work/log`, and does `more`. Meanwhile another process writes to the `others` there.
+/// Says whether those writes have lasted.
+fn verify_keeps_what_others_write(output: &str, more: &str, others: &str) -> bool {
+    let gates = with_files(&[]);
+    let [gate, waits] = ["gate", "waits"].map(|name| gates.path(name));
+    let hold = format!("while test -d {}; do mkdir -p {}; sleep 0.1; done", gate.display(), waits.display());
+    let files = ["work/b/map", "work/b/report.json", "work/notes", "work/summary-b"];
+    let scene = quick(&format!("set -e; echo $$ >work/log; {more}; {hold}"), &files);
+    shell(&scene, "touch -d yesterday work/notes");
+    scene.run("--sequential", &format!("--output {output} ./model")).complete();
+    // So the other run's summary dates from this run's time.
+    shell(&scene, "touch -r work/log work/summary-b");
+    let log = fs::read(scene.path("work/log")).unwrap();
+    fs::create_dir(&gate).unwrap();
+    let verify = Run::start(&scene, scene.command(&format!("verify --output {output} out ./model")));
+    support::wait_for("the program", || waits.exists().then_some(()));
+    shell(&scene, &format!("cd work; echo 2 | tee {others}"));
+    fs::remove_dir(&gate).unwrap();
+    verify.wait().says(0, &[]);
+    assert_eq!(fs::read(scene.path("work/log")).unwrap(), log);
+    others.split(' ').all(|file| fs::read(scene.path("work").join(file)).unwrap() == b"2\n")
+}
+
+/// A hard link can't lead into an overlay.
+const LINKS_IN: &str = "ln -f model work/model";
+
 #[test]
 fn verify_puts_nothing_back_over_another_runs_results_or_an_old_file_in_an_output_folder() {
-    let scene = quick(
-        "test ! -d meanwhile || echo 2 | tee work/b/map work/notes",
-        &["work/b/map", "work/b/report.json", "work/notes"],
-    );
-    shell(&scene, "touch -d yesterday work/notes");
-    scene.run("--sequential", "--output work ./model").complete();
-    shell(&scene, "mkdir meanwhile");
-    scene.ledgerline("verify --output work out ./model").says(0, &[]);
-    shell(&scene, "grep -q 2 work/b/map; grep -q 2 work/notes");
+    for more in ["true", LINKS_IN] {
+        assert!(verify_keeps_what_others_write("work", more, "b/map notes"));
+    }
+}
+
+#[test]
+#[ignore = "needs namespaces"]
+fn verify_leaves_what_another_run_writes_in_a_shared_output_folder() {
+    for output in ["work", ". --output work/b"] {
+        assert!(verify_keeps_what_others_write(output, "echo $$ >work/new; mv work/new work/log", "summary-b"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_verify_leaves_another_runs_file_without_an_overlay() {
+    assert!(verify_keeps_what_others_write("work", LINKS_IN, "summary-b"), "known issue: it was put back");
 }

@@ -13,9 +13,21 @@ const COMPILED: &str = " compiled to ";
 const PURE: &str = "pure kernels as of 0.6.1";
 
 impl Process {
-    /// Whether work under the software of `then` may go on `now`. Up to 0.6.0, no line said which file a package came from.
-    pub fn is_same_software(now: &[String], then: &[String]) -> bool {
-        now == then || now.iter().filter(|line| !line.contains(FROM)).eq(then)
+    /// Whether work under the software of `then` may go on `now`.
+    fn is_same_software(now: &[String], then: &[String]) -> bool {
+        Self::has_same_packages(now, then) && !Self::had_other_pure_kernels(now, then)
+    }
+
+    /// Whether the two name the same Python and packages. Up to 0.6.0, no line said which file a package came from.
+    pub fn has_same_packages(now: &[String], then: &[String]) -> bool {
+        let [now, then] = [now, then].map(|lines| lines.iter().filter(|line| *line != PURE));
+        now.clone().eq(then.clone()) || now.filter(|line| !line.contains(FROM)).eq(then)
+    }
+
+    /// Whether a script has pure kernels, which a release up to 0.6.0 ran `then`.
+    pub fn had_other_pure_kernels(now: &[String], then: &[String]) -> bool {
+        let has_ours = |lines: &[String]| lines.iter().any(|line| line == PURE);
+        has_ours(now) && !has_ours(then)
     }
 }
 
@@ -47,8 +59,7 @@ fn only_copies(run: &Run, machine: MachineId) -> bool {
 }
 
 fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[String]) {
-    let has_ours = |lines: &[String]| lines.iter().any(|line| line == PURE);
-    if has_ours(software) && !has_ours(first) {
+    if Process::has_same_packages(software, first) {
         let why = "this script began under another release, whose pure kernels can give other values, and a result \
                    could mix the two. Its saves are kept: run or submit the script again, from the start";
         return run.fail(why.into());

@@ -75,6 +75,8 @@ pub struct Exec {
     pub folder: Option<OsString>,
     /// What it reads in place of some of its inputs.
     pub copies: Vec<crate::PrivateCopy>,
+    /// The folders that it must leave as they are. It does not start if that can't be had.
+    pub overlays: Vec<crate::Overlay>,
 }
 
 impl Exec {
@@ -88,6 +90,7 @@ impl Exec {
             unset: command.get_envs().filter(|(_, value)| value.is_none()).map(|(name, _)| name.into()).collect(),
             folder: command.get_current_dir().map(Into::into),
             copies: Vec::new(),
+            overlays: Vec::new(),
         }
     }
 

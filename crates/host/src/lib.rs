@@ -7,6 +7,7 @@ pub mod log;
 mod mentions;
 mod node;
 pub mod once;
+mod overlay;
 mod printout;
 mod private_copies;
 mod process;
@@ -38,6 +39,7 @@ use tokio::task::JoinSet;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
+pub use overlay::Overlay;
 pub use private_copies::PrivateCopy;
 pub use process::{Machine, Ports, raise_descriptor_limit};
 pub use reread::{Reread, reread};

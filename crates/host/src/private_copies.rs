@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::process::all_processes;
 
+const NONE: Option<&str> = None;
+
 /// An input, and what its program reads in its place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrivateCopy {
@@ -56,10 +58,22 @@ fn mapped_for_writing() -> HashSet<String> {
 
 /// Puts the copies in place for this process, which has one thread, and its descendants. Some systems forbid that.
 pub(crate) fn put_in_place(copies: &[PrivateCopy]) -> io::Result<()> {
-    const NONE: Option<&str> = None;
     if copies.is_empty() {
         return Ok(());
     }
+    enter_namespace()?;
+    for PrivateCopy { input, copy } in copies {
+        mount(Some(&**copy), &**input, NONE, MsFlags::MS_BIND, NONE)?;
+        // A user may not drop these.
+        let kept = MsFlags::from_bits_truncate(rustix::fs::statvfs(input)?.f_flag.bits() as _)
+            & (MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOEXEC);
+        mount(NONE, &**input, NONE, kept | MsFlags::MS_BIND | MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY, NONE)?;
+    }
+    Ok(())
+}
+
+/// Gives this process, which has one thread, mounts of its own.
+pub(crate) fn enter_namespace() -> io::Result<()> {
     if unshare(CloneFlags::CLONE_NEWNS).is_err() {
         // There the process would get in, and then have no user.
         let restriction = fs::read("/proc/sys/kernel/apparmor_restrict_unprivileged_userns");
@@ -72,13 +86,5 @@ pub(crate) fn put_in_place(copies: &[PrivateCopy]) -> io::Result<()> {
         fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
         fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
     }
-    mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_SLAVE, NONE)?;
-    for PrivateCopy { input, copy } in copies {
-        mount(Some(&**copy), &**input, NONE, MsFlags::MS_BIND, NONE)?;
-        // A user may not drop these.
-        let kept = MsFlags::from_bits_truncate(rustix::fs::statvfs(input)?.f_flag.bits() as _)
-            & (MsFlags::MS_NOSUID | MsFlags::MS_NODEV | MsFlags::MS_NOEXEC);
-        mount(NONE, &**input, NONE, kept | MsFlags::MS_BIND | MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY, NONE)?;
-    }
-    Ok(())
+    Ok(mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_SLAVE, NONE)?)
 }

@@ -159,7 +159,8 @@ pub fn supervise() -> io::Result<u8> {
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
     // Without them it reads the inputs themselves, which are still checked.
     _ = crate::private_copies::put_in_place(&exec.copies);
-    let started = start(exec.command(), mark, sockets.into_iter().flatten());
+    let started = crate::overlay::put_in_place(&exec.overlays)
+        .and_then(|()| start(exec.command(), mark, sockets.into_iter().flatten()));
     let started = started.and_then(|pid| Ok((pid, Tripwire::for_group(pid)?)));
     let reply: Reply = started.as_ref().map(|(pid, _)| *pid).map_err(|error| (error.raw_os_error(), error.to_string()));
     // If the write fails the host is dead, and the loop below notices that.

@@ -61,6 +61,7 @@ use self::proof::Proof;
 use self::reach::Doubt;
 use self::repair::Repairs;
 use self::runner::Active;
+pub use self::store::StoredResults;
 
 /// How often the leader checks its machines and runs.
 const TICK: Duration = Duration::from_millis(250);

@@ -5,6 +5,7 @@
 mod application;
 mod away;
 mod fetch;
+mod salvage;
 mod stops;
 mod upload;
 
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::DropGuard;
 
 pub use self::application::take_over;
+pub use self::salvage::StoredResults;
 use self::stops::Warning;
 use super::sessions::Session;
 use super::{Leader, Live};

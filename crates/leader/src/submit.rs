@@ -52,7 +52,8 @@ impl Leader {
             ));
         }
         let sources = submission.sources.clone();
-        let application = submission.store.clone().map(|storing| self.application(storing, owner, &token));
+        let is_flood = submission.package.is_built_in("flood");
+        let application = submission.store.clone().map(|storing| self.application(storing, is_flood, owner, &token));
         let mut run = self.with(|live, registry| admit(live, registry, owner, submission))?;
         if let Some(application) = &application
             && let Err(error) = application.check(&run.spec.options).await

@@ -27,6 +27,10 @@ pub struct Identity {
 }
 
 impl Identity {
+    pub(crate) fn differs_only_in_program(&self, other: &Self) -> bool {
+        self.program != other.program && (self.args, self.inputs) == (other.args, other.inputs)
+    }
+
     /// What `earlier` is, if it has another result.
     pub(crate) fn difference(&self, earlier: &Self) -> Option<&'static str> {
         let differences = [

@@ -32,6 +32,8 @@ pub struct Applicant {
     pub admin: &'static str,
     /// What it does with the stored work.
     pub start: Start,
+    /// Whether its program is the flood solver. It is given another solver's results of its scenario, and never its saves.
+    pub is_flood: bool,
     /// The submissions whose runs are known to have ended with nothing to store.
     pub spent: Vec<[u8; 32]>,
 }
@@ -40,7 +42,7 @@ pub struct Applicant {
 pub struct Admission {
     /// The claim for its run.
     pub claim: Claim,
-    /// Whether that claim can take the store over. Another user's can't.
+    /// Whether that claim can take the store over. Another user's can't, nor another solver's.
     pub may_write: bool,
     /// Whether there may be work to go on from.
     pub has_work: bool,
@@ -49,6 +51,11 @@ pub struct Admission {
 }
 
 impl Claim {
+    /// The release under which the work started.
+    pub fn release(&self) -> &str {
+        self.release.as_deref().unwrap_or("0.6.0")
+    }
+
     /// The refusal for a user who would change this work, and may not.
     pub fn refusal(&self) -> Error {
         let owner = &self.owner;
@@ -94,18 +101,22 @@ impl Outside {
         };
         let (work, is_owner) = (self.work_in(&listing, &last).await?, *owner == last.owner || owner == admin);
         let has_work = !work.manifests.is_empty() || !work.unknown.is_empty();
-        let refusal = match (start, identity.difference(&last.identity), self.finding(&listing, &last).await?) {
+        let has_other_solver = applicant.is_flood && has_work && identity.differs_only_in_program(&last.identity);
+        let difference = identity.difference(&last.identity).filter(|_| !has_other_solver);
+        let refusal = match (start, difference, self.finding(&listing, &last).await?) {
             (Start::Fresh, ..) if is_owner => return Ok(fresh),
             (Start::Fresh, ..) => return Err(last.refusal()),
             (_, Some(_), _) if is_owner && !has_work && applicant.spent.contains(&last.submission) => return Ok(fresh),
-            (_, Some(_), _) if identity.program != last.identity.program && last.release != fresh.claim.release => {
-                let release = last.release.map_or("an earlier release".into(), |it| format!("release {it}"));
-                format!("it holds a run of another program, or of another build of it, that began under {release}. Repeat that command with that release, or {or_else}")
-            }
+            (_, Some(other), _) if last.release != fresh.claim.release => format!(
+                "it holds {other}, which began under release {}. If that is complete, `ledgerline cluster salvage --store {} \
+                 --out DIR` gives its results. To run this command, {or_else}",
+                last.release(),
+                self.place
+            ),
             (_, Some(other), _) => format!("it holds {other}. Repeat that command to resume it, or {or_else}"),
             (_, _, Some(finding)) => format!("an audit has ruled its work out, so {or_else}. It found: {finding}"),
             (Start::Resume, ..) => {
-                let may_write = is_owner || last.owner == admin;
+                let may_write = (is_owner || last.owner == admin) && !has_other_solver;
                 let claim = Claim { submission, follows: follows.filter(|_| may_write), ..last };
                 return Ok(Admission { claim, may_write, has_work, manifests: work.manifests });
             }
@@ -116,6 +127,14 @@ impl Outside {
                 .into(),
         };
         Err(Error::Refused(refusal))
+    }
+
+    /// The manifests of the store's latest work, whoever's it is, the one with the most tasks first.
+    pub async fn latest_work(&self) -> Result<Vec<Manifest>> {
+        match self.latest_claim(&self.list().await?).await? {
+            Some(claim) => self.manifests(&claim).await,
+            None => Ok(Vec::new()),
+        }
     }
 
     /// Fails unless the store takes a write. The next upload deletes what this leaves.

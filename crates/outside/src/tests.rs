@@ -17,7 +17,8 @@ use crate::listing::Object;
 
 fn applicant(number: u8, start: Start) -> Applicant {
     let identity = Identity { program: [1; 32], args: [2; 32], inputs: [3; 32] };
-    Applicant { submission: [number; 32], identity, owner: "ana".into(), admin: "admin", start, spent: Vec::new() }
+    let (owner, spent) = ("ana".into(), Vec::new());
+    Applicant { submission: [number; 32], identity, owner, admin: "admin", start, is_flood: false, spent }
 }
 
 /// Does what a submission and its run do. Returns its claim, and whether there is work to go on from.
@@ -339,5 +340,42 @@ async fn the_claim_of_a_run_that_has_ended_with_no_work_keeps_no_other_command_o
     other.spent = vec![claim.submission];
     assert!(store.admit(&other).await.is_ok());
     store_save(store, &Claim { release: None, ..claim.clone() }, 5, &[]).await.unwrap();
-    assert!(folder.refusal(&other).await.contains("under an earlier release"));
+    assert!(folder.refusal(&other).await.contains("under release 0.6.0"));
+}
+
+/// A claim as release 0.6.0 reads and writes it. That release knows no `.finding`, and leaves such an object alone.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct ClaimOf060 {
+    submission: [u8; 32],
+    identity: Identity,
+    start: Generation,
+    owner: String,
+    finding: Option<String>,
+}
+
+#[tokio::test]
+async fn a_finding_has_the_stores_version_and_is_also_where_release_0_6_0_looks() {
+    let folder @ Folder { store, claim, .. } = &Folder::new().await;
+    folder.save(5).await;
+    store.rule_out(claim, "dice".into()).await.unwrap();
+    let listing = store.list().await.unwrap();
+    let latest: ClaimOf060 = store.read(&listing, Object::Claim.of(listing.latest())).await.unwrap().unwrap();
+    assert_eq!(latest.finding.as_deref(), Some("dice"));
+
+    let finding = folder.object(listing.names().find(|it| matches!(it.object, Object::Finding(_))).unwrap().path());
+    assert!(fs::read(&finding).unwrap().starts_with(b"ledgerline store 1\n"));
+    fs::write(&finding, format::ENVELOPE.seal(b"2\n{}")).unwrap();
+    fs::remove_file(folder.object(Object::Claim.of(listing.latest()).path())).unwrap();
+    assert!(folder.refusal(&applicant(1, Start::Resume)).await.contains("another release"));
+}
+
+#[tokio::test]
+async fn a_finding_that_release_0_6_0_left_in_its_claim_rules_the_work_out() {
+    let folder @ Folder { store, claim: Claim { submission, identity, start, owner, .. }, .. } = &Folder::new().await;
+    folder.save(5).await;
+    let (owner, finding) = (owner.clone(), Some("dice".into()));
+    let old = ClaimOf060 { submission: *submission, identity: *identity, start: *start, owner, finding };
+    fs::write(folder.object("00000009.claim"), format::seal(&old)).unwrap();
+    assert!(folder.refusal(&applicant(1, Start::Resume)).await.contains("dice"));
+    assert_eq!(store.latest_work().await, Err(Error::RuledOut("dice".into())));
 }

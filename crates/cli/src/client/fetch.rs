@@ -176,7 +176,7 @@ pub(super) async fn conclude(
     let why = match outcome {
         Outcome::Complete => {
             eprintln!("{}", summary(&report));
-            let Some(error) = &report.error else { return Ok(()) };
+            let Some(error) = report.error.as_deref().or(run.failed_part()) else { return Ok(()) };
             format!("failed in part: {}", printable_lines(error))
         }
         Outcome::Cancelled => "was cancelled".into(),

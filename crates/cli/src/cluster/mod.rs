@@ -46,7 +46,7 @@ pub enum Command {
     Undrain(Target),
     /// Drain a machine and stop its agent, or forget one that is gone for good.
     Leave(Target),
-    /// Get complete runs' results from agents' folders, when all voters' disks are lost.
+    /// Get complete runs' results from agents' folders, when all voters' disks are lost, or from a store.
     Salvage(salvage::Args),
 }
 
@@ -70,7 +70,7 @@ pub fn run(command: Command) -> Result<()> {
             }
             Command::Drain(target) => stand(target, Standing::Draining, "is empty, and takes no work").await,
             Command::Undrain(target) => stand(target, Standing::Active, "takes work again").await,
-            Command::Salvage(args) => tokio::task::block_in_place(|| salvage::run(args)),
+            Command::Salvage(args) => salvage::run(args).await,
             Command::Leave(target) => {
                 stand(target, Standing::Leaving, "has left the cluster. Take it out of every agent's --join").await
             }

@@ -1,15 +1,18 @@
-//! `ledgerline cluster salvage`: gets complete runs' results from agents' folders, when there is no registry to ask.
+//! `ledgerline cluster salvage`: gets complete runs' results from agents' folders or from a store, with no registry to ask.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use ledgerline_agent::Remains;
 use ledgerline_api::packing::PackingList;
+use ledgerline_api::store::Place;
 use ledgerline_api::{RunId, unix_seconds};
 use ledgerline_blobs::Blob;
-use ledgerline_results::{Folder, Report};
+use ledgerline_leader::StoredResults;
+use ledgerline_results::{Folder, Provenance, Report};
+use tokio::task::block_in_place;
 
 use crate::client::begin_with;
 use crate::exit;
@@ -22,8 +25,11 @@ const INCOMPLETE: u8 = 3;
 #[derive(clap::Args)]
 pub struct Args {
     /// The --dir of each agent that is left, or a copy of its `logs` and `files`. They are only read
-    #[arg(required = true, value_name = "FOLDER")]
+    #[arg(required_unless_present = "store", value_name = "FOLDER")]
     folders: Vec<PathBuf>,
+    /// Read a run's --store instead, and leave its results in --out itself
+    #[arg(long, value_name = "FOLDER|URL", conflicts_with_all = ["folders", "run"])]
+    store: Option<Place>,
     /// Each run's results go to the folder in here that has its number
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -32,7 +38,27 @@ pub struct Args {
     run: Option<RunId>,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
+    match &args.store {
+        Some(place) => from_store(place, &args.out).await,
+        None => block_in_place(|| from_disks(&args)),
+    }
+}
+
+async fn from_store(place: &Place, out: &Path) -> Result<()> {
+    let (scratch, folder) = (Scratch::new()?, Folder::hold(out)?);
+    let StoredResults { report, parts, early_parts } =
+        StoredResults::get(place, scratch.path()).await.map_err(|error| {
+            exit::with_code(INCOMPLETE, printable(&format!("nothing is salvaged from {place}: {error}")))
+        })?;
+    let (folder, early) = (begin_with(folder, Provenance::default())?, early_parts.into_iter().map(|it| vec![it]));
+    let report = block_in_place(|| folder.assemble_with(&Vec::from_iter(early), &parts, &report));
+    let Report { provenance, error, .. } = report.context("can't write the results")?;
+    say(format!("the results that release {} computed are in {}", printable(&provenance.release), out.display()))?;
+    error.map_or(Ok(()), |why| bail!("the run failed in part: {}", printable_lines(&why)))
+}
+
+fn from_disks(args: &Args) -> Result<()> {
     let disks = args.folders.iter().map(|dir| Remains::open(dir)).collect::<io::Result<Vec<_>>>();
     let disks = disks.map_err(|error| exit::bad_input(format!("{error}. Name folders that were agents' --dir")))?;
     let runs: BTreeSet<_> = args.run.map_or_else(|| disks.iter().flat_map(Remains::runs).collect(), |run| [run].into());

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_blobs::Blob;
@@ -46,9 +47,7 @@ impl Args {
     /// Those of `--output`, and the arguments that were outputs in the run.
     fn outputs(&self, job: &Job, report: &Report) -> outputs::Outputs {
         let all = job.inputs.iter().filter(|path| inputs::is_listed_as_output(report, path)).chain(&self.output);
-        let all = Vec::from_iter(all.map(|path| ledgerline_files::resolved(path)));
-        let guessed = outputs::written_in(&all, &self.dir, report.total_seconds);
-        outputs::Outputs { named: all.into_iter().filter(|path| path.is_file()).collect(), guessed }
+        outputs::Outputs::new(all.map(|path| ledgerline_files::resolved(path)), &self.dir, report.total_seconds)
     }
 
     fn job(&self, scratch: &Path) -> Result<Job> {
@@ -80,9 +79,7 @@ pub fn run(args: Args) -> Result<()> {
         let of_list = match &found {
             Ok(found) if is_old_flood => old_flood(&args, &found.report, scratch.path()),
             _ => match (args.job(scratch.path()), &found) {
-                (Ok(job), Ok(found)) => outputs::keeping(&args.outputs(&job, &found.report), || {
-                    check_job(&args, &job, found, &scratch.path().join("out"))
-                }),
+                (Ok(job), Ok(found)) => check_job(&args, &job, found, &scratch.path().join("out")),
                 (Err(error), Ok(found)) if is_flood && inputs::lie_in(dir, &found.report) => in_place(&args, &error),
                 (job, _) => job.map(|_| Findings::default()),
             },
@@ -188,7 +185,9 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
 
 fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let (dir, mut findings) = (&args.dir, Findings::default());
-    run_reference(job, &found.report.provenance.release, reference, (!args.recompute).then_some(dir))?;
+    let command =
+        reference_command(job, &found.report.provenance.release, reference, (!args.recompute).then_some(dir))?;
+    args.outputs(job, &found.report).kept_from(job, &command, reference)?;
     let right = Results::read(reference).context("the program left no results. Is it built on Ledgerline?")?;
     findings.lists(&found.report, &right.report);
     for (found, right) in found.tiles.iter().zip(&right.tiles) {
@@ -213,9 +212,9 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     Ok(findings)
 }
 
-/// Runs the job alone, with the list hash of `release`. With `dry`, it runs no kernel, and takes the values that it
+/// What runs the job alone, with the list hash of `release`. With `dry`, it runs no kernel, and takes the values that it
 /// reads from that folder.
-fn run_reference(job: &Job, release: &str, out: &Path, dry: Option<&PathBuf>) -> Result<()> {
+fn reference_command(job: &Job, release: &str, out: &Path, dry: Option<&PathBuf>) -> Result<Command> {
     let mut command = job.command();
     command.env(ledgerline::OUT_ENV, out).env(ledgerline::AUDIT_ENV, "0");
     command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV).env_remove(ledgerline::EARLIER_HASH_ENV);
@@ -225,7 +224,7 @@ fn run_reference(job: &Job, release: &str, out: &Path, dry: Option<&PathBuf>) ->
     if let Some(dir) = dry {
         command.env(ledgerline::DRY_ENV, std::path::absolute(dir)?);
     }
-    job.run_alone(&command, "nothing is verified")
+    Ok(command)
 }
 
 struct Results {

@@ -34,6 +34,16 @@ fn a_registry_of_format_3_to_5_opens_likewise_and_its_cancelled_run_goes_on_from
     }
 }
 
+#[test]
+fn a_task_list_from_another_build_of_this_release_is_run_by_the_agents_own() {
+    let scene = Scene::with_files_of("0.6.0");
+    fs::remove_dir_all(scene.path("cluster")).unwrap();
+    scene.script("other-build", "echo it speaks another protocol >&2; exit 2");
+    let cluster = crate::store::cluster(&scene, 2, "");
+    cluster.ask("ana", "submit --nodes 3 --out out ./other-build program tasks -- list.compiled").says(0, &[]);
+    assert_eq!(scene.files("out")["tiles.jsonl"], scene.files("tasks-results")["tiles.jsonl"]);
+}
+
 /// Run 1 was cancelled, and run 2 was under way.
 #[test]
 fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left_whole() {
@@ -66,11 +76,15 @@ fn all_saves(scene: &Scene) -> Vec<Vec<u8>> {
     Vec::from_iter(files.filter(|it| is_save(it.path())).map(|it| fs::read(it.path()).unwrap()))
 }
 
-/// A cluster whose stand-in for a Python lists the fixture's packages and `more`, and ends as soon as it is given the script.
-fn under_the_same_packages<'a>(scene: &'a Scene, more: &str) -> StandIn<'a> {
+/// The variable for a stand-in that lists the fixtures' packages and `more`, and ends as soon as it is given the script.
+fn stand_in_for_python(scene: &Scene, more: &str) -> String {
     let list = format!(r"printf 'uses Python 3.11.7\nuses numpy 2.4.6\nuses threadpoolctl 3.8.0\n{more}'");
     scene.script("python", &format!("test $1 = -c && exec {list}; echo the script has started >&2; exit 2"));
-    StandIn::on_disks(scene, 2, &format!("LEDGERLINE_PYTHON={}", scene.path("python").display()), OPTIONS)
+    format!("LEDGERLINE_PYTHON={}", scene.path("python").display())
+}
+
+fn under_the_same_packages<'a>(scene: &'a Scene, more: &str) -> StandIn<'a> {
+    StandIn::on_disks(scene, 2, &stand_in_for_python(scene, more), OPTIONS)
 }
 
 #[test]
@@ -125,6 +139,83 @@ fn an_outside_store_of_version_1_gives_its_save_and_its_results() {
         cluster.ask("ana", &format!("submit {options} --out out-{run} ./program list.compiled")).says(0, &[]);
         assert_eq!(scene.files(&format!("out-{run}"))["tiles.jsonl"], tiles);
         assert!(cluster.json("ana", &format!("ps {run} --json"))["tasks_resumed"].as_u64() >= Some(least));
+    }
+}
+
+/// The stores `flood` and `pure` have results, which 0.6.0 fetched to `flood-out` and `pure-out`. `flood-save` has a save.
+fn with_stores_of_0_6_0() -> Scene {
+    let scene = Scene::with_files_of("0.6.0");
+    fs::remove_dir_all(scene.path("cluster")).unwrap();
+    unpack("0.6.0/computed.tar.gz", &scene.path(""));
+    scene
+}
+
+fn release_of(scene: &Scene, out: &str) -> Value {
+    serde_json::from_slice::<Value>(&scene.files(out)["report.json"]).unwrap()["provenance"]["release"].take()
+}
+
+#[track_caller]
+fn assert_has_results_of_0_6_0(scene: &Scene, out: &str, store: &str) {
+    let mut files = scene.files(out);
+    files.retain(|name, _| !["report.json", ".ledgerline-files"].contains(&name.as_str()));
+    assert!(files == scene.files(&format!("{store}-out")));
+    assert_eq!(release_of(scene, out), "0.6.0");
+}
+
+#[test]
+fn a_floods_stored_results_of_0_6_0_are_fetched_as_that_releases_and_its_save_is_refused() {
+    let scene = with_stores_of_0_6_0();
+    let stores = || ["flood", "flood-save"].map(|store| scene.files(store));
+    let (before, cluster) = (stores(), crate::store::cluster(&scene, 2, ""));
+    let submit =
+        |store: &str, rest: &str| cluster.ask("ana", &format!("submit --store {} {rest}", scene.path(store).display()));
+    submit("flood", "--out old flood short.toml").says(0, &["release 0.6.0 computed these", "another --store"]);
+    assert_has_results_of_0_6_0(&scene, "old", "flood");
+    submit("flood", "flood long.toml").says(2, &["release 0.6.0", "cluster salvage --store"]);
+    for rest in ["--dump flood short.toml", "flood long.toml"] {
+        let store = if rest.contains("long") { "flood-save" } else { "flood" };
+        submit(store, rest).says(2, &["another solver, of release 0.6.0"]);
+    }
+    submit("another", "--out new flood short.toml").says(0, &[]);
+    assert_eq!(release_of(&scene, "new"), env!("CARGO_PKG_VERSION"));
+    assert!(stores() == before);
+}
+
+#[test]
+fn a_flood_whose_stored_results_of_0_6_0_are_damaged_is_computed_and_leaves_them_alone() {
+    let scene = with_stores_of_0_6_0();
+    let piece = scene.files("flood").into_keys().find(|name| name.ends_with(".0")).unwrap();
+    fs::remove_file(scene.path("flood").join(piece)).unwrap();
+    let (before, cluster) = (scene.files("flood"), crate::store::cluster(&scene, 2, ""));
+    let line = format!("submit --store {} --out out flood short.toml", scene.path("flood").display());
+    assert!(!cluster.ask("ana", &line).says(0, &["nothing whole"]).output.contains("computed these"));
+    assert_eq!(release_of(&scene, "out"), env!("CARGO_PKG_VERSION"));
+    assert!(scene.files("flood") == before);
+}
+
+#[test]
+fn stored_results_of_the_pure_kernels_of_0_6_0_are_fetched_with_exit_code_1() {
+    let scene = with_stores_of_0_6_0();
+    let python = stand_in_for_python(&scene, "uses pure kernels as of 0.6.1");
+    let cluster = crate::store::cluster(&scene, 2, &python);
+    for out in ["once", "twice"] {
+        let line = format!("submit --resume --store {} --out {out} pure.py", scene.path("pure").display());
+        cluster.ask("ana", &line).says(1, &["release 0.6.0 computed", "pure kernels", "another --store"]);
+        assert_has_results_of_0_6_0(&scene, out, "pure");
+    }
+}
+
+#[test]
+fn stored_results_of_0_6_0_are_salvaged_with_no_cluster_and_no_inputs() {
+    let scene = with_stores_of_0_6_0();
+    let salvage =
+        |store: &str| scene.ledgerline(&format!("cluster salvage --out got --store {}", scene.path(store).display()));
+    for store in ["flood", "pure"] {
+        let before = scene.files(store);
+        salvage(store).says(0, &["release 0.6.0"]);
+        salvage("flood-save").says(3, &["holds no results"]);
+        assert_has_results_of_0_6_0(&scene, "got", store);
+        assert!(scene.files(store) == before);
     }
 }
 

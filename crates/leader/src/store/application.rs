@@ -27,7 +27,7 @@ pub struct Application<'a> {
 
 impl Leader {
     /// A repeated submission has the same token, and so does not take the store from its own run.
-    pub(crate) fn application(&self, storing: Storing, owner: &str, token: &str) -> Application<'_> {
+    pub(crate) fn application(&self, storing: Storing, is_flood: bool, owner: &str, token: &str) -> Application<'_> {
         let cluster = self.group.peek(|registry| registry.cluster);
         let submission = blake3::hash(format!("{cluster}\n{owner}\n{token}").as_bytes()).into();
         let Storing { identity, start, .. } = storing;
@@ -36,7 +36,7 @@ impl Leader {
             let spent = registry.runs.values().filter(|run| run.ending().is_some() && !has_work(run));
             spent.filter_map(|run| Some(run.store.as_ref()?.claim.submission)).collect()
         });
-        let applicant = Applicant { submission, identity, owner: owner.into(), admin: ADMIN, start, spent };
+        let applicant = Applicant { submission, identity, owner: owner.into(), admin: ADMIN, start, is_flood, spent };
         Application { leader: self, storing, applicant }
     }
 
@@ -101,7 +101,10 @@ impl Application<'_> {
         } else if may_write {
             outside.try_writing().await?;
         }
-        let closed = (!may_write).then(|| format!("it belongs to {}", claim.owner));
+        let closed = (!may_write).then(|| match self.has_other_solver(&claim) {
+            true => format!("it holds a flood of release {}", claim.release()),
+            false => format!("it belongs to {}", claim.owner),
+        });
         Ok(RunStore {
             place,
             every,
@@ -115,7 +118,11 @@ impl Application<'_> {
         })
     }
 
-    /// Another user may only fetch results.
+    fn has_other_solver(&self, admitted: &Claim) -> bool {
+        admitted.identity != self.applicant.identity
+    }
+
+    /// Another user may only fetch results, and so may a flood with another solver.
     async fn admit(&self, outside: &Outside, options: &RunOptions) -> Result<Admission> {
         let (admission, user) = (outside.admit(&self.applicant).await?, self.applicant.owner.as_str());
         let (claim, mut only_fetches) = (&admission.claim, false);
@@ -125,7 +132,13 @@ impl Application<'_> {
             refuse_to_drop(dump, trace, options)?;
             only_fetches = (dump, trace) == (options.dump, options.trace);
         }
-        if !admission.may_write && !only_fetches {
+        if self.has_other_solver(claim) && !only_fetches {
+            return Err(Error::Refused(format!(
+                "it holds this flood's work from another solver, of release {}, which this one can't go on with or add to. \
+                 Choose another --store, or give --fresh to delete that work and start anew",
+                claim.release()
+            )));
+        } else if !admission.may_write && !only_fetches {
             return Err(claim.refusal());
         }
         let ousts = |run: &Run| run.ending().is_none() && ![ADMIN, &run.owner, &claim.owner].contains(&user);

@@ -18,6 +18,7 @@ use ledgerline_queue::Allotment;
 use ledgerline_registry::session::{Claim, Down, Keep};
 use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Spec};
+use ledgerline_results::RELEASE;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +33,8 @@ const TRIES: u32 = 4;
 /// A run that waits for its store tries its own disks again after this long, since a broken link may have been mended. The
 /// pause doubles, four times at most.
 const OWN_DISKS_AFTER: Duration = Duration::from_secs(20);
+
+const COMPUTE_AGAIN: &str = "To compute them again and keep these, submit the run with another --store";
 
 /// How a run's tries to fetch have gone.
 #[derive(Default)]
@@ -61,6 +64,10 @@ struct Fetched {
 
 impl Fetched {
     const NOTHING: Self = Self { edit: StoreEdit::MustFetch(false), ending: None, files: Vec::new() };
+
+    fn has_results(&self) -> bool {
+        self.ending.as_ref().is_some_and(|ending| ending.outcome == Outcome::Complete)
+    }
 
     /// The run fails, and fetches again if it is resumed. One with a save of its `own` goes back to its disks instead, and
     /// names the tiles that they lack.
@@ -230,8 +237,10 @@ impl Leader {
             }
             manifests => manifests?,
         };
+        // A store that was closed to the run from its submission holds another user's or another solver's saves.
+        let takes_any_save = own.is_none() && (store.closed.is_none() || store.is_ousted);
         manifests.retain(|it| {
-            own.is_none()
+            takes_any_save
                 || Contents::are_results(it)
                 || store.stored.is_some_and(|stored| stored.generation == it.generation)
         });
@@ -248,7 +257,13 @@ impl Leader {
             };
             let fetched = fetch.run(own).await;
             self.clear_docks(&fetch.errands).await;
-            let Err(error) = fetched else { return fetched };
+            let Err(error) = fetched else {
+                let release = manifest.claim.release();
+                if release != RELEASE && fetched.as_ref().is_ok_and(Fetched::has_results) {
+                    self.log_for(id, format!("release {release} computed these results. {COMPUTE_AGAIN}"));
+                }
+                return fetched;
+            };
             let mut live = self.live.lock();
             let fetches = &mut live.keeper(id).fetches;
             fetches.shunned.extend(fetch.errands.failed.into_inner());
@@ -348,12 +363,21 @@ impl Fetch<'_> {
             Work::Save { .. } => return Err(Error::Damaged("the run has a later save".into())),
             Work::Results { software, .. }
                 if !software.is_empty()
-                    && !self.software.is_some_and(|own| Process::is_same_software(own, &software)) =>
+                    && !self.software.is_some_and(|own| Process::has_same_packages(own, &software)) =>
             {
                 let ending = self.software.map(|own| refusal(own, &software, self.errands.place));
                 return Ok(Fetched { edit: StoreEdit::MustProbe, ending, files: Vec::new() });
             }
-            Work::Results { ending: mut stored, dump, trace, .. } if (dump, trace) == (options.dump, options.trace) => {
+            Work::Results { ending: mut stored, dump, trace, software }
+                if (dump, trace) == (options.dump, options.trace) =>
+            {
+                if self.software.is_some_and(|own| Process::had_other_pure_kernels(own, &software)) {
+                    stored.view.error = Some(format!(
+                        "release {} computed these results, and its pure kernels can give wrong values. \
+                         `ledgerline verify --recompute` checks them. {COMPUTE_AGAIN}",
+                        self.manifest.claim.release()
+                    ));
+                }
                 blobs.extend(&stored.parts);
                 (stored.view.tasks_resumed, stored.view.counters.tasks_executed) = (tasks, 0);
                 ending = Some(stored);
