@@ -8,6 +8,6 @@ The length came from a listing, and the bytes from later reads. Nothing tied tho
 Each answer names the object's length and ETag. The command now requires the listed length, and the tag of its first read. That needs no `If-Match`, which a server may ignore, and no tag in listings. Nodes check hashes, as before.
 
 Before `run` publishes, it asks for one byte of each object. One with a new tag is hashed again, since the same bytes may get another tag. A server that is away by then fails nothing, as the results are right for the hashes in the report.
-A cluster has no such last look yet.
+A cluster [needs no such last look](a-change-that-no-node-meets.md).
 
 Test: `all_reads_are_of_one_version_and_only_other_bytes_fail_a_run`.

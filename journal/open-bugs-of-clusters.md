@@ -18,7 +18,6 @@ The model that made those fixes found these. For each, an existing story demands
 
 No fix was tried, and none has a test. The causes come from reading.
 
-- **Another run's file fails a resumed script.** This is new in 0.6.1. A script reads `/cases/NAME.txt`, and a second run reads its own corrected file there. The agent watches the folder that the script names,
   and `hear_folders` (`host/src/undeclared/watch.rs`) counts any process's reads, although a script tells of its own.
 - **A run that never saves gets ahead of a higher one.** `queue/src/round.rs` drops the demands that don't fit the machines that are up, before it asks whether a higher run waits. An agent that is down for 6 s is enough.
 - **Such a run is "about to start" while it is held back.** `Waits::explain` doesn't know that rule of `order.rs`.

@@ -1,10 +1,11 @@
 """Tells the command or the agent which files and variables a script asks for, for a resume to compare.
 
-A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, `l` for a
-folder that is listed, and `v` for a variable. `s` only says that there is a script.
+A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, `a` for one
+that is found absent, `l` for a folder that is listed, and `v` for a variable. `s` only says that there is a script.
 """
 
 import contextlib
+import functools
 import os
 import sys
 from collections.abc import Callable
@@ -24,6 +25,7 @@ _LISTINGS = {"os.listdir", "os.scandir"}
 # These list for their callers. Imports list too, but look for no data.
 _LISTERS = ("/glob.py", "/pathlib", "<frozen os>")
 _LOOKUPS = {"get", "getenv", "__contains__", "pop", "setdefault", "expandvars"}
+_TESTS = {"exists", "isfile", "is_file", "stat"}
 
 _told = {("w", _FILE)}
 # The calls that take all variables, as `dict(os.environ)` does for a child.
@@ -37,6 +39,10 @@ def listen() -> None:
         sys.addaudithook(_hear)
         kind: Any = type(os.environ)
         kind.__getitem__, kind.keys = _telling(kind.__getitem__), _copying(kind.keys)
+        stat: Any = _Stat(os.stat)
+        for functions in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks:
+            functions.add(stat)
+        os.stat = stat
 
 
 def _is_users(path: str) -> bool:
@@ -59,6 +65,8 @@ def _hear(event: str, arguments: tuple[Any, ...]) -> None:
                 folder = str(Path(os.fsdecode(arguments[0] or ".")).absolute())
                 if _is_users(f"{folder}/"):
                     _tell("l", folder)
+    if event == "ctypes.dlopen" and "/" in str(arguments[0]):
+        event, arguments = "open", (arguments[0], None, os.O_RDONLY)
     if event != "open" or isinstance(arguments[0], int):
         return
     name, _, flags = arguments
@@ -67,6 +75,29 @@ def _hear(event: str, arguments: tuple[Any, ...]) -> None:
         # A file that is opened for update may be either.
         if _is_users(path) and (flags & _WRITES or not flags & os.O_RDWR):
             _tell("w" if flags & _WRITES else "r", path)
+
+
+class _Stat:
+    """`os.stat`, which has no audit event. Like that, and unlike a function, it does not become a method in a class."""
+
+    def __init__(self, stat: Callable[..., os.stat_result]) -> None:
+        functools.update_wrapper(self, stat)
+        self._stat = stat
+
+    def __call__(self, path: Any, **options: Any) -> os.stat_result:
+        try:
+            return self._stat(path, **options)
+        except FileNotFoundError:
+            asker = sys._getframe(1)
+            while asker.f_back and asker.f_code.co_name in _TESTS and not _is_users(asker.f_code.co_filename):
+                asker = asker.f_back
+            with contextlib.suppress(OSError, TypeError):
+                if _is_users(asker.f_code.co_filename) and options.get("dir_fd") is None:
+                    _tell("a", str(Path(os.fsdecode(path)).absolute()))
+            raise
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Stat, (self._stat,)
 
 
 def _telling(look_up: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:

@@ -240,6 +240,30 @@ fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
 }
 
 #[test]
+fn a_resume_sees_a_new_file_that_a_wrappers_pattern_would_find_in_the_working_folder() {
+    let (before, prelude) = ("echo 1 | tee rain-a.csv a.nml a.tmp", "cat rain*.csv a.nml; rm -f *.tmp");
+    resumed([before, prelude, "", "echo 2 >rain-b.csv"]).1.says(2, &["was read: rain-b.csv. "]);
+    went_on(resumed([before, prelude, "", "echo 2 | tee b.csv b.nml b.tmp"]).1);
+}
+
+/// Makes `./tool`, which calls a function of `libphys.so` in the folder `lib`.
+fn linked(lib: &str, body: &str) -> String {
+    format!(
+        "echo 'char *getenv(const char *); int rate() {{ return {body}; }}' | cc -shared -fPIC -x c -o {lib}/libphys.so -
+         test -f tool || echo 'int rate(); int main() {{ rate(); }}' | cc -x c -o tool - -L{lib} -lphys -Wl,-rpath,{lib}"
+    )
+}
+
+#[test]
+fn a_resume_sees_a_faraway_library_of_an_executable_and_a_variable_that_stands_only_there() {
+    let far = Scene::new();
+    let lib = far.path("").display().to_string();
+    resumed([&linked(&lib, "1"), "./tool", "", &linked(&lib, "2")]).1.says(2, &["libphys.so. "]);
+    went_on(resumed([&linked(&lib, "1"), "./tool", "", &linked(&lib, "1")]).1);
+    resumed_with_a_variable(&linked(&lib, r#"!getenv("RAIN_RATE")"#), "./tool").says(2, &["--no-env RAIN_RATE"]);
+}
+
+#[test]
 fn a_resume_sees_an_edit_of_a_file_that_the_program_holds_open() {
     resumed(["", "exec 7<>rate", "echo 2 >rate", ""]).1.says(2, &["was read: rate. "]);
 }
@@ -259,7 +283,6 @@ fn known_issue_a_resume_sees_every_change_of_what_a_program_has_not_declared() {
     let (read_far, edit_far) = (format!("cat $(echo {} | tr @ /)", far.replace('/', "@")), format!("echo 2 >{far}"));
     let ends = [
         resumed(["", &read_far, "", &edit_far]).1,
-        resumed(["echo 1 >a.csv", "cat *.csv", "", "echo 2 >b.csv"]).1,
         resumed_after_a_pause("echo $(($(cat rate) + 1)) >new; mv new rate"),
     ];
     assert!(ends.iter().any(|ended| ended.code == Some(2)), "known issue: the run went on");

@@ -38,11 +38,12 @@ impl Undeclared {
         if changed.is_empty() {
             return Ok(());
         }
+        let for_a_shell = |path: &String| if path.contains('*') { format!("'{path}'") } else { path.clone() };
         Err(format!(
             "the run can't go on, since it could mix two versions of what has changed after it was read: {}. \
              Undo the change and resume it again, or start anew. If it makes no difference to the saved work, add --output {}",
             changed.join(", "),
-            changed.join(" --output ")
+            Vec::from_iter(changed.iter().map(for_a_shell)).join(" --output ")
         ))
     }
 }

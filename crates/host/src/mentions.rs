@@ -58,9 +58,14 @@ impl Code {
         &self.scripts
     }
 
+    /// That of those and of its Python files.
+    pub(crate) fn sources(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.python.iter().chain(&self.scripts)
+    }
+
     /// That of all its files.
     pub(crate) fn texts(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.python.iter().chain(&self.scripts).chain(&self.compiled)
+        self.sources().chain(&self.compiled)
     }
 
     /// Whether `name` is a word in a script, or in Python a whole string or a word after `$`.
@@ -74,14 +79,23 @@ impl Code {
     }
 
     /// A stricter test, since a refused resume costs more than a question. A script must do more than set it, and a short
-    /// name must be a whole string of an executable. Python tells what it asks for.
+    /// name must be a whole string of an executable. Python tells what it asks for, but only once it has imported Ledgerline.
     pub(crate) fn seems_to_read(&self, name: &str) -> bool {
         let is_compiled_in = match name.len() {
             ..3 => false,
             3..6 => self.executable_holds(&format!("\0{name}\0")),
             _ => self.executable_holds(name),
         };
-        is_compiled_in || self.scripts.iter().any(|text| words(text, name).any(|(_, after)| !after.starts_with(b"=")))
+        let is_looked_up = |(before, after): (&[u8], &[u8])| {
+            let ([call @ .., b'"' | b'\''], [b'"' | b'\'', rest @ ..]) = (before, after) else { return false };
+            let is_set = rest
+                .strip_prefix(b"]")
+                .is_some_and(|it| matches!(it.trim_ascii_start(), [b'=', next, ..] if *next != b'='));
+            !is_set && ["environ[", "environ.get(", "getenv("].iter().any(|it| call.ends_with(it.as_bytes()))
+        };
+        is_compiled_in
+            || self.scripts.iter().any(|text| words(text, name).any(|(_, after)| !after.starts_with(b"=")))
+            || self.python.iter().any(|text| words(text, name).any(is_looked_up))
     }
 
     /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance. Only an

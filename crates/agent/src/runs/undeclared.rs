@@ -19,8 +19,10 @@ pub(crate) fn watch(
     else {
         return Ok(None);
     };
-    let (files, working_folder) =
+    let (mut files, working_folder) =
         (Vec::from_iter(pins.iter().map(|pin| PathBuf::from(pin.absolute()))), resolved(folder.as_ref()));
+    // An executable is pinned after its inputs.
+    files.sort_by_key(|file| *file != exec.program);
     let around = Surroundings {
         named: Named::by(&files, &working_folder),
         working_folder,

@@ -236,14 +236,19 @@ fn a_key_with_a_doubled_slash_does_not_hide_the_object_beside_it() {
 
 #[test]
 #[ignore = "needs SeaweedFS"]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_object_that_changes_where_no_node_reads_fails_a_run_on_a_cluster() {
+fn a_change_that_no_node_meets_leaves_the_results_of_the_submitted_object_and_verify_names_it() {
     let scene = Scene::new();
     let site = Site::new(&scene);
     let cluster = cluster(&scene, 2, &site.door.env);
     scene.model("held", &List::ring(4, 64, 400), 0, "");
+    site.reference("duration_s = 30");
     site.scenario("s3://runs/in", "@/dem.tif", "duration_s = 30");
     fs::write(scene.path("in/dem.tif"), [terrain(), vec![0]].concat()).unwrap();
     let run = site.submit_and_then(&cluster, "--nodes 2", || site.upload("dem.tif"));
-    assert_eq!(cluster.ask("ana", &format!("wait {run}")).code, Some(1), "known issue");
+    cluster.ask("ana", &format!("wait {run} --out got")).says(0, &[]);
+    assert!(scene.files("got")["max_depth.tif"] == scene.files("out")["max_depth.tif"]);
+    site.here("verify got flood storm.toml").says(1, &["s3://runs/in/dem.tif is not an input that the run had"]);
+    fs::write(scene.path("in/dem.tif"), terrain()).unwrap();
+    site.upload("dem.tif");
+    site.here("verify --recompute got flood storm.toml").says(0, &[]);
 }

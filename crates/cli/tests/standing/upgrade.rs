@@ -38,6 +38,7 @@ fn a_registry_of_format_3_to_5_opens_likewise_and_its_cancelled_run_goes_on_from
 fn a_task_list_from_another_build_of_this_release_is_run_by_the_agents_own() {
     let scene = Scene::with_files_of("0.6.0");
     fs::remove_dir_all(scene.path("cluster")).unwrap();
+    unpack("0.6.0/stores.tar.gz", &scene.path(""));
     scene.script("other-build", "echo it speaks another protocol >&2; exit 2");
     let cluster = crate::store::cluster(&scene, 2, "");
     cluster.ask("ana", "submit --nodes 3 --out out ./other-build program tasks -- list.compiled").says(0, &[]);

@@ -6,6 +6,7 @@ mod folders;
 mod listings;
 mod named;
 mod notes;
+mod told;
 mod watch;
 
 pub use folders::{STATE_FOLDER, Surroundings};

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
+use std::fs::{DirEntry, File};
+use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use ledgerline_files::resolved;
@@ -27,10 +30,14 @@ pub struct Named {
     pub(super) places: BTreeSet<PathBuf>,
     /// Those that are set.
     pub(super) variables: BTreeSet<String>,
+    /// The wrappers' patterns for files in the working folder, such as `*.csv`.
+    pub(super) patterns: BTreeSet<String>,
+    /// Whether the program is a Python script.
+    pub(super) is_a_script: bool,
 }
 
 impl Named {
-    /// Searches a program's `files`, the programs that those run if they are wrappers, and the values of its variables.
+    /// Searches a program's `files`, of which it is the first, the programs that those run if they are wrappers, their libraries, and the values of its variables.
     pub fn by(files: &[PathBuf], working_folder: &Path) -> Self {
         let code_of = |file: &PathBuf| Some(file).filter(|it| it.is_file()).and_then(|it| Code::strings_of([it]).ok());
         let mut code = Vec::from_iter(files.iter().filter_map(code_of));
@@ -40,9 +47,15 @@ impl Named {
         // A script may put its own folder before a name.
         let readings = |word| [Some(word), <[u8]>::strip_prefix(word, b"/")].into_iter().flatten().map(path);
         let in_folders = |name| folders.into_iter().flatten().map(move |folder| folder.join(name));
+        let is_a_pattern = |word: &&str| word.contains("*.") && !word.contains(['/', '$']);
+        let patterns =
+            words.iter().flat_map(|word| str::from_utf8(word)).filter(is_a_pattern).map(String::from).collect();
         let wrapped =
             BTreeSet::from_iter(words.into_iter().flat_map(readings).flat_map(in_folders).filter(is_a_program));
-        code.extend(wrapped.iter().filter_map(code_of));
+        let libraries = BTreeSet::from_iter(files.first().into_iter().chain(&wrapped).flat_map(|it| libraries_of(it)));
+        // One with a version in its name is installed, and names variables of its own, such as those of MPI.
+        let own = libraries.iter().filter(|it| it.extension().is_some_and(|ending| ending == "so"));
+        code.extend(wrapped.iter().chain(own).filter_map(code_of));
 
         let is_named = |name: &String| code.iter().any(|it| it.seems_to_read(name));
         let variables = BTreeSet::from_iter(set_variables().filter(is_named));
@@ -50,8 +63,42 @@ impl Named {
         let more =
             Vec::from_iter(values.map(|it| it.into_encoded_bytes()).chain(files.iter().filter_map(|it| settings(it))));
         let texts = code.iter().flat_map(Code::texts).chain(&more);
-        Self { places: texts.flat_map(|text| places_in(text, working_folder)).take(PLACES_MAX).collect(), variables }
+        let mut places = BTreeSet::from_iter(texts.flat_map(|text| places_in(text, working_folder)).take(PLACES_MAX));
+        places.extend(subfolders(&places, code.iter().flat_map(Code::sources)).into_iter().chain(libraries));
+        Self { places, variables, patterns, is_a_script: files.first().is_some_and(|it| is_python(it)) }
     }
+}
+
+/// The shared libraries that an executable is linked to, but for the system's.
+fn libraries_of(program: &Path) -> Vec<PathBuf> {
+    let mut magic = [0; 4];
+    if File::open(program).and_then(|mut it| it.read_exact(&mut magic)).is_err() || magic != *b"\x7fELF" {
+        return Vec::new();
+    }
+    let listed = Command::new("ldd").arg(program).stdin(Stdio::null()).output().map(|it| it.stdout).unwrap_or_default();
+    let library = |line: &str| {
+        let (name, _address) = line.rsplit_once(" (")?;
+        std::path::absolute(name.rsplit("=> ").next()?.trim()).ok()
+    };
+    String::from_utf8_lossy(&listed)
+        .lines()
+        .filter_map(library)
+        .filter(|it| it.is_file() && !is_the_systems(it))
+        .collect()
+}
+
+/// The folders below some places whose names stand in the `sources` too, as in `DATA / "terrain"`.
+fn subfolders<'a>(places: &BTreeSet<PathBuf>, sources: impl Iterator<Item = &'a Vec<u8>>) -> Vec<PathBuf> {
+    let names = HashSet::<_>::from_iter(sources.flat_map(|text| words(text)).flat_map(|word| path(word).iter()));
+    let is_named =
+        |entry: &DirEntry| names.contains(&*entry.file_name()) && entry.file_type().is_ok_and(|it| it.is_dir());
+    let (mut unseen, mut found) = (Vec::from_iter(places.iter().cloned()), Vec::new());
+    while let Some(place) = unseen.pop().filter(|_| !names.is_empty() && found.len() < PLACES_MAX) {
+        let inside = Vec::from_iter(fs::read_dir(place).into_iter().flatten().flatten().filter(is_named));
+        found.extend(inside.iter().map(DirEntry::path));
+        unseen.extend(inside.iter().map(DirEntry::path));
+    }
+    found
 }
 
 #[expect(clippy::ptr_arg)]

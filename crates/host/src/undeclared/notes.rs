@@ -15,7 +15,8 @@ use super::Surroundings;
 use crate::disk;
 
 /// Stands among the variables if they have all that were set and [named](super::Named). No variable has this name.
-pub(super) const ALL_NAMED: &str = "";
+/// A wider search needs another, or the names that only it finds would seem to have been set since an older save.
+pub(super) const ALL_NAMED: &str = "=2";
 
 /// What a process has done to a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

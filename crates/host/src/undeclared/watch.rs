@@ -2,8 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,15 +10,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use ledgerline_core::control::{FileRead, FileVersion};
-use ledgerline_files::{about, hash_file, resolved};
+use ledgerline_files::{hash_file, resolved};
 
 use super::accesses::Accesses;
 use super::folders::{Folders, Surroundings};
 use super::notes::{ALL_NAMED, Act, Look, Note, Notes, Role, hash_of, hash_of_variable};
+use super::told::Told;
 use super::{listings, named};
 use crate::disk;
 
-/// Names the file to which a script adds what it asks for, wherever that lies. `_undeclared.py` has the format.
+/// Names the file to which a script adds what it asks for, wherever that lies.
 const TOLD_ENV: &str = "LEDGERLINE_UNDECLARED_1";
 const PAUSE: Duration = Duration::from_millis(20);
 /// GDAL and NetCDF look at an old output just before they replace it. No person edits a file so soon after its first reading.
@@ -38,10 +38,8 @@ struct Watcher {
     around: Surroundings,
     folders: Folders,
     accesses: Accesses,
-    told: File,
+    told: Told,
     told_path: PathBuf,
-    /// The start of a record that has not all arrived.
-    unread: Vec<u8>,
     /// When the watch began, as a file's time.
     began: (i64, i64),
     now: Notes,
@@ -53,6 +51,8 @@ struct Watcher {
     reopened: HashMap<OsString, (Instant, Option<Look>)>,
     /// Those that count only since they were opened for update and closed.
     only_opened: HashSet<OsString>,
+    /// The files that count only since settings name them.
+    presumed: HashSet<PathBuf>,
     /// Whether a script tells what it opens.
     has_script: bool,
     hashed_bytes: u64,
@@ -69,11 +69,15 @@ impl Watch {
     /// Goes on with the notes in `store`, if they are kept in a file. It must begin before any node does.
     pub fn begin(around: Surroundings, store: Option<PathBuf>, scratch: &Path) -> io::Result<Self> {
         let told_path = scratch.join("undeclared");
-        let told = File::create(&told_path).and_then(|_| File::open(&told_path)).map_err(about(&told_path))?;
+        let told = Told::create(&told_path)?;
         let stored = store.as_ref().map(|store| Notes::load(store, &around)).transpose()?.unwrap_or_default();
         let mut now = Notes { working_folder: around.working_folder.clone().into(), ..stored.clone() };
         let named = around.named.variables.iter().map(String::as_str).filter(|name| (around.is_a_setting)(name));
         now.variables.extend(named.chain([ALL_NAMED]).map(|name| (name.into(), hash_of_variable(name))));
+        for pattern in &around.named.patterns {
+            let look = Some(Look::Listed(listings::names_in(&around.working_folder.join(pattern))));
+            now.files.entry(pattern.into()).or_insert(Note { role: Role::Input, look });
+        }
         let watch = Self(Arc::new(Mutex::new(Watcher {
             folders: Folders::watch(&around),
             accesses: store
@@ -85,11 +89,11 @@ impl Watch {
             around,
             told,
             told_path,
-            unread: Vec::new(),
             unseen: Vec::new(),
             first_reads: HashMap::new(),
             reopened: HashMap::new(),
             only_opened: HashSet::new(),
+            presumed: HashSet::new(),
             has_script: false,
             hashed_bytes: 0,
             own_reads: HashSet::new(),
@@ -136,6 +140,7 @@ impl Watch {
             Some(FileRead { path: watcher.around.working_folder.join(name).to_string_lossy().into(), version })
         };
         let mut files = Vec::from_iter(watcher.now.files.iter().filter_map(read));
+        files.splice(..0, watcher.now.kinds_read_whole(&watcher.around));
         files.sort_by_key(|file| file.version == FileVersion::Any);
         files.truncate(FileRead::MOST);
         files
@@ -186,15 +191,11 @@ impl Watcher {
 
     fn catch_up(&mut self) {
         // Whatever a script did before it told of something is then in the kernel's queue.
-        _ = self.told.read_to_end(&mut self.unread);
+        let records = self.told.take();
         self.accesses.hear();
-        self.has_script |= !self.unread.is_empty();
+        self.has_script |= !records.is_empty();
         self.hear_folders();
-        let whole = self.unread.iter().rposition(|&byte| byte == 0).map_or(0, |last| last + 1);
-        let records = Vec::from_iter(self.unread.drain(..whole));
-        for (&kind, name) in records.split(|&byte| byte == 0).filter_map(<[u8]>::split_first) {
-            self.hear_script(kind, OsStr::from_bytes(name));
-        }
+        records.into_iter().for_each(|(kind, name)| self.hear_script(kind, &name));
         // The second round is for what files of settings name.
         for _ in 0..2 {
             std::mem::take(&mut self.unseen).into_iter().for_each(|name| self.look_at(&name));
@@ -203,8 +204,14 @@ impl Watcher {
 
     fn hear_folders(&mut self) {
         for (file, act) in self.folders.acts() {
-            // A script tells of its own listings.
-            if !(act == Act::Read && self.own_reads.remove(&file) || act == Act::List && self.has_script) {
+            let is_the_programs = match act {
+                Act::Read if self.own_reads.remove(&file) => false,
+                // A script tells of its own listings, but not of what its libraries read.
+                Act::List => !self.has_script,
+                Act::Open | Act::Read => !(self.around.named.is_a_script && self.told.is_anothers(&file)),
+                _ => true,
+            };
+            if is_the_programs {
                 self.note(&file, act);
             }
         }
@@ -222,6 +229,13 @@ impl Watcher {
         if kind == b'l' && file.is_dir() {
             return self.note(&file, Act::List);
         }
+        if kind == b'a' {
+            // Elsewhere nobody would hear a library of the script make it.
+            if self.folders.has(&file) && !file.exists() {
+                self.note(&file, Act::Read);
+            }
+            return;
+        }
         // A library or a child may have written it, which the script doesn't know.
         let is_written = kind == b'w' || changed(&file) > Some(self.began);
         // The kernel tells of a write only once the script's buffer is flushed.
@@ -230,6 +244,9 @@ impl Watcher {
         if is_unflushed || is_written && !self.folders.has(&file) {
             self.note(&file, Act::Write);
         } else if kind == b'r' {
+            if self.presumed.remove(&file) && role == Some(Role::MadeAndRead) {
+                self.now.files.entry(self.around.name_of(&file)).and_modify(|note| note.role = Role::Input);
+            }
             self.note(&file, Act::Read);
             if file != name {
                 self.folders.links.entry(name.into()).or_insert(file);
@@ -325,8 +342,7 @@ impl Watcher {
                 .map_or_else(|| self.accesses.unheard(&file, || hash_file(&file)), |text| Ok(blake3::hash(text).into()))
         {
             (note.look, self.hashed_bytes) = (Some(Look::Hashed(hash)), self.hashed_bytes + bytes);
-            let settings =
-                text.filter(|text| note.role != Role::MadeAndRead && !self.has_script && text.contains(&b'/'));
+            let settings = text.filter(|text| note.role != Role::MadeAndRead && text.contains(&b'/'));
             self.own_reads.insert(file);
             self.hear_folders();
             settings.inspect(|text| self.follow(text));
@@ -339,7 +355,10 @@ impl Watcher {
             let file = resolved(&place);
             if self.folders.add_named(&place, &self.around) && file.is_file() && changed(&file) < Some(self.began) {
                 let name = self.around.name_of(&file);
-                self.now.files.entry(name.clone()).or_insert(Note { role: Role::MadeAndRead, look: None });
+                self.now.files.entry(name.clone()).or_insert_with(|| {
+                    self.presumed.insert(file);
+                    Note { role: Role::MadeAndRead, look: None }
+                });
                 self.unseen.push(name);
             }
         }

@@ -1,0 +1,165 @@
+"""What a script reads without Python's `open`, and what other runs read beside it."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import COMMAND, PATIENCE, started
+from test_requirements import until
+from test_undeclared import RUN, SCRIPT, kill_after_a_save, killed, work
+
+__all__ = ["work"]
+
+AS_A_LIBRARY = "import ctypes\ndef read(path): os.close(ctypes.CDLL(None).open(os.fsencode(path), os.O_RDONLY))\n"
+
+
+def is_refused_for(scene, name):
+    return f"{name}. Undo the change" in scene.command(*RUN, "model.py", code=2)
+
+
+def test_a_faraway_file_counts_that_its_settings_name_for_a_library(scene):
+    Path("settings").write_text(str(Path("../data/rate").resolve()))
+    killed(scene, AS_A_LIBRARY + "read(Path('settings').read_text())")
+    Path("../data/rate").write_text("2")
+    assert is_refused_for(scene, "data/rate")
+
+
+def test_such_a_file_that_python_reads_too_counts_if_it_is_edited_during_the_run(scene):
+    Path("settings").write_text(str(Path("../data/rate").resolve()))
+    prelude = "rate = Path(Path('settings').read_text())\ntime.sleep(0.3)\nrate.read_text()"
+    killed(scene, prelude, meanwhile=lambda: Path("../data/rate").write_text("2"))
+    assert is_refused_for(scene, "data/rate")
+
+
+def test_a_faraway_output_that_its_settings_name_stops_no_resume(scene):
+    Path("settings").write_text(str(Path("../data/rate").resolve()))
+    prelude = "log = Path(Path('settings').read_text())\ntime.sleep(0.3)\nlog.write_text(str(os.getpid()))"
+    killed(scene, prelude, times=2)
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
+def test_a_library_is_heard_in_a_faraway_subfolder_whose_name_the_script_joins_on(scene):
+    Path("../data/terrain/fine").mkdir(parents=True)
+    Path("../data/terrain/fine/dem").write_text("1")
+    killed(scene, f"{AS_A_LIBRARY}read(Path({str(Path('../data').resolve())!r}) / 'terrain' / 'fine/dem')")
+    Path("../data/terrain/fine/dem").write_text("2")
+    assert is_refused_for(scene, "fine/dem")
+
+
+def test_a_library_counts_that_ctypes_has_loaded(scene):
+    def build(rate):
+        words = "cc", "-shared", "-xc", "-", "-o", "../data/rate.so"
+        subprocess.run(words, input=f"int rate() {{ return {rate}; }}", text=True, check=True)
+
+    build(1)
+    killed(scene, "import ctypes\nctypes.CDLL(Path.cwd().parent / 'data/rate.so')")
+    build(2)
+    assert is_refused_for(scene, "rate.so")
+
+
+@pytest.mark.parametrize("test", ["os.path.exists('override')", "Path('override').is_file()"])
+def test_a_file_counts_that_the_script_has_found_absent(scene, test):
+    killed(scene, test)
+    Path("override").write_text("2")
+    assert is_refused_for(scene, "override")
+
+
+MAKES_WHAT_IS_ABSENT = """
+import pickle, shutil
+for folder in "plots", "../data/plots", "scratch":
+    if not os.path.exists(folder):
+        os.makedirs(folder, exist_ok=True)
+absent = [name for name in ("cache", "childs", "../data/cache", "scratch/a") if not Path(name).exists()]
+time.sleep(0.3)
+subprocess.run(["touch", "lock", *absent], check=True)
+shutil.copy2("cache", "copy")
+shutil.rmtree("scratch")
+class Files:
+    stat = pickle.loads(pickle.dumps(os.stat))
+Files().stat("cache", follow_symlinks=False)
+"""
+
+
+def test_what_it_makes_after_it_has_found_it_absent_stops_no_resume(scene):
+    killed(scene, MAKES_WHAT_IS_ABSENT, times=2)
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
+@pytest.mark.parametrize(
+    ("line", "code"),
+    [("os.environ['RAIN_RATE']", 2), ('os.getenv("RAIN_RATE", 1)', 2), ("os.environ['RAIN_RATE'] = '3'", 0)],
+)
+def test_a_variable_counts_that_is_read_above_the_import(scene, monkeypatch, line, code):
+    script = Path(scene.script(SCRIPT.format(prelude="")))
+    script.write_text(f"import os\n{line}\n{script.read_text()}")
+    kill_after_a_save(lambda: None)
+    Path("brake").rmdir()
+    monkeypatch.setenv("RAIN_RATE", "2")
+    assert ("--no-env RAIN_RATE" in scene.command(*RUN, "model.py", code=code)) == bool(code)
+
+
+@pytest.fixture
+def submit(scene, monkeypatch):
+    """Submits a script with this prelude to a cluster. `DATA` is a folder that all machines have."""
+    up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 2, "--memory", "1GiB", "--silence", PATIENCE
+
+    def submit(prelude, *arguments):
+        text = SCRIPT.format(prelude=f"import sys\nDATA = Path({str(Path('../data').resolve())!r})\n{prelude}")
+        script = scene.script(text.replace('"brake"', repr(str(Path("brake").resolve()))))
+        scene.command("submit", "--nodes", 2, "--save-every", 0.1, script, *arguments)
+
+    with started(*up) as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        yield submit
+
+
+def save_more(run):
+    """Waits for a save that has begun after this call."""
+    seen = set()
+
+    def has_saved_twice():
+        view = json.loads(subprocess.check_output([COMMAND, "ps", str(run), "--json"]))
+        assert view["error"] is None
+        seen.add(view["tasks_saved"])
+        return len(seen - {0}) > 2
+
+    until(has_saved_twice)
+
+
+def test_another_runs_changed_file_fails_no_resumed_script(scene, submit):
+    for case in "ab":
+        Path(f"../data/{case}.txt").write_text("1")
+    prelude = "(DATA / f'{sys.argv[1]}.txt').read_text()"
+    for run, case in enumerate("ab", 1):
+        submit(prelude, case)
+        save_more(run)
+    save_more(1)
+    scene.command("cancel", 1, 2)
+    Path("../data/b.txt").write_text("2")
+    scene.command("resume", 1)
+    save_more(1)
+    submit(prelude, "b")
+    for run in 3, 1:
+        save_more(run)
+    scene.command("cancel", 1)
+    Path("../data/a.txt").write_text("2")
+    Path("brake").rmdir()
+    assert f"was read: {Path('../data/a.txt').resolve()}. " in scene.command("resume", 1, "--wait", code=1)
+
+
+def test_a_resume_on_a_cluster_sees_a_new_file_of_the_kind_that_was_read(scene, submit):
+    Path("../data/a.csv").write_text("1")
+    submit("for file in DATA.glob('*.csv'): file.read_text()")
+    save_more(1)
+    scene.command("cancel", 1)
+    Path("../data/notes.txt").write_text("1")
+    scene.command("resume", 1)
+    save_more(1)
+    scene.command("cancel", 1)
+    Path("../data/b.csv").write_text("1")
+    Path("brake").rmdir()
+    pattern = Path("../data/*.csv").resolve()
+    assert f"--output '{pattern}'" in scene.command("resume", 1, "--wait", code=1)
+    scene.command("resume", 1, "--wait", "--output", pattern)
