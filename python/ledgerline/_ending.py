@@ -2,21 +2,23 @@
 
 import atexit
 import contextlib
+import functools
 import os
 import sys
 import threading
 import types
-from typing import ClassVar, NoReturn
+from collections.abc import Callable
+from typing import Any, ClassVar, NoReturn
 
 from . import _process, _unfinished
-from ._native import Error, Session
+from ._native import Error, Session, leave_on_purpose
 from ._own_files import finish_files
 from ._returning import Frames
 from ._script import outwards
 
 _AFTER_THE_BLOCK = (
-    "the script went on after its flow, since it may open another or had a thread or a transaction to finish, and "
-    "failed. The results don't exist yet"
+    "the script went on after its flow, to clean up or since it may open another, and failed. "
+    "The results don't exist yet"
 )
 # How long threads and processes get to end, once the lines that might stop them have been skipped.
 _PATIENCE_S = 60.0
@@ -31,7 +33,7 @@ class Script:
     def __init__(self, session: Session, frame: types.FrameType, stop: bool) -> None:
         self._session, self._pid = session, os.getpid()
         # Sequentially the command sees the exit code, and a debugger may be tracing.
-        self._frames = Frames(list(outwards(frame)) if stop or _process.ON_NODE else [], stop)
+        self._frames = Frames(list(outwards(frame)) if stop or _process.ON_NODE else [], stop, self._refuse)
         self._timer = threading.Timer(_PATIENCE_S, self._give_up)
         self._timer.daemon = True
         Script._ending[self._pid] = self
@@ -46,7 +48,7 @@ class Script:
         failure = f"{_AFTER_THE_BLOCK}\n{_process.describe(uncaught)}" if uncaught else _failure_of(code)
         if failure:
             self._finish(failure) if _process.ON_NODE else self._close(failure)
-        elif self._frames.has_left_work:
+        elif self._frames.has_stopped:
             self._timer.start()
 
     def _finish(self, failure: str | None = None) -> None:
@@ -67,12 +69,14 @@ class Script:
 
     def _give_up(self) -> None:
         if names := ", ".join(f"`{it.name}`" for it in _unfinished.workers()):
-            failure = (
+            self._refuse(
                 f"the script has ended with its flow, while {names} goes on and on. "
-                "Stop and join that right after the flow's block, and load the results in another script"
+                "Stop and join that right after the flow's block, or in a `finally`"
             )
-            self._close(failure)
-            _fail(failure)
+
+    def _refuse(self, failure: str) -> NoReturn:
+        self._close(failure)
+        _fail(failure)
 
     def _close(self, failure: str | None) -> None:
         """A node never returns from this."""
@@ -98,5 +102,19 @@ def _close_and_exit(status: int) -> NoReturn:
     _exit_at_once(status)
 
 
+def _on_purpose(leave: Callable[..., NoReturn]) -> Any:
+    """Wraps a way to end that runs no exit handler. To a sequential run's command, it would look like a kill."""
+
+    @functools.wraps(leave)
+    def tell_and_leave(*args: Any, **keywords: Any) -> NoReturn:
+        if leave is not _exit_at_once or 0 in (*args, *keywords.values()):
+            leave_on_purpose()
+        leave(*args, **keywords)
+
+    return tell_and_leave
+
+
 if _process.ON_NODE:
     os._exit = _close_and_exit
+elif _process.LAUNCHED:
+    os._exit, os.execv, os.execve = _on_purpose(os._exit), _on_purpose(os.execv), _on_purpose(os.execve)
