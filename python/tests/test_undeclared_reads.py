@@ -99,6 +99,29 @@ def test_a_variable_counts_that_is_read_above_the_import(scene, monkeypatch, lin
     assert ("--no-env RAIN_RATE" in scene.command(*RUN, "model.py", code=code)) == bool(code)
 
 
+@pytest.mark.parametrize(("changed", "code"), [("b.txt", 0), ("a.txt", 2)])
+def test_a_file_that_only_another_run_of_the_script_has_read_stops_no_resume(scene, changed, code):
+    for name in "a.txt", "b.txt":
+        Path(name).write_text("1")
+
+    def saves(out):
+        asked = subprocess.run([COMMAND, "status", "--json", "--state", out], capture_output=True)
+        return json.loads(asked.stdout)["tasks_saved"] if asked.returncode == 0 else 0
+
+    def run_beside():
+        with subprocess.Popen([COMMAND, *RUN[:-2], "../other", "model.py", "b"]) as other:
+            try:
+                until(lambda: saves("../other"))
+                seen = set()
+                until(lambda: seen.add(saves("out")) or len(seen) > 2)
+            finally:
+                other.kill()
+
+    killed(scene, "import sys\nPath([*sys.argv[1:], 'a'][0] + '.txt').read_text()", meanwhile=run_beside)
+    Path(changed).write_text("2")
+    scene.command(*RUN, "model.py", code=code)
+
+
 @pytest.fixture
 def submit(scene, monkeypatch):
     """Submits a script with this prelude to a cluster. `DATA` is a folder that all machines have."""

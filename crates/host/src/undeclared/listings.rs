@@ -70,7 +70,9 @@ impl Notes {
             }
         }
         let is_input = |file: PathBuf| self.files.get(&around.name_of(&file)).is_some_and(|it| it.role == Role::Input);
-        kinds.retain(|kind, names| names.iter().all(|name| is_input(kind.with_file_name(name))));
+        kinds.retain(|kind, names| {
+            !around.is_output(kind) && names.iter().all(|name| is_input(kind.with_file_name(name)))
+        });
         let read = |(kind, names): (PathBuf, _)| FileRead {
             path: kind.to_string_lossy().into(),
             version: FileVersion::Contents(hash_of(&names)),

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
 
-use ledgerline_files::resolved;
+use ledgerline_files::{hash_file, resolved};
 
 use crate::{Code, is_python, set_variables};
 
@@ -32,8 +32,8 @@ pub struct Named {
     pub(super) variables: BTreeSet<String>,
     /// The wrappers' patterns for files in the working folder, such as `*.csv`.
     pub(super) patterns: BTreeSet<String>,
-    /// Whether the program is a Python script.
-    pub(super) is_a_script: bool,
+    /// The program's hash, if it is a Python script.
+    pub(super) script: Option<[u8; 32]>,
 }
 
 impl Named {
@@ -65,7 +65,8 @@ impl Named {
         let texts = code.iter().flat_map(Code::texts).chain(&more);
         let mut places = BTreeSet::from_iter(texts.flat_map(|text| places_in(text, working_folder)).take(PLACES_MAX));
         places.extend(subfolders(&places, code.iter().flat_map(Code::sources)).into_iter().chain(libraries));
-        Self { places, variables, patterns, is_a_script: files.first().is_some_and(|it| is_python(it)) }
+        let script = files.first().filter(|it| is_python(it)).and_then(|it| hash_file(it).ok());
+        Self { places, variables, patterns, script }
     }
 }
 

@@ -15,12 +15,10 @@ use ledgerline_files::{hash_file, resolved};
 use super::accesses::Accesses;
 use super::folders::{Folders, Surroundings};
 use super::notes::{ALL_NAMED, Act, Look, Note, Notes, Role, hash_of, hash_of_variable};
-use super::told::Told;
+use super::told::{TOLD_ENV, Told};
 use super::{listings, named};
 use crate::disk;
 
-/// Names the file to which a script adds what it asks for, wherever that lies.
-const TOLD_ENV: &str = "LEDGERLINE_UNDECLARED_1";
 const PAUSE: Duration = Duration::from_millis(20);
 /// GDAL and NetCDF look at an old output just before they replace it. No person edits a file so soon after its first reading.
 const GLANCE: Duration = Duration::from_secs(1);
@@ -39,7 +37,6 @@ struct Watcher {
     folders: Folders,
     accesses: Accesses,
     told: Told,
-    told_path: PathBuf,
     /// When the watch began, as a file's time.
     began: (i64, i64),
     now: Notes,
@@ -68,8 +65,7 @@ struct Watcher {
 impl Watch {
     /// Goes on with the notes in `store`, if they are kept in a file. It must begin before any node does.
     pub fn begin(around: Surroundings, store: Option<PathBuf>, scratch: &Path) -> io::Result<Self> {
-        let told_path = scratch.join("undeclared");
-        let told = Told::create(&told_path)?;
+        let told = Told::create(scratch, around.named.script)?;
         let stored = store.as_ref().map(|store| Notes::load(store, &around)).transpose()?.unwrap_or_default();
         let mut now = Notes { working_folder: around.working_folder.clone().into(), ..stored.clone() };
         let named = around.named.variables.iter().map(String::as_str).filter(|name| (around.is_a_setting)(name));
@@ -84,11 +80,10 @@ impl Watch {
                 .as_ref()
                 .map(|_| Accesses::in_folders(around.folders.iter().chain([&around.working_folder])))
                 .unwrap_or_default(),
-            began: changed(&told_path).unwrap_or_default(),
+            began: changed(&told.path).unwrap_or_default(),
             now,
             around,
             told,
-            told_path,
             unseen: Vec::new(),
             first_reads: HashMap::new(),
             reopened: HashMap::new(),
@@ -117,7 +112,7 @@ impl Watch {
 
     /// What the nodes need in their environment.
     pub fn variable(&self) -> (OsString, OsString) {
-        (TOLD_ENV.into(), self.lock().told_path.clone().into())
+        (TOLD_ENV.into(), self.lock().told.path.clone().into())
     }
 
     /// Makes the notes durable, which they must be before the record names a new save. It blocks.
@@ -203,12 +198,16 @@ impl Watcher {
     }
 
     fn hear_folders(&mut self) {
-        for (file, act) in self.folders.acts() {
+        let acts = self.folders.acts();
+        let is_new = |file: &PathBuf| !self.now.files.contains_key(&self.around.name_of(file));
+        let opened = acts.iter().filter(|(file, act)| matches!(act, Act::Open | Act::Read) && is_new(file));
+        let of_other_runs = self.told.of_other_runs(opened.map(|(file, _)| file.clone()).collect());
+        for (file, act) in acts {
             let is_the_programs = match act {
                 Act::Read if self.own_reads.remove(&file) => false,
                 // A script tells of its own listings, but not of what its libraries read.
                 Act::List => !self.has_script,
-                Act::Open | Act::Read => !(self.around.named.is_a_script && self.told.is_anothers(&file)),
+                Act::Open | Act::Read => !of_other_runs.contains(&file),
                 _ => true,
             };
             if is_the_programs {
