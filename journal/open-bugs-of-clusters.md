@@ -15,5 +15,4 @@ The model that made those fixes found these. For each, an existing story demands
 
 No fix was tried, and none has a test. The causes come from reading.
 
-- **Another run's file fails a resumed script.** This is new in 0.6.1. A script reads `/cases/NAME.txt`, and a second run reads its own corrected file there. The agent watches the folder that the script names,
   and `hear_folders` (`host/src/undeclared/watch.rs`) counts any process's reads, although a script tells of its own.

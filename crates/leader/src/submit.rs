@@ -16,7 +16,7 @@ use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 use super::copying::Uncopied;
 use super::files::{AT_ONCE, COPIES, Pinned, machines_with_cores};
 use super::token::Job;
-use super::{Leader, Live, drain, store};
+use super::{Leader, Live, drain, sizes, store};
 
 const TEXT_BYTES: usize = 200;
 /// The most runs that one owner may have in the queue. The registry holds them all in memory.
@@ -52,7 +52,8 @@ impl Leader {
             ));
         }
         let sources = submission.sources.clone();
-        let application = submission.store.clone().map(|storing| self.application(storing, owner, &token));
+        let is_flood = submission.package.is_built_in("flood");
+        let application = submission.store.clone().map(|storing| self.application(storing, is_flood, owner, &token));
         let mut run = self.with(|live, registry| admit(live, registry, owner, submission))?;
         if let Some(application) = &application
             && let Err(error) = application.check(&run.spec.options).await
@@ -159,6 +160,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
     }
     let (copies, saves) = (usize::from(options.copies), options.save_every != SaveEvery::Never);
     let machines = if saves { machines_with_cores(registry) } else { registry.members().count() };
+    let machines = machines + sizes::awaited(registry).len();
     if copies > machines.max(COPIES) {
         return Err(format!("--copies {copies} needs as many machines with cores, and the cluster has {machines}"));
     }
