@@ -12,6 +12,7 @@ use ledgerline_core::control::Settings;
 use ledgerline_queue::{Demand, Open, Room};
 use ledgerline_registry::{Registry, Run, Spec};
 
+use super::files::machines_with_cores;
 use super::runner::machines_needed;
 use super::{Live, schedule};
 
@@ -33,10 +34,9 @@ pub struct Machines {
     pub is_settled: bool,
 }
 
-/// The reclaimed machines that were forgotten, while their pool is empty. Beside others they may have been replaced.
+/// The reclaimed machines that were forgotten, while no other has cores. Beside others they may have been replaced.
 pub fn awaited(registry: &Registry) -> Room {
-    let has_pool = registry.members().any(|(_, it)| it.profile.no_vote && it.profile.size.cores > 0);
-    if has_pool { Room::new() } else { registry.forgotten_sizes.clone() }
+    if machines_with_cores(registry) > 0 { Room::new() } else { registry.forgotten_sizes.clone() }
 }
 
 impl Live {

@@ -240,3 +240,18 @@ fn a_pool_of_three_that_is_empty_for_now_takes_a_run_with_three_copies() {
     (3..6).for_each(|machine| cluster.restart(machine));
     cluster.ask("ana", "wait 1 --out out").exact(&list);
 }
+
+#[test]
+fn a_forgotten_machine_lowers_no_runs_memory() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 3, "--forget-after 0.5");
+    cluster.machines[..2].iter_mut().for_each(|it| it.command.extend(["--cores=1".into(), "--memory=1GiB".into()]));
+    cluster.machines[2].command.extend(["--no-vote", "--cores=1", "--memory=8MiB"].map(Into::into));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(2);
+    give_notice(&cluster, &[2]);
+    let listed = || cluster.json("ana", "cluster status --json")["machines"].as_array().unwrap().len();
+    wait_for("it to be forgotten", || (listed() == 2).then_some(()));
+    let list = List::ring(2, 16 << 20, 1);
+    cluster.ask("ana", &format!("submit --nodes 1 --out out {}", scene.tasks(&list))).complete();
+}
