@@ -240,6 +240,30 @@ fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
 }
 
 #[test]
+fn a_resume_sees_a_new_file_that_a_wrappers_pattern_would_find_in_the_working_folder() {
+    let (before, prelude) = ("echo 1 | tee rain-a.csv a.nml a.tmp", "cat rain*.csv a.nml; rm -f *.tmp");
+    resumed([before, prelude, "", "echo 2 >rain-b.csv"]).1.says(2, &["was read: rain-b.csv. "]);
+    went_on(resumed([before, prelude, "", "echo 2 | tee b.csv b.nml b.tmp"]).1);
+}
+
+/// Makes `./tool`, which calls a function of `libphys.so` in the folder `lib`.
+fn linked(lib: &str, body: &str) -> String {
+    format!(
+        "echo 'char *getenv(const char *); int rate() {{ return {body}; }}' | cc -shared -fPIC -x c -o {lib}/libphys.so -
+         test -f tool || echo 'int rate(); int main() {{ rate(); }}' | cc -x c -o tool - -L{lib} -lphys -Wl,-rpath,{lib}"
+    )
+}
+
+#[test]
+fn a_resume_sees_a_faraway_library_of_an_executable_and_a_variable_that_stands_only_there() {
+    let far = Scene::new();
+    let lib = far.path("").display().to_string();
+    resumed([&linked(&lib, "1"), "./tool", "", &linked(&lib, "2")]).1.says(2, &["libphys.so. "]);
+    went_on(resumed([&linked(&lib, "1"), "./tool", "", &linked(&lib, "1")]).1);
+    resumed_with_a_variable(&linked(&lib, r#"!getenv("RAIN_RATE")"#), "./tool").says(2, &["--no-env RAIN_RATE"]);
+}
+
+#[test]
 fn a_resume_sees_an_edit_of_a_file_that_the_program_holds_open() {
     resumed(["", "exec 7<>rate", "echo 2 >rate", ""]).1.says(2, &["was read: rate. "]);
 }
@@ -259,7 +283,6 @@ fn known_issue_a_resume_sees_every_change_of_what_a_program_has_not_declared() {
     let (read_far, edit_far) = (format!("cat $(echo {} | tr @ /)", far.replace('/', "@")), format!("echo 2 >{far}"));
     let ends = [
         resumed(["", &read_far, "", &edit_far]).1,
-        resumed(["echo 1 >a.csv", "cat *.csv", "", "echo 2 >b.csv"]).1,
         resumed_after_a_pause("echo $(($(cat rate) + 1)) >new; mv new rate"),
     ];
     assert!(ends.iter().any(|ended| ended.code == Some(2)), "known issue: the run went on");
@@ -520,15 +543,49 @@ fn a_killed_verify_leaves_a_copy_of_the_runs_output() {
     shell(&scene, "cmp before $(find tmp -name log) </dev/null");
 }
 
+/// Verifies a run that writes `work/log`, and does `more`. Meanwhile another process writes to the `others` there.
+/// Says whether those writes have lasted.
+fn verify_keeps_what_others_write(output: &str, more: &str, others: &str) -> bool {
+    let gates = with_files(&[]);
+    let [gate, waits] = ["gate", "waits"].map(|name| gates.path(name));
+    let hold = format!("while test -d {}; do mkdir -p {}; sleep 0.1; done", gate.display(), waits.display());
+    let files = ["work/b/map", "work/b/report.json", "work/notes", "work/summary-b"];
+    let scene = quick(&format!("set -e; echo $$ >work/log; {more}; {hold}"), &files);
+    shell(&scene, "touch -d yesterday work/notes");
+    scene.run("--sequential", &format!("--output {output} ./model")).complete();
+    // So the other run's summary dates from this run's time.
+    shell(&scene, "touch -r work/log work/summary-b");
+    let log = fs::read(scene.path("work/log")).unwrap();
+    fs::create_dir(&gate).unwrap();
+    let verify = Run::start(&scene, scene.command(&format!("verify --output {output} out ./model")));
+    support::wait_for("the program", || waits.exists().then_some(()));
+    shell(&scene, &format!("cd work; echo 2 | tee {others}"));
+    fs::remove_dir(&gate).unwrap();
+    verify.wait().says(0, &[]);
+    assert_eq!(fs::read(scene.path("work/log")).unwrap(), log);
+    others.split(' ').all(|file| fs::read(scene.path("work").join(file)).unwrap() == b"2\n")
+}
+
+/// A hard link can't lead into an overlay.
+const LINKS_IN: &str = "ln -f model work/model";
+
 #[test]
 fn verify_puts_nothing_back_over_another_runs_results_or_an_old_file_in_an_output_folder() {
-    let scene = quick(
-        "test ! -d meanwhile || echo 2 | tee work/b/map work/notes",
-        &["work/b/map", "work/b/report.json", "work/notes"],
-    );
-    shell(&scene, "touch -d yesterday work/notes");
-    scene.run("--sequential", "--output work ./model").complete();
-    shell(&scene, "mkdir meanwhile");
-    scene.ledgerline("verify --output work out ./model").says(0, &[]);
-    shell(&scene, "grep -q 2 work/b/map; grep -q 2 work/notes");
+    for more in ["true", LINKS_IN] {
+        assert!(verify_keeps_what_others_write("work", more, "b/map notes"));
+    }
+}
+
+#[test]
+#[ignore = "needs namespaces"]
+fn verify_leaves_what_another_run_writes_in_a_shared_output_folder() {
+    for output in ["work", ". --output work/b"] {
+        assert!(verify_keeps_what_others_write(output, "echo $$ >work/new; mv work/new work/log", "summary-b"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_verify_leaves_another_runs_file_without_an_overlay() {
+    assert!(verify_keeps_what_others_write("work", LINKS_IN, "summary-b"), "known issue: it was put back");
 }
