@@ -69,17 +69,20 @@ impl Inputs<'_> {
         })?;
         let own = terrain.clone();
         self.requirements.push(Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty });
-        let survey = (!source.declares_gaps).then(|| {
+        let survey = (!self.all_declare_gaps(&keys.files, &pixels)?).then(|| {
+            let mut source = source.clone();
+            source.declares_gaps = false;
             let (own, keys) = (source.clone(), with(value.get_ref(), r#"zeros = "?""#));
-            Undeclared { terrain: terrain.clone(), source: source.clone(), to_m, are_zeros_known: zeros.is_some() }
-                .survey(move |filler| {
+            Undeclared { terrain: terrain.clone(), source, to_m, are_zeros_known: zeros.is_some() }.survey(
+                move |filler| {
                     in_doubt(
                         &own,
                         format!("it has cells of {filler}, to which its other heights do not lead"),
                         filler,
                         &keys,
                     )
-                })
+                },
+            )
         });
         self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
         match keys.cell_m {

@@ -94,6 +94,24 @@ fn zeros_are_ground_unless_the_land_is_cut_off_round_a_clip_or_along_a_tile() {
 }
 
 #[test]
+fn a_tiles_undeclared_zeros_are_refused_though_the_first_tile_declares_its_gaps() {
+    let height = |row: usize, col| if col < 60 { 3.0 + 0.01 * ((row * 7 + col * 3) % 11) as f64 } else { 0.0 };
+    let folder = Folder::new().with("f.asc", grid(40, 80, height));
+    for (eastern, is_refused) in [("", true), ("-a_nodata -9999", false), ("-a_nodata 0", false)] {
+        folder.run(&format!(
+            "mkdir -p tiles && gdal_translate -q -srcwin 0 0 40 40 -a_nodata -9999 f.asc tiles/a.tif \
+             && gdal_translate -q -srcwin 40 0 40 40 {eastern} f.asc tiles/b.tif && gdalbuildvrt -q t.vrt tiles/*.tif"
+        ));
+        for terrain in ["tiles", "t.vrt"] {
+            match folder.scenario_on(terrain, "") {
+                opened if is_refused => assert_refused(opened, "cells of 0"),
+                opened => drop(opened.unwrap()),
+            }
+        }
+    }
+}
+
+#[test]
 fn a_cliff_of_zeros_between_two_bands_of_rows_is_found_before_the_run() {
     let height = |row, col| {
         if row < 64 {

@@ -11,6 +11,7 @@ use toml::{Spanned, Value};
 use super::super::document::beside;
 use super::Inputs;
 use super::listing::Kind;
+use crate::extract::append;
 use crate::raster::{Mosaic, Prepare, Source, open_tile, quoted, vrt};
 use crate::{Grid, Raster, Result, Window};
 
@@ -107,6 +108,21 @@ impl Inputs<'_> {
         self.shared.rasters.insert(name, pixels.clone());
         self.in_one_set(|inputs| read.iter().for_each(|path| inputs.remember(path)));
         Ok((pixels, keys))
+    }
+
+    /// Whether every file of a raster has a way to mark its gaps. `value` names those files.
+    pub fn all_declare_gaps(&mut self, value: &Value, pixels: &Pixels) -> Result<bool> {
+        let mosaic = match pixels {
+            Pixels::Tiles(mosaic) if mosaic.source.declares_gaps => mosaic,
+            _ => return Ok(pixels.source().declares_gaps),
+        };
+        let all = self.extract(format!("all of {value} declare gaps"), |_| {
+            let declares = |path: &Path| Raster::open_with_source(path).map(|(_, source)| source.declares_gaps).ok();
+            let each = ledgerline_files::in_parallel(&mosaic.tiles, |tile| Result::<_>::Ok(declares(&tile.path)))?;
+            // A VRT takes its marker over from any tile that has one. It speaks for them all only if none has.
+            Ok(append(Vec::new(), &!(each.contains(&Some(true)) && each.contains(&Some(false)))))
+        })?;
+        Ok(all.value(0..all.len()))
     }
 
     /// Also returns all the files that make it up.
