@@ -189,3 +189,18 @@ fn the_report_names_the_program_the_inputs_and_the_release_and_verify_holds_the_
         scene.ledgerline("verify out ./model rain.csv").says(1, &["rain.csv is not an input"]);
     }
 }
+
+#[test]
+fn results_stay_that_a_later_run_has_left_in_an_earlier_ensembles_folder() {
+    let scene = Scene::new();
+    let solve = |out: &str, members: &str| {
+        let keys = "terrain = { seed = 1, rows = 24, cols = 24, cell_m = 10 }\nrain_mm_h = 80\nduration_s = 200";
+        std::fs::write(scene.path("storm.toml"), format!("{keys}\n{members}")).unwrap();
+        scene.ledgerline(&format!("run --sequential --out {out} flood storm.toml")).says(0, &[]);
+    };
+    solve("out", "member = [{ name = 'q' }, { name = 'p' }]");
+    solve("out/q", "");
+    let own = scene.files("out/q");
+    solve("out", "member = [{ name = 'r' }]");
+    assert!(scene.files("out/q") == own && !scene.path("out/p").exists());
+}

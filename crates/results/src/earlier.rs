@@ -157,7 +157,15 @@ impl Earlier {
 
     /// Puts the files that `stays` accepts in their places in the output folder, and the others aside.
     pub fn arrange(&self, stays: impl Fn(&str) -> bool + Sync) -> Result<()> {
-        let files = published_files(&self.aside())?;
+        let mut files = published_files(&self.aside())?;
+        // A later run may have had one of their folders as its own `--out`.
+        let is_taken_over = |folder: &Path| {
+            let mark = folder.join(TILES_FILE);
+            self.out.join(&mark).exists() && !files.iter().any(|file| mark == Path::new(file))
+        };
+        let taken_over =
+            Vec::from_iter(folders_of(&files).into_iter().map(PathBuf::from).filter(|it| is_taken_over(it)));
+        files.retain(|file| !taken_over.iter().any(|folder| Path::new(file).starts_with(folder)));
         let moved = in_parallel(&files, |file| {
             let stays = stays(file);
             self.place(file, stays).map(|is_followed| is_followed.then_some(stays))

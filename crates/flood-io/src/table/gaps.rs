@@ -108,7 +108,13 @@ pub(crate) fn meets(points: &[Point], from_s: f64, run: &Run) -> bool {
 /// Whether a continued run lies within the period of a last row of rain, which is wet and began in the first run.
 pub(super) fn is_in_last_period(points: &[Point], run: &Run) -> bool {
     let usual_s = median(points.array_windows().rev().take(NEAR).map(|[a, b]| b.time_s - a.time_s));
-    points.last().is_some_and(|last| !is_nothing(last) && last.time_s >= 0.0 && run.duration_s - last.time_s <= usual_s)
+    let began_before = |last: &Point| (0.0..=run.from_s).contains(&last.time_s);
+    points.last().is_some_and(|last| !is_nothing(last) && began_before(last) && run.duration_s - last.time_s <= usual_s)
+}
+
+/// Whether a run ends within the period of a first total, which is of the time before its row.
+pub(super) fn ends_in_first_period(points: &[Point], run: &Run) -> bool {
+    matches!(points, [first, second, ..] if (0.0..second.time_s - first.time_s).contains(&(first.time_s - run.duration_s)))
 }
 
 /// Whether no more than three frames are missing between a period and the next, which begins at `next_s`.

@@ -141,7 +141,8 @@ impl Reading<'_> {
             && points.is_sorted_by_key(|point| point.time_s)
             && (is_over
                 || !(gaps::meets(&points, run.from_s, run)
-                    || quantity.is_rain() && gaps::is_in_last_period(&points, run)))
+                    || quantity.is_rain() && gaps::is_in_last_period(&points, run)
+                    || matches!(request.totals, Some(Totals::Ending)) && gaps::ends_in_first_period(&points, run)))
         {
             let [first, last] = [0, points.len() - 1].map(|row| time.text(&sheet.rows[row]));
             let fix = match (0.0..=run.from_s).contains(&points[points.len() - 1].time_s) && run.from_s > 0.0 {

@@ -187,6 +187,26 @@ fn a_dated_record_must_tell_of_the_run() {
 }
 
 #[test]
+fn a_record_of_rain_from_after_the_run_is_refused_unless_its_first_total_covers_it() {
+    let rain = from(MAY_10, RAIN);
+    let days = |first: u32, heading: &str, values: [u32; 3]| {
+        (first..)
+            .zip(values)
+            .fold(format!("Date,{heading}\n"), |csv, (day, value)| format!("{csv}2024-05-{day},{value}\n"))
+    };
+    assert_refused(read(&rain, &days(11, "rain_mm_h", [0, 5, 3]), ""), "miss the run");
+    for (first, totals) in [(11, "running"), (11, "starting"), (12, "ending")] {
+        assert_refused(
+            read(&rain, &days(first, "Rain (mm)", [0, 5, 8]), &format!("totals = '{totals}'")),
+            "miss the run",
+        );
+    }
+    for last in [0, 24] {
+        assert_reads(&rain, &days(11, "Rain (mm)", [24, 0, last]), "totals = 'ending'", &[0.0, 1.0, 86_400.0, 0.0]);
+    }
+}
+
+#[test]
 fn dated_pairs_must_meet_the_run() {
     let on = |day: &str, key: &str| {
         Folder::new().scenario(&from(MAY_10, &format!("{key} = [[{day}T00:00:00Z, 5], [{day}T00:30:00Z, 0]]")))
