@@ -194,10 +194,10 @@ fn a_record_of_rain_from_after_the_run_is_refused_unless_its_first_total_covers_
             .zip(values)
             .fold(format!("Date,{heading}\n"), |csv, (day, value)| format!("{csv}2024-05-{day},{value}\n"))
     };
-    assert_refused(read(&rain, &days(11, "rain_mm_h", [0, 5, 3]), ""), "miss the run");
+    assert_refused(read(&rain, days(11, "rain_mm_h", [0, 5, 3]), ""), "miss the run");
     for (first, totals) in [(11, "running"), (11, "starting"), (12, "ending")] {
         assert_refused(
-            read(&rain, &days(first, "Rain (mm)", [0, 5, 8]), &format!("totals = '{totals}'")),
+            read(&rain, days(first, "Rain (mm)", [0, 5, 8]), &format!("totals = '{totals}'")),
             "miss the run",
         );
     }
