@@ -8,7 +8,11 @@ Found by a model testing floods at junctions. A polder flooded behind a sound le
 | a dam that is tied into banks of the terrain | A face on such a bank took it for its own, and cut along it to the far side | The faces at a weir's ends cut nothing while their ground is 0.3 m above the crest |
 | a levee, up to 2.5 m short of a cross dike | A gap moves by up to half a cell, and so does the junction | A gap keeps to the side of each junction that it was drawn on |
 
-Of 500 random spurs that were breached, 94 flooded the polder, and none does now. Of 500 breaches beside a cross dike, 7 did and 3 do. No more are refused than before.
+Of 500 random spurs that were breached, 94 flooded the polder, and none does now. Of 500 breaches beside a cross dike, 7 did. The three that were left were sub-grid, beside a bank of the terrain. No more are refused than before.
+
+A sub-grid cell is as high as any bank in it, so the notch ran on along that other bank. It now ends where the pixels come down to its floor. Of 240 such breaches, 17 leaked and 4 do.
+In those the gap ends within 2.2 m of a cross bank that meets it at a slant. The way square to the levee then runs from one bank into the other with no dip between, and nothing shows where the first ends.
+That is still open: `test_known_issue_a_notch_at_a_slanting_cross_bank_cuts_through_that_too`.
 
 **A wrong turn.** At first the ends of any gap were spared, and not only those of its weir. That would narrow a gap in a bank whose top is uneven.
 

@@ -19,5 +19,6 @@ The manuals jump from the sluice to the drowned law once the tailwater touches t
 | **0.6, as now** | A fifth over the sluice, and up to a quarter under the drowned law. With a tailwater of 1.1 and a depth of 2 openings' heights, the coefficient was 0.68 for 0.8 |
 | 0.5 | It meets the sluice within 2%, but is up to 37% under the drowned law. That only moves the error, and changes a documented law |
 | from 0.5 to 0.8, as the tailwater rises by half the opening's height | The cell below a narrow span is too deep, I believe because its jet has no speed. One span passed 17.0 to 19.4 m³/s, by its angle to the grid |
+| 0.6, rising to the drowned law as the tailwater goes a tenth of the opening's height over the soffit | It meets the drowned law. But 9 of the sweeps of narrow spans, whose flow is free, then miss their law |
 
 The test is `test_known_issue_a_bridge_under_a_great_fall_misses_the_published_laws`.

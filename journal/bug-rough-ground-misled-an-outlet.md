@@ -18,6 +18,11 @@ In a NumPy model on 3,000 random floors, that took the worst twentieth's error i
 | 1.5 | The river runs. Of 40 bumpy valleys it refuses 24 more than the old rule, and 17 of those were within 3 cm. The two worst, 14 and 8 cm off, are still accepted |
 
 Bumps that line up by chance show a wrong slope with little scatter, so the scatter says little of the error. The rule was taken out again, and the bug is open.
-What is left to try is to ask every outlet on an uneven bed for its slope, which would refuse most real rivers.
+
+## Two more
+
+**Asking every outlet on an uneven bed for its slope.** I refused any whose last 24 floors stray over 0.15 m from their line. That refuses both of the test's valleys, but also 34 of 45 fresh clips of three real terrains, where today's rule refuses 10. It was taken out.
+
+**A better estimate.** In NumPy I fitted the slope to every cell of 1,000 of the test's valleys, with the valley's true shape taken off, which is more than any rule can know. The normal depth was still over 2.5% off in 35% of them, and over 5.2% in one of twenty.
 
 **Test:** `test_known_issue_rough_ground_misleads_an_outlet_with_no_slope`.

@@ -23,11 +23,16 @@ Moving the pixels' storage too was not built. It would change the volume that a 
 
 The tables have two more entries, and the scheme is now 8.
 
-## Still open
+## A channel that is shut
 
 A channel that has no cell of its own somewhere has no face to widen there, and is shut. It takes under two cells across.
 An inflow in such a place was poured onto the land. That is now refused, if its water would run eight cells away on the pixels before it came to its cell's (`test_an_inflow_that_would_land_behind_the_wall_of_its_channel_is_refused`).
-Further down, a refusal would need to know where water will run, since every alley between houses on a slope looks alike.
+
+Further down, a refusal needs to know where water will run, since every alley between houses on a slope looks alike. So subgrid/courses.rs follows each inflow downhill through the cells, from pool to pool.
+It refuses a pool that is over 1 m deeper than the pixels would hold (`test_an_inflow_whose_channel_has_no_cell_of_its_own_further_down_is_refused`).
+That also refused 13 of 240 random inflows on four real terrains, all in gorges under cells of over 200 m. So the dam must be a twentieth of a cell's side too, and none of them is refused now. None of those terrains is of a town.
+
+It is still open for water that comes from a level or a lake, which has no one way to follow, and beyond the first 32,768 cells of an inflow's way.
 
 ## Tests
 

@@ -14,4 +14,6 @@ A model testing the fix had test beds refused once they were turned off the grid
 
 **What can't be told.** On cells of 30 m, a gap with a winding rim of 3 m has the very same numbers as a dune coast in a satellite's terrain, which must run. That stays a known issue. So does a clip that keeps two corners of the grid and a long beach. A steep island looks like a clip, and needs the key.
 
+**A last attempt** refused every rough rim that is mostly a step, whatever its shape. That refuses the gap, but also all three coasts that the tests want solved, which 0.6.0 solved. It was taken out.
+
 **Test.** Those in `test_flood_ground.py`, from `test_a_coast_of_cliffs_and_a_beach_is_no_clip` on.

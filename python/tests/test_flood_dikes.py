@@ -4,7 +4,7 @@ from itertools import product
 
 import numpy as np
 import pytest
-from floods import centres, is_refused, on_array
+from floods import centres, is_refused, known_issue, on_array
 
 SHIFTS = np.arange(0.05, 1, 0.2)
 east, north = centres(24, 30, 5)
@@ -231,3 +231,27 @@ def test_a_breach_that_ends_short_of_a_cross_dike_floods_only_its_own_compartmen
         depths = on_array(10 + 0 * x, 4, 100, weir=weirs, level=sea).maps["max_depth"]
         assert depths[(x > x0 + lean * (y - y0) + 4) & (y < y0 + skew * (x - x0) - 4)].max() == 0
         assert depths[0, -1] > 0.1
+
+
+def beyond_a_cross_bank(skew, apart_m, width_m):
+    """The greatest depth beyond a bank that leaves a levee some way south of its breach, in sub-grid cells of 4 m."""
+    x, y = centres(96, 96, 1)
+    north = (y - 48.3 - skew * (x - 40.3)) / np.hypot(1, skew)
+    ground = 10 + 3.0 * ((abs(x - 40.3) < 2.5) | (x > 40.3) & (abs(north) < 2.5))
+    breach = {"time_s": 10, "x": 40.3, "y": 50.8 + apart_m + width_m / 2, "width_m": width_m, "crest_m": 10}
+    levee = {"line": [[40.3, 0], [40.3, 96]], "crest_m": 13.05, "breach": breach}
+    sea = [{"edge": "west", "level_m": [[0, 10], [30, 11.3]]}]
+    depths = on_array(ground, 1, 100, 4, weir=[levee], level=sea).maps["max_depth"]
+    if depths[2, 60] == 0:
+        pytest.fail("the breach is shut")
+    return depths[(x > 50) & (north < -9)].max()
+
+
+@pytest.mark.parametrize(("skew", "apart_m"), [(0, 1), (0.2, 1), (0.4, 1), (0.55, 3), (0.55, 5)])
+def test_a_notch_in_subgrid_cells_does_not_run_on_along_a_bank_that_passes_near(skew, apart_m):
+    assert beyond_a_cross_bank(skew, apart_m, 9) == 0
+
+
+@known_issue
+def test_known_issue_a_notch_at_a_slanting_cross_bank_cuts_through_that_too():
+    assert beyond_a_cross_bank(0.7, 3, 9) == 0

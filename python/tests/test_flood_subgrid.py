@@ -57,14 +57,14 @@ def test_structures_that_the_pixels_bury_are_refused(pixels):
     on_array(ground, 1, 1, pixels, weir=[{"line": line, "crest_m": 8}])
 
 
-def channel(south, width, land_m, degrees=0):
-    """Maps of the middle of a channel that carries 1 m²/s in cells of 8 pixels, between walls of one or two."""
+def channel(south, width, land_m, degrees=0, pixels=8):
+    """Maps of the middle of a channel that carries 1 m²/s in cells of some pixels, between walls of one or two."""
     cos, sin = np.cos(np.radians(degrees)), np.sin(np.radians(degrees))
     x, y = centres(72 + int(600 * sin / cos) // 8 * 8, 600, 1)
     middle = south + width / 2
     along, outside = x * cos + (y - middle) * sin, abs((y - middle) * cos - x * sin) - width / 2
     ground = 20 - 0.001 * along + np.select([outside < 0, outside < 1 + sin], [0, 4], land_m)
-    flood = on_array(ground, 1, 3600, 8, **river(middle - 4, middle + 4, width, 0.001), maxima_from_s=3500)
+    flood = on_array(ground, 1, 3600, pixels, **river(middle - 4, middle + 4, width, 0.001), maxima_from_s=3500)
     return {name: values[(abs(along - 200) < 50) & (outside < 0)] for name, values in flood.maps.items()}
 
 
@@ -100,9 +100,24 @@ def test_an_inflow_that_would_land_behind_the_wall_of_its_channel_is_refused():
     assert on_array(ground, 1, 60, 4, inflow=inflow).maps["max_depth"][abs(north - 24) > 6].max() == 0
 
 
+def test_an_inflow_whose_channel_has_no_cell_of_its_own_further_down_is_refused():
+    with pytest.raises(ValueError, match=r"dammed near x = 20\.0.*smaller `cell_m`"):
+        channel(22, 12, land_m=-0.5, degrees=8)
+    assert np.median(channel(22, 12, land_m=-0.5, degrees=8, pixels=2)["depth"]) == pytest.approx(0.969, rel=0.13)
+
+
+def test_a_real_dam_on_an_inflows_way_is_no_fault_of_the_cells():
+    ground = 10 - 0.01 * east + 0.2 * abs(north - 24) + 4 * (abs(east - 100) < 1)
+    on_array(ground, 1, 1, 8, **river(16, 32, 5, 0.01))
+
+
 @known_issue
-def test_known_issue_a_channel_between_thin_walls_that_has_no_cell_of_its_own_is_shut():
-    assert np.median(channel(22, 12, land_m=-0.5, degrees=8)["depth"]) == pytest.approx(0.969, rel=0.13)
+def test_known_issue_a_level_fills_no_channel_between_thin_walls_that_has_no_cell_of_its_own():
+    outside = abs(north - 14 - 0.14 * east) - 6
+    ground = np.select([east < 8, outside < 0, (outside < 1.2) | (east < 10)], [10, 10, 14], 9.5)
+    sea = [{"edge": "west", "level_m": 11}]
+    fine, coarse = (on_array(ground, 1, 300, it, level=sea).maps["max_depth"][outside < 0] for it in (1, 8))
+    assert (coarse > 0).mean() == pytest.approx((fine > 0).mean(), rel=0.1)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])

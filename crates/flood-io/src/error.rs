@@ -34,6 +34,11 @@ impl Error {
         Error(error.to_string())
     }
 
+    /// The same, with the `rest` of its sentence.
+    pub(crate) fn and(self, rest: impl Display) -> Error {
+        Error(format!("{} {rest}", self.0))
+    }
+
     pub(crate) fn in_member(self, name: &str) -> Error {
         Error(format!("{} (in member {name:?})", self.0))
     }

@@ -153,7 +153,8 @@ impl Scenario {
                 let floor_m = low.clone().map(|at| heights_m[at]).fold(f64::INFINITY, f64::min);
                 let lowest = low.filter(|&at| heights_m[at] == floor_m).map(|at| (parts[at].1.middle, parts[at].0));
                 let point = inflow.x.as_ref().zip(inflow.y).map(|(x, y)| ([*x.get_ref(), y], cells[0].0));
-                for ([x, y], cell) in lowest.chain(point) {
+                let starts = Vec::from_iter(lowest.chain(point));
+                for &([x, y], cell) in &starts {
                     if subgrid.is_walled_off([x, y], cell)? {
                         let fault = "is in a channel too narrow for the cells, so its water would land behind a wall";
                         let fix = "Give the terrain a smaller `cell_m`, or move the inflow";
@@ -161,6 +162,12 @@ impl Scenario {
                             document.error(table, format_args!("{what}, at x = {x:.1}, y = {y:.1}, {fault}. {fix}"))
                         );
                     }
+                }
+                // A kept state can't take other cells.
+                if let Some(&(_, cell)) = starts.get(starts.len() / 2).filter(|_| self.continue_from.is_none()) {
+                    let (subgrid, error) =
+                        (subgrid.clone(), document.error(table, format_args!("{what} would be dammed")));
+                    self.requirements.push(subgrid.open_course(grid, cell, error));
                 }
                 subgrid.inflows_m.push(heights_m);
             }

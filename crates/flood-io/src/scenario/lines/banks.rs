@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use super::faces::{Face, Pass};
 use super::gaps::{self, Network, Piece};
 use super::notches::Cut;
-use super::plane::{Point, distance};
+use super::plane::{Point, ahead, distance};
 use crate::{Cell, Raster, Result, Window};
 
 /// A bank's foot is within this many metres of its weir, or within three cells.
@@ -27,6 +27,8 @@ const BERM: f64 = 1.0 / 3.0;
 const BERM_M: f64 = 10.0;
 /// A gap is refused if more than this share of it could fall only through a bank that may be its own.
 const DOUBTFUL: f64 = 0.03;
+/// A cell may have some of a bank if its centre is under so many cells beyond that bank's foot.
+const FOOT_CELLS: f64 = 0.75;
 const NOTCH_CELLS_MAX: usize = 100_000;
 const SQUARE: isize = 64;
 /// So many ways out of a corner are tried on each side of the square one.
@@ -49,11 +51,13 @@ pub struct Survey {
     squares: HashMap<[isize; 2], Vec<f64>>,
     /// Whether it cuts as that release did, whose slopes climbed whatever they met until they had once fallen.
     pub is_of_0_6_0: bool,
+    /// If the terrain is the banks of sub-grid cells, one of their pixels, and how many of those lie along a cell.
+    pub pixels: Option<(Box<Survey>, usize)>,
 }
 
 impl Survey {
     pub fn new(terrain: &Raster) -> Self {
-        Survey { terrain: terrain.clone(), squares: HashMap::new(), is_of_0_6_0: false }
+        Survey { terrain: terrain.clone(), squares: HashMap::new(), is_of_0_6_0: false, pixels: None }
     }
 
     /// That of a cell, by its column and its row.
@@ -212,6 +216,27 @@ impl Survey {
         })
     }
 
+    /// A sub-grid cell is as high as any bank in it, so a slope may run on along a bank that only passes near. This ends it
+    /// with the cell in which the pixels come down to the floor.
+    fn end_at_foot_on_pixels(
+        &mut self,
+        (pass, side): (&Pass, usize),
+        floor_m: f64,
+        slopes: &mut [Slope],
+    ) -> Result<()> {
+        let Some((pixels, count)) = &mut self.pixels else { return Ok(()) };
+        let (way, count) = (away(pass, side), *count as f64);
+        let first = pass.at.map(|cells| (cells * count).floor() as isize);
+        let foot = pixels.slope(first, way, [floor_m, pass.crest_m])?.pop();
+        if let Some((foot, _)) = foot.filter(|&(_, height_m)| height_m <= floor_m + NEAR_M) {
+            let foot = foot.map(|at| (at as f64 + 0.5) / count);
+            let is_in_bank =
+                |(cell, _): &([isize; 2], f64)| ahead(foot, cell.map(|at| at as f64 + 0.5), way) < FOOT_CELLS;
+            slopes.iter_mut().for_each(|slope| slope.retain(is_in_bank));
+        }
+        Ok(())
+    }
+
     /// Where a weir's faces start, less those at its ends that are inside ground well above their crest, such as the banks
     /// that a dam is tied into.
     fn between_abutments(&mut self, passes: &[Pass]) -> Result<RangeInclusive<f64>> {
@@ -251,6 +276,9 @@ impl Survey {
                 let turned = self.out_of_corner((&piece.pass, side), slope, bend, floor_m, network)?;
                 turned.first().inspect(|first| slope.clone_from(first));
                 others.extend(turned);
+            }
+            if bend.iter().all(|angle| angle.abs() < 1e-6) {
+                (0..2).try_for_each(|side| self.end_at_foot_on_pixels((&piece.pass, side), floor_m, &mut others))?;
             }
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));

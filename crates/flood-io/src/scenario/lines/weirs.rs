@@ -253,6 +253,8 @@ impl Scenario {
         let banks = self.subgrid.as_ref().map_or_else(|| self.terrain.clone(), |it| self.notched(&it.banks(), 1, 0.0));
         let (crest_m, is_whole, mut survey) = (crest_m.transpose()?, keys.width_m.is_none(), Survey::new(&banks));
         survey.is_of_0_6_0 = is_of_0_6_0;
+        let subgrid = self.subgrid.as_ref().filter(|_| !is_of_0_6_0);
+        survey.pixels = subgrid.map(|subgrid| (Box::new(Survey::new(&self.mapped_terrain(0.0))), subgrid.side));
         let stretches = network.stretches(weir, &gap, crest_m, is_of_0_6_0).map_err(refuse)?;
         let notch = match crest_m {
             Some(floor_m) => {

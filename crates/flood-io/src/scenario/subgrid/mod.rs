@@ -1,5 +1,6 @@
 //! Sub-grid terrain: cells that are several of the terrain's pixels wide, and keep those pixels.
 
+mod courses;
 mod pixels;
 mod places;
 

@@ -11,7 +11,7 @@ use crate::{Cell, Result, Window};
 /// Banks that differ by less than this are equally high.
 const ALIKE_M: f32 = 0.1;
 /// Water that gets so many cells away from a point has run off.
-const AWAY: usize = 8;
+pub(super) const AWAY: usize = 8;
 
 impl Subgrid {
     /// The pixel under a point of the map, unless that is off the raster.

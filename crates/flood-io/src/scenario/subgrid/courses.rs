@@ -1,0 +1,159 @@
+//! Following a river downhill, to find where sub-grid cells would dam it and the pixels would not.
+//!
+//! A cell has the water of its lowest pixel's side. So a channel between thin walls is shut wherever the lower land behind
+//! those has all of its cells.
+
+use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
+use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::sync::Arc;
+
+use super::places::AWAY;
+use super::{Pixels, Subgrid};
+use crate::scenario::Requirement;
+use crate::{Cell, Error, Grid, Result, Window};
+
+/// The cells dam a river if it has to rise so much higher in them than on the pixels.
+const DAM_M: f64 = 1.0;
+/// In large cells it takes this share of their side, since they show any gorge only so well.
+const DAM_SHARE: f64 = 0.05;
+/// It is followed through so many cells, those of its pools included. As many pixels are searched for a way out of a pool.
+const MOST_SEARCHED: usize = 1 << 15;
+/// Cells are read in squares of this side.
+const SQUARE: isize = 16;
+
+/// The row and the column of a cell, or of a pixel.
+type Place = [isize; 2];
+
+/// The ground along a river.
+struct Course<'a> {
+    subgrid: &'a Subgrid,
+    /// The heights and the passes of each square, with one more row and column.
+    squares: HashMap<Place, [Pixels; 2]>,
+}
+
+/// The places next to some water, of which the lowest comes first.
+struct Shore {
+    next: BinaryHeap<(Reverse<i64>, Place)>,
+    wet: HashSet<Place>,
+}
+
+impl Subgrid {
+    /// That the cells of a `grid` leave the water's way down from one of them open. The rest of the `error` says where not.
+    pub(in crate::scenario) fn open_course(self, grid: Grid, from: Cell, error: Error) -> Requirement {
+        let start = error.clone();
+        let is_met = move || {
+            let Some((x, y)) = self.false_dam(from)?.map(|cell| grid.centre(cell)) else { return Ok(true) };
+            Err(start.clone().and(format_args!(
+                "near x = {x:.1}, y = {y:.1}, where its channel is too narrow to have cells of its own. Give the terrain a \
+                 smaller `cell_m`"
+            )))
+        };
+        Requirement { is_met: Arc::new(is_met), error }
+    }
+
+    /// The first cell in which they would dam the water that runs down from a cell.
+    fn false_dam(&self, from: Cell) -> Result<Option<Cell>> {
+        let mut course = Course { subgrid: self, squares: HashMap::new() };
+        let (mut bottom, mut cells) = ([from.row as isize, from.col as isize], 0..MOST_SEARCHED);
+        let dam_m = DAM_M.max(DAM_SHARE * self.pixels.grid().cell_m() * self.side as f64) as f32;
+        loop {
+            // The pool that forms there rises until it gets to a lower cell.
+            let (pixel, bed_m) = course.lowest(bottom)?;
+            let (mut shore, mut level_m, mut lower) = (Shore::at(bottom, bed_m), bed_m, None);
+            while let Some((cell, sill_m)) = cells.next().and_then(|_| shore.flood()) {
+                level_m = level_m.max(sill_m);
+                if course.lowest(cell)?.1 < bed_m {
+                    lower = Some(cell);
+                    break;
+                }
+                for next in beside(cell) {
+                    shore.add(next, course.sill(cell, next)?);
+                }
+            }
+            if level_m > bed_m + dam_m && course.drains(pixel, level_m - dam_m)? {
+                return Ok(Some(Cell { row: bottom[0] as usize, col: bottom[1] as usize }));
+            }
+            let Some(lower) = lower else { return Ok(None) };
+            bottom = lower;
+        }
+    }
+}
+
+impl Course<'_> {
+    /// The heights and the passes of a cell's square, and its place in those.
+    fn square(&mut self, cell: Place) -> Result<(&[Pixels; 2], usize)> {
+        let ([row, col], side) = (cell.map(|at| at - at.rem_euclid(SQUARE)), SQUARE as usize + 1);
+        let (Subgrid { pixels, .. }, cells) = (self.subgrid, Window { row, col, rows: side, cols: side });
+        let square = match self.squares.entry([row, col]) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                new.insert([Pixels::read(pixels, self.subgrid.side, cells)?, self.subgrid.passes(cells)?])
+            }
+        };
+        Ok((square, (cell[0] - row) as usize * side + (cell[1] - col) as usize))
+    }
+
+    /// A cell's lowest pixel, and its height.
+    fn lowest(&mut self, cell: Place) -> Result<(Place, f32)> {
+        let side = self.subgrid.side as isize;
+        let ([heights, _], at) = self.square(cell)?;
+        let place = heights.lowest(at);
+        Ok(([cell[0] * side + place as isize / side, cell[1] * side + place as isize % side], heights.of(at)[place]))
+    }
+
+    fn sill(&mut self, one: Place, other: Place) -> Result<f32> {
+        let ([_, passes], at) = self.square(one.min(other))?;
+        Ok(passes.sill(at, one[1] == other[1]))
+    }
+
+    fn height(&mut self, pixel: Place) -> Result<f32> {
+        let side = self.subgrid.side as isize;
+        let ([heights, _], at) = self.square(pixel.map(|at| at.div_euclid(side)))?;
+        Ok(heights.of(at)[(pixel[0].rem_euclid(side) * side + pixel[1].rem_euclid(side)) as usize])
+    }
+
+    /// Whether water under a level gets from a pixel to a lower one that is far away.
+    fn drains(&mut self, from: Place, level_m: f32) -> Result<bool> {
+        let (bed_m, away) = (self.height(from)?, AWAY * self.subgrid.side);
+        let mut shore = Shore::at(from, bed_m);
+        while let Some((pixel, _)) = shore.flood().filter(|it| it.1 < level_m && shore.wet.len() < MOST_SEARCHED) {
+            if self.height(pixel)? < bed_m && pixel[0].abs_diff(from[0]).max(pixel[1].abs_diff(from[1])) >= away {
+                return Ok(true);
+            }
+            for next in beside(pixel) {
+                shore.add(next, self.height(next)?);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Shore {
+    /// Heights are ordered in these steps.
+    const STEP_M: f64 = 1e-6;
+
+    fn at(place: Place, height_m: f32) -> Self {
+        let mut shore = Self { next: BinaryHeap::new(), wet: HashSet::new() };
+        shore.add(place, height_m);
+        shore
+    }
+
+    /// Adds a place that water gets to from a height, unless that is nodata's.
+    fn add(&mut self, place: Place, height_m: f32) {
+        if height_m < Pixels::NODATA && !self.wet.contains(&place) {
+            self.next.push((Reverse((f64::from(height_m) / Self::STEP_M).round() as i64), place));
+        }
+    }
+
+    /// Wets the lowest place, and returns it with that height.
+    fn flood(&mut self) -> Option<(Place, f32)> {
+        let (Reverse(steps), place) =
+            std::iter::from_fn(|| self.next.pop()).find(|(_, place)| self.wet.insert(*place))?;
+        Some((place, (steps as f64 * Self::STEP_M) as f32))
+    }
+}
+
+fn beside([row, col]: Place) -> [Place; 4] {
+    [[row - 1, col], [row + 1, col], [row, col - 1], [row, col + 1]]
+}
