@@ -12,6 +12,9 @@ Both are in doubt, so edges/shores.rs refuses them and prints the line that sett
 A run is a missed bay if no table names it. It is a notch if it lies behind the high faces at both its ends, and low ground goes on sideways behind a bank.
 Either counts only if its low ground is large, and joins no other cell that the level holds. Notches are sought at every half metre of the tide, since a dike that the peak tops holds until then.
 
+A model testing the fix had a bay stay dry that joined the coast 5 cm under the peak, and a coast refused 16 times in a row. Bays are now also sought half a metre lower, and one refusal names them all.
+Two printed lines may still overlap, about once in 40, which is refused in turn.
+
 **Not chosen:** holding all of that side. It would flood more polders through their flanks.
 
 ## Cost

@@ -17,6 +17,8 @@ I cut 60 windows from three real terrains, half of them ragged, and rained on ea
 
 A bank right on the edge's first two cells still counts as a ridge, since nothing before it shows a fall. The scheme is now 9.
 
+**Cost.** A model testing the fix timed the start of a flood on a ragged terrain of 3,000² cells at 5.0 s of CPU, for 1.1 s before. I then took a needless sort out of the common case, and did not time it again.
+
 ## Tests
 
 `test_a_pond_stays_at_its_valleys_upper_end_behind_a_road_or_a_building`, and `test_a_gully_behind_a_ridge_and_a_river_of_nodata_drain_on_high_ground` for what must not change.

@@ -24,13 +24,16 @@ Taking the river's projected width, as HEC-RAS does for a stated skew, gave 42 m
 ## The wall's true place
 
 Square bridges in turned channels of 20 cells were still from −6.0% to +1.8% off. That scatter followed the length of their open faces, since half a stair is right only on average.
-lines/walls.rs now finds each wall on 41 lines beside the bridge's, and takes their mean as far as the wall is straight. The same 16 bridges are from −1.8% to −0.6% off, part of which is the walls' drag. The first case is −0.4%.
+lines/walls.rs now finds each wall on 41 lines beside the bridge's, and takes their mean if the wall is straight and at a slant. The same 16 bridges are from −1.8% to −0.6% off, part of which is the walls' drag. The first case is −0.4%.
 
 | where the gained width goes | a skew of 45° |
 | --- | --- |
 | to all faces alike | −3.7% |
 | each end's own to its last face | −3.4% to +1.3%, by its place |
 | **half of the sum to each end** | −0.6% |
+
+At first the mean went as far as the wall seemed straight. A model testing that had a bridge along the grid pass 40% more, where its channel widened by a cell nearby
+(`test_a_bridge_does_not_take_the_width_of_the_reach_below_it`). In its sweep of 100 throats, pools and wing walls, nine are now over 12% better than with half a stair, and three as much worse. Two of those are two cells wide.
 
 ## Still open
 

@@ -32,7 +32,8 @@ Further down, a refusal needs to know where water will run, since every alley be
 It refuses a pool that is over 1 m deeper than the pixels would hold (`test_an_inflow_whose_channel_has_no_cell_of_its_own_further_down_is_refused`).
 That also refused 13 of 240 random inflows on four real terrains, all in gorges under cells of over 200 m. So the dam must be a twentieth of a cell's side too, and none of them is refused now. None of those terrains is of a town.
 
-It is still open for water that comes from a level or a lake, which has no one way to follow, and beyond the first 32,768 cells of an inflow's way.
+It is still open for water that comes from a level or a lake, which has no one way to follow, and beyond the first 65,536 cells of the inflows' ways.
+At first each inflow was followed by itself, which took over a minute for a source of some 300 points. They now share one search.
 
 ## Tests
 

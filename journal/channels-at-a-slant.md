@@ -56,4 +56,14 @@ I tried other rules in that program, on ten cells at five angles from 5° to 43�
 Three of those looked like cures until the last column. A face can't tell a stair from an abutment, so whatever takes the loss from one takes it from the other, and a bridge or a breach that holds no water back errs on the unsafe side.
 A real cure needs the wall's true line, from cut cells or finer terrain. So the scheme stays, and the manual gives the error.
 
+A later attempt told the two apart from outside, in a new C program of the same kind. Faces beside a wall took no momentum, unless they were within three cells of the abutment.
+
+| rule | too deep, at five angles from 5° to 43° | an opening's loss |
+| --- | --- | --- |
+| today's | 6 to 15% | 1.07 |
+| no face beside a wall takes momentum | −1 to 2% | 0.03 |
+| only those away from the abutment take none | −1 to 2% | 1.14 |
+
+So that would cure it. But the program was told where the abutment is. The solver would need a layer of the ground tile that marks straight walls, for walls that are wet or dry by turns, and that was not built.
+
 The tests are `a_narrow_channel_leaves_at_its_normal_depth_at_any_angle` and `the_drag_of_walls_at_a_slant_shrinks_with_the_cells`.

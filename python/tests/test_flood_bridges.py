@@ -42,6 +42,23 @@ def test_a_bridge_in_a_turned_channel_has_all_of_its_width(turn, shift_m):
     assert over_its_law(turn, 0, 1, shift_m) == pytest.approx(1, abs=0.02)
 
 
+def test_a_bridge_does_not_take_the_width_of_the_reach_below_it():
+    x, y = centres(10, 60, 2)
+    ground = np.where(abs(y - 10) < 4 + 2 * ((x > 64) & (y > 10)), 10, np.nan)
+    flood = on_array(
+        ground,
+        2,
+        300,
+        manning=0.005,
+        level=[{"line": [[0, 6], [0, 14]], "level_m": 14}, {"line": [[120, 6], [120, 16]], "level_m": 13}],
+        initial_level_m=13,
+        bridge=[{"line": [[60, 2], [60, 18]], "soffit_m": 11, "deck_m": 25}],
+        output_every_s=5,
+    )
+    law_m3_s = 0.8 * 8 * np.sqrt(2 * 9.81)
+    assert abs(flood.readings["structures"]["bridge 1"][30:].mean()) == pytest.approx(law_m3_s, rel=0.04)
+
+
 def test_a_bridge_keeps_its_opening_where_the_current_meets_some_faces_from_behind():
     assert over_its_law(17, 40, 2) > 0.865
 

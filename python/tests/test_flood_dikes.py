@@ -255,3 +255,15 @@ def test_a_notch_in_subgrid_cells_does_not_run_on_along_a_bank_that_passes_near(
 @known_issue
 def test_known_issue_a_notch_at_a_slanting_cross_bank_cuts_through_that_too():
     assert beyond_a_cross_bank(0.7, 3, 9) == 0
+
+
+def test_a_gap_keeps_its_width_in_a_bank_that_is_partly_above_its_weir():
+    x, y = centres(60, 40, 2)
+    breach = {"time_s": 0, "x": 40, "y": 50, "width_m": 60, "crest_m": 10}
+    keys = {
+        "weir": [{"line": [[40, 0], [40, 120]], "crest_m": 13.05, "breach": breach}],
+        "level": [{"edge": "west", "level_m": 11}],
+    }
+    banks = [10 + (abs(x - 40) < 5) * (3 + raised_m * (y < 56)) for raised_m in (0, 0.5)]
+    even, uneven = (on_array(bank, 2, 20, **keys).maps["depth"][:, 23:].sum() for bank in banks)
+    assert uneven == pytest.approx(even, rel=0.01)

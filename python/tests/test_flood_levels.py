@@ -123,6 +123,15 @@ def test_a_bay_that_is_partly_seen_or_fills_from_another_needs_no_name():
     assert under_a_tide(ground, 0)[40, 40] > 0.9
 
 
+def test_one_refusal_names_every_bay_and_one_that_joins_another_only_at_the_peak():
+    ground = coast_with_two_bays()
+    ground[20:58, 10:16], ground[15:35, 45:50], ground[48:56, 30:50] = 5, 1.95, 1
+    with pytest.raises(ValueError, match="which other land hides") as refused:
+        under_a_tide(ground, 0)
+    lines = [tomllib.loads(line)["line"] for line in str(refused.value).split("\n\n")[1].splitlines()]
+    assert (under_a_tide(ground, 0, lines=lines)[[40, 52], 40] > 0.9).all()
+
+
 def notched_dike():
     ground = np.ones((60, 60))
     ground[:, :10], ground[:, 13:15], ground[28:33, 10:19] = np.nan, 5, np.nan

@@ -47,6 +47,32 @@ def test_a_bridge_in_a_road_that_is_narrower_than_a_cell_has_the_opening_under_i
     assert coarse.mean() == pytest.approx(fine.mean(), rel=0.1)
 
 
+def near_a_roads_edge(degrees, span_m):
+    """What a bridge passes over what its law gives, in cells of 4 m, if its line is 1 m inside its road."""
+    turn, (x, y) = np.exp(1j * np.radians(degrees)), centres(96, 96, 1)
+    place = (x - 48.3 + 1j * (y - 47.6)) / turn
+    line = [[48.3 + it.real, 47.6 + it.imag] for it in (turn * (-7 - 13j), turn * (-7 + 13j))]
+    keys = {
+        "initial_level_m": 12,
+        "manning": 0.015,
+        "level": [{"edge": "west", "level_m": [[0, 12], [40, 12.5]]}, {"edge": "east", "level_m": 12}],
+        "bridge": [{"line": line, "soffit_m": 11, "deck_m": 13.5}],
+        "output_every_s": 10,
+    }
+    flood = on_array(10 + 4.0 * ((abs(place.real) < 8) & (abs(place.imag) > span_m / 2)), 1, 200, 4, **keys)
+    return abs(flood.readings["structures"]["bridge 1"][-8:].mean()) / (0.8 * span_m * 9.81**0.5)
+
+
+@pytest.mark.parametrize("degrees", [-35, 40])
+def test_a_bridge_near_its_roads_edge_loses_no_opening_to_the_cells_in_front_of_the_road(degrees):
+    assert near_a_roads_edge(degrees, 6) == pytest.approx(1, abs=0.15)
+
+
+@known_issue
+def test_known_issue_a_slanting_span_under_a_subgrid_cell_misses_its_law():
+    assert near_a_roads_edge(23, 3) == pytest.approx(1, abs=0.15)
+
+
 @pytest.mark.parametrize("pixels", [2, 4, 8])
 def test_structures_that_the_pixels_bury_are_refused(pixels):
     line, ground = [[100, 8], [100, 40]], 5 + 3 * (abs(east - 100) < 1)

@@ -132,6 +132,7 @@ impl Scenario {
             if_on_nodata.push((cell, document.error(x, on_nodata)));
             Ok(cell)
         };
+        let mut rivers = Vec::new();
         for (number, table) in (1..).zip(&keys.inflow) {
             let inflow = table.get_ref();
             let what = inflow.name.as_ref().map_or(format!("inflow {number}"), |name| format!("inflow {name:?}"));
@@ -163,16 +164,15 @@ impl Scenario {
                         );
                     }
                 }
-                // A kept state can't take other cells.
-                if let Some(&(_, cell)) = starts.get(starts.len() / 2).filter(|_| self.continue_from.is_none()) {
-                    let (subgrid, error) =
-                        (subgrid.clone(), document.error(table, format_args!("{what} would be dammed")));
-                    self.requirements.push(subgrid.open_course(grid, cell, error));
-                }
+                let dammed = document.error(table, format_args!("{what} would be dammed"));
+                rivers.extend(starts.get(starts.len() / 2).map(|&(_, cell)| (cell, dammed)));
                 subgrid.inflows_m.push(heights_m);
             }
             self.inflows.push(Inflow { cells, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
         }
+        // A kept state can't take other cells.
+        let subgrid = self.subgrid.clone().filter(|_| self.continue_from.is_none());
+        self.requirements.extend(subgrid.and_then(|subgrid| subgrid.open_courses(grid, rivers)));
         let mut headings = Headings::default();
         for gauge in &keys.gauge {
             let name = headings.take(document, "gauge", &gauge.name)?;

@@ -30,7 +30,7 @@ pub use culverts::Culvert;
 pub use edges::*;
 pub use kept::KeptState;
 use ledgerline_chunks::Extracts;
-pub use lines::{Breach, Face, Section, Share, Weir};
+pub use lines::{Breach, Face, Opening, Section, Share, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
 pub use results::{MapKind, Snapshot};

@@ -9,7 +9,7 @@ use toml::{Spanned, Value};
 use super::document::{Document, Headings, Keys, Line, Number, title};
 use super::edges::{outside, points};
 use super::inputs::Inputs;
-use super::{Face, Requirement, Scenario, Share};
+use super::{Face, Opening, Requirement, Scenario, Share};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Result, Series};
 
@@ -63,8 +63,8 @@ pub struct Bridge {
     pub shares: Vec<Share>,
     /// Those of a section on its line, by which a continued run knows it.
     pub place: Vec<Face>,
-    /// The area of its opening, if the pixels of sub-grid terrain show that better than its faces do.
-    pub opening_m2: Option<f64>,
+    /// Its opening, if the pixels of sub-grid terrain show that better than its faces do.
+    pub opening: Option<Opening>,
     /// The height of its underside.
     pub soffit_m: f64,
     /// The height that water spills over, which is no lower.
@@ -191,9 +191,9 @@ impl Scenario {
         let fault = format_args!("{what} has a `soffit_m` of {soffit_m}, which is nowhere above the ground. {fix}");
         let is_open = move |beds_m: [f64; 2]| beds_m.iter().all(|&bed_m| bed_m < soffit_m);
         self.require_any_ground(document.error(&keys.soffit_m, fault), (&line, &faces), is_open);
-        let opening_m2 = self.fit_to_pixels(&line, soffit_m, &mut faces, &shares)?;
+        let opening = self.fit_to_pixels(&line, soffit_m, &mut faces, &shares)?;
         let place = self.faces_across(line)?;
-        self.bridges.push(Bridge { name, faces, shares, place, opening_m2, soffit_m, deck_m, form_loss });
+        self.bridges.push(Bridge { name, faces, shares, place, opening, soffit_m, deck_m, form_loss });
         Ok(())
     }
 }

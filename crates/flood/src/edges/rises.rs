@@ -38,7 +38,7 @@ fn rises(site: &Site<'_>, cell: Cell, way: Edge) -> Result<bool> {
         Some(bank) => {
             let is_lower = |bed_m: &&f64| **bed_m < own_m;
             let mostly_falls = |part_m: &[f64]| 2 * part_m[1..].iter().filter(is_lower).count() >= part_m.len();
-            mostly_falls(&near_m[..bank]) && falls_inward(median_rise(&beds_m)) && far_m.iter().all(|it| is_lower(&it))
+            mostly_falls(&near_m[..bank]) && far_m.iter().all(|it| is_lower(&it)) && falls_inward(median_rise(&beds_m))
         }
     };
     // Rain runs down every valley, so a pool or an embankment at the end of one must not pass for a rise.

@@ -35,18 +35,26 @@ pub fn check<'a>(site: &'a Site<'a>, index: usize, edge: Edge, cells: Window) ->
     let named = |run: &[usize]| words::stretch(site.grid(), outline, run);
 
     let held = HashSet::<_>::from_iter(site.faces(shore.owner).map(|at| outline[at].cell));
-    for run in low_runs(peak_m) {
-        let is_left_out = run.iter().all(|&at| site.is_rest(at)) && run.iter().any(|&at| outline[at].side == edge);
-        if is_left_out && shore.is_cut_off(&run, |cell| held.contains(cell), peak_m)? {
-            return Err(refusal(format!(
-                "{} takes the first cells that are seen from its edge, and so misses the low ground at {}, which other \
-                 land hides. If the water reaches that, add a second [[level]] with this line. If it doesn't, add a \
-                 [[boundary]] with `kind = \"closed\"` and this line:\n\n{}",
-                shore.owner,
-                site.place(run[run.len() / 2]),
-                named(&run)
-            )));
+    // A bay can't fill over land that the peak only just tops.
+    let mut bays: Vec<Vec<usize>> = Vec::new();
+    for level_m in [peak_m, peak_m - LEVEL_M] {
+        for run in low_runs(level_m) {
+            let is_left_out = run.iter().all(|&at| site.is_rest(at)) && run.iter().any(|&at| outline[at].side == edge);
+            let is_new = || bays.iter().all(|bay| !bay.contains(&run[0]));
+            if is_left_out && is_new() && shore.is_cut_off(&run, |cell| held.contains(cell), level_m)? {
+                bays.push(run);
+            }
         }
+    }
+    if let Some(first) = bays.first() {
+        return Err(refusal(format!(
+            "{} takes the first cells that are seen from its edge, and so misses low ground which other land hides, as at \
+             {}. Add a table with each of these lines: a [[level]] if the water gets there, and else a [[boundary]] with \
+             `kind = \"closed\"`:\n\n{}",
+            shore.owner,
+            site.place(first[first.len() / 2]),
+            Vec::from_iter(bays.iter().map(|bay| named(bay))).join("\n")
+        )));
     }
     // A dike that the peak tops holds the water back until then.
     let heights_m = (0..).map(|steps| peak_m - LEVEL_M * f64::from(steps));

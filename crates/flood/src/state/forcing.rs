@@ -122,7 +122,7 @@ mod tests {
             faces,
             shares: vec![],
             place,
-            opening_m2: None,
+            opening: None,
             soffit_m: 1.0,
             deck_m: 2.0,
             form_loss: 0.0,

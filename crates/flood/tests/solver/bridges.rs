@@ -12,7 +12,7 @@ const WIDTH_M: f64 = 60.0;
 
 pub fn bridge(faces: Vec<Face>, [soffit_m, deck_m]: [f64; 2], form_loss: f64) -> Bridge {
     let (shares, place) = (vec![Share::WHOLE; faces.len()], faces.clone());
-    Bridge { name: format!("under {deck_m}"), faces, shares, place, opening_m2: None, soffit_m, deck_m, form_loss }
+    Bridge { name: format!("under {deck_m}"), faces, shares, place, opening: None, soffit_m, deck_m, form_loss }
 }
 
 /// A flat, smooth channel 600 m long, with a bridge half-way whose far end is `skew_m` further along.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4};
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use super::faces::{Face, Pass};
 use super::gaps::{self, Network, Piece};
@@ -237,19 +237,18 @@ impl Survey {
         Ok(())
     }
 
-    /// Where a weir's faces start, less those at its ends that are inside ground well above their crest, such as the banks
-    /// that a dam is tied into.
-    fn between_abutments(&mut self, passes: &[Pass]) -> Result<RangeInclusive<f64>> {
-        let mut first_free = |passes: &mut dyn Iterator<Item = &Pass>| {
-            for pass in passes {
-                if !self.beside(&pass.face)?.iter().any(|&bed_m| bed_m > pass.crest_m + BANK_M) {
-                    return Ok(Some(pass.start_m));
-                }
-            }
-            Ok(None)
-        };
-        let ends = first_free(&mut passes.iter())?.zip(first_free(&mut passes.iter().rev())?);
-        Ok(ends.filter(|_| !self.is_of_0_6_0).map_or(0.0..=f64::INFINITY, |(first_m, last_m)| first_m..=last_m))
+    /// The pieces of a gap that cut a notch. A weir that stands on low ground may have its ends tied into higher banks, which
+    /// are not its own. But a gap that has a place, and much of its width in such a bank, was put there on purpose.
+    fn between_abutments(&mut self, gap: &[Piece], floor_m: f64, is_whole: bool) -> Result<Range<usize>> {
+        let tops_m = gap.iter().map(|piece| self.beside(&piece.pass.face).map(|[one_m, other_m]| one_m.max(other_m)));
+        let tops_m = tops_m.collect::<Result<Vec<f64>>>()?;
+        let is_buried = |at: &usize| tops_m[*at] > gap[*at].pass.crest_m + BANK_M;
+        let (head, tail) =
+            ((0..gap.len()).take_while(is_buried).count(), (0..gap.len()).rev().take_while(is_buried).count());
+        let free = head..(gap.len() - tail).max(head);
+        let low = free.clone().filter(|&at| tops_m[at] < floor_m.midpoint(gap[at].pass.crest_m)).count();
+        let is_tied = 2 * low > free.len() && (is_whole || 4 * (head + tail) <= gap.len());
+        Ok(if is_tied && !self.is_of_0_6_0 { free } else { 0..gap.len() })
     }
 
     /// The notch of a gap that falls to a floor, after others have cut some cells, or else why it can't
@@ -264,11 +263,8 @@ impl Survey {
     ) -> Result<Result<Notch, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
         let (mut feet, mut lowest_m, mut doubtful_m) = (None, f64::INFINITY, 0.0);
-        let free_m = self.between_abutments(network.passes(gap[0].weir))?;
-        // A gap that is all inside such ground was put there on purpose.
-        let is_free = |piece: &Piece| free_m.contains(&piece.pass.start_m);
-        let is_buried = !gap.iter().any(is_free);
-        for (piece, bend) in gap.iter().zip(gaps::bends(gap)).filter(|(piece, _)| is_buried || is_free(piece)) {
+        let own = self.between_abutments(gap, floor_m, is_whole)?;
+        for (piece, bend) in gap.iter().zip(gaps::bends(gap)).take(own.end).skip(own.start) {
             let Some(square) = self.slopes(&piece.pass, [floor_m, piece.pass.crest_m])? else { continue };
             let (mut slopes, mut others) = (square.clone(), square.to_vec());
             // All of a weir opens wherever it can.

@@ -88,11 +88,6 @@ impl<'a> Network<'a> {
         passes.any(|(_, pass)| pass.crest_m > height_m && sine(heading, pass.heading) > PARALLEL)
     }
 
-    /// A weir's faces.
-    pub fn passes(&self, weir: usize) -> &[Pass] {
-        &self.weirs[weir].passes
-    }
-
     /// What a weir has between two distances along its line.
     pub fn part(&self, weir: usize, along: &Range<f64>) -> Vec<Piece> {
         let passes = &self.weirs[weir].passes;

@@ -21,6 +21,7 @@ pub(super) use banks::BANK_M;
 pub use drowned::Drowning;
 pub use faces::Face;
 pub use notches::Cut;
+pub use openings::Opening;
 pub(super) use plane::{direction, distance};
 pub use spans::Share;
 

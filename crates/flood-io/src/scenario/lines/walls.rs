@@ -15,8 +15,10 @@ const APART: f64 = 0.618;
 /// It is sought in steps of this share of a cell, up to two cells from where it was on the last line.
 const STEP: f64 = 1.0 / 16.0;
 const STEPS: u32 = 32;
-/// A wall is straight while the mean of two lines, one to each side, is within so many cells of that of the nearer ones.
-const STRAIGHT: f64 = 0.75;
+/// The cells of a straight wall stray from its fitted line by at most so many cells more than their own half width.
+const STRAY: f64 = 0.2;
+/// A wall is at a slant if the sine of its angle to each axis is over this. One step along the grid gives less.
+const SLANT: f64 = 0.09;
 
 /// Widens or narrows the outermost open faces of a bridge, so that they end at the walls beside them.
 pub fn reach(terrain: &Raster, (line, soffit_m): (&[Point], f64), span: &mut [(Face, Share)]) -> Result<()> {
@@ -53,21 +55,28 @@ struct Walls {
 }
 
 impl Walls {
-    /// How many cells it is from a point to a wall in a direction, on average over as much of that as is straight.
+    /// How many cells it is from a point to a wall in a direction. For a straight wall at a slant, that is the mean of all
+    /// lines. Any other may be an abutment or the side of a pool, so only the point's own line counts.
     fn mean(&mut self, from: Point, outward: Point) -> Result<Option<f64>> {
         let Some(own) = self.find(from, outward, 0.0)? else { return Ok(None) };
-        let (mut last, mut sum, mut count) = ([own; 2], own, 1.0);
-        for aside in (1..=LINES).map(|line| APART * f64::from(line)) {
-            let beside = |cells: f64| [from[0] - cells * outward[1], from[1] + cells * outward[0]];
-            let found = [self.find(beside(-aside), outward, last[0])?, self.find(beside(aside), outward, last[1])?];
-            match found {
-                [Some(one), Some(other)] if (one.midpoint(other) - sum / count).abs() <= STRAIGHT => {
-                    (last, sum, count) = ([one, other], sum + one + other, count + 2.0);
-                }
-                _ => break,
+        let mut found = vec![(0.0, own)];
+        for way in [-APART, APART] {
+            let mut last = own;
+            for aside in (1..=LINES).map(|line| way * f64::from(line)) {
+                let beside = [from[0] - aside * outward[1], from[1] + aside * outward[0]];
+                let Some(cells) = self.find(beside, outward, last)? else { return Ok(Some(own)) };
+                found.push((aside, cells));
+                last = cells;
             }
         }
-        Ok(Some(sum / count))
+        let sum = |term: fn(&(f64, f64)) -> f64| found.iter().map(term).sum::<f64>();
+        let (mean, lean) = (sum(|it| it.1) / found.len() as f64, sum(|it| it.0 * it.1) / sum(|it| it.0 * it.0));
+        let length = (1.0 + lean * lean).sqrt();
+        let [east, south] =
+            [lean * outward[0] - outward[1], lean * outward[1] + outward[0]].map(|it| it.abs() / length);
+        let is_near =
+            |(aside, cells): &(f64, f64)| (cells - mean - lean * aside).abs() / length <= east.midpoint(south) + STRAY;
+        Ok(Some(if east.min(south) > SLANT && found.iter().all(is_near) { mean } else { own }))
     }
 
     /// The same on one line, if a wall is `near` some distance.

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::places::AWAY;
@@ -17,19 +18,23 @@ use crate::{Cell, Error, Grid, Result, Window};
 const DAM_M: f64 = 1.0;
 /// In large cells it takes this share of their side, since they show any gorge only so well.
 const DAM_SHARE: f64 = 0.05;
-/// It is followed through so many cells, those of its pools included. As many pixels are searched for a way out of a pool.
-const MOST_SEARCHED: usize = 1 << 15;
+/// Rivers are followed through so many cells in all, their pools included. As many pixels are searched for a way out of a pool.
+const MOST_SEARCHED: usize = 1 << 16;
 /// Cells are read in squares of this side.
 const SQUARE: isize = 16;
 
 /// The row and the column of a cell, or of a pixel.
 type Place = [isize; 2];
 
-/// The ground along a river.
+/// The ground along some rivers.
 struct Course<'a> {
     subgrid: &'a Subgrid,
     /// The heights and the passes of each square, with one more row and column.
     squares: HashMap<Place, [Pixels; 2]>,
+    /// The cells from which the way on is known.
+    followed: HashSet<Place>,
+    /// What is left of those that may be searched.
+    cells: Range<usize>,
 }
 
 /// The places next to some water, of which the lowest comes first.
@@ -39,48 +44,53 @@ struct Shore {
 }
 
 impl Subgrid {
-    /// That the cells of a `grid` leave the water's way down from one of them open. The rest of the `error` says where not.
-    pub(in crate::scenario) fn open_course(self, grid: Grid, from: Cell, error: Error) -> Requirement {
-        let start = error.clone();
+    /// That the cells of a `grid` leave the way down from each of some open. Each comes with the start of its refusal.
+    pub(in crate::scenario) fn open_courses(self, grid: Grid, starts: Vec<(Cell, Error)>) -> Option<Requirement> {
+        let error = starts.first()?.1.clone();
         let is_met = move || {
-            let Some((x, y)) = self.false_dam(from)?.map(|cell| grid.centre(cell)) else { return Ok(true) };
-            Err(start.clone().and(format_args!(
-                "near x = {x:.1}, y = {y:.1}, where its channel is too narrow to have cells of its own. Give the terrain a \
-                 smaller `cell_m`"
-            )))
+            let (squares, followed) = Default::default();
+            let mut course = Course { subgrid: &self, squares, followed, cells: 0..MOST_SEARCHED };
+            for (from, error) in &starts {
+                let Some((x, y)) = course.false_dam(*from)?.map(|cell| grid.centre(cell)) else { continue };
+                return Err(error.clone().and(format_args!(
+                    "near x = {x:.1}, y = {y:.1}, where its channel is too narrow to have cells of its own. Give the \
+                     terrain a smaller `cell_m`"
+                )));
+            }
+            Ok(true)
         };
-        Requirement { is_met: Arc::new(is_met), error }
+        Some(Requirement { is_met: Arc::new(is_met), error })
     }
+}
 
-    /// The first cell in which they would dam the water that runs down from a cell.
-    fn false_dam(&self, from: Cell) -> Result<Option<Cell>> {
-        let mut course = Course { subgrid: self, squares: HashMap::new() };
-        let (mut bottom, mut cells) = ([from.row as isize, from.col as isize], 0..MOST_SEARCHED);
-        let dam_m = DAM_M.max(DAM_SHARE * self.pixels.grid().cell_m() * self.side as f64) as f32;
-        loop {
+impl Course<'_> {
+    /// The first cell in which the cells would dam the water that runs down from one.
+    fn false_dam(&mut self, from: Cell) -> Result<Option<Cell>> {
+        let dam_m = DAM_M.max(DAM_SHARE * self.subgrid.pixels.grid().cell_m() * self.subgrid.side as f64) as f32;
+        let mut bottom = [from.row as isize, from.col as isize];
+        while self.followed.insert(bottom) {
             // The pool that forms there rises until it gets to a lower cell.
-            let (pixel, bed_m) = course.lowest(bottom)?;
+            let (pixel, bed_m) = self.lowest(bottom)?;
             let (mut shore, mut level_m, mut lower) = (Shore::at(bottom, bed_m), bed_m, None);
-            while let Some((cell, sill_m)) = cells.next().and_then(|_| shore.flood()) {
+            while let Some((cell, sill_m)) = self.cells.next().and_then(|_| shore.flood()) {
                 level_m = level_m.max(sill_m);
-                if course.lowest(cell)?.1 < bed_m {
+                if self.lowest(cell)?.1 < bed_m {
                     lower = Some(cell);
                     break;
                 }
                 for next in beside(cell) {
-                    shore.add(next, course.sill(cell, next)?);
+                    shore.add(next, self.sill(cell, next)?);
                 }
             }
-            if level_m > bed_m + dam_m && course.drains(pixel, level_m - dam_m)? {
+            if level_m > bed_m + dam_m && self.drains(pixel, level_m - dam_m)? {
                 return Ok(Some(Cell { row: bottom[0] as usize, col: bottom[1] as usize }));
             }
             let Some(lower) = lower else { return Ok(None) };
             bottom = lower;
         }
+        Ok(None)
     }
-}
 
-impl Course<'_> {
     /// The heights and the passes of a cell's square, and its place in those.
     fn square(&mut self, cell: Place) -> Result<(&[Pixels; 2], usize)> {
         let ([row, col], side) = (cell.map(|at| at - at.rem_euclid(SQUARE)), SQUARE as usize + 1);
