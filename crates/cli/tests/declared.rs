@@ -295,7 +295,7 @@ fn resumed_with_a_variable(before: &str, prelude: &str) -> Ended {
     kill(&scene, "./model");
     release(&scene);
     let mut command = scene.command(&format!("run --out out {OPTIONS} --resume ./model"));
-    command.env("RAIN_RATE", "2").envs(["SLURM_JOB_ID", "CC", "N", "NAME"].map(|name| (name, "2")));
+    command.env("RAIN_RATE", "2").envs(["RAIN", "SLURM_JOB_ID", "CC", "N", "NAME"].map(|name| (name, "2")));
     Run::start(&scene, command).wait()
 }
 
@@ -305,6 +305,10 @@ fn a_resume_sees_a_variable_that_a_wrapper_or_its_executable_names() {
         r#"echo 'char *getenv(const char *); int main() { return !getenv("RAIN_RATE"); }' | cc -x c -o tool -"#;
     resumed_with_a_variable("", "printenv RAIN_RATE || true").says(2, &["--no-env RAIN_RATE"]);
     resumed_with_a_variable(compile, "./tool || true").says(2, &["--no-env RAIN_RATE"]);
+    resumed_with_a_variable("echo 'rate=$RAIN_RATE' >env.sh", ". ./env.sh").says(2, &["--no-env RAIN_RATE"]);
+    let shared = r#"echo 'char *getenv(const char *); int puts(const char *);
+        int main() { return !getenv("RAIN") && puts("please set RAIN"); }' | cc -O2 -x c -o tool -"#;
+    resumed_with_a_variable(shared, "./tool || true").says(2, &["--no-env RAIN"]);
     went_on(resumed_with_a_variable(compile, "echo $SLURM_JOB_ID; export RAIN_RATE=1"));
 }
 

@@ -33,6 +33,11 @@ impl Code {
         Self::read(files, |path| constants_of(path).map_or_else(|| std::fs::read(path), Ok))
     }
 
+    /// A shell's script, which needs no `#!` if it is sourced.
+    pub(crate) fn of_shell(text: Vec<u8>) -> Self {
+        Self { scripts: vec![text], ..Self::default() }
+    }
+
     fn read(
         files: impl IntoIterator<Item = impl AsRef<Path>>,
         read_executable: fn(&Path) -> io::Result<Vec<u8>>,
@@ -79,11 +84,12 @@ impl Code {
     }
 
     /// A stricter test, since a refused resume costs more than a question. A script must do more than set it, and a short
-    /// name must be a whole string of an executable. Python tells what it asks for, but only once it has imported Ledgerline.
+    /// name must be the last word of an executable's string. Python tells what it asks for, but only once it has imported Ledgerline.
     pub(crate) fn seems_to_read(&self, name: &str) -> bool {
         let is_compiled_in = match name.len() {
             ..3 => false,
-            3..6 => self.executable_holds(&format!("\0{name}\0")),
+            // A linker keeps one copy of a string that is the end of another.
+            3..6 => ['\0', ' ', '$'].iter().any(|before| self.executable_holds(&format!("{before}{name}\0"))),
             _ => self.executable_holds(name),
         };
         let is_looked_up = |(before, after): (&[u8], &[u8])| {

@@ -37,21 +37,26 @@ pub struct Named {
 }
 
 impl Named {
-    /// Searches a program's `files`, of which it is the first, the programs that those run if they are wrappers, their libraries, and the values of its variables.
+    /// Searches a program's `files`, of which it is the first, all other code that they run, and the values of its variables.
     pub fn by(files: &[PathBuf], working_folder: &Path) -> Self {
         let code_of = |file: &PathBuf| Some(file).filter(|it| it.is_file()).and_then(|it| Code::strings_of([it]).ok());
         let mut code = Vec::from_iter(files.iter().filter_map(code_of));
-        let scripts = code.iter().flat_map(Code::scripts);
-        let folders = [Some(working_folder), files.first().and_then(|program| program.parent())];
-        let words = BTreeSet::from_iter(scripts.flat_map(|text| words(text)));
-        // A script may put its own folder before a name.
-        let readings = |word| [Some(word), <[u8]>::strip_prefix(word, b"/")].into_iter().flatten().map(path);
-        let in_folders = |name| folders.into_iter().flatten().map(move |folder| folder.join(name));
+        let words = BTreeSet::from_iter(code.iter().flat_map(Code::scripts).flat_map(|text| words(text)));
         let is_a_pattern = |word: &&str| word.contains("*.") && !word.contains(['/', '$']);
         let patterns =
             words.iter().flat_map(|word| str::from_utf8(word)).filter(is_a_pattern).map(String::from).collect();
-        let wrapped =
-            BTreeSet::from_iter(words.into_iter().flat_map(readings).flat_map(in_folders).filter(is_a_program));
+
+        let folders = Vec::from_iter([working_folder].into_iter().chain(files.first().and_then(|it| it.parent())));
+        // A script may put its own folder before a name.
+        let readings = |word| [Some(word), <[u8]>::strip_prefix(word, b"/")].into_iter().flatten().map(path);
+        let in_folders = |name| folders.iter().map(move |folder| folder.join(name));
+        let named = BTreeSet::from_iter(words.into_iter().flat_map(readings).flat_map(in_folders));
+        let (wrapped, others): (Vec<_>, Vec<_>) = named.into_iter().partition(is_a_program);
+        // Those that lie elsewhere set up tools such as conda, and read the variables of a login.
+        let is_sourced = |file: &&PathBuf| {
+            file.extension().is_some_and(|it| it == "sh") && file.parent().is_some_and(|it| folders.contains(&it))
+        };
+        code.extend(others.iter().filter(is_sourced).filter_map(|it| settings(it)).map(Code::of_shell));
         let libraries = BTreeSet::from_iter(files.first().into_iter().chain(&wrapped).flat_map(|it| libraries_of(it)));
         // One with a version in its name is installed, and names variables of its own, such as those of MPI.
         let own = libraries.iter().filter(|it| it.extension().is_some_and(|ending| ending == "so"));
