@@ -2,7 +2,7 @@
 
 A known issue. If the notice ran out during the copy, or the job's folder had no room, each task deleted its agent's folder, and the complete results with it.
 
-**Fix.** While some results are on the cluster alone, a marker in the job's folder says so. A task that ends and finds the marker moves its agent's `logs` and `files` out of its scratch
+**Fix.** While some results are on the cluster alone, a marker beside the spare copies says so. A task that ends and finds the marker moves its agent's `logs` and `files` out of its scratch
 folder, for `cluster salvage`. The launcher, or the task that winds up in its place, keeps the marker true whenever it lists the runs.
 
 | other option | why not |

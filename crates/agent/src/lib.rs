@@ -308,7 +308,10 @@ impl Agent {
             return Ok(());
         }
         let registry = dir.join(folder::REGISTRY);
-        Ok(blocking(move || remove_tree(&registry).map_err(about(&registry))).await?)
+        // An agent that failed would be started again, and so join again.
+        let _ =
+            blocking(move || remove_tree(&registry).map_err(about(&registry))).await.inspect_err(|error| log(error));
+        Ok(())
     }
 
     async fn close_member(&self) {

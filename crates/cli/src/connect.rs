@@ -7,6 +7,7 @@ use anyhow::Result;
 use ledgerline_api::client::{self, Client};
 use ledgerline_api::witness::Witness;
 use ledgerline_api::{Reply, Request};
+use ledgerline_files::{WITNESS_FOLDER, WITNESS_PREFIX};
 use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
 use rustix::process::{Resource, getrlimit};
@@ -15,7 +16,6 @@ use crate::{exit, options};
 
 /// The port of an agent whose address names none.
 pub const PORT: u16 = 7411;
-const WITNESS_PREFIX: &str = "confirmed-";
 const WITNESS_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The options of every command that talks to a standing cluster.
@@ -63,7 +63,7 @@ fn witness_file(credentials: &Credentials) -> Option<PathBuf> {
         return None;
     }
     let folder = |name| std::env::var_os(name).map(PathBuf::from).filter(|folder| folder.is_absolute());
-    let folder = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")))?.join("ledgerline");
+    let folder = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")))?.join(WITNESS_FOLDER);
     std::fs::create_dir_all(&folder).ok()?;
     let own = folder.join(format!("{WITNESS_PREFIX}{}", &blake3::hash(credentials.to_pem().as_bytes()).to_hex()[..16]));
     // Each Slurm job has credentials of its own, so a new file clears the old ones away.

@@ -218,7 +218,7 @@ fn results_that_a_job_has_not_fetched_outlast_it() {
         sbatch(&scene, "--nodes=2 --mem=1G", &job.join("\n")).says(code, &["ledgerline-1-results/2"]);
         assert_eq!(scene.names("ledgerline-1-results"), ["2"]);
         assert_eq!(scene.files("ledgerline-1-results/2")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
-        assert!(scene.names("tmp").is_empty() && !scene.names("").iter().any(|name| name.contains("unfetched")));
+        assert!(scene.names("tmp").is_empty() && !scene.path("ledgerline-1-spare").exists());
     }
 }
 
@@ -240,7 +240,7 @@ fn a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvage
         let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
         fs::write(scene.path("proctrack"), proctrack).unwrap();
         let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&list));
-        let job = format!("touch ledgerline-1-results ledgerline-1-spare\n{submit}\n{end}");
+        let job = format!("touch ledgerline-1-results ledgerline-1-spare/1.partial\n{submit}\n{end}");
         let ended = sbatch(&scene, "--nodes=2 --mem=1G", &job);
         if end == "exit" {
             ended.says(1, &["the results of run 1 are not copied out"]);
@@ -248,7 +248,7 @@ fn a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvage
         let kept = Vec::from_iter(scene.names("tmp").iter().map(|name| format!("tmp/{name}")));
         assert!(kept.iter().all(|folder| scene.names(folder) == ["files", "logs"]), "{kept:?}");
         scene.ledgerline(&format!("cluster salvage --out saved {}", kept.join(" "))).says(0, &["saved/1"]);
-        assert!(scene.names("").iter().any(|name| name.starts_with("ledgerline-1-unfetched")));
+        assert!(scene.path("ledgerline-1-spare/unfetched.txt").exists());
     }
 }
 
@@ -341,6 +341,17 @@ fn a_spare_copy_gives_its_room_to_the_commands_own_fetch() {
     let job =
         "mkdir small && mount -t tmpfs -o size=6m small small && cd small && ../ledgerline cluster slurm ../inner";
     sbatch(&scene, "--nodes=2 --mem=1G", job).says(0, &[]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn a_spare_copy_is_no_part_of_an_input_folder() {
+    let scene = Scene::new();
+    let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+    let same = "../ledgerline submit --nodes 2 --token same --output ledgerline-1.log --input . /bin/true";
+    let spare = "timeout 300 sh -c 'until [ -d ledgerline-1-spare/2 ]; do sleep 0.1; done'";
+    scene.script("inner", &format!("{same}\n(cd .. && {submit})\n{spare}\n{same}\n../ledgerline wait 1 || true"));
+    sbatch(&scene, "--nodes=2 --mem=1G", "mkdir home && cd home && ../ledgerline cluster slurm ../inner").says(0, &[]);
 }
 
 /// With `pgid`, Slurm kills the launcher as soon as the batch script's shell has died. With `linuxproc` it lives on.

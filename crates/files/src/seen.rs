@@ -13,7 +13,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
-use crate::tree::{has_python_cache, names_in};
+use crate::passing::has_passing;
+use crate::tree::names_in;
 use crate::{about, hash_file};
 
 /// The numbers of tmpfs, ramfs and hugetlbfs.
@@ -180,6 +181,6 @@ impl SeenFolder {
         // The folder's times show an entry that came and went, unless an output has moved them.
         let mut then = locked(&self.stat);
         let is_same = accept(&mut then, Stat::of(&fs::metadata(path).map_err(unreadable)?));
-        if is_same || !self.free.is_empty() || has_python_cache(path) { Ok(()) } else { Err(Change::of(path)) }
+        if is_same || !self.free.is_empty() || has_passing(path) { Ok(()) } else { Err(Change::of(path)) }
     }
 }

@@ -4,12 +4,11 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use crate::passing::is_passing;
 use crate::{about, resolved};
 
 /// The most files and folders that a [`Tree`] may have.
 const MAX_ENTRIES: usize = 1_000_000;
-/// Python makes this beside any module that it imports, so it is no part of a folder.
-const PYTHON_CACHE: &str = "__pycache__";
 
 /// A listing of a folder, through its symbolic links. All but `root` is relative to that, and sorted by name.
 #[derive(Clone, Debug, Default)]
@@ -117,13 +116,9 @@ impl Tree {
 pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
     let names = fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
     let mut names: Vec<OsString> = names.map_err(about(folder))?;
-    names.retain(|name| name != PYTHON_CACHE);
+    names.retain(|name| !is_passing(folder, name));
     names.sort();
     Ok(names)
-}
-
-pub(crate) fn has_python_cache(folder: &Path) -> bool {
-    folder.join(PYTHON_CACHE).exists()
 }
 
 #[cfg(test)]

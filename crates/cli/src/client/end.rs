@@ -56,6 +56,9 @@ async fn for_each(args: Args, request: fn(RunId) -> Request) -> Result<()> {
                 stopped.push(run.clone());
                 run.state()
             }
+            Ok(Reply::Done) if matches!(request(id), Request::RemoveLost(_)) => {
+                "any lost run of this number is removed".into()
+            }
             Ok(Reply::Done) => "removed".into(),
             Ok(other) => return Err(unexpected(&other)),
             Err(refusal) if exit::code_of(&refusal) == exit::BAD_INPUT => {

@@ -99,7 +99,7 @@ struct Briefing {
     launcher: Option<String>,
     admin: PathBuf,
     /// The marker of [`unfetched`] results.
-    unfetched: PathBuf,
+    unfetched: Option<PathBuf>,
 }
 
 /// What the launcher tells every task later.
@@ -124,7 +124,7 @@ impl Briefing {
     }
 
     fn connect(&self) -> Connect {
-        Connect { cluster: self.seeds(), credentials: Some(self.admin.clone()), patience: PATIENCE }
+        Connect { cluster: self.seeds(), ..notes_beside(self.admin.clone()) }
     }
 
     /// Takes the place of this machine's agent, which has ended, for the tasks that watch its port. It returns once no other
@@ -150,6 +150,7 @@ impl Briefing {
         };
         if deputy == name {
             let wound_up = wind_up_on_notice(&self.connect(), &variable("SLURM_JOB_ID")?).await;
+            spares::end(&self.connect());
             // This removes the launcher's.
             drop(its_folder);
             drop(Scratch::new());
@@ -158,6 +159,11 @@ impl Briefing {
         until_closed(address).await;
         Ok(())
     }
+}
+
+/// Enough of a cluster's options for its notes, which lie beside the admin's credentials.
+fn notes_beside(admin: PathBuf) -> Connect {
+    Connect { cluster: Vec::new(), credentials: Some(admin), patience: PATIENCE }
 }
 
 async fn until_closed(address: &SocketAddr) {
@@ -178,6 +184,8 @@ pub async fn run(args: Args) -> Result<()> {
     srun.stderr(File::options().create(true).append(true).open(&log).with_context(|| log.clone())?);
     let mut srun = srun.kill_on_drop(true).spawn().context("srun")?;
     let (mut input, output) = srun.stdin.take().zip(srun.stdout.take()).expect("both are pipes");
+    let notes = notes_beside(credentials.clone());
+    spares::begin(&notes, &job);
     let (mut has_more_to_store, mut heard, mut ready, notice) = (false, None, None, args.notice.unwrap_or(NOTICE));
     let (notices, mut tasks_on_notice) = watch::channel(BTreeSet::new());
     let command = async {
@@ -195,7 +203,7 @@ pub async fn run(args: Args) -> Result<()> {
         fetched::begin(&connect)?;
         let joined = timeout(PATIENCE, until_ready(&connect, hosts.len(), args.policy.voters)).await;
         joined.with_context(|| format!("not all agents have joined: see {log}"))??;
-        ready = Some((spares::Copier::start(connect.clone(), job.clone()), connect));
+        ready = Some((spares::Copier::start(connect.clone()), connect));
         eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
         let started = command.kill_on_drop(true).spawn();
         let status = started.map_err(|error| bad_input(format!("{:?}: {error}", args.command[0])))?.wait().await?;
@@ -219,8 +227,7 @@ pub async fn run(args: Args) -> Result<()> {
         let _ = File::options().append(true).open(&log).map(rustix::stdio::dup2_stderr);
     }
     let mut is_on_notice = has_hung_up || heard == Some(NOTICE_SIGNAL);
-    let (copier, connect) = ready.unzip();
-    if let Some((copier, connect)) = copier.zip(connect.clone()).filter(|_| heard.is_none() || is_on_notice) {
+    if let Some((copier, connect)) = ready.filter(|_| heard.is_none() || is_on_notice) {
         let winding_up = async {
             if heard.is_some() {
                 // Slurm may have told the agents itself.
@@ -243,7 +250,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         result = result.and(wound_up);
     }
-    connect.iter().for_each(|connect| drop(keep_spares(connect, &job)));
+    keep_spares(&notes, &job);
+    spares::end(&notes);
     if (has_more_to_store || is_on_notice) && tell(&mut input, &Order::Leave).await.is_ok() {
         tokio::select! {
             _ = timeout(notice + STOPPING, srun.wait()) => {}
@@ -360,7 +368,7 @@ async fn brief(
         notice: args.notice.unwrap_or(NOTICE),
         no_zones: args.no_zones,
         launcher: variable("SLURMD_NODENAME").ok(),
-        unfetched: unfetched::begin(&file, &variable("SLURM_JOB_ID")?)?,
+        unfetched: unfetched::marker(&notes_beside(file.clone())),
         admin: file,
     };
     tell(input, &briefing).await?;
@@ -401,7 +409,7 @@ pub async fn task() -> Result<()> {
     let parent = Machine::on_loopback()?;
     let agent = parent.spawn(agent).await?;
     let ended = attend(agent, &name, &briefing, lines, stop).await;
-    unfetched::leave_behind(&folder, &briefing.unfetched, &variable("SLURM_JOB_ID")?)
+    unfetched::leave_behind(&folder, briefing.unfetched.as_deref(), &variable("SLURM_JOB_ID")?)
         .context("can't keep the results")?;
     ended
 }

@@ -62,3 +62,15 @@ fn a_built_in_program_is_the_same_job_in_another_build_of_the_command() {
     Run::start(&scene, command).wait().says(0, &[]);
     assert_eq!(cluster.runs(), 1);
 }
+
+#[test]
+fn what_a_client_remembers_is_no_part_of_a_home_that_is_an_input() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 2");
+    for _ in 0..3 {
+        let mut submit = cluster.command("ana", "submit --nodes 1 --token same --input home /bin/true");
+        submit.env("HOME", scene.path("home"));
+        Run::start(&scene, submit).wait().says(0, &[]);
+    }
+    assert_eq!((cluster.runs(), scene.names("home/.local/state/ledgerline").len()), (1, 1));
+}

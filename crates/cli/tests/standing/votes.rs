@@ -121,3 +121,19 @@ fn an_election_after_a_move_restarts_no_other_node_while_a_machine_is_down() {
         (Instant::now() > long_after).then_some(())
     });
 }
+
+/// A service manager would start an agent that fails again, and the machine would be back in the cluster.
+#[test]
+fn an_agent_that_has_left_ends_well_although_its_registry_is_a_mount() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 3, "");
+    cluster.kill(&[1]);
+    let script = r#"mkdir -p $0; mount --bind $0 $0 && "$@"; echo "ended with $?""#;
+    let words = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "cluster/m1/registry"];
+    cluster.machines[1].command.splice(..0, words.map(String::from));
+    cluster.restart(1);
+    cluster.until_whole(3);
+    cluster.ask("admin", "cluster leave m1").says(0, &[]);
+    cluster.until_said(1, "ended with");
+    assert!(cluster.logged().contains("ended with 0"));
+}

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ledgerline_api::{RunId, RunView};
-use ledgerline_files::{remove_tree, sync_parent};
+use ledgerline_files::{SPARE, remove_tree, sync_parent};
 use tokio::sync::oneshot;
 
 use super::unfetched;
@@ -18,7 +18,6 @@ use super::winding_up::{folder_note, is_left, own_folder, runs};
 use crate::connect::Connect;
 use crate::{client, fetched};
 
-const FOLDER: &str = "spare";
 /// The note that no more copies are to be made.
 const NO_ROOM: &str = "no-room";
 /// A run is copied at the second look, so that a command which fetches it at once causes no copy.
@@ -32,7 +31,7 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn start(connect: Connect, job: String) -> Self {
+    pub fn start(connect: Connect) -> Self {
         let ((stop, mut is_to_stop), (has_stopped, stopped)) = (oneshot::channel(), oneshot::channel());
         let runtime = tokio::runtime::Handle::current();
         std::thread::spawn(move || {
@@ -49,7 +48,7 @@ impl Copier {
                         biased;
                         _ = &mut is_to_stop => break,
                         runs = look => match runs {
-                            Ok(runs) => copy_next(&connect, &runs, &job, &mut due).await,
+                            Ok(runs) => copy_next(&connect, &runs, &mut due).await,
                             Err(_) => due.clear(),
                         }
                     }
@@ -66,17 +65,15 @@ impl Copier {
     }
 }
 
-async fn copy_next(connect: &Connect, runs: &[RunView], job: &str, due: &mut BTreeMap<RunId, Instant>) {
+async fn copy_next(connect: &Connect, runs: &[RunView], due: &mut BTreeMap<RunId, Instant>) {
     delete_needless(connect, runs);
-    if folder_note(connect, NO_ROOM).exists() {
-        return due.clear();
-    }
+    let Some(folder) = folder(connect).filter(|_| !folder_note(connect, NO_ROOM).exists()) else { return due.clear() };
     let at_risk = unfetched::among(connect, runs).into_iter().filter(|run| !fetched::is_under_way(connect, run.id));
     let at = |id| due.get(&id).copied().unwrap_or(Instant::now() + LOOK_EVERY);
     *due = at_risk.map(|run| (run.id, at(run.id))).collect();
     let Some(run) = runs.iter().find(|run| due.get(&run.id).is_some_and(|&at| at <= Instant::now())) else { return };
     // If it fails to the last, the winding up says why.
-    let _ = copy(connect, run, &own_folder(connect, job, FOLDER).join(run.id.to_string())).await;
+    let _ = copy(connect, run, &folder.join(run.id.to_string())).await;
     due.insert(run.id, Instant::now() + RETRY);
 }
 
@@ -98,8 +95,18 @@ async fn copy(connect: &Connect, run: &RunView, to: &Path) -> Result<()> {
     copied
 }
 
-fn folder(connect: &Connect) -> Option<PathBuf> {
-    fs::read_link(folder_note(connect, FOLDER)).ok()
+/// Makes their folder. It is there all along, since the job's folder may be a run's input.
+pub fn begin(connect: &Connect, job: &str) {
+    own_folder(connect, job, SPARE);
+}
+
+/// Removes it, if it is empty.
+pub fn end(connect: &Connect) {
+    let _ = folder(connect).map(fs::remove_dir);
+}
+
+pub(super) fn folder(connect: &Connect) -> Option<PathBuf> {
+    fs::read_link(folder_note(connect, SPARE)).ok()
 }
 
 /// The whole copies.
@@ -129,11 +136,8 @@ fn delete(spare: &Path) {
     let _ = fs::rename(spare, &draft).and_then(|()| remove_tree(&draft));
 }
 
-/// Deletes what a launcher that was killed had begun to copy, and the folder if it is empty then.
+/// Deletes what a launcher that was killed had begun to copy.
 pub fn tidy(connect: &Connect) {
-    if let Some(folder) = folder(connect) {
-        let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| path.extension().is_some_and(|it| it == "partial")).for_each(|path| _ = remove_tree(&path));
-        let _ = fs::remove_dir(folder).and_then(|()| fs::remove_file(folder_note(connect, FOLDER)));
-    }
+    let paths = folder(connect).into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "partial")).for_each(|path| _ = remove_tree(&path));
 }

@@ -1,6 +1,6 @@
 //! Results that a job ends too soon to copy out. Its machines leave them behind, for `cluster salvage`.
 //!
-//! A task may have nobody left to ask by then. So there is a *marker* in the job's folder, for as long as some results are
+//! A task may have nobody left to ask by then. So there is a *marker* beside the spare copies, for as long as some results are
 //! on the cluster alone.
 
 use std::fs;
@@ -12,19 +12,11 @@ use ledgerline_agent::Remains;
 use ledgerline_api::RunView;
 
 use super::spares;
-use super::winding_up::{folder_note, is_left};
+use super::winding_up::is_left;
 use crate::connect::Connect;
 
-const MARKER: &str = "unfetched";
-
-/// Names the marker of the cluster that has these credentials, for whoever [marks](mark).
-pub fn begin(credentials: &Path, job: &str) -> io::Result<PathBuf> {
-    let marker = std::path::absolute(format!("ledgerline-{job}-{MARKER}-{}.txt", std::process::id()))?;
-    std::os::unix::fs::symlink(&marker, credentials.with_extension(MARKER)).map(|()| marker)
-}
-
-pub fn marker(connect: &Connect) -> PathBuf {
-    fs::read_link(folder_note(connect, MARKER)).unwrap_or_default()
+pub fn marker(connect: &Connect) -> Option<PathBuf> {
+    Some(spares::folder(connect)?.join("unfetched.txt"))
 }
 
 /// Those of `runs` whose results are on the cluster alone.
@@ -41,13 +33,14 @@ pub fn mark(connect: &Connect, runs: &[RunView]) {
         "The results of the runs {ids:?} have not been copied out. If the job has ended, its machines have left them in \
          $TMPDIR/ledgerline-JOB-kept.*. Copy those folders to one place, and give them to `ledgerline cluster salvage`.\n"
     );
-    let _ = if ids.is_empty() { fs::remove_file(marker(connect)) } else { fs::write(marker(connect), text) };
+    let _ =
+        marker(connect).map(|marker| if ids.is_empty() { fs::remove_file(marker) } else { fs::write(marker, text) });
 }
 
 /// Moves the results out of the folder of an agent that has ended, if the marker is there.
-pub fn leave_behind(agents_folder: &Path, marker: &Path, job: &str) -> io::Result<()> {
+pub fn leave_behind(agents_folder: &Path, marker: Option<&Path>, job: &str) -> io::Result<()> {
     // NFS asks its server only when a file is opened.
-    if fs::File::open(marker).is_err() {
+    if marker.is_none_or(|marker| fs::File::open(marker).is_err()) {
         return Ok(());
     }
     let remains = Remains::open(agents_folder)?;

@@ -87,8 +87,8 @@ async fn fetch_left(connect: &Connect, runs: &[RunView], job: &str) -> Result<()
     }
     unfetched::mark(connect, runs);
     if let Some(id) = left {
-        let marker = unfetched::marker(connect);
-        let advice = if marker.exists() { format!(": see {}", marker.display()) } else { String::new() };
+        let marker = unfetched::marker(connect).filter(|marker| marker.exists());
+        let advice = marker.map(|marker| format!(": see {}", marker.display())).unwrap_or_default();
         bail!("the results of run {id} are not copied out{advice}");
     }
     failure.map_or(Ok(()), Err)
