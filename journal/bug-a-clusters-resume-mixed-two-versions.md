@@ -4,7 +4,7 @@
 
 **Cause.** Only `run` watched what a program reads.
 
-**Fix.** Agents use the same watch, and report the files before anything outlives a node. The record keeps their hashes, so they reach a store too. A resumed run that reads another version fails before it can seal a save. `resume --output` vouches for a file. That goes into the package too, since a repair of the save sometimes overwrote it in the record.
+**Fix.** Agents use the same watch, and report the files before anything outlives a node. The record keeps their hashes, so they reach a store too. A resumed run that reads another version fails before it can seal a save. `resume --output` vouches for a file. That is kept in the package, and applied to the record whenever the run starts, since a repair of the save may replace a stopped run's record.
 
 **Cost.** A new report, request field and edit. A run that reads such files asks its leader before it seals a save. A file that differs between machines is taken for their own, so that a local cache fails no run. A change during a run is still missed.
 

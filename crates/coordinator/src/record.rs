@@ -184,7 +184,7 @@ impl Record {
 
     /// Lets the undeclared files at or under these paths change.
     #[must_use]
-    pub fn with_outputs(mut self, paths: &[String]) -> Self {
+    pub fn with_outputs(mut self, paths: &[std::path::PathBuf]) -> Self {
         self.undeclared.release(paths);
         self
     }

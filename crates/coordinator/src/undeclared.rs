@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
+use std::path::{Path, PathBuf};
 
 use ledgerline_core::control::{FileRead, FileVersion};
 use serde::{Deserialize, Serialize};
@@ -17,8 +18,8 @@ impl Undeclared {
     }
 
     /// Lets these files, and those in these folders, change.
-    pub fn release(&mut self, paths: &[String]) {
-        let is_named = |file: &String| paths.iter().any(|path| std::path::Path::new(file).starts_with(path));
+    pub fn release(&mut self, paths: &[PathBuf]) {
+        let is_named = |file: &String| paths.iter().any(|path| Path::new(file).starts_with(path));
         self.0.iter_mut().filter(|(file, _)| is_named(file)).for_each(|(_, (version, _))| *version = FileVersion::Any);
     }
 

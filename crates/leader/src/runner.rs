@@ -117,7 +117,7 @@ pub fn launch(
     let repairs = !run.is_under_way();
     config.machines = machines_needed(registry, run.copies(), repairs);
     (config.copies_inputs, config.has_inputs) = (!repairs, spec.package.has_inputs());
-    let mut coordinator = match record.cloned() {
+    let mut coordinator = match record.cloned().map(|it| it.with_outputs(&spec.package.folders.written)) {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
     };

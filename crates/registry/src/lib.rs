@@ -346,20 +346,10 @@ impl Registry {
                 run.log.push(line);
             }
             Edit::Outputs(id, paths) => {
-                let run = self.runs.get_mut(&id)?;
-                // The record takes this to a store, but a repair of the save may yet replace it.
-                run.kept = run.kept.take().map(|record| record.with_outputs(&paths).into());
-                let Spec { options, settings, package, secret } = &*run.spec;
-                let mut spec = Spec {
-                    options: options.clone(),
-                    settings: settings.clone(),
-                    package: package.clone(),
-                    secret: *secret,
-                };
-                let written = &mut spec.package.folders.written;
-                *written =
-                    Vec::from_iter(BTreeSet::from_iter(written.drain(..).chain(paths.into_iter().map(Into::into))));
-                run.spec = spec.into();
+                let written = &mut Arc::make_mut(&mut self.runs.get_mut(&id)?.spec).package.folders.written;
+                written.extend(paths.into_iter().map(Into::into));
+                written.sort();
+                written.dedup();
             }
             Edit::Remove(id) => {
                 let run = self.runs.get(&id)?;

@@ -18,7 +18,7 @@ use crate::session::Keep;
 use crate::store::RunStore;
 
 /// What a machine needs to know to run a run's nodes.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spec {
     /// The options that the user gave.
     #[serde(rename = "plan")]

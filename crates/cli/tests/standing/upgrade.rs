@@ -65,6 +65,16 @@ fn an_earlier_releases_floods_are_refused_for_what_they_are_and_their_saves_left
     }
 }
 
+/// Run 2 waited behind run 1.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_flood_that_was_queued_under_0_6_0_is_solved() {
+    let scene = with_disks("0.6.0/queued-flood.tar.gz");
+    let ended = StandIn::on_disks(&scene, 2, "UNUSED=", OPTIONS).ask("ana", "wait 2");
+    assert!(!ended.output.contains("submit the scenario again"), "known issue: it has failed");
+    ended.says(0, &[]);
+}
+
 /// Run 1 was cancelled, run 2 was under way, and run 3 waited.
 #[test]
 fn an_earlier_releases_python_scripts_are_refused_only_if_they_have_saved() {
