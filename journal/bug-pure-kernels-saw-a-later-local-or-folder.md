@@ -1,7 +1,7 @@
 # A pure kernel saw a later state of a `local`, or a later working folder
 
 Found by a model testing the clients. The script loaded a case into an `ll.local` between calls, or changed its folder. Nodes gave 20 for 10, with exit code 0.
-A script that gave its settings' name to a new object was refused.
+A script that gave its settings' name to a new object, or deleted it, was refused.
 
 **Cause.** A `local` counted as a constant, and the folder as nothing. Of `settings.rain`, only the last name was looked for among those that the script assigns.
 

@@ -19,7 +19,7 @@ So the statements that run are a beginning of what plain Python runs, and none o
 | Refuse every skipped statement inside a block | `with TemporaryDirectory(): main()` could not plot when it runs alone |
 | **Go on only through harmless statements, return, and refuse what is missed** | chosen |
 
-Harmless calls are known by one list of names. Any other name ends the script, so a gap in the list gives a refusal and never a stale read.
+Harmless calls are known by one list of names, and a function of the same file by its body. Any other name ends the script, so a gap in the list gives a refusal and never a stale read.
 
 **Its price.** A script that does other work before it stops its thread or commits is refused, though that work may be innocent. So is one whose `finally` reads a skipped variable, even to no harm.
 A flag that only a called function or an `__exit__` reads is not seen to be missed: those find what a `return` would have left.

@@ -1,37 +1,57 @@
 """Reads what a script would do after its flow's block."""
 
 import ast
+import functools
 import types
 from collections.abc import Iterator
 
 from ._contents import is_own
 from ._script import outwards
-from ._source import first_line, names_in, nodes_around
+from ._source import first_line, names_in, nodes_around, tree_of
 
 # docs/python.md lists these. None of them looks at a file, so none can take earlier results for this run's.
-_PRINTING = {"print", "debug", "info", "warning", "time", "perf_counter", "monotonic", "len", "round", "int", "float"}
-_SIGNALS = {"set", "put", "put_nowait", "stop", "shutdown", "cancel", "terminate", "kill", "join", "wait"}
-_SIGNALS |= {"flush", "close", "commit"}
-_PLAIN = ast.Assign | ast.AugAssign | ast.AnnAssign | ast.Expr | ast.Return | ast.Pass | ast.If | ast.For | ast.With
+_PRINTING = {"print", "debug", "info", "warning", "error", "time", "perf_counter", "monotonic", "now", "format"}
+_PRINTING |= {"str", "int", "float", "round", "len", "min", "max", "sum", "range"}
+_SIGNALS = {"set", "clear", "put", "put_nowait", "notify", "notify_all", "release", "stop", "shutdown", "cancel"}
+_SIGNALS |= {"terminate", "kill", "join", "wait", "flush", "close", "commit"}
+_PLAIN = ast.Assign | ast.AugAssign | ast.AnnAssign | ast.Expr | ast.Return | ast.Pass | ast.Global | ast.Nonlocal
+_PLAIN_BLOCKS = ast.If | ast.For | ast.With
 
 
-def is_harmless(statement: ast.AST) -> bool:
-    """Whether it only assigns, prints or gives a signal, as to a thread."""
-    for node in ast.walk(statement):
+def is_harmless(statement: ast.AST, frame: types.FrameType) -> bool:
+    """Whether it only assigns, prints or gives a signal, as to a thread. It may call the file's functions that do."""
+    nodes, bodies = [*ast.walk(statement)], _bodies_in(frame.f_code.co_filename)
+    for node in nodes:
         match node:
+            case ast.Call(func=ast.Name(id=name)) if name in bodies:
+                nodes += [inner for part in bodies[name] if part not in nodes for inner in ast.walk(part)]
             case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if name in _PRINTING:
                 pass
             case ast.Call(func=ast.Attribute(attr=name)) if name in _SIGNALS and len(node.args) <= 1:
                 pass
-            case ast.Call() | ast.stmt() if not isinstance(node, _PLAIN):
+            case ast.Call(func=ast.Attribute(attr="send"), args=[ast.Constant(value=None)]):
+                pass
+            case ast.Call() | ast.stmt() if not isinstance(node, _PLAIN | _PLAIN_BLOCKS):
                 return False
     return True
+
+
+@functools.cache
+def _bodies_in(file: str) -> dict[str, list[ast.stmt]]:
+    """Those of its functions, by name. One with a decorator may do anything, so its definition stands for it."""
+    bodies: dict[str, list[ast.stmt]] = {}
+    for node in (node for node in ast.walk(tree_of(file) or ast.Pass()) if not isinstance(node, ast.ClassDef)):
+        for it in (it for it in ast.iter_child_nodes(node) if isinstance(it, ast.FunctionDef)):
+            bodies.setdefault(it.name, []).extend([it] if it.decorator_list else it.body)
+    return bodies
 
 
 def lines(frame: types.FrameType) -> dict[int, ast.stmt | ast.ExceptHandler]:
     """The lines that a `return` here would skip, each with its outermost statement or `except` clause."""
     parts = (part for node in _around(frame) for part in _after(node, frame.f_lineno))
-    return {line: part for part in parts for line in range(first_line(part), (part.end_lineno or 0) + 1)}
+    # Statements on one line run together or not at all.
+    worst_last = sorted(parts, key=lambda part: not is_harmless(part, frame))
+    return {line: part for part in worst_last for line in range(first_line(part), (part.end_lineno or 0) + 1)}
 
 
 def blocks(frame: types.FrameType) -> list[ast.stmt]:
@@ -57,7 +77,7 @@ def missed_by_a_finally(opener: types.FrameType) -> str | None:
             if first and isinstance(node, ast.Assign):
                 unset |= _places([node], ast.Store)
             for part in (part for part in _after(node, frame.f_lineno) if isinstance(part, ast.stmt)):
-                first = first or (None if is_harmless(part) else (frame.f_code.co_filename, part.lineno))
+                first = first or (None if is_harmless(part, frame) else (frame.f_code.co_filename, part.lineno))
                 unset |= _places([part], ast.Store) if first and not isinstance(part, ast.FunctionDef) else set()
             last = node.finalbody if isinstance(node, ast.Try) and _cleans_up(node, frame) else []
             if first and (missed := unset & _places(last, ast.Load) - _places(last, ast.Store)):

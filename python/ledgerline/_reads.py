@@ -20,6 +20,7 @@ from ._variables import Outer, Variable
 _Part = tuple[types.FrameType, list[dis.Instruction]]
 _LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")
 _STORES = ("STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "STORE_ATTR")
+_DELETES = ("DELETE_NAME", "DELETE_GLOBAL", "DELETE_DEREF", "DELETE_ATTR")
 
 
 class Reads:
@@ -54,7 +55,7 @@ class Reads:
     def may_assign(self) -> set[str]:
         """The names of the variables and attributes that the script may assign, from this call to the block's end."""
         steps = [*self._block(), *(step for frame in self._callers() for step in _yet_to_run(frame))]
-        return {step.argval for step in steps if step.opname in _STORES} | _script.assigned_by_functions()
+        return {step.argval for step in steps if step.opname in _STORES + _DELETES} | _script.assigned_by_functions()
 
     def note_callers(self, function: str, outers: list[Outer]) -> bool:
         """Looks at what the functions between the block and this call go on to read. Says whether they are new.

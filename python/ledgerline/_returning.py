@@ -90,7 +90,8 @@ class Frames:
 
     def _is_to_run(self, statement: ast.AST, frame: types.FrameType) -> bool:
         """Clean-up and threads may depend on it, as on `ok = True` or `stop.set()`."""
-        return _later.is_harmless(statement) and bool(any(map(self._blocks, outwards(frame))) or _unfinished.workers())
+        is_pending = any(map(self._blocks, outwards(frame))) or bool(_unfinished.workers())
+        return is_pending and _later.is_harmless(statement, frame)
 
     def _stop(self, frame: types.FrameType) -> NoReturn:
         # Compiled code would see the exception, and roll back.

@@ -218,10 +218,19 @@ def around(scene, later, rest):
 WRITER = "(writer := threading.Thread(target=write_all, args=[words := queue.Queue()], name='writer')).start()\nmain()"
 
 
+STOPS = [
+    "print('{:.1f}'.format(time.time()))\nwords.put(None)\nwriter.join()",
+    "for _ in range(2): words.put(None)\nfor it in [writer]: it.join()",
+    "finish()",
+]
+
+
 @pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
-def test_a_script_goes_on_until_its_thread_has_ended(scene, way):
-    later = "print(time.time())\nwords.put('kept')\nwords.put(None)\nfor it in [writer]: it.join()\nnote('later')"
-    scene.run(way, "--output", "gauge", around(scene, later, WRITER))
+@pytest.mark.parametrize("stop", STOPS)
+def test_a_script_goes_on_until_its_thread_has_ended(scene, stop, way):
+    finish = "def finish():\n  words.put(None)\n  writer.join()\n"
+    later = f"words.put('kept')\n{stop}\nnote('later'); words.put(None)"
+    scene.run(way, "--output", "gauge", around(scene, later, finish + WRITER))
     assert Path("gauge").read_text().split() == ["kept"]
 
 
@@ -316,7 +325,7 @@ def test_a_programs_threads_hold_up_no_node(scene, built, how):
 
 @pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
 def test_no_statement_reads_earlier_results_for_a_threads_sake(scene, way):
-    script = around(scene, "note(np.load('out/y.npy'))\nwords.put(None)", WRITER.replace("main()", "try: main()"))
+    script = around(scene, "note(np.load('out/y.npy')); words.put(None)", WRITER.replace("main()", "try: main()"))
     script.write_text(script.read_text() + "\nfinally: words.put(None)")
     for _ in range(2):
         scene.run(way, script)

@@ -49,6 +49,11 @@ def test_a_task_sees_no_later_state_of_a_local_that_it_is_given(scene):
     assert (scene.run(*NODES, program(scene, before, block))["y"] == 10).all()
 
 
+def test_a_script_may_delete_what_a_pure_kernel_has_read(scene):
+    script = program(scene, "dt = 2" + pure("time.sleep(0.2); h += dt"), "step.map(y)\ndel dt")
+    assert (scene.run(*NODES, script)["y"] == 2).all()
+
+
 def test_a_change_that_no_source_shows_fails_the_run(scene):
     block = "hold.map(y)\nstep.map(y)\nvars(clock).update(dt=2)\ngo.set()"
     before = HOLD + "clock = types.SimpleNamespace(dt=1)" + pure("h += clock.dt")

@@ -292,6 +292,18 @@ def test_pinned_packages_and_their_commands_come_before_the_machines(scene, scri
     assert ll.load("out").report["found"] == [2, "2", "own"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python prefers a regular package anywhere on its path")
+def test_known_issue_a_pinned_namespace_package_loses_to_the_machines(scene, monkeypatch, tmp_path_factory):
+    wheel("friction", "", more={"hydro/rain.py": "FACTOR = 2"})
+    machine = tmp_path_factory.mktemp("machine")
+    (machine / "hydro").mkdir()
+    for name in "__init__.py", "rain.py":
+        (machine / "hydro" / name).write_text("FACTOR = 1")
+    monkeypatch.setenv("PYTHONPATH", str(machine))
+    run_here(scene, scene.script("import hydro.rain\nwith ll.Flow() as flow: flow.report('found', hydro.rain.FACTOR)"))
+    assert ll.load("out").report["found"] == 2
+
+
 def test_a_damaged_environment_is_built_again(scene, script):
     wheels()
     run_here(scene, script)
