@@ -81,6 +81,14 @@ pub fn send(child: &tokio::process::Child, signal: rustix::process::Signal) -> s
     Ok(pid.map_or(Ok(()), |pid| rustix::process::kill_process(pid, signal))?)
 }
 
+/// Has this process, and all that it starts, outlive SIGUSR1 and SIGUSR2.
+pub fn ignore_warnings() {
+    for signal in [libc::SIGUSR1, libc::SIGUSR2] {
+        // SAFETY: ignoring a signal touches no memory.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+}
+
 fn is_ignored(signal: i32) -> bool {
     // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only fills in the old one.
     unsafe {

@@ -127,6 +127,20 @@ fn a_job_that_slurm_ends_gives_its_agents_notice() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
+fn slurms_warning_of_a_jobs_end_harms_no_run() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 100));
+    scene.model("model", &list, 10, "");
+    let job = r#"./ledgerline submit --nodes 3 ./model
+        until ./ledgerline ps 1 --json | grep -q '"tasks_done":[1-9]'; do sleep 0.1; done
+        scancel --signal=USR1 $SLURM_JOB_ID.0
+        scancel --signal=USR2 $SLURM_JOB_ID.0
+        rmdir model.d/brake
+        ./ledgerline wait 1 --out out"#;
+    sbatch(&scene, "--nodes=3 --mem=1G", job).right(&list);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
 fn the_job_ends_with_the_commands_exit_code() {
     let scene = Scene::new();
     let ended = sbatch(&scene, "--nodes=2 --mem=1G", "exit 7");

@@ -377,6 +377,8 @@ async fn brief(
 
 /// The task that `srun` starts on each machine.
 pub async fn task() -> Result<()> {
+    // `sbatch --signal` warns every process of every step.
+    signals::ignore_warnings();
     let mut stop = Stop::new()?;
     let name = variable("SLURMD_NODENAME")?;
     // The agent will listen on an address that is not known yet.
