@@ -570,6 +570,16 @@ fn verify_keeps_what_others_write(output: &str, more: &str, others: &str) -> boo
     others.split(' ').all(|file| fs::read(scene.path("work").join(file)).unwrap() == b"2\n")
 }
 
+#[test]
+fn verify_may_have_its_scratch_folder_in_an_output_folder() {
+    let scene = quick("echo $$ >work/log", &["work/log"]);
+    scene.run("--sequential", "--output work ./model").complete();
+    let (before, mut verify) = (fs::read(scene.path("work/log")), scene.command("verify --output work out ./model"));
+    verify.env("TMPDIR", scene.path("work"));
+    Run::start(&scene, verify).wait().says(0, &[]);
+    assert_eq!(fs::read(scene.path("work/log")).unwrap(), before.unwrap());
+}
+
 /// A hard link can't lead into an overlay.
 const LINKS_IN: &str = "ln -f model work/model";
 

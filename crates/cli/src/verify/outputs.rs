@@ -9,7 +9,7 @@ use std::process::Command;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use ledgerline_files::{about, remove_tree};
+use ledgerline_files::{about, remove_tree, resolved};
 use ledgerline_host::{Exec, Overlay};
 use ledgerline_results::REPORT_FILE;
 
@@ -39,7 +39,8 @@ impl Outputs {
 
     /// Runs the program again, with its results in `reference`, and leaves the outputs as they were.
     pub fn kept_from(&self, job: &Job, command: &Command, reference: &Path) -> Result<()> {
-        if self.folders.is_empty() || !self.runs_on_overlays(job, command, reference)? {
+        let would_hide_results = self.folders.iter().any(|folder| resolved(reference).starts_with(folder));
+        if self.folders.is_empty() || would_hide_results || !self.runs_on_overlays(job, command, reference)? {
             let guessed = written_in(&self.folders, self.ended, self.seconds);
             keeping(&self.files, &guessed, || job.run_alone(command, UPSHOT))?;
         }
