@@ -281,7 +281,7 @@ impl Live {
     }
 
     /// The best machines to hold a file: first those that do or did, or that `hints` names, and last those with no room. The
-    /// zones take turns. An input goes by its bundle, and takes no hints. No store has it, so one of its machines can't be
+    /// zones take turns. An input goes by its bundle, and takes no hints. No store has it, so its first machine can't be
     /// reclaimed, if there is such a machine.
     pub fn homes_for(&self, registry: &Registry, blob: Blob, copies: usize, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
         let bundle = self.files.bundles.get(&blob);
@@ -294,7 +294,7 @@ impl Live {
         let mut homes: Vec<_> = self.keepers(registry, copies).collect();
         homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(it.id)));
         let lasting = homes.iter().position(|it| !it.profile.no_vote && is_last_resort(it) == (false, false));
-        if let Some(place) = lasting.filter(|&place| bundle.is_some() && place >= copies) {
+        if let Some(place) = lasting.filter(|_| bundle.is_some()) {
             homes[..=place].rotate_right(1);
         }
         homes.chunk_by_mut(|a, b| is_last_resort(a) == is_last_resort(b)).for_each(alternate_zones);
@@ -331,11 +331,22 @@ impl Live {
         needed
     }
 
+    /// Whether `blob` is an input that only reclaimable machines hold, although another has room for it.
+    fn lacks_lasting_copy(&self, registry: &Registry, blob: Blob) -> bool {
+        let lasts = |session: &Arc<Session>| !session.profile.no_vote;
+        let holders = self.files.holders(blob).filter(|&id| self.works(registry, id));
+        self.files.bundles.contains_key(&blob)
+            && !holders.filter_map(|id| self.session(id)).any(lasts)
+            && self.working(registry).any(|it| lasts(it) && self.room_on(it.id) >= blob.bytes)
+    }
+
     /// The files that lack a copy, and where they are to have them.
     pub fn short_of_copies(&self, registry: &Registry) -> HashMap<Blob, Want> {
         let (mut short, zones) = (HashMap::new(), self.zones(registry));
         for (blob, wanted) in self.needed(registry) {
-            if !self.has_copies(registry, &zones, blob, attainable(registry, wanted)) {
+            if !self.has_copies(registry, &zones, blob, attainable(registry, wanted))
+                || self.lacks_lasting_copy(registry, blob)
+            {
                 short.insert(blob, Want::Anywhere(wanted));
             }
         }

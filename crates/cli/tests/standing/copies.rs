@@ -194,23 +194,38 @@ fn a_queued_run_whose_input_is_gone_says_so_and_fails_by_its_name() {
     cluster.ask("ana", "wait 2").says(1, &["rain.csv", "no machine has a copy"]);
 }
 
+/// Two machines without cores, and four workers that may be reclaimed, in zones that they share. A run takes all cores.
+fn with_busy_workers(scene: &Scene) -> StandIn<'_> {
+    let mut cluster = StandIn::founding(scene, 6, "--voters 1");
+    for (number, machine) in cluster.machines.iter_mut().enumerate() {
+        let options: &[&str] = if number < 2 { &["--cores=0"] } else { &["--cores=1", "--no-vote"] };
+        machine.command.extend(options.iter().map(|&it| it.into()).chain([format!("--zone=z{}", number % 2)]));
+    }
+    (0..6).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    scene.model("model", &List::ring(6, 64, 1000), 0, "");
+    cluster.json("ana", "submit --nodes 4 ./model");
+    cluster
+}
+
 #[test]
 fn every_input_has_a_copy_on_a_machine_that_can_not_be_reclaimed() {
     let scene = Scene::new();
-    let mut cluster = StandIn::founded(&scene, 6, "--voters 1 --cores 1");
-    for worker in 1..6 {
-        cluster.kill(&[worker]);
-        cluster.machines[worker].command.push("--no-vote".into());
-        cluster.restart(worker);
+    let cluster = with_busy_workers(&scene);
+    // These runs stay in the queue, so no node fetches their inputs.
+    for number in 0..40 {
+        fs::write(scene.path("rain"), format!("{number} mm")).unwrap();
+        cluster.json("ana", "submit --nodes 4 --input rain ./model");
+        assert!(holders(&cluster, &name_of(&scene.path("rain")))[0] < 2);
     }
-    wait_for("the workers", || (cluster.count_machines("no_vote") == 5).then_some(()));
-    // The later runs stay in the queue, so no node fetches their inputs.
-    scene.model("model", &List::ring(6, 64, 1000), 0, "");
-    cluster.json("ana", "submit --nodes 6 ./model");
-    for number in 0..8 {
-        std::fs::write(scene.path("rain"), format!("{number} mm")).unwrap();
-        cluster.json("ana", "submit --nodes 6 --input rain ./model");
-        let blob = ledgerline_blobs::Blob::of_file(&scene.path("rain")).unwrap();
-        assert!(ledgerline_blobs::Store::path_in(&cluster.machines[0].dir.join("files"), blob).exists());
-    }
+}
+
+#[test]
+fn such_a_copy_is_made_again_although_the_workers_have_enough() {
+    let scene = Scene::new();
+    let cluster = with_busy_workers(&scene);
+    let held = || holders(&cluster, &name_of(&scene.path("model")));
+    let first = wait_for("the workers to fetch it", || Some(held()).filter(|it| it.ends_with(&[2, 3, 4, 5])))[0];
+    cluster.ask("admin", &format!("cluster drain m{first}")).says(0, &[]);
+    assert!(held().contains(&(1 - first)));
 }
