@@ -127,6 +127,12 @@ impl Coordinator {
         this
     }
 
+    /// The run has no record, but is not known to be new. It then waits for the machines that could have its saves. Call
+    /// this before the first poll.
+    pub fn doubt_record(&mut self) {
+        self.search.doubt_record(&mut self.run);
+    }
+
     /// Gives a machine's name ahead of its [`Event::MachineUp`], which may never come. Name all of the cluster's: with a
     /// lost or old record, any of them may hold the newest save.
     pub fn name_machine(&mut self, machine: MachineId, name: &str) {

@@ -198,7 +198,7 @@ impl DiskSearch {
         }
     }
 
-    fn doubt_record(&mut self, run: &mut Run) {
+    pub fn doubt_record(&mut self, run: &mut Run) {
         // A run that never saves may have been resumed from one that did.
         let may_have_saved = run.config.save_every != SaveEvery::Never || self.has_foreign_manifests(run);
         if run.config.rules.on(Rule::DisksAreTheTruth) && may_have_saved {

@@ -121,6 +121,9 @@ pub fn launch(
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
     };
+    if run.may_have_lost_record {
+        coordinator.doubt_record();
+    }
     registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
     let idle = registry.members().filter(|&(id, _)| !registry.is_active(id));
     idle.for_each(|(id, _)| coordinator.handle(now, Event::MachineDraining(id)));

@@ -179,6 +179,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         stage,
         log,
         kept: None,
+        may_have_lost_record: false,
         early_parts: Default::default(),
         unsaved_parts: Default::default(),
         accepts_losses: false,

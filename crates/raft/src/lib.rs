@@ -48,6 +48,9 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     /// Makes a change. Every member must get the same result, so it may use no clock, randomness or hash order.
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
 
+    /// The admin has [given up](Config::trust_disk) confirmed work that came after this state. Like a command, it reaches every member.
+    fn note_lost_work(&mut self) {}
+
     /// Whether `command` is work that somebody has been told is safe, and no mere housekeeping. What counts in one
     /// release must count in all later ones, since [confirmations](Group::confirmation) outlive an upgrade.
     fn confirms(_command: &Self::Command) -> bool {
@@ -144,7 +147,7 @@ fn say(line: impl fmt::Display) {
 
 /// A command or reply in the form of `encoding.rs`, which keeps the log and the network free of type parameters.
 ///
-/// An empty command changes nothing, but counts as work. It records that the admin has given lost work up.
+/// An empty command records that the admin has given lost work up. It counts as work itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Encoded(Vec<u8>);
 

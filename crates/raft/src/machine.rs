@@ -77,7 +77,10 @@ impl<M: Machine> Replica<M> {
         let mut reply = Encoded::default();
         match entry.payload {
             EntryPayload::Blank => {}
-            EntryPayload::Normal(command) if command.0.is_empty() => applied.work = Some(entry.log_id),
+            EntryPayload::Normal(command) if command.0.is_empty() => {
+                applied.machine.note_lost_work();
+                applied.work = Some(entry.log_id);
+            }
             EntryPayload::Normal(command) => {
                 let command = decode(&command.0)?;
                 if M::confirms(&command) {

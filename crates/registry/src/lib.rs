@@ -431,6 +431,12 @@ impl ledgerline_raft::Machine for Registry {
         self.fencing_token
     }
 
+    fn note_lost_work(&mut self) {
+        for run in self.runs.values_mut() {
+            run.may_have_lost_record = !run.is_complete() && run.record().is_none();
+        }
+    }
+
     /// Every edit that a user's command waits for.
     fn confirms(change: &Change) -> bool {
         use Edit::{AllowHigh, End, Remove, RemoveUnknown, Resume, Revoke, Stand, Submit};

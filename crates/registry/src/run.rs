@@ -91,6 +91,9 @@ pub struct Run {
     /// Its coordinator's last record, from when it failed, was cancelled or gave way until it starts again.
     #[serde(default)]
     pub kept: Option<Box<Record>>,
+    /// Whether it has no record, and may have had one in work that the registry has lost.
+    #[serde(default)]
+    pub may_have_lost_record: bool,
     /// What its nodes have exported while it went on. Its saves don't hold that.
     #[serde(default)]
     pub early_parts: BTreeSet<Blob>,
@@ -223,6 +226,7 @@ impl Run {
         if self.record().and_then(Record::save) != new.save() && !self.record().is_some_and(has_same_tasks) {
             self.unsaved_parts.clear();
         }
+        self.may_have_lost_record = false;
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::own_folder::{copy, put_back};
+use crate::resume::until;
 use crate::stand_in::{Machine, StandIn};
 use crate::support::{Ended, List, Run, Scene, is_alive, signal, wait_for};
 
@@ -202,4 +203,42 @@ fn a_restored_cluster_that_has_removed_a_run_keeps_its_leader_when_a_later_voter
     cluster.restart(3);
     until(&cluster, "up", 4);
     assert_eq!(cluster.runs(), 0);
+}
+
+#[test]
+fn a_run_that_was_queued_at_the_backup_waits_for_its_saves_once_the_later_work_is_given_up() {
+    let (scene, list) = (Scene::new(), List::ring(8, 64, 1000));
+    let mut cluster = StandIn::founding(&scene, 6, "--voters 1");
+    let join = cluster.machines[0].address.to_string();
+    for (number, Machine { command, .. }) in cluster.machines.iter_mut().enumerate() {
+        let at = command.iter().position(|word| word == "--join").unwrap();
+        command[at + 1].clone_from(&join);
+        command.push(format!("--cores={}", u8::from(number >= 2)));
+    }
+    (0..6).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    cluster.kill(&[2, 3, 4, 5]);
+    wait_for("the workers to be missed", || (cluster.count_machines("up") == 2).then_some(()));
+    scene.script("model", &format!("cd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, 200)));
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
+    back_up(&scene, &mut cluster, &[0]);
+
+    [2, 3].into_iter().for_each(|machine| cluster.restart(machine));
+    until(&cluster, 1, |now| now.tasks_saved >= 200);
+    let witnessed = cluster.machines[1].dir.join("confirmed");
+    let before =
+        wait_for("the submission to be witnessed", || std::fs::read(&witnessed).ok().filter(|it| !it.is_empty()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    wait_for("its end to be witnessed", || std::fs::read(&witnessed).ok().filter(|it| *it != before));
+    cluster.kill(&[2, 3]);
+    restore(&scene, &mut cluster, &[0]);
+    cluster.until_said(0, WAITS);
+    cluster.kill(&[0]);
+    cluster.machines[0].command.push("--trust-disk".into());
+    [0, 4, 5].into_iter().for_each(|machine| cluster.restart(machine));
+
+    assert_eq!(until(&cluster, 1, |now| ["running", "stalled"].contains(&&*now.state)).state, "stalled");
+    scene.release();
+    [2, 3].into_iter().for_each(|machine| cluster.restart(machine));
+    assert!(cluster.ask("ana", "wait 1 --out out").right(&list).count("tasks_executed") <= list.tasks() - 200);
 }
