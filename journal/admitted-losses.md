@@ -26,3 +26,6 @@ Each loss of saved or confirmed work that the journal or the README admitted at 
 
 A save needs every node's cut, and a lost node has none until it has restored its part. [Committing the others' parts beside its old one](saves-during-a-replay.md) would make every search, repair and
 deletion follow a save across several numbers. It was not tried: no saved work is at stake, and that code guards all of it.
+
+Nothing simpler can keep the promise, as the known issue's own story shows. A node is lost at 6 s and is back at 16 s. Half of the work at 16 s is that of over 7 s, which no save before the loss can have had, however often the run saves.
+Pausing the other nodes would keep the ratio, but save not one task more, and end later. It would not help either if the loss came before the first save. And on two machines no design can, since a save needs both.

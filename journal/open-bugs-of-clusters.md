@@ -4,12 +4,18 @@ Neither of these loses confirmed data or gives a wrong result, so they came last
 was tried, and the cause comes from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
 and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
-## Left over from the fixes to recovery
+## Names that come too late
 
-The model that made those fixes found these. For each, an existing story demands today's behaviour, and must change with it.
+The simulator met this once in 30,000 seeds with `--focus zones`. A save that was found on the disks gets its roster from `Report::RestoredTiles`, which a node sends when its walk is back at its cut. If another save commits first, that report
+is ignored, and the names are missing until the commit after. Taking them in at any time would bring back the names of discarded tiles, and holding saves back for them could starve a last save. No fix was built.
 
-- **A run that loses its leader and all its machines before its first save waits for them.** The new leader can't tell the record from an
-  old one. See `a_run_without_a_save_waits_only_for_its_own_machines`. A fix needs proof from the registry that the record is the newest.
+## A wait that can't be ruled out
+
+A run that loses its leader and all its machines before its first save waits for them. The new leader gets the same record and the same machines as in
+`a_record_from_before_the_first_save_is_not_believed_while_an_owner_and_its_backup_are_away`, where those machines hold saved work. So no rule of the coordinator's passes both stories.
+
+Nor can the registry vouch for the record. A voter that is put back with its memory, or vouched for, [looks just like a true one](witnesses.md#where-no-evidence-survives). To believe it would trade this wait, which names the machines
+and ends when they leave the cluster, for a silent start from zero.
 
 ## Found by a model checking the record of clients' requests
 

@@ -32,8 +32,8 @@ pub(crate) struct Relocation {
     /// How often the zones have been evened out, and when that may next be done.
     evenings: u32,
     evens_from: Time,
-    /// Until when moves between zones wait for a last save.
-    saves_until: Option<Time>,
+    /// Since when moves that empty no machine have waited for a last save.
+    saves_since: Option<Time>,
     /// Whether nodes start paused, and since when all have been running meanwhile.
     holds_starts: bool,
     holds_since: Option<Time>,
@@ -181,13 +181,13 @@ impl Relocation {
 
     /// Those of the nodes to be moved that are to pause for a last save. One on a machine in trouble doesn't wait for that.
     fn saving_first(&mut self, run: &mut Run, moves: &Moves, patience: Duration) -> BTreeSet<NodeId> {
-        let due = self.saves_until.take().unwrap_or(run.now() + patience);
+        let since = self.saves_since.take().unwrap_or(run.now());
         if moves.is_empty() || !run.can_save_last() || run.nodes.all_running() && !run.is_spread_where_it_is() {
             return BTreeSet::new();
         }
         let waits = |&(node, _): &(NodeId, Destination)| {
             let host = Some(&run.hosts[run.machine_of(node)?]).filter(|host| !host.evacuating)?;
-            let until = if host.draining { host.saves_until } else { *self.saves_until.insert(due) };
+            let until = if host.draining { host.saves_until } else { *self.saves_since.insert(since) + patience };
             // A process that only keeps copies waits too, since the run may be unable to save once it has moved.
             (node < run.keepers() && (run.nodes[node].pause == Pause::Saved || !run.clock.due(until))).then_some(node)
         };
@@ -284,11 +284,11 @@ fn half_of_fullest(run: &Run) -> Vec<NodeId> {
 }
 
 /// Whether these moves would leave the run on too few machines to save, while another machine has yet to dial this leader.
-/// The nodes would then have to move a second time, with no last save.
+/// The nodes would then have to move a second time, with no last save. That costs a repair nothing, and it would end meanwhile.
 fn awaits_machine(run: &mut Run, moves: &Moves) -> bool {
     let left = moves.iter().filter_map(|&(node, _)| run.machine_of(node));
     let until = left.map(|machine| run.hosts[machine].saves_until).fold(run.taken_on + run.config.patience, Time::min);
-    would_leave_too_few(run, moves) && run.hosts.expects_any() && !run.clock.due(until)
+    !run.repairs && would_leave_too_few(run, moves) && run.hosts.expects_any() && !run.clock.due(until)
 }
 
 fn would_leave_too_few(run: &Run, moves: &Moves) -> bool {

@@ -74,6 +74,8 @@ pub(crate) struct Saves {
     not_before: Time,
     /// How long the last committed round took.
     duration: Option<Duration>,
+    /// The same for the last that all nodes answered, which may not have committed.
+    last_answered_in: Duration,
     /// Whether some node may not yet know its peers or its backups, and so could save to a replaced disk.
     unsettled: bool,
     /// The restarted nodes that must reach these prefixes before a save can pass the commit test.
@@ -115,9 +117,11 @@ impl Saves {
         self.duration.unwrap_or_default().as_secs_f64()
     }
 
-    /// How long a drain waits for a last save, which may have to follow one that is under way.
+    /// How long a move waits for a last save, which may have to follow one that is under way. It grows with a save that
+    /// takes longer than the last.
     pub fn patience(&self, run: &Run) -> Duration {
-        (run.config.patience + self.duration.unwrap_or_default()) * 2
+        let so_far = self.round.as_ref().map(|_| run.now() - self.announced_at);
+        (run.config.patience + so_far.unwrap_or_default().max(self.last_answered_in)) * 2
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -356,7 +360,7 @@ impl Saves {
 
     fn conclude(&mut self, run: &mut Run, round: &Round) {
         let acks: Vec<&Ack> = round.acks.values().collect();
-        self.trouble = None;
+        (self.trouble, self.last_answered_in) = (None, run.now() - self.announced_at);
         if !run.may_save(!run.with_pause(Pause::Saving).is_empty()) {
             return self.interrupt();
         }

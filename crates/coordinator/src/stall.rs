@@ -153,7 +153,13 @@ impl Stall {
             }
         }
         askers.iter().for_each(|&node| run.restart(node, Destination::Here));
-        moves.into_iter().for_each(|(disk, machine)| run.restart(disk, Destination::At(machine)));
+        for (disk, machine) in moves {
+            // Its machine may be cut off, and whatever sent it there would do so again. But a repair must go somewhere.
+            if lacks.get(&disk).is_some_and(|lack| !lack.all_answered) && (!run.repairs || run.has_elsewhere(disk)) {
+                run.avoid_machine_of(disk);
+            }
+            run.restart(disk, Destination::At(machine));
+        }
         !askers.is_empty()
     }
 

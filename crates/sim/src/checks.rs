@@ -14,6 +14,7 @@ use crate::agent::Folder;
 use crate::conditions::AMPLE;
 use crate::dice::{Micros, SECOND};
 use crate::faults::Moment;
+use crate::notices::AMPLE_NOTICE;
 use crate::program::{Program, Step, name_of};
 use crate::world::{Pid, World};
 
@@ -461,16 +462,23 @@ impl World {
         let machines = if announced <= self.history.two_machines_until { machines.min(2) } else { machines };
         let needed = usize::from(machines).min(if save_every == SaveEvery::Never { nodes.into() } else { usize::MAX });
         // The leader may avoid a machine that has given trouble, so only those count that it uses or has never tried.
-        // The last save before a move need not wait for that move.
-        let is_last = is_commit && self.history.has_paused;
         let keepers = Vec::from_iter((0..nodes.max(needed as NodeId)).filter_map(written_on));
+        let is_kept_on = |index: usize| keepers.contains(&(index as u64));
         let is_usable = |&index: &usize| {
             let machine = &self.machines[index];
-            let is_untried = !machine.was_used && machine.connected && machine.connected_at < announced && !is_last;
+            let is_untried = !machine.was_used && machine.connected && machine.connected_at < announced;
             let stays = self.has_cores(index) && !machine.draining && machine.drained_until < announced;
-            stays && (is_untried || keepers.contains(&(index as u64)))
+            stays && (is_untried || is_kept_on(index))
         };
-        let zones = BTreeSet::from_iter((0..self.machines.len()).filter(is_usable).map(|index| self.zone(index)));
+        let usable = Vec::from_iter((0..self.machines.len()).filter(is_usable));
+        let zones = BTreeSet::from_iter(usable.iter().map(|&index| self.zone(index)));
+        let mut zones_needed = needed.min(zones.len());
+        if is_commit && self.history.has_paused {
+            // The last save before a move can't be in a zone that only the move reaches. But its commit deletes the save
+            // before, so it must be in as many zones as that.
+            let own = BTreeSet::from_iter(usable.iter().filter(|&&it| is_kept_on(it)).map(|&it| self.zone(it)));
+            zones_needed = zones_needed.min(own.len().max(self.zones_of_last_save()));
+        }
         let stayed = |node| written_on(node) == record.machine(node);
         for owner in (0..nodes).filter(|&owner| !self.history.done_without.contains(&(save.epoch, save.number, owner)))
         {
@@ -486,7 +494,7 @@ impl World {
                 return Err(format!("of node {owner} is only on the machines {machines:?}"));
             }
             let its_zones = BTreeSet::from_iter(machines.iter().map(|&machine| self.zone(machine as usize)));
-            if its_zones.len() < needed.min(zones.len()) {
+            if its_zones.len() < zones_needed {
                 return Err(format!("of node {owner} is only in the zones {its_zones:?}, of {zones:?}"));
             }
             for &holder in holders.iter().chain([&owner]).filter(|&&holder| stayed(holder)) {
@@ -496,6 +504,22 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// The fewest zones in which the durable record's nodes, on machines that are up, hold a part of its save.
+    fn zones_of_last_save(&self) -> usize {
+        let Some((record, save)) = self.registry.records.last().and_then(|it| Some((it, it.save()?))) else { return 0 };
+        let disk = |node| {
+            let index = record.machine(node)? as usize;
+            let folder = self.machines[index].folders.get(&node).filter(|_| self.machines[index].connected)?;
+            Some((self.zone(index), open(folder.fs.snapshot(), node)?))
+        };
+        let disks = Vec::from_iter((0..record.processes()).filter_map(disk));
+        let zones_of = |part: &Arc<Manifest>| {
+            BTreeSet::from_iter(disks.iter().filter(|(_, disk)| hold([disk], part.node, save)).map(|(zone, _)| zone))
+                .len()
+        };
+        self.history.manifests_of(save).map(zones_of).min().unwrap_or(0)
     }
 
     /// The coordinator gets over a deadlock by rolling back, which must not hide one in the engine.
@@ -523,8 +547,7 @@ impl World {
             self.tally.note("moves to even out the zones");
             self.history.faults += 1;
             self.history.free_faults += 1;
-        } else if line.starts_with("no save is made") || line.starts_with("restarting") && self.is_save_slow() {
-            // No notice is enough for such a run.
+        } else if line.starts_with("restarting") && self.is_save_too_slow_for_notice() {
             self.history.faults += 1;
         } else if line.starts_with("all nodes are idle") {
             self.violation(format!("deadlock: {line}"));
@@ -533,12 +556,11 @@ impl World {
         }
     }
 
-    /// Whether a save has been under way for so long that a move need not wait for it.
-    fn is_save_slow(&self) -> bool {
+    /// A notice promises half of its time for saving, in which the last save may have to follow another.
+    fn is_save_too_slow_for_notice(&self) -> bool {
         let newest = self.history.announced.iter().max_by_key(|&(_, &at)| at);
         newest.is_some_and(|(&(epoch, number), &at)| {
-            let patience = self.conditions.coordinator.patience.as_micros() as Micros;
-            self.clock.now > at + patience && !self.history.is_last_commit(Some(SaveId { epoch, number }))
+            self.clock.now > at + AMPLE_NOTICE / 4 && !self.history.is_last_commit(Some(SaveId { epoch, number }))
         })
     }
 

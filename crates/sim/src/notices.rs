@@ -6,8 +6,8 @@ use crate::dice::{MS, Micros, SECOND};
 use crate::faults::{Cure, Target};
 use crate::world::{Event, World};
 
-/// A notice that is long enough for any save here.
-const AMPLE_NOTICE: Micros = 25 * SECOND;
+/// A notice that is long enough for nearly any save here.
+pub const AMPLE_NOTICE: Micros = 25 * SECOND;
 /// How often the leader looks whether a machine on notice may go.
 const LOOK_EVERY: Micros = 50 * MS;
 
@@ -19,7 +19,8 @@ impl World {
         let length = if self.dice.one_in(4) { target.until - self.clock.now } else { AMPLE_NOTICE };
         let machine = &mut self.machines[target.machine];
         (machine.draining, machine.notice_ends) = (true, Some(self.clock.now + length));
-        let has_elsewhere = !self.has_too_few_machines_for(self.conditions.coordinator.machines);
+        let staying = self.machines_left().filter(|it| !it.draining && it.away_until <= self.clock.now);
+        let has_elsewhere = staying.count() >= self.conditions.coordinator.machines.into();
         self.history.free_faults += u32::from(length == AMPLE_NOTICE && has_elsewhere && self.saves());
         self.tell_of_draining(target.machine);
         self.clock.after(LOOK_EVERY, Event::Cure(Cure::Notice(target.machine)));

@@ -326,3 +326,18 @@ fn a_repair_puts_copies_on_machines_without_cores_last() {
     assert_eq!(repaired_beside(&[4, 5]), BTreeSet::from([Some(4), Some(5)]));
     assert_eq!(repaired_beside(&[4]), BTreeSet::from([Some(2), Some(4)]));
 }
+
+#[test]
+fn a_repair_takes_the_save_off_machines_on_notice_although_too_few_stay_and_another_is_down() {
+    for copies in [2, 3] {
+        let mut stage = on_a_cluster(3, 3, copies);
+        stage.save(5);
+        repair(&mut stage);
+        stage.run.name_machine(9, "m9");
+        let stayers = 3..2 + u64::from(copies);
+        let notices = (0..3).map(|id| Event::MachineOnNotice(id, std::time::Duration::from_secs(24)));
+        (0..stayers.end).map(spare).chain(notices).for_each(|event| stage.run.handle(stage.now, event));
+        stage.wait(1);
+        assert_eq!(stage.view().machines, Vec::from_iter(stayers));
+    }
+}

@@ -449,6 +449,18 @@ fn a_wait_for_a_first_save_names_the_tiles_and_ends_when_its_machines_are_forgot
     assert_eq!((stage.view().state, starts(&stage)), (State::Running, vec![None]));
 }
 
+#[test]
+fn a_run_that_may_have_lost_its_record_waits_only_while_machines_are_out_of_sight() {
+    for (members, state) in [(2, State::Running), (4, State::Stalled)] {
+        let mut stage = Stage::new(2, 0, |config| config.machines = 2);
+        stage.run.doubt_record();
+        (0..members).for_each(|id| stage.run.name_machine(id, &format!("m{id}")));
+        stage.connect(2);
+        stage.wait(100);
+        assert_eq!(stage.view().state, state);
+    }
+}
+
 /// Nothing tells this record from a new run's, and a new run must not wait for machines that it never used.
 #[test]
 #[should_panic(expected = "known issue")]
@@ -473,6 +485,22 @@ fn the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program(
     (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineLost(id)));
     stage.wait(1);
     assert!(stage.view().missing_tiles.contains(&"late".into()));
+}
+
+/// Node 0 saves again before its walk is back where it declared that tile.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_newest_tiles_of_a_found_save_are_named_although_another_commits_first() {
+    let (mut stage, _, found) = with_a_later_save_on_the_disks();
+    let record = stage.record.clone();
+    elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+    stage.save(9);
+    assert_eq!(stage.view().tasks_saved, 18);
+    stage.say(0, Report::RestoredTiles(found, TileList { declared: vec![(9, "late".into())], ..TileList::default() }));
+    (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineLost(id)));
+    stage.wait(1);
+    assert!(stage.view().missing_tiles.contains(&"depth-0".into()));
+    assert!(stage.view().missing_tiles.contains(&"late".into()), "known issue");
 }
 
 #[test]

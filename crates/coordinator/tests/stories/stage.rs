@@ -33,6 +33,8 @@ pub struct Stage {
     pub doomed: Vec<NodeId>,
     /// The nodes that do nothing that they are told.
     pub frozen: Vec<NodeId>,
+    /// The machines on which a node hears none of the holders of its save.
+    pub cut_off: Vec<MachineId>,
     /// The saves that no node can restore.
     pub rotten: Vec<SaveId>,
     /// What these machines say in place of starting a node.
@@ -75,6 +77,7 @@ impl Stage {
             nodes,
             doomed,
             frozen: Vec::new(),
+            cut_off: Vec::new(),
             rotten: Vec::new(),
             refusals: BTreeMap::new(),
             nameless,
@@ -136,6 +139,9 @@ impl Stage {
             self.nodes.get_mut(&node).unwrap().start = Some(start.clone());
         }
         match order {
+            Order::Start(_) if self.cut_off.contains(&self.nodes[&node].machine) => {
+                self.note(node, Report::Missing { tiles: vec![], only: None, is_partial: true, all_answered: false });
+            }
             Order::Start(start)
                 if self.doomed.contains(&node) || start.save.is_some_and(|it| self.rotten.contains(&it)) =>
             {

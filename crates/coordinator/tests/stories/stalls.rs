@@ -85,3 +85,28 @@ fn with_no_machine_left_all_tiles_are_named_even_before_the_first_save() {
         stage.assert_failed(3, &["depth-0, depth-1, depth-2"]);
     }
 }
+
+/// Drains m0, beside these idle machines, of which m3 can't reach the run's. Returns where the nodes then are.
+fn drained_beside(idle: &[MachineId], repairs: bool) -> Vec<MachineId> {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    if repairs {
+        stage.nodes.clear();
+        stage.run = Coordinator::repairing(stage.config.clone(), stage.record.clone().unwrap(), stage.now);
+    }
+    stage.cut_off = vec![3];
+    let machine = |id| Machine { id, share: if id == 3 { 9 } else { 1 }, ..Machine::default() };
+    let up = idle.iter().chain(if repairs { &[0, 1, 2][..] } else { &[] }).map(|&id| Event::MachineUp(machine(id)));
+    up.chain([Event::MachineDraining(0)]).for_each(|event| stage.run.handle(stage.now, event));
+    stage.wait(30);
+    assert_eq!(stage.view().state, if repairs { State::Complete } else { State::Running });
+    Vec::from_iter(stage.nodes.values().map(|node| node.machine))
+}
+
+#[test]
+fn a_drained_node_is_not_sent_again_to_a_machine_on_which_it_heard_nobody() {
+    for repairs in [false, true] {
+        assert_eq!(drained_beside(&[3, 4], repairs), [4, 1, 2]);
+    }
+    assert!(!drained_beside(&[3], false).contains(&3));
+}

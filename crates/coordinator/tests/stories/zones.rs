@@ -71,3 +71,16 @@ fn a_zone_that_joins_late_gets_copies_before_more_is_called_saved_and_then_its_s
     assert_eq!((0..8).filter(|&node| zone_of(&stage, node) == 2).count(), 4);
     assert_eq!((spread(&stage), stage.view().recoveries), (2, 0));
 }
+
+#[test]
+fn a_move_to_a_new_zone_waits_for_a_slow_save_but_not_for_one_that_stands_still() {
+    for (seconds, recoveries) in [(100, 0), (200, 1)] {
+        let mut stage = Stage::in_zones(2, 2, &[1; 2], |_| {});
+        stage.save(5);
+        stage.work(6);
+        join(&mut stage, 2, 2);
+        stage.wait(seconds);
+        stage.acknowledge(6);
+        assert_eq!((spread(&stage), stage.view().recoveries), (2, recoveries));
+    }
+}
