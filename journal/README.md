@@ -562,6 +562,11 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [After a partition was mended, a run waited for a store that it didn't need](bug-a-run-waited-for-a-needless-store.md)
 - [A run within a record's last period was refused](bug-a-run-within-the-last-period.md)
 - [A script's clean-up deleted its output](bug-a-scripts-clean-up-deleted-its-output.md)
+- [A plain array was turned over beside a file whose rows start in the south](bug-an-array-beside-a-south-up-file.md)
+- [Stale bytecode ran for modules in other folders](bug-stale-bytecode-in-other-folders.md)
+- [A static Fortran program crashed at its exit](bug-a-static-fortran-program-crashed.md)
+- [Wrapped scripts, C programs and `ll.flood.run` mixed two releases](bug-programs-mixed-two-releases.md)
+- [A trial left the first step in a kernel's own file](bug-a-trial-rewrote-a-kernels-file.md)
 - [A C program's threads held up its node](bug-a-c-programs-threads-held-up-its-node.md)
 - [Small numbers of different types had one digest](bug-small-numbers-had-one-digest.md)
 - [A pure kernel saw a later state of a `local`, or a later working folder](bug-pure-kernels-saw-a-later-local-or-folder.md)
@@ -575,6 +580,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A store lost an audit's finding](bug-a-store-lost-an-audits-finding.md)
 - [A sub-grid bridge had the opening of its faces](bug-a-subgrid-bridge-opens-at-its-faces.md)
 - [A level missed a hidden bay, and flooded a polder through a notch](bug-a-level-missed-a-bay-and-held-a-notch.md)
+- [A breach opened the levee beside it](bug-a-breach-opened-the-levee-beside-it.md)
 - [A pond left by its valley's upper end](bug-a-pond-left-by-its-valleys-upper-end.md)
 - [A state with water in a notch that 0.6.0 cut too far was refused](bug-a-state-with-a-far-notch-was-refused.md)
 - [A sub-grid state listed a map that it lacked](bug-a-subgrid-state-listed-a-missing-map.md)
