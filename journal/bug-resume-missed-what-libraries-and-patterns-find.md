@@ -13,7 +13,7 @@
 | A new file for a wrapper's `cat *.csv` | Shells list the working folder all the time, so that was passed over | The wrapper's patterns are noted as listings |
 | A new file in a folder that a run on a cluster has listed | Only files that were read reached the coordinator | It gets a hash of the names with an ending, once all of them have been read |
 
-**Cost.** A script is now refused for a faraway file that its settings name and that it never read, as compiled programs were. The variables of a library with a version in its name are not searched, since MPI's and the like
+**Cost.** A script is now refused for a faraway file that its settings name and that it never read, as compiled programs were. At first that held for every such file, and a model testing the fix was refused for another case's text file in a catalogue. Kinds that the script opens in Python are now left out. The variables of a library with a version in its name are not searched, since MPI's and the like
 change from job to job. No format has changed. A resume from an earlier build's notes does not look for variables that have been newly set.
 
 **What stays.** [Paths and names that are computed](what-a-resume-can-not-know.md) where Python doesn't see them. A cluster sees a new file only if the program reads all of its kind both before and after the resume, and doesn't count files that only settings name.

@@ -32,6 +32,18 @@ def test_such_a_file_that_python_reads_too_counts_if_it_is_edited_during_the_run
     assert is_refused_for(scene, "data/rate")
 
 
+@pytest.mark.parametrize(("changed", "code"), [("b.txt", 0), ("a.txt", 2), ("dem.tif", 2)])
+def test_an_unread_file_in_a_catalogue_may_change_if_python_opens_its_kind(scene, changed, code):
+    files = [Path("../data", name).resolve() for name in ("a.txt", "b.txt", "dem.tif")]
+    for file in files:
+        file.write_text("1")
+    Path("cases.json").write_text(json.dumps([str(file) for file in files]))
+    prelude = "import json\na, b, dem = json.loads(Path('cases.json').read_text())\nPath(a).read_text()\nread(dem)"
+    killed(scene, AS_A_LIBRARY + prelude)
+    Path("../data", changed).write_text("2")
+    scene.command(*RUN, "model.py", code=code)
+
+
 def test_a_faraway_output_that_its_settings_name_stops_no_resume(scene):
     Path("settings").write_text(str(Path("../data/rate").resolve()))
     prelude = "log = Path(Path('settings').read_text())\ntime.sleep(0.3)\nlog.write_text(str(os.getpid()))"

@@ -39,6 +39,11 @@ impl Told {
         self.own.take()
     }
 
+    /// Whether this run has told of reading a file with the same ending.
+    pub fn has_read_kind_of(&self, file: &Path) -> bool {
+        file.extension().is_some_and(|ending| self.own.read.iter().any(|it| it.extension() == Some(ending)))
+    }
+
     /// Those of some files, which have just been opened, that only other runs of this script have told of. It opens them in
     /// Python, so this run would have told of its own reading too.
     pub fn of_other_runs(&mut self, mut files: HashSet<PathBuf>) -> HashSet<PathBuf> {

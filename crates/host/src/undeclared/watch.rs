@@ -48,7 +48,8 @@ struct Watcher {
     reopened: HashMap<OsString, (Instant, Option<Look>)>,
     /// Those that count only since they were opened for update and closed.
     only_opened: HashSet<OsString>,
-    /// The files that count only since settings name them.
+    /// The files that settings have named since the last save, and those that count only for that.
+    watched_late: HashSet<PathBuf>,
     presumed: HashSet<PathBuf>,
     /// Whether a script tells what it opens.
     has_script: bool,
@@ -88,6 +89,7 @@ impl Watch {
             first_reads: HashMap::new(),
             reopened: HashMap::new(),
             only_opened: HashSet::new(),
+            watched_late: HashSet::new(),
             presumed: HashSet::new(),
             has_script: false,
             hashed_bytes: 0,
@@ -155,6 +157,8 @@ impl Watcher {
     }
 
     fn store(&mut self) -> io::Result<()> {
+        self.catch_up();
+        self.presume_read();
         self.settle();
         if let Some(store) = self.store.as_ref().filter(|_| self.now != self.stored || self.is_outdated) {
             disk::store(store, &self.now)?;
@@ -348,17 +352,25 @@ impl Watcher {
         }
     }
 
-    /// Takes the faraway files that some settings name for inputs, until they are written. It is too late to hear of a reading.
+    /// Watches the faraway places that some settings name.
     fn follow(&mut self, settings: &[u8]) {
         for place in named::places_in(settings, &self.around.working_folder) {
             let file = resolved(&place);
             if self.folders.add_named(&place, &self.around) && file.is_file() && changed(&file) < Some(self.began) {
-                let name = self.around.name_of(&file);
-                self.now.files.entry(name.clone()).or_insert_with(|| {
-                    self.presumed.insert(file);
-                    Note { role: Role::MadeAndRead, look: None }
-                });
+                self.watched_late.insert(file);
+            }
+        }
+    }
+
+    /// Takes those files for inputs until they are written, since a reading may have come before their watch. A script would
+    /// have told of one whose kind it opens in Python.
+    fn presume_read(&mut self) {
+        for file in std::mem::take(&mut self.watched_late) {
+            let name = self.around.name_of(&file);
+            if !self.now.files.contains_key(&name) && !self.told.has_read_kind_of(&file) {
+                self.now.files.insert(name.clone(), Note { role: Role::MadeAndRead, look: None });
                 self.unseen.push(name);
+                self.presumed.insert(file);
             }
         }
     }
