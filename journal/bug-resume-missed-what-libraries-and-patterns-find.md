@@ -16,6 +16,7 @@
 **Cost.** A script is now refused for a faraway file that its settings name and that it never read, as compiled programs were. At first that held for every such file, and a model testing the fix was refused for another case's text file in a catalogue. Kinds that the script opens in Python are now left out. The variables of a library with a version in its name are not searched, since MPI's and the like
 change from job to job. No format has changed. A resume from an earlier build's notes does not look for variables that have been newly set.
 
-**What stays.** [Paths and names that are computed](what-a-resume-can-not-know.md) where Python doesn't see them. A cluster sees a new file only if the program reads all of its kind both before and after the resume, and doesn't count files that only settings name.
+**What stays.** [Paths and names that are computed](what-a-resume-can-not-know.md) where Python doesn't see them. An absent file counts only in a watched folder: elsewhere nothing hears the program's own libraries make it, so
+`if not exists(output)` would refuse a resume. One that appears during the run looks like the program's own. A cluster sees a new file only if the program reads all of its kind both before and after the resume, and doesn't count files that only settings name.
 
 **Tests.** `python/tests/test_undeclared_reads.py`, `a_resume_sees_a_variable_that_a_wrapper_or_its_executable_names`, `a_resume_sees_a_new_file_that_a_wrappers_pattern_would_find_in_the_working_folder` and `a_resume_sees_a_faraway_library_of_an_executable_and_a_variable_that_stands_only_there`.

@@ -25,7 +25,6 @@ _LISTINGS = {"os.listdir", "os.scandir"}
 # These list for their callers. Imports list too, but look for no data.
 _LISTERS = ("/glob.py", "/pathlib", "<frozen os>")
 _LOOKUPS = {"get", "getenv", "__contains__", "pop", "setdefault", "expandvars"}
-_TESTS = {"exists", "isfile", "is_file", "stat"}
 
 _told = {("w", _FILE)}
 # The calls that take all variables, as `dict(os.environ)` does for a child.
@@ -88,12 +87,10 @@ class _Stat:
         try:
             return self._stat(path, **options)
         except FileNotFoundError:
-            asker = sys._getframe(1)
-            while asker.f_back and asker.f_code.co_name in _TESTS and not _is_users(asker.f_code.co_filename):
-                asker = asker.f_back
             with contextlib.suppress(OSError, TypeError):
-                if _is_users(asker.f_code.co_filename) and options.get("dir_fd") is None:
-                    _tell("a", str(Path(os.fsdecode(path)).absolute()))
+                absent = str(Path(os.fsdecode(path)).absolute())
+                if _is_users(absent) and options.get("dir_fd") is None:
+                    _tell("a", absent)
             raise
 
     def __reduce__(self) -> tuple[Any, ...]:

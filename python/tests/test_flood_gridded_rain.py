@@ -289,6 +289,15 @@ def test_running_totals_may_start_again_each_day_at_a_stated_hour():
     assert "its last rain is not known" in refusal(4, daily)
 
 
+def test_a_first_running_total_long_after_its_restart_is_not_spread_over_the_run():
+    daily = RUNNING.replace("}", ", restart_utc_h = 6 }")
+    frames([12, 13, 15], "mm", [12, 13, 14]).to_netcdf("r.nc")
+    assert "no frame from 0 s to 43200 s" in refusal(6, daily)
+    assert fallen_mm(6, daily.replace("}", ", max_gap_s = 43200 }")) == 6
+    frames([0, 1, 3], "mm", [12, 13, 14]).to_netcdf("r.nc")
+    assert fallen_mm(14, daily) == 3
+
+
 def test_a_continued_run_takes_a_storm_that_is_over_but_no_old_log_of_dry_hours():
     continued = '"r.nc"\ncontinue_from = "first"'
     frames([0] * 6 + [6, 6, 0, 0]).to_netcdf("r.nc")

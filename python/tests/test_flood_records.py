@@ -75,6 +75,17 @@ def test_levels_in_hours_since_the_start_must_cover_the_run():
     assert "there is none from" in attempt("out", 86400, DATED + TIDE).stderr
 
 
+def test_totals_in_hours_since_the_start_must_cover_the_run_or_end_dry():
+    write_grid(4, 4, 1000, lambda x, y: 1.9)
+    rain = 'rain_mm_h = { file = "r.csv", totals = "ending" }'
+    rows = "Time (hours since 2024-05-01 00:00 UTC),rain (mm)\n1,2\n2,5\n3,9"
+    Path("r.csv").write_text(rows)
+    assert "there is none from" in attempt("out", 86400, DATED + rain).stderr
+    solve("out", 3 * 3600, DATED + rain)
+    Path("r.csv").write_text(rows + "\n4,0")
+    solve("out", 86400, DATED + rain)
+
+
 def test_a_continued_run_refuses_yesterdays_rain_record_though_it_ends_dry():
     write_grid(4, 4, 1000, lambda x, y: 1.9)
     rows = [f"{datetime(2024, 5, 1) + timedelta(hours=hour)},{int(hour == 3)}" for hour in range(26)]

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE, started
+from conftest import COMMAND, PATIENCE, open_bug, started
 from test_requirements import until
 from test_undeclared import RUN, SCRIPT, kill_after_a_save, killed, work
 
@@ -70,11 +70,22 @@ def test_a_library_counts_that_ctypes_has_loaded(scene):
     assert is_refused_for(scene, "rate.so")
 
 
-@pytest.mark.parametrize("test", ["os.path.exists('override')", "Path('override').is_file()"])
+@pytest.mark.parametrize(
+    "test",
+    ["os.path.exists('override')", "Path('override').is_file()", "try: np.loadtxt('override')\nexcept OSError: pass"],
+)
 def test_a_file_counts_that_the_script_has_found_absent(scene, test):
     killed(scene, test)
     Path("override").write_text("2")
     assert is_refused_for(scene, "override")
+
+
+@open_bug
+def test_known_issue_a_file_counts_that_the_script_has_found_absent_where_nothing_is_watched(scene):
+    killed(scene, "os.path.exists('options/override')")
+    Path("options").mkdir()
+    Path("options/override").write_text("2")
+    assert subprocess.run([COMMAND, *RUN, "model.py"]).returncode == 2, "known issue"
 
 
 MAKES_WHAT_IS_ABSENT = """

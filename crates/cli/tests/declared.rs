@@ -241,7 +241,7 @@ fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
 
 #[test]
 fn a_resume_sees_a_new_file_that_a_wrappers_pattern_would_find_in_the_working_folder() {
-    let (before, prelude) = ("echo 1 | tee rain-a.csv a.nml a.tmp", "cat rain*.csv a.nml; rm -f *.tmp");
+    let (before, prelude) = ("echo 1 | tee rain-a.csv a.nml a.tmp", "cat rain*.csv a.nml; rm -f *.tmp # Not *.nml");
     resumed([before, prelude, "", "echo 2 >rain-b.csv"]).1.says(2, &["was read: rain-b.csv. "]);
     went_on(resumed([before, prelude, "", "echo 2 | tee b.csv b.nml b.tmp"]).1);
 }

@@ -155,8 +155,9 @@ impl Reading<'_> {
         check_times(&points, quantity.key, run)?;
         points::check_is_one(&points)?;
         let max_gap_s = request.max_gap_s.unwrap_or(0.0);
-        // The last level or flow would hold to the run's end.
-        let must_cover = is_dated || (!quantity.is_rain() && time.since_a_date(&[], times.unit_s)?.is_some());
+        // The last level or flow would hold to the run's end, and rain would stop at its last total. Its rates have their own rule.
+        let is_a_rate_of_rain = quantity.is_rain() && values == Values::Rates;
+        let must_cover = is_dated || (!is_a_rate_of_rain && time.since_a_date(&[], times.unit_s)?.is_some());
         let record = Record {
             is_dated: must_cover,
             is_typed: false,

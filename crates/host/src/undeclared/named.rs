@@ -41,7 +41,8 @@ impl Named {
     pub fn by(files: &[PathBuf], working_folder: &Path) -> Self {
         let code_of = |file: &PathBuf| Some(file).filter(|it| it.is_file()).and_then(|it| Code::strings_of([it]).ok());
         let mut code = Vec::from_iter(files.iter().filter_map(code_of));
-        let words = BTreeSet::from_iter(code.iter().flat_map(Code::scripts).flat_map(|text| words(text)));
+        let lines = code.iter().flat_map(Code::scripts).flat_map(|text| text.split(|&byte| byte == b'\n'));
+        let words = BTreeSet::from_iter(lines.flat_map(|line| words(line).take_while(|word| *word != b"#")));
         let is_a_pattern = |word: &&str| word.contains("*.") && !word.contains(['/', '$']);
         let patterns =
             words.iter().flat_map(|word| str::from_utf8(word)).filter(is_a_pattern).map(String::from).collect();

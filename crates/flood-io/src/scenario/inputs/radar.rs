@@ -137,6 +137,15 @@ impl Inputs<'_> {
             self.requirements
                 .push(reading.dry(Period { frame: first, less: None, ..periods[0] }, refuse(format!("{what}. {fix}"))));
         }
+        // A first total tells of all the time since its restart, however close the later frames are.
+        if let (Some(_), [first @ Period { during_s: [from_s, to_s], .. }, next, ..]) = (restart_s, &periods[..])
+            && (run.from_s < *to_s && *from_s < run.duration_s)
+            && first.length_s() > record.max_gap_s
+            && !is_short_hole([0.0, next.length_s()], first.length_s())
+        {
+            let what = format!("it has no frame from {from_s} s to {to_s} s, and it has rained in that time");
+            self.requirements.push(reading.dry(*first, explain(what)));
+        }
 
         let (mut spells, mut needed) = (Vec::new(), BTreeMap::<usize, Vec<usize>>::new());
         let periods: Arc<[Period]> = periods.into_iter().filter(|it| it.during_s[1] > 0.0).collect();
