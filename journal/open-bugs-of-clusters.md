@@ -4,6 +4,11 @@ Neither of these loses confirmed data or gives a wrong result, so they came last
 was tried, and the cause comes from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
 and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
+## A leader without the store's mount
+
+A model testing the core read this in the code, and a test confirms it. The leader alone looks at a store when a run is submitted, and makes its folder if that is absent. So a bare mount point passes for a new store.
+A fix would have the run's machines look too before the run starts from zero. None was built.
+
 ## Names that come too late
 
 The simulator met this once in 30,000 seeds with `--focus zones`. A save that was found on the disks gets its roster from `Report::RestoredTiles`, which a node sends when its walk is back at its cut. If another save commits first, that report

@@ -589,7 +589,7 @@ impl Runner {
         log
     }
 
-    async fn end(mut self, outcome: Outcome) {
+    async fn end(mut self, mut outcome: Outcome) {
         // After a crash, the view may be what crashed.
         let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
         self.note_copies(&mut self.leader.live.lock(), &view);
@@ -608,7 +608,12 @@ impl Runner {
             self.leader.commit(Edit::Superfluous(self.id, std::mem::take(&mut self.superfluous))).await;
         }
         self.printed.finish(outcome != Outcome::Complete && (self.is_cancelled || !self.gives_way), &mut self.log);
-        if let Outcome::Failed { error, .. } = &outcome {
+        if let Outcome::Failed { error, cause, .. } = &mut outcome {
+            let stored = self.leader.group.peek(|it| it.runs.get(&self.id)?.stored());
+            if let Some(stored) = stored.filter(|_| *cause == Cause::MissingTiles) {
+                *error +=
+                    &format!(". If you repeat its `submit`, it goes on from the {} tasks in its store", stored.tasks);
+            }
             self.note(format!("{}: {error}", Line::FAILURE));
         }
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();

@@ -104,6 +104,37 @@ fn a_run_that_was_cancelled_for_its_lost_save_does_not_hold_its_store() {
     cluster.ask("ana", "rm 1").says(0, &[]);
 }
 
+#[test]
+fn a_run_that_fails_for_a_later_save_than_its_store_has_says_how_to_go_on_from_the_store() {
+    let lasting = Lasting::new();
+    let stored = lasting.store_a_save();
+    let cluster = StandIn::founded(&lasting.scene, 5, "--cores 1");
+    cluster.json("ana", &lasting.submit("--resume --nodes 5 --save-every 0.2 --stall-timeout 10"));
+    until(&cluster, |run| number(run, "tasks_saved") > stored);
+    kill_a_pair(&cluster);
+    cluster.ask("ana", "wait 1").says(3, &[&format!("it goes on from the {stored} tasks in its store")]);
+    cluster.json("ana", &lasting.submit("--resume --nodes 3"));
+    crate::resume::until(&cluster, 2, |now| now.state == "running");
+    assert_eq!(cluster.json("ana", "ps 2 --json")["tasks_resumed"], stored);
+}
+
+#[test]
+#[ignore = "needs mount namespaces"]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero() {
+    let lasting = Lasting::new();
+    let stored = lasting.store_a_save();
+    let mut cluster = StandIn::founding(&lasting.scene, 3, "--cores 2 --voters 1");
+    let hide = ["unshare", "--map-root-user", "--mount", "sh", "-c", "mount -t tmpfs none store && exec \"$@\"", "sh"];
+    cluster.machines[0].command.splice(..0, hide.map(String::from));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    if cluster.ask("ana", &lasting.submit("--resume --nodes 3")).code == Some(0) {
+        let run = until(&cluster, |run| number(run, "tasks_done") > 0);
+        assert_eq!(run["tasks_resumed"], stored, "known issue");
+    }
+}
+
 /// Kills the machines of node 0 and of its backup.
 fn kill_a_pair(cluster: &StandIn) {
     let nodes = until(cluster, |run| run["state"] == "running")["nodes"].take();
