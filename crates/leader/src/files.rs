@@ -221,7 +221,7 @@ pub fn required(registry: &Registry, wanted: usize) -> usize {
 
 /// The same if only this many members can hold a copy.
 pub fn required_among(members: usize, registry: &Registry, wanted: usize) -> usize {
-    members.saturating_add(registry.forgotten).min(wanted).max(COPIES)
+    members.saturating_add(registry.forgotten_sizes.len()).min(wanted).max(COPIES)
 }
 
 /// How many machines could hold a copy of a running run's save. Those are with its processes, which need cores.

@@ -36,7 +36,8 @@ pub struct Machines {
 
 /// The reclaimed machines that were forgotten, while no other has cores. Beside others they may have been replaced.
 pub fn awaited(registry: &Registry) -> Room {
-    if machines_with_cores(registry) > 0 { Room::new() } else { registry.forgotten_sizes.clone() }
+    let with_cores = registry.forgotten_sizes.iter().filter(|(_, size)| size.cores > 0).map(|(&id, &size)| (id, size));
+    if machines_with_cores(registry) > 0 { Room::new() } else { with_cores.collect() }
 }
 
 impl Live {

@@ -4,6 +4,7 @@
 
 mod coverage;
 mod early;
+mod forgotten;
 pub mod format_2;
 mod log;
 mod run;
@@ -70,10 +71,10 @@ pub struct Registry {
     /// The modelers who may use [`Priority::High`].
     #[serde(default)]
     pub high_priority: BTreeSet<String>,
-    /// How many reclaimed machines have been forgotten, and have had no other come in their place.
-    #[serde(default)]
-    pub forgotten: usize,
-    /// What those machines offered, as far as that is known. A run may wait for their successors.
+    /// Format 7 also counted those below. The first change that is applied makes it 0.
+    #[serde(default, rename = "forgotten")]
+    counted_as_forgotten: usize,
+    /// What the reclaimed machines offered that have been forgotten, and have had no other come in their place.
     #[serde(default)]
     pub forgotten_sizes: BTreeMap<MachineId, Size>,
 }
@@ -259,18 +260,13 @@ impl Registry {
             Edit::Enrol(profile) => {
                 let id = machine_id(&profile.name);
                 let standing = self.machines.get(&id).map(|old| old.standing).filter(|&old| old != Standing::Left);
-                let takes_a_place = profile.no_vote && profile.size.cores > 0 && !self.machines.contains_key(&id);
-                self.forgotten = self.forgotten.saturating_sub(takes_a_place.into());
-                if self.forgotten_sizes.remove(&id).is_none() && takes_a_place {
-                    self.forgotten_sizes.pop_first();
-                }
+                self.take_a_forgotten_place(id, &profile);
                 self.machines.insert(id, Enrolled { profile, standing: standing.unwrap_or(Standing::Active) });
             }
             Edit::Forget(id, boot) => {
                 self.machines.get(&id).filter(|machine| machine.profile.boot == boot)?;
                 let size = self.machines.remove(&id)?.profile.size;
-                self.forgotten_sizes.extend((size.cores > 0).then_some((id, size)));
-                self.forgotten = self.forgotten.saturating_add(1);
+                self.forgotten_sizes.insert(id, size);
             }
             Edit::Stand(id, standing) => {
                 self.machines.get_mut(&id).filter(|machine| machine.standing != Standing::Left)?.standing = standing;
@@ -408,6 +404,7 @@ impl ledgerline_raft::Machine for Registry {
     type OldCommand = format_2::Change;
 
     fn apply(&mut self, change: Change) -> u64 {
+        self.list_the_counted();
         match change {
             Change::Lead(cluster) => {
                 if self.fencing_token == 0 {
