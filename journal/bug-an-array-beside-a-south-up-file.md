@@ -4,6 +4,6 @@ Found by a model testing earlier fixes. In `ll.flood.run`, depths that were work
 
 **Cause.** The doubt was raised only for a terrain that was given as a `Raster`, and an array's own coordinates were dropped.
 
-**Fix.** The reader is asked which way the terrain runs, however it is given. An array whose coordinates start elsewhere than in the north-west is refused.
+**Fix.** The reader is asked which way the terrain runs, however it is given. A folder or a pattern was missed at first, as a model testing the fix found. An array whose coordinates start elsewhere than in the north-west is refused.
 
 **Tests:** `test_flood_rows.py`.

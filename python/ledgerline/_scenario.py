@@ -2,10 +2,12 @@
 
 import dataclasses
 import datetime
+import glob
 import json
 import os
 import re
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -179,7 +181,7 @@ class Document:
     def _terrains_grid(self, asker: _Keys) -> tuple[Sequence[int], Sequence[float], str]:
         if asker[0] == "terrain" or self._scenario.get("terrain") is None:
             raise ValueError("scenario['terrain'] must be a path, or ll.flood.Raster(heights, cell_size)")
-        if any(map(is_flipped, self._terrains)):
+        if self._grid is None and any(is_flipped(file) for text in self._terrains for file in _files_of(text)):
             raise ValueError(
                 f"{_label(asker)} could be in the order of the terrain's array, or start in the north-west as maps do. "
                 "Say where it lies, with ll.flood.Raster(values, transform=...)"
@@ -189,3 +191,9 @@ class Document:
             lines = [f"{key} = {self._value(value, (key,))}" for key, value in given]
             self._grid = *flood_grid("\n".join([*lines, "duration_s = 1", "edges = 'closed'"])), ""
         return self._grid
+
+
+def _files_of(text: str) -> list[str]:
+    """Those that a path, a folder or a pattern may name."""
+    pattern = f"{glob.escape(text)}/**" if Path(text).is_dir() else text
+    return [text, *glob.glob(pattern, recursive=True)]  # noqa: PTH207

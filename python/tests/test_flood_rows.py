@@ -13,8 +13,9 @@ east, north = centres(60, 60, 1)
 ROUGH = np.random.default_rng(1).random(east.shape) / 20
 
 
-def test_a_plain_array_beside_a_file_whose_rows_start_in_the_south_is_refused():
-    keys = {"terrain": "t.tif", "edges": "closed", "duration_s": 1, "initial_depth": ROUGH}
+@pytest.mark.parametrize("terrain", ["t.tif", "*.tif", "."])
+def test_a_plain_array_beside_a_file_whose_rows_start_in_the_south_is_refused(terrain):
+    keys = {"terrain": terrain, "edges": "closed", "duration_s": 1, "initial_depth": ROUGH}
     for step in -2, 2:
         transform = rasterio.Affine(2, 0, 500_000, 0, step, 5_000_000)
         with rasterio.open("t.tif", "w", "GTiff", 60, 60, 1, "EPSG:32632", transform, "float64") as file:

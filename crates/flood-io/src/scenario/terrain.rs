@@ -53,7 +53,7 @@ impl Inputs<'_> {
         self.datum = source.crs.vertical.datum;
         let (datum, unit_m) = (self.datum, raster.grid().unit_m);
         let (windows, zeros, with_zeros) = (pixels.windows(), keys.zeros, with(value.get_ref(), r#"zeros = "?""#));
-        let terrain = pixels.prepared(move |raster, source| {
+        let in_metres = Arc::new(move |raster: Raster, source: &Source| {
             let Some(to_m) = stated.to_m(source).ok().filter(|own| Measure::agree(*own, to_m)) else {
                 return Err(source.unlike_the_first_tile("terrain"));
             };
@@ -66,23 +66,25 @@ impl Inputs<'_> {
             let (cell_m, source) = (raster.grid().cell_width * unit_m, source.clone());
             let heights = Heights { to_m, cell_m, source, zeros, with_zeros: with_zeros.clone() };
             Ok(raster.then(move |window, values| heights.convert(window, values)))
-        })?;
+        });
+        let own = Arc::clone(&in_metres);
+        let terrain = pixels.prepared(move |raster, source| own(raster, source))?;
+        let surveyed =
+            pixels.prepared(move |raster, source| Ok(clear_of_fillers(in_metres(raster, source)?, source, to_m)))?;
         let own = terrain.clone();
         self.requirements.push(Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty });
         let survey = (!self.all_declare_gaps(&keys.files, &pixels)?).then(|| {
             let mut source = source.clone();
             source.declares_gaps = false;
             let (own, keys) = (source.clone(), with(value.get_ref(), r#"zeros = "?""#));
-            Undeclared { terrain: terrain.clone(), source, to_m, are_zeros_known: zeros.is_some() }.survey(
-                move |filler| {
-                    in_doubt(
-                        &own,
-                        format!("it has cells of {filler}, to which its other heights do not lead"),
-                        filler,
-                        &keys,
-                    )
-                },
-            )
+            Undeclared { terrain: surveyed, source, to_m, are_zeros_known: zeros.is_some() }.survey(move |filler| {
+                in_doubt(
+                    &own,
+                    format!("it has cells of {filler}, to which its other heights do not lead"),
+                    filler,
+                    &keys,
+                )
+            })
         });
         self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
         match keys.cell_m {
@@ -213,6 +215,19 @@ fn has_a_height(terrain: &Raster, windows: &[Window]) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// A file with a nodata value has no fillers. So its heights are moved off those numbers for a survey of it and its neighbours.
+fn clear_of_fillers(heights: Raster, source: &Source, to_m: f64) -> Raster {
+    if !source.declares_gaps || source.notes.nodata.is_none() {
+        return heights;
+    }
+    let source = source.clone();
+    heights.then(move |_, heights| {
+        let is_like_one = |height_m: &&mut f64| [0.0, 255.0].contains(&source.stored(**height_m / to_m));
+        heights.iter_mut().filter(is_like_one).for_each(|height_m| *height_m += 1e-3);
+        Ok(())
+    })
 }
 
 /// Refuses a stored number that may fill gaps, or be a height.

@@ -112,6 +112,19 @@ fn a_tiles_undeclared_zeros_are_refused_though_the_first_tile_declares_its_gaps(
 }
 
 #[test]
+fn the_zeros_of_a_tile_that_declares_its_gaps_are_ground_beside_one_that_declares_none() {
+    let height = |row: usize, col| if col < 20 { 0.0 } else { 30.0 + 0.01 * ((row * 7 + col * 3) % 11) as f64 };
+    let folder = Folder::new().with("f.asc", grid(40, 80, height));
+    folder.run(
+        "mkdir tiles && gdal_translate -q -srcwin 0 0 40 40 -a_nodata -9999 f.asc tiles/a.tif \
+         && gdal_translate -q -srcwin 40 0 40 40 f.asc tiles/b.tif && gdalbuildvrt -q t.vrt tiles/*.tif",
+    );
+    for terrain in ["tiles", "t.vrt"] {
+        assert_eq!(extent(&folder.scenario_on(terrain, "").unwrap().terrain)[0], 320_000.0);
+    }
+}
+
+#[test]
 fn a_cliff_of_zeros_between_two_bands_of_rows_is_found_before_the_run() {
     let height = |row, col| {
         if row < 64 {
