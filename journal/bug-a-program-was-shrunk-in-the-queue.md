@@ -7,6 +7,8 @@ The same happened when a pool came back from a notice, and one machine dialled a
 
 **Fix.** A program that was sent back to the queue keeps the node count of its save. A resumed one is still fitted, also while it waits.
 
+**What failed.** At first it kept its workers too. A model testing the fix replaced two machines of four cores by four of two, and a C program waited for ever. It now takes fewer workers if that makes it fit.
+
 **Cost.** If the machine never returns, the program waits. `ps` says so, and names the `resume --nodes` that ends the wait.
 
-**Test.** `a_program_that_has_given_way_keeps_its_node_count_while_a_machine_is_down`.
+**Tests.** `a_program_that_has_given_way_keeps_its_node_count_while_a_machine_is_down` and `a_program_that_has_given_way_takes_fewer_workers_to_keep_its_node_count`.

@@ -143,10 +143,16 @@ impl Machines {
     }
 
     /// The same for a run that was sent back to the queue, and that nobody has resumed since. A program keeps the node
-    /// count of its save.
+    /// count of its save, with fewer workers if that makes it fit.
     pub fn refit_unasked(&self, demand: &Demand, spec: &Spec) -> Option<(RunOptions, Settings)> {
-        let is_elastic = self.open(&spec.options).is_some_and(|open| open.is_elastic);
-        self.refit(demand, spec).filter(|(new, _)| is_elastic || demand.saved_nodes.is_none_or(|it| it == new.nodes))
+        let size = self.refit(demand, spec)?;
+        match (self.open(&spec.options), demand.saved_nodes) {
+            (Some(open), Some(nodes)) if !open.is_elastic && nodes != size.0.nodes => {
+                Some(self.with_count(demand, &spec.options, open, nodes))
+                    .filter(|size| resized(demand.clone(), size).fits(&self.up))
+            }
+            _ => Some(size),
+        }
     }
 
     /// If a run could not start even with all machines that are up idle: why, and what would help.

@@ -81,21 +81,35 @@ fn a_resumed_run_is_fitted_to_the_machines_that_are_up_if_the_cluster_chose_its_
     assert!(ended.count("tasks_executed") <= list.tasks() - before.tasks_saved, "{}", ended.report);
 }
 
+/// Run 1 is a program that had all four machines. It has given way to a run that is over, and one machine is lost.
+fn lose_a_machine_while_it_gives_way(scene: &Scene, cluster: &mut StandIn) -> (List, usize) {
+    let (list, _) = start(scene, cluster, "--name unsized");
+    cluster.json("admin", &format!("submit --priority high --nodes 3 {}", scene.tasks(&endless())));
+    wait_for("it to give way", || (cluster.json("ana", "ps 1 --json")["state"] == "queued").then_some(()));
+    let lost = (cluster.leader() + 1) % 4;
+    cluster.kill(&[lost]);
+    until_logged(cluster, &format!("m{lost} is lost"));
+    cluster.ask("admin", "cancel 2").says(0, &[]);
+    (list, lost)
+}
+
+#[test]
+fn a_program_that_has_given_way_takes_fewer_workers_to_keep_its_node_count() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::up(&scene, "--machines 4 --cores 2");
+    let (list, _) = lose_a_machine_while_it_gives_way(&scene, &mut cluster);
+    scene.release();
+    assert_eq!(cluster.ask("ana", "wait 1 --out out").right(&list).count("nodes"), 4);
+}
+
 #[test]
 fn a_program_that_has_given_way_keeps_its_node_count_while_a_machine_is_down() {
     let scene = Scene::new();
     let mut cluster = StandIn::up(&scene, "--machines 4 --cores 1");
-    let (list, _) = start(&scene, &cluster, "--name unsized");
-    let run = |cluster: &StandIn| cluster.json("ana", "ps 1 --json");
-    cluster.json("admin", &format!("submit --priority high --nodes 2 {}", scene.tasks(&endless())));
-    wait_for("it to give way", || (run(&cluster)["state"] == "queued").then_some(()));
-    let lost = (cluster.leader() + 1) % 4;
-    cluster.kill(&[lost]);
-    until_logged(&mut cluster, &format!("m{lost} is lost"));
-    cluster.ask("admin", "cancel 2").says(0, &[]);
+    let (list, lost) = lose_a_machine_while_it_gives_way(&scene, &mut cluster);
     // The queue has weighed run 1 on the three machines before it starts this one.
     cluster.ask("ben", &format!("submit --nodes 1 --wait {}", scene.tasks(&List::ring(2, 64, 2)))).says(0, &[]);
-    assert_eq!(run(&cluster)["node_count"], 4);
+    assert_eq!(cluster.json("ana", "ps 1 --json")["node_count"], 4);
     cluster.ask("ana", "ps 1").says(0, &["too few machines are up"]);
     cluster.restart(lost);
     scene.release();
