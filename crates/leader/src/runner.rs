@@ -117,10 +117,13 @@ pub fn launch(
     let repairs = !run.is_under_way();
     config.machines = machines_needed(registry, run.copies(), repairs);
     (config.copies_inputs, config.has_inputs) = (!repairs, spec.package.has_inputs());
-    let mut coordinator = match record.cloned() {
+    let mut coordinator = match record.cloned().map(|it| it.with_outputs(&spec.package.folders.written)) {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
     };
+    if run.may_have_lost_record {
+        coordinator.doubt_record();
+    }
     registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
     let idle = registry.members().filter(|&(id, _)| !registry.is_active(id));
     idle.for_each(|(id, _)| coordinator.handle(now, Event::MachineDraining(id)));
