@@ -4,7 +4,8 @@ Found by a model testing the clients. A kernel with a cache saved its latest sta
 
 **Cause.** The checks run a kept copy of the first task again at the flow's end, and it wrote the file again.
 
-**Fix.** During such a trial, a file that Python truncates or replaces is copied first, and put back afterwards.
+**Fix.** During such a trial, a file or link that Python truncates, replaces, renames or deletes is copied first, and put back afterwards.
+My first version wrote through whatever had the name by then. A model testing it showed that this overwrote the target of a link.
 
 | instead | why not |
 | --- | --- |

@@ -39,4 +39,10 @@ A compiled `__exit__` does see the exception. SQLite's would roll back, which is
 | `sys.exit(main(parse_args()))` dropped a returned code | Only a call that takes the function's result ends the script |
 | A `sys.stdout` that copies to a log failed a sequential run, once the log was closed | Python gets its own stream back |
 | A daemon thread printed a `NameError` | Its errors are dropped once the script has ended |
+| `with connect():` rolled back, since the check went by names | An item with no name may be any open connection |
+| The script's own method `close` copied an earlier run's result | The file's methods are judged by their bodies too |
+| A comprehension's variable passed for one that a `finally` reads | Only the statement's own scope counts |
+| An executor's task waited for ever for `stop.set()` | Its thread keeps the script going, like any other |
+| A `finally` joins a thread whose stop was skipped, and hangs | Open. A minute's limit on clean-up would also fail a writer that is only slow |
+| A daemon's `queue.join()` is skipped | Open. To go on for daemons would hang at the `join` of a viewer that never ends |
 | [Three faults of the guesses](bug-guesses-at-a-scripts-end.md) | The rule above |

@@ -11,25 +11,30 @@ from ._source import first_line, names_in, nodes_around, tree_of
 
 # docs/python.md lists these. None of them looks at a file, so none can take earlier results for this run's.
 _PRINTING = {"print", "debug", "info", "warning", "error", "time", "perf_counter", "monotonic", "now", "format"}
-_PRINTING |= {"str", "int", "float", "round", "len", "min", "max", "sum", "range"}
+_PRINTING |= {"str", "int", "float", "round", "len", "min", "max", "sum", "range", "getLogger", "sleep", "is_alive"}
 _SIGNALS = {"set", "clear", "put", "put_nowait", "notify", "notify_all", "release", "stop", "shutdown", "cancel"}
 _SIGNALS |= {"terminate", "kill", "join", "wait", "flush", "close", "commit"}
 _PLAIN = ast.Assign | ast.AugAssign | ast.AnnAssign | ast.Expr | ast.Return | ast.Pass | ast.Global | ast.Nonlocal
-_PLAIN_BLOCKS = ast.If | ast.For | ast.With
+_PLAIN_BLOCKS = ast.If | ast.For | ast.With | ast.Try | ast.Assert
+_SCOPES = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef | ast.comprehension
 
 
 def is_harmless(statement: ast.AST, frame: types.FrameType) -> bool:
     """Whether it only assigns, prints or gives a signal, as to a thread. It may call the file's functions that do."""
     nodes, bodies = [*ast.walk(statement)], _bodies_in(frame.f_code.co_filename)
     for node in nodes:
+        called = bodies.get(_key(node.func), ()) if isinstance(node, ast.Call) else ()
+        nodes += [inner for part in called if part not in nodes for inner in ast.walk(part)]
         match node:
             case ast.Call(func=ast.Name(id=name)) if name in bodies:
-                nodes += [inner for part in bodies[name] if part not in nodes for inner in ast.walk(part)]
+                pass
             case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if name in _PRINTING:
                 pass
             case ast.Call(func=ast.Attribute(attr=name)) if name in _SIGNALS and len(node.args) <= 1:
                 pass
             case ast.Call(func=ast.Attribute(attr="send"), args=[ast.Constant(value=None)]):
+                pass
+            case ast.Call(func=ast.Attribute(attr="write", value=ast.Attribute(attr="stdout" | "stderr"))):
                 pass
             case ast.Call() | ast.stmt() if not isinstance(node, _PLAIN | _PLAIN_BLOCKS):
                 return False
@@ -38,12 +43,17 @@ def is_harmless(statement: ast.AST, frame: types.FrameType) -> bool:
 
 @functools.cache
 def _bodies_in(file: str) -> dict[str, list[ast.stmt]]:
-    """Those of its functions, by name. One with a decorator may do anything, so its definition stands for it."""
+    """Those of its functions by name, and of its methods by `.name`. A decorated one counts as a definition."""
     bodies: dict[str, list[ast.stmt]] = {}
-    for node in (node for node in ast.walk(tree_of(file) or ast.Pass()) if not isinstance(node, ast.ClassDef)):
+    for node in ast.walk(tree_of(file) or ast.Pass()):
         for it in (it for it in ast.iter_child_nodes(node) if isinstance(it, ast.FunctionDef)):
-            bodies.setdefault(it.name, []).extend([it] if it.decorator_list else it.body)
+            key = "." * isinstance(node, ast.ClassDef) + it.name
+            bodies.setdefault(key, []).extend([it] if it.decorator_list else it.body)
     return bodies
+
+
+def _key(callee: ast.expr) -> str:
+    return f".{callee.attr}" if isinstance(callee, ast.Attribute) else getattr(callee, "id", "")
 
 
 def lines(frame: types.FrameType) -> dict[int, ast.stmt | ast.ExceptHandler]:
@@ -78,7 +88,7 @@ def missed_by_a_finally(opener: types.FrameType) -> str | None:
                 unset |= _places([node], ast.Store)
             for part in (part for part in _after(node, frame.f_lineno) if isinstance(part, ast.stmt)):
                 first = first or (None if is_harmless(part, frame) else (frame.f_code.co_filename, part.lineno))
-                unset |= _places([part], ast.Store) if first and not isinstance(part, ast.FunctionDef) else set()
+                unset |= _places([part], ast.Store) if first else set()
             last = node.finalbody if isinstance(node, ast.Try) and _cleans_up(node, frame) else []
             if first and (missed := unset & _places(last, ast.Load) - _places(last, ast.Store)):
                 return (
@@ -119,6 +129,8 @@ def _cleans_up(node: ast.AST, frame: types.FrameType) -> bool:
 
 
 def _places(statements: list[ast.stmt], use: type[ast.expr_context]) -> set[str]:
-    """The variables, attributes and items that they read or that they assign."""
-    nodes = (node for statement in statements for node in ast.walk(statement))
+    """The variables, attributes and items that they read, or that they assign in their own scope."""
+    nodes: list[ast.AST] = [*statements]
+    for node in nodes:
+        nodes += () if use is ast.Store and isinstance(node, _SCOPES) else ast.iter_child_nodes(node)
     return {ast.unparse(node) for node in nodes if isinstance(getattr(node, "ctx", None), use)}

@@ -90,7 +90,7 @@ class Frames:
 
     def _is_to_run(self, statement: ast.AST, frame: types.FrameType) -> bool:
         """Clean-up and threads may depend on it, as on `ok = True` or `stop.set()`."""
-        is_pending = any(map(self._blocks, outwards(frame))) or bool(_unfinished.workers())
+        is_pending = any(map(self._blocks, outwards(frame))) or bool(_unfinished.awaited())
         return is_pending and _later.is_harmless(statement, frame)
 
     def _stop(self, frame: types.FrameType) -> NoReturn:

@@ -9,7 +9,7 @@ import tempfile
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 # For each thread in a trial: what is to be done after it, and the files that it has written.
 _trials: dict[int, tuple[contextlib.ExitStack, set[Path]]] = {}
@@ -29,29 +29,58 @@ def put_back() -> Iterator[None]:
 
 @functools.cache
 def _listen() -> None:
+    # Its first call deletes a file while it holds a lock, which a call from the hook would wait for.
+    with contextlib.suppress(OSError):
+        tempfile.gettempdir()
     sys.addaudithook(_hear)
 
 
 def _hear(event: str, arguments: tuple[Any, ...]) -> None:
-    if event == "open" and arguments[2] & os.O_TRUNC:
-        _keep(arguments[0])
-    elif event == "os.rename":
-        _keep(arguments[1])
+    if not _trials or threading.get_ident() not in _trials:
+        return
+    match event, arguments:
+        case "open", (name, _, flags) if flags & os.O_TRUNC and not isinstance(name, int):
+            if not os.fsdecode(name).startswith(("/dev/std", "/dev/fd/", "/proc/")):
+                _keep(os.path.realpath(name))
+        case "os.rename", (old, new, -1, -1):
+            _keep(old)
+            _keep(new)
+        case "os.remove", (name, -1):
+            _keep(name)
 
 
 def _keep(name: Any) -> None:
-    if isinstance(name, int) or threading.get_ident() not in _trials:
-        return
-    (afterwards, seen), path = _trials[threading.get_ident()], Path(os.fsdecode(name)).absolute()
-    if path not in seen and path.is_file() and not str(path).startswith(("/dev/std", "/dev/fd/", "/proc/")):
-        with contextlib.suppress(OSError), path.open("rb") as file:
+    given = Path(os.fsdecode(name))
+    path = Path(os.path.realpath(given.parent), given.name)
+    # What is done here is not the trial's doing.
+    afterwards, seen = _trials.pop(threading.get_ident())
+    try:
+        if path not in seen and path.is_symlink():
+            afterwards.callback(_restore_link, path, path.readlink())
+        elif path not in seen and path.is_file():
             copy = afterwards.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-            shutil.copyfileobj(file, copy)
-            afterwards.callback(_restore, copy, path)
-    seen.add(path)
+            with path.open("rb") as file:
+                shutil.copyfileobj(file, copy)
+            afterwards.callback(_restore_file, path, path.stat(), copy)
+    except OSError:
+        pass
+    finally:
+        _trials[threading.get_ident()] = afterwards, seen | {path}
 
 
-def _restore(copy: Any, path: Path) -> None:
-    copy.seek(0)
-    with contextlib.suppress(FileNotFoundError), path.open("wb") as file:
-        shutil.copyfileobj(copy, file)
+def _restore_link(path: Path, target: Path) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        path.unlink()
+        path.symlink_to(target)
+
+
+def _restore_file(path: Path, before: os.stat_result, copy: IO[bytes]) -> None:
+    """One that the trial has left deleted was its scratch."""
+    with contextlib.suppress(FileNotFoundError):
+        # The name may now be a link to another of the kernel's files.
+        if path.is_symlink() or not os.path.samestat(path.lstat(), before):
+            path.unlink()
+            path.touch(before.st_mode & 0o777)
+        copy.seek(0)
+        with path.open("wb") as file:
+            shutil.copyfileobj(copy, file)

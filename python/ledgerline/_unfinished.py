@@ -3,18 +3,24 @@
 import ast
 import contextlib
 import functools
+import gc
 import sys
 import threading
 import types
+from collections.abc import Iterator
 from typing import Any
 
 
+def awaited() -> list[Any]:
+    """The threads and processes that Python would wait for."""
+    return [it for it in threading.enumerate() if not it.daemon and it is not threading.main_thread()] + _processes()
+
+
 def workers() -> list[Any]:
-    """The threads and processes that Python would wait for, but for those of executors, which end by themselves."""
-    threads = [it for it in threading.enumerate() if not it.daemon and it is not threading.main_thread()]
-    of_executors = [it for it in threads if _is_an_executors(it)]
+    """The same, but for those of executors, which end by themselves."""
+    of_executors = [it for it in awaited() if isinstance(it, threading.Thread) and _is_an_executors(it)]
     of_executors += [process for it in of_executors for process in list(getattr(it, "processes", {}).values())]
-    return [it for it in [*threads, *_processes()] if it not in of_executors]
+    return [it for it in awaited() if it not in of_executors]
 
 
 def _is_an_executors(thread: threading.Thread) -> bool:
@@ -37,14 +43,30 @@ def await_processes() -> None:
 
 
 def has_transaction(block: ast.AST, frame: types.FrameType) -> bool:
-    """Whether it has a commit to make in compiled code, as a database's connection has."""
-    named = (it for item in getattr(block, "items", ()) for it in (item.context_expr, item.optional_vars))
-    for name in (ast.unparse(it) for it in named if isinstance(it, ast.Name | ast.Attribute)):
-        variable, *attributes = name.split(".")
-        # A closed one may raise anything.
-        with contextlib.suppress(Exception):
-            manager = functools.reduce(getattr, attributes, {**frame.f_globals, **frame.f_locals}[variable])
-            is_compiled = not isinstance(type(manager).__exit__, types.FunctionType)
-            if is_compiled and hasattr(manager, "commit") and getattr(manager, "in_transaction", True):
-                return True
+    """Whether it may have a commit to make in compiled code, as a database's connection has."""
+    return any(_is_in_transaction(it) for item in getattr(block, "items", ()) for it in _managers(item, frame))
+
+
+def _managers(item: ast.withitem, frame: types.FrameType) -> Iterator[object]:
+    """The objects that it names. If it names none, as in `with connect():`, it may be any."""
+    named = [ast.unparse(it).split(".") for it in (item.context_expr, item.optional_vars) if it]
+    named = [names for names in named if all(map(str.isidentifier, names))]
+    for variable, *attributes in named:
+        with contextlib.suppress(KeyError, AttributeError):
+            yield functools.reduce(getattr, attributes, {**frame.f_globals, **frame.f_locals}[variable])
+    if not named:
+        objects = gc.get_objects()
+        kinds = {id(kind) for kind in {id(type(it)): type(it) for it in objects}.values() if _commits_unseen(kind)}
+        yield from (it for it in objects if id(type(it)) in kinds)
+
+
+def _commits_unseen(kind: type) -> bool:
+    methods = {name: vars(base)[name] for base in kind.__mro__[::-1] for name in {"commit", "__exit__"} & {*vars(base)}}
+    return len(methods) == 2 and not isinstance(methods["__exit__"], types.FunctionType)
+
+
+def _is_in_transaction(manager: object) -> bool:
+    # A closed one may raise anything.
+    with contextlib.suppress(Exception):
+        return _commits_unseen(type(manager)) and bool(getattr(manager, "in_transaction", True))
     return False

@@ -9,7 +9,7 @@ import zipfile
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, compile_with
+from conftest import COMMAND, PATIENCE, compile_with, open_bug
 from test_c_on_nodes import program
 
 ON_A_NODE = "--nodes", 1, "--output", "gauge"
@@ -222,6 +222,7 @@ STOPS = [
     "print('{:.1f}'.format(time.time()))\nwords.put(None)\nwriter.join()",
     "for _ in range(2): words.put(None)\nfor it in [writer]: it.join()",
     "finish()",
+    "try:\n  assert writer.is_alive()\n  sys.stderr.write('.')\nfinally:\n  words.put(None)\n  time.sleep(0)",
 ]
 
 
@@ -245,7 +246,9 @@ def test_a_databases_transaction_is_committed_or_the_run_fails(scene):
     rest += "with base:\n  base.execute('insert into runs values (1)')\n  main()\nos.remove('gauge')"
     scene.run(*ON_A_NODE, around(scene, "print('done')", rest))
     assert sqlite3.connect("gauge").execute("select n from runs").fetchall() == [(1,)]
-    assert "transaction is open" in scene.fail(*ON_A_NODE, around(scene, "ll.load()", rest))
+    for manager in "base", "[base][0]":
+        script = around(scene, "ll.load()", rest.replace("with base", f"with {manager}"))
+        assert "transaction is open" in scene.fail(*ON_A_NODE, "--fresh", script)
 
 
 @pytest.mark.parametrize("later", ["", "ll.load()"])
@@ -360,10 +363,41 @@ def test_a_finally_that_would_miss_its_flag_is_refused_before_the_flow(scene, wa
 
 
 def test_a_finally_may_read_a_name_that_only_another_function_or_branch_sets(scene):
-    rest = "word = 'kept'\ntry:\n  if word:\n    main()\n  else:\n    word = input()\nfinally:\n  note(word)"
+    rest = "word = 'kept'\ntry:\n  if word:\n    main()\n  else:\n    word = input()\n"
+    rest += "  [ll.load(word) for word in 'ab']\nfinally:\n  note(word)"
     scene.run(*ON_A_NODE, around(scene, "word = ll.load()", rest))
     assert Path("gauge").read_text().split() == ["kept"]
 
 
 def test_no_later_statement_runs_unless_clean_up_or_a_thread_may_need_it(scene):
     assert "later" not in scene.command("run", *ON_A_NODE, "--out", "out", around(scene, "print('later')", "main()"))
+
+
+def test_a_method_of_the_scripts_is_no_signal_by_its_name_alone(scene):
+    rest = "class Study:\n  def close(self): note('later')\nstudy = Study()\nwith kept():\n  main()\n  study.close()"
+    scene.run(*ON_A_NODE, around(scene, "", rest))
+    assert Path("gauge").read_text().split() == ["kept"]
+
+
+def test_an_executors_task_gets_its_signal(scene):
+    rest = "stop = threading.Event()\nThreadPoolExecutor().submit(lambda: note(stop.wait(60)))\nmain()\nstop.set()"
+    scene.run(*ON_A_NODE, around(scene, "", rest))
+    assert Path("gauge").read_text().split() == ["True"]
+
+
+@open_bug
+def test_known_issue_clean_up_waits_for_a_thread_whose_stop_was_skipped(scene):
+    # The thread gives up by itself, so that the test ends.
+    rest = "ll._ending._PATIENCE_S = 0\nstop = threading.Event()\n"
+    rest += "(monitor := threading.Thread(target=lambda: note(stop.wait(5)))).start()\n"
+    rest += "try:\n  main()\n  stop.set()\nfinally:\n  monitor.join()"
+    words = [COMMAND, "run", "--nodes", "1", "--out", "out", around(scene, "ll.load()", rest)]
+    assert subprocess.run(words, timeout=PATIENCE).returncode or Path("gauge").read_text() == "True\n", "known issue"
+
+
+@open_bug
+def test_known_issue_a_daemon_threads_queue_is_not_waited_for(scene):
+    rest = "words = queue.Queue()\nwords.join = lambda: note('joined')\n"
+    rest += "threading.Thread(target=threading.Event().wait, daemon=True).start()\nmain()\nwords.join()"
+    scene.run(*ON_A_NODE, around(scene, "", rest))
+    assert Path("gauge").exists(), "known issue"

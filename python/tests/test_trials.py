@@ -1,12 +1,13 @@
 """The reruns that test a task's variables never disturb a correct script, and find what an incorrect one leaves."""
 
+import subprocess
 import textwrap
 from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray
-from conftest import open_bug
+from conftest import COMMAND, PATIENCE, open_bug
 from test_program_order import both_ways, kernel, program
 
 WORK = "work = np.zeros(8)\n"
@@ -377,8 +378,39 @@ def test_a_trial_leaves_no_earlier_state_in_a_kernels_file(scene, way, writes, s
     assert last_written(scene, way, writes, step) == 40
 
 
+@pytest.mark.parametrize(
+    "writes",
+    [
+        "os.symlink(name, 'new'); os.replace('new', 'latest')",
+        "os.link(name, 'new'); os.replace('new', 'latest')",
+        "os.path.exists('latest') and os.remove('latest'); np.savetxt('latest', h)",
+        "os.path.exists('latest') and os.rename('latest', 'old'); np.savetxt('latest', h)",
+    ],
+)
+def test_a_trial_leaves_a_kernels_links_and_rotated_files_as_they_were(scene, writes):
+    each = "name = f'step{h[0]:.0f}'\nsubprocess.run(f'rm -f new {name}; echo {h[0]} >{name}', shell=True)"
+    assert last_written(scene, "--sequential", f"{each}\n{writes}") == 40
+    assert float(Path("step1").read_text()) == 1
+
+
 @open_bug
 def test_known_issue_a_trial_leaves_an_earlier_state_in_a_file_that_python_does_not_open(scene):
     assert last_written(scene, "--sequential", "subprocess.run(f'echo {h[0]} >latest', shell=True)") == 40, (
         "known issue"
     )
+
+
+@open_bug
+def test_known_issue_a_librarys_draw_from_numpys_own_generator(scene):
+    before = "import pandas\nnp.random.seed(1)" + kernel("h += pandas.Series(range(1000)).sample().item()")
+    script = program(scene, before, "step.map(y)")
+    alone = scene.run("--sequential", "--audit", 0, script, out="alone")["y"]
+    nodes = [COMMAND, "run", "--nodes", "2", "--audit", "0", "--out", "out", script]
+    assert subprocess.run(nodes, timeout=PATIENCE).returncode or (np.load("out/y.npy") == alone).all(), "known issue"
+
+
+@open_bug
+def test_known_issue_a_cells_index_in_a_copy_of_a_block_with_layers(scene):
+    before = kernel("h[...] = h.copy()[index].size", parameters="h: ll.Update, index")
+    block = "y = flow.grid('g', (3, 8, 8), block=8)\ncell = y.cell(0, 0)\ncell.visit(step, cell.index)"
+    assert scene.run("--sequential", program(scene, before, block))["y"].max() == 3, "known issue"
