@@ -380,7 +380,7 @@ def test_a_method_of_the_scripts_is_no_signal_by_its_name_alone(scene):
 
 
 def test_an_executors_task_gets_its_signal(scene):
-    rest = "stop = threading.Event()\nThreadPoolExecutor().submit(lambda: note(stop.wait(60)))\nmain()\nstop.set()"
+    rest = "stop = threading.Event()\nThreadPoolExecutor().submit(lambda: note(stop.wait()))\nmain()\nstop.set()"
     scene.run(*ON_A_NODE, around(scene, "", rest))
     assert Path("gauge").read_text().split() == ["True"]
 
