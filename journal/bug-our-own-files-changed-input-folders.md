@@ -5,7 +5,7 @@ copy failed the next run, which shared the job's folder. Neither happened with 0
 
 **Cause.** A client's [confirmation](witnesses.md) and the spare copies are written into the user's folders unasked, and were listed as parts of them.
 
-**Fix.** A listing passes over both by name, as it does over `__pycache__`. The spare folder is made before the job's command starts.
+**Fix.** A listing passes over both by name, as it does over `__pycache__`. The spare folder is made before the job's command starts, and is hidden: a model testing this fix found that `for d in */` took it for a scenario.
 We did not make them outputs of the job: another command, or another job in the same folder, writes them too.
 
 **Cost.** In a folder that has such an entry, a file that comes and goes between two checks is not noticed, as beside an output.

@@ -141,6 +141,12 @@ fn slurms_warning_of_a_jobs_end_harms_no_run() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
+fn the_command_finds_no_folder_of_ours_among_its_own() {
+    sbatch(&Scene::new(), "--nodes=2 --mem=1G", "echo found */").says(0, &["found slurm/ tmp/\n"]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
 fn the_job_ends_with_the_commands_exit_code() {
     let scene = Scene::new();
     let ended = sbatch(&scene, "--nodes=2 --mem=1G", "exit 7");
@@ -232,7 +238,7 @@ fn results_that_a_job_has_not_fetched_outlast_it() {
         sbatch(&scene, "--nodes=2 --mem=1G", &job.join("\n")).says(code, &["ledgerline-1-results/2"]);
         assert_eq!(scene.names("ledgerline-1-results"), ["2"]);
         assert_eq!(scene.files("ledgerline-1-results/2")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
-        assert!(scene.names("tmp").is_empty() && !scene.path("ledgerline-1-spare").exists());
+        assert!(scene.names("tmp").is_empty() && !scene.path(".ledgerline-1-spare").exists());
     }
 }
 
@@ -254,7 +260,7 @@ fn a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvage
         let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
         fs::write(scene.path("proctrack"), proctrack).unwrap();
         let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&list));
-        let job = format!("touch ledgerline-1-results ledgerline-1-spare/1.partial\n{submit}\n{end}");
+        let job = format!("touch ledgerline-1-results .ledgerline-1-spare/1.partial\n{submit}\n{end}");
         let ended = sbatch(&scene, "--nodes=2 --mem=1G", &job);
         if end == "exit" {
             ended.says(1, &["the results of run 1 are not copied out"]);
@@ -262,7 +268,7 @@ fn a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvage
         let kept = Vec::from_iter(scene.names("tmp").iter().map(|name| format!("tmp/{name}")));
         assert!(kept.iter().all(|folder| scene.names(folder) == ["files", "logs"]), "{kept:?}");
         scene.ledgerline(&format!("cluster salvage --out saved {}", kept.join(" "))).says(0, &["saved/1"]);
-        assert!(scene.path("ledgerline-1-spare/unfetched.txt").exists());
+        assert!(scene.path(".ledgerline-1-spare/unfetched.txt").exists());
     }
 }
 
@@ -305,7 +311,7 @@ fn complete_results_need_no_fetch_at_a_jobs_end() {
         fs::write(scene.path("proctrack"), proctrack).unwrap();
         let submit = format!("./ledgerline submit --nodes 2 --wait {}\n", scene.tasks(&list));
         let rest =
-            "timeout 300 sh -c 'for run in 1 2 3; do until [ -d ledgerline-1-spare/$run ]; do sleep 0.1; done; done'
+            "timeout 300 sh -c 'for run in 1 2 3; do until [ -d .ledgerline-1-spare/$run ]; do sleep 0.1; done; done'
             ./ledgerline fetch 1 --out out
             ./ledgerline rm 2
             find tmp -path '*/blobs/*' -type f -delete || true
@@ -313,7 +319,7 @@ fn complete_results_need_no_fetch_at_a_jobs_end() {
         let ended = sbatch(&scene, "--nodes=2 --mem=1G", &(submit.repeat(3) + rest));
         assert!(scene.path("ledgerline-1-results/3/tiles.jsonl").exists(), "{}", ended.output);
         assert_eq!(scene.files("ledgerline-1-results/3")["tiles.jsonl"], scene.files("out")["tiles.jsonl"]);
-        assert!(scene.names("ledgerline-1-results") == ["3"] && !scene.path("ledgerline-1-spare").exists());
+        assert!(scene.names("ledgerline-1-results") == ["3"] && !scene.path(".ledgerline-1-spare").exists());
     }
 }
 
@@ -350,7 +356,7 @@ fn the_deputy_of_a_killed_launcher_outlasts_its_own_agent_and_another_commands_s
 fn a_spare_copy_gives_its_room_to_the_commands_own_fetch() {
     let scene = Scene::new();
     let submit = format!("./ledgerline submit --dump --wait {}", scene.tasks(&List::ring(2, 2 << 20, 1)));
-    let spare = "timeout 300 sh -c 'until [ -d ledgerline-1-spare/1 ]; do sleep 0.1; done'";
+    let spare = "timeout 300 sh -c 'until [ -d .ledgerline-1-spare/1 ]; do sleep 0.1; done'";
     scene.script("inner", &format!("(cd .. && {submit})\n{spare}\ncd ..\n./ledgerline fetch 1 --out small/out"));
     let job =
         "mkdir small && mount -t tmpfs -o size=6m small small && cd small && ../ledgerline cluster slurm ../inner";
@@ -359,11 +365,23 @@ fn a_spare_copy_gives_its_room_to_the_commands_own_fetch() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
+fn a_spare_copy_outlasts_a_fetch_that_lacks_room_elsewhere() {
+    let scene = Scene::new();
+    let submit = format!("./ledgerline submit --dump --wait {}", scene.tasks(&List::ring(2, 2 << 20, 1)));
+    let rest = "timeout 300 sh -c 'until [ -d .ledgerline-1-spare/1 ]; do sleep 0.1; done'
+        mkdir small && mount -t tmpfs -o size=1m small small
+        ./ledgerline fetch 1 --out small/out || true
+        test -d .ledgerline-1-spare/1";
+    sbatch(&scene, "--nodes=2 --mem=1G", &format!("{submit}\n{rest}")).says(0, &["no room"]);
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
 fn a_spare_copy_is_no_part_of_an_input_folder() {
     let scene = Scene::new();
     let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
     let same = "../ledgerline submit --nodes 2 --token same --output ledgerline-1.log --input . /bin/true";
-    let spare = "timeout 300 sh -c 'until [ -d ledgerline-1-spare/2 ]; do sleep 0.1; done'";
+    let spare = "timeout 300 sh -c 'until [ -d .ledgerline-1-spare/2 ]; do sleep 0.1; done'";
     scene.script("inner", &format!("{same}\n(cd .. && {submit})\n{spare}\n{same}\n../ledgerline wait 1 || true"));
     sbatch(&scene, "--nodes=2 --mem=1G", "mkdir home && cd home && ../ledgerline cluster slurm ../inner").says(0, &[]);
 }

@@ -10,7 +10,7 @@ const PYTHON_CACHE: &str = "__pycache__";
 pub const WITNESS_FOLDER: &str = "ledgerline";
 /// How the names of those files begin.
 pub const WITNESS_PREFIX: &str = "confirmed-";
-/// A Slurm job keeps copies of results in `ledgerline-JOB-spare`, with a further number if that is taken.
+/// A Slurm job keeps copies of results in `.ledgerline-JOB-spare`, with a further number if that is taken.
 pub const SPARE: &str = "spare";
 
 pub(crate) fn is_passing(folder: &Path, name: &OsStr) -> bool {
@@ -24,7 +24,7 @@ pub(crate) fn is_passing(folder: &Path, name: &OsStr) -> bool {
     };
     name == PYTHON_CACHE
         || name.strip_prefix(WITNESS_PREFIX).is_some_and(is_a_witness)
-        || name.strip_prefix("ledgerline-").is_some_and(is_spare)
+        || name.strip_prefix(".ledgerline-").is_some_and(is_spare)
 }
 
 pub(crate) fn has_passing(folder: &Path) -> bool {
@@ -38,10 +38,10 @@ mod tests {
     #[test]
     fn only_our_own_names_pass() {
         let passes = |path: &&str| is_passing(Path::new(path).parent().unwrap(), Path::new(path).file_name().unwrap());
-        let ours = ["a/__pycache__", "state/ledgerline/confirmed-0f", "ledgerline-7-spare", "ledgerline-7-spare-2"];
+        let ours = ["a/__pycache__", "state/ledgerline/confirmed-0f", ".ledgerline-7-spare", ".ledgerline-7-spare-2"];
         assert!(ours.iter().all(passes));
         let users =
-            ["cases/confirmed-0f", "ledgerline/confirmed-cases.csv", "ledgerline-7-results", "ledgerline-my-spare"];
+            ["cases/confirmed-0f", "ledgerline/confirmed-cases.csv", "ledgerline-7-results", ".ledgerline-my-spare"];
         assert!(!users.iter().any(passes));
     }
 }

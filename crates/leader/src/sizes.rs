@@ -12,6 +12,7 @@ use ledgerline_core::control::Settings;
 use ledgerline_queue::{Demand, Open, Room};
 use ledgerline_registry::{Registry, Run, Spec};
 
+use super::drain::note_on_drained;
 use super::files::machines_with_cores;
 use super::runner::machines_needed;
 use super::{Live, schedule};
@@ -26,6 +27,8 @@ pub struct Machines {
     pub up: Room,
     /// Those that take work whenever they are up, and those that are [`awaited`].
     enrolled: Room,
+    /// See [`note_on_drained`].
+    drained: String,
     memory_per_core: u64,
     /// How many machines with cores are up, and the most that any save needs.
     with_cores: u32,
@@ -49,7 +52,15 @@ impl Live {
         let up = self.capacity(registry);
         let with_cores = up.values().filter(|size| size.cores > 0).count() as u32;
         let most_needed = machines_needed(registry, u8::MAX.into(), false).into();
-        Machines { up, enrolled, memory_per_core, with_cores, most_needed, is_settled: self.is_settled() }
+        Machines {
+            up,
+            enrolled,
+            drained: note_on_drained(registry),
+            memory_per_core,
+            with_cores,
+            most_needed,
+            is_settled: self.is_settled(),
+        }
     }
 
     /// How many modelers would have a run under way, if one of `owner`'s started.
@@ -163,7 +174,9 @@ impl Machines {
             format!("too few machines are up for it. {sizes}: bring the others back, or {fewer}")
         } else {
             let sizes = compare(demand, "the cluster now has", &self.enrolled);
-            format!("it can never start on this cluster. {sizes}: add machines, or {fewer}")
+            let can_not =
+                if self.drained.is_empty() { "can never start on this cluster" } else { "can't start for now" };
+            format!("it {can_not}. {sizes}{}: add machines, or {fewer}", self.drained)
         })
     }
 }

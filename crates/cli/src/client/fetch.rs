@@ -152,7 +152,9 @@ pub(super) async fn conclude(
     match (download, outcome) {
         (Some(mut download), Outcome::Complete) => {
             let finished = download.finish(client, run.id, &mut report, connect.patience).await;
-            if finished.as_ref().is_err_and(is_for_room) && crate::cluster::slurm::spares::give_up(connect) {
+            if finished.as_ref().is_err_and(is_for_room)
+                && crate::cluster::slurm::spares::give_up(connect, download.folder.staging())
+            {
                 download.folder.clear_staging()?;
                 let (only, mut again) = (download.only, Download::new(download.folder));
                 again.only = only;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use ledgerline_api::client::{Client, Error};
 use ledgerline_api::{Line, Request, RunId, RunView};
+use ledgerline_coordinator::Outcome;
 
 use super::download::Download;
 use super::logs::Tail;
@@ -103,7 +104,8 @@ pub(super) async fn finish(
     let Some(store) = super::store::after_last_upload(client, &run).await?.filter(|store| !store.has_results) else {
         return concluded;
     };
-    let then = if store.tasks > 0 { ". The same `submit` goes on from there" } else { "" };
+    let may_go_on = run.resumable || run.outcome == Some(Outcome::Complete);
+    let then = if store.tasks > 0 && may_go_on { ". The same `submit` goes on from there" } else { "" };
     eprintln!("note: {}{then}", super::store::describe(&store));
     concluded.and_then(|()| super::store::ensure_stored(&store, &run))?;
     // The store is another run's, so these results will never get there.

@@ -4,7 +4,7 @@ use crate::commands::endless;
 use crate::repair::until_logged;
 use crate::resume::{start, until};
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, Task, wait_for};
+use crate::support::{List, Run, Scene, Task, wait_for};
 
 /// Twelve tasks that could all run at once, each long enough to be worth a core.
 fn wide() -> List {
@@ -111,6 +111,9 @@ fn a_run_whose_given_size_no_longer_fits_says_so() {
     cluster.kill(&[3]);
     wait_for("the loss to be seen", || (cluster.count_machines("up") == 3).then_some(()));
     cluster.ask("ana", "resume 1 --nodes 4").says(0, &["too few machines are up", "4 nodes", "3 machines"]);
+    let _drain = Run::start(&scene, cluster.command("admin", "cluster drain m3"));
+    wait_for("the drain", || cluster.ask("ana", "ps 1").output.contains("m3, which is drained").then_some(()));
+    cluster.ask("ana", "ps 1").says(0, &["can't start for now"]);
     cluster.ask("admin", &format!("cluster leave {}", cluster.machines[3].name)).says(0, &[]);
     cluster.ask("ana", "ps 1").says(0, &["can never start", "ledgerline resume 1 --nodes N"]);
     cluster.ask("ana", "cancel 1").says(0, &[]);

@@ -7,7 +7,7 @@ use std::process::Command;
 use crate::notices::{give_notice, until};
 use crate::stand_in::StandIn;
 use crate::store::{Lasting, cluster, number};
-use crate::support::{is_alive, signal, wait_for};
+use crate::support::{List, Scene, is_alive, signal, wait_for};
 
 /// Has the store be away while `during` is called.
 fn without_store(lasting: &Lasting, during: impl FnOnce()) {
@@ -110,4 +110,22 @@ fn a_copy_for_the_store_that_hangs_does_not_cost_a_notice_its_last_save() {
     lasting.finish(&cluster);
     let log = cluster.ask("ana", "logs 1").output;
     assert!(!log.contains("from the last save"), "{log}");
+}
+
+#[test]
+fn a_store_that_is_read_only_gives_its_owner_the_results_and_takes_no_other_run() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 3));
+    let mut cluster = StandIn::founded(&scene, 2, "");
+    let submit = |options: &str| format!("submit --nodes 2 --store store {options} {}", scene.tasks(&list));
+    cluster.ask("ana", &submit("--wait")).says(0, &[]);
+    cluster.kill(&[0, 1]);
+    for machine in 0..2 {
+        let script = r#"mount --bind -o ro store store && exec "$@""#;
+        let words = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"];
+        cluster.machines[machine].command.splice(..0, words.map(String::from));
+        cluster.restart(machine);
+    }
+    cluster.ask("ana", &submit("--out out")).says(0, &["fetching the work"]);
+    cluster.ask("ana", &submit("--dump --patience 1")).says(1, &["can't use the store"]);
+    cluster.ask("ana", "rm 1 2").says(0, &[]);
 }

@@ -72,7 +72,7 @@ fn run_before<'a>(registry: &'a Registry, claim: &Claim) -> Option<(RunId, &'a R
 impl Application<'_> {
     /// Refuses early what [`Application::grant`] would, before any file is sent. A stopped run first gets to store its work.
     pub async fn check(&self, options: &RunOptions) -> Result<()> {
-        let claim = self.admit(&Outside::create(&self.storing.place).await?, options).await?.claim;
+        let claim = self.admit(&Outside::create(&self.storing.place).await?, options).await?.0.claim;
         match self.leader.group.peek(|registry| Some(run_before(registry, &claim)?.0)) {
             Some(id) if self.applicant.start != Start::Fresh => {
                 self.leader.store_last_work(id).await.map_err(Error::Refused)
@@ -94,17 +94,21 @@ impl Application<'_> {
     pub async fn grant(&self, options: &RunOptions) -> Result<RunStore> {
         let Storing { place, every, .. } = self.storing.clone();
         let outside = Outside::open(&place).await?;
-        let Admission { claim, may_write, has_work: must_fetch, .. } = self.admit(&outside, options).await?;
+        let (Admission { mut claim, may_write, has_work: must_fetch, .. }, only_fetches) =
+            self.admit(&outside, options).await?;
+        let mut closed = (!may_write).then(|| match self.has_other_solver(&claim) {
+            true => format!("it holds a flood of release {}", claim.release()),
+            false => format!("it belongs to {}", claim.owner),
+        });
         if may_write && claim.follows.is_none() {
             // No run loses an empty store, and only a claim keeps another cluster from finding it empty too.
             outside.take_over(&claim).await?;
         } else if may_write {
-            outside.try_writing().await?;
+            match outside.try_writing().await {
+                Err(why) if only_fetches => (closed, claim.follows) = (Some(why.to_string()), None),
+                written => written?,
+            }
         }
-        let closed = (!may_write).then(|| match self.has_other_solver(&claim) {
-            true => format!("it holds a flood of release {}", claim.release()),
-            false => format!("it belongs to {}", claim.owner),
-        });
         Ok(RunStore {
             place,
             every,
@@ -122,8 +126,8 @@ impl Application<'_> {
         admitted.identity != self.applicant.identity
     }
 
-    /// Another user may only fetch results, and so may a flood with another solver.
-    async fn admit(&self, outside: &Outside, options: &RunOptions) -> Result<Admission> {
+    /// Another user may only fetch results, and so may a flood with another solver. It also says whether that is all that this run does.
+    async fn admit(&self, outside: &Outside, options: &RunOptions) -> Result<(Admission, bool)> {
         let (admission, user) = (outside.admit(&self.applicant).await?, self.applicant.owner.as_str());
         let (claim, mut only_fetches) = (&admission.claim, false);
         if let Some(Ok(Contents { work: Work::Results { dump, trace, .. }, .. })) =
@@ -148,7 +152,7 @@ impl Application<'_> {
             }
             None => Ok(()),
         })?;
-        Ok(admission)
+        Ok((admission, only_fetches))
     }
 
     /// What to tell the client of an error.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -95,9 +96,10 @@ async fn copy(connect: &Connect, run: &RunView, to: &Path) -> Result<()> {
     copied
 }
 
-/// Makes their folder. It is there all along, since the job's folder may be a run's input.
+/// Makes their folder. It is there all along, since the job's folder may be a run's input. It is hidden, so that no
+/// loop of the command's takes it for one of the user's.
 pub fn begin(connect: &Connect, job: &str) {
-    own_folder(connect, job, SPARE);
+    own_folder(connect, SPARE, &format!(".ledgerline-{job}-{SPARE}"));
 }
 
 /// Removes it, if it is empty.
@@ -123,9 +125,11 @@ pub fn delete_needless(connect: &Connect, runs: &[RunView]) {
     }
 }
 
-/// Deletes all copies, for a fetch that lacks room, and says whether there were any.
-pub fn give_up(connect: &Connect) -> bool {
-    let spares = all(connect);
+/// Deletes all copies if they take the room that a fetch into `full` lacks, and says whether there were any.
+pub fn give_up(connect: &Connect, full: &Path) -> bool {
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let mut spares = all(connect);
+    spares.retain(|_, spare| device(spare) == device(full));
     let gives_up = !spares.is_empty() && fs::File::create_new(folder_note(connect, NO_ROOM)).is_ok();
     spares.values().filter(|_| gives_up).for_each(|spare| delete(spare));
     gives_up

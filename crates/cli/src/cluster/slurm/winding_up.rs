@@ -42,7 +42,7 @@ pub fn is_left(connect: &Connect, run: &RunView) -> bool {
 }
 
 fn place_for(connect: &Connect, job: &str, id: RunId) -> PathBuf {
-    let out = own_folder(connect, job, "results").join(id.to_string());
+    let out = own_folder(connect, "results", &format!("ledgerline-{job}-results")).join(id.to_string());
     eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
     out
 }
@@ -123,12 +123,12 @@ pub fn folder_note(connect: &Connect, kind: &str) -> PathBuf {
     connect.credentials.as_ref().expect("the launcher has made them").with_extension(kind)
 }
 
-/// This cluster's folder of this kind.
-pub fn own_folder(connect: &Connect, job: &str, kind: &str) -> PathBuf {
+/// This cluster's folder of this kind, which gets this `name` if that is free.
+pub fn own_folder(connect: &Connect, kind: &str, name: &str) -> PathBuf {
     let note = folder_note(connect, kind);
     fs::read_link(&note).unwrap_or_else(|_| {
         // The command's clients read the note too, and may be in any folder.
-        let folder = std::env::current_dir().unwrap_or_default().join(new_folder(&format!("ledgerline-{job}-{kind}")));
+        let folder = std::env::current_dir().unwrap_or_default().join(new_folder(name));
         let _ = std::os::unix::fs::symlink(&folder, note);
         folder
     })
