@@ -604,6 +604,18 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Rain missed a terrain whose datum has no direct shift](bug-datums-with-no-direct-shift.md)
 - [Land behind a low wall was taken for a berm](bug-land-behind-a-wall-was-a-berm.md)
 - [Levels in hours since the start did not have to cover the run](bug-levels-since-the-start-held.md)
+- [Stored results of 0.6.0 were refused](bug-stored-results-of-0-6-0-were-refused.md)
+- [`verify` put back another run's file](bug-verify-put-back-another-runs-file.md)
+- [A task list ran another build's command after an upgrade](bug-a-task-list-ran-another-builds-command.md)
+- [Pure kernels in packages went on from the saves of 0.6.0](bug-pure-kernels-in-packages-went-on-from-0-6-0.md)
+- [Floods that were queued under 0.6.0 fail at an upgrade](bug-queued-floods-fail-at-an-upgrade.md)
+- [A change in S3 that no node meets is no bug](a-change-that-no-node-meets.md)
+- [Another run's file failed a resumed script](bug-another-runs-file-failed-a-resumed-script.md)
+- [A resume missed what libraries and patterns find](bug-resume-missed-what-libraries-and-patterns-find.md)
+- [Undeclared zeros in a later tile were a pit](bug-zeros-in-a-later-tile-were-a-pit.md)
+- [Rain from after the run gave a dry flood](bug-rain-from-after-the-run-was-dry.md)
+- [A run deleted the results of another run in its subfolder](bug-a-run-deleted-the-results-of-a-run-in-its-subfolder.md)
+- [Two kinds of totals said too little of the run, and were solved](bug-totals-of-rain-that-missed-the-run.md)
 - [A polygon's long side was converted only at its ends](bug-long-sides-of-polygons.md)
 - [The US National Atlas was projected on an ellipsoid](bug-national-atlas-on-an-ellipsoid.md)
 - [Copies with neighbouring bad sectors did not mend each other](bug-neighbouring-damage-was-not-mended.md)
