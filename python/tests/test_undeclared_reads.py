@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE, started
+from conftest import COMMAND, PATIENCE, open_bug, started
 from test_requirements import until
 from test_undeclared import RUN, SCRIPT, kill_after_a_save, killed, work
 
@@ -30,6 +30,18 @@ def test_such_a_file_that_python_reads_too_counts_if_it_is_edited_during_the_run
     prelude = "rate = Path(Path('settings').read_text())\ntime.sleep(0.3)\nrate.read_text()"
     killed(scene, prelude, meanwhile=lambda: Path("../data/rate").write_text("2"))
     assert is_refused_for(scene, "data/rate")
+
+
+@pytest.mark.parametrize(("changed", "code"), [("b.txt", 0), ("a.txt", 2), ("dem.tif", 2)])
+def test_an_unread_file_in_a_catalogue_may_change_if_python_opens_its_kind(scene, changed, code):
+    files = [Path("../data", name).resolve() for name in ("a.txt", "b.txt", "dem.tif")]
+    for file in files:
+        file.write_text("1")
+    Path("cases.json").write_text(json.dumps([str(file) for file in files]))
+    prelude = "import json\na, b, dem = json.loads(Path('cases.json').read_text())\nPath(a).read_text()\nread(dem)"
+    killed(scene, AS_A_LIBRARY + prelude)
+    Path("../data", changed).write_text("2")
+    scene.command(*RUN, "model.py", code=code)
 
 
 def test_a_faraway_output_that_its_settings_name_stops_no_resume(scene):
@@ -58,11 +70,22 @@ def test_a_library_counts_that_ctypes_has_loaded(scene):
     assert is_refused_for(scene, "rate.so")
 
 
-@pytest.mark.parametrize("test", ["os.path.exists('override')", "Path('override').is_file()"])
+@pytest.mark.parametrize(
+    "test",
+    ["os.path.exists('override')", "Path('override').is_file()", "try: np.loadtxt('override')\nexcept OSError: pass"],
+)
 def test_a_file_counts_that_the_script_has_found_absent(scene, test):
     killed(scene, test)
     Path("override").write_text("2")
     assert is_refused_for(scene, "override")
+
+
+@open_bug
+def test_known_issue_a_file_counts_that_the_script_has_found_absent_where_nothing_is_watched(scene):
+    killed(scene, "os.path.exists('options/override')")
+    Path("options").mkdir()
+    Path("options/override").write_text("2")
+    assert subprocess.run([COMMAND, *RUN, "model.py"]).returncode == 2, "known issue"
 
 
 MAKES_WHAT_IS_ABSENT = """

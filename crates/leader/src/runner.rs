@@ -117,10 +117,13 @@ pub fn launch(
     let repairs = !run.is_under_way();
     config.machines = machines_needed(registry, run.copies(), repairs);
     (config.copies_inputs, config.has_inputs) = (!repairs, spec.package.has_inputs());
-    let mut coordinator = match record.cloned() {
+    let mut coordinator = match record.cloned().map(|it| it.with_outputs(&spec.package.folders.written)) {
         Some(record) if repairs => Coordinator::repairing(config, record, now),
         record => Coordinator::new(config, record, now),
     };
+    if run.may_have_lost_record {
+        coordinator.doubt_record();
+    }
     registry.members().for_each(|(id, machine)| coordinator.name_machine(id, &machine.profile.name));
     let idle = registry.members().filter(|&(id, _)| !registry.is_active(id));
     idle.for_each(|(id, _)| coordinator.handle(now, Event::MachineDraining(id)));
@@ -586,7 +589,7 @@ impl Runner {
         log
     }
 
-    async fn end(mut self, outcome: Outcome) {
+    async fn end(mut self, mut outcome: Outcome) {
         // After a crash, the view may be what crashed.
         let view = std::panic::catch_unwind(AssertUnwindSafe(|| self.view())).unwrap_or_default();
         self.note_copies(&mut self.leader.live.lock(), &view);
@@ -605,7 +608,12 @@ impl Runner {
             self.leader.commit(Edit::Superfluous(self.id, std::mem::take(&mut self.superfluous))).await;
         }
         self.printed.finish(outcome != Outcome::Complete && (self.is_cancelled || !self.gives_way), &mut self.log);
-        if let Outcome::Failed { error, .. } = &outcome {
+        if let Outcome::Failed { error, cause, .. } = &mut outcome {
+            let stored = self.leader.group.peek(|it| it.runs.get(&self.id)?.stored());
+            if let Some(stored) = stored.filter(|_| *cause == Cause::MissingTiles) {
+                *error +=
+                    &format!(". If you repeat its `submit`, it goes on from the {} tasks in its store", stored.tasks);
+            }
             self.note(format!("{}: {error}", Line::FAILURE));
         }
         let (pinned, contents): (Vec<_>, _) = std::mem::take(&mut self.parts).into_iter().unzip();
