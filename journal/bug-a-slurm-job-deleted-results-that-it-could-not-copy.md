@@ -2,7 +2,7 @@
 
 A known issue. If the notice ran out during the copy, or the job's folder had no room, each task deleted its agent's folder, and the complete results with it.
 
-**Fix.** While some results are on the cluster alone, a marker beside the spare copies says so. A task that ends and finds the marker moves its agent's `logs` and `files` out of its scratch
+**Fix.** While some results are on the cluster alone, a marker beside the spare copies says so. A task that ends meanwhile moves its agent's `logs` and `files` out of its scratch
 folder, for `cluster salvage`. The launcher, or the task that winds up in its place, keeps the marker true whenever it lists the runs.
 
 | other option | why not |
@@ -18,3 +18,6 @@ folder, for `cluster salvage`. The launcher, or the task that winds up in its pl
 only results that were outside already can survive. `known_issue_results_outlast_a_job_that_is_killed_before_they_are_copied_out` shows it.
 
 **Test.** `a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvaged`, with a launcher and with its deputy.
+
+**A gap in the fix.** A model testing it filled the job's quota of files, so that the marker could not be made either. It is now made at the start, and only its length changes.
+`results_are_left_to_be_salvaged_if_the_jobs_folder_has_room_for_no_byte_and_no_file` failed before.

@@ -268,8 +268,22 @@ fn a_job_whose_results_can_not_be_copied_out_fails_and_leaves_them_to_be_salvage
         let kept = Vec::from_iter(scene.names("tmp").iter().map(|name| format!("tmp/{name}")));
         assert!(kept.iter().all(|folder| scene.names(folder) == ["files", "logs"]), "{kept:?}");
         scene.ledgerline(&format!("cluster salvage --out saved {}", kept.join(" "))).says(0, &["saved/1"]);
-        assert!(scene.path(".ledgerline-1-spare/unfetched.txt").exists());
+        assert!(fs::read_to_string(scene.path(".ledgerline-1-spare/unfetched.txt")).unwrap().contains("runs [1]"));
     }
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
+fn results_are_left_to_be_salvaged_if_the_jobs_folder_has_room_for_no_byte_and_no_file() {
+    let scene = Scene::new();
+    let fill = "cat /dev/zero >full || true\nfor it in $(seq 20); do touch $it || true; done";
+    let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+    scene.script("inner", &format!("{fill}\ncd ..\n{submit}"));
+    let mount = "mkdir small && mount -t tmpfs -o size=1m,nr_inodes=20 small small";
+    sbatch(&scene, "--nodes=2 --mem=1G", &format!("{mount} && cd small && ../ledgerline cluster slurm ../inner"))
+        .says(1, &["the results of run 1 are not copied out"]);
+    let kept = Vec::from_iter(scene.names("tmp").iter().map(|name| format!("tmp/{name}")));
+    scene.ledgerline(&format!("cluster salvage --out saved {}", kept.join(" "))).says(0, &["saved/1"]);
 }
 
 /// The launcher is paused, so that the job ends before it has made a copy.

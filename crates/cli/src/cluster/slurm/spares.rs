@@ -100,10 +100,12 @@ async fn copy(connect: &Connect, run: &RunView, to: &Path) -> Result<()> {
 /// loop of the command's takes it for one of the user's.
 pub fn begin(connect: &Connect, job: &str) {
     own_folder(connect, SPARE, &format!(".ledgerline-{job}-{SPARE}"));
+    unfetched::begin(connect);
 }
 
 /// Removes it, if it is empty.
 pub fn end(connect: &Connect) {
+    unfetched::end(connect);
     let _ = folder(connect).map(fs::remove_dir);
 }
 

@@ -1,10 +1,10 @@
 //! Results that a job ends too soon to copy out. Its machines leave them behind, for `cluster salvage`.
 //!
-//! A task may have nobody left to ask by then. So there is a *marker* beside the spare copies, for as long as some results are
-//! on the cluster alone.
+//! A task may have nobody left to ask by then. So a *marker* beside the spare copies is not empty while some results are on
+//! the cluster alone. A file's length can be set on a disk that has room for no byte and no file.
 
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +19,16 @@ pub fn marker(connect: &Connect) -> Option<PathBuf> {
     Some(spares::folder(connect)?.join("unfetched.txt"))
 }
 
+/// Makes the marker.
+pub fn begin(connect: &Connect) {
+    let _ = marker(connect).map(fs::File::create);
+}
+
+/// Removes it, if it is empty.
+pub fn end(connect: &Connect) {
+    let _ = marker(connect).filter(|marker| !is_marked(marker)).map(fs::remove_file);
+}
+
 /// Those of `runs` whose results are on the cluster alone.
 pub fn among<'a>(connect: &Connect, runs: &'a [RunView]) -> Vec<&'a RunView> {
     let spares = spares::all(connect);
@@ -26,21 +36,29 @@ pub fn among<'a>(connect: &Connect, runs: &'a [RunView]) -> Vec<&'a RunView> {
     runs.iter().filter(|run| is_left(connect, run) && !is_safe(run)).collect()
 }
 
-/// Makes or removes the marker.
+/// Fills or empties the marker.
 pub fn mark(connect: &Connect, runs: &[RunView]) {
     let ids = Vec::from_iter(among(connect, runs).iter().map(|run| run.id));
     let text = format!(
         "The results of the runs {ids:?} have not been copied out. If the job has ended, its machines have left them in \
          $TMPDIR/ledgerline-JOB-kept.*. Copy those folders to one place, and give them to `ledgerline cluster salvage`.\n"
     );
-    let _ =
-        marker(connect).map(|marker| if ids.is_empty() { fs::remove_file(marker) } else { fs::write(marker, text) });
+    let text = if ids.is_empty() { "" } else { &text };
+    let write = |marker| {
+        let mut file = fs::File::options().write(true).open(marker)?;
+        file.set_len(text.len() as u64).and_then(|()| file.write_all(text.as_bytes()))
+    };
+    let _ = marker(connect).map(write);
 }
 
-/// Moves the results out of the folder of an agent that has ended, if the marker is there.
-pub fn leave_behind(agents_folder: &Path, marker: Option<&Path>, job: &str) -> io::Result<()> {
+pub fn is_marked(marker: &Path) -> bool {
     // NFS asks its server only when a file is opened.
-    if marker.is_none_or(|marker| fs::File::open(marker).is_err()) {
+    fs::File::open(marker).and_then(|file| file.metadata()).is_ok_and(|it| it.len() > 0)
+}
+
+/// Moves the results out of the folder of an agent that has ended, if the marker says so.
+pub fn leave_behind(agents_folder: &Path, marker: Option<&Path>, job: &str) -> io::Result<()> {
+    if !marker.is_some_and(is_marked) {
         return Ok(());
     }
     let remains = Remains::open(agents_folder)?;

@@ -87,7 +87,7 @@ async fn fetch_left(connect: &Connect, runs: &[RunView], job: &str) -> Result<()
     }
     unfetched::mark(connect, runs);
     if let Some(id) = left {
-        let marker = unfetched::marker(connect).filter(|marker| marker.exists());
+        let marker = unfetched::marker(connect).filter(|marker| unfetched::is_marked(marker));
         let advice = marker.map(|marker| format!(": see {}", marker.display())).unwrap_or_default();
         bail!("the results of run {id} are not copied out{advice}");
     }
