@@ -49,8 +49,10 @@ impl Scenario {
             let (middle, heading) = abreast(line, face.middle());
             let width = heading[usize::from(!face.is_south)].abs();
             face.length_m = width * cell_m;
-            let is_abreast =
-                |&(at, _): &(Point, f64)| distance(at, middle) < 1.0 && ahead(at, middle, heading).abs() <= 0.5 * width;
+            let is_abreast = |&(at, _): &(Point, f64)| {
+                distance(at, middle) < 1.0
+                    && ahead(at, middle, heading).abs() <= 0.5 * (width + 1.0 / subgrid.side as f64)
+            };
             open.extend(strips.iter().any(is_abreast).then_some(*face));
         }
         Ok((!open.is_empty()).then(|| Opening { m2: strips.iter().map(|(_, m2)| m2).sum(), faces: open }))
