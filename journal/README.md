@@ -652,5 +652,22 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A drain bounced a node off a machine that was cut off](bug-a-drain-bounced-off-a-cut-off-machine.md)
 - [A stored run was told to start again](bug-a-stored-run-was-told-to-start-again.md)
 - [Copies with many bad sectors did not mend each other](bug-many-bad-sectors-were-not-mended.md)
+- [A run that was held back was "about to start"](bug-a-held-back-run-was-about-to-start.md)
+- [A machine that had left came back](bug-a-machine-that-had-left-came-back.md)
+- [A program was shrunk in the queue](bug-a-program-was-shrunk-in-the-queue.md)
+- [A purged log hid a restore from a client](bug-a-purged-log-hid-a-restore.md)
+- [A restored registry called a complete run lost](bug-a-restored-registry-called-a-complete-run-lost.md)
+- [A run that never saves passed a higher one](bug-a-run-that-never-saves-passed-a-higher-one.md)
+- [A Slurm job deleted results that it could not copy out](bug-a-slurm-job-deleted-results-that-it-could-not-copy.md)
+- [A Slurm job's spare copy kept its room after a `cd`](bug-a-spare-copy-kept-its-room-after-cd.md)
+- [A trial restore stopped the real cluster](bug-a-trial-restore-stopped-the-real-cluster.md)
+- [A wrapper's filter keeps the last lines](bug-a-wrappers-filter-keeps-the-last-lines.md)
+- [`cluster up` could not start a restored folder](bug-cluster-up-could-not-start-a-restored-folder.md)
+- [Inputs lay only on reclaimable machines](bug-inputs-lay-only-on-reclaimable-machines.md)
+- [Our own files changed input folders](bug-our-own-files-changed-input-folders.md)
+- [`ps` died where it could write no file](bug-ps-died-where-it-could-write-no-file.md)
+- [`rm` deleted a lost run of the same number](bug-rm-deleted-a-lost-run-of-the-same-number.md)
+- [Slurm's warning killed the cluster](bug-slurms-warning-killed-the-cluster.md)
+- [Four small faults of clusters](bug-small-untruths-of-clusters.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

@@ -1,7 +1,6 @@
 # Open bugs of clusters
 
-Neither of these loses confirmed data or gives a wrong result, so they came last. No fix
-was tried, and the cause comes from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
+None of these gives a wrong result. No fix was built, and the causes come from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
 and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
 ## A leader without the store's mount
@@ -21,9 +20,3 @@ A run that loses its leader and all its machines before its first save waits for
 
 Nor can the registry vouch for the record. A voter that is put back with its memory, or vouched for, [looks just like a true one](witnesses.md#where-no-evidence-survives). To believe it would trade this wait, which names the machines
 and ends when they leave the cluster, for a silent start from zero.
-
-## Found by a model checking the record of clients' requests
-
-No fix was tried, and none has a test. The causes come from reading.
-
-  and `hear_folders` (`host/src/undeclared/watch.rs`) counts any process's reads, although a script tells of its own.

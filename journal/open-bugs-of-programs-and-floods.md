@@ -1,28 +1,17 @@
 # Open bugs of programs and floods
 
-These are open in 0.6.1. [The README](../README.md#known-issues) names their tests, and lists the other open bugs.
+These are open in 0.6.1. [The README](../README.md#known-issues) names their tests, and lists the other open bugs, whose causes are on their own pages.
 Only one assertion of each may fail, so a broken set-up doesn't pass for the bug.
 
-## Left by those who made the fixes
-
-| what happens | found by a model testing | cause |
-| --- | --- | --- |
-| Undeclared zeros with a low, winding rim are a sea | the README's limits | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |
-
-## Once called limits
-
-A model that read the history found these. Each gives a wrong answer with exit code 0.
+Models that read the README's limits and the history found them. Each gives a wrong answer with exit code 0.
 
 | what happens | cause |
 | --- | --- |
 | Kernels' undeclared state differs between nodes | No node sees a C global or what a handle points to. [No check by samples can close this](undeclared-state.md) |
+| Undeclared zeros with a low, winding rim are a sea | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |
 | An outlet with no `slope` has a wrong depth below rough ground | [The slope is estimated from the bumps](bug-rough-ground-misled-an-outlet.md) |
 | A hydrograph's brief peak is up to 6% off | [Halving that error doubles the work](brief-peaks.md) |
 | A channel between walls at a slant is up to 13% too deep | [The stepped walls drag](channels-at-a-slant.md) |
 
 **Wrong turns.** The first outlet had rough ground beyond the clip too. It was up to 0.45 m off, but as much with the right `slope`: that error comes of the terrain that is missing.
 The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there the reference was wrong, and steps ten times shorter agreed with the default. Seed 18 keeps its error at all three lengths.
-
-## With no test
-
-- The tests cover a saved process id but not a saved, cached draw.
