@@ -204,12 +204,14 @@ def between_two_levees(seed, cell_m):
     return x - on_levee(0, y)[0], on_levee, [on_levee(0, 80 + 5 * south), on_levee(1, 80 + 5 * north)]
 
 
-@pytest.mark.parametrize("are_banks", [False, True])
-def test_a_breach_of_a_cross_dam_leaves_the_levees_at_its_ends_alone(are_banks):
+@pytest.mark.parametrize(("are_banks", "is_embankment"), [(False, False), (True, False), (True, True)])
+def test_a_breach_of_a_cross_dam_leaves_the_levees_at_its_ends_alone(are_banks, is_embankment):
     cell_m = 2 if are_banks else 4
     for seed in range(16):
         east, on_levee, line = between_two_levees(seed, cell_m)
         ground = 10 + 3.0 * (are_banks & (abs(abs(east - 20) - 20) < 4))
+        north = centres(*east.shape, cell_m)[1] - np.interp(east, [0, 40], [line[0][1], line[1][1]])
+        ground = np.maximum(ground, 12 * (is_embankment & (abs(north) < 3) & (abs(east - 20) < 20)))
         levees = [{"line": [on_levee(side, 0), on_levee(side, 160)], "crest_m": 13} for side in (0, 1) if not are_banks]
         dam = {"line": line, "crest_m": 12, "breach": {"time_s": 100, "duration_s": 20, "crest_m": 10}}
         inflow = [{"x": on_levee(0.5, 20)[0], "y": 20, "m3_s": 20}]

@@ -29,6 +29,8 @@ const BERM_M: f64 = 10.0;
 const DOUBTFUL: f64 = 0.03;
 /// A cell may have some of a bank if its centre is under so many cells beyond that bank's foot.
 const FOOT_CELLS: f64 = 0.75;
+/// A bank's own top is nowhere wider than in its middle by more than so many cells.
+const WIDER_CELLS: usize = 3;
 const NOTCH_CELLS_MAX: usize = 100_000;
 const SQUARE: isize = 64;
 /// So many ways out of a corner are tried on each side of the square one.
@@ -247,7 +249,17 @@ impl Survey {
             ((0..gap.len()).take_while(is_buried).count(), (0..gap.len()).rev().take_while(is_buried).count());
         let free = head..(gap.len() - tail).max(head);
         let low = free.clone().filter(|&at| tops_m[at] < floor_m.midpoint(gap[at].pass.crest_m)).count();
-        let is_tied = 2 * low > free.len() && (is_whole || 4 * (head + tail) <= gap.len());
+        // The square way across another bank runs along its top, so that top seems wider than the weir's own.
+        let mut top_cells = |at: usize| {
+            let (pass, crest_m) = (&gap[at].pass, gap[at].pass.crest_m);
+            // The side of a valley is no bank.
+            let slopes = self.slopes(pass, [floor_m, crest_m])?.filter(|it| top_and_foot(it)[1] < crest_m - BANK_M);
+            Ok(slopes.iter().flatten().flatten().filter(|(_, height_m)| *height_m > crest_m - BANK_M).count())
+        };
+        let tops = (0..gap.len()).map(&mut top_cells).collect::<Result<Vec<usize>>>()?;
+        let widest = tops[..free.start].iter().chain(&tops[free.end..]).max().copied().unwrap_or(0);
+        let is_across = !free.is_empty() && widest > tops[free.start.midpoint(free.end)] + WIDER_CELLS;
+        let is_tied = (2 * low > free.len() || is_across) && (is_whole || 4 * (head + tail) <= gap.len());
         Ok(if is_tied && !self.is_of_0_6_0 { free } else { 0..gap.len() })
     }
 
@@ -261,9 +273,27 @@ impl Survey {
         network: &Network<'_>,
         cells_cut: usize,
     ) -> Result<Result<Notch, String>> {
+        let own = self.between_abutments(gap, floor_m, is_whole)?;
+        match self.cut_part((gap, own.clone()), floor_m, is_whole, network, cells_cut)? {
+            // If the only way is through its ends, those are no abutments.
+            Err(_) if own.len() < gap.len() => {
+                self.cut_part((gap, 0..gap.len()), floor_m, is_whole, network, cells_cut)
+            }
+            notch => Ok(notch),
+        }
+    }
+
+    /// The same, if only its `own` pieces cut.
+    fn cut_part(
+        &mut self,
+        (gap, own): (&[Piece], Range<usize>),
+        floor_m: f64,
+        is_whole: bool,
+        network: &Network<'_>,
+        cells_cut: usize,
+    ) -> Result<Result<Notch, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
         let (mut feet, mut lowest_m, mut doubtful_m) = (None, f64::INFINITY, 0.0);
-        let own = self.between_abutments(gap, floor_m, is_whole)?;
         for (piece, bend) in gap.iter().zip(gaps::bends(gap)).take(own.end).skip(own.start) {
             let Some(square) = self.slopes(&piece.pass, [floor_m, piece.pass.crest_m])? else { continue };
             let (mut slopes, mut others) = (square.clone(), square.to_vec());
