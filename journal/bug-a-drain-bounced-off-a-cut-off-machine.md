@@ -7,8 +7,11 @@ No task got further and no time-out came, though a healthy machine was idle. A r
 
 **Cause.** The search of old folders undid the move, and nothing noted that the move had failed.
 
-**Fix.** A machine is avoided when a node leaves it for an old folder after meeting silence there. If no other machine is left, the run goes on where it was, and the drain waits. A repair never avoids its last machine, since the silence may have been the holder's.
+**Fix.** A machine is avoided when a node leaves it for an old folder after meeting silence there: for 10 s, and twice as long each time. If no other machine is left, the run goes on meanwhile where it was.
+A repair never avoids its last machine, since the silence may have been the holder's.
 
-**Test.** `a_drained_node_is_not_sent_again_to_a_machine_on_which_it_heard_nobody`.
+The first form avoided it for ten minutes, like a full disk. A model testing clusters saw that a passing outage would then rule out all successors of a pool for longer than any notice.
 
-**Cost.** If the holder was at fault, a healthy machine is the last choice for ten minutes. A run that can't save without that machine tries it again after 10 s, 20 s and so on, as it does a full disk, and each try costs unsaved work.
+**Tests.** `a_drained_node_is_not_sent_again_to_a_machine_on_which_it_heard_nobody`, and `a_drain_tries_machines_that_were_cut_off_again_after_growing_pauses`.
+
+**Cost.** While a machine stays cut off, each new try stalls the run for about 6 s. A run that can't save without that machine also redoes its unsaved work.

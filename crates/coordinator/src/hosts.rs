@@ -164,6 +164,20 @@ impl Hosts {
         host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
     }
 
+    /// The same for a trouble that may soon pass. The while is short at first, and doubles each time.
+    pub fn avoid_briefly(&mut self, machine: MachineId, now: Time) {
+        if !self[machine].is_avoided(now) {
+            self.avoid(machine, now);
+            let host = self.entry(machine);
+            (host.avoided_until, host.retries) = (host.retry_at, host.retries + 1);
+        }
+    }
+
+    /// When a machine next stops being avoided.
+    pub fn next_pardon(&self, now: Time) -> Option<Time> {
+        self.hosts.values().map(|host| host.avoided_until).filter(|&until| until > now).min()
+    }
+
     /// Stops avoiding a machine.
     pub fn retry(&mut self, machine: MachineId) {
         let host = self.entry(machine);

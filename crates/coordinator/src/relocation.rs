@@ -24,6 +24,8 @@ type Moves = Vec<(NodeId, Destination)>;
 pub(crate) struct Relocation {
     /// Whether machines or assignments have changed since the last look.
     changed: bool,
+    /// When the next look is due in any case, since a machine then takes nodes again.
+    pardon: Option<Time>,
     /// The nodes that have been sent to their places under a new node count, and when the last ones were.
     sent: BTreeSet<NodeId>,
     sent_at: Option<Time>,
@@ -104,6 +106,7 @@ impl Relocation {
     pub fn poll(&mut self, run: &mut Run, patience: Duration) {
         // Zones also come into use as their machines stop being avoided.
         self.changed |= !run.to_pause.is_empty() || !run.returning.is_empty() || !run.is_spread();
+        self.changed |= self.pardon.is_some_and(|time| run.clock.due(time));
         let may_move = run.copies_are_made() || self.has_waited_in_vain(run);
         if run.copies_are_made() {
             (self.trouble, self.damaged) = Default::default();
@@ -114,6 +117,7 @@ impl Relocation {
             return;
         }
         self.changed = !may_move || run.all_computed();
+        self.pardon = run.hosts.next_pardon(run.now()).inspect(|&time| run.clock.wake_at(time));
         let (moves, why) = self.moves(run, may_move);
         let may_move = may_move && !(why == EMPTYING && awaits_machine(run, &moves));
         self.changed |= !may_move;

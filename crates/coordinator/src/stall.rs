@@ -155,8 +155,11 @@ impl Stall {
         askers.iter().for_each(|&node| run.restart(node, Destination::Here));
         for (disk, machine) in moves {
             // Its machine may be cut off, and whatever sent it there would do so again. But a repair must go somewhere.
-            if lacks.get(&disk).is_some_and(|lack| !lack.all_answered) && (!run.repairs || run.has_elsewhere(disk)) {
-                run.avoid_machine_of(disk);
+            let met_silence = lacks.get(&disk).is_some_and(|lack| !lack.all_answered);
+            if let Some(left) =
+                run.machine_of(disk).filter(|_| met_silence && (!run.repairs || run.has_elsewhere(disk)))
+            {
+                run.hosts.avoid_briefly(left, run.now());
             }
             run.restart(disk, Destination::At(machine));
         }

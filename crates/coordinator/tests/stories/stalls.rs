@@ -110,3 +110,21 @@ fn a_drained_node_is_not_sent_again_to_a_machine_on_which_it_heard_nobody() {
     }
     assert!(!drained_beside(&[3], false).contains(&3));
 }
+
+#[test]
+fn a_drain_tries_machines_that_were_cut_off_again_after_growing_pauses() {
+    for (outage, most_moves) in [(5, 2), (600, 12)] {
+        let mut stage = Stage::new(3, 3, |_| {});
+        stage.save(5);
+        // Only the idle machines stay.
+        stage.cut_off = vec![3, 4];
+        (3..5).for_each(|id| stage.happen(Event::MachineUp(Machine { id, ..Machine::default() })));
+        (0..3).for_each(|id| stage.run.handle(stage.now, Event::MachineOnNotice(id, Duration::ZERO)));
+        stage.wait(outage);
+        let is_try = |it: &&Action| matches!(it, Action::Spawn { machine: 3 | 4, .. });
+        assert!((1..=most_moves).contains(&stage.actions.iter().filter(is_try).count()));
+        stage.cut_off.clear();
+        stage.wait(outage + 10);
+        assert_eq!((stage.view().state, stage.view().machines), (State::Running, vec![3, 4]));
+    }
+}
