@@ -9,6 +9,11 @@ and lists the other open bugs. For their causes, see [the admitted losses](admit
 A model testing the core read this in the code, and a test confirms it. The leader alone looks at a store when a run is submitted, and makes its folder if that is absent. So a bare mount point passes for a new store.
 A fix would have the run's machines look too before the run starts from zero. None was built.
 
+## An early export on a link that loses large packets
+
+A model testing the core found this, and it repeats. `Leader::hold` asks up to six machines in turn to fetch the part, and each waits out its own time-out. The node then restarts in place, and moves only after the second such round, 430 s after the fault.
+No fix was tried. A test would have to wait out those time-outs.
+
 ## Names that come too late
 
 The simulator met this once in 30,000 seeds with `--focus zones`. A save that was found on the disks gets its roster from `Report::RestoredTiles`, which a node sends when its walk is back at its cut. If another save commits first, that report
