@@ -639,6 +639,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A slow save was not waited for, and three loose checks of the simulator](bug-a-move-did-not-wait-for-a-slow-save.md)
 - [A drain bounced a node off a machine that was cut off](bug-a-drain-bounced-off-a-cut-off-machine.md)
 - [A stored run was told to start again](bug-a-stored-run-was-told-to-start-again.md)
+- [A repair spent a notice on machines that were cut off](bug-a-repair-spent-a-notice-on-cut-off-machines.md)
 - [Copies with many bad sectors did not mend each other](bug-many-bad-sectors-were-not-mended.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

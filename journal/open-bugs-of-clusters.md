@@ -1,7 +1,6 @@
 # Open bugs of clusters
 
-Neither of these loses confirmed data or gives a wrong result, so they came last. No fix
-was tried, and the cause comes from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
+None of these loses confirmed data or gives a wrong result. [The README](../README.md#known-issues) names each one's test,
 and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
 ## A leader without the store's mount

@@ -128,3 +128,30 @@ fn a_drain_tries_machines_that_were_cut_off_again_after_growing_pauses() {
         assert_eq!((stage.view().state, stage.view().machines), (State::Running, vec![3, 4]));
     }
 }
+
+/// How many of three machines that are cut off a repair tries, beside two that are not.
+fn vain_tries_of_a_repair(others_have_cores: bool) -> usize {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    stage.nodes.clear();
+    stage.run = Coordinator::repairing(stage.config.clone(), stage.record.clone().unwrap(), stage.now);
+    stage.cut_off = vec![2, 3, 4];
+    let up = |id| Event::MachineUp(Machine { id, has_no_cores: id > 4 && !others_have_cores, ..Machine::default() });
+    let notices = (0..2).map(|id| Event::MachineOnNotice(id, Duration::from_secs(12)));
+    (0..7).map(up).chain(notices).for_each(|event| stage.run.handle(stage.now, event));
+    stage.wait(9);
+    assert_eq!(stage.view().machines, [5, 6]);
+    stage.actions.iter().filter(|it| matches!(it, Action::Spawn { machine: 2..=4, .. })).count()
+}
+
+#[test]
+fn a_repair_that_meets_a_cut_off_machine_turns_to_those_without_cores() {
+    assert_eq!(vain_tries_of_a_repair(false), 1);
+}
+
+/// Each try takes 6 s, and a repair has half of a notice.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_repair_under_notice_gets_past_many_cut_off_machines_in_time() {
+    assert!(vain_tries_of_a_repair(true) < 2, "known issue");
+}
