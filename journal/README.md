@@ -604,6 +604,18 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Rain missed a terrain whose datum has no direct shift](bug-datums-with-no-direct-shift.md)
 - [Land behind a low wall was taken for a berm](bug-land-behind-a-wall-was-a-berm.md)
 - [Levels in hours since the start did not have to cover the run](bug-levels-since-the-start-held.md)
+- [Stored results of 0.6.0 were refused](bug-stored-results-of-0-6-0-were-refused.md)
+- [`verify` put back another run's file](bug-verify-put-back-another-runs-file.md)
+- [A task list ran another build's command after an upgrade](bug-a-task-list-ran-another-builds-command.md)
+- [Pure kernels in packages went on from the saves of 0.6.0](bug-pure-kernels-in-packages-went-on-from-0-6-0.md)
+- [Floods that were queued under 0.6.0 fail at an upgrade](bug-queued-floods-fail-at-an-upgrade.md)
+- [A change in S3 that no node meets is no bug](a-change-that-no-node-meets.md)
+- [Another run's file failed a resumed script](bug-another-runs-file-failed-a-resumed-script.md)
+- [A resume missed what libraries and patterns find](bug-resume-missed-what-libraries-and-patterns-find.md)
+- [Undeclared zeros in a later tile were a pit](bug-zeros-in-a-later-tile-were-a-pit.md)
+- [Rain from after the run gave a dry flood](bug-rain-from-after-the-run-was-dry.md)
+- [A run deleted the results of another run in its subfolder](bug-a-run-deleted-the-results-of-a-run-in-its-subfolder.md)
+- [Two kinds of totals said too little of the run, and were solved](bug-totals-of-rain-that-missed-the-run.md)
 - [A polygon's long side was converted only at its ends](bug-long-sides-of-polygons.md)
 - [The US National Atlas was projected on an ellipsoid](bug-national-atlas-on-an-ellipsoid.md)
 - [Copies with neighbouring bad sectors did not mend each other](bug-neighbouring-damage-was-not-mended.md)
@@ -641,5 +653,22 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A stored run was told to start again](bug-a-stored-run-was-told-to-start-again.md)
 - [A repair spent a notice on machines that were cut off](bug-a-repair-spent-a-notice-on-cut-off-machines.md)
 - [Copies with many bad sectors did not mend each other](bug-many-bad-sectors-were-not-mended.md)
+- [A run that was held back was "about to start"](bug-a-held-back-run-was-about-to-start.md)
+- [A machine that had left came back](bug-a-machine-that-had-left-came-back.md)
+- [A program was shrunk in the queue](bug-a-program-was-shrunk-in-the-queue.md)
+- [A purged log hid a restore from a client](bug-a-purged-log-hid-a-restore.md)
+- [A restored registry called a complete run lost](bug-a-restored-registry-called-a-complete-run-lost.md)
+- [A run that never saves passed a higher one](bug-a-run-that-never-saves-passed-a-higher-one.md)
+- [A Slurm job deleted results that it could not copy out](bug-a-slurm-job-deleted-results-that-it-could-not-copy.md)
+- [A Slurm job's spare copy kept its room after a `cd`](bug-a-spare-copy-kept-its-room-after-cd.md)
+- [A trial restore stopped the real cluster](bug-a-trial-restore-stopped-the-real-cluster.md)
+- [A wrapper's filter keeps the last lines](bug-a-wrappers-filter-keeps-the-last-lines.md)
+- [`cluster up` could not start a restored folder](bug-cluster-up-could-not-start-a-restored-folder.md)
+- [Inputs lay only on reclaimable machines](bug-inputs-lay-only-on-reclaimable-machines.md)
+- [Our own files changed input folders](bug-our-own-files-changed-input-folders.md)
+- [`ps` died where it could write no file](bug-ps-died-where-it-could-write-no-file.md)
+- [`rm` deleted a lost run of the same number](bug-rm-deleted-a-lost-run-of-the-same-number.md)
+- [Slurm's warning killed the cluster](bug-slurms-warning-killed-the-cluster.md)
+- [Four small faults of clusters](bug-small-untruths-of-clusters.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

@@ -132,6 +132,7 @@ impl Scenario {
             if_on_nodata.push((cell, document.error(x, on_nodata)));
             Ok(cell)
         };
+        let mut rivers = Vec::new();
         for (number, table) in (1..).zip(&keys.inflow) {
             let inflow = table.get_ref();
             let what = inflow.name.as_ref().map_or(format!("inflow {number}"), |name| format!("inflow {name:?}"));
@@ -153,7 +154,8 @@ impl Scenario {
                 let floor_m = low.clone().map(|at| heights_m[at]).fold(f64::INFINITY, f64::min);
                 let lowest = low.filter(|&at| heights_m[at] == floor_m).map(|at| (parts[at].1.middle, parts[at].0));
                 let point = inflow.x.as_ref().zip(inflow.y).map(|(x, y)| ([*x.get_ref(), y], cells[0].0));
-                for ([x, y], cell) in lowest.chain(point) {
+                let starts = Vec::from_iter(lowest.chain(point));
+                for &([x, y], cell) in &starts {
                     if subgrid.is_walled_off([x, y], cell)? {
                         let fault = "is in a channel too narrow for the cells, so its water would land behind a wall";
                         let fix = "Give the terrain a smaller `cell_m`, or move the inflow";
@@ -162,10 +164,15 @@ impl Scenario {
                         );
                     }
                 }
+                let dammed = document.error(table, format_args!("{what} would be dammed"));
+                rivers.extend(starts.get(starts.len() / 2).map(|&(_, cell)| (cell, dammed)));
                 subgrid.inflows_m.push(heights_m);
             }
             self.inflows.push(Inflow { cells, m3_s: inputs.series(&inflow.m3_s, &DISCHARGE)? });
         }
+        // A kept state can't take other cells.
+        let subgrid = self.subgrid.clone().filter(|_| self.continue_from.is_none());
+        self.requirements.extend(subgrid.and_then(|subgrid| subgrid.open_courses(grid, rivers)));
         let mut headings = Headings::default();
         for gauge in &keys.gauge {
             let name = headings.take(document, "gauge", &gauge.name)?;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::{Entry, HashMap};
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4};
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use super::faces::{Face, Pass};
 use super::gaps::{self, Network, Piece};
 use super::notches::Cut;
-use super::plane::{Point, distance};
+use super::plane::{Point, ahead, distance};
 use crate::{Cell, Raster, Result, Window};
 
 /// A bank's foot is within this many metres of its weir, or within three cells.
@@ -27,6 +27,8 @@ const BERM: f64 = 1.0 / 3.0;
 const BERM_M: f64 = 10.0;
 /// A gap is refused if more than this share of it could fall only through a bank that may be its own.
 const DOUBTFUL: f64 = 0.03;
+/// A cell may have some of a bank if its centre is under so many cells beyond that bank's foot.
+const FOOT_CELLS: f64 = 0.75;
 const NOTCH_CELLS_MAX: usize = 100_000;
 const SQUARE: isize = 64;
 /// So many ways out of a corner are tried on each side of the square one.
@@ -49,11 +51,13 @@ pub struct Survey {
     squares: HashMap<[isize; 2], Vec<f64>>,
     /// Whether it cuts as that release did, whose slopes climbed whatever they met until they had once fallen.
     pub is_of_0_6_0: bool,
+    /// If the terrain is the banks of sub-grid cells, one of their pixels, and how many of those lie along a cell.
+    pub pixels: Option<(Box<Survey>, usize)>,
 }
 
 impl Survey {
     pub fn new(terrain: &Raster) -> Self {
-        Survey { terrain: terrain.clone(), squares: HashMap::new(), is_of_0_6_0: false }
+        Survey { terrain: terrain.clone(), squares: HashMap::new(), is_of_0_6_0: false, pixels: None }
     }
 
     /// That of a cell, by its column and its row.
@@ -212,19 +216,39 @@ impl Survey {
         })
     }
 
-    /// Where a weir's faces start, less those at its ends that are inside ground well above their crest, such as the banks
-    /// that a dam is tied into.
-    fn between_abutments(&mut self, passes: &[Pass]) -> Result<RangeInclusive<f64>> {
-        let mut first_free = |passes: &mut dyn Iterator<Item = &Pass>| {
-            for pass in passes {
-                if !self.beside(&pass.face)?.iter().any(|&bed_m| bed_m > pass.crest_m + BANK_M) {
-                    return Ok(Some(pass.start_m));
-                }
-            }
-            Ok(None)
-        };
-        let ends = first_free(&mut passes.iter())?.zip(first_free(&mut passes.iter().rev())?);
-        Ok(ends.filter(|_| !self.is_of_0_6_0).map_or(0.0..=f64::INFINITY, |(first_m, last_m)| first_m..=last_m))
+    /// A sub-grid cell is as high as any bank in it, so a slope may run on along a bank that only passes near. This ends it
+    /// with the cell in which the pixels come down to the floor.
+    fn end_at_foot_on_pixels(
+        &mut self,
+        (pass, side): (&Pass, usize),
+        floor_m: f64,
+        slopes: &mut [Slope],
+    ) -> Result<()> {
+        let Some((pixels, count)) = &mut self.pixels else { return Ok(()) };
+        let (way, count) = (away(pass, side), *count as f64);
+        let first = pass.at.map(|cells| (cells * count).floor() as isize);
+        let foot = pixels.slope(first, way, [floor_m, pass.crest_m])?.pop();
+        if let Some((foot, _)) = foot.filter(|&(_, height_m)| height_m <= floor_m + NEAR_M) {
+            let foot = foot.map(|at| (at as f64 + 0.5) / count);
+            let is_in_bank =
+                |(cell, _): &([isize; 2], f64)| ahead(foot, cell.map(|at| at as f64 + 0.5), way) < FOOT_CELLS;
+            slopes.iter_mut().for_each(|slope| slope.retain(is_in_bank));
+        }
+        Ok(())
+    }
+
+    /// The pieces of a gap that cut a notch. A weir that stands on low ground may have its ends tied into higher banks, which
+    /// are not its own. But a gap that has a place, and much of its width in such a bank, was put there on purpose.
+    fn between_abutments(&mut self, gap: &[Piece], floor_m: f64, is_whole: bool) -> Result<Range<usize>> {
+        let tops_m = gap.iter().map(|piece| self.beside(&piece.pass.face).map(|[one_m, other_m]| one_m.max(other_m)));
+        let tops_m = tops_m.collect::<Result<Vec<f64>>>()?;
+        let is_buried = |at: &usize| tops_m[*at] > gap[*at].pass.crest_m + BANK_M;
+        let (head, tail) =
+            ((0..gap.len()).take_while(is_buried).count(), (0..gap.len()).rev().take_while(is_buried).count());
+        let free = head..(gap.len() - tail).max(head);
+        let low = free.clone().filter(|&at| tops_m[at] < floor_m.midpoint(gap[at].pass.crest_m)).count();
+        let is_tied = 2 * low > free.len() && (is_whole || 4 * (head + tail) <= gap.len());
+        Ok(if is_tied && !self.is_of_0_6_0 { free } else { 0..gap.len() })
     }
 
     /// The notch of a gap that falls to a floor, after others have cut some cells, or else why it can't
@@ -239,11 +263,8 @@ impl Survey {
     ) -> Result<Result<Notch, String>> {
         let (mut short, mut cuts) = (Tally::default(), BTreeMap::new());
         let (mut feet, mut lowest_m, mut doubtful_m) = (None, f64::INFINITY, 0.0);
-        let free_m = self.between_abutments(network.passes(gap[0].weir))?;
-        // A gap that is all inside such ground was put there on purpose.
-        let is_free = |piece: &Piece| free_m.contains(&piece.pass.start_m);
-        let is_buried = !gap.iter().any(is_free);
-        for (piece, bend) in gap.iter().zip(gaps::bends(gap)).filter(|(piece, _)| is_buried || is_free(piece)) {
+        let own = self.between_abutments(gap, floor_m, is_whole)?;
+        for (piece, bend) in gap.iter().zip(gaps::bends(gap)).take(own.end).skip(own.start) {
             let Some(square) = self.slopes(&piece.pass, [floor_m, piece.pass.crest_m])? else { continue };
             let (mut slopes, mut others) = (square.clone(), square.to_vec());
             // All of a weir opens wherever it can.
@@ -251,6 +272,9 @@ impl Survey {
                 let turned = self.out_of_corner((&piece.pass, side), slope, bend, floor_m, network)?;
                 turned.first().inspect(|first| slope.clone_from(first));
                 others.extend(turned);
+            }
+            if bend.iter().all(|angle| angle.abs() < 1e-6) {
+                (0..2).try_for_each(|side| self.end_at_foot_on_pixels((&piece.pass, side), floor_m, &mut others))?;
             }
             let [top_m, foot_m] = top_and_foot(&slopes);
             short.add(piece, (foot_m > floor_m + NEAR_M).then_some([top_m, foot_m]));
