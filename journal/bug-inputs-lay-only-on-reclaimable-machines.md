@@ -7,6 +7,7 @@ It looked like a regression. But a run's files go to the machines that their has
 An input's machines now include one that can't be reclaimed, if one has room. So the voters' disks take a copy of all inputs. Results are placed as before.
 
 A model testing the core then found two gaps. With zones, 3 of 40 inputs still lay only on workers: the lasting machine was second, and the turns of the zones put it back. It now comes first.
-And when it left or lost its disk, no other got a copy, since the workers' copies counted. Such an input is now short of a copy, so it is copied again, and a drain waits for that.
+And when it left or lost its disk, no other got a copy, since the workers' copies counted. Such an input is now short of a copy, so the lasting machines are asked in turn to take one.
+At first a drain waited for that, and only one was asked. A model testing clusters found that a drain then never ended beside a machine that could write no file.
 
-**Tests:** `every_input_has_a_copy_on_a_machine_that_can_not_be_reclaimed`, now with zones, and `such_a_copy_is_made_again_although_the_workers_have_enough`.
+**Tests:** `every_input_has_a_copy_on_a_machine_that_can_not_be_reclaimed`, now with zones, `such_a_copy_is_made_again_although_the_workers_have_enough` and `no_drain_waits_for_such_a_copy_on_a_machine_that_takes_no_files`.

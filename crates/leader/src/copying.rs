@@ -163,12 +163,16 @@ impl Leader {
             let (homes, wanted) = match &want {
                 Want::Anywhere(copies) => (live.homes(registry, blob, &[]), *copies),
                 Want::First(machines, copies) => (live.homes(registry, blob, &live.addresses(machines)), *copies),
-                Want::On(machines) => {
+                Want::On(machines) | Want::OnOneOf(machines) => {
                     (machines.iter().flat_map(|&id| live.session(id).cloned()).collect(), machines.len())
                 }
             };
             let spread = live.spread_of(registry, blob, wanted.min(homes.len()).max(COPIES));
-            (homes, if matches!(want, Want::On(_)) { Spread { zones: 0, ..spread } } else { spread })
+            match want {
+                Want::On(_) => (homes, Spread { zones: 0, ..spread }),
+                Want::OnOneOf(_) => (homes, Spread { machines: 1, zones: 0 }),
+                Want::Anywhere(_) | Want::First(..) => (homes, spread),
+            }
         });
         let damaged = self.live.lock().with_damaged(blob);
         if damaged.len() > 1 {

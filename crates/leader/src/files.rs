@@ -237,6 +237,8 @@ pub enum Want {
     First(Vec<MachineId>, usize),
     /// On these, though it has enough copies elsewhere.
     On(Vec<MachineId>),
+    /// The same, on the first of these that can take it. No machine waits for that, since none of them may be able to.
+    OnOneOf(Vec<MachineId>),
 }
 
 impl Live {
@@ -331,23 +333,28 @@ impl Live {
         needed
     }
 
-    /// Whether `blob` is an input that only reclaimable machines hold, although another has room for it.
-    fn lacks_lasting_copy(&self, registry: &Registry, blob: Blob) -> bool {
-        let lasts = |session: &Arc<Session>| !session.profile.no_vote;
+    /// If `blob` is an input that only reclaimable machines hold: the best few of the others that have room for it.
+    fn lasting_homes(&self, registry: &Registry, blob: Blob) -> Option<Vec<MachineId>> {
+        let (number, lasts) = (self.files.bundles.get(&blob)?, |session: &Arc<Session>| !session.profile.no_vote);
         let holders = self.files.holders(blob).filter(|&id| self.works(registry, id));
-        self.files.bundles.contains_key(&blob)
-            && !holders.filter_map(|id| self.session(id)).any(lasts)
-            && self.working(registry).any(|it| lasts(it) && self.room_on(it.id) >= blob.bytes)
+        if holders.filter_map(|id| self.session(id)).any(lasts) {
+            return None;
+        }
+        let with_room = self.working(registry).filter(|it| lasts(it) && self.room_on(it.id) >= blob.bytes);
+        let mut homes = Vec::from_iter(with_room.map(|it| it.id));
+        homes.sort_by_key(|id| scramble(number ^ id));
+        homes.truncate(TRIES);
+        Some(homes).filter(|homes| !homes.is_empty())
     }
 
     /// The files that lack a copy, and where they are to have them.
     pub fn short_of_copies(&self, registry: &Registry) -> HashMap<Blob, Want> {
         let (mut short, zones) = (HashMap::new(), self.zones(registry));
         for (blob, wanted) in self.needed(registry) {
-            if !self.has_copies(registry, &zones, blob, attainable(registry, wanted))
-                || self.lacks_lasting_copy(registry, blob)
-            {
+            if !self.has_copies(registry, &zones, blob, attainable(registry, wanted)) {
                 short.insert(blob, Want::Anywhere(wanted));
+            } else if let Some(homes) = self.lasting_homes(registry, blob) {
+                short.insert(blob, Want::OnOneOf(homes));
             }
         }
         for (part, machines) in registry.runs.values().flat_map(|run| self.parts_astray(registry, run)) {
@@ -370,8 +377,8 @@ impl Live {
     /// Whether a file that this machine may hold is short of copies elsewhere. The machine takes no work.
     pub fn is_needed_for_files(&self, registry: &Registry, machine: MachineId) -> bool {
         let is_arriving = |&blob: &Blob| self.files.may_hold(machine, blob) && self.copies(registry, blob) < COPIES;
-        self.files.pins.keys().any(is_arriving)
-            || self.short_of_copies(registry).into_keys().any(|blob| self.files.may_hold(machine, blob))
+        let is_awaited = |(blob, want)| !matches!(want, Want::OnOneOf(_)) && self.files.may_hold(machine, blob);
+        self.files.pins.keys().any(is_arriving) || self.short_of_copies(registry).into_iter().any(is_awaited)
     }
 }
 

@@ -227,5 +227,16 @@ fn such_a_copy_is_made_again_although_the_workers_have_enough() {
     let held = || holders(&cluster, &name_of(&scene.path("model")));
     let first = wait_for("the workers to fetch it", || Some(held()).filter(|it| it.ends_with(&[2, 3, 4, 5])))[0];
     cluster.ask("admin", &format!("cluster drain m{first}")).says(0, &[]);
-    assert!(held().contains(&(1 - first)));
+    wait_for("the other machine's copy", || held().contains(&(1 - first)).then_some(()));
+}
+
+#[test]
+fn no_drain_waits_for_such_a_copy_on_a_machine_that_takes_no_files() {
+    let scene = Scene::new();
+    let cluster = with_busy_workers(&scene);
+    let held = || Some(holders(&cluster, &name_of(&scene.path("model")))).filter(|it| it.ends_with(&[2, 3, 4, 5]));
+    let first = wait_for("the workers to fetch it", held)[0];
+    let drafts = cluster.machines[1 - first].dir.join("files/drafts");
+    fs::remove_dir_all(&drafts).and_then(|()| fs::write(&drafts, "")).unwrap();
+    cluster.ask("admin", &format!("cluster drain m{first}")).says(0, &[]);
 }
