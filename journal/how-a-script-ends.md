@@ -39,8 +39,8 @@ A compiled `__exit__` does see the exception. SQLite's would roll back, which is
 | `sys.exit(main(parse_args()))` dropped a returned code | Only a call that takes the function's result ends the script |
 | A `sys.stdout` that copies to a log failed a sequential run, once the log was closed | Python gets its own stream back |
 | A daemon thread printed a `NameError` | Its errors are dropped once the script has ended |
-| `with connect():` rolled back, since the check went by names | An item with no name may be any open connection |
-| The script's own method `close` copied an earlier run's result | The file's methods are judged by their bodies too |
+| `with connect():` rolled back, since the check went by names | Such an item may be any connection whose `__exit__` is held. Python 3.14 holds none, so there it may be any |
+| The script's own method `close` copied an earlier run's result | The file's methods are judged by their bodies too, those of the object's own class if it is at hand |
 | A comprehension's variable passed for one that a `finally` reads | Only the statement's own scope counts |
 | An executor's task waited for ever for `stop.set()` | Its thread keeps the script going, like any other |
 | A `finally` joins a thread whose stop was skipped, and hangs | Open. A minute's limit on clean-up would also fail a writer that is only slow |

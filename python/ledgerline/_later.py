@@ -3,7 +3,7 @@
 import ast
 import functools
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from ._contents import is_own
 from ._script import outwards
@@ -21,9 +21,11 @@ _SCOPES = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef | ast.comprehens
 
 def is_harmless(statement: ast.AST, frame: types.FrameType) -> bool:
     """Whether it only assigns, prints or gives a signal, as to a thread. It may call the file's functions that do."""
-    nodes, bodies = [*ast.walk(statement)], _bodies_in(frame.f_code.co_filename)
+    own, bodies = [*ast.walk(statement)], _bodies_in(frame.f_code.co_filename)
+    nodes = [*own]
     for node in nodes:
-        called = bodies.get(_key(node.func), ()) if isinstance(node, ast.Call) else ()
+        keys = _keys(node.func, frame if node in own else None, bodies) if isinstance(node, ast.Call) else ()
+        called = [part for key in keys for part in bodies.get(key, ())]
         nodes += [inner for part in called if part not in nodes for inner in ast.walk(part)]
         match node:
             case ast.Call(func=ast.Name(id=name)) if name in bodies:
@@ -43,17 +45,24 @@ def is_harmless(statement: ast.AST, frame: types.FrameType) -> bool:
 
 @functools.cache
 def _bodies_in(file: str) -> dict[str, list[ast.stmt]]:
-    """Those of its functions by name, and of its methods by `.name`. A decorated one counts as a definition."""
+    """Those of its functions by name, and of its methods by `Class.name`. A decorated one counts as a definition."""
     bodies: dict[str, list[ast.stmt]] = {}
     for node in ast.walk(tree_of(file) or ast.Pass()):
         for it in (it for it in ast.iter_child_nodes(node) if isinstance(it, ast.FunctionDef)):
-            key = "." * isinstance(node, ast.ClassDef) + it.name
+            key = f"{node.name}.{it.name}" if isinstance(node, ast.ClassDef) else it.name
             bodies.setdefault(key, []).extend([it] if it.decorator_list else it.body)
     return bodies
 
 
-def _key(callee: ast.expr) -> str:
-    return f".{callee.attr}" if isinstance(callee, ast.Attribute) else getattr(callee, "id", "")
+def _keys(callee: ast.expr, frame: types.FrameType | None, known: Iterable[str]) -> list[str]:
+    """Which of those may be meant. If an object is not at hand, it may be of any class."""
+    if not isinstance(callee, ast.Attribute):
+        return [getattr(callee, "id", "")]
+    keys, name = [key for key in known if key.endswith(f".{callee.attr}")], getattr(callee.value, "id", "")
+    if keys and frame and (receiver := {**frame.f_globals, **frame.f_locals}.get(name)) is not None:
+        kind = receiver if isinstance(receiver, type) else type(receiver)
+        return [f"{base.__name__}.{callee.attr}" for base in kind.__mro__]
+    return keys
 
 
 def lines(frame: types.FrameType) -> dict[int, ast.stmt | ast.ExceptHandler]:

@@ -7,12 +7,13 @@ import shutil
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
-# For each thread in a trial: what is to be done after it, and the files that it has written.
-_trials: dict[int, tuple[contextlib.ExitStack, set[Path]]] = {}
+# For each thread in a trial: when that began, what is to be done after it, and the files that it has written.
+_trials: dict[int, tuple[float, contextlib.ExitStack, set[Path]]] = {}
 
 
 @contextlib.contextmanager
@@ -20,7 +21,7 @@ def put_back() -> Iterator[None]:
     """A file that is appended to or changed in place stays as it is, since other nodes may write it meanwhile."""
     _listen()
     with contextlib.ExitStack() as afterwards:
-        _trials[threading.get_ident()] = afterwards, set()
+        _trials[threading.get_ident()] = time.time(), afterwards, set()
         try:
             yield
         finally:
@@ -53,11 +54,13 @@ def _keep(name: Any) -> None:
     given = Path(os.fsdecode(name))
     path = Path(os.path.realpath(given.parent), given.name)
     # What is done here is not the trial's doing.
-    afterwards, seen = _trials.pop(threading.get_ident())
+    began, afterwards, seen = _trials.pop(threading.get_ident())
     try:
-        if path not in seen and path.is_symlink():
+        # What the trial has made itself is its scratch.
+        is_earlier = path not in seen and path.lstat().st_mtime <= began
+        if is_earlier and path.is_symlink():
             afterwards.callback(_restore_link, path, path.readlink())
-        elif path not in seen and path.is_file():
+        elif is_earlier and path.is_file():
             copy = afterwards.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
             with path.open("rb") as file:
                 shutil.copyfileobj(file, copy)
@@ -65,21 +68,20 @@ def _keep(name: Any) -> None:
     except OSError:
         pass
     finally:
-        _trials[threading.get_ident()] = afterwards, seen | {path}
+        _trials[threading.get_ident()] = began, afterwards, seen | {path}
 
 
 def _restore_link(path: Path, target: Path) -> None:
     with contextlib.suppress(FileNotFoundError):
-        path.unlink()
+        path.unlink(missing_ok=True)
         path.symlink_to(target)
 
 
 def _restore_file(path: Path, before: os.stat_result, copy: IO[bytes]) -> None:
-    """One that the trial has left deleted was its scratch."""
     with contextlib.suppress(FileNotFoundError):
         # The name may now be a link to another of the kernel's files.
-        if path.is_symlink() or not os.path.samestat(path.lstat(), before):
-            path.unlink()
+        if path.is_symlink() or not path.exists() or not os.path.samestat(path.lstat(), before):
+            path.unlink(missing_ok=True)
             path.touch(before.st_mode & 0o777)
         copy.seek(0)
         with path.open("wb") as file:

@@ -7,7 +7,6 @@ import sys
 import threading
 import types
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -76,10 +75,12 @@ def as_if_elsewhere(module: types.ModuleType, name: str) -> Iterator[None]:
     function = getattr(module, name)
     here = function()
     # A live thread's id is no other process's, so files that are named by it are this one's too. And `/proc` has it.
-    with ThreadPoolExecutor(1) as idle:
-        other = idle.submit(threading.get_native_id).result() if isinstance(here, int) else f"~{here}~"
-        setattr(module, name, lambda: other)
-        try:
-            yield
-        finally:
-            setattr(module, name, function)
+    done = threading.Event()
+    (idle := threading.Thread(target=done.wait)).start()
+    setattr(module, name, lambda: idle.native_id if isinstance(here, int) else f"~{here}~")
+    try:
+        yield
+    finally:
+        setattr(module, name, function)
+        done.set()
+        idle.join()

@@ -54,7 +54,11 @@ def _managers(item: ast.withitem, frame: types.FrameType) -> Iterator[object]:
     for variable, *attributes in named:
         with contextlib.suppress(KeyError, AttributeError):
             yield functools.reduce(getattr, attributes, {**frame.f_globals, **frame.f_locals}[variable])
-    if not named:
+    if not named and sys.version_info < (3, 14):
+        # Until then, a `with` block holds a bound method.
+        methods = (it for it in gc.get_objects() if type(it) is types.BuiltinMethodType)
+        yield from (it.__self__ for it in methods if it.__name__ == "__exit__")
+    elif not named:
         objects = gc.get_objects()
         kinds = {id(kind) for kind in {id(type(it)): type(it) for it in objects}.values() if _commits_unseen(kind)}
         yield from (it for it in objects if id(type(it)) in kinds)

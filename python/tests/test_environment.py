@@ -302,6 +302,17 @@ def test_a_module_runs_in_place_of_the_bytecode_of_one_with_its_size_and_time(sc
         assert scene.run("--nodes", 1, *options, script).report["rate"] == rate
 
 
+def test_installed_packages_on_the_path_keep_their_bytecode(scene, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", "target")
+    for folder in "soil/__pycache__", "soil-1.dist-info":
+        Path("target", folder).mkdir(parents=True)
+    Path("target/soil/__init__.py").touch()
+    (compiled := Path("target/soil/__pycache__/__init__.cpython-399.pyc")).touch()
+    os.utime(compiled, (1e9, 1e9))
+    scene.run("--sequential", scene.script("import soil\nwith ll.Flow(): pass"))
+    assert compiled.exists()
+
+
 def test_a_resume_does_not_mix_the_data_of_two_builds_of_a_package(scene, script):
     site = Path(os.environ["PYTHONPATH"])
 

@@ -401,3 +401,11 @@ def test_known_issue_a_daemon_threads_queue_is_not_waited_for(scene):
     rest += "threading.Thread(target=threading.Event().wait, daemon=True).start()\nmain()\nwords.join()"
     scene.run(*ON_A_NODE, around(scene, "", rest))
     assert Path("gauge").exists(), "known issue"
+
+
+def test_another_classs_method_and_an_unrelated_transaction_stop_nothing(scene):
+    rest = "class Study:\n  def set(self): note('later')\nbase = sqlite3.connect(':memory:')\nbase.execute('begin')\n"
+    rest += "stop = threading.Event()\nwith kept():\n  main()\n  stop.set()\n  ll.load()\n"
+    rest = "atexit.register(lambda: note(stop.is_set()))\n" + rest
+    scene.run(*ON_A_NODE, around(scene, "", rest))
+    assert Path("gauge").read_text().split() == ["kept", "True"]

@@ -414,3 +414,8 @@ def test_known_issue_a_cells_index_in_a_copy_of_a_block_with_layers(scene):
     before = kernel("h[...] = h.copy()[index].size", parameters="h: ll.Update, index")
     block = "y = flow.grid('g', (3, 8, 8), block=8)\ncell = y.cell(0, 0)\ncell.visit(step, cell.index)"
     assert scene.run("--sequential", program(scene, before, block))["y"].max() == 3, "known issue"
+
+
+def test_a_trial_deletes_no_file_that_later_tasks_have_written(scene):
+    writes = "if h[0] == 1 and os.path.exists('latest'): os.remove('latest')\nif h[0] > 1: np.savetxt('latest', h)"
+    assert last_written(scene, "--sequential", writes) == 40

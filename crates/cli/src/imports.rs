@@ -25,24 +25,32 @@ pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
 /// What some files import from the folders of `PYTHONPATH`, but for those of installed packages.
 pub fn modules_on_the_path(importers: Vec<PathBuf>) -> BTreeSet<PathBuf> {
     let Some(path) = std::env::var_os("PYTHONPATH") else { return BTreeSet::new() };
-    let is_own = |folder: &PathBuf| !folder.ends_with("site-packages") && !folder.ends_with("dist-packages");
+    let is_own = |folder: &PathBuf| {
+        let mut entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        !folder.ends_with("site-packages")
+            && !folder.ends_with("dist-packages")
+            && !entries.any(|entry| entry.path().extension().is_some_and(|it| it == "dist-info"))
+    };
     let folders = Vec::from_iter(std::env::split_paths(&path).filter(is_own));
     modules_in(&folders.iter().map(|it| &**it).collect(), importers).unwrap_or_default()
 }
 
 fn modules_in(roots: &BTreeSet<&Path>, mut unread: Vec<PathBuf>) -> Result<BTreeSet<PathBuf>> {
-    let mut found = BTreeSet::new();
+    let (mut found, mut walked) = (BTreeSet::new(), BTreeSet::new());
     while let Some(file) = unread.pop() {
         let text = std::fs::read(&file).with_context(|| format!("can't read {}", file.display()))?;
-        let files_of = |name: &String| {
+        let places_of = |name: &String| {
             let rest = name.trim_start_matches('.');
             match name.len() - rest.len() {
-                0 => roots.iter().flat_map(|root| files_of(root, name)).collect(),
-                dots => file.ancestors().nth(dots).map_or(Vec::new(), |package| files_of(package, rest)),
+                0 => Vec::from_iter(roots.iter().filter_map(|root| place_of(root, name))),
+                dots => Vec::from_iter(file.ancestors().nth(dots).and_then(|package| place_of(package, rest))),
             }
         };
-        for module in imports(&String::from_utf8_lossy(&text)).iter().flat_map(files_of).collect::<Vec<_>>() {
-            if found.insert(module.clone()) && is_python(&module) {
+        let mut places = Vec::from_iter(imports(&String::from_utf8_lossy(&text)).iter().flat_map(places_of));
+        places.retain(|place| walked.insert(place.clone()));
+        let files = places.into_iter().flat_map(|place| WalkDir::new(place).follow_links(true)).flatten();
+        for module in files.map(|entry| entry.into_path()).filter(|file| is_python(file) && file.is_file()) {
+            if found.insert(module.clone()) {
                 unread.push(module);
             }
         }
@@ -95,18 +103,17 @@ fn imports(text: &str) -> Vec<String> {
 }
 
 /// A module's file, or all the code of the package that holds it. Any other folder is entered only by name.
-fn files_of(root: &Path, name: &str) -> Vec<PathBuf> {
+fn place_of(root: &Path, name: &str) -> Option<PathBuf> {
     let mut path = root.to_owned();
     for step in name.split('.').take_while(|step| !step.is_empty() && !step.contains('/')) {
         path.push(step);
         if path.join("__init__.py").is_file() {
-            let files = WalkDir::new(path).follow_links(true).into_iter().flatten().map(|entry| entry.into_path());
-            return files.filter(|file| is_python(file) && file.is_file()).collect();
+            return Some(path);
         } else if path.with_extension("py").is_file() {
-            return vec![path.with_extension("py")];
+            return Some(path.with_extension("py"));
         }
     }
-    Vec::new()
+    None
 }
 
 #[cfg(test)]
