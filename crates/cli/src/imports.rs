@@ -102,7 +102,7 @@ fn imports(text: &str) -> Vec<String> {
     names
 }
 
-/// A module's file, or all the code of the package that holds it. Any other folder is entered only by name.
+/// A module's file, or the folder of the package that holds it. Any other folder is entered only by name.
 fn place_of(root: &Path, name: &str) -> Option<PathBuf> {
     let mut path = root.to_owned();
     for step in name.split('.').take_while(|step| !step.is_empty() && !step.contains('/')) {
