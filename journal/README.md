@@ -651,6 +651,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [A slow save was not waited for, and three loose checks of the simulator](bug-a-move-did-not-wait-for-a-slow-save.md)
 - [A drain bounced a node off a machine that was cut off](bug-a-drain-bounced-off-a-cut-off-machine.md)
 - [A stored run was told to start again](bug-a-stored-run-was-told-to-start-again.md)
+- [A repair spent a notice on machines that were cut off](bug-a-repair-spent-a-notice-on-cut-off-machines.md)
 - [Copies with many bad sectors did not mend each other](bug-many-bad-sectors-were-not-mended.md)
 - [A run that was held back was "about to start"](bug-a-held-back-run-was-about-to-start.md)
 - [A machine that had left came back](bug-a-machine-that-had-left-came-back.md)
