@@ -181,7 +181,7 @@ class Document:
     def _terrains_grid(self, asker: _Keys) -> tuple[Sequence[int], Sequence[float], str]:
         if asker[0] == "terrain" or self._scenario.get("terrain") is None:
             raise ValueError("scenario['terrain'] must be a path, or ll.flood.Raster(heights, cell_size)")
-        if self._grid is None and any(is_flipped(file) for text in self._terrains for file in _files_of(text)):
+        if any(is_flipped(file) for text in self._terrains for file in _files_of(text)):
             raise ValueError(
                 f"{_label(asker)} could be in the order of the terrain's array, or start in the north-west as maps do. "
                 "Say where it lies, with ll.flood.Raster(values, transform=...)"
