@@ -1,6 +1,6 @@
 # Open bugs of clusters
 
-None of these gives a wrong result. No fix was built, and the causes come from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
+None of these computes a wrong result. No fix was built, and the causes come from reading the code and the logs. [The README](../README.md#known-issues) names each one's test,
 and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
 ## A leader without the store's mount
@@ -12,6 +12,15 @@ A fix would have the run's machines look too before the run starts from zero. No
 
 A model testing the core found this, and it repeats. `Leader::hold` asks up to six machines in turn to fetch the part, and each waits out its own time-out. The node then restarts in place, and moves only after the second such round, 430 s after the fault.
 No fix was tried. A test would have to wait out those time-outs.
+
+## A claim that outlives its run
+
+A model testing the operator's tools found this. [A claim with no work gives way](bug-a-spent-claim-locked-a-store.md) only if the registry shows that its run has ended, and `rm` deletes that record.
+
+## What 0.6.0 has left
+
+Models testing the upgrade found two. `cluster salvage --store` reads only which release computed the results, so it is silent where [`submit` exits with 1](bug-stored-results-of-0-6-0-were-refused.md).
+And a report of 0.6.0 has no `report_crc32`, so nothing shows that it is unedited.
 
 ## Names that come too late
 

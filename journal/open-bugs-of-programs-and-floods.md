@@ -15,3 +15,14 @@ Models that read the README's limits and the history found them. Each gives a wr
 
 **Wrong turns.** The first outlet had rough ground beyond the clip too. It was up to 0.45 m off, but as much with the right `slope`: that error comes of the terrain that is missing.
 The worst of 136 showers was 4.5% off against steps of 0.01 s a metre, but there the reference was wrong, and steps ten times shorter agreed with the default. Seed 18 keeps its error at all three lengths.
+
+## Found last, with no fix tried
+
+Models found these while they tested the latest fixes. The causes come from reading the code.
+
+| what happens | cause |
+| --- | --- |
+| A hidden bay stays dry if none of its shore faces the level's edge, as in 0.6.0 | `shores::check` asks only about low shores that have such a face |
+| The printed lines of two hidden bays overlap | A line takes the faces within two cells of it, and so those across a narrow inlet |
+| A narrow bridge at a slant passes up to 23% too much. In 0.6.0 the same two were under 5% over | It takes [the mean of its walls nearby](bug-slanting-bridges-passed-too-little.md), which a pool or a wall's end can widen |
+| A resume is refused for a new file whose path was only resolved | `Path.resolve()` calls `os.stat`, and one that fails counts as a look for the file |

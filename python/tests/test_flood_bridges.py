@@ -69,6 +69,31 @@ def test_known_issue_a_skewed_bridge_in_a_turned_channel_passes_too_little():
 
 
 @known_issue
+@pytest.mark.parametrize(
+    ("middle", "turn", "lean", "width_m", "has_a_pool"),
+    [((46.7, 47.6), -7.75, 0.4, 12, True), ((48.35, 49.3), -30.7, 0, 4, False)],
+)
+def test_known_issue_a_narrow_bridge_at_a_slant_passes_too_much(middle, turn, lean, width_m, has_a_pool):
+    cos, sin = np.cos(np.radians(turn)), np.sin(np.radians(turn))
+    x, y = (it - at for it, at in zip(centres(48, 48, 2), middle, strict=True))
+    along, aside = x * cos + y * sin, y * cos - x * sin
+    is_bank = (abs(aside) > width_m / 2 + 2 * (along > 3)) & (abs(along) < (16 if has_a_pool else 3))
+    reach = (width_m / 2 + 4) * np.array([lean * cos - sin, lean * sin + cos])
+    flood = on_array(
+        np.where(is_bank, 14.0, 10.0),
+        2,
+        200,
+        manning=0.015,
+        initial_level_m=12,
+        level=[{"edge": "west", "level_m": [[0, 12], [40, 12.5]]}, {"edge": "east", "level_m": 12}],
+        bridge=[{"line": [(middle - reach).tolist(), (middle + reach).tolist()], "soffit_m": 11, "deck_m": 13.5}],
+        output_every_s=10,
+    )
+    law_m3_s = 0.8 * width_m * np.hypot(1, lean) * np.sqrt(2 * 9.81 * 0.5)
+    assert abs(flood.readings["structures"]["bridge 1"][-8:].mean()) / law_m3_s < 1.05
+
+
+@known_issue
 @pytest.mark.parametrize("tail_m", [0.5, 1.2])
 def test_known_issue_a_bridge_under_a_great_fall_misses_the_published_laws(tail_m):
     x, _ = centres(4, 60, 2)

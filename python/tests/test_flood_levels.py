@@ -5,7 +5,8 @@ import tomllib
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, mended, on_array, solve, write_grid
+from conftest import open_bug
+from floods import CLOSED, attempt, cells, is_refused, mended, on_array, solve, write_grid
 
 
 def advised(keys, level_m, edge="east"):
@@ -130,6 +131,28 @@ def test_one_refusal_names_every_bay_and_one_that_joins_another_only_at_the_peak
         under_a_tide(ground, 0)
     lines = [tomllib.loads(line)["line"] for line in str(refused.value).split("\n\n")[1].splitlines()]
     assert (under_a_tide(ground, 0, lines=lines)[[40, 52], 40] > 0.9).all()
+
+
+@open_bug
+def test_known_issue_the_printed_lines_of_two_bays_on_a_narrow_inlet_overlap():
+    ground = np.full((60, 60), 5.0)
+    ground[18:42, 24:34] = 1
+    ground[:, :24] = ground[29:31, 24:38] = np.nan
+    ground[10:, 10:16] = 5
+    with pytest.raises(ValueError, match="which other land hides") as refused:
+        under_a_tide(ground, 0)
+    lines = [tomllib.loads(line) for line in str(refused.value).split("\n\n")[1].splitlines()]
+    levels = [{"level_m": 2, **place} for place in [{"edge": "west"}, *lines]]
+    assert not is_refused("overlaps", ground, 5, level=levels), "known issue"
+
+
+@open_bug
+def test_known_issue_a_hidden_bay_whose_shore_faces_away_from_the_edge_stays_dry():
+    ground = np.full((60, 60), 5.0)
+    ground[20:40, 15:30] = 1
+    ground[:, :10] = ground[3:9, 10:38] = ground[9:46, 30:38] = np.nan
+    tide = [{"edge": "west", "level_m": 2}]
+    assert is_refused("hides", ground, 5, level=tide) or under_a_tide(ground, 0)[30, 25] > 0.9, "known issue"
 
 
 def notched_dike():

@@ -88,6 +88,15 @@ def test_known_issue_a_file_counts_that_the_script_has_found_absent_where_nothin
     assert subprocess.run([COMMAND, *RUN, "model.py"]).returncode == 2, "known issue"
 
 
+@open_bug
+def test_known_issue_a_new_file_whose_path_was_only_resolved_stops_a_resume(scene):
+    killed(scene, "Path('summary.csv').resolve()")
+    Path("summary.csv").write_text("stopped")
+    done = subprocess.run([COMMAND, *RUN, "model.py"], capture_output=True, text=True, timeout=PATIENCE)
+    assert "summary.csv. Undo the change" not in done.stderr, "known issue"
+    done.check_returncode()
+
+
 MAKES_WHAT_IS_ABSENT = """
 import pickle, shutil
 for folder in "plots", "../data/plots", "scratch":
