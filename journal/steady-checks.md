@@ -30,6 +30,11 @@ One full run hung in `test_a_node_whose_script_has_ended_still_gives_first_value
 But a kernel's trial for hidden state falsifies that number by one, and the two nodes had consecutive ids. So both took themselves for the reader, and waited for each other.
 The test now reads `/proc/self`.
 
+## A number that was given out again
+
+`test_a_process_pool_neither_outlives_its_node_nor_blocks_the_next` once found a worker alive after its run, at a load of 250. The workers' numbers showed that the machine went through all 32,768 in about the ten seconds that the run took.
+So the number had probably passed to another process, though we could not look. The test now compares the time of start too.
+
 ## A set-up that still takes several tries
 
 `test_a_machine_is_lost_during_a_save` freezes a backup, and needs the next save to start. None does if the backup was frozen with a probe unanswered, so the test then wakes it and freezes it again. What it asserts is tried once.

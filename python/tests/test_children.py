@@ -7,11 +7,14 @@ import pytest
 from conftest import compile_with
 
 
-def is_alive(pid: str) -> bool:
+def is_alive(stat: str) -> bool:
+    """Whether the process that once had this `stat` is. Another may have got its number, but not its time of start."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+        now = Path(f"/proc/{stat.split()[0]}/stat").read_text()
     except OSError:
         return False
+    then, fields = (text.rpartition(") ")[2].split() for text in (stat, now))
+    return fields[0] not in "ZX" and fields[19] == then[19]
 
 
 def test_a_process_pool_neither_outlives_its_node_nor_blocks_the_next(scene) -> None:
@@ -22,7 +25,7 @@ def test_a_process_pool_neither_outlives_its_node_nor_blocks_the_next(scene) -> 
         def leave_the_group():
             os.setsid()
             with open("workers", "a") as workers:
-                print(os.getpid(), file=workers)
+                workers.write(open("/proc/self/stat").read())
 
         @ll.kernel
         def step(x: ll.Update):
@@ -39,7 +42,8 @@ def test_a_process_pool_neither_outlives_its_node_nor_blocks_the_next(scene) -> 
                     flow.export(x)
     """)
     assert scene.run_and_lose_a_node(script)["x"].tolist() == [200] * 3
-    workers = Path("workers").read_text().split()
+    workers = Path("workers").read_text().splitlines()
+    assert is_alive(Path("/proc/self/stat").read_text())
     assert len(workers) > 3 and not any(map(is_alive, workers))
 
 
