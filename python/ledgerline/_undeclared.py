@@ -1,7 +1,8 @@
 """Tells the command or the agent which files and variables a script asks for, for a resume to compare.
 
-A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, `a` for one
-that is found absent, `l` for a folder that is listed, and `v` for a variable. `s` only says that there is a script.
+A record is a letter, a name and a zero byte: `r` for a file that is read, `w` for one that is written, `m` for a name
+that a file is moved or linked to, `a` for one that is found absent, `l` for a folder that is listed, and `v` for a
+variable. `s` only says that there is a script.
 """
 
 import contextlib
@@ -64,6 +65,9 @@ def _hear(event: str, arguments: tuple[Any, ...]) -> None:
                 folder = str(Path(os.fsdecode(arguments[0] or ".")).absolute())
                 if _is_users(f"{folder}/"):
                     _tell("l", folder)
+    if event in ("os.rename", "os.link"):
+        with contextlib.suppress(OSError, TypeError):
+            _tell("m", str(Path(os.fsdecode(arguments[1])).absolute()))
     if event == "ctypes.dlopen" and "/" in str(arguments[0]):
         event, arguments = "open", (arguments[0], None, os.O_RDONLY)
     if event != "open" or isinstance(arguments[0], int):

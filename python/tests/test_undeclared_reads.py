@@ -209,3 +209,20 @@ def test_a_resume_on_a_cluster_sees_a_new_file_of_the_kind_that_was_read(scene, 
     pattern = Path("../data/*.csv").resolve()
     assert f"--output '{pattern}'" in scene.command("resume", 1, "--wait", code=1)
     scene.command("resume", 1, "--wait", "--output", pattern)
+
+
+@pytest.mark.parametrize("put", ["os.replace", "os.link"])
+def test_a_file_that_is_sought_in_a_new_folder_and_then_moved_there_is_the_runs_own(scene, put):
+    """Zarr writes its chunks so."""
+    prelude = f"""
+import contextlib
+os.makedirs('chunks', exist_ok=True)
+with contextlib.suppress(FileNotFoundError):
+    open('chunks/0').close()
+time.sleep(1)
+Path(draft := f'chunks/{{os.getpid()}}').touch()
+with contextlib.suppress(FileExistsError):
+    {put}(draft, 'chunks/0')
+"""
+    killed(scene, prelude)
+    scene.command(*RUN, "model.py")

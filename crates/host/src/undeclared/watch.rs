@@ -239,6 +239,17 @@ impl Watcher {
             }
             return;
         }
+        if kind == b'm' {
+            // A folder that was made during the run has no watch.
+            let was_absent = self.now.files.get(&self.around.name_of(&file)).is_some_and(|note| match &note.look {
+                Some(look) => *look == Look::Absent,
+                None => note.role == Role::Input && changed(&file).is_none_or(|time| time > self.began),
+            });
+            if was_absent && !self.folders.has(&file) {
+                self.note(&file, Act::Replace);
+            }
+            return;
+        }
         // A library or a child may have written it, which the script doesn't know.
         let is_written = kind == b'w' || changed(&file) > Some(self.began);
         // The kernel tells of a write only once the script's buffer is flushed.
