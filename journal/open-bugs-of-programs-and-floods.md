@@ -26,3 +26,5 @@ Models found these while they tested the latest fixes. The causes come from read
 | The printed lines of two hidden bays overlap | A line takes the faces within two cells of it, and so those across a narrow inlet |
 | A narrow bridge at a slant passes up to 23% too much. In 0.6.0 the same two were under 5% over | It takes [the mean of its walls nearby](bug-slanting-bridges-passed-too-little.md), which a pool or a wall's end can widen |
 | A resume is refused for a new file whose path was only resolved | `Path.resolve()` calls `os.stat`, and one that fails counts as a look for the file |
+| A trial brings back a file that a later task has deleted | It puts back the files that it has changed, and leaves those that it has made |
+| `verify` leaves a program's temporary file behind | Probably its rename into the overlay fails, before `verify` tries again on the real folder. It has no test, since that needs namespaces |

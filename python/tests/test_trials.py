@@ -401,6 +401,14 @@ def test_known_issue_a_trial_leaves_an_earlier_state_in_a_file_that_python_does_
 
 
 @open_bug
+def test_known_issue_a_trial_brings_back_a_file_that_a_later_task_has_deleted(scene):
+    deletes = "last = f'step{h[0] - 1:.0f}'\nos.path.exists(last) and os.remove(last)"
+    writes = "np.savetxt(f'step{h[0]:.0f}', h); np.savetxt('latest', h)"
+    assert last_written(scene, "--sequential --audit 0", f"{deletes}\n{writes}") == 40
+    assert not Path("step1").exists(), "known issue"
+
+
+@open_bug
 def test_known_issue_a_librarys_draw_from_numpys_own_generator(scene):
     before = "import pandas\nnp.random.seed(1)" + kernel("h += pandas.Series(range(1000)).sample().item()")
     script = program(scene, before, "step.map(y)")
