@@ -28,3 +28,5 @@ Models found these while they tested the latest fixes. The causes come from read
 | A resume is refused for a new file whose path was only resolved | `Path.resolve()` calls `os.stat`, and one that fails counts as a look for the file |
 | A trial brings back a file that a later task has deleted | It puts back the files that it has changed, and leaves those that it has made |
 | `verify` leaves a program's temporary file behind | Probably its rename into the overlay fails, before `verify` tries again on the real folder. It has no test, since that needs namespaces |
+| Other work before a thread's stop fails the run. In 0.6.0 it completed, without that thread's last writes | [The script ends at the first such statement](how-a-script-ends.md) |
+| A kernel's `np.seterr` reaches later kernels on its own node only | NumPy keeps that setting where no check looks |

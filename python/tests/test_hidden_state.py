@@ -16,6 +16,34 @@ def test_known_issue_data_that_differs_behind_a_c_librarys_handle(scene):
         assert len(set(ll.load("out")["y"])) == 1, "known issue"
 
 
+SETS_NUMPYS_ERRORS = """
+    @ll.kernel
+    def be_strict(a: ll.Update):
+        np.seterr(divide="raise")
+
+    @ll.kernel
+    def invert(b: ll.Update):
+        try:
+            b[:] = 1 / b
+        except FloatingPointError:
+            b[:] = -1
+
+    with ll.Flow() as flow:
+        a, b = flow.tile("a", 1, group=0), flow.tile("b", 1, group=1)
+        be_strict(a)
+        invert(b)
+        flow.export(b)
+"""
+
+
+@open_bug
+def test_known_issue_numpys_error_handling_that_one_kernel_sets_for_another(scene):
+    script = scene.script(SETS_NUMPYS_ERRORS)
+    if scene.completes("--nodes", 2, "--workers", 1, "--audit", 0, script):
+        on_one = scene.run("--sequential", "--audit", 0, script, out="one")
+        assert ll.load("out")["b"] == on_one["b"], "known issue"
+
+
 COUNTS_IN_A_GLOBAL = r"""
 static int calls;
 

@@ -396,6 +396,19 @@ def test_known_issue_clean_up_waits_for_a_thread_whose_stop_was_skipped(scene):
 
 
 @open_bug
+def test_known_issue_other_work_before_a_threads_stop_fails_the_run(scene):
+    later = "with contextlib.suppress(OSError): os.remove('none')\n"
+    # Its thread has ended before the script does, unless this stop is skipped.
+    later += "words.put('kept')\nwords.put(None)\nwriter.join()"
+    script = around(scene, later, "ll._ending._PATIENCE_S = 0\n" + WRITER)
+    words = [COMMAND, "run", *map(str, ON_A_NODE), "--out", "out", script]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
+    assert "while `writer` goes on" not in done.stderr, "known issue"
+    done.check_returncode()
+    assert Path("gauge").read_text().split() == ["kept"]
+
+
+@open_bug
 def test_known_issue_a_daemon_threads_queue_is_not_waited_for(scene):
     rest = "words = queue.Queue()\nwords.join = lambda: note('joined')\n"
     rest += "threading.Thread(target=threading.Event().wait, daemon=True).start()\nmain()\nwords.join()"
