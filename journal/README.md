@@ -671,5 +671,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Slurm's warning killed the cluster](bug-slurms-warning-killed-the-cluster.md)
 - [Four small faults of clusters](bug-small-untruths-of-clusters.md)
 - [A new Zarr array refused a resume](bug-a-new-zarr-array-refused-a-resume.md)
+- [A notice trusted a backup that had no copy](bug-a-notice-trusted-a-backup-that-had-no-copy.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

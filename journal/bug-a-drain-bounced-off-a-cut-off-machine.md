@@ -15,3 +15,6 @@ The first form avoided it for ten minutes, like a full disk. A model testing clu
 **Tests.** `a_drained_node_is_not_sent_again_to_a_machine_on_which_it_heard_nobody`, and `a_drain_tries_machines_that_were_cut_off_again_after_growing_pauses`.
 
 **Cost.** While a machine stays cut off, each new try stalls the run for about 6 s. A run that can't save without that machine also redoes its unsaved work.
+
+**Many machines.** With six cut-off machines, the first one's 10 s were over before the last was tried. A model saw a run stand still for 137 to 174 s, against 56 s with the first form.
+The pause now doubles with the troubles of all machines, up to ten minutes. See `many_cut_off_machines_are_not_tried_round_and_round`.

@@ -164,12 +164,15 @@ impl Hosts {
         host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
     }
 
-    /// The same for a trouble that may soon pass. The while is short at first, and doubles each time.
+    /// The same for a trouble that may soon pass. The while is short at first, and doubles each time. Other machines' troubles
+    /// lengthen it too, or the first of many would be tried again before the last.
     pub fn avoid_briefly(&mut self, machine: MachineId, now: Time) {
         if !self[machine].is_avoided(now) {
             self.avoid(machine, now);
+            let troubles: u32 = self.hosts.values().map(|host| host.retries).sum();
+            let least = now + AVOIDED_FOR.min(FIRST_RETRY * (1 << troubles.min(20)));
             let host = self.entry(machine);
-            (host.avoided_until, host.retries) = (host.retry_at, host.retries + 1);
+            (host.avoided_until, host.retries) = (host.retry_at.max(least), host.retries + 1);
         }
     }
 
@@ -289,5 +292,21 @@ impl Index<MachineId> for Hosts {
 
     fn index(&self, machine: MachineId) -> &Host {
         &self.hosts[&machine]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_cut_off_machines_are_not_tried_round_and_round() {
+        let (mut hosts, mut now, mut tries) = (Hosts::default(), Time::ZERO, 0);
+        (0..6).for_each(|id| _ = hosts.entry(id));
+        while let Some(id) = (0..6).find(|&id| !hosts[id].is_avoided(now)) {
+            (now, tries) = (now + Duration::from_secs(6), tries + 1);
+            hosts.avoid_briefly(id, now);
+        }
+        assert!(tries <= 9, "{tries}");
     }
 }

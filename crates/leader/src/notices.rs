@@ -84,14 +84,16 @@ impl Live {
             && self.on_notice().any(|session| self.is_used(session.id))
     }
 
-    /// Whether some node and its backups have no process at work on a machine that stays.
+    /// Whether some node and its backups have no process at work on a machine that stays. While all nodes run and a copy is
+    /// lacking, no backup counts: it may be the one that can't be reached, and no node moves until then.
     fn has_part_only_on_notice(&self, registry: &Registry, view: &View) -> bool {
         let stays = |&node: &NodeId| {
             let at_work =
                 view.nodes.get(usize::from(node)).filter(|it| matches!(it.state, State::Running | State::Complete));
             at_work.and_then(|it| it.machine.as_deref()).is_some_and(|name| self.works(registry, machine_id(name)))
         };
-        view.nodes.iter().any(|node| !stays(&node.node) && !node.backups.iter().any(stays))
+        let lacks_a_copy = view.state == State::Running && view.short_of_copies > 0;
+        view.nodes.iter().any(|node| !stays(&node.node) && (lacks_a_copy || !node.backups.iter().any(stays)))
     }
 
     /// Whether a queued run must wait, so that its save is first copied off machines on notice.

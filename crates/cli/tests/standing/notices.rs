@@ -112,6 +112,28 @@ fn a_last_save_that_never_comes_does_not_cost_the_one_before() {
     finish(&scene, &cluster, &list);
 }
 
+/// The frozen node stands for one that is cut off from the others.
+#[test]
+fn saves_are_handed_on_although_the_only_machine_of_the_run_that_stays_takes_no_copy() {
+    let (scene, list) = (Scene::new(), List::ring(3, 4096, 400));
+    let mut cluster = StandIn::founding(&scene, 5, "--silence 9999 --notice 40");
+    cluster.machines[..2].iter_mut().for_each(|it| it.command.push("--cores=0".into()));
+    cluster.machines[2..].iter_mut().for_each(|it| it.command.extend(["--cores=1".into(), "--no-vote".into()]));
+    (0..5).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(2);
+    scene.model("held", &list, 40, "");
+    cluster.json("ana", "submit --nodes 3 --save-every 0.2 --stall-timeout 5 ./held");
+    let saved = until(&cluster, |run| run["tasks_saved"] != 0);
+    let stays = saved["nodes"].as_array().unwrap().iter().find(|node| node["machine"] == "m2").unwrap();
+    signal(stays["pid"].as_u64().unwrap() as u32, libc::SIGSTOP);
+    give_notice(&cluster, &[3, 4]);
+    for machine in [3, 4] {
+        fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
+        cluster.restart(machine);
+    }
+    finish(&scene, &cluster, &list);
+}
+
 #[test]
 fn a_run_computes_on_on_the_last_machine_with_cores() {
     let (scene, list) = (Scene::new(), List::ring(2, 4096, 400));
