@@ -17,4 +17,4 @@ The first form avoided it for ten minutes, like a full disk. A model testing clu
 **Cost.** While a machine stays cut off, each new try stalls the run for about 6 s. A run that can't save without that machine also redoes its unsaved work.
 
 **Many machines.** With six cut-off machines, the first one's 10 s were over before the last was tried. A model saw a run stand still for 137 to 174 s, against 56 s with the first form.
-The pause now doubles with the troubles of all machines, up to ten minutes. See `many_cut_off_machines_are_not_tried_round_and_round`.
+The pause now doubles with the troubles of all machines, up to ten minutes. See `many_cut_off_machines_are_not_tried_round_and_round`. That script then took 99 s on a debug build, which it still counts as a failure. The rest is a known issue.

@@ -299,14 +299,25 @@ impl Index<MachineId> for Hosts {
 mod tests {
     use super::*;
 
-    #[test]
-    fn many_cut_off_machines_are_not_tried_round_and_round() {
+    /// How often six cut-off machines are tried, at 6 s a try, before the run may rest.
+    fn tries_of_six() -> u32 {
         let (mut hosts, mut now, mut tries) = (Hosts::default(), Time::ZERO, 0);
         (0..6).for_each(|id| _ = hosts.entry(id));
         while let Some(id) = (0..6).find(|&id| !hosts[id].is_avoided(now)) {
             (now, tries) = (now + Duration::from_secs(6), tries + 1);
             hosts.avoid_briefly(id, now);
         }
-        assert!(tries <= 9, "{tries}");
+        tries
+    }
+
+    #[test]
+    fn many_cut_off_machines_are_not_tried_round_and_round() {
+        assert!(tries_of_six() <= 9);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_run_rests_once_each_cut_off_machine_has_been_tried() {
+        assert_eq!(tries_of_six(), 6, "known issue");
     }
 }
