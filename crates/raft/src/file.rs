@@ -22,7 +22,7 @@ const FILE: &str = "raft.log";
 const DAMAGED: &str = "raft.damaged";
 const FRAMING: Framing = Framing { magic: b"LLrf", length_bytes: 8 };
 /// The version of the file and of all that is in it. It opens the first frame, under that frame's checksum.
-pub(crate) const FORMAT: u8 = 8;
+pub(crate) const FORMAT: u8 = 9;
 /// The first that stores the state by field name, so that it is read as it is.
 pub(crate) const FIRST_NAMED_FORMAT: u8 = 3;
 /// The oldest that is still read. Its snapshots end earlier, and the state machine fills in the rest.

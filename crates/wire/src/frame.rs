@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// The version of the framing and of every message sent in it.
-pub const VERSION: u8 = 10;
+pub const VERSION: u8 = 11;
 /// The bytes before a frame's body.
 pub const HEADER_BYTES: usize = 5;
 /// The most that a reader allocates before the body's bytes have arrived.
