@@ -1,61 +1,121 @@
-//! Making a new cluster, as soon as neither this machine nor any agent of `--join` knows of one.
-//!
-//! An agent that knows of one may be about to be emptied too, so they are asked for as long as this machine has none.
+//! Making a new cluster, on an admin's word: `cluster init`, or the first start of a folder with `--found`.
 
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use ledgerline_api::{REPLY_BYTES, Reply, Request};
+use ledgerline_api::client::ask_agent;
+use ledgerline_api::{Reply, Request};
+use ledgerline_files::{about, if_present, sync_parent};
+use ledgerline_host::disk::blocking;
 use ledgerline_leader::Leader;
+use ledgerline_outside::Anchor;
 use ledgerline_raft::Group;
 use ledgerline_registry::Registry;
-use ledgerline_wire::link::{Service, within};
+use ledgerline_wire::credentials::Role;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::uplink::{ADVICE, COMPLAINT};
-use super::{Agent, log};
+use super::{Agent, log, seeds};
 
-/// How long to wait if there is nobody to ask. If this disk was wiped, a cluster that still runs calls meanwhile.
+/// How long `--found` waits if there is nobody to ask. A cluster that still runs calls its lost machines meanwhile.
 const DELAY_ALONE: Duration = Duration::from_secs(1);
-/// The same with a `--join` that names only this machine, beside which `--found` is likely to have stayed.
-const DELAY_AS_ONLY_SEED: Duration = Duration::from_secs(5);
 /// How often the leader calls the machines that are lost.
 const CALL_EVERY: Duration = Duration::from_millis(800);
 const RETRY: Duration = Duration::from_millis(100);
-const ANSWER_LIMIT: Duration = Duration::from_secs(3);
 
-/// Returns once this machine belongs to a cluster, new or old.
-pub async fn found(agent: &Agent, group: &Group<Registry>, seeds: &[SocketAddr]) -> io::Result<()> {
-    log("founding a cluster, unless an agent of --join knows of one. All of them must answer first");
-    if seeds.is_empty() {
-        sleep(if agent.config.join.is_empty() { DELAY_ALONE } else { DELAY_AS_ONLY_SEED }).await;
+/// Answers `cluster init`.
+pub async fn answer(agent: &Agent, role: &Role) -> Reply {
+    if *role != Role::Admin {
+        return Reply::Refused("only the admin may make a cluster".into());
+    } else if agent.config.no_vote {
+        return Reply::Elsewhere(Vec::new());
     }
+    found(agent, async || Ok(())).await.map_or_else(Reply::Later, |()| Reply::Done)
+}
+
+/// Obeys `--found`, which works once for a folder. The proof is kept in `list`, since it must outlast the folder.
+pub async fn found_once(agent: &Agent, list: &Path) {
+    let spend = async || {
+        let (list, dir) = (list.to_owned(), agent.config.dir.clone());
+        blocking(move || enter(&list, &dir).map_err(about(&list))).await.map_err(|error| error.to_string())
+    };
+    let init = "If a new cluster is wanted, the admin makes it with `ledgerline cluster init`";
+    let is_spent = {
+        let (list, dir) = (list.to_owned(), agent.config.dir.clone());
+        blocking(move || is_entered(&list, &dir).map_err(about(&list))).await
+    };
     let tries = async {
+        match is_spent {
+            Ok(false) => {
+                log("founding a cluster, unless an agent of --join knows of one. All of them must answer first")
+            }
+            Ok(true) => return log(format_args!("--found does nothing, since this folder has had a cluster. {init}")),
+            Err(error) => return log(format_args!("--found does nothing: {error}. {init}")),
+        }
+        if seeds::look_up(agent, &[]).await.0.addresses.is_empty() {
+            sleep(DELAY_ALONE).await;
+        }
+        let note = async || spend().await.map_err(|error| format!("that can't be noted: {error}. {init}"));
         let mut complained = Instant::now();
-        while agent.voters().is_empty() {
-            let callers = group.contacts().into_iter().map(|caller| objection(agent, caller, false));
-            let asked = seeds.iter().map(|&seed| objection(agent, seed, true)).chain(callers);
-            match join_all(asked).await.into_iter().flatten().next() {
-                None => group.found().await?,
-                Some(why) if complained.elapsed() >= COMPLAINT => {
-                    log(format_args!("no cluster is founded, since {why}"));
-                    complained = Instant::now();
-                }
-                Some(_) => {}
+        while let Err(why) = found(agent, &note).await {
+            if complained.elapsed() >= COMPLAINT {
+                log(format_args!("no cluster is founded, since {why}"));
+                complained = Instant::now();
             }
             sleep(RETRY).await;
         }
-        Ok(())
     };
-    let mut memory = agent.memory.subscribe();
-    tokio::select! {
-        biased;
-        _ = memory.wait_for(|memory| memory.cluster.is_some()) => Ok(()),
-        founded = tries => founded,
+    if agent.voters().is_empty() {
+        tries.await;
     }
+    // A folder that has a cluster from elsewhere, or from an earlier release, has had its turn too.
+    drop(agent.memory.subscribe().wait_for(|memory| memory.cluster.is_some()).await);
+    let _ = spend().await;
+}
+
+fn line_of(dir: &Path) -> Vec<u8> {
+    [dir.as_os_str().as_bytes().escape_ascii().to_string().as_bytes(), b"\n"].concat()
+}
+
+fn is_entered(list: &Path, dir: &Path) -> io::Result<bool> {
+    let (lines, own) = (if_present(fs::read(list))?.unwrap_or_default(), line_of(dir));
+    Ok(lines.split_inclusive(|&byte| byte == b'\n').any(|line| line == own))
+}
+
+fn enter(list: &Path, dir: &Path) -> io::Result<()> {
+    if !is_entered(list, dir)? {
+        let mut file = File::options().create(true).append(true).open(list)?;
+        file.write_all(&line_of(dir)).and_then(|()| file.sync_all()).and_then(|()| sync_parent(list))?;
+    }
+    Ok(())
+}
+
+/// Makes a cluster unless this machine has one, or says what stands against that. `note` is its last step before.
+async fn found(agent: &Agent, note: impl AsyncFnOnce() -> Result<(), String>) -> Result<(), String> {
+    if !agent.voters().is_empty() {
+        return Ok(());
+    }
+    let group = agent.group.borrow().clone().ok_or("this machine can't take part in the registry for now")?;
+    let (seeds, errors) = seeds::look_up(agent, &[]).await;
+    // A name that doesn't resolve yet may hold the cluster.
+    errors.first().map_or(Ok(()), |error| Err(format!("an agent of --join can't be found: {error}")))?;
+    let callers = group.contacts().into_iter().map(|caller| objection(agent, caller, false));
+    let asked = seeds.addresses.iter().map(|&seed| objection(agent, seed, true)).chain(callers);
+    join_all(asked).await.into_iter().flatten().next().map_or(Ok(()), Err)?;
+    if let Some(place) = &agent.config.anchor
+        && !Anchor::read(place).await.map_err(|error| error.to_string())?.1.is_empty()
+    {
+        return Err(format!("the anchor {place} knows of one. To start anew, name another"));
+    }
+    note().await?;
+    group.found().await.map_err(|error| error.to_string())?;
+    if agent.voters().is_empty() { Err("another cluster has called this machine".into()) } else { Ok(()) }
 }
 
 /// Calls the machines that are lost, for ever. One that is back on an empty disk may know of nobody else.
@@ -71,21 +131,11 @@ pub async fn call_the_lost(group: &Group<Registry>, leader: &Leader) -> ! {
     }
 }
 
+/// The agent is asked, and not only its member of the registry, which is empty on a machine that has never voted.
 async fn objection(agent: &Agent, other: SocketAddr, must_answer: bool) -> Option<String> {
-    match known_to(agent, other).await {
-        Ok(voters) => (!voters.is_empty()).then(|| format!("the agent at {other} knows of one. {ADVICE}")),
+    match ask_agent(&agent.dialer, &other.to_string(), &Request::Leader).await {
+        Ok(Reply::Elsewhere(voters)) if voters.is_empty() => None,
+        Ok(_) => Some(format!("the agent at {other} knows of one. {ADVICE}")),
         Err(error) => must_answer.then(|| format!("the agent at {other} does not answer: {error}")),
-    }
-}
-
-/// The voters that another agent knows of. The agent is asked, and not only its member of the registry, which is empty
-/// on a machine that has never voted.
-async fn known_to(agent: &Agent, other: SocketAddr) -> io::Result<Vec<SocketAddr>> {
-    let ask = async {
-        agent.dialer.dial(other, Service::Client).await?.call(&Request::Leader, REPLY_BYTES, ANSWER_LIMIT).await
-    };
-    match within(ANSWER_LIMIT, ask).await? {
-        Reply::Elsewhere(voters) => Ok(voters),
-        _ => Ok(vec![other]),
     }
 }

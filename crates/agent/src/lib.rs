@@ -95,8 +95,11 @@ pub struct Config {
     pub node_ports: Option<RangeInclusive<u16>>,
     /// Other agents, each a `host:port`.
     pub join: Vec<String>,
-    /// Whether to make a new cluster, if neither this disk nor any of `join` knows of one.
-    pub found: bool,
+    /// Whether to make a new cluster, if `dir` never had one and none of `join` knows of one. It is the file that lists
+    /// the folders which have had one.
+    pub found: Option<PathBuf>,
+    /// A place outside the cluster that knows how far the registry has got.
+    pub anchor: Option<ledgerline_outside::Place>,
     /// Whether the admin has made sure that this disk was not put back from an image.
     pub trust_disk: bool,
     /// The set of machines that may fail together with this one, such as its rack.
@@ -260,9 +263,10 @@ impl Agent {
             is_witness |= matches!(request, Request::Witness(_));
             let is_timely = ledgerline_api::client::is_timely(&request, spoke.elapsed());
             let answer = async {
-                match is_timely {
-                    true => leader?.answer(&role, request).await,
-                    false => Some(Reply::Later("the request took too long to arrive".into())),
+                match request {
+                    _ if !is_timely => Some(Reply::Later("the request took too long to arrive".into())),
+                    Request::Found => Some(founding::answer(self, &role).await),
+                    request => leader?.answer(&role, request).await,
                 }
             };
             tokio::pin!(answer);
@@ -333,17 +337,10 @@ impl Agent {
     async fn be_member(&self) -> io::Result<std::convert::Infallible> {
         let Profile { ref name, address, .. } = self.profile;
         let dir = self.config.dir.join(folder::REGISTRY);
-        let founding = self.config.found && self.memory.borrow().cluster.is_none();
         let hints = self.memory.borrow().voters.clone();
         let (seeds, errors) = seeds::look_up(self, &hints).await;
-        for error in errors {
-            // A founder must hear from every seed, and one that doesn't resolve yet may hold the cluster.
-            if founding {
-                return Err(error);
-            }
-            log(error);
-        }
-        let (addresses, (found_seeds, seeds)) = (seeds.addresses.clone(), watch::channel(seeds));
+        errors.into_iter().for_each(log);
+        let (found_seeds, seeds) = watch::channel(seeds);
         let (id, bookmarks, trust_disk) = (machine_id(name), self.config.bookmarks.clone(), self.config.trust_disk);
         let dialer = self.dialer.clone();
         let config = ledgerline_raft::Config {
@@ -360,9 +357,10 @@ impl Agent {
         let runtime = RAFT.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
         let group = runtime.spawn(Group::open(config)).await??;
         self.group.send_replace(Some(group.clone()));
-        let found = async { if founding { founding::found(self, &group, &addresses).await } else { Ok(()) } };
+        let found =
+            OptionFuture::from(self.config.found.as_deref().map(|list| founding::found_once(self, list))).map(Ok);
         let follow = seeds::follow(self, &group, &hints, found_seeds).map(Ok);
-        tokio::try_join!(found, follow, self.lead_when_elected(&group)).map(|((), (), never)| never)
+        tokio::try_join!(found, follow, self.lead_when_elected(&group)).map(|(_, (), never)| never)
     }
 
     async fn lead_when_elected(&self, group: &Group<Registry>) -> io::Result<std::convert::Infallible> {
@@ -372,9 +370,8 @@ impl Agent {
             if let Some(why) = changed.map_err(io::Error::other)?.stopped.clone() {
                 return Err(io::Error::other(why));
             }
-            if let Some(leader) =
-                Leader::take_over(group.clone(), &self.profile, self.config.policy, self.dialer.clone()).await
-            {
+            let (policy, anchor, dialer) = (self.config.policy, self.config.anchor.clone(), self.dialer.clone());
+            if let Some(leader) = Leader::take_over(group.clone(), &self.profile, policy, anchor, dialer).await? {
                 self.leader.send_replace(Some(leader.clone()));
                 let led = tokio::select! {
                     led = leader.lead() => led,

@@ -36,7 +36,7 @@ const INVENTORY: Duration = Duration::from_secs(30);
 pub const COMPLAINT: Duration = REVIEW_EVERY;
 pub const ADVICE: &str = "If the disks of all that cluster's voters are gone, get the results with `ledgerline \
                           cluster salvage`. Then start anew: stop all agents, empty every agent's --dir, and only then \
-                          start them again";
+                          start them again and give `ledgerline cluster init`";
 
 /// Stays in session until the machine leaves the cluster or is refused.
 pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {

@@ -30,6 +30,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How often a search that goes on is reviewed.
 pub const REVIEW_EVERY: Duration = Duration::from_secs(10);
 
+const NO_LEADER: &str = "the registry has no leader: are most of its voters up?";
+const NO_CLUSTER: &str = "there is no leader, and no agent that answers knows of a cluster. If these machines never had \
+                          one, the admin makes it with `ledgerline cluster init`";
 const STOPS: &str = "the cluster's registry has gone back in time, and lacks work that it confirmed earlier. It has \
                      stopped for that: its agents' logs tell the admin what to do";
 const GOES_ON: &str = "the cluster's registry lacks work that was confirmed to you. It has gone back in time, unless you \
@@ -168,6 +171,7 @@ pub fn is_timely(request: &Request, quiet: Duration) -> bool {
         | R::Move(..)
         | R::Stand(..)
         | R::Revoke(..)
+        | R::Found
         | R::AllowHigh(..) => quiet < TIMELY,
         // These change nothing, or only once. A submission may take long to arrive.
         R::Leader
@@ -261,10 +265,10 @@ impl Search {
             self.empty.retain(|address| address.to_string() != place);
             let link = match answer {
                 Ok((link, Reply::Elsewhere(voters))) => {
-                    (heard, self.trouble) = (true, "the registry has no leader: are most of its voters up?".into());
                     self.empty.extend(link.socket().peer_addr().ok().filter(|_| voters.is_empty()));
                     places.extend(voters.iter().map(SocketAddr::to_string));
                     self.known.extend(voters);
+                    (heard, self.trouble) = (true, if self.known.is_empty() { NO_CLUSTER } else { NO_LEADER }.into());
                     Some(link)
                 }
                 Ok((link, Reply::Leading(others))) => match link.socket().peer_addr() {
@@ -294,6 +298,20 @@ impl Search {
     }
 }
 
+async fn dial(dialer: &Dialer, place: &str) -> io::Result<Link> {
+    let addresses = resolve(place).await?.into_iter();
+    let dials: Vec<_> = addresses.map(|address| Box::pin(dialer.dial(address, Service::Client))).collect();
+    if dials.is_empty() {
+        return Err(io::Error::other(format!("{place} has no address")));
+    }
+    Ok(futures_util::future::select_ok(dials).await?.0)
+}
+
+/// Asks the agent at `place`, a `host:port`, once, whether it leads or not.
+pub async fn ask_agent(dialer: &Dialer, place: &str, request: &Request) -> io::Result<Reply> {
+    exchange(&mut within(ANSWER_LIMIT, dial(dialer, place)).await?, request, &Notify::new(), None).await
+}
+
 /// Asks one agent whether it leads, after a random part of `pause`, so that a cluster's machines don't ask in step.
 async fn ask(
     dialer: &Dialer,
@@ -307,14 +325,7 @@ async fn ask(
     let answer = async {
         let mut link = match link {
             Some(link) => link,
-            None => {
-                let addresses = resolve(&place).await?.into_iter();
-                let dials: Vec<_> = addresses.map(|address| Box::pin(dialer.dial(address, Service::Client))).collect();
-                if dials.is_empty() {
-                    return Err(io::Error::other(format!("{place} has no address")));
-                }
-                futures_util::future::select_ok(dials).await?.0
-            }
+            None => dial(dialer, &place).await?,
         };
         let reply = exchange(&mut link, &Request::Leader, &Notify::new(), None).await?;
         Ok((link, reply))

@@ -89,6 +89,9 @@ pub enum Request {
     Witness(Option<Confirmation>),
     /// Removes the runs of this number that the registry has lost. For an admin. Answered by [`Reply::Done`].
     RemoveLost(RunId),
+    /// Has an agent make a new cluster, unless it knows of one. For an admin. Answered by [`Reply::Done`], or by
+    /// [`Reply::Elsewhere`] if the agent may not vote.
+    Found,
 }
 
 /// An agent's reply.

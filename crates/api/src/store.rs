@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use ledgerline_outside::{Identity, Place, S3Inputs, Start};
+pub use ledgerline_outside::{Anchor, Identity, Place, S3Inputs, Start};
 use serde::{Deserialize, Serialize};
 
 /// What `submit --store` asks for.

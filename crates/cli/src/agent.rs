@@ -11,6 +11,7 @@ use futures_util::future::OptionFuture;
 use ledgerline_agent::Config;
 use ledgerline_api::client::resolve;
 use ledgerline_api::options::Size;
+use ledgerline_api::store::Place;
 use ledgerline_wire::credentials::{Credentials, Role};
 
 use crate::connect::{self, PORT};
@@ -32,7 +33,7 @@ pub struct Args {
     /// A few of the cluster's agents, separated by commas. Every machine may be given the same list
     #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = connect::address)]
     join: Vec<String>,
-    /// Make a new cluster, unless this machine or an agent of --join knows of one. Give it to one machine only
+    /// Make a new cluster without `cluster init`. It works once for a --dir, which is noted beside the credentials
     #[arg(long)]
     found: bool,
     /// Vouch that --dir was not put back from an image, so that the registry goes on without a voter that is gone. It
@@ -98,6 +99,10 @@ pub struct Policy {
     /// How long a machine with --no-vote may be lost before it is forgotten, if nothing needs it
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     forget_after: Duration,
+    /// A folder or s3://BUCKET/PREFIX outside the cluster, made by `cluster anchor`. With it, voters that are put back
+    /// from backups lose no work unnoticed
+    #[arg(long, value_name = "PLACE")]
+    anchor: Option<Place>,
 }
 
 impl Policy {
@@ -110,6 +115,7 @@ impl Policy {
             format!("--forget-after={}", self.forget_after.as_secs_f64()),
         ];
         words.extend(self.silence.map(|silence| format!("--silence={}", silence.as_secs_f64())));
+        words.extend(self.anchor.iter().map(|anchor| format!("--anchor={anchor}")));
         words
     }
 }
@@ -142,12 +148,12 @@ async fn configure(args: Args) -> Result<Config> {
         return Err(bad_input(format!("{file} holds the credentials of {role}, and an agent needs a machine's")));
     }
     if args.join.is_empty() && !args.found {
-        return Err(bad_input("give --join with some of the cluster's agents, or --found to make a new cluster"));
+        return Err(bad_input("give --join with some of the cluster's agents, or --found to make a new cluster alone"));
     }
     let host = gethostname::gethostname().to_string_lossy().into_owned();
     let (listen, advertise) = addresses(&args, &host).await?;
     let machine = Size::of_this_machine();
-    let Policy { voters, silence, replace_voter, keep_files, forget_after } = args.policy;
+    let Policy { voters, silence, replace_voter, keep_files, forget_after, anchor } = args.policy;
     let (silence, least_silence) = (silence.unwrap_or(SILENCE), silence.unwrap_or(LEAST_SILENCE));
     Ok(Config {
         name: args.name.unwrap_or(if listen.port() == PORT {
@@ -162,7 +168,8 @@ async fn configure(args: Args) -> Result<Config> {
         advertise,
         node_ports: args.node_ports,
         join: args.join,
-        found: args.found,
+        found: args.found.then(|| args.credentials.with_added_extension("founded")),
+        anchor,
         trust_disk: args.trust_disk,
         zone: args.zone.or_else(crate::cluster::zone_in_slurm),
         no_vote: args.no_vote,

@@ -4,6 +4,7 @@
 //! All that a leader knows beyond the registry, it learns again from the agents' inventories. So on any doubt it simply
 //! steps down, and the next leader, here or elsewhere, starts afresh.
 
+mod anchor;
 mod collection;
 mod copying;
 mod deletion;
@@ -44,6 +45,7 @@ use std::time::{Duration, SystemTime};
 use ledgerline_api::options::random;
 use ledgerline_api::{Line, Load, RunId};
 use ledgerline_coordinator::MachineId;
+use ledgerline_outside::Place;
 use ledgerline_queue::{Intent, Room};
 use ledgerline_raft::{Group, Machine};
 use ledgerline_registry::{Change, Edit, Log, Profile, Registry, machine_id};
@@ -54,6 +56,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::anchor::Anchoring;
 use self::deletion::Spared;
 use self::files::Files;
 use self::machines::Member;
@@ -102,6 +105,7 @@ pub struct Leader {
     fencing_token: u64,
     policy: Policy,
     dialer: Dialer,
+    anchoring: Option<Anchoring>,
     began: Instant,
     over: CancellationToken,
     /// Taken before the registry is looked at, never while it is.
@@ -140,8 +144,18 @@ struct Live {
 
 impl Leader {
     /// Takes a fencing token, which shuts out the changes of all earlier leaders, and takes over the runs under way.
-    pub async fn take_over(group: Group<Registry>, own: &Profile, policy: Policy, dialer: Dialer) -> Option<Arc<Self>> {
-        let fencing_token = group.propose(Change::Lead(u64::from_le_bytes(random()))).await.ok()?;
+    ///
+    /// It gives `None` if this member no longer leads. After an error it must make way for another.
+    pub async fn take_over(
+        group: Group<Registry>,
+        own: &Profile,
+        policy: Policy,
+        anchor: Option<Place>,
+        dialer: Dialer,
+    ) -> std::io::Result<Option<Arc<Self>>> {
+        let Ok(fencing_token) = group.propose(Change::Lead(u64::from_le_bytes(random()))).await else {
+            return Ok(None);
+        };
         let members = group.peek(|registry| registry.members().map(|(id, _)| (id, Member::default())).collect());
         let leader = Arc::new(Self {
             group,
@@ -150,6 +164,7 @@ impl Leader {
             fencing_token,
             policy,
             dialer,
+            anchoring: anchor.map(Anchoring::new),
             began: Instant::now(),
             over: CancellationToken::new(),
             live: Mutex::new(Live { members, ..Live::default() }),
@@ -157,10 +172,17 @@ impl Leader {
             requeue: Notify::new(),
             endings: watch::Sender::new(()),
         });
-        leader.over.run_until_cancelled(leader.end_outdated_runs()).await?;
+        let begin = async {
+            leader.meet_anchor().await.map_err(std::io::Error::other)?;
+            leader.end_outdated_runs().await;
+            std::io::Result::Ok(())
+        };
+        if leader.over.run_until_cancelled(begin).await.transpose()?.is_none() {
+            return Ok(None);
+        }
         leader.launch_started();
         log(format_args!("leading the registry, with fencing token {fencing_token}"));
-        Some(leader)
+        Ok(Some(leader))
     }
 
     /// Leads until this member no longer does. After an error it must make way for another.
@@ -176,7 +198,7 @@ impl Leader {
             Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");
@@ -188,7 +210,12 @@ impl Leader {
         let change = Change::In(self.fencing_token, edit);
         if Registry::confirms(&change) {
             self.hear_witnesses().await;
+            self.until_anchor_is_met().await;
         }
+        self.propose(change).await;
+    }
+
+    async fn propose(&self, change: Change) {
         let bytes = postcard::experimental::serialized_size(&change).unwrap_or(0);
         let committed = self.group.propose(change).await;
         self.hold_on(committed).await;

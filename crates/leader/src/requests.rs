@@ -29,13 +29,18 @@ impl Leader {
     pub async fn answer(self: Arc<Self>, role: &Role, request: Request) -> Option<Reply> {
         self.live.lock().load.requests += 1;
         let (leader, role, is_submission) = (self.clone(), role.clone(), matches!(request, Request::Submit(_)));
+        // These confirm nothing. Agents find their leader by the first, and the last shows an admin what is up.
+        let needs_anchor = !matches!(request, Request::Leader | Request::Witness(_) | Request::Cluster);
         let answer = async move {
             // A leader that has been cut off must not answer from a registry that has moved on.
             leader.confirm().await;
             leader.dispatch(&role, request).await.unwrap_or_else(Reply::Refused)
         };
         // What follows a commit must be done even if the client hangs up. Only a submission can take long before it.
-        if is_submission { self.over.run_until_cancelled(answer).await } else { self.see_through(answer).await }
+        let answer = async {
+            if is_submission { self.over.run_until_cancelled(answer).await } else { self.see_through(answer).await }
+        };
+        if needs_anchor { self.anchored(answer).await.map(|it| it.unwrap_or_else(Reply::Later)) } else { answer.await }
     }
 
     async fn dispatch(self: &Arc<Self>, role: &Role, request: Request) -> Verdict {
@@ -49,6 +54,7 @@ impl Leader {
             return Ok(Reply::Later(doubt));
         }
         match request {
+            Request::Found => Ok(Reply::Done),
             Request::Witness(known) => Ok(self.hear_client(known)),
             Request::Leader => {
                 let status = self.group.status().borrow().clone();

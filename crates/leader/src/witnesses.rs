@@ -50,7 +50,7 @@ impl Leader {
                 live.stranger.as_ref().filter(|(_, at)| registry.last_run == 0 && at.elapsed() < STRANGERS_CALL)?;
             Some(format!(
                 "this cluster is new, but {name} belongs to an earlier one. To go back to that, empty the new cluster's \
-                 machines, and start them without --found. To keep the new one, stop {name} or empty its folder"
+                 machines, and start them again. To keep the new one, stop {name} or empty its folder"
             ))
         })
     }

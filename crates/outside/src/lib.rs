@@ -22,8 +22,9 @@
 //! A writer claims before it lists. So of two writers, either the later one sees the other's manifest and spares its
 //! files, or the earlier one sees the other's claim and does not count its manifest.
 //!
-//! An [`Outlet`] is something else: a place in a bucket for the finished files that people open.
+//! An [`Outlet`] is something else: a place in a bucket for the finished files that people open. So is a cluster's [`Anchor`].
 
+mod anchor;
 mod files;
 mod findings;
 mod format;
@@ -37,6 +38,7 @@ mod place;
 #[cfg(test)]
 mod tests;
 
+pub use anchor::{Anchor, Point};
 pub use files::File;
 pub use format::{Claim, Identity, Manifest};
 pub use generations::{Replaces, Upload};

@@ -282,8 +282,8 @@ impl Answers {
                        given out again";
         if self.lack_work() && self.silent.is_empty() {
             return format!(
-                "the registry waits, since it has gone back in time: a machine or client knows of confirmed work that \
-                 no disk here has. Bring back the newest disk of a voter. To go on without it, {give_up}"
+                "the registry waits, since it has gone back in time: a machine, a client or the anchor knows of confirmed \
+                 work that no disk here has. Bring back the newest disk of a voter. To go on without it, {give_up}"
             );
         }
         let replace = "start agents of their names on empty folders, on any machines";

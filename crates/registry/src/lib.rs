@@ -55,7 +55,8 @@ pub struct Registry {
     tokens: BTreeMap<(String, String), (RunId, Fingerprint)>,
     /// For each owner, how many runs the cluster had started when it last started one of theirs.
     pub last_served: BTreeMap<String, u64>,
-    starts: u64,
+    /// How often a run has been started.
+    pub starts: u64,
     /// Who is shut out.
     pub revoked: Revoked,
     /// The numbers of runs that this registry never had, and that the admin has removed from the disks. It may have
@@ -204,6 +205,8 @@ pub enum Edit {
     Outputs(RunId, Vec<String>),
     /// Ends a run as it was completed in a history that this registry has lost, with these early parts.
     FoundResults(RunId, Box<Ending>, BTreeSet<Blob>),
+    /// Runs have been started this often, in a history that this registry has lost.
+    MissedStarts(u64),
 }
 
 impl Registry {
@@ -262,6 +265,10 @@ impl Registry {
                 let standing = self.machines.get(&id).map(|old| old.standing).filter(|&old| old != Standing::Left);
                 self.take_a_forgotten_place(id, &profile);
                 self.machines.insert(id, Enrolled { profile, standing: standing.unwrap_or(Standing::Active) });
+            }
+            Edit::MissedStarts(starts) => {
+                self.starts = self.starts.max(starts);
+                ledgerline_raft::Machine::note_lost_work(self);
             }
             Edit::Forget(id, boot) => {
                 self.machines.get(&id).filter(|machine| machine.profile.boot == boot)?;

@@ -1,5 +1,6 @@
 //! `ledgerline cluster`: starting a cluster on this machine or under Slurm, and looking after a cluster's machines.
 
+mod init;
 mod salvage;
 pub(crate) mod slurm;
 mod up;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use ledgerline_api::client::{Client, Error};
+use ledgerline_api::store::{Anchor, Place};
 use ledgerline_api::{ClusterView, MachineView, Reply, Request, Standing};
 
 pub use self::slurm::zone as zone_in_slurm;
@@ -26,6 +28,13 @@ const QUIET_FOR: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make a new cluster of agents that have none. It is given once, by the admin.
+    Init(Connect),
+    /// Make a folder or s3://BUCKET/PREFIX ready to be the agents' --anchor. Give it under the agents' account.
+    Anchor {
+        /// A place outside the cluster that every voter reaches
+        place: Place,
+    },
     /// Start a stand-in cluster of real agents on this machine, and keep it up until interrupted.
     Up(up::Args),
     /// Start a cluster on the machines of this Slurm allocation, run a command against it, and stop it.
@@ -61,6 +70,12 @@ pub struct Target {
 pub fn run(command: Command) -> Result<()> {
     block_on(async {
         match command {
+            Command::Init(connect) => init::run(&connect).await,
+            Command::Anchor { place } => {
+                Anchor::create(&place).await?;
+                eprintln!("{place} is an anchor. Start every agent with --anchor {place}");
+                Ok(())
+            }
             Command::Up(args) => up::run(args).await,
             Command::Slurm(args) => slurm::run(args).await,
             Command::SlurmTask => slurm::task().await,

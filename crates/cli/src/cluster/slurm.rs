@@ -196,12 +196,13 @@ pub async fn run(args: Args) -> Result<()> {
                 notices.send_if_modified(|heard| line.ends_with(HAS_NOTICE) && heard.insert(line));
             }
         });
-        let connect = briefing.with_context(|| format!("see {log}"))?.connect();
+        let briefing = briefing.with_context(|| format!("see {log}"))?;
+        let (connect, agents) = (briefing.connect(), Vec::from_iter(briefing.addresses.values().copied()));
         let mut command = Command::new(&args.command[0]);
         command.args(&args.command[1..]).env("LEDGERLINE_CLUSTER", connect.cluster.join(","));
         command.envs(connect.credentials.iter().map(|path| ("LEDGERLINE_CREDENTIALS", path)));
         fetched::begin(&connect)?;
-        let joined = timeout(PATIENCE, until_ready(&connect, hosts.len(), args.policy.voters)).await;
+        let joined = timeout(PATIENCE, until_ready(&connect, &agents, args.policy.voters)).await;
         joined.with_context(|| format!("not all agents have joined: see {log}"))??;
         ready = Some((spares::Copier::start(connect.clone()), connect));
         eprintln!("a cluster is up on the {} machines of job {job}. Its agents log to {log}", hosts.len());
@@ -402,7 +403,6 @@ pub async fn task() -> Result<()> {
     agent.args([format!("--name={name}"), format!("--listen={}", briefing.addresses[&name])]);
     agent.args([format!("--cores={cores}"), format!("--memory={memory}")]);
     agent.arg(format!("--join={}", briefing.seeds().join(","))).args(&briefing.policy);
-    agent.args((briefing.addresses.keys().next() == Some(&name)).then_some("--found"));
     agent.arg("--stay-for-input").stdin(Stdio::piped());
     agent.arg(format!("--notice={}", briefing.notice.as_secs_f64()));
     if briefing.no_zones {

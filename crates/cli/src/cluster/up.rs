@@ -115,7 +115,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     tokio::select! {
-        ready = until_ready(&connect, addresses.len(), args.policy.voters) => ready.map_err(advise)?,
+        ready = until_ready(&connect, &addresses, args.policy.voters) => ready.map_err(advise)?,
         Some(ended) = agents.join_next() => bail!(ended?),
         _ = stop.heard() => return Ok(()),
     }
@@ -188,21 +188,24 @@ fn plan(args: &Args, dir: &Path, index: usize, address: SocketAddr, seeds: &[Str
         format!("--cores={}", args.cores.unwrap_or((whole.cores / u32::from(args.machines)).max(2))),
         format!("--memory={}", args.memory.unwrap_or(whole.memory / u64::from(args.machines))),
     ];
-    command.extend(args.policy.words().into_iter().chain((index == 0).then(|| "--found".into())));
+    command.extend(args.policy.words());
     command.extend(args.trust_disk.then(|| "--trust-disk".into()));
     command.extend(args.notice.map(|notice| format!("--notice={}", notice.as_secs_f64())));
     Ok(StandIn { dir: dir.join(&name), name, address, pid: 0, command })
 }
 
-/// Waits until all machines are up, and the registry has all the voters that it will get.
-pub(super) async fn until_ready(connect: &Connect, machines: usize, most_voters: usize) -> Result<()> {
+/// Makes a cluster of these agents, unless one of them has one. Then it waits until all are up, and the registry has all
+/// the voters that it will get.
+pub(super) async fn until_ready(connect: &Connect, agents: &[SocketAddr], most_voters: usize) -> Result<()> {
+    let all = Connect { cluster: agents.iter().map(SocketAddr::to_string).collect(), ..connect.clone() };
+    super::init::unless_there_is_one(&all).await?;
     let mut client = connect.client()?;
     loop {
         let view = super::look(&mut client).await?;
         let up = || view.machines.iter().filter(|machine| machine.up);
         let active = up().filter(|machine| machine.standing == ledgerline_api::Standing::Active).count();
         let voters = ledgerline_leader::voters_among(active, most_voters);
-        if up().count() >= machines && up().filter(|machine| machine.voter).count() >= voters {
+        if up().count() >= agents.len() && up().filter(|machine| machine.voter).count() >= voters {
             return Ok(());
         }
         tokio::time::sleep(super::POLL).await;

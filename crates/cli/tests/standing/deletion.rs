@@ -283,8 +283,8 @@ fn an_unreadable_copy_of_results_goes_with_its_run() {
 }
 
 /// Five voters with a complete run, of which the first two are `--join`. Those two are emptied while the others are
-/// off, and have founded a cluster by the time that the others are back.
-fn founded_beside_survivors(scene: &Scene) -> StandIn<'_> {
+/// off, and are started again as before.
+fn emptied_beside_survivors(scene: &Scene) -> StandIn<'_> {
     let mut cluster = StandIn::founding(scene, 5, "--cores 1 --keep-files 0");
     cluster.join_only(2);
     (0..5).for_each(|machine| cluster.restart(machine));
@@ -296,15 +296,16 @@ fn founded_beside_survivors(scene: &Scene) -> StandIn<'_> {
         fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
         cluster.restart(machine);
     }
-    cluster.until_said(1, "in session with the leader");
     cluster
 }
 
 #[test]
 fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_first() {
     let scene = Scene::new();
-    let mut cluster = founded_beside_survivors(&scene);
+    let mut cluster = emptied_beside_survivors(&scene);
     let new = format!("--cluster {}", cluster.machines[0].address);
+    cluster.ask("admin", &format!("cluster init {new}")).says(0, &["the cluster is made"]);
+    cluster.until_said(1, "in session with the leader");
     cluster.restart(2);
     let doubts =
         || cluster.ask("ana", &format!("ps {new} --patience 1")).output.contains("m2 belongs to an earlier one");
@@ -325,7 +326,6 @@ fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_f
     cluster.kill(&[0, 1]);
     for machine in 0..2 {
         fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
-        cluster.machines[machine].command.retain(|word| word != "--found");
         cluster.restart(machine);
     }
     cluster.ask("ana", "fetch 1 --out after").says(0, &[]);
@@ -333,11 +333,15 @@ fn a_cluster_that_is_founded_by_mistake_takes_nothing_from_the_machines_of_the_f
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_emptied_founder_that_nobody_answers_shows_no_empty_cluster() {
+fn an_emptied_founder_that_nobody_answers_shows_no_empty_cluster() {
     let scene = Scene::new();
-    let listed = founded_beside_survivors(&scene).ask("ana", "ps --patience 60");
-    assert_ne!(listed.code, Some(0), "known issue: a second cluster answers");
+    let mut cluster = emptied_beside_survivors(&scene);
+    cluster.until_said(0, "--found does nothing");
+    cluster.until_said(1, "no agent that answers knows of a cluster");
+    cluster.ask("ana", "ps --patience 1").says(1, &[]);
+    (2..5).for_each(|machine| cluster.restart(machine));
+    cluster.ask("ana", "fetch 1 --out after").says(0, &[]);
+    assert_eq!(scene.files("after")["tiles.jsonl"], scene.files("before")["tiles.jsonl"]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A machine that keeps `--found`, and is started again on an empty disk.
+//! Making a cluster, and machines that are started again on an empty or an old disk.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -7,9 +7,64 @@ use crate::own_folder::{copy, put_back};
 use crate::stand_in::StandIn;
 use crate::support::{Scene, is_alive, signal, wait_for};
 
-fn wipe(cluster: &StandIn, machines: &[usize]) {
+pub fn wipe(cluster: &StandIn, machines: &[usize]) {
     cluster.kill(machines);
     machines.iter().for_each(|&machine| fs::remove_dir_all(&cluster.machines[machine].dir).unwrap());
+}
+
+#[test]
+fn agents_are_a_cluster_once_the_admin_says_so() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 3, "");
+    cluster.machines[0].command.retain(|word| word != "--found");
+    let first = (0..3).min_by_key(|&machine| cluster.machines[machine].address.to_string()).unwrap();
+    cluster.machines[first].command.push("--no-vote".into());
+    (0..2).for_each(|machine| cluster.restart(machine));
+    (0..2).for_each(|machine| cluster.until_said(machine, "listens on"));
+    cluster.ask("admin", "cluster status --patience 2").says(1, &["ledgerline cluster init"]);
+    let silent = format!("the agent at {} does not answer", cluster.machines[2].address);
+    cluster.ask("admin", "cluster init --patience 1").says(1, &[&silent]);
+    cluster.restart(2);
+    cluster.ask("ana", "cluster init").says(2, &["only the admin"]);
+    cluster.ask("admin", "cluster init").says(0, &["the cluster is made"]);
+    cluster.until_whole(2);
+    cluster.ask("admin", "cluster init").says(0, &["nothing was done"]);
+}
+
+#[test]
+fn a_folder_whose_cluster_was_made_otherwise_spends_its_found_too() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 2, "");
+    let list = scene.path("cluster/machine.pem.founded");
+    cluster.kill(&[0]);
+    fs::remove_file(&list).unwrap();
+    cluster.restart(0);
+    wait_for("it to be noted", || list.metadata().ok().filter(|it| it.len() > 0));
+    wipe(&cluster, &[0, 1]);
+    (0..2).for_each(|machine| cluster.restart(machine));
+    cluster.until_said(0, "--found does nothing");
+}
+
+#[test]
+fn found_makes_no_cluster_if_that_cant_be_noted() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founding(&scene, 2, "");
+    std::os::unix::fs::symlink("absent/list", scene.path("cluster/machine.pem.founded")).unwrap();
+    (0..2).for_each(|machine| cluster.restart(machine));
+    cluster.until_said(0, "that can't be noted");
+    cluster.ask("admin", "cluster init").says(0, &["the cluster is made"]);
+    cluster.until_whole(2);
+}
+
+/// Asks only the first machine, so that it has to find out for itself.
+fn init_is_refused_for(cluster: &StandIn, other: usize) {
+    let init = format!("cluster init --patience 1 --cluster {}", cluster.machines[0].address);
+    let why = format!("the agent at {} knows of one", cluster.machines[other].address);
+    wait_for(&why, || {
+        let tried = cluster.ask("admin", &init);
+        assert!(!tried.output.contains("the cluster is made"));
+        tried.output.contains(&why).then_some(())
+    });
 }
 
 /// The last of the old agents tells the new ones of its cluster, and calls them for their votes.
@@ -25,9 +80,10 @@ fn a_cluster_is_founded_anew_once_the_last_disk_of_the_old_one_is_emptied() {
     wipe(&cluster, &[0, 1]);
     (0..2).for_each(|machine| cluster.restart(machine));
     cluster.until_said(0, "most of its voters have lost their disks");
-    cluster.until_said(0, &format!("the agent at {} knows of one", cluster.machines[2].address));
+    init_is_refused_for(&cluster, 2);
     wipe(&cluster, &[2]);
     cluster.restart(2);
+    cluster.ask("admin", "cluster init").says(0, &["the cluster is made"]);
     cluster.until_whole(3);
 }
 
@@ -40,11 +96,12 @@ fn no_second_cluster_is_founded_while_an_agent_without_a_vote_remembers_the_firs
     wait_for("it to be remembered", || cluster.machines[1].dir.join("cluster").exists().then_some(()));
     wipe(&cluster, &[0]);
     cluster.restart(0);
-    cluster.until_said(0, &format!("the agent at {} knows of one", cluster.machines[1].address));
+    init_is_refused_for(&cluster, 1);
     cluster.until_said(1, "empty every agent's --dir");
     cluster.ask("admin", "cluster status --patience 1").says(1, &["no leader"]);
     wipe(&cluster, &[1]);
     cluster.restart(1);
+    cluster.ask("admin", "cluster init").says(0, &["the cluster is made"]);
     cluster.until_whole(1);
 }
 
@@ -284,7 +341,7 @@ fn emptied_one_after_the_other(scene: &Scene) -> StandIn<'_> {
     cluster.ask("admin", &format!("cluster status --cluster {}", cluster.machines[1].address)).says(0, &[]);
     wipe(&cluster, &[0]);
     cluster.restart(0);
-    cluster.until_said(0, "knows of one");
+    init_is_refused_for(&cluster, 1);
     cluster
 }
 
@@ -293,18 +350,11 @@ fn the_logs_advice_leads_out_of_emptying_one_agent_after_the_other() {
     let scene = Scene::new();
     let mut cluster = emptied_one_after_the_other(&scene);
     let advice = "stop all agents, empty every agent's --dir, and only then start them again";
-    (0..2).for_each(|machine| cluster.until_said(machine, advice));
+    cluster.until_said(1, advice);
     wipe(&cluster, &[0, 1]);
     [1, 0].into_iter().for_each(|machine| cluster.restart(machine));
+    cluster.ask("admin", "cluster init").says(0, &["the cluster is made"]);
     cluster.until_whole(1);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_emptying_one_agent_after_the_other_starts_a_cluster_anew() {
-    let scene = Scene::new();
-    let cluster = emptied_one_after_the_other(&scene);
-    assert_eq!(cluster.ask("admin", "cluster status --patience 1").code, Some(0), "known issue: no cluster is founded");
 }
 
 #[test]

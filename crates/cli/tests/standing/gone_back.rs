@@ -10,7 +10,7 @@ use crate::resume::until;
 use crate::stand_in::{Machine, StandIn};
 use crate::support::{Ended, List, Run, Scene, is_alive, signal, wait_for};
 
-const WAITS: &str = "the registry waits, since it has gone back in time";
+pub const WAITS: &str = "the registry waits, since it has gone back in time";
 
 /// A user's command that has a home, and so remembers.
 fn at_home(scene: &Scene, mut command: Command) -> Ended {
@@ -18,13 +18,13 @@ fn at_home(scene: &Scene, mut command: Command) -> Ended {
     Run::start(scene, command).wait()
 }
 
-fn back_up(scene: &Scene, cluster: &mut StandIn, machines: &[usize]) {
+pub fn back_up(scene: &Scene, cluster: &mut StandIn, machines: &[usize]) {
     cluster.kill(machines);
     machines.iter().for_each(|it| copy(scene, &format!("cluster/m{it}"), &format!("image-{it}")));
     machines.iter().for_each(|&it| cluster.restart(it));
 }
 
-fn restore(scene: &Scene, cluster: &mut StandIn, machines: &[usize]) {
+pub fn restore(scene: &Scene, cluster: &mut StandIn, machines: &[usize]) {
     cluster.kill(machines);
     machines.iter().for_each(|it| put_back(scene, &format!("image-{it}"), &format!("cluster/m{it}")));
     machines.iter().for_each(|&it| cluster.restart(it));
@@ -205,10 +205,9 @@ fn a_restored_cluster_that_has_removed_a_run_keeps_its_leader_when_a_later_voter
     assert_eq!(cluster.runs(), 0);
 }
 
-#[test]
-fn a_run_that_was_queued_at_the_backup_waits_for_its_saves_once_the_later_work_is_given_up() {
-    let (scene, list) = (Scene::new(), List::ring(8, 64, 1000));
-    let mut cluster = StandIn::founding(&scene, 6, "--voters 1");
+/// The only voter has a backup from when run 1 was queued. That has since saved on machines 2 and 3, and 4 and 5 are off.
+pub fn saved_since_the_backup<'a>(scene: &'a Scene, list: &List, options: &str) -> StandIn<'a> {
+    let mut cluster = StandIn::founding(scene, 6, &format!("--voters 1 {options}"));
     let join = cluster.machines[0].address.to_string();
     for (number, Machine { command, .. }) in cluster.machines.iter_mut().enumerate() {
         let at = command.iter().position(|word| word == "--join").unwrap();
@@ -219,12 +218,19 @@ fn a_run_that_was_queued_at_the_backup_waits_for_its_saves_once_the_later_work_i
     cluster.until_whole(1);
     cluster.kill(&[2, 3, 4, 5]);
     wait_for("the workers to be missed", || (cluster.count_machines("up") == 2).then_some(()));
-    scene.script("model", &format!("cd '{}'\nexec {}", scene.path("").display(), scene.braked(&list, 200)));
+    scene.script("model", &format!("cd '{}'\nexec {}", scene.path("").display(), scene.braked(list, 200)));
     cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
-    back_up(&scene, &mut cluster, &[0]);
+    back_up(scene, &mut cluster, &[0]);
 
     [2, 3].into_iter().for_each(|machine| cluster.restart(machine));
     until(&cluster, 1, |now| now.tasks_saved >= 200);
+    cluster
+}
+
+#[test]
+fn a_run_that_was_queued_at_the_backup_waits_for_its_saves_once_the_later_work_is_given_up() {
+    let (scene, list) = (Scene::new(), List::ring(8, 64, 1000));
+    let mut cluster = saved_since_the_backup(&scene, &list, "");
     let witnessed = cluster.machines[1].dir.join("confirmed");
     let before =
         wait_for("the submission to be witnessed", || std::fs::read(&witnessed).ok().filter(|it| !it.is_empty()));
@@ -236,9 +242,12 @@ fn a_run_that_was_queued_at_the_backup_waits_for_its_saves_once_the_later_work_i
     cluster.kill(&[0]);
     cluster.machines[0].command.push("--trust-disk".into());
     [0, 4, 5].into_iter().for_each(|machine| cluster.restart(machine));
+    waits_for_its_saves(&scene, &mut cluster, &list);
+}
 
-    assert_eq!(until(&cluster, 1, |now| ["running", "stalled"].contains(&&*now.state)).state, "stalled");
+pub fn waits_for_its_saves(scene: &Scene, cluster: &mut StandIn, list: &List) {
+    assert_eq!(until(cluster, 1, |now| ["running", "stalled"].contains(&&*now.state)).state, "stalled");
     scene.release();
     [2, 3].into_iter().for_each(|machine| cluster.restart(machine));
-    assert!(cluster.ask("ana", "wait 1 --out out").right(&list).count("tasks_executed") <= list.tasks() - 200);
+    assert!(cluster.ask("ana", "wait 1 --out out").right(list).count("tasks_executed") <= list.tasks() - 200);
 }

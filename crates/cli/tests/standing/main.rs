@@ -1,5 +1,6 @@
 //! A standing cluster of real agents, used through the real commands.
 
+mod anchor;
 mod bucket;
 mod chunks;
 mod commands;

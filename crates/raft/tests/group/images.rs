@@ -315,22 +315,16 @@ async fn work_that_no_disk_has_is_given_up_on_the_admins_word_once_and_for_all()
     assert!(cluster.group(cluster.leader().await).has_lost(confirmed));
 }
 
+/// Each history has a twin in which item 2 never was, and going on is promised. Only an anchor tells them apart.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_voter_that_is_put_back_with_its_memory_loses_nothing() {
-    assert_eq!(an_old_image_is_believed(true).await.0.list().await, [1, 2], "known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_old_image_that_is_vouched_for_loses_nothing() {
-    assert_eq!(an_old_image_is_believed(false).await.0.list().await, [1, 2], "known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_restored_sole_voter_that_nobody_answers_loses_nothing() {
-    assert_eq!(a_sole_voter_is_restored().await.0.list().await, [1, 2], "known issue");
+async fn with_no_witness_an_old_image_goes_on_and_can_tell_what_it_has_lost() {
+    let histories =
+        tokio::join!(an_old_image_is_believed(true), an_old_image_is_believed(false), a_sole_voter_is_restored());
+    for (cluster, confirmed) in <[_; 3]>::from(histories) {
+        cluster.push(3).await;
+        assert_eq!(cluster.list().await, [1, 3]);
+        assert!(cluster.group(cluster.leader().await).has_lost(confirmed));
+    }
 }
 
 /// A sole voter that was put back from before item 2, and has gone on with `later`.

@@ -1,0 +1,101 @@
+//! Clusters with an anchor, whose voters are put back when no machine or client knows better.
+
+use std::fs;
+
+use crate::gone_back::{WAITS, back_up, restore, saved_since_the_backup, waits_for_its_saves};
+use crate::stand_in::StandIn;
+use crate::support::{List, Scene, wait_for};
+
+const POINTS: &str = "anchor/ledgerline-store";
+
+fn anchored(scene: &Scene, machines: usize) -> StandIn<'_> {
+    scene.ledgerline("cluster anchor anchor").says(0, &["--anchor"]);
+    StandIn::founded(scene, machines, "--anchor anchor")
+}
+
+#[test]
+fn voters_that_are_all_put_back_stop_until_the_admin_gives_the_work_up() {
+    let scene = Scene::new();
+    let mut cluster = anchored(&scene, 3);
+    let submit = format!("submit --nodes 1 {}", scene.tasks(&List::ring(2, 64, 2)));
+    back_up(&scene, &mut cluster, &[0, 1, 2]);
+    assert_eq!(cluster.json("ana", &submit), 1);
+    restore(&scene, &mut cluster, &[0, 1, 2]);
+    cluster.until_said(0, WAITS);
+    cluster.ask("ben", "ps --patience 1").says(1, &[]);
+    cluster.kill(&[0]);
+    cluster.machines[0].command.push("--trust-disk".into());
+    cluster.restart(0);
+    assert_eq!(cluster.runs(), 0);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    cluster.kill(&[0, 1, 2]);
+    cluster.machines[0].command.pop();
+    (0..3).for_each(|machine| cluster.restart(machine));
+    assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!(["ben"]));
+}
+
+/// A leader that is put back with its memory is never elected anew. It finds the anchor ahead of it, as here.
+#[test]
+fn a_leader_that_finds_its_anchor_ahead_confirms_nothing() {
+    let scene = Scene::new();
+    let mut cluster = anchored(&scene, 2);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    let point = scene.names(POINTS).into_iter().max_by_key(String::len).unwrap();
+    let mut numbers = Vec::from_iter(point.split('.'));
+    numbers[4] = "ffff";
+    fs::write(scene.path(POINTS).join(numbers.join(".")), "").unwrap();
+    cluster.ask("admin", "credentials revoke ana --patience 2").says(1, &[]);
+    cluster.until_said(0, WAITS);
+}
+
+#[test]
+fn nothing_is_confirmed_while_the_anchor_is_away_and_it_does_not_grow() {
+    let scene = Scene::new();
+    let cluster = anchored(&scene, 2);
+    fs::rename(scene.path("anchor"), scene.path("away")).unwrap();
+    fs::create_dir(scene.path("anchor")).unwrap();
+    cluster.ask("admin", "credentials revoke ben --patience 1").says(1, &["the anchor", "Mount it"]);
+    assert_eq!(cluster.json("admin", "cluster status --json")["revoked"], serde_json::json!([]));
+    fs::rename(scene.path("away"), scene.path("anchor")).unwrap();
+    (0..5).for_each(|user| _ = cluster.ask("admin", &format!("credentials revoke user{user}")).says(0, &[]));
+    assert_eq!(scene.names(POINTS).len(), 3, "its mark and the last two points");
+}
+
+#[test]
+fn a_voter_that_lacks_the_anchors_mount_does_not_lead() {
+    let scene = Scene::new();
+    let mut cluster = anchored(&scene, 3);
+    cluster.kill(&[0, 1, 2]);
+    fs::create_dir(scene.path("unmounted")).unwrap();
+    for machine in 0..2 {
+        *cluster.machines[machine].command.last_mut().unwrap() = "unmounted".into();
+        cluster.restart(machine);
+    }
+    wait_for("one to be elected", || cluster.logged().contains("unmounted can't be read").then_some(()));
+    cluster.restart(2);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    assert_eq!(cluster.leader(), 2);
+}
+
+#[test]
+fn a_run_that_was_queued_at_the_backup_waits_for_the_saves_that_it_has_made_since() {
+    let (scene, list) = (Scene::new(), List::ring(8, 64, 1000));
+    scene.ledgerline("cluster anchor anchor").says(0, &[]);
+    let mut cluster = saved_since_the_backup(&scene, &list, "--anchor anchor");
+    cluster.kill(&[2, 3]);
+    restore(&scene, &mut cluster, &[0]);
+    [4, 5].into_iter().for_each(|machine| cluster.restart(machine));
+    waits_for_its_saves(&scene, &mut cluster, &list);
+}
+
+#[test]
+fn no_cluster_is_made_beside_the_one_that_an_anchor_knows() {
+    let scene = Scene::new();
+    let mut cluster = anchored(&scene, 2);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
+    crate::founding::wipe(&cluster, &[0, 1]);
+    (0..2).for_each(|machine| cluster.restart(machine));
+    cluster.until_said(1, "listens on");
+    cluster.until_said(0, "--found does nothing");
+    cluster.ask("admin", "cluster init --patience 2").says(1, &["the anchor", "knows of one"]);
+}

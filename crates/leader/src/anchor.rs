@@ -1,0 +1,133 @@
+//! Holding the registry to its anchor, which no restored disk takes back in time.
+//!
+//! The anchor has what a client is about to learn before the client does. A leader reads it as it takes over, and before
+//! it confirms work, since its own memory may have been put back too.
+
+use std::time::Duration;
+
+use ledgerline_outside::{Anchor, Place, Point};
+use ledgerline_registry::{Change, Edit};
+use ledgerline_wire::confirmation::Confirmation;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::{Leader, log};
+
+/// How often the anchor is looked at with no cause.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What a leader knows of its anchor.
+pub(super) struct Anchoring {
+    place: Place,
+    /// The progress that the anchor is known to have.
+    kept: Mutex<Option<Progress>>,
+    /// Why the last try failed, if it did.
+    trouble: watch::Sender<Option<String>>,
+}
+
+impl Anchoring {
+    pub fn new(place: Place) -> Self {
+        Self { place, kept: Mutex::default(), trouble: watch::Sender::default() }
+    }
+}
+
+/// How far a registry has got.
+#[derive(Clone, Copy, PartialEq)]
+struct Progress {
+    confirmed: Confirmation,
+    /// How often it has started a run. Nobody waits for a start, but saves follow from it.
+    starts: u64,
+}
+
+impl Progress {
+    fn of([group, term, writer, index, by_term, by, starts]: Point) -> Self {
+        Self { confirmed: Confirmation { group, entry: ((term, writer), index), by: (by_term, by) }, starts }
+    }
+
+    fn point(self) -> Point {
+        let Confirmation { group, entry: ((term, writer), index), by } = self.confirmed;
+        [group, term, writer, index, by.0, by.1, self.starts]
+    }
+
+    fn includes(self, other: Self) -> bool {
+        let (own, others) = (self.confirmed, other.confirmed);
+        own.group == others.group && own.entry >= others.entry && self.starts >= other.starts
+    }
+}
+
+impl Leader {
+    /// Compares the registry with the anchor, and brings that up to date. A leader that lacks confirmed work steps down.
+    pub(super) async fn meet_anchor(&self) -> ledgerline_outside::Result<()> {
+        let Some(anchoring) = &self.anchoring else { return Ok(()) };
+        let (anchor, points) = Anchor::read(&anchoring.place).await?;
+        let mut held = Vec::from_iter(points.into_iter().map(Progress::of));
+        held.iter().for_each(|it| _ = self.group.witness(it.confirmed));
+        self.confirm().await;
+        let Some(own) = self.progress() else { return Ok(()) };
+        held.retain(|it| it.confirmed.group == own.confirmed.group);
+        let starts = held.iter().map(|it| it.starts).fold(own.starts, u64::max);
+        if starts > own.starts {
+            log(
+                "the registry has gone back in time, to before some runs started. Those wait for machines that are down",
+            );
+            self.propose(Change::In(self.fencing_token, Edit::MissedStarts(starts))).await;
+        }
+        let own = Progress { starts, ..own };
+        if !held.iter().any(|it| it.includes(own)) {
+            held.retain(|&it| own.includes(it));
+            held.sort_by_key(|it| (it.confirmed.entry, it.starts));
+            // A listing that is under way may miss the new point, and must then find the one before.
+            held.pop();
+            anchor.add(own.point(), &Vec::from_iter(held.into_iter().map(Progress::point))).await?;
+        }
+        *anchoring.kept.lock() = Some(own);
+        Ok(())
+    }
+
+    /// Tries [`Leader::meet_anchor`] until it works.
+    pub(super) async fn until_anchor_is_met(&self) {
+        let Some(anchoring) = &self.anchoring else { return };
+        while let Err(error) = self.meet_anchor().await {
+            if anchoring.trouble.send_replace(Some(error.to_string())).is_none() {
+                log(format_args!("nothing is confirmed, since {error}"));
+            }
+            sleep(RETRY).await;
+        }
+        anchoring.trouble.send_replace(None);
+    }
+
+    /// Gives the `answer` once the anchor has all that it may show, or else says why the anchor fails.
+    pub(super) async fn anchored<T>(&self, answer: impl Future<Output = Option<T>>) -> Option<Result<T, String>> {
+        let Some(anchoring) = &self.anchoring else { return answer.await.map(Ok) };
+        let answer = async {
+            let answer = answer.await?;
+            let kept = *anchoring.kept.lock();
+            if self.progress().is_none_or(|own| kept.is_none_or(|kept| !kept.includes(own))) {
+                self.over.run_until_cancelled(self.until_anchor_is_met()).await?;
+            }
+            Some(Ok(answer))
+        };
+        let mut trouble = anchoring.trouble.subscribe();
+        tokio::select! {
+            biased;
+            Ok(why) = trouble.wait_for(Option::is_some) => why.clone().map(Err),
+            answer = answer => answer,
+        }
+    }
+
+    /// Keeps the anchor up to date while nobody asks, and notices when it answers again.
+    pub(super) async fn tend_anchor(&self) {
+        let Some(anchoring) = &self.anchoring else { return };
+        let mut trouble = anchoring.trouble.subscribe();
+        loop {
+            drop(tokio::time::timeout(LOOK_EVERY, trouble.wait_for(Option::is_some)).await);
+            self.until_anchor_is_met().await;
+        }
+    }
+
+    fn progress(&self) -> Option<Progress> {
+        Some(Progress { confirmed: self.group.confirmation()?, starts: self.group.peek(|registry| registry.starts) })
+    }
+}

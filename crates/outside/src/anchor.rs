@@ -1,0 +1,68 @@
+//! A cluster's *anchor*: a place outside it that knows how far its registry has got.
+//!
+//! All that it knows is in the names of empty objects. So one listing reads it, and writers need no lock.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+
+use crate::objects::{SHORT, if_present, within};
+use crate::{Error, Outside, Place, Result};
+
+/// The object that shows a place to be an anchor, and no folder that lacks its mount. It names the format.
+const MARK: &str = "anchor-1";
+
+/// How far a registry had got at one time. Only its leader knows what the numbers mean.
+pub type Point = [u64; 7];
+
+/// An open anchor.
+pub struct Anchor(Outside);
+
+impl Anchor {
+    /// Makes an anchor, or leaves the one that is there as it is.
+    pub async fn create(place: &Place) -> Result<()> {
+        Self(Outside::create(place).await?).put(MARK.into()).await
+    }
+
+    /// Opens an anchor, and reads its points.
+    pub async fn read(place: &Place) -> Result<(Self, Vec<Point>)> {
+        let read = async {
+            let outside = Outside::open(place).await?;
+            let objects = outside.objects.clone();
+            let found = within(SHORT, async move { Ok(objects.list_with_delimiter(None).await?.objects) }).await?;
+            let names = || found.iter().map(|object| object.location.as_ref());
+            if names().all(|name| name != MARK) {
+                return Err(Error::Refused("it has no anchor's mark".into()));
+            }
+            Ok((Self(outside), names().filter_map(point_of).collect()))
+        };
+        read.await.map_err(|error| {
+            let fix = "Mount it on every voter. If it is new, make it with `ledgerline cluster anchor`";
+            Error::Failed(format!("the anchor {place} can't be read: {error}. {fix}"))
+        })
+    }
+
+    /// Adds a point for good, and then deletes some that it outdates.
+    pub async fn add(&self, point: Point, outdated: &[Point]) -> Result<()> {
+        let failed = |error| Error::Failed(format!("the anchor {} can't be written: {error}", self.0.place));
+        self.put(name_of(point)).await.map_err(failed)?;
+        let paths = Vec::from_iter(outdated.iter().map(|&point| Ok(name_of(point).into())));
+        let deleted = self.0.objects.delete_stream(stream::iter(paths).boxed());
+        // What stays is tried again with the next point.
+        let _: Result<()> = within(SHORT, deleted.map(|it| if_present(it).map(drop)).try_collect()).await;
+        Ok(())
+    }
+
+    async fn put(&self, name: String) -> Result<()> {
+        let objects = self.0.objects.clone();
+        within(SHORT, async move { Ok(objects.put(&name.into(), Vec::new().into()).await.map(drop)?) }).await
+    }
+}
+
+fn name_of(point: Point) -> String {
+    format!("{MARK}.{}", point.map(|number| format!("{number:x}")).join("."))
+}
+
+fn point_of(name: &str) -> Option<Point> {
+    let numbers = name.strip_prefix(MARK)?.strip_prefix('.')?.split('.');
+    numbers.map(|number| u64::from_str_radix(number, 16).ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
