@@ -81,6 +81,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [forgetful-voters](forgetful-voters.md) | keeping Raft safe when a voter's disk comes back empty or old |
 | [disk-identities](disk-identities.md) | two leaders after a wipe, a Raft id for each disk, and seeded faults |
 | [founding](founding.md) | emptied disks that hung a cluster, or founded a second |
+| [founding-is-an-act](founding-is-an-act.md) | `cluster init`, and a `--found` that works once |
+| [anchor](anchor.md) | a place outside the cluster that shows a restored registry what it lacks |
 | [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |

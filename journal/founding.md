@@ -1,5 +1,7 @@
 # Founding a cluster on emptied disks
 
+Partly superseded by [founding-is-an-act](founding-is-an-act.md): `--found` now works once for a folder.
+
 ## The problem
 
 Twelve agents were stopped, emptied and started again with no barrier between machines, and all looked for a leader for ever.

@@ -36,6 +36,8 @@ new work. The files are not synced, so a power cut may cost a witness its last h
 
 ## Where no evidence survives
 
+Partly superseded: [an anchor](anchor.md) and [`cluster init`](founding-is-an-act.md) bring in the evidence that most of these rows lack.
+
 In each case below there is a second history, in which going on is right and is promised, and in which every disk, memory and message within reach is the same. No rule can
 act differently in the two. Waiting in both would mean waiting for every machine that may exist.
 

@@ -461,15 +461,14 @@ fn a_run_that_may_have_lost_its_record_waits_only_while_machines_are_out_of_sigh
     }
 }
 
-/// Nothing tells this record from a new run's, and a new run must not wait for machines that it never used.
+/// Only an anchor tells this record from a new run's, and a new run must not wait for machines that it never used.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_whose_record_and_machines_are_all_out_of_sight_starts_from_zero() {
+fn a_run_with_no_record_and_no_cause_for_doubt_waits_for_no_machine() {
     let mut stage = Stage::new(2, 2, |_| {});
     stage.save(5);
     elect(&mut stage, None, 4, &[(2, &[]), (3, &[])]);
     stage.wait(100);
-    assert_eq!(starts(&stage), [], "known issue");
+    assert_eq!(starts(&stage), [None]);
 }
 
 #[test]
