@@ -1,5 +1,7 @@
 # With a lost or old record, a run went backwards
 
+Its open case is closed by [an anchor](anchor.md), and the test of that case has gone.
+
 Known from the simulator's excuses, and shown by a model that tried the known bugs. With the record lost and two folders away, a run waited
 out its stall timeout and then ran all 960 tasks again, though 476 were saved. On a cluster it would as well take an older save.
 

@@ -1,5 +1,7 @@
 # Emptied seeds can found a second cluster beside the first one's machines
 
+Superseded by [founding-is-an-act](founding-is-an-act.md) and [anchor](anchor.md). The tests that it names have gone.
+
 **Found by** a model testing clusters. The founder and all agents of `--join` were emptied, and started with the others. `ps` showed no runs.
 
 **Cause.** The founder asks `--join` and whoever has called it. If all of those are empty, it sees exactly what it saw at the first founding. A longer wait only
