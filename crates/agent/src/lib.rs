@@ -187,7 +187,7 @@ pub async fn run(
     let serve = move |service, link| server.clone().serve(service, link);
     let result = tokio::select! {
         result = link::serve_with_nodes(listener, &agent.config.credentials, switchboard, serve) => Ok(result?),
-        result = agent.take_part(&runs) => result,
+        result = Box::pin(agent.take_part(&runs)) => result,
         () = notice::serve(&agent, &runs, notice, leave) => Ok(()),
         never = runs.guard_disk() => never,
         never = python::expire_for_ever(&agent) => never,
