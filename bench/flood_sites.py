@@ -108,6 +108,7 @@ edges = "closed"
 [[boundary]]
 edge = "east"
 kind = "free"
+slope = 0.0002
 [[inflow]]
 line = [[15, {middle_m - 600}], [15, {middle_m + 600}]]
 m3_s = [[0, 100], [{2 * day_s}, 1500], [{3 * day_s}, 1400], [{7 * day_s}, 150]]

@@ -83,13 +83,13 @@ def coarse(site: Site) -> str:
 def river(site: Site) -> str:
     site.duration_s = 10800
     inflow = "[[inflow]]\nline = [[25, 500], [25, 1000]]\nm3_s = [[0, 20], [2400, 500], [7200, 20]]\n"
-    return site.valley(10, 0.002, 6) + "manning = 0.035\n" + EAST_IS_FREE + inflow
+    return site.valley(10, 0.002, 6) + "manning = 0.035\n" + EAST_IS_FREE + "slope = 0.002\n" + inflow
 
 
 def tide(site: Site) -> str:
     site.duration_s = 21600
     levels = [[time, round(2.5 + 1.5 * float(np.sin(time / 3000)), 4)] for time in range(0, 21601, 200)]
-    keys = 'manning = 0.025\ninitial_level_m = 2.5\nedges = "closed"\n'
+    keys = 'manning = 0.025\ninitial_level_m = 2.5\ninitial_fills = "all"\nedges = "closed"\n'
     return site.valley(30, 0.0008, 10, 0) + f'{keys}[[level]]\nedge = "east"\nlevel_m = {levels}\n'
 
 

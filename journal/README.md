@@ -122,6 +122,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-edges](flood-edges.md) | free edges, where rivers enter, the sides of seas, and holes of nodata |
 | [flood-mouths](flood-mouths.md) | a rule for a river's mouth, in place of a guess |
 | [stated-boundaries](stated-boundaries.md) | boundaries that the scenario states, in place of the last two pages' guesses; slopes, ratings and lines |
+| [stated-zeros-and-slopes](stated-zeros-and-slopes.md) | asking what a patch of zeros is, and for an outlet's slope, in place of guesses at shapes |
+| [joined-ground](joined-ground.md) | first levels behind dikes, thin walls that shut a sea out, and notches at a cross bank |
+| [surveyed-lines](surveyed-lines.md) | heights that mean "none", and lines that run past the terrain |
 | [channels-at-a-slant](channels-at-a-slant.md) | a narrow channel's outlet, and why the drag of its staircase walls stays |
 | [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
 | [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that braked it |

@@ -12,7 +12,7 @@ Of 500 random spurs that were breached, 94 flooded the polder, and none does now
 
 A sub-grid cell is as high as any bank in it, so the notch ran on along that other bank. It now ends where the pixels come down to its floor. Of 240 such breaches, 17 leaked and 4 do.
 In those the gap ends within 2.2 m of a cross bank that meets it at a slant. The way square to the levee then runs from one bank into the other with no dip between, and nothing shows where the first ends.
-That is still open: `test_known_issue_a_notch_at_a_slanting_cross_bank_cuts_through_that_too`.
+[A later rule](joined-ground.md) mends that.
 
 **A wrong turn.** At first the buried ends of any weir were spared. A model testing that had a gap pass 26 m³/s for 199, in a bank whose last 100 m were 0.4 m above the weir's crest
 (`test_a_gap_keeps_its_width_in_a_bank_that_is_partly_above_its_weir`).

@@ -1,5 +1,7 @@
 # Rough ground misled an outlet with no slope
 
+Superseded by [stated-zeros-and-slopes](stated-zeros-and-slopes.md).
+
 Found by a model that read the history. Below bumps of 1 m, an outlet took a slope of 0.0049 for 0.004, and its depth was 8 cm off.
 
 ## Cause
@@ -24,5 +26,3 @@ Bumps that line up by chance show a wrong slope with little scatter, so the scat
 **Asking every outlet on an uneven bed for its slope.** I refused any whose last 24 floors stray over 0.15 m from their line. That refuses both of the test's valleys, but also 34 of 45 fresh clips of three real terrains, where today's rule refuses 10. It was taken out.
 
 **A better estimate.** In NumPy I fitted the slope to every cell of 1,000 of the test's valleys, with the valley's true shape taken off, which is more than any rule can know. The normal depth was still over 2.5% off in 35% of them, and over 5.2% in one of twenty.
-
-**Test:** `test_known_issue_rough_ground_misleads_an_outlet_with_no_slope`.

@@ -1,5 +1,7 @@
 # Zeros round a clip, or in a missing tile, were a sea
 
+Superseded by [stated-zeros-and-slopes](stated-zeros-and-slopes.md).
+
 Found by a model testing the README's limits. Only 13 of 50 mm of rain stayed on a closed polder at 3 m.
 
 ## Cause

@@ -1,5 +1,7 @@
 # Undeclared zeros passed unseen, and a coast of cliffs was refused
 
+Superseded by [stated-zeros-and-slopes](stated-zeros-and-slopes.md).
+
 **Found by** a model testing the README's limits. A gap with a winding rim of 3 m was a sea, and so was one beyond the 4 million cells that were searched. Reading the code showed a third: zeros round a narrow valley.
 
 **Cause.** A step counted as high only from 5 m, whatever the size of a cell, and beaches did not count. The search was a sample. The count of rough faces was never raised.

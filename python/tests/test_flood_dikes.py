@@ -4,7 +4,7 @@ from itertools import product
 
 import numpy as np
 import pytest
-from floods import centres, is_refused, known_issue, on_array
+from floods import centres, is_refused, on_array
 
 SHIFTS = np.arange(0.05, 1, 0.2)
 east, north = centres(24, 30, 5)
@@ -77,7 +77,9 @@ def test_a_stretch_from_levee_to_levee_keeps_between_them(form):
             keys = {"boundary": [{**stretch, "kind": "free", "slope": 0.01}]}
         else:
             keys = {"level": [{**stretch, "level_m": 7}]}
-        change = abs(on_array(ground, 5, 10, initial_level_m=6, weir=weirs, **keys).maps["depth"] - 1)
+        change = abs(
+            on_array(ground, 5, 10, initial_level_m=6, initial_fills="all", weir=weirs, **keys).maps["depth"] - 1
+        )
         assert np.nanmax(change[is_land]) == 0 < np.nanmax(change), (shift, slant)
 
 
@@ -235,28 +237,35 @@ def test_a_breach_that_ends_short_of_a_cross_dike_floods_only_its_own_compartmen
         assert depths[0, -1] > 0.1
 
 
-def beyond_a_cross_bank(skew, apart_m, width_m):
-    """The greatest depth beyond a bank that leaves a levee some way south of its breach, in sub-grid cells of 4 m."""
+def beyond_a_cross_bank(skew, apart_m, width_m, pixels=4):
+    """The greatest depth beyond a bank that leaves a levee some way south of its breach, in cells of some pixels."""
     x, y = centres(96, 96, 1)
     north = (y - 48.3 - skew * (x - 40.3)) / np.hypot(1, skew)
     ground = 10 + 3.0 * ((abs(x - 40.3) < 2.5) | (x > 40.3) & (abs(north) < 2.5))
     breach = {"time_s": 10, "x": 40.3, "y": 50.8 + apart_m + width_m / 2, "width_m": width_m, "crest_m": 10}
     levee = {"line": [[40.3, 0], [40.3, 96]], "crest_m": 13.05, "breach": breach}
     sea = [{"edge": "west", "level_m": [[0, 10], [30, 11.3]]}]
-    depths = on_array(ground, 1, 100, 4, weir=[levee], level=sea).maps["max_depth"]
+    depths = on_array(ground, 1, 100, pixels, weir=[levee], level=sea).maps["max_depth"]
     if depths[2, 60] == 0:
         pytest.fail("the breach is shut")
     return depths[(x > 50) & (north < -9)].max()
 
 
-@pytest.mark.parametrize(("skew", "apart_m"), [(0, 1), (0.2, 1), (0.4, 1), (0.55, 3), (0.55, 5)])
+@pytest.mark.parametrize(("skew", "apart_m"), [(0, 1), (0.2, 1), (0.4, 1), (0.55, 3), (0.55, 5), (0.7, 3)])
 def test_a_notch_in_subgrid_cells_does_not_run_on_along_a_bank_that_passes_near(skew, apart_m):
     assert beyond_a_cross_bank(skew, apart_m, 9) == 0
 
 
-@known_issue
-def test_known_issue_a_notch_at_a_slanting_cross_bank_cuts_through_that_too():
-    assert beyond_a_cross_bank(0.7, 3, 9) == 0
+@pytest.mark.parametrize("pixels", [1, 2, 4])
+@pytest.mark.parametrize("skew", [-0.7, 0.55, 0.7, 1, 1.5])
+def test_a_notch_leaves_a_slanting_cross_bank_standing(skew, pixels):
+    for apart_m in 2, 3, 4.5, 6:
+        assert beyond_a_cross_bank(skew, apart_m + 2.5 * (np.hypot(1, skew) - 1), 9, pixels) == 0, apart_m
+
+
+@pytest.mark.parametrize("pixels", [1, 4])
+def test_a_breach_across_the_end_of_a_cross_bank_opens_both_its_sides(pixels):
+    assert beyond_a_cross_bank(0.3, -14, 24, pixels) > 0.1
 
 
 def test_a_gap_keeps_its_width_in_a_bank_that_is_partly_above_its_weir():

@@ -1,12 +1,11 @@
 """Terrains whose meaning is in doubt: undeclared zeros, arrays that may be upside down, and ground that changes."""
 
 import importlib
-from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
-from conftest import COMMAND, ROOT, open_bug
+from conftest import COMMAND, ROOT
 from floods import CLOSED, attempt, cells, centres, is_refused, known_issue, on_array, solve, write_grid
 from ledgerline.flood import Raster, run
 
@@ -37,16 +36,34 @@ def test_zeros_at_which_land_is_cut_off_are_refused_with_both_remedies(is_zero, 
         on_array(np.where(is_zero, settled, land), 2, 1)
 
 
-@pytest.mark.parametrize("land", [2.5 + ROUGH, 0.2 * (east - 16) + ROUGH])
-def test_a_coast_with_a_sea_of_zeros_is_ground(land):
-    on_array(np.where(WEST_OF_A_COAST, 0, land), 30, 1)
+@pytest.mark.parametrize("filler", [0, 255])
+@pytest.mark.parametrize("cell_m", [1, 30])
+@pytest.mark.parametrize("degrees", [0, 10, 45, 100, 230])
+def test_a_large_patch_is_in_doubt_whatever_its_shape(degrees, cell_m, filler):
+    turned = (east - 30 + 1j * (north - 30)) * np.exp(1j * np.radians(degrees))
+    x, y = turned.real, turned.imag
+    inland = x + 10 + 3 * np.sin(y / 6)
+    for is_filled, land in [
+        (inland < 0, 3),
+        (inland < 0, 0.2 * inland),
+        (abs(x - 9) < 1, 3),
+        (abs(turned - 12) < 5, 0.1 * x),
+        ((abs(x) > 5) | (abs(y) > 8), 4),
+    ]:
+        assert is_refused(f"cells of {filler}", filler + np.where(is_filled, 0, land + ROUGH), cell_m)
 
 
-def test_houses_a_levee_or_a_channel_may_have_a_floor_of_zeros():
-    houses = (abs(east % 20 - 11) < 5) & (abs(north % 20 - 11) < 5)
-    on_array(houses * (4 - 0.2 * abs(east % 20 - 11)), 1, 1)
-    on_array((abs(east - 30) < 3) * (3 - 0.005 * north), 1, 1)
-    on_array((abs(north - 30) > 10) * (2 + 0.002 * east), 1, 1)
+@pytest.mark.parametrize("filler", [0, 255])
+def test_scattered_cells_a_contour_and_a_level_floor_need_nothing(filler):
+    for ground in [
+        np.where(ROUGH < 0.001, 0, 3 + ROUGH),
+        np.round(0.03 * (east - 30) + 10 * ROUGH, 1),
+        np.round(0.4 * (east - 30) + 0.3 * (north - 30)),
+        0.1 * (east - 0.5),
+        0 * east,
+    ]:
+        assert (ground == 0).sum() > 32
+        on_array(filler + ground, 2, 1)
 
 
 @pytest.mark.parametrize("transform", [(1, 0, 0, 0, 1, 0), (-1, 0, 60, 0, -1, 60)])
@@ -65,53 +82,28 @@ def test_ground_may_not_change_under_water_that_the_maps_do_not_count():
     assert "the terrain has changed" in attempt("second", 20, keys + 'continue_from = "first"').stderr
 
 
-def test_a_coast_of_cliffs_and_a_beach_is_no_clip():
-    write_grid(60, 60, 30, lambda x, y: np.where(WEST_OF_A_COAST, 0, 0.02 * east + np.clip(north - 15, 0, 20) + ROUGH))
-    Path("dem.asc").write_text(Path("dem.asc").read_text().replace("NODATA_value -9999\n", ""))
-    assert "cells of 0" not in attempt("out", 1, CLOSED + "rain_mm_h = 1").stderr
-
-
-@pytest.mark.parametrize("cell_m", [1, 10])
-def test_a_low_winding_rim_that_is_steeper_than_a_shore_is_in_doubt(cell_m):
-    assert is_refused("cells of 0", np.where(WEST_OF_A_COAST, 0, 3 + ROUGH), cell_m)
-
-
-@open_bug
-def test_known_issue_a_gap_of_zeros_with_a_low_winding_rim_is_a_sea():
-    assert is_refused("cells of 0", np.where(east < 20, 0, 3 + ROUGH), 30)
-    assert is_refused("cells of 0", np.where(WEST_OF_A_COAST, 0, 3 + ROUGH), 30), "known issue"
-
-
-def test_zeros_round_a_narrow_valley_are_in_doubt():
-    assert is_refused("cells of 0", np.where(abs(north - 30 + 9 * np.sin(east / 6)) > 6, 0, 3 + ROUGH), 30)
-
-
 def write_without_nodata(ground):
     corner = rasterio.Affine(2, 0, 0, 0, -2, 2 * len(ground))
     with rasterio.open("dem.tif", "w", "GTiff", *ground.shape, 1, None, corner, "float32", compress="zstd") as file:
         file.write(ground, 1)
 
 
-@pytest.mark.parametrize("land_m", [20, 200])
-def test_a_key_settles_what_zeros_are(land_m):
-    write_without_nodata(np.where(BEYOND_A_CIRCLE, 0, land_m + ROUGH))
-    keys = 'edges = "closed"\ninitial_level_m = 1\nterrain = '
-    assert '{ file = "dem.tif", zeros = "?" }' in attempt("out", 1, keys + '"dem.tif"').stderr
-    for zeros, depth in ("ground", 1), ("nodata", -9999):
-        assert cells(solve("out", 1, keys + f'{{ file = "dem.tif", zeros = "{zeros}" }}') / "depth.tif")[0, 0] == depth
+@pytest.mark.parametrize(("filler", "land_m"), [(0, 0.3), (0, 20), (0, 200), (255, 20), (255, 254)])
+def test_both_printed_lines_settle_what_a_patch_is(filler, land_m):
+    write_without_nodata(np.where(BEYOND_A_CIRCLE, filler, land_m + ROUGH))
+    keys = f'edges = "closed"\ninitial_level_m = {filler + 1}\n'
+    lines = attempt("out", 1, keys + 'terrain = "dem.tif"').stderr.split("\n\n")[1].splitlines()
+    assert [cells(solve("out", 0.01, keys + line) / "depth.tif")[0, 0] for line in lines] == [1, -9999]
+
+
+def test_an_array_takes_that_key_too():
+    terrain = {"file": Raster(np.where(WEST_OF_A_COAST, 0, 3 + ROUGH), 30), "zeros": "ground"}
+    assert run({"terrain": terrain, "edges": "closed", "duration_s": 1, "initial_level_m": 1}).maps["depth"][0, 0] == 1
 
 
 def test_that_key_says_nothing_of_255():
     write_without_nodata(np.where(BEYOND_A_CIRCLE, 255, 20 + ROUGH))
     assert "cells of 255" in attempt("out", 1, 'terrain = { file = "dem.tif", zeros = "ground" }').stderr
-
-
-@pytest.mark.parametrize("degrees", [10, 30, 45])
-def test_a_house_or_a_levee_on_a_floor_of_zeros_may_be_turned(degrees):
-    turned = (east - 30 + 1j * (north - 30)) * np.exp(1j * np.radians(degrees))
-    x, y = turned.real, turned.imag
-    on_array(((abs(x) < 5) & (abs(y) < 8)) * (4 - 0.2 * abs(x)), 1, 1)
-    on_array((abs(x) < 3) * (3 - 0.005 * y), 1, 1)
 
 
 @pytest.mark.parametrize("side", [3000, 4200])
@@ -124,13 +116,19 @@ def test_a_missing_tile_is_found_anywhere_in_a_large_terrain(side):
         assert done.returncode == 2 and "cells of 0" in done.stderr
 
 
-def below_bumps(seed, height_m, cols, **slope):
-    """The depths in a valley whose slope is 0.004, if it is clipped to some columns."""
+def below_bumps(seed, height_m, cols, turns=0, fall_m=0, is_named=True, **slope):
+    """The depths in a valley whose slope is 0.004, if it is clipped to some columns and then turned."""
     x, y = centres(20, 90, 10)
     bumps = np.kron(2 * np.random.default_rng(seed).random((10, 15)) - 1, np.ones((2, 6)))
     valley = 20 - 0.004 * x + 0.05 * abs(y - 100) + (x < 560) * height_m * bumps
-    inflow, outlet = {"line": [[5, 60], [5, 140]], "m3_s": 100}, {"edge": "east", "kind": "free", **slope}
-    return on_array(valley[:, :cols], 10, 1800, inflow=[inflow], boundary=[outlet]).maps["depth"][:, :60]
+    valley = np.rot90((valley + fall_m * (x < 10))[:, :cols], turns)
+    ends = [[(5, y), (200 - y, 5), (10 * cols - 5, y), (y, 10 * cols - 5)][turns] for y in (60, 140)]
+    sides = np.roll(["east", "north", "west", "south"], -turns)
+    tables = [{"edge": sides[0], "kind": "free", **slope}] * is_named + [
+        {"edge": it, "kind": "closed"} for it in sides[1:]
+    ]
+    flood = on_array(valley, 10, 1800, inflow=[{"line": ends, "m3_s": 100}], edges="free", boundary=tables)
+    return np.rot90(flood.maps["depth"], -turns)[:, :60]
 
 
 def test_an_outlet_on_rough_ground_is_right_with_a_stated_slope():
@@ -142,10 +140,32 @@ def test_an_outlet_below_small_bumps_needs_no_slope():
         assert abs(below_bumps(seed, 0.1, 60) - below_bumps(seed, 0.1, 90, slope=0.004)).max() < 0.03, seed
 
 
+@pytest.mark.parametrize("height_m", [0.15, 0.3, 1])
+def test_an_outlet_on_rough_ground_is_asked_for_its_slope_or_is_right(height_m):
+    for seed in [9, 28, *range(8)]:
+        try:
+            depths = below_bumps(seed, height_m, 60, seed % 4, is_named=seed % 3 > 0)
+        except ValueError as refusal:
+            assert "That slope sets the depth there" in str(refusal)
+        else:
+            assert abs(depths - below_bumps(seed, height_m, 60, seed % 4, slope=0.004)).max() < 0.03, seed
+
+
+@pytest.mark.parametrize("outlet", ['[[boundary]]\nedge = "east"\nkind = "free"\n', ""])
+def test_the_printed_slope_lets_a_rough_river_out(outlet):
+    write_grid(20, 60, 10, lambda x, y: 20 - 0.004 * x + 0.05 * abs(y - 100) + 0.4 * np.sin(x / 13))
+    keys = 'terrain = "dem.asc"\nedges = "free"\ninflow = [{ line = [[5, 60], [5, 140]], m3_s = 100 }]\n'
+    keys += '[[boundary]]\nedge = "west"\nkind = "closed"\n' + outlet
+    lines = attempt("out", 1, keys).stderr.split("\n\n")[1]
+    found, stated = (
+        cells(solve("out", 1800, keys + it) / "depth.tif") for it in (lines, lines.split("slope")[0] + "slope = 0.004")
+    )
+    assert found[10, -1] > 1 and abs(found - stated).max() < 0.05
+
+
 @known_issue
-@pytest.mark.parametrize("seed", [9, 28])
-def test_known_issue_rough_ground_misleads_an_outlet_with_no_slope(seed):
-    assert abs(below_bumps(seed, 1, 60) - below_bumps(seed, 1, 60, slope=0.004)).max() < 0.03
+def test_known_issue_rough_ground_misleads_the_outlet_of_a_river_that_falls_far():
+    assert abs(below_bumps(9, 1, 60, fall_m=25) - below_bumps(9, 1, 60, fall_m=25, slope=0.004)).max() < 0.03
 
 
 @pytest.mark.parametrize("seed", [18, 39])

@@ -5,7 +5,6 @@ import tomllib
 
 import numpy as np
 import pytest
-from conftest import open_bug
 from floods import CLOSED, attempt, cells, is_refused, mended, on_array, solve, write_grid
 
 
@@ -133,26 +132,41 @@ def test_one_refusal_names_every_bay_and_one_that_joins_another_only_at_the_peak
     assert (under_a_tide(ground, 0, lines=lines)[[40, 52], 40] > 0.9).all()
 
 
-@open_bug
-def test_known_issue_the_printed_lines_of_two_bays_on_a_narrow_inlet_overlap():
+def printed_bays(ground, turns):
+    with pytest.raises(ValueError, match="which other land hides") as refused:
+        under_a_tide(ground, turns)
+    return [tomllib.loads(line)["line"] for line in str(refused.value).split("\n\n")[1].splitlines()]
+
+
+@pytest.mark.parametrize("turns", range(4))
+@pytest.mark.parametrize(("row", "width"), [(29, 1), (29, 2), (26, 3)])
+def test_the_printed_lines_of_two_bays_on_a_narrow_inlet_each_take_their_own(row, width, turns):
     ground = np.full((60, 60), 5.0)
     ground[18:42, 24:34] = 1
-    ground[:, :24] = ground[29:31, 24:38] = np.nan
+    ground[:, :24] = ground[row : row + width, 24:38] = np.nan
     ground[10:, 10:16] = 5
-    with pytest.raises(ValueError, match="which other land hides") as refused:
-        under_a_tide(ground, 0)
-    lines = [tomllib.loads(line) for line in str(refused.value).split("\n\n")[1].splitlines()]
-    levels = [{"level_m": 2, **place} for place in [{"edge": "west"}, *lines]]
-    assert not is_refused("overlaps", ground, 5, level=levels), "known issue"
+    one, other = printed_bays(ground, turns)
+    assert (under_a_tide(ground, turns, lines=[one, other])[[20, 40], 30] > 0.9).all()
+    depths = under_a_tide(ground, turns, lines=[one], boundary=[{"line": other, "kind": "closed"}])[[20, 40], 30]
+    assert depths.min() == 0 and depths.max() > 0.9
 
 
-@open_bug
-def test_known_issue_a_hidden_bay_whose_shore_faces_away_from_the_edge_stays_dry():
+def test_a_line_that_is_given_twice_overlaps():
+    line, beside = ([[x, 0], [x, 300]] for x in (150, 155))
+    for other in line, beside:
+        assert is_refused(
+            "overlaps", coast_with_two_bays(), 5, level=[{"line": it, "level_m": 2} for it in (line, other)]
+        )
+
+
+@pytest.mark.parametrize("turns", range(4))
+@pytest.mark.parametrize("is_mirrored", [False, True])
+def test_a_hidden_bay_whose_shore_faces_away_from_the_edge_has_to_be_named(is_mirrored, turns):
     ground = np.full((60, 60), 5.0)
     ground[20:40, 15:30] = 1
     ground[:, :10] = ground[3:9, 10:38] = ground[9:46, 30:38] = np.nan
-    tide = [{"edge": "west", "level_m": 2}]
-    assert is_refused("hides", ground, 5, level=tide) or under_a_tide(ground, 0)[30, 25] > 0.9, "known issue"
+    ground = ground[::-1] if is_mirrored else ground
+    assert under_a_tide(ground, turns, lines=printed_bays(ground, turns))[30, 25] > 0.9
 
 
 def notched_dike():

@@ -137,12 +137,32 @@ def test_a_real_dam_on_an_inflows_way_is_no_fault_of_the_cells():
     on_array(ground, 1, 1, 8, **river(16, 32, 5, 0.01))
 
 
+def raised_channel(lean, middle, width):
+    """A channel between thin walls, which leaves a sea in the west and is above the land behind them."""
+    x, y = centres(96, 96, 1)
+    outside = abs(y - middle - lean * x) / np.hypot(1, lean) - width / 2
+    return np.select([x < 8, outside < 0, (outside < 1.5) | (x < 10)], [10, 10, 14], 9.5), outside < 0
+
+
+@pytest.mark.parametrize(("lean", "middle"), [(0, 44), (0, 47), (0.14, 14), (-0.3, 70), (0.6, 20)])
+@pytest.mark.parametrize("width", [4, 12, 24])
+def test_a_level_fills_a_channel_between_thin_walls_or_asks_for_smaller_cells(lean, middle, width):
+    ground, inside = raised_channel(lean, middle, width)
+    for pixels in 8, 4, 2, 1:
+        try:
+            flood = on_array(ground, 1, 100, pixels, level=[{"edge": "west", "level_m": 11}])
+        except ValueError as refusal:
+            assert "smaller `cell_m`" in str(refusal) and width < 3 * pixels
+        else:
+            assert (flood.maps["max_depth"][:, -16:][inside[:, -16:]] > 0).mean() > 0.5, pixels
+            break
+
+
 @known_issue
-def test_known_issue_a_level_fills_no_channel_between_thin_walls_that_has_no_cell_of_its_own():
-    outside = abs(north - 14 - 0.14 * east) - 6
-    ground = np.select([east < 8, outside < 0, (outside < 1.2) | (east < 10)], [10, 10, 14], 9.5)
-    sea = [{"edge": "west", "level_m": 11}]
-    fine, coarse = (on_array(ground, 1, 300, it, level=sea).maps["max_depth"][outside < 0] for it in (1, 8))
+def test_known_issue_first_water_runs_down_no_channel_between_thin_walls_that_has_no_cell_of_its_own():
+    ground, inside = raised_channel(0.14, 14, 12)
+    lake = ll.flood.Raster(3.0 * (ground == 10) * (np.arange(96) < 8), 1)
+    fine, coarse = (on_array(ground, 1, 100, it, initial_depth=lake).maps["max_depth"][inside] for it in (1, 8))
     assert (coarse > 0).mean() == pytest.approx((fine > 0).mean(), rel=0.1)
 
 

@@ -206,6 +206,7 @@ impl Model {
         let resumed = scenario.continue_from.as_ref().map(open).transpose()?;
         if let Some((state, resumed)) = scenario.continue_from.as_ref().zip(resumed.as_ref()) {
             scenario.initial = state::first_water::inherited(state, resumed, &scenario)?;
+            scenario.initial_fills = state.initial_fills();
         }
         scenario.maxima_from_s = resumed.as_ref().map(|resumed| resumed.maxima_from_s).or(scenario.maxima_from_s);
         let fingerprint = resumed.as_ref().map_or(fingerprint, |resumed| resumed.fingerprint.fold(fingerprint));

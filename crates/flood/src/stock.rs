@@ -11,14 +11,17 @@ use crate::tally::{Sum, TICK_S, Tally};
 use crate::{GRAVITY, Model};
 
 /// Fills a water tile of zeros, halo included, with the first water.
-pub fn pour(Model { scenario, resumed, .. }: &Model, block: &Block, water: &mut [f32]) -> Result<()> {
+pub fn pour(Model { scenario, resumed, edges, .. }: &Model, block: &Block, water: &mut [f32]) -> Result<()> {
     if let Some(resumed) = resumed {
         return resumed.pour(scenario, block, water);
     }
     let depths = match (&scenario.initial, scenario.first_depths()) {
         // The level is taken above the bed as the solver rounds it, so that a lake starts flat.
         (Initial::Level(level), _) => {
-            ground::heights(scenario, block)?.iter().map(|&bed| level - f64::from(bed as f32)).collect()
+            let mut depths =
+                Vec::from_iter(ground::heights(scenario, block)?.iter().map(|&bed| level - f64::from(bed as f32)));
+            edges.left_dry.spans(ground::window(block)).for_each(|span| depths[span].fill(0.0));
+            depths
         }
         (_, None) => return Ok(()),
         (_, Some(raster)) => {

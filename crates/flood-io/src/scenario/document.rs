@@ -13,7 +13,7 @@ use toml::{Spanned, Value};
 use super::culverts::CulvertKeys;
 use super::edges::{BoundaryKeys, LevelKeys};
 use super::structures::{BridgeKeys, PumpKeys};
-use super::{Edges, Settings};
+use super::{Edges, Fills, Settings};
 use crate::{Error, Result, text};
 
 pub(super) type Number = Spanned<f64>;
@@ -35,6 +35,7 @@ pub(super) struct Keys {
     pub rain_mm_h: Option<Spanned<Value>>,
     pub infiltration_mm_h: Option<Spanned<Value>>,
     pub initial_level_m: Option<Number>,
+    pub initial_fills: Option<Spanned<Fills>>,
     pub initial_depth: Option<Spanned<Value>>,
     pub continue_from: Option<Spanned<String>>,
     #[serde(default)]

@@ -270,7 +270,7 @@ fn read_rating(inputs: &mut Inputs, rating: &Spanned<Value>) -> Result<Vec<[f64;
 }
 
 /// A line's points, wherever they are.
-fn pairs(document: &Document, what: &str, line: &Line) -> Result<Vec<[f64; 2]>> {
+pub(super) fn pairs(document: &Document, what: &str, line: &Line) -> Result<Vec<[f64; 2]>> {
     let points: Vec<Vec<f64>> = line.get_ref().clone().try_into().map_err(|_| {
         document
             .error(line, format_args!("{what} needs a `line` of points, such as [[5, 20], [5, 100]], or a file's path"))

@@ -1,48 +1,70 @@
-//! Whether a terrain that declares no gaps fills them with 0 or 255. Its parts are tallied apart, and judged together.
+//! Whether a terrain that declares no gaps may fill them with 0 or 255. No shape tells a gap from a sea, so the scenario has
+//! to say. The terrain's parts are tallied apart, and judged together.
 
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
+use serde::Deserialize;
 
-use super::zeros::{NO_SHORE_M, Rim};
 use crate::raster::{Source, Survey};
-use crate::{Cell, Error, Raster, Result, Window};
+use crate::{Error, Raster, Result, Window};
 
-/// What some of a terrain's cells show.
+/// Ground that is within this of a filler's height passes through it, as a slope in whole metres does.
+const NEAR_M: f64 = 1.0;
+/// So many cells of patches are more than chance or rounding gives.
+const LARGE: usize = 32;
+
+/// A stored number that programs write where they have no height.
+pub(super) struct Filler {
+    pub stored: f64,
+    /// The terrain's key that says what it is.
+    pub key: &'static str,
+    /// Even one cell of it is in doubt if no other height of the terrain comes within this.
+    apart_m: f64,
+}
+
+pub(super) const FILLERS: [Filler; 2] =
+    [Filler { stored: 0.0, key: "zeros", apart_m: 5.0 }, Filler { stored: 255.0, key: "cells_of_255", apart_m: 50.0 }];
+
+/// What a scenario says that a filler is.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Meaning {
+    Ground,
+    Nodata,
+}
+
+/// That of each of the [`FILLERS`], if it says.
+pub(super) type Meanings = [Option<Meaning>; 2];
+
+/// The place among the [`FILLERS`] of a stored number, which a scale may have left with rounding.
+pub(super) fn place_of(stored: f64) -> Option<usize> {
+    FILLERS.iter().position(|filler| stored == filler.stored || (stored - filler.stored).abs() < 4e-9 * filler.stored)
+}
+
+/// What some of a terrain's cells show of one filler.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Tally {
-    zeros: usize,
-    of_255: usize,
-    others: usize,
-    /// The two lowest heights of those others, and their greatest stored number.
-    lowest_m: [f64; 2],
-    most: f64,
-    rim: Rim,
+    cells: usize,
+    /// Those that touch two more, and no ground that is near their height.
+    in_patches: usize,
+    /// How near any other height comes.
+    nearest_m: f64,
 }
 
 impl Tally {
-    fn new() -> Tally {
-        Tally { lowest_m: [f64::INFINITY; 2], ..Tally::zeroed() }
+    const NONE: Tally = Tally { cells: 0, in_patches: 0, nearest_m: f64::INFINITY };
+
+    fn add(&mut self, other: Tally) {
+        self.cells += other.cells;
+        self.in_patches += other.in_patches;
+        self.nearest_m = self.nearest_m.min(other.nearest_m);
     }
 
-    fn lower_to(&mut self, height_m: f64) {
-        let [least, next] = self.lowest_m;
-        if height_m < next && height_m != least {
-            self.lowest_m = [least.min(height_m), least.max(height_m)];
-        }
-    }
-
-    fn with(mut self, other: Tally) -> Tally {
-        other.lowest_m.into_iter().for_each(|height_m| self.lower_to(height_m));
-        Tally {
-            zeros: self.zeros + other.zeros,
-            of_255: self.of_255 + other.of_255,
-            others: self.others + other.others,
-            most: self.most.max(other.most),
-            rim: self.rim.with(other.rim),
-            ..self
-        }
+    /// A terrain that has nothing else is a level floor.
+    fn is_in_doubt(&self, filler: &Filler) -> bool {
+        self.cells > 0 && self.nearest_m.is_finite() && (self.in_patches >= LARGE || self.nearest_m > filler.apart_m)
     }
 }
 
@@ -53,72 +75,47 @@ pub(super) struct Undeclared {
     pub source: Source,
     /// What made it so.
     pub to_m: f64,
-    /// The scenario says what they are.
-    pub are_zeros_known: bool,
+    pub meanings: Meanings,
 }
 
 impl Undeclared {
-    /// `refuse` is given the filler.
-    pub fn survey(self, refuse: impl Fn(f64) -> Error + Send + Sync + 'static) -> Survey {
-        let this = Arc::new(self);
-        let own = Arc::clone(&this);
+    /// `refuse` is given the filler that is in doubt, and the count of its cells.
+    pub fn survey(self, refuse: impl Fn(&Filler, usize) -> Error + Send + Sync + 'static) -> Survey {
+        let meanings = self.meanings;
         let judge = move |tallies: &[u8]| {
-            let tallies = tallies.chunks(size_of::<Tally>()).map(bytemuck::pod_read_unaligned);
-            this.filler(tallies.fold(Tally::new(), Tally::with))?.map_or(Ok(()), |filler| Err(refuse(filler)))
+            let mut sums = [Tally::NONE; 2];
+            for (at, tally) in tallies.chunks(size_of::<Tally>()).enumerate() {
+                sums[at % FILLERS.len()].add(bytemuck::pod_read_unaligned(tally));
+            }
+            let doubt = (0..FILLERS.len()).find(|&at| meanings[at].is_none() && sums[at].is_in_doubt(&FILLERS[at]));
+            doubt.map_or(Ok(()), |at| Err(refuse(&FILLERS[at], sums[at].cells)))
         };
-        let tally = move |pieces: &[Window]| Ok(bytemuck::bytes_of(&own.tally(pieces)?).to_vec());
-        Survey { bytes: size_of::<Tally>(), tally: Arc::new(tally), judge: Arc::new(judge) }
+        let tally = move |pieces: &[Window]| Ok(bytemuck::bytes_of(&self.tally(pieces)?).to_vec());
+        Survey { bytes: size_of::<[Tally; 2]>(), tally: Arc::new(tally), judge: Arc::new(judge) }
     }
 
-    fn stored(&self, height_m: f64) -> f64 {
-        self.source.stored(height_m / self.to_m)
-    }
-
-    fn tally(&self, pieces: &[Window]) -> Result<Tally> {
-        let mut tally = Tally::new();
+    fn tally(&self, pieces: &[Window]) -> Result<[Tally; 2]> {
+        let (notes, mut tallies) = (&self.source.notes, [Tally::NONE; 2]);
+        let fillers_m =
+            FILLERS.map(|it| (it.stored * notes.scale.unwrap_or(1.0) + notes.offset.unwrap_or(0.0)) * self.to_m);
+        let filler_of = |height_m: f64| place_of(self.source.stored(height_m / self.to_m));
         for &piece in pieces {
-            let window = piece.grown(2);
-            let heights = self.terrain.read(window)?;
-            for at in window.spans(piece, window.cols).flatten().filter(|&at| !heights[at].is_nan()) {
-                let stored = self.stored(heights[at]);
-                if stored == 0.0 {
-                    tally.zeros += 1;
-                    tally.rim.add_around(at, &heights, window.cols, self.terrain.grid().cell_m());
-                } else if self.source.may_be_a_gap_of_255(stored) {
-                    tally.of_255 += 1;
-                } else {
-                    (tally.others, tally.most) = (tally.others + 1, tally.most.max(stored));
-                    tally.lower_to(heights[at]);
+            let window = piece.grown(1);
+            let (heights, cols) = (self.terrain.read(window)?, window.cols);
+            for at in window.spans(piece, cols).flatten() {
+                let own = filler_of(heights[at]);
+                for (filler, tally) in tallies.iter_mut().enumerate().filter(|(filler, _)| own != Some(*filler)) {
+                    tally.nearest_m = tally.nearest_m.min((heights[at] - fillers_m[filler]).abs());
                 }
+                let Some(filler) = own else { continue };
+                let around =
+                    [1, cols - 1, cols, cols + 1].into_iter().flat_map(|by| [heights[at - by], heights[at + by]]);
+                let alike = around.clone().filter(|&height_m| filler_of(height_m) == own).count();
+                let near = around.filter(|height_m| (height_m - heights[at]).abs() <= NEAR_M).count();
+                tallies[filler].cells += 1;
+                tallies[filler].in_patches += usize::from(alike >= 2 && near == alike);
             }
         }
-        Ok(tally)
-    }
-
-    /// The stored number that seems to fill gaps: no other height comes near it, or the land is cut off at it.
-    fn filler(
-        &self,
-        Tally { zeros, of_255, others, lowest_m: [least, next], most, rim }: Tally,
-    ) -> Result<Option<f64>> {
-        if others == 0 {
-            return Ok(None);
-        }
-        // A test bed may be a level floor with a few blocks or walls on it, or a slope in steps.
-        let grid = self.terrain.grid();
-        let corners = [0, grid.rows - 1].map(|row| [0, grid.cols - 1].map(|col| self.terrain.at(Cell { row, col })));
-        let corners = corners.into_iter().flatten().collect::<Result<Vec<f64>>>()?;
-        let blank = corners.into_iter().filter(|&height| height.is_nan() || self.stored(height) == 0.0).count();
-        let (is_a_collar, is_large) = (blank == 4, 2 * others >= zeros);
-        let stands_apart =
-            least >= NO_SHORE_M && if next.is_finite() { least > 3.0 * (next - least) } else { is_a_collar };
-        let one_large_piece = is_large && rim.faces <= 2 * (grid.rows + grid.cols);
-        // A clip may reach into one corner.
-        let is_cut_off =
-            rim.is_a_cut(blank >= 3, one_large_piece) || is_a_collar && one_large_piece && rim.is_a_curved_step();
-        let has_zeros = zeros > 0
-            && !self.are_zeros_known
-            && self.source.stored(0.0) == 0.0
-            && (is_large && stands_apart || is_cut_off);
-        Ok(has_zeros.then_some(0.0).or((of_255 > 0 && most < 200.0).then_some(255.0)))
+        Ok(tallies)
     }
 }

@@ -18,7 +18,7 @@ use ledgerline_chunks::Extracts;
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
 
-pub(super) use self::rasters::{Pixels, Zeros, names_files};
+pub(super) use self::rasters::{Pixels, names_files};
 use super::Requirement;
 use super::document::Document;
 use crate::datums::VerticalDatum;

@@ -8,7 +8,7 @@ use toml::Spanned;
 use super::document::beside;
 use super::inputs::Inputs;
 use crate::table::Start;
-use crate::{Error, Initial, Raster, Result, Scenario, files, text};
+use crate::{Error, Fills, Initial, Raster, Result, Scenario, files, text};
 
 /// Version 1 has no `start`, and version 2 no `initial`. Up to version 3, coarse rain was hashed on the terrain's grid.
 const VERSION: u32 = 4;
@@ -25,6 +25,9 @@ struct Index {
     start: Option<String>,
     /// The water that the first run of all began with.
     initial: Option<FirstWater>,
+    /// The ground that it filled, if that run said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    initial_fills: Option<Fills>,
     /// Whether its terrain was sub-grid.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     subgrid: bool,
@@ -87,6 +90,7 @@ impl KeptState {
             time_s: scenario.duration_s,
             start,
             initial,
+            initial_fills: scenario.initial_fills,
             subgrid: scenario.subgrid.is_some(),
             files,
         });
@@ -126,6 +130,11 @@ impl KeptState {
             FirstWater::Depth => self.map(Self::INITIAL_DEPTH, terrain).map(Initial::Depth),
         };
         self.index.initial.map(initial).transpose()
+    }
+
+    /// The ground that it filled, if that run said.
+    pub fn initial_fills(&self) -> Option<Fills> {
+        self.index.initial_fills
     }
 
     /// Whether it has a file.

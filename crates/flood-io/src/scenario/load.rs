@@ -8,7 +8,7 @@ use toml::de::DeTable;
 
 use super::document::{Document, Headings, Keys, Number};
 use super::inputs::{Inputs, Shared};
-use super::{Gauge, Inflow, Initial, Scenario, Settings, Soil, SoilLaw, edges};
+use super::{Fills, Gauge, Inflow, Initial, Scenario, Settings, Soil, SoilLaw, edges};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Result};
 
@@ -111,6 +111,13 @@ impl Scenario {
                 return Err(document.error(depth, "give `initial_level_m` or `initial_depth`, not both"));
             }
         };
+        if let Some(fills) = keys.initial_fills.as_ref().filter(|_| self.continue_from.is_none()) {
+            if level.is_none() || *fills.get_ref() == Fills::Joined && keys.level.is_empty() {
+                let rule = "`initial_fills` goes only with `initial_level_m`, and \"joined\" needs a [[level]] to be joined to";
+                return Err(document.error(fills, rule));
+            }
+            self.initial_fills = Some(*fills.get_ref());
+        }
         Ok(())
     }
 

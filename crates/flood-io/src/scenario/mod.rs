@@ -15,13 +15,13 @@ mod matrix;
 mod members;
 mod mouths;
 mod polygons;
+mod pools;
 mod results;
 mod sides;
 mod structures;
 mod subgrid;
 mod suspects;
 mod terrain;
-mod zeros;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -33,6 +33,7 @@ use ledgerline_chunks::Extracts;
 pub use lines::{Breach, Face, Opening, Section, Share, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
+pub use pools::{Depths, Region};
 pub use results::{MapKind, Snapshot};
 pub use structures::{Bridge, Pump};
 pub use subgrid::{Pixels, Subgrid};
@@ -72,6 +73,8 @@ pub struct Scenario {
     pub soil: Option<Soil>,
     /// The water that is there at time 0.
     pub initial: Initial,
+    /// Which ground a first level fills, if the scenario says.
+    pub initial_fills: Option<Fills>,
     /// The state to go on from, in place of that water.
     pub continue_from: Option<KeptState>,
     /// The refusal of a breach that only release 0.6.0 would cut. It holds unless that state has the same weirs.
@@ -199,6 +202,16 @@ pub enum Initial {
     Depth(Raster),
 }
 
+/// The ground under a first level that it fills.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fills {
+    /// All of it.
+    All,
+    /// What water can get to from a `[[level]]`.
+    Joined,
+}
+
 /// Water that enters at a point, or along a line.
 #[derive(Debug, Clone)]
 pub struct Inflow {
@@ -272,6 +285,7 @@ impl Scenario {
             infiltration_m_s: 0.0,
             soil: None,
             initial: Initial::Dry,
+            initial_fills: None,
             continue_from: None,
             unless_already_cut: None,
             keep_state: false,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use toml::{Spanned, Value};
 
 use super::document::BasinKeys;
-use super::fillers::Undeclared;
-use super::inputs::{Inputs, Zeros, names_files, with, with_unit};
+use super::fillers::{self, FILLERS, Filler, Meaning, Meanings, Undeclared};
+use super::inputs::{Inputs, names_files, with, with_unit};
 use super::{Requirement, Subgrid};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Check, Distortion, Measure, Remedy, Source, parts_of};
@@ -52,7 +52,7 @@ impl Inputs<'_> {
         self.ground = Some(source.clone());
         self.datum = source.crs.vertical.datum;
         let (datum, unit_m) = (self.datum, raster.grid().unit_m);
-        let (windows, zeros, with_zeros) = (pixels.windows(), keys.zeros, with(value.get_ref(), r#"zeros = "?""#));
+        let (windows, meanings) = (pixels.windows(), [keys.zeros, keys.cells_of_255]);
         let in_metres = Arc::new(move |raster: Raster, source: &Source| {
             let Some(to_m) = stated.to_m(source).ok().filter(|own| Measure::agree(*own, to_m)) else {
                 return Err(source.unlike_the_first_tile("terrain"));
@@ -64,7 +64,7 @@ impl Inputs<'_> {
                 )));
             }
             let (cell_m, source) = (raster.grid().cell_width * unit_m, source.clone());
-            let heights = Heights { to_m, cell_m, source, zeros, with_zeros: with_zeros.clone() };
+            let heights = Heights { to_m, cell_m, source, meanings, written: stated.written.clone() };
             Ok(raster.then(move |window, values| heights.convert(window, values)))
         });
         let own = Arc::clone(&in_metres);
@@ -76,14 +76,9 @@ impl Inputs<'_> {
         let survey = (!self.all_declare_gaps(&keys.files, &pixels)?).then(|| {
             let mut source = source.clone();
             source.declares_gaps = false;
-            let (own, keys) = (source.clone(), with(value.get_ref(), r#"zeros = "?""#));
-            Undeclared { terrain: surveyed, source, to_m, are_zeros_known: zeros.is_some() }.survey(move |filler| {
-                in_doubt(
-                    &own,
-                    format!("it has cells of {filler}, to which its other heights do not lead"),
-                    filler,
-                    &keys,
-                )
+            let (own, written) = (source.clone(), value.get_ref().clone());
+            Undeclared { terrain: surveyed, source, to_m, meanings }.survey(move |filler, cells| {
+                in_doubt(&own, format_args!("it has cells of {}, {cells} in all", filler.stored), filler, &written)
             })
         });
         self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
@@ -224,16 +219,21 @@ fn clear_of_fillers(heights: Raster, source: &Source, to_m: f64) -> Raster {
     }
     let source = source.clone();
     heights.then(move |_, heights| {
-        let is_like_one = |height_m: &&mut f64| [0.0, 255.0].contains(&source.stored(**height_m / to_m));
+        let is_like_one = |height_m: &&mut f64| fillers::place_of(source.stored(**height_m / to_m)).is_some();
         heights.iter_mut().filter(is_like_one).for_each(|height_m| *height_m += 1e-3);
         Ok(())
     })
 }
 
-/// Refuses a stored number that may fill gaps, or be a height.
-fn in_doubt(source: &Source, what: String, stored: f64, with_zeros: &str) -> Error {
-    let key = format!(r#" (terrain = {with_zeros} settles that, with "ground" or "nodata")"#);
-    source.blank_or_keep(if stored == 0.0 { what + &key } else { what }, stored, "ground or sea")
+/// Refuses a stored number that may fill gaps, or be a height, in a terrain that is `written` so.
+fn in_doubt(source: &Source, what: impl Display, filler: &Filler, written: &Value) -> Error {
+    let [ground, nodata] = ["ground", "nodata"].map(|it| with(written, &format!(r#"{} = "{it}""#, filler.key)));
+    let what = format_args!(
+        "{what}, which may be ground or sea, or may fill gaps. Say which, with one of these lines:\n\nterrain = {ground}\n\
+         terrain = {nodata}\n\nOr mend the data, since {} may mark a gap",
+        filler.stored
+    );
+    source.blank_or_keep(what, filler.stored, "ground or sea")
 }
 
 fn is_doubtful(source: &Source, stored: f64, height_m: f64) -> bool {
@@ -253,17 +253,19 @@ struct Heights {
     source: Source,
     to_m: f64,
     cell_m: f64,
-    zeros: Option<Zeros>,
-    /// How the scenario would give that.
-    with_zeros: String,
+    meanings: Meanings,
+    /// How the scenario names the terrain.
+    written: Value,
 }
 
 impl Heights {
     /// A marker that was taken for a height would be a pit that swallows the flood. One that can't be a height is
     /// nodata, declared or not. One that could be is refused if the ground beside it is far off.
     fn convert(&self, window: Window, values: &mut [f64]) -> Result<()> {
-        if self.zeros == Some(Zeros::Nodata) {
-            values.iter_mut().filter(|value| self.source.stored(**value) == 0.0).for_each(|value| *value = f64::NAN);
+        let meaning = |stored: f64| fillers::place_of(stored).and_then(|filler| self.meanings[filler]);
+        if self.meanings.contains(&Some(Meaning::Nodata)) {
+            let is_a_gap = |value: &&mut f64| meaning(self.source.stored(**value)) == Some(Meaning::Nodata);
+            values.iter_mut().filter(is_a_gap).for_each(|value| *value = f64::NAN);
         }
         if self.are_plain(values) {
             let to_m = self.to_m;
@@ -276,7 +278,7 @@ impl Heights {
             *value = height;
             if height.abs() > HEIGHT_MAX_M && is_like_a_marker(stored) {
                 *value = f64::NAN;
-            } else if is_doubtful(&self.source, stored, height) && (stored != 0.0 || self.zeros.is_none()) {
+            } else if is_doubtful(&self.source, stored, height) && meaning(stored).is_none() {
                 doubtful.push((at, stored));
             }
         }
@@ -325,9 +327,12 @@ impl Heights {
         let what =
             format!("row {row}, column {col} (from 0) is at {} m, which can't be the ground", heights[at] as f32);
         let has_ground = heights.iter().any(|height| height.abs() <= HEIGHT_MAX_M);
-        if (stored == 0.0 || stored == 255.0) && heights[at].abs() <= HEIGHT_MAX_M && !self.source.declares_gaps {
+        if let Some(filler) = fillers::place_of(stored)
+            && heights[at].abs() <= HEIGHT_MAX_M
+            && !self.source.declares_gaps
+        {
             let what = format!("row {row}, column {col} (from 0) is {stored} beside a cliff");
-            return in_doubt(&self.source, what, stored, &self.with_zeros);
+            return in_doubt(&self.source, what, &FILLERS[filler], &self.written);
         }
         if is_suspect(&self.source, stored) || (is_the_only_one && has_ground) {
             // Dividing by the scale may have left rounding.

@@ -67,30 +67,27 @@ fn fillers_that_no_height_leads_up_to_are_refused_and_can_be_kept() {
     }
     let on = |value: &dyn Fn(usize, usize) -> f64| Folder::new().with("t.asc", grid(20, 20, value)).scenario("");
     assert_refused(on(&|row, col| if (row, col) == (9, 9) { 0.0 } else { 12.0 + 0.1 * col as f64 }), "cells of 0");
-    // A coast, a slope in steps, a channel between walls, and a block on a floor.
-    on(&|_, col| (col as f64 - 5.0).max(0.0)).unwrap();
     on(&|_, col| 5.0 * col as f64).unwrap();
-    on(&|row, _| if (8..12).contains(&row) { 0.0 } else { 10.0 }).unwrap();
-    on(&|row, col| if row / 4 == 2 && col / 4 == 2 { 10.0 } else { 0.0 }).unwrap();
 }
 
 #[test]
-fn zeros_are_ground_unless_the_land_is_cut_off_round_a_clip_or_along_a_tile() {
+fn a_large_patch_of_zeros_is_in_doubt_even_if_it_looks_like_a_sea_or_a_floor() {
     let on = |value: &dyn Fn(f64, f64) -> f64| {
-        Folder::new().with("t.asc", grid(40, 40, |row, col| value(row as f64 - 19.5, col as f64 - 19.5))).scenario("")
+        let text = grid(40, 40, |row, col| value(row as f64 - 19.5, col as f64 - 19.5));
+        let folder = Folder::new().with("t.asc", &text);
+        assert_refused(folder.scenario(""), "terrain = { file = \"t.asc\", zeros = \"ground\" }");
+        folder.with("t.asc", text.replace("cellsize", "nodata_value -9999\ncellsize")).scenario("").unwrap();
     };
-    // A dune. But a quay around an island looks like a clip, and a square harbour like a missing tile.
-    on(&|y, x| if x + 3.0 * (y / 6.0).sin() > 0.0 { 1.5 + 0.1 * x.abs() } else { 0.0 }).unwrap();
-    assert_refused(on(&|y, x| if x.hypot(y) < 18.0 { 3.0 + 0.01 * x } else { 0.0 }), "cells of 0");
-    assert_refused(on(&|y, x| if x > 0.0 && y > 0.0 { 0.0 } else { 2.0 + 0.01 * (x + y) }), "cells of 0");
-    // An island, the same in whole metres, a beach, a town on a floor, a step and a sill in a flume, and a channel through a plain.
-    on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0)).unwrap();
-    on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0).round()).unwrap();
-    on(&|_, x| (0.3 * x).max(0.0)).unwrap();
-    on(&|y, x| if [x, y].iter().all(|at| (at.rem_euclid(8.0) - 4.0).abs() > 1.0) { 3.0 } else { 0.0 }).unwrap();
-    on(&|_, x| if x < 0.0 { 1.0 } else { 0.0 }).unwrap();
-    on(&|_, x| if x.abs() < 8.0 { 1.5 } else { 0.0 }).unwrap();
-    on(&|y, _| if y.abs() < 4.0 { 0.0 } else { 2.0 + 0.01 * y.abs() }).unwrap();
+    // A dune, a quay around an island, and a square harbour.
+    on(&|y, x| if x + 3.0 * (y / 6.0).sin() > 0.0 { 1.5 + 0.1 * x.abs() } else { 0.0 });
+    on(&|y, x| if x.hypot(y) < 18.0 { 3.0 + 0.01 * x } else { 0.0 });
+    on(&|y, x| if x > 0.0 && y > 0.0 { 0.0 } else { 2.0 + 0.01 * (x + y) });
+    // An island in whole metres, a beach, a town on a floor, a sill in a flume, and a channel through a plain.
+    on(&|y, x| (0.2 * (18.0 - x.hypot(y))).max(0.0).round());
+    on(&|_, x| (0.3 * x).max(0.0));
+    on(&|y, x| if [x, y].iter().all(|at| (at.rem_euclid(8.0) - 4.0).abs() > 1.0) { 3.0 } else { 0.0 });
+    on(&|_, x| if x.abs() < 8.0 { 1.5 } else { 0.0 });
+    on(&|y, _| if y.abs() < 4.0 { 0.0 } else { 2.0 + 0.01 * y.abs() });
 }
 
 #[test]

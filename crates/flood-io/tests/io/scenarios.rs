@@ -141,7 +141,7 @@ fn bad_sections_and_weirs_are_refused_by_name() {
     let weir = |keys: &str| format!("[[weir]]\nname = 'dike'\nline = [[109, 200], [109, 220]]\n{keys}");
     let breach = |keys: &str| weir(&format!("crest_m = 5\nbreach = {{ time_s = 60, {keys} }}"));
     for (keys, words) in [
-        (section("[[110, 200], [110, 900]]"), r#"line 5: section "bridge", at x = 110, y = 900, is outside"#),
+        (section("[[110, 900], [110, 230]]"), r#"line 5: section "bridge", at x = 110, y = 900, is outside"#),
         (section("[[110, 200]]"), r#"section "bridge" has a `line` too short"#),
         (section("[[110, 200], [111, 202]]"), r#"section "bridge" has a `line` too short"#),
         (section("[[120, 200], [120, 210]]"), r#"section "bridge" has only nodata"#),

@@ -180,7 +180,7 @@ impl Chains {
             let mouths = [first?, last?];
             let levels_m = [0, 1].map(|end| {
                 let level_m = match scenario.initial {
-                    Initial::Level(level_m) => level_m,
+                    Initial::Level(level_m) if !model.edges.left_dry.has(culvert.ends[end]) => level_m,
                     _ => bed_m[end] + f64::from(depths[2 * index + end]),
                 };
                 if level_m > bed_m[end] { level_m } else { invert_m[end] }

@@ -33,7 +33,7 @@ pub fn edges(site: &Site<'_>, touched: &[usize]) -> Result<String> {
 }
 
 /// The faces around a valley's lowest that pass a test and face its way.
-fn mouth(site: &Site<'_>, foot: usize, passes: impl Fn(usize) -> bool) -> Vec<usize> {
+pub fn mouth(site: &Site<'_>, foot: usize, passes: impl Fn(usize) -> bool) -> Vec<usize> {
     let (outline, floor) = (&site.outline, site.valley(foot, LEVEL_M, &passes));
     let way = outline.normal(&floor);
     let faces_it = |index: usize| outline[index].normal.dot(way) > FACES;
@@ -51,7 +51,7 @@ pub fn slope(site: &Site<'_>, foot: usize, reach: &Reach) -> String {
 }
 
 /// The lowest cell of the inflow that enters highest.
-fn highest_inflow(site: &Site<'_>) -> Option<Inlet> {
+pub fn highest_inflow(site: &Site<'_>) -> Option<Inlet> {
     let by_bed = |a: &&Inlet, b: &&Inlet| a.bed_m.total_cmp(&b.bed_m);
     site.inflows.iter().filter_map(|inlets| inlets.iter().min_by(by_bed)).max_by(by_bed).copied()
 }
@@ -80,7 +80,7 @@ fn outlet(site: &Site<'_>) -> Result<Option<(Vec<usize>, String)>> {
     let foot = outline.lowest(faces.iter().copied()).unwrap_or(foot);
     let reach = site.reach(foot, |index| own.contains(&index))?;
     let mut table = format!("{TABLE}{}\nkind = \"free\"", words::stretch(site.grid(), outline, &faces));
-    if reach.slope > FLAT || reach.doubt.is_some() || is_still {
+    if reach.slope > FLAT || !reach.is_plain || is_still {
         table += &format!("\n{}", slope(site, foot, &reach));
     }
     Ok(Some((faces, table)))

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Scenario, Stretch, Window};
+use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Region, Scenario, Stretch, Window};
 use serde::{Deserialize, Serialize};
 
 use super::claims::Owner;
@@ -52,6 +52,8 @@ pub struct Edges {
     pub inflows: Vec<Vec<Inlet>>,
     /// Those of the outline are clockwise.
     pub faces: Vec<Face>,
+    /// The cells under a first level that it does not fill.
+    pub left_dry: Region,
     /// The ratings that [`Law::Rated`] refers to.
     pub ratings: Vec<Rating>,
     /// What the user should know, such as the slopes that were measured.
@@ -70,7 +72,7 @@ impl Edges {
         edges.by_cell = (0..edges.faces.len() as u32).collect();
         let key = |face: &Face| (face.cell.row, face.cell.col, face.owner);
         edges.by_cell.sort_by_key(|&at| key(&edges.faces[at as usize]));
-        Ok(Self { inflows: site.inflows, ..edges })
+        Ok(Self { inflows: site.inflows, left_dry: site.left_dry, ..edges })
     }
 
     /// The faces of a window's cells, by row and column. Of two levels that hold a cell, the first comes first.
@@ -101,8 +103,7 @@ impl Edges {
             }
         }
         let walls = if scenario.edges == io::Edges::Free { rises::walls(site)? } else { Vec::new() };
-        let held = outline.all().filter(|&at| matches!(site.owners[at], Owner::Level(_))).map(|at| outline[at].cell);
-        let sources: HashSet<Cell> = site.inflows.iter().flatten().map(Inlet::cell).chain(held).collect();
+        let sources: HashSet<Cell> = site.inflows.iter().flatten().map(Inlet::cell).chain(site.held()).collect();
         for (index, (post, &owner)) in outline.posts.iter().zip(&site.owners).enumerate() {
             let lake_m = if site.has_lake() { site.first_depth_m(post.cell)? } else { 0.0 };
             let law = match owner.beyond(scenario) {
@@ -124,13 +125,11 @@ impl Edges {
     /// so that the depth of a river doesn't depend on where its bed happens to be cut.
     fn river_laws(&mut self, site: &Site<'_>) -> Result<Laws> {
         let (outline, mut laws) = (&site.outline, Laws::new());
-        // All sides of the rest are one stretch.
-        let stretch = |index: usize| if site.is_rest(index) { Owner::Rest(0) } else { site.owners[index] };
-        for owner in site.free_tables().chain((site.scenario.edges == io::Edges::Free).then_some(Owner::Rest(0))) {
-            let is_own = |index: usize| stretch(index) == owner;
+        for owner in site.free_stretches() {
+            let is_own = |index: usize| site.stretch_of(index) == owner;
             for (rank, (foot, valley)) in site.valleys(VALLEY_M, is_own).take(MOST_VALLEYS).enumerate() {
                 let reach = site.reach(foot, is_own)?;
-                if reach.slope <= FLAT || rank > 0 && reach.doubt.is_some() || site.is_flank(&valley, reach.slope) {
+                if reach.slope <= FLAT || rank > 0 && !reach.is_steady || site.is_flank(&valley, reach.slope) {
                     continue;
                 }
                 for index in valley {

@@ -9,6 +9,7 @@ use ledgerline_flood_io::{Beyond, Scenario, Stretch};
 
 use super::claims::Owner;
 use super::compass::{Point, centre, clockwise, middle, step};
+use super::lines;
 use super::outline::{Outline, Post};
 use super::words::{self, refusal};
 
@@ -59,11 +60,7 @@ fn on_outline(post: &Post) -> Point {
 /// The point of a stretch that a face stands for.
 fn named_by(stretch: &Stretch, post: &Post) -> Point {
     let (Stretch::Line(line), own) = (stretch, on_outline(post)) else { return on_outline(post) };
-    let feet = line.array_windows().map(|ends| {
-        let [from, to] = ends.map(Point::from);
-        from.lerp(to, ((own - from).dot(to - from) / from.distance_squared(to)).clamp(0.0, 1.0))
-    });
-    feet.min_by(|a, b| a.distance(own).total_cmp(&b.distance(own))).unwrap_or(own)
+    lines::nearest_on(line, own)
 }
 
 /// Whether a weir stands between a face's cell and that of the next face, which may touch only at a corner.

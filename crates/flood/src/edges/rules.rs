@@ -1,7 +1,7 @@
 //! What a scenario has to say about its edges. Each refusal has the lines that settle it.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Edges, Initial, Stretch};
+use ledgerline_flood_io::{Beyond, Depths, Edges, Initial, Stretch};
 
 use super::claims::Owner;
 use super::compass::{centre, heading, name};
@@ -11,10 +11,18 @@ use super::words::{self, refusal};
 use super::{advice, shores, slivers};
 use crate::inlets::Inlet;
 
+/// The outlet of a river that falls further than this bends only the last of it, so a rough slope will do.
+const LONG_FALL_M: f64 = 20.0;
+
 /// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond.
 pub fn check(site: &Site<'_>) -> Result<()> {
     slivers::check(site)?;
     (0..site.scenario.levels.len()).try_for_each(|index| check_level(site, index))?;
+    // A kept state has its water, and can't take other cells.
+    if site.scenario.continue_from.is_none() {
+        check_first_level(site)?;
+        (0..site.scenario.levels.len()).try_for_each(|index| check_thin_walls(site, index))?;
+    }
     check_rest(site)?;
     if site.has_sources() && !site.has_lake() {
         let may_stir = site.scenario.has_rain() || !matches!(site.scenario.initial, Initial::Level(_));
@@ -52,6 +60,35 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
         name(edge),
         site.place(behind),
         words::stretch(site.grid(), outline, &shore)
+    )))
+}
+
+/// A first level beside a `[[level]]` may be meant for the sea alone, or for the land behind its dikes too.
+fn check_first_level(site: &Site<'_>) -> Result<()> {
+    let (scenario, held) = (site.scenario, site.held());
+    let (&Initial::Level(level_m), None, false) = (&scenario.initial, scenario.initial_fills, held.is_empty()) else {
+        return Ok(());
+    };
+    let Some(Depths { deepest, depth_m, .. }) = scenario.hollow_apart(level_m, &held)? else { return Ok(()) };
+    Err(refusal(format!(
+        "`initial_level_m` would fill ground that is not joined to any [[level]], such as a polder behind a dike: {depth_m:.2} m \
+         deep at {}. Put one of these lines at the top of the scenario. The first leaves all such ground dry, and the \
+         second fills it:\n\ninitial_fills = \"joined\"\ninitial_fills = \"all\"",
+        words::point(site.grid(), centre(deepest))
+    )))
+}
+
+/// Sub-grid cells must let a level's water go where the pixels would.
+fn check_thin_walls(site: &Site<'_>, index: usize) -> Result<()> {
+    let (Some(subgrid), owner) = (&site.scenario.subgrid, Owner::Level(index)) else { return Ok(()) };
+    let held = Vec::from_iter(site.faces(owner).map(|at| site.outline[at].cell));
+    let Some(pixel) = subgrid.missed_by(site.grid(), site.scenario.levels[index].level_m.peak(), &held)? else {
+        return Ok(());
+    };
+    Err(refusal(format!(
+        "{owner} would be kept from the ground at {}, since the way there is too narrow to have cells of its own. Give \
+         the terrain a smaller `cell_m`",
+        words::point(subgrid.pixels.grid(), centre(pixel))
     )))
 }
 
@@ -113,28 +150,45 @@ fn check_still_water(site: &Site<'_>, owner: Owner) -> Result<()> {
     Ok(())
 }
 
-/// If the lowest ways out are all such tables, the bed of one of them has to show its slope.
+/// What lies beyond the terrain sets the depth at a river's outlet, so that needs a `slope` unless the bed leaves no doubt.
+/// The outlet is the lowest way out. Of several free ones that are as low, any will do.
 fn check_slope(site: &Site<'_>) -> Result<()> {
     let (outline, low_m) = (&site.outline, site.lowest_open_m(|_| true) + LEVEL_M);
-    let is_free = |at: usize| !site.is_rest(at) && site.owners[at].beyond(site.scenario) == Some(&Beyond::Free);
+    let is_free = |at: usize| site.owners[at].beyond(site.scenario) == Some(&Beyond::Free);
     if site.lowest_open_m(|index| !is_free(index)) <= low_m {
         return Ok(());
     }
-    let mut doubts = Vec::new();
-    for owner in site.free_tables() {
-        let Some(foot) = outline.lowest(site.faces(owner).filter(|&at| outline[at].bed_m <= low_m)) else { continue };
-        let reach = site.reach(foot, |index| site.owners[index] == owner)?;
-        if reach.doubt.is_none() && reach.slope > FLAT {
+    let (mut doubts, source_m) = (Vec::new(), advice::highest_inflow(site).map_or(f64::NAN, |inlet| inlet.bed_m));
+    for owner in site.free_stretches() {
+        let is_own = |at: usize| site.stretch_of(at) == owner;
+        let Some(foot) = outline.lowest(outline.all().filter(|&at| is_own(at) && outline[at].bed_m <= low_m)) else {
+            continue;
+        };
+        let (reach, fall_m) = (site.reach(foot, is_own)?, source_m - outline[foot].bed_m);
+        let is_shown = reach.is_plain || reach.is_steady && fall_m > LONG_FALL_M;
+        // A stretch that no table names is an outlet only if a river runs down to it.
+        let is_outlet = !site.is_rest(foot) || fall_m > 0.0 && reach.slope > FLAT;
+        if is_shown && reach.slope > FLAT {
             return Ok(());
         }
-        doubts.extend(reach.doubt.map(|nearer| (owner, foot, reach, nearer)));
+        doubts.extend((is_outlet && !is_shown).then_some((owner, foot, reach)));
     }
-    let Some((owner, foot, reach, nearer)) = doubts.first() else { return Ok(()) };
+    let Some((owner, foot, reach)) = doubts.first() else { return Ok(()) };
+    let (what, fix) = match owner {
+        Owner::Rest(_) => {
+            let faces = advice::mouth(site, *foot, |at| site.is_rest(at));
+            let stretch = words::stretch(site.grid(), outline, &faces);
+            (
+                "The free outline".to_owned(),
+                format!("Add a table like this:\n\n[[boundary]]\n{stretch}\nkind = \"free\"\n"),
+            )
+        }
+        _ => (owner.to_string(), "Add it to the table, such as:\n\n".to_owned()),
+    };
     Err(refusal(format!(
-        "{owner} is the lowest way out, and the bed's slope towards {} is in doubt: it is {:.5} over the last {:.0} m, \
-         and {nearer:.5} over the last half of that. Add the river's slope to the table, such as:\n\n{}",
+        "{what} is the lowest way out, and the river's slope beyond {} is in doubt, as its bed is uneven over the last \
+         {:.0} m. That slope sets the depth there. {fix}{}",
         site.place(*foot),
-        reach.slope,
         reach.length_m,
         advice::slope(site, *foot, reach)
     )))

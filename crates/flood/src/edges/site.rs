@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, HashSet};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Cell, Edge, Grid, Initial, Scenario};
+use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Fills, Grid, Initial, Region, Scenario};
 
 use super::cells::Cells;
 use super::claims::{self, Owner};
@@ -35,6 +35,8 @@ pub struct Site<'a> {
     /// Each inflow's cells.
     pub inflows: Vec<Vec<Inlet>>,
     pub beds: Cells<'a>,
+    /// The cells under a first level that it does not fill.
+    pub left_dry: Region,
     depths: Option<Cells<'a>>,
 }
 
@@ -52,7 +54,17 @@ impl<'a> Site<'a> {
         let mut owners = claims::owners(scenario, &outline, &beds)?;
         levees::keep_to_sides(scenario, &outline, &mut owners)?;
         let depths = scenario.first_depths().map(Cow::Owned).map(Cells::of);
-        Ok(Self { scenario, outline, owners, inflows, beds, depths })
+        let mut site = Self { scenario, outline, owners, inflows, beds, left_dry: Region::default(), depths };
+        if let (&Initial::Level(level_m), Some(Fills::Joined)) = (&scenario.initial, scenario.initial_fills) {
+            site.left_dry = scenario.cut_off(level_m, &site.held())?;
+        }
+        Ok(site)
+    }
+
+    /// The cells that levels hold.
+    pub fn held(&self) -> Vec<Cell> {
+        let faces = self.outline.all().filter(|&at| matches!(self.owners[at], Owner::Level(_)));
+        faces.map(|at| self.outline[at].cell).collect()
     }
 
     pub fn grid(&self) -> &Grid {
@@ -85,6 +97,16 @@ impl<'a> Site<'a> {
         tables.filter(|owner| owner.beyond(self.scenario) == Some(&Beyond::Free))
     }
 
+    /// Those, and the rest of the outline if that is free.
+    pub fn free_stretches(&self) -> impl Iterator<Item = Owner> {
+        self.free_tables().chain((self.scenario.edges == Edges::Free).then_some(Owner::Rest(0)))
+    }
+
+    /// A face's owner, but one for all sides of the rest.
+    pub fn stretch_of(&self, index: usize) -> Owner {
+        if self.is_rest(index) { Owner::Rest(0) } else { self.owners[index] }
+    }
+
     /// Whether no table names a face.
     pub fn is_rest(&self, index: usize) -> bool {
         matches!(self.owners[index], Owner::Rest(_))
@@ -109,6 +131,7 @@ impl<'a> Site<'a> {
     /// The depth of a cell's first water.
     pub fn first_depth_m(&self, cell: Cell) -> Result<f64> {
         Ok(match (&self.scenario.initial, &self.depths) {
+            _ if self.left_dry.has(cell) => 0.0,
             (Initial::Level(level_m), _) => (level_m - self.beds.at(cell)?).max(0.0),
             (_, Some(depths)) => depths.at(cell)?.max(0.0),
             (_, None) => 0.0,

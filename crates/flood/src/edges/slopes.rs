@@ -12,6 +12,10 @@ pub const FITTED_CELLS: usize = 16;
 pub const FLAT: f64 = 1e-5;
 /// From this slope on, a river leaves at about its critical depth, so the exact slope no longer matters.
 const STEEP: f64 = 0.005;
+/// From this one on, it does so even if bumps have doubled the slope that was measured.
+const TORRENT: f64 = 2.0 * STEEP;
+/// A floor is even if it [strays](stray) by no more than this.
+const EVEN_M: f64 = 0.1;
 /// Slopes agree if one is at most this many times the other. Their normal depths then differ by up to a quarter.
 const AGREES: f64 = 2.0;
 /// A valley is followed for so many cells, or until its floor has risen by [`MOST_RISE_M`].
@@ -55,12 +59,26 @@ pub fn median_rise(values: &[f64]) -> f64 {
     rises.get(rises.len() / 2).copied().unwrap_or(0.0)
 }
 
+/// How far three quarters of some values stray at most from their median line. An embankment or a scour hole is among the rest.
+fn stray(values: &[f64]) -> f64 {
+    let ranked = |mut values: Vec<f64>, quarters: usize| {
+        let rank = values.len() * quarters / 4;
+        *values.select_nth_unstable_by(rank, f64::total_cmp).1
+    };
+    let rise = median_rise(values);
+    let levelled = Vec::from_iter(values.iter().enumerate().map(|(at, value)| value - rise * at as f64));
+    let middle = ranked(levelled.clone(), 2);
+    ranked(levelled.iter().map(|value| (value - middle).abs()).collect(), 3)
+}
+
 /// How a valley runs to its outlet.
 pub struct Reach {
     /// The fall of its floor for each metre along it.
     pub slope: f64,
-    /// That of the half that is nearer the outlet, if it disagrees. The slope is then in doubt.
-    pub doubt: Option<f64>,
+    /// Whether that of the half that is nearer the outlet agrees.
+    pub is_steady: bool,
+    /// Whether its floor is an even ramp, or so steep that its exact slope can't matter.
+    pub is_plain: bool,
     /// The way that it runs there.
     pub downstream: Point,
     /// How far it was followed.
@@ -87,11 +105,12 @@ impl Reach {
         let ruled_m = RULED * rise_m.abs() * last_m.len() as f64 + 2.0 * f64::from(f32::EPSILON) * last_m[0].abs();
         // A flat end may be one step of a terrain whose heights are rounded.
         let is_ruled = rough_m <= ruled_m && (slope_of(rise_m) > FLAT || all <= FLAT);
-        let (slope, doubt) = if is_ruled { (slope_of(rise_m), None) } else { (all, (!agree).then_some(half)) };
+        let (slope, is_steady) = (if is_ruled { slope_of(rise_m) } else { all }, is_ruled || agree);
+        let is_plain = is_ruled || agree && stray(&floors_m) <= EVEN_M || all.min(half) >= TORRENT;
         let width = mean(&first(&widths, MEAN_SECTIONS)) * downstream.dot(outward);
         // A change of slope further up makes no crest: that is no higher than the floor is rough near the outlet.
         let crest_m = residuals(&first(&floors_m, MEAN_SECTIONS))[0].clamp(-rough_m, rough_m);
-        Ok(Self { slope, doubt, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
+        Ok(Self { slope, is_steady, is_plain, downstream, length_m: floors_m.len() as f64 * cell_m, width, crest_m })
     }
 }
 

@@ -580,7 +580,9 @@ fn still_water_at_a_rivers_free_outlet_waits_for_the_river() {
 fn rain_does_not_drain_a_lake_that_a_source_may_never_reach() {
     // A ridge parts a lake in the west from a river or a sea in the east.
     let site = Site::new(0.0, [600.0, 200.0], |along, _| 1.0 - 0.01 * (along - 300.0).abs());
-    let lake = format!("{CLOSED}duration_s = 1800\ninitial_level_m = 0\n[[boundary]]\nedge = 'west'\nkind = 'free'\n");
+    let lake = format!(
+        "{CLOSED}duration_s = 1800\ninitial_level_m = 0\ninitial_fills = 'all'\n[[boundary]]\nedge = 'west'\nkind = 'free'\n"
+    );
     let river = "[[inflow]]\nx = 355\ny = 105\nm3_s = 5\n[[boundary]]\nedge = 'east'\nkind = 'free'\nslope = 0.01";
     for source in [river, "[[level]]\nedge = 'east'\nlevel_m = [[0, 0], [900, 0.5]]"] {
         let run = site.run(&format!("{lake}{source}"));

@@ -52,7 +52,7 @@ impl Site {
             let text = format!("ncols 30\nnrows 30\nxllcorner 0\nyllcorner 0\ncellsize 10\n{cells}");
             std::fs::write(folder.path().join(name), text).unwrap();
         }
-        let head = "terrain = 'bed.asc'\ninitial_depth = 'depth.asc'\nedges = 'closed'\nsolver = { block = 16 }\n";
+        let head = "terrain = { file = 'bed.asc', zeros = 'ground' }\ninitial_depth = 'depth.asc'\nedges = 'closed'\nsolver = { block = 16 }\n";
         let path = folder.path().join("s.toml");
         std::fs::write(&path, format!("{head}{keys}")).unwrap();
         let scenario = Scenario::open(&path).and_then(|scenario| scenario.check().map(|()| scenario));

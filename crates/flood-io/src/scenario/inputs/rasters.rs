@@ -13,6 +13,7 @@ use super::Inputs;
 use super::listing::Kind;
 use crate::extract::append;
 use crate::raster::{Mosaic, Prepare, Source, open_tile, quoted, vrt};
+use crate::scenario::fillers::Meaning;
 use crate::{Grid, Raster, Result, Window};
 
 pub(super) const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
@@ -30,15 +31,9 @@ pub(in crate::scenario) struct RasterKeys {
     /// Likewise.
     pub subgrid: Option<bool>,
     /// Likewise.
-    pub zeros: Option<Zeros>,
-}
-
-/// What a terrain's stored zeros are.
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub(in crate::scenario) enum Zeros {
-    Ground,
-    Nodata,
+    pub zeros: Option<Meaning>,
+    /// Likewise.
+    pub cells_of_255: Option<Meaning>,
 }
 
 /// Whether a value names a raster, and is not a number or a table of other keys.
@@ -88,13 +83,21 @@ impl Inputs<'_> {
     pub fn raster(&mut self, at: &Spanned<Value>, value: &Value, key: &str) -> Result<(Pixels, RasterKeys)> {
         let keys = match value {
             Value::Table(_) => self.keys(at, value, key)?,
-            files => RasterKeys { files: files.clone(), unit: None, cell_m: None, subgrid: None, zeros: None },
+            files => RasterKeys {
+                files: files.clone(),
+                unit: None,
+                cell_m: None,
+                subgrid: None,
+                zeros: None,
+                cells_of_255: None,
+            },
         };
         if let Some(own) = keys
             .cell_m
             .map(|_| "cell_m")
             .or(keys.subgrid.map(|_| "subgrid"))
             .or(keys.zeros.map(|_| "zeros"))
+            .or(keys.cells_of_255.map(|_| "cells_of_255"))
             .filter(|_| key != "terrain")
         {
             return Err(self.document.error(at, format_args!("`{key}`: only the terrain has a `{own}`. Delete it")));

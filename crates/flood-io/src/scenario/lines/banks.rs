@@ -12,7 +12,7 @@ use super::plane::{Point, ahead, distance};
 use crate::{Cell, Raster, Result, Window};
 
 /// A bank's foot is within this many metres of its weir, or within three cells.
-const REACH_M: f64 = 60.0;
+pub const REACH_M: f64 = 60.0;
 /// Ground that rises less than this is no bank.
 pub const BANK_M: f64 = 0.3;
 /// A breach that gets within this of its crest has fallen to it.

@@ -32,6 +32,8 @@ pub struct Levee {
 pub struct Table {
     /// Its place in the scenario.
     pub place: usize,
+    /// Whether its table's breach is in it. A line that leaves the grid and comes back has several stretches.
+    pub has_breach: bool,
     /// The distances along the levee at which it starts and ends, in cells.
     pub along: Range<f64>,
     /// How far its crest is above or below that of the table before it, where they meet.
@@ -128,7 +130,13 @@ impl Levee {
             self.heights.push((along, height_m));
         }
         let top_m = points.iter().map(|(_, height_m)| *height_m).fold(f64::NEG_INFINITY, f64::max);
-        self.tables.push(Table { place, along: start..along, step_m: (points[0].1 - before_m).abs(), top_m });
+        self.tables.push(Table {
+            place,
+            has_breach: true,
+            along: start..along,
+            step_m: (points[0].1 - before_m).abs(),
+            top_m,
+        });
     }
 
     /// Takes the line that it has become by meeting others, which may be longer at both ends.

@@ -1,9 +1,12 @@
 //! Sections and weirs: lines that are laid on the faces between cells.
 
 mod banks;
+mod clipping;
+mod compartments;
 mod drowned;
 mod faces;
 mod gaps;
+mod heights;
 mod joints;
 mod levees;
 mod notches;
@@ -30,7 +33,7 @@ use self::faces::Pass;
 use self::levees::Levee;
 use self::plane::Point;
 use super::document::{Document, Headings, Keys, Line};
-use super::edges::points;
+use super::edges::{outside, pairs, points};
 use super::{Requirement, Scenario};
 use crate::{Error, Result};
 
@@ -118,7 +121,11 @@ impl Scenario {
         for section in &keys.section {
             let name = headings.take(document, "section", &section.name)?;
             let what = format!("section {name:?}");
-            let faces = self.faces_across(self.lay(document, &what, &section.line)?)?;
+            let (grid, mut faces) = (self.terrain.grid(), Vec::new());
+            let points = Vec::from_iter(pairs(document, &what, &section.line)?.into_iter().map(|point| (point, 0.0)));
+            for part in self.on_grid(document, (&what, &section.line), &points)? {
+                faces.extend(self.faces_across(grid.laid(&Vec::from_iter(part.into_iter().map(|it| it.0))))?);
+            }
             self.require_faces(document, &what, &section.line, &faces)?;
             self.sections.push(Section { name, faces });
         }
@@ -161,6 +168,21 @@ impl Scenario {
             joints::extend(line, end, corner);
         }
         Ok(())
+    }
+
+    /// The parts that are on the grid of a line of the map, whose `points` have heights. Each has a length.
+    fn on_grid(
+        &self,
+        document: &Document,
+        (what, line): (&str, &Line),
+        points: &[(Point, f64)],
+    ) -> Result<Vec<Vec<(Point, f64)>>> {
+        let grid = self.terrain.grid();
+        let parts = clipping::clip(grid, points).map_err(|[x, y]| document.error(line, outside(grid, what, x, y)))?;
+        match parts[0].iter().all(|(point, _)| grid.laid(&[*point, parts[0][0].0]).len() < 2) {
+            true => Err(self.too_short(document, what, line)),
+            false => Ok(parts),
+        }
     }
 
     /// A line in cells, which has a length.

@@ -9,11 +9,11 @@ use super::faces::{Pass, SLANT_FACES_MAX};
 use super::gaps::{Network, Piece};
 use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
-use super::plane::{Point, distance, foot};
-use super::{Breach, Drowning, Laid, Weir};
+use super::plane::{Point, distance, foot, nearest};
+use super::{Breach, Drowning, Laid, Weir, compartments, heights};
 use crate::Result;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
-use crate::scenario::edges::{outside, points};
+use crate::scenario::edges::{outside, pairs};
 use crate::scenario::inputs::number;
 use crate::scenario::sides::Sides;
 use crate::scenario::{Scenario, Subgrid};
@@ -58,7 +58,7 @@ impl Scenario {
         let network = Network::new(&grid, &weirs);
         for (weir, laid) in weirs.iter().enumerate() {
             for table in &laid.levee.tables {
-                let Some(keys) = &tables[table.place].breach else { continue };
+                let Some(keys) = tables[table.place].breach.as_ref().filter(|_| table.has_breach) else { continue };
                 let what = format!("the breach of {}", name(tables, table.place));
                 let read = |is_of_0_6_0| {
                     self.read_breach(document, (&what, keys), (weir, &table.along), (&network, is_of_0_6_0))
@@ -123,16 +123,21 @@ impl Scenario {
         Ok(())
     }
 
-    /// A table's line, with the heights of its crest.
-    fn draw(&self, document: &Document, what: &str, WeirKeys { line, crest_m, .. }: &WeirKeys) -> Result<Drawn> {
+    /// The parts of a table's line that are on the grid, with the heights of its crest.
+    fn draw(
+        &mut self,
+        document: &Document,
+        what: &str,
+        WeirKeys { line, crest_m, .. }: &WeirKeys,
+    ) -> Result<Vec<Drawn>> {
         let mut flat = line.clone();
         let mut heights_m = Vec::new();
         for point in flat.get_mut().as_array_mut().into_iter().flatten().filter_map(Value::as_array_mut) {
             heights_m.push(if point.len() == 3 { point.pop().as_ref().and_then(number) } else { None });
         }
-        let (grid, mut drawn) = (self.terrain.grid(), Drawn::new());
+        let (grid, mut drawn) = (*self.terrain.grid(), Vec::new());
         let is_sloping = crest_m.get_ref().as_str() == Some("line");
-        let points = points(document, grid, what, if is_sloping { &flat } else { line })?;
+        let points = pairs(document, what, if is_sloping { &flat } else { line })?;
         for (point @ [x, y], height_m) in points.into_iter().zip(heights_m) {
             let height_m = match number(crest_m.get_ref()) {
                 Some(crest_m) => crest_m,
@@ -145,18 +150,50 @@ impl Scenario {
                 }
             };
             let height_m = document.within(crest_m, "crest_m", height_m, LEVEL.range[0]..=LEVEL.range[1])?;
-            drawn.push((grid.laid(&[point])[0], height_m));
+            drawn.push((point, height_m));
         }
-        if drawn.iter().all(|(point, _)| *point == drawn[0].0) {
-            return Err(self.too_short(document, what, line));
+        let lay = |line: &[(Point, f64)]| Drawn::from_iter(line.iter().map(|&(point, m)| (grid.laid(&[point])[0], m)));
+        let parts = Vec::from_iter(self.on_grid(document, (what, line), &drawn)?.iter().map(|part| lay(part)));
+        if is_sloping {
+            let (fault, laid) = (document.error(line, format_args!("{what} seems to have no height")), lay(&drawn));
+            let side = self.subgrid.as_ref().map_or(1, |subgrid| subgrid.side);
+            self.require(fault.clone(), move |ground| match heights::first_missing(&laid, ground, side)? {
+                Some(at) => Err(fault.clone().and(format_args!(
+                    "at x = {}, y = {}: the {} m there is at odds with its other points and the ground. Give that point its \
+                     height, or delete it. Write a crest that is truly at 0 as 0.001, and an opening as a `breach` with \
+                     `time_s = 0`",
+                    drawn[at].0[0], drawn[at].0[1], drawn[at].1 as f32
+                ))),
+                None => Ok(true),
+            });
         }
-        Ok(drawn)
+        Ok(parts)
     }
 
-    fn lay_weirs(&self, document: &Document, tables: &[WeirKeys], bridges: &[[Point; 2]]) -> Result<Vec<Laid>> {
-        let draw = |(place, keys)| self.draw(document, &name(tables, place), keys);
-        let drawn: Vec<Drawn> = tables.iter().enumerate().map(draw).collect::<Result<_>>()?;
-        let (grid, levees) = (self.terrain.grid(), levees::link(&drawn));
+    /// The tables' lines, linked end to end.
+    fn link(&mut self, document: &Document, tables: &[WeirKeys]) -> Result<Vec<Levee>> {
+        let (mut drawn, mut owners) = (Vec::new(), Vec::new());
+        for (place, keys) in tables.iter().enumerate() {
+            let parts = self.draw(document, &name(tables, place), keys)?;
+            let middle = keys.breach.as_ref().and_then(|it| Some([it.get_ref().x?, it.get_ref().y?]));
+            let nearest = middle.map(|middle| self.terrain.grid().in_cells(middle)).and_then(|middle| {
+                let feet = parts.iter().enumerate().flat_map(|(part, line)| {
+                    line.array_windows().map(move |[from, to]| (foot([from.0, to.0], middle), part))
+                });
+                nearest(feet, middle)
+            });
+            owners.extend((0..parts.len()).map(|part| (place, nearest.is_none_or(|nearest| nearest.1 == part))));
+            drawn.extend(parts);
+        }
+        let mut levees = levees::link(&drawn);
+        for table in levees.iter_mut().flat_map(|levee| &mut levee.tables) {
+            (table.place, table.has_breach) = owners[table.place];
+        }
+        Ok(levees)
+    }
+
+    fn lay_weirs(&mut self, document: &Document, tables: &[WeirKeys], bridges: &[[Point; 2]]) -> Result<Vec<Laid>> {
+        let (levees, grid) = (self.link(document, tables)?, self.terrain.grid());
         let lines = Vec::from_iter(levees.iter().map(|levee| levee.line.clone()));
         let lines = joints::join(grid, &lines, bridges).map_err(|Slit { line, end, other, cells }| {
             let own = &levees[line].tables;
@@ -264,6 +301,17 @@ impl Scenario {
             None => survey.doubt(&gap, is_whole)?.map_or(Ok(Notch::default()), Err),
         };
         let (during_s, mut notch) = (time_s..time_s + lasts_s, notch.map_err(refuse)?);
+        if let Some(floor_m) = crest_m.filter(|_| !is_of_0_6_0) {
+            let side = self.subgrid.as_ref().map_or(1, |subgrid| subgrid.side);
+            let spared = compartments::spared(&gap, &notch.cuts, floor_m, &self.mapped_terrain(0.0), side)?;
+            let mut own = gap.iter().flat_map(|piece| piece.pass.face.between());
+            if let Some(cell) = own.find(|&[col, row]| !is_whole && spared.contains(&[row, col])) {
+                let (place, fix) =
+                    (grid.place(cell.map(|at| at as f64 + 0.5)), "Move it, narrow it, or use smaller cells");
+                return Err(refuse(format!("would cut through another bank too, at {place}. {fix}")));
+            }
+            notch.cuts.retain(|cut| !spared.contains(&cut.cell));
+        }
         // The depths at its feet count from their beds.
         for (cell, height_m) in notch.feet.iter_mut().flatten() {
             *height_m -= banks.at(*cell)? - self.terrain.at(*cell)?;

@@ -1,4 +1,4 @@
-//! Following a river downhill, to find where sub-grid cells would dam it and the pixels would not.
+//! Finding where sub-grid cells would dam a river or a sea, and the pixels would not.
 //!
 //! A cell has the water of its lowest pixel's side. So a channel between thin walls is shut wherever the lower land behind
 //! those has all of its cells.
@@ -12,12 +12,17 @@ use std::sync::Arc;
 use super::places::AWAY;
 use super::{Pixels, Subgrid};
 use crate::scenario::Requirement;
+use crate::scenario::pools::{self, Pools};
 use crate::{Cell, Error, Grid, Result, Window};
 
 /// The cells dam a river if it has to rise so much higher in them than on the pixels.
 const DAM_M: f64 = 1.0;
 /// In large cells it takes this share of their side, since they show any gorge only so well.
 const DAM_SHARE: f64 = 0.05;
+/// A sea stands still, so less will do.
+const SEA_DAM_M: f64 = 0.5;
+/// It is dammed if it misses so many cells' worth of pixels.
+const MISSED_CELLS: usize = 4;
 /// Rivers are followed through so many cells in all, their pools included. As many pixels are searched for a way out of a pool.
 const MOST_SEARCHED: usize = 1 << 16;
 /// Cells are read in squares of this side.
@@ -60,6 +65,25 @@ impl Subgrid {
             Ok(true)
         };
         Some(Requirement { is_met: Arc::new(is_met), error })
+    }
+
+    /// The first pixel of much ground that a level would cover well from the `held` cells of a `grid`, and that no water in
+    /// the cells would come near.
+    pub fn missed_by(&self, grid: &Grid, level_m: f64, held: &[Cell]) -> Result<Option<Cell>> {
+        let reached = Pools::find(grid, level_m, held.iter().copied(), |cells| self.sills(cells))?.joined_to(held);
+        let mut lowest = Vec::new();
+        for (cell, side) in held.iter().map(|&cell| (cell, self.side)) {
+            let place = Pixels::read(&self.pixels, side, Window::around([cell]))?.lowest(0);
+            lowest.push(Cell { row: cell.row * side + place / side, col: cell.col * side + place % side });
+        }
+        let under_m = level_m - SEA_DAM_M.max(DAM_SHARE * grid.cell_m());
+        let sills = |pixels| pools::sills_of(&self.pixels, pixels);
+        let covered = Pools::find(self.pixels.grid(), under_m, lowest.iter().copied(), sills)?.joined_to(&lowest);
+        let mut missed = covered.cells().filter(|pixel| {
+            let cell = Cell { row: pixel.row / self.side, col: pixel.col / self.side };
+            !reached.has(cell) && !pools::around(grid, cell).any(|cell| reached.has(cell))
+        });
+        Ok(missed.next().filter(|_| missed.nth(MISSED_CELLS * self.side * self.side).is_some()))
     }
 }
 

@@ -6,6 +6,7 @@
 use super::{Pixels, Subgrid};
 use crate::scenario::lines::BANK_M;
 use crate::scenario::mouths::spill_levels;
+use crate::scenario::pools::Sills;
 use crate::{Cell, Result, Window};
 
 /// Banks that differ by less than this are equally high.
@@ -29,6 +30,16 @@ impl Subgrid {
         let mut passes = Pixels::read(&self.pixels, self.side, cells)?;
         (0..cells.cells()).for_each(|cell| passes.raise_to_passes(cell));
         Ok(passes)
+    }
+
+    /// The beds and the sills of some cells.
+    pub(in crate::scenario) fn sills(&self, cells: Window) -> Result<Sills> {
+        let wider = Window { rows: cells.rows + 1, cols: cells.cols + 1, ..cells };
+        let passes = self.passes(wider)?;
+        let sills = |at: usize| {
+            [passes.of(at)[passes.lowest(at)], passes.sill(at, false), passes.sill(at, true)].map(f64::from)
+        };
+        Ok(wider.spans(cells, wider.cols).flatten().map(sills).collect())
     }
 
     /// The level from which water passes between two cells that share a face.
