@@ -41,6 +41,9 @@ The gap *faces* the nearest piece on each side of each of its faces. A cell that
 
 The first plan was to refuse such a gap. But sparing those cells gives the flood that was meant, so a gap is refused only if its own cells would have to stay. A gap that spans the cross bank's end faces both sides, and opens both.
 
+I tried 150 random junctions, with a gap that ends within 4 m of a cross bank at 23° to 60°, in cells of 1 to 4 pixels. Both versions refuse 63 of them, whose gaps can't fall to their floors.
+Of the rest, 16 flooded the land behind the cross bank before. Now one more is refused, and one gets 4 mm there, perhaps as a splash over a bank that is only 0.7 m above the sea.
+
 ## Hidden bays and overlapping lines
 
 A bay was checked only if some of its shore faced the level's edge. That condition is deleted. And a line took faces up to two cells away, even from a line that ran right over them, so the lines that a refusal printed for
