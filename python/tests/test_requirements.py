@@ -292,8 +292,7 @@ def test_pinned_packages_and_their_commands_come_before_the_machines(scene, scri
     assert ll.load("out").report["found"] == [2, "2", "own"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python prefers a regular package anywhere on its path")
-def test_known_issue_a_pinned_namespace_package_loses_to_the_machines(scene, monkeypatch, tmp_path_factory):
+def test_a_pinned_namespace_package_comes_before_the_machines(scene, monkeypatch, tmp_path_factory):
     wheel("friction", "", more={"hydro/rain.py": "FACTOR = 2"})
     machine = tmp_path_factory.mktemp("machine")
     (machine / "hydro").mkdir()

@@ -24,12 +24,33 @@ UNLISTED = {"pip", "setuptools", "wheel", "distribute"}
 # In seconds. Python's own limit is 24 days.
 LONGEST_WAIT = 2_000_000
 
-# The environment's Python runs this as it starts, so that nothing of the machine's comes before what is pinned.
+# The environment's Python imports this as it starts, so that nothing of the machine's comes before what is pinned.
 # `commands` has no `python`, since the machine's own tools may look that up.
-AT_START = """\
-import os, sys; sys.path.sort(key={*map(os.path.abspath, os.getenv("PYTHONPATH", "").split(":"))}.__contains__)
-import os, sys; os.environ["PATH"] = ":".join(dict.fromkeys([sys.prefix + "/commands", *os.get_exec_path()]))
-"""
+AT_START = '''\
+import os, sys
+from importlib.machinery import PathFinder
+
+MACHINES = {*map(os.path.abspath, os.getenv("PYTHONPATH", "").split(":"))} - {os.path.dirname(__file__)}
+sys.path.sort(key=MACHINES.__contains__)
+os.environ["PATH"] = ":".join(dict.fromkeys([sys.prefix + "/commands", *os.get_exec_path()]))
+
+
+class Pinned:
+    """A package with no `__init__.py` would lose to one that has it, however late that is on the path."""
+
+    @staticmethod
+    def find_spec(name, path=None, target=None):
+        if not os.path.isdir(os.path.join(os.path.dirname(__file__), *name.split("."))):
+            return None
+        folders = list(path or sys.path)
+        is_machines = lambda folder: folder.removesuffix("".join("/" + it for it in name.split(".")[:-1])) in MACHINES
+        pinned = PathFinder.find_spec(name, [it for it in folders if not is_machines(str(it))])
+        usual = PathFinder.find_spec(name, folders)
+        return pinned if pinned and not pinned.origin and usual.origin else None
+
+
+sys.meta_path.insert(sys.meta_path.index(PathFinder), Pinned)
+'''
 
 # Compiled code may hold the path at which it was built. That has this length on all machines, so that nothing shifts.
 SCRATCH_BYTES = 200
@@ -158,7 +179,8 @@ class Build:
         return [data[int(at) : int(at) + int(size)] for at, size in re.findall(r"(?m)^(\d+) (\d+)$", listed)]
 
     def put_first(self, not_pinned: set[Path]) -> None:
-        (self.site / "ledgerline-first.pth").write_text(AT_START)
+        (self.site / "_ledgerline_first.py").write_text(AT_START)
+        (self.site / "ledgerline-first.pth").write_text("import _ledgerline_first\n")
         (self.venv / "commands").mkdir()
         for command in set(self.python.parent.iterdir()) - not_pinned:
             (self.venv / "commands" / command.name).symlink_to(Path("../bin", command.name))
