@@ -39,13 +39,13 @@ def step(water: ll.Update, bed: ll.Read, dt: float, dx: float) -> None:
 
 
 @ll.kernel
-def pour(water: ll.Update, at: tuple[int, int], depth: float) -> None:
-    water[DEPTH][at] += depth
+def pour(water: ll.Update, at: tuple[int, ...], depth: float) -> None:
+    water[at] += depth
 
 
 @ll.kernel
-def record(water: ll.Read, at: tuple[int, int], depths: ll.Update, row: int) -> None:
-    depths[row] = water[DEPTH][at]
+def record(water: ll.Read, at: tuple[int, ...], depths: ll.Update, row: int) -> None:
+    depths[row] = water[at]
 
 
 @ll.kernel
@@ -97,9 +97,9 @@ with rasterio.open(args.terrain) as terrain, ll.Flow() as flow:
     volumes = []
     for minute in range(1, args.minutes + 1):
         for _ in range(args.steps):
-            spring.visit(pour, spring.index, args.inflow * dt / dx**2)
+            spring.visit(pour, spring.at(DEPTH), args.inflow * dt / dx**2)
             water.sweep(step, bed, dt, dx)
-        gauge.visit(record, gauge.index, depths, minute - 1)
+        gauge.visit(record, gauge.at(DEPTH), depths, minute - 1)
         water.sweep(measure, stored.parts)
         volumes.append(flow.read(stored.sum()).item() * dx**2)
         if minute % 10 == 0 or minute == args.minutes:

@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _cells, _libraries
+from . import _libraries
 from ._contents import SCALARS, is_own, is_record, items_of
 from ._local import Local
 from ._native import without_mirror
@@ -184,7 +184,7 @@ def pickle_argument(value: object) -> tuple[bytes, bytes, Generators | None, lis
     pickler = _pickler_of(value)
     hashed = type(pickler)(value, for_hash=True).data if pickler.has_noise else pickler.data
     is_flat = type(value) is np.ndarray and not value.dtype.hasobject
-    copy = pickler.data if is_flat else _cells.pickled(value)
+    copy = pickler.data if is_flat else pickle.dumps(value, protocol=5)
     return copy, hashed, Generators(pickler.generators) if pickler.generators else None, [*pickler.code.items()]
 
 

@@ -1,14 +1,10 @@
-"""Has the nodes compare what the script's caches hold, so that none is stale on a node that used it only once.
-
-Until the list's end it only looks. To call a cached function again could move a file on, and so change the results.
-"""
+"""Has the nodes compare what the script's caches hold, so that none is stale on a node that used it only once."""
 
 import collections
 import contextlib
 import enum
 import functools
 import gc
-import itertools
 import types
 import weakref
 from collections.abc import Iterable
@@ -17,15 +13,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from . import _script, _tasks
-from ._contents import SCALARS, is_record, items_of
+from ._contents import SCALARS, is_record
 from ._native import Session, Slot, Trail, Watch
 from ._reach import Reach
-from ._trials import Gate, Subject, outcome_of
+from ._trials import Subject, try_cache
 from ._variables import ANY_READER, END, Outer
 
 # This many of a cache's results are compared, and this many of a task's calls are made again.
 _MOST_RESULTS, _MOST_CALLS = 256, 16
-_MOST_SEARCHED = 1000
 # With these, a function may return something else on each node, whatever its variables are.
 _UNSET = {"empty", "empty_like"}
 
@@ -44,8 +39,6 @@ class Caches:
         self._session = session
         # What all nodes call a cache, or an object that its function may be given, by its id.
         self._names: dict[int, tuple[weakref.ref[Any], str]] = {}
-        # What stand-ins have made, and must not free: its clean-up may remove a folder that the script's own uses.
-        self._kept: list[object] = []
         # Each cache's misses at the last look, and how many looks its function has had.
         self._misses: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
         self._looks: collections.Counter[str] = collections.Counter()
@@ -121,18 +114,16 @@ class Caches:
         for what in whats:
             self._session.note_variable(what, cleared=ANY_READER)
 
-    def try_stand_ins(self, subject: Subject, args: tuple[Any, ...], _: Gate) -> None:
+    def try_stand_ins(self, subject: Subject, args: tuple[Any, ...]) -> None:
         """Runs a kept task with an empty stand-in for each cache that may be stale, to see what its function gives."""
         for cache in (cache for cache in subject.caches if hasattr(cache, "cache_parameters")):
             if cache.cache_info().currsize and self._may_be_stale(subject, cache):
-                calls = self._calls_without(subject, cache, args)
-                with contextlib.suppress(Exception):
-                    results = [cache(*call.args, **call.keywords) for call in calls]
-                    # A temporary folder is another each time, and tasks change work space. Those may differ.
-                    if any(digest_of(result) != call.digest for result, call in zip(results, calls, strict=True)):
-                        self._clear([_what(cache)])
-                    elif calls:
-                        self._vouch(cache, {*map(id, results)})
+                are_fresh = subject.ask(functools.partial(_results_that_are_fresh, subject, cache, args))
+                # A temporary folder is another each time, and tasks change work space. Those may differ.
+                if are_fresh and not all(are_fresh.values()):
+                    self._clear([_what(cache)])
+                elif are_fresh:
+                    self._vouch(cache, {*are_fresh})
 
     def _vouch(self, cache: Any, fresh: set[int]) -> None:
         """For its results that can't change, and those with these ids."""
@@ -147,25 +138,6 @@ class Caches:
     def finish(self) -> None:
         """A result may be work space, unless a stand-in has shown this node's to be as it was made."""
         self._clear(what for doubtful in self._doubtful.values() for what in doubtful)
-
-    def _calls_without(self, subject: Subject, cache: Any, args: tuple[Any, ...]) -> list[_Call]:
-        calls: list[_Call] = []
-
-        @functools.wraps(cache, assigned=("__name__",))
-        def recorded(*given: Any, **keywords: Any) -> Any:
-            result = cache.__wrapped__(*given, **keywords)
-            # The task must see no exception that comes of looking into the result.
-            with contextlib.suppress(Exception):
-                self._kept += _with_clean_ups(result)
-                if len(calls) < _MOST_CALLS:
-                    calls.append(_Call(given, keywords, digest_of(result)))
-            return result
-
-        stand_in = functools.lru_cache(**cache.cache_parameters())(recorded)
-        stand_in.__wrapped__ = cache.__wrapped__
-        places = [outer for outer in subject.outers if outer.place.keys and outer.slot.value() is cache]
-        outcome_of(subject, args, dict.fromkeys(places, stand_in))
-        return calls
 
     def _may_be_stale(self, subject: Subject, cache: Any) -> bool:
         """Whether the script has changed what the function reads, and never empties a cache."""
@@ -219,19 +191,42 @@ def remembered(cache: Any) -> dict[tuple[Any, ...], object]:
     return {key if isinstance(key, tuple) else (key,): result for key, result in table.items()}
 
 
-def _with_clean_ups(value: object) -> list[object]:
-    """It and the objects in it, if freeing them may run code."""
-    found = [value]
-    for item in found:
-        parts = (part for _, part in items_of(item) if not isinstance(part, SCALARS))
-        found += itertools.islice(parts, _MOST_SEARCHED - len(found))
-    return [
-        item for item in found if hasattr(type(item), "__del__") or any(map(_calls_back, weakref.getweakrefs(item)))
-    ]
+def _results_that_are_fresh(subject: Subject, cache: Any, args: tuple[Any, ...]) -> dict[int, bool]:
+    """For each result that a task uses, by its id: whether the function would give the same now."""
+    calls: list[_Call] = []
+
+    @functools.wraps(cache, assigned=("__name__",))
+    def recorded(*given: Any, **keywords: Any) -> Any:
+        result = cache.__wrapped__(*given, **keywords)
+        if len(calls) < _MOST_CALLS:
+            calls.append(_Call(given, keywords, digest_of(result)))
+        return result
+
+    stand_in = functools.lru_cache(**cache.cache_parameters())(recorded)
+    stand_in.__wrapped__ = cache.__wrapped__
+    places = [outer for outer in subject.outers if outer.place.keys and outer.slot.value() is cache]
+    for outer in places:
+        outer.assign(stand_in)
+    _tasks.outcome(subject.body, args)
+    for outer in places:
+        outer.assign(cache)
+    results = [cache(*call.args, **call.keywords) for call in calls]
+    return {id(result): digest_of(result) == call.digest for result, call in zip(results, calls, strict=True)}
 
 
-def _calls_back(reference: object) -> bool:
-    return type(reference) is weakref.ref and isinstance(reference.__callback__, weakref.finalize)
+def try_those_that_vary(subject: Subject, args: tuple[Any, ...]) -> None:
+    """Tries each cache whose function gives something else each time, as a clock does, before a save can hide that."""
+    for cache in subject.caches:
+        if hasattr(cache, "cache_parameters") and subject.ask(functools.partial(_varies, cache)):
+            try_cache(subject, args, cache)
+
+
+def _varies(cache: Any) -> bool:
+    key = next(iter(remembered(cache)))
+    mark = next((index for index, part in enumerate(key) if type(part) is object), len(key))
+    args, named = key[:mark], key[mark + 1 :]
+    keywords = dict(zip(named[::2], named[1::2], strict=True))
+    return digest_of(cache.__wrapped__(*args, **keywords)) != digest_of(cache.__wrapped__(*args, **keywords))
 
 
 def _what(cache: Any) -> str:

@@ -157,7 +157,7 @@ def _pickled_parts(value: Any, for_saves: bool) -> object:
         reduced = [list(part) if isinstance(part, Iterator) else part for part in value.__reduce_ex__(4)[1:5]]
         if not (for_saves or is_own(type(value).__module__)):
             reduced[1:2] = [_libraries.without_caches(value, reduced[1] if reduced[1:] else None)]
-        return reduced
+        return _libraries.without_tokens(reduced) if type(value).__module__.startswith("dask.") else reduced
     with contextlib.suppress(TypeError):
         _HANDLES[id(value)] = value
     return _handles_parts(value, for_saves)

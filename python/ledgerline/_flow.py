@@ -70,13 +70,15 @@ class Flow:
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         sys.stdout.flush()
         succeeded = error is None or (isinstance(error, SystemExit) and not error.code)
+        # To end here might pass the first of several flows off as the whole script.
+        goes_on = error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1))
         if succeeded:
             # A failure spends the flow, so closing it reports that.
             with contextlib.suppress(Error):
                 for dataset in self._datasets.values():
                     dataset._finish()
             try:
-                self._state.finish()
+                self._state.finish(goes_on)
             except Error as refusal:
                 with self._settings:
                     self._session.close(str(refusal))
@@ -85,8 +87,6 @@ class Flow:
             with self._settings, contextlib.suppress(Error):
                 self._session.close(_process.describe(error))
             return
-        # To end here might pass the first of several flows off as the whole script.
-        goes_on = error is None and _process.LAUNCHED and _script.may_open_another_flow(sys._getframe(1))
         if _process.ON_NODE:
             # A node never returns from closing, so first the script ends and finishes its own files.
             with self._settings:

@@ -73,6 +73,17 @@ def lines(frame: types.FrameType) -> dict[int, ast.stmt | ast.ExceptHandler]:
     return {line: part for part in worst_last for line in range(first_line(part), (part.end_lineno or 0) + 1)}
 
 
+def lines_that_run(frame: types.FrameType, goes_on: bool, is_pending: bool) -> set[int]:
+    """Those that may yet run if nothing fails. Harmless statements do while some clean-up or thread `is_pending`."""
+    later = {line: part for line, part in lines(frame).items() if isinstance(part, ast.stmt)}
+    running = {part for part in {*later.values()} if goes_on or (is_pending and is_harmless(part, frame))}
+    found = {line for line, part in later.items() if part in running}
+    for block in blocks(frame):
+        for part in block.finalbody if isinstance(block, ast.Try) else getattr(block, "items", ()):
+            found |= {node.lineno for node in ast.walk(part) if isinstance(node, ast.expr)}
+    return found
+
+
 def blocks(frame: types.FrameType) -> list[ast.stmt]:
     """The script's own blocks round that line which have clean-up to do."""
     return [node for node in _around(frame) if isinstance(node, ast.stmt) and _cleans_up(node, frame)]

@@ -1,6 +1,7 @@
 """What the objects of some libraries hold besides their data: caches, unused room, pointers and random ids."""
 
 import functools
+import re
 import sys
 import zlib
 from collections.abc import Callable
@@ -11,6 +12,11 @@ import numpy as np
 # The attributes that SciPy fills when first asked.
 _FILLED_LATER = {"_has_sorted_indices", "_has_canonical_format", "_transform", "_vertex_neighbor_vertices"}
 _FILLED_LATER |= {"_vertex_to_simplex"}
+
+# What dask works out from a graph's layers, and the hash with which it ends each name.
+_OF_LAYERS = {"dependencies", "key_dependencies", "_dependencies", "_dims", "_cached_dict", "_to_dict"}
+_OF_LAYERS |= {"_all_external_keys"}
+_TOKEN = re.compile("[0-9a-f]{32}$")
 
 _TABLES = {"pandas": {"DataFrame", "Series"}, "xarray": {"Dataset", "DataArray"}, "scipy": {"_spbase", "spmatrix"}}
 _MOST_COLUMNS = 256
@@ -146,6 +152,17 @@ def without_caches(value: object, state: object) -> object:
     attributes = (item for part in parts if isinstance(part, dict) for item in part.items())
     others = [part for part in parts if not isinstance(part, dict | None)]
     return others, [(key, part) for key, part in attributes if not _is_filled_later(key, part)]
+
+
+def without_tokens(value: object) -> object:
+    """The parts of one of dask's objects. Its names hold hashes of paths, and its graph has the data itself."""
+    if isinstance(value, dict):
+        return [without_tokens(item) for item in value.items() if item[0] not in _OF_LAYERS]
+    if isinstance(value, set | frozenset):
+        return len(value)
+    if type(value) in (list, tuple):
+        return [without_tokens(item) for item in value]  # type: ignore[attr-defined]
+    return (_TOKEN.sub("", value) or None) if isinstance(value, str) else value
 
 
 def is_data_of_a_base(kind: type, name: str, value: object) -> bool:

@@ -1,4 +1,4 @@
-"""Settings of the whole process that a flow needs while it is open."""
+"""Settings of the whole process that a flow needs."""
 
 import contextlib
 import io
@@ -16,15 +16,34 @@ from ._native import fail_compiled_kernel, take_printed
 LAUNCHED = "LEDGERLINE_LAUNCHED" in os.environ
 ON_NODE = "LEDGERLINE_NODE" in os.environ
 
-_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS")
-_NUMBA = "NUMBA_NUM_THREADS"
+# By its variable, what `threadpoolctl` calls each.
+_LIBRARIES = {
+    "OMP_NUM_THREADS": "openmp",
+    "OPENBLAS_NUM_THREADS": "openblas",
+    "MKL_NUM_THREADS": "mkl",
+    "BLIS_NUM_THREADS": "blis",
+}
+_NUMEXPR, _NUMBA = "NUMEXPR_NUM_THREADS", "NUMBA_NUM_THREADS"
+
+
+def settle_threads() -> None:
+    """Does for plain Python what the command does: a library has one thread, unless its variable gives a number."""
+    unset = [name for name in [*_LIBRARIES, _NUMEXPR, _NUMBA] if not os.environ.get(name, "").isdecimal()]
+    if _NUMBA in unset and "numba" in sys.modules:
+        unset.remove(_NUMBA)
+        _set_numba_threads(1)
+    if _NUMEXPR in unset and "numexpr" in sys.modules:
+        sys.modules["numexpr"].set_num_threads(1)
+    os.environ.update(dict.fromkeys(unset, "1"))
+    if loaded := [_LIBRARIES[name] for name in unset if name in _LIBRARIES]:
+        threadpoolctl.ThreadpoolController().select(internal_api=loaded).limit(limits=1)
 
 
 @contextlib.contextmanager
 def one_thread_each() -> Iterator[None]:
     """Holds BLAS, OpenMP and Numba to one thread, since the number of threads changes how their sums round."""
     # The variables reach the libraries that are loaded later. Numba refuses any change to its own once it is loaded.
-    before = {name: os.environ.get(name) for name in [*_THREAD_VARIABLES, *[_NUMBA] * ("numba" not in sys.modules)]}
+    before = {name: os.environ.get(name) for name in [*_LIBRARIES, *[_NUMBA] * ("numba" not in sys.modules)]}
     os.environ.update(dict.fromkeys(before, "1"))
     try:
         with threadpoolctl.threadpool_limits(1):

@@ -1,5 +1,6 @@
 """Finds which outer variables the script reads, in a flow's `with` block and in the functions that this calls."""
 
+import atexit
 import dis
 import functools
 import itertools
@@ -9,7 +10,7 @@ from collections.abc import Container, Iterable, Iterator
 
 import numpy as np
 
-from . import _script
+from . import _later, _script, _unfinished
 from ._compiled_classes import Field
 from ._contents import CONTAINERS, is_own, is_record
 from ._names import names_of
@@ -42,6 +43,19 @@ class Reads:
             if readers is not None and (not readers or (through_functions and readers - self.task_code)):
                 found.append(outer)
         return found
+
+    def after_the_block(self, outers: list[Outer], goes_on: bool) -> list[Outer]:
+        """Those with data that the script reads as it cleans up, or as it `goes_on`. A library's object is no data."""
+        frames = [frame for frame in _script.outwards(self._frame) if is_own(frame.f_globals.get("__name__"))]
+        is_pending = any(map(_later.blocks, _script.outwards(self._frame.f_back))) or bool(_unfinished.threads())
+        is_pending |= any(block.lineno not in self._lines for block in _later.blocks(self._frame))
+        parts = []
+        for frame in frames:
+            lines, steps = _later.lines_that_run(frame, goes_on, is_pending), _instructions(frame.f_code)
+            lines |= {_line(step) for step in steps if step.argval == "atexit"}
+            parts.append((frame, _of_present_values([step for step in steps if _line(step) in lines])))
+        found = self._named(outers, parts, self.task_code, values=_exit_handlers())[0]
+        return [outer for outer in found if (now := outer.snapshot()).tables or not now.has_library_objects]
 
     def may_fill(self, outer: Outer) -> bool:
         """Whether the script reads it, or it is a `jitclass`'s field that the script names, maybe in a method."""
@@ -84,11 +98,15 @@ class Reads:
         return (frame for frame in inside if is_own(frame.f_globals.get("__name__")))
 
     def _block(self) -> list[dis.Instruction]:
-        steps = _instructions(self._frame.f_code)
-        return [step for step in steps if step.positions and step.positions.lineno in self._lines]
+        return [step for step in _instructions(self._frame.f_code) if _line(step) in self._lines]
 
     def _named(
-        self, outers: list[Outer], parts: list[_Part], skipped: Container[types.CodeType], more: Iterable[str] = ()
+        self,
+        outers: list[Outer],
+        parts: list[_Part],
+        skipped: Container[types.CodeType],
+        more: Iterable[str] = (),
+        values: Iterable[object] = (),
     ) -> tuple[list[Outer], Reach]:
         reach, places, cells = Reach({}, skipped, reads_only=True), dict[str, Place](), set[object]()
         reach.attributes.update(more)
@@ -101,7 +119,7 @@ class Reads:
             for name in names.locals & own.keys():
                 places[f"{name} (local {depth})"] = Place(own, (name,), own, own[name], name)
                 cells |= {(name, id(own[name]))} if name in code.co_cellvars + code.co_freevars else set()
-        found = reach.explore(places).places.values()
+        found = reach.explore(places, [("", value) for value in values]).places.values()
         read = cells | {(id(place.owner), place.key()) for place in found if place.keys}
         read |= {id(place.value) for place in found if isinstance(place.value, CONTAINERS)}
         arrays = [place.value for place in found if isinstance(place.value, np.ndarray)]
@@ -141,6 +159,28 @@ class _Everything:
 @functools.lru_cache(maxsize=64)
 def _instructions(code: types.CodeType) -> list[dis.Instruction]:
     return list(dis.get_instructions(code))
+
+
+def _line(step: dis.Instruction) -> int:
+    return (step.positions and step.positions.lineno) or 0
+
+
+def _of_present_values(steps: list[dis.Instruction]) -> list[dis.Instruction]:
+    """The steps, less those that load a name after it has got another value, or only to empty it."""
+    kept, assigned = [], set()
+    for step, then in itertools.pairwise([*steps, *steps[-1:]]):
+        if step.opname in ("STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "STORE_FAST"):
+            assigned.add(step.argval)
+        elif not (step.opname.startswith(_LOADS) and (step.argval in assigned or then.argval == "clear")):
+            kept.append(step)
+    return kept
+
+
+def _exit_handlers() -> list[object]:
+    """`atexit` shows them only to something that it is asked to remove."""
+    found: list[object] = []
+    atexit.unregister(type("Collector", (), {"__eq__": lambda _, handler: found.append(handler)})())
+    return found
 
 
 def _yet_to_run(frame: types.FrameType) -> list[dis.Instruction]:

@@ -21,6 +21,10 @@ _OPEN_TRANSACTION = (
     "the script ends with its flow, before line {} of {}, while a database's transaction is open. "
     "Commit that right after the flow's block"
 )
+_SKIPPED_WAIT = (
+    "the script ends with its flow, so it would skip line {} of {}, and cut off the thread or queue that this waits "
+    "for. Wait for that right after the flow's block"
+)
 
 
 class _Return(SystemExit):
@@ -90,13 +94,19 @@ class Frames:
 
     def _is_to_run(self, statement: ast.AST, frame: types.FrameType) -> bool:
         """Clean-up and threads may depend on it, as on `ok = True` or `stop.set()`."""
-        is_pending = any(map(self._blocks, outwards(frame))) or bool(_unfinished.awaited())
+        is_pending = any(map(self._blocks, outwards(frame))) or bool(_unfinished.threads())
         return is_pending and _later.is_harmless(statement, frame)
 
     def _stop(self, frame: types.FrameType) -> NoReturn:
         # Compiled code would see the exception, and roll back.
         if any(_unfinished.has_transaction(block, it) for it in outwards(frame) for block in self._blocks(it)):
             self._refuse(_OPEN_TRANSACTION.format(frame.f_lineno, frame.f_code.co_filename))
+        for it in outwards(frame) if not self.has_stopped else ():
+            skipped = {part for line, part in self._later.get(it, {}).items() if line >= it.f_lineno}
+            for part in (
+                part for part in skipped if isinstance(part, ast.stmt) and _unfinished.is_waited_for(part, it)
+            ):
+                self._refuse(_SKIPPED_WAIT.format(part.lineno, it.f_code.co_filename))
         self._return, self.exit_code = _Return(), None
         raise self._return
 

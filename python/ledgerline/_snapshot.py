@@ -1,7 +1,6 @@
 """Keeps the contents of a value, to put them back for a trial."""
 
 import contextlib
-import operator
 import pickle
 from collections.abc import Iterator
 from typing import Any
@@ -80,32 +79,18 @@ class Snapshot:
         return any(self._scalars.get(path, old) != old for path, old in earlier._scalars.items())
 
     def restore(self) -> None:
-        """Gives the value's arrays and containers the contents that they had.
-
-        A container that still has them is not touched: the script may be in a loop over it.
-        """
+        """Gives the value's arrays and containers the contents that they had."""
         for item, copy in self._copies:
             if isinstance(item, np.ndarray):
                 if item.shape == copy.shape and item.flags.writeable:
                     copy.restore(item) if isinstance(copy, LargeCopy) else np.copyto(item, copy)
-            elif isinstance(item, dict):
-                _restore_dict(item, copy)
-            elif len(item) != len(copy) or not all(map(operator.is_, item, copy)):
+            else:
                 item.clear()
-                (item.update if isinstance(item, set) else item.extend)(copy)
+                if isinstance(item, dict):
+                    item.update(dict(copy))
+                else:
+                    (item.update if isinstance(item, set) else item.extend)(copy)
 
 
 def _is_array(value: object) -> bool:
     return type(value) is np.ndarray
-
-
-def _restore_dict(items: dict[Any, Any], copy: list[tuple[Any, Any]]) -> None:
-    now = list(items.items())
-    kept = 0
-    while kept < min(len(now), len(copy)) and now[kept][0] is copy[kept][0]:
-        kept += 1
-    for key, _ in now[kept:]:
-        del items[key]
-    for index, (key, value) in enumerate(copy):
-        if index >= kept or now[index][1] is not value:
-            items[key] = value

@@ -19,12 +19,13 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 
 from . import _caches, _process, _trials, _work_arrays
+from ._apart import Forks
 from ._contents import CONTAINERS
 from ._frozen import Frozen
 from ._native import Session, Watch
 from ._reach import Place
 from ._reads import Reads
-from ._trials import OWN_SHARE, Finding, Gate, Subject, Witness
+from ._trials import OWN_SHARE, Finding, Subject, Witness
 from ._variables import END, Outer, Variable
 from ._waiting import AsCalled
 
@@ -44,7 +45,10 @@ class Function:
         self.latest: Watcher | None = None
         # Its first task, and the first since the script last changed one of its variables.
         self.witnesses: list[Witness] = []
-        self.is_pure = False
+        self.is_pure = self.changes_variables = False
+        # How many of its tasks have moved NumPy's global generator on.
+        self.draws = 0
+        self.forks = Forks()
 
     def last_read(self) -> int:
         """A time after which none of its tasks runs."""
@@ -65,7 +69,6 @@ class State:
         self.samples: set[str] = set()
         self.frozen: dict[int, Frozen] = {}
         self.reads = Reads(frame)
-        self.gate = Gate()
         self.caches = _caches.Caches(session)
         self._by_code: dict[object, Function] = {}
         self._outers: weakref.WeakValueDictionary[object, Outer] = weakref.WeakValueDictionary()
@@ -144,16 +147,16 @@ class State:
         self.session.refuse(str(finding))
         raise finding
 
-    def finish(self) -> None:
-        """Makes the last checks, and has the nodes compare the rest."""
+    def finish(self, goes_on: bool) -> None:
+        """Makes the last checks, and has the nodes compare the rest. The script ends here, unless it `goes_on`."""
         try:
-            self._check_last()
+            self._check_last(goes_on)
         except Finding as finding:
             self.refuse(finding)
         if _process.ON_NODE:
             self._note_last()
 
-    def _check_last(self) -> None:
+    def _check_last(self, goes_on: bool) -> None:
         for function in self.functions.values():
             function.as_called.finish()
             if function.latest:
@@ -162,14 +165,17 @@ class State:
         changed = [variable.latest for variable in variables if variable.changer and variable.latest]
         for outer in self.reads.of(changed) if changed else ():
             raise for_the_script(outer.variable)
+        # Plain Python runs each task once, in one process, so it leaves the script what it should.
+        for outer in self.reads.after_the_block(changed, goes_on) if changed and _process.LAUNCHED else ():
+            raise for_the_script(outer.variable)
         for witness in (it for function in self.functions.values() for it in function.witnesses if _process.ON_NODE):
-            witness.try_again(self.gate, self.caches.try_stand_ins)
+            witness.try_again(self.caches.try_stand_ins)
         self.caches.finish()
         for function in self.functions.values():
             for witness in function.witnesses:
-                witness.try_again(self.gate, try_changes)
+                witness.try_again(try_changes)
             for witness in reversed(function.witnesses):
-                if witness.try_again(self.gate, _trials.try_hidden_state):
+                if witness.try_again(_trials.try_hidden_state):
                     break
 
     def _note_last(self) -> None:
@@ -186,9 +192,9 @@ class State:
                     variable.note_readers({name: self.functions[name].last_read() for name in variable.readers})
 
 
-def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bool = True) -> None:
+def try_changes(subject: Subject, args: tuple[Any, ...], is_kept: bool = True) -> None:
     """Holds a task to the third rule."""
-    _trials.try_changes(subject, args, gate, is_kept)
+    _trials.try_changes(subject, args, is_kept)
     if _process.ON_NODE:
         _work_arrays.compare_data(subject)
 

@@ -1,21 +1,22 @@
 """Runs a task again, on copies of its arguments, to see what its result depends on."""
 
-import contextlib
 import copy
-import operator
+import hashlib
+import subprocess
 import sys
-import threading
 import types
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ._cells import Layers
-from ._native import quietly
 from ._values import without_padding
 
+Outcome: TypeAlias = list[bytes] | type[Exception]
+
+# A check's process has no other threads, no connections and few files to write, so these say nothing of the task.
+_OF_THE_CHECK = (OSError, RuntimeError, MemoryError, subprocess.SubprocessError)
 # Functions that give one answer throughout a process, so that the audit can't tell that a kernel depends on them.
 _IDENTITIES = [("os", "getpid"), ("os", "getppid"), ("socket", "gethostname"), ("platform", "node")]
 
@@ -23,11 +24,7 @@ _IDENTITIES = [("os", "getpid"), ("os", "getppid"), ("socket", "gethostname"), (
 def copied(value: Any) -> Any:
     """A task's arguments. An array keeps its strides and alignment, on which compiled code may count."""
     if type(value) in (tuple, list):
-        parts = type(value)(map(copied, value))
-        # A cell's index is known by its identity.
-        return value if type(value) is tuple and all(map(operator.is_, parts, value)) else parts
-    if type(value) is Layers:
-        return copied(value.base).view(Layers)
+        return type(value)(map(copied, value))
     # The base of a tile's view is `...`.
     if not isinstance(getattr(value, "base", None), types.EllipsisType | _Memory):
         return copy.deepcopy(value)
@@ -49,14 +46,16 @@ def size(args: tuple[Any, ...]) -> int:
     return sum(array.nbytes for array in _arrays(args))
 
 
-def outcome(body: Callable[..., Any], args: tuple[Any, ...]) -> object:
-    """What a task would leave in its tiles, or the kind of exception that it raises."""
+def outcome(body: Callable[..., Any], args: tuple[Any, ...]) -> Outcome | None:
+    """Digests of what a task leaves in its tiles, or the built-in kind of exception that it raises."""
     args = copied(args)
     try:
-        returned = quietly(lambda: body(*args))
+        returned = body(*args)
+    except _OF_THE_CHECK:
+        return None
     except Exception as error:
-        return type(error)
-    return [without_padding(array) for array in _arrays((*args, returned))]
+        return next(kind for kind in type(error).__mro__ if kind.__module__ == "builtins")
+    return [hashlib.sha256(without_padding(array)).digest() for array in _arrays((*args, returned))]
 
 
 def _arrays(args: tuple[Any, ...]) -> list[NDArray[Any]]:
@@ -67,20 +66,3 @@ def _arrays(args: tuple[Any, ...]) -> list[NDArray[Any]]:
 def identities_named(attributes: set[str]) -> list[tuple[types.ModuleType, str]]:
     """The functions among these names that tell one process or machine from another."""
     return [(sys.modules[module], name) for module, name in _IDENTITIES if name in attributes and module in sys.modules]
-
-
-@contextlib.contextmanager
-def as_if_elsewhere(module: types.ModuleType, name: str) -> Iterator[None]:
-    """Has one of those functions give another answer."""
-    function = getattr(module, name)
-    here = function()
-    # A live thread's id is no other process's, so files that are named by it are this one's too. And `/proc` has it.
-    done = threading.Event()
-    (idle := threading.Thread(target=done.wait)).start()
-    setattr(module, name, lambda: idle.native_id if isinstance(here, int) else f"~{here}~")
-    try:
-        yield
-    finally:
-        setattr(module, name, function)
-        done.set()
-        idle.join()

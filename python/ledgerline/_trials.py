@@ -1,23 +1,23 @@
-"""Runs a task again to see what it depends on, without disturbing the script or another task.
+"""Runs a task again to see what it depends on. Each run has a process of its own, and the variables of its own call."""
 
-A task is run only with the variables of its own call, while no pure task runs, and its changes are undone.
-"""
-
-import contextlib
-import threading
+import functools
+import os
+import sys
 import types
-from collections.abc import Callable, Iterator, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from . import _rewritten, _tasks
+from . import _tasks
+from ._apart import Forks
 from ._native import Error
 from ._variables import Outer, Variable
 
 OWN_SHARE = "Each node would see only its own tasks' changes"
 _PLAIN = (int, float, complex, str, np.number, np.bool_)
 _LEAST_ADDRESS = 1 << 22
+_Answer = TypeVar("_Answer")
 
 
 class Finding(Error):
@@ -34,38 +34,27 @@ class Subject(NamedTuple):
     read: list[Outer]
     caches: list[Any]
     identities: list[tuple[types.ModuleType, str]]
+    forks: Forks
+    # For a kept task, the values of its call that the script has replaced since.
+    earlier: Mapping[Outer, object] = {}
 
     def changed(self) -> list[Outer]:
         """The places that it reads and that tasks have changed."""
         return [outer for outer in self.read if outer.variable.changer and outer.scripts]
 
+    def ask(self, check: Callable[[], _Answer]) -> _Answer | None:
+        """What a check returns in a process of its own, if anything."""
 
-class Gate:
-    """Keeps pure tasks, which run on other threads, from seeing a trial's variables."""
+        def as_called() -> _Answer:
+            for outer, value in self.earlier.items():
+                outer.assign(value)
+            return check()
 
-    def __init__(self) -> None:
-        self._door = threading.RLock()
-        self._seats: dict[int, threading.Lock] = {}
+        return self.forks.ask(as_called)
 
-    @contextlib.contextmanager
-    def enter(self) -> Iterator[None]:
-        """For a pure task."""
-        with self._door:
-            seat = self._seats.setdefault(threading.get_ident(), threading.Lock())
-            seat.acquire()
-        try:
-            yield
-        finally:
-            seat.release()
-
-    @contextlib.contextmanager
-    def closed(self) -> Iterator[None]:
-        """For a trial. It waits for the pure tasks that are running."""
-        with self._door:
-            for seat in self._seats.values():
-                with seat:
-                    pass
-            yield
+    def outcome(self, args: tuple[Any, ...], prepare: Callable[[], object] = int) -> _tasks.Outcome | None:
+        """What a task would leave in its tiles after `prepare`, if that can be told."""
+        return self.ask(lambda: (prepare(), _tasks.outcome(self.body, args))[1])
 
 
 class Witness:
@@ -79,31 +68,23 @@ class Witness:
         """Whether the script has since defined the function anew, or been seen to change one of its variables."""
         return subject.body is not self._subject.body or any(outer.edits != edits for outer, edits, _, _ in self._then)
 
-    def try_again(self, gate: Gate, trial: Callable[[Subject, tuple[Any, ...], Gate], None]) -> bool:
+    def try_again(self, trial: Callable[[Subject, tuple[Any, ...]], None]) -> bool:
         """Makes the trial, and says so, unless the script has since changed more than plain numbers and text.
 
-        Those are put back for the while. Anything else may have been freed or closed, or be in the script's use.
+        The trial gets those as they were. Anything else may have been freed or closed.
         """
-        subject, earlier = self._subject, []
+        subject, earlier = self._subject, {}
         if not (subject.changed() or subject.caches or subject.identities):
             return False
-        with gate.closed():
-            for outer, edits, owner, plain in self._then:
-                is_as_seen = outer.slot.value() is outer.held if outer.variable.changer else not outer.slot.peek()
-                if outer.owner() is not owner:
+        for outer, edits, owner, plain in self._then:
+            is_as_seen = outer.slot.value() is outer.held if outer.variable.changer else not outer.slot.peek()
+            if outer.owner() is not owner:
+                return False
+            if outer.edits != edits or not is_as_seen:
+                if plain is None or _if_plain(outer) is None:
                     return False
-                if outer.edits != edits or not is_as_seen:
-                    if plain is None or _if_plain(outer) is None:
-                        return False
-                    earlier.append((outer, plain, outer.slot.value()))
-            try:
-                for outer, then, _ in earlier:
-                    outer.assign(then)
-                with _rewritten.put_back():
-                    trial(subject, self._args, gate)
-            finally:
-                for outer, _, now in earlier:
-                    outer.assign(now)
+                earlier[outer] = plain
+        trial(subject._replace(earlier=earlier), self._args)
         return True
 
 
@@ -118,76 +99,86 @@ def may_be_address(value: object) -> bool:
     return isinstance(value, int) and value >= _LEAST_ADDRESS and not value % 8
 
 
-def try_changes(subject: Subject, args: tuple[Any, ...], gate: Gate, is_kept: bool) -> None:
-    """Runs a task on copies, with what tasks have left in its variables and without."""
+def try_changes(subject: Subject, args: tuple[Any, ...], is_kept: bool) -> None:
+    """Runs a task with what tasks have left in its variables, and without."""
     changed = subject.changed()
     if not changed:
         return
-    with gate.closed():
-        with _undone(subject):
-            with_changes = _tasks.outcome(subject.body, args)
-            once = [(outer, outer.slot.value(), outer.slot.digest()) for outer in changed]
-            _tasks.outcome(subject.body, args)
-            for outer, value, digest in once:
-                # Work space and a cache are as they were after a task is repeated. A count is not.
-                if outer.slot.value() is value and outer.slot.digest() != digest:
-                    outer.variable.overwriter = subject.name
-                    refuse_overwritten(outer.variable)
-        with _undone(subject):
-            if stuck := [outer for outer in changed if not outer.undo_changes()]:
-                raise Finding(
-                    f"{subject.name} reads {_listed(stuck)} in a way that can't be undone, so it may depend on that. "
-                    f"{OWN_SHARE}. Pass the value in a tile, or keep work space in an array"
-                )
-            without = _tasks.outcome(subject.body, args)
+
+    def run_twice() -> tuple[_tasks.Outcome | None, list[int]]:
+        outcome = _tasks.outcome(subject.body, args)
+        once = [(outer.slot, outer.slot.value(), outer.slot.digest()) for outer in changed]
+        _tasks.outcome(subject.body, args)
+        # Work space and a cache are as they were after a task is repeated. A count is not.
+        return outcome, [
+            at for at, (slot, it, digest) in enumerate(once) if slot.value() is it and slot.digest() != digest
+        ]
+
+    def run_without() -> tuple[_tasks.Outcome | None, list[int]]:
+        stuck = [at for at, outer in enumerate(changed) if not outer.undo_changes()]
+        return None if stuck else _tasks.outcome(subject.body, args), stuck
+
+    with_changes, counts = subject.ask(run_twice) or (None, [])
+    for at in counts:
+        changed[at].variable.overwriter = subject.name
+        refuse_overwritten(changed[at].variable)
+    without, stuck = subject.ask(run_without) or (None, [])
+    if stuck:
+        raise Finding(
+            f"{subject.name} reads {_listed([changed[at] for at in stuck])} in a way that can't be undone, so it may "
+            f"depend on that. {OWN_SHARE}. Pass the value in a tile, or keep work space in an array"
+        )
     if is_kept and _may_miss_a_file(without):
         return
-    if with_changes != without:
+    if _differ(with_changes, without):
         raise Finding(f"{subject.name} depends on {_listed(changed)}. {OWN_SHARE}. Pass the value in a tile")
     for outer in changed:
         outer.variable.note_cleared(subject.name)
 
 
-def _may_miss_a_file(outcome: object) -> bool:
+def _differ(one: _tasks.Outcome | None, other: _tasks.Outcome | None) -> bool:
+    return one is not None and other is not None and one != other
+
+
+def _may_miss_a_file(outcome: _tasks.Outcome | None) -> bool:
     """A kept task can't fill its cache again from what the script has closed since. A missing item is not that."""
     return isinstance(outcome, type) and not issubclass(outcome, LookupError)
 
 
-def try_identities(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
+def try_identities(subject: Subject, args: tuple[Any, ...]) -> None:
     """Runs a task as if in another process."""
-    with gate.closed():
-        for module, name in subject.identities:
-            here = outcome_of(subject, args)
-            with _tasks.as_if_elsewhere(module, name):
-                if outcome_of(subject, args) != here:
-                    raise Finding(f"{subject.name} depends on `{module.__name__}.{name}`, which differs between nodes")
+    for module, name in subject.identities:
+        here = getattr(module, name)()
+        elsewhere = os.getpid if isinstance(here, int) else functools.partial(str, f"~{here}~")
+        if _differ(subject.outcome(args), subject.outcome(args, functools.partial(setattr, module, name, elsewhere))):
+            raise Finding(f"{subject.name} depends on `{module.__name__}.{name}`, which differs between nodes")
 
 
-def try_hidden_state(subject: Subject, args: tuple[Any, ...], gate: Gate) -> None:
-    """Runs a task as if in another process, and with empty caches. They stay empty, so it is for the list's end."""
-    with gate.closed():
-        try_identities(subject, args, gate)
-        for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
-            remembered = outcome_of(subject, args)
-            cache.cache_clear()
-            if (fresh := outcome_of(subject, args)) != remembered and not _may_miss_a_file(fresh):
-                raise for_a_cache(subject, cache)
+def try_cache(subject: Subject, args: tuple[Any, ...], cache: Any) -> None:
+    """Runs a task with what a cache has remembered, and without."""
+    fresh = subject.outcome(args, cache.cache_clear)
+    if not _may_miss_a_file(fresh) and _differ(fresh, subject.outcome(args)):
+        raise Finding(
+            f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "
+            "when it is called again. Each node has a cache of its own"
+        )
 
 
-def outcome_of(subject: Subject, args: tuple[Any, ...], values: Mapping[Outer, object] = {}) -> object:
-    """What a task would leave in its tiles, if some of its variables had these values."""
-    with _undone(subject):
-        for outer, value in values.items():
-            outer.assign(value)
-        return _tasks.outcome(subject.body, args)
+def try_hidden_state(subject: Subject, args: tuple[Any, ...]) -> None:
+    """Runs a task as if in another process, and with empty caches."""
+    try_identities(subject, args)
+    for cache in (cache for cache in subject.caches if cache.cache_info().currsize):
+        try_cache(subject, args, cache)
 
 
-def for_a_cache(subject: Subject, cache: Any) -> Finding:
-    """For a task that gives other bytes with an empty cache."""
-    return Finding(
-        f"{subject.name} depends on what `{cache.__name__}` has remembered, which is not what it gives "
-        "when it is called again. Each node has a cache of its own"
-    )
+def try_numpys_generator(subject: Subject, args: tuple[Any, ...]) -> None:
+    """Runs a task with two seeds of the generator behind `np.random.rand`, which libraries draw from too."""
+    seed = sys.modules["numpy.random"].seed
+    if _differ(subject.outcome(args, lambda: seed(1)), subject.outcome(args, lambda: seed(2))):
+        raise Finding(
+            f"{subject.name} depends on NumPy's global generator, maybe through a library. Each node has its own. "
+            "Give the library a seed that the task is given, as in `random_state=member`"
+        )
 
 
 def refuse_overwritten(variable: Variable) -> None:
@@ -198,20 +189,6 @@ def refuse_overwritten(variable: Variable) -> None:
             f"{OWN_SHARE}, and a run that depends on them is not deterministic. Pass a value in a tile, and make a "
             "random generator in the kernel, from a seed that it is given"
         )
-
-
-@contextlib.contextmanager
-def _undone(subject: Subject) -> Iterator[None]:
-    """Puts back what a task changes in its variables."""
-    before = [(outer, outer.snapshot(with_large=bool(outer.variable.changer))) for outer in subject.outers]
-    try:
-        yield
-    finally:
-        for outer, snapshot in before:
-            outer.put_back(snapshot)
-            # What can't be put back in a library's object must not pass for a change of the script's.
-            if snapshot.has_library_objects and outer.variable.changer and snapshot.value is outer.held:
-                outer.slot.look()
 
 
 def _listed(outers: list[Outer]) -> str:

@@ -4,16 +4,22 @@ import ast
 import contextlib
 import functools
 import gc
+import queue
 import sys
 import threading
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
+
+
+def threads() -> list[Any]:
+    """All other threads, and the processes that Python would wait for. A script may wait for a daemon itself."""
+    return [it for it in threading.enumerate() if it is not threading.main_thread()] + _processes()
 
 
 def awaited() -> list[Any]:
     """The threads and processes that Python would wait for."""
-    return [it for it in threading.enumerate() if not it.daemon and it is not threading.main_thread()] + _processes()
+    return [it for it in threads() if not it.daemon]
 
 
 def workers() -> list[Any]:
@@ -42,6 +48,28 @@ def await_processes() -> None:
             child.join()
 
 
+def is_waited_for(statement: ast.AST, frame: types.FrameType) -> bool:
+    """Whether it has a `join()`, and names a daemon thread that is still at work, or a queue that is not done."""
+    nodes = list(ast.walk(statement))
+    if not any(isinstance(it, ast.Call) and getattr(it.func, "attr", "") == "join" and not it.args for it in nodes):
+        return False
+    named = _values([it for it in nodes if isinstance(it, ast.Name | ast.Attribute)], frame)
+    return any(
+        it.daemon and it.is_alive()
+        if isinstance(it, threading.Thread)
+        else isinstance(it, queue.Queue) and it.unfinished_tasks
+        for value in named
+        for it in (value if isinstance(value, list | tuple) else [value])
+    )
+
+
+def _values(names: Iterable[ast.AST], frame: types.FrameType) -> Iterator[object]:
+    """Those of variables and their attributes, if they have one."""
+    for variable, *attributes in (ast.unparse(name).split(".") for name in names):
+        with contextlib.suppress(Exception):
+            yield functools.reduce(getattr, attributes, {**frame.f_globals, **frame.f_locals}[variable])
+
+
 def has_transaction(block: ast.AST, frame: types.FrameType) -> bool:
     """Whether it may have a commit to make in compiled code, as a database's connection has."""
     return any(_is_in_transaction(it) for item in getattr(block, "items", ()) for it in _managers(item, frame))
@@ -49,11 +77,12 @@ def has_transaction(block: ast.AST, frame: types.FrameType) -> bool:
 
 def _managers(item: ast.withitem, frame: types.FrameType) -> Iterator[object]:
     """The objects that it names. If it names none, as in `with connect():`, it may be any."""
-    named = [ast.unparse(it).split(".") for it in (item.context_expr, item.optional_vars) if it]
-    named = [names for names in named if all(map(str.isidentifier, names))]
-    for variable, *attributes in named:
-        with contextlib.suppress(KeyError, AttributeError):
-            yield functools.reduce(getattr, attributes, {**frame.f_globals, **frame.f_locals}[variable])
+    named = [
+        it
+        for it in (item.context_expr, item.optional_vars)
+        if it and all(map(str.isidentifier, ast.unparse(it).split(".")))
+    ]
+    yield from _values(named, frame)
     if not named and sys.version_info < (3, 14):
         # Until then, a `with` block holds a bound method.
         methods = (it for it in gc.get_objects() if type(it) is types.BuiltinMethodType)

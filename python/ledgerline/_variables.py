@@ -144,23 +144,19 @@ class Outer:
         """What has the last key."""
         return Slot(self.place.root, list(self.place.keys[:-1]), self.variable.trail).value()
 
-    def snapshot(self, with_large: bool = False) -> Snapshot:
+    def snapshot(self) -> Snapshot:
         """It as it is now."""
-        return Snapshot(self.slot.value(), self.slot.has_value(), with_large)
-
-    def put_back(self, snapshot: Snapshot) -> None:
-        """Makes it as it was."""
-        if snapshot.exists:
-            self.assign(snapshot.value)
-        elif self.slot.has_value():
-            self._store(None, delete=True)
-        snapshot.restore()
+        return Snapshot(self.slot.value(), self.slot.has_value())
 
     def undo_changes(self) -> bool:
         """Makes it as the script left it, or else gives it a copy of that. Says whether either could be done."""
         if not self.scripts:
             return True
-        self.put_back(self.scripts)
+        if self.scripts.exists:
+            self.assign(self.scripts.value)
+        elif self.slot.has_value():
+            self._store(None, delete=True)
+        self.scripts.restore()
         if self.scripts.digest in (None, self.slot.digest()):
             return True
         if self.scripts.copy and self.place.keys:

@@ -1,6 +1,8 @@
 """Watches the calls and runs of one function, for the rules in `_state`."""
 
+import ctypes
 import functools
+import time
 import types
 import weakref
 from collections.abc import Callable, Sequence
@@ -8,14 +10,16 @@ from typing import Any
 
 import numpy as np
 
-from . import _draws, _process, _processor, _seldom, _tasks, _tracing
+from . import _caches, _process, _processor, _seldom, _tasks, _tracing
+from ._apart import Forks
 from ._contents import OWN_PACKAGES, is_own
 from ._frozen import Frozen
-from ._native import Error, Slot, Watch, forget_kinds
+from ._native import Error, Slot, Watch, forget_kinds, waive_audit
+from ._numpys_state import error_handling, generators_position, set_error_handling
 from ._reach import Place, Reach
 from ._source import inner, name_of
 from ._state import State, for_the_script, note_changed_arrays, try_changes
-from ._trials import Finding, Subject, Witness, refuse_overwritten, try_identities
+from ._trials import Finding, Subject, Witness, refuse_overwritten, try_identities, try_numpys_generator
 from ._variables import END, Baseline, Outer
 from ._waiting import Seen, in_this_context
 
@@ -54,7 +58,8 @@ class Watcher:
         # The places of each seldom meant method that no task has been seen to call, and the tasks since one was new.
         self._uncalled: dict[types.CodeType, list[Outer]] = {}
         self._watched_runs = 0
-        self._subject = Subject("", body, [], [], [], [])
+        self._subject = Subject("", body, [], [], [], [], Forks())
+        self._position = ctypes.c_uint64()
 
     def _at_call(self, calls: int) -> int:
         """Gets the number of calls so far, and returns the number at which it is next due."""
@@ -143,7 +148,9 @@ class Watcher:
         outers += dict.fromkeys(outer for some in self._uncalled.values() for outer in some if outer not in outers)
         self._outers = {outer.slot: outer for outer in outers}
         caches, identities = list(reach.caches.values()), _tasks.identities_named(reach.attributes)
-        self._subject = Subject(function.name, self._subject.body, outers, read, caches, identities)
+        self._subject = Subject(function.name, self._subject.body, outers, read, caches, identities, function.forks)
+        # A function that seeds the generator may draw from it.
+        self._position = ctypes.c_uint64() if {"random", "seed"} <= reach.attributes else generators_position()
         self.native.set_slots(list(self._outers))
         self._caches = [cache for cache in caches if _process.ON_NODE and hasattr(cache, "cache_parameters")]
         state.caches.meet(self._caches, outers)
@@ -178,16 +185,20 @@ class Watcher:
 
     def run(self, *args: Any, at_call: Sequence[Seen] = ()) -> Any:
         """Runs one of this node's tasks."""
-        subject = self._subject
-        if not (subject.outers or subject.caches or subject.identities):
-            return subject.body(*args)
+        subject, errors, position = self._subject, error_handling(), self._position.value
         try:
-            if not self._pure:
-                return self._run(args, at_call)
-            with self._state.gate.enter():
-                return self._run(args, at_call)
+            is_watched = subject.outers or subject.caches or subject.identities
+            returned = self._run(args, at_call) if is_watched else subject.body(*args)
+            if self._position.value != position:
+                self._function.draws += 1
+                if _is_power(self._function.draws):
+                    try_numpys_generator(subject, args)
         except Finding as finding:
             self._state.refuse(finding)
+        # What a task sets ends with it, since it would reach only the later tasks of its own node.
+        if error_handling() is not errors:
+            set_error_handling(errors)
+        return returned
 
     def _run(self, args: tuple[Any, ...], at_call: Sequence[Seen]) -> Any:
         function = self._function
@@ -203,9 +214,11 @@ class Watcher:
                 function.witnesses[1:] = [Witness(self._subject, args)]
             if function.doubtful_runs:
                 if _is_power(function.doubtful_runs):
-                    try_changes(self._subject, args, self._state.gate, is_kept=False)
+                    try_changes(self._subject, args, is_kept=False)
                 function.doubtful_runs += 1
+        began = time.monotonic()
         returned = self._run_traced(args, run) if self._uncalled or self._caches else self._subject.body(*args)
+        function.forks.note_task(began)
         for frozen, count in versions:
             frozen.note_since(count)
         changed = Watch.after(due) if due else []
@@ -213,17 +226,20 @@ class Watcher:
             function.as_called.check(at_call, due)
         for slot in changed:
             self._changed_by_a_task(self._outers[slot])
+        # Under the command, a script that reads what a second run could change is refused.
+        if function.changes_variables and not _process.LAUNCHED:
+            waive_audit()
         if self._caches and not self._pure:
             self._look_at_caches(run)
         # A process that goes on from a save may never run this function.
         for witness in function.witnesses[:1] if not run and self._subject.identities else ():
-            witness.try_again(self._state.gate, try_identities)
+            witness.try_again(try_identities)
         return returned
 
     def _look_at_caches(self, run: int) -> None:
         if self._state.caches.note_news(self._caches):
             for witness in self._function.witnesses[-1:]:
-                witness.try_again(self._state.gate, _draws.try_drawn_caches)
+                witness.try_again(_caches.try_those_that_vary)
         # A save should also say which results tasks have changed.
         if _is_power(run, bits=2):
             self._state.caches.note_results(self._caches)
@@ -312,7 +328,7 @@ class Watcher:
         """`is_late` says that the task may be any earlier one."""
         variable, function = outer.variable, self._function
         outer.held = value = outer.slot.value()
-        outer.changes += 1
+        outer.changes, function.changes_variables = outer.changes + 1, True
         if outer.changes > 8 and outer.changes.bit_count() > 1:
             return
         is_first, variable.changes, variable.changed = not variable.changer, variable.changes + 1, outer
@@ -337,7 +353,7 @@ class Watcher:
             reader.doubtful_runs = 1 if is_first else reader.doubtful_runs
             if _is_power(variable.changes) and (reader is not function or function.runs > 1):
                 for witness in reader.witnesses:
-                    witness.try_again(self._state.gate, try_changes)
+                    witness.try_again(try_changes)
 
     def finish(self) -> None:
         """Looks for what has changed, or come into reach, since the last look."""

@@ -3,7 +3,6 @@
 import sys
 from pathlib import Path
 
-import pytest
 from conftest import compile_with
 
 
@@ -90,9 +89,10 @@ def test_nothing_is_kept_of_a_child_that_gets_sigterm_before_its_node(scene, bui
     assert lines_counted(scene, built, 2) == 50
 
 
-@pytest.mark.xfail(strict=True, reason="known issue")
-def test_known_issue_nothing_is_kept_of_a_child_that_gets_sigterm_long_before_its_node(scene, built):
-    assert lines_counted(scene, built, 10_000) == 50
+def test_a_kernel_that_checks_its_childs_exit_code_keeps_nothing_however_late_its_own_signal_is(scene, built):
+    checks = CUT_OFF.replace("pclose(child);\n    return 0;", "return pclose(child) != 0;")
+    Path("program.c").write_text(checks.replace("GAP", "10000"))
+    assert "(count) failed" in scene.fail("--nodes", 2, "--audit", 0, compile_with(built, Path("program.c")))
 
 
 def test_a_script_that_fails_before_its_flow_fails_its_wrappers_run_even_behind_a_pipe(scene):

@@ -7,6 +7,7 @@ import sys
 
 import ledgerline as ll
 import pytest
+import xarray
 from conftest import ROOT, assert_same_bits, started
 
 
@@ -181,3 +182,23 @@ def test_a_submitted_script_may_give_its_kernel_an_inputs_absolute_path(scene, m
         scene.command("submit", "--nodes", 3, "--out", "fetched", script, rain)
     assert ll.load("fetched")["x"].tolist() == [14] * 3
     assert_same_bits(ll.load("fetched"), scene.run("--sequential", script, rain))
+
+
+def test_a_submitted_script_may_read_a_dataset_through_dask(scene, monkeypatch):
+    xarray.Dataset({"rain": ("t", [1.0, 2, 3])}).to_zarr("rain.zarr", zarr_format=2)
+    script = scene.script("""
+        import sys, xarray
+
+        forcing = xarray.open_zarr(sys.argv[1], chunks={})
+
+        def read(tile, block):
+            tile[:] = forcing.rain[block].values
+
+        with ll.Flow() as flow:
+            flow.export(flow.array("x", forcing.rain.shape, tile=1, init=read))
+    """)
+    with started("cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB") as export:
+        monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
+        monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
+        scene.command("submit", "--nodes", 2, "--out", "fetched", script, "rain.zarr")
+    assert ll.load("fetched")["x"].tolist() == [1, 2, 3]

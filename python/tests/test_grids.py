@@ -1,6 +1,5 @@
 """Tasks on one block, sweeps that only read, and maps with coordinates."""
 
-import collections
 import json
 import subprocess
 import sys
@@ -251,20 +250,21 @@ def test_sweeps_of_one_kernel_may_take_other_tiles_and_values_each_time(scene):
     assert_same_bits(scene.run("--nodes", 5, script), scene.run("--sequential", script, out="alone"))
 
 
-def test_a_cells_index_never_takes_its_row_for_a_layer():
+def test_a_cell_of_a_grid_with_layers_names_its_layer():
     @ll.kernel
-    def pour(h: ll.Update, index, is_whole):
-        h *= 2
-        assert type(h.sum()) is np.float64 and type(h + 1) is np.ndarray
-        assert np.moveaxis(h, 0, -1)[index].shape == (2,) and h[1, 2].shape == (5,)
-        (h if is_whole else h[1])[index] += 1
+    def pour(h: ll.Update, at):
+        copy = np.array(h)
+        copy[at] += 1
+        h[...] = copy
 
     with ll.Flow() as flow:
         grid = flow.grid("h", (2, 6, 6), block=3)
-        cell = grid.cell(3, 4)
-        cell.visit(pour, cell.index, False)
-        cell = grid.cell(0, 2)
-        cell.visit(pour, cell.index, True)
+        for cell, layer in (grid.cell(3, 4), 1), (grid.cell(0, 2), slice(None)):
+            cell.visit(pour, cell.at(layer))
+        with pytest.raises(TypeError, match=r"Pass `cell.at\(layer\)`"):
+            _ = cell.index
+        with pytest.raises(TypeError, match="has no layers"):
+            flow.grid("flat", (6, 6)).cell(0, 0).at(0)
         flow.export(grid)
     assert np.argwhere(ll.load()["h"]).tolist() == [[0, 0, 2], [1, 0, 2], [1, 3, 4]]
 
@@ -282,22 +282,3 @@ def test_a_sum_that_does_not_fit_its_type_fails(dtype):
         fill(wet[1])
         flow.read(wet.sum())
     assert first == dtype(100)
-
-
-@pytest.mark.parametrize("holder", [dict, collections.OrderedDict], ids=["copied", "pickled"])
-def test_an_index_may_reach_a_kernel_by_any_way(holder):
-    @ll.kernel
-    def pour(h: ll.Update, rain: ll.Read, source):
-        work[:] = rain[source["at"]]
-        h[source["at"]] += work
-        h[outer] += 10
-
-    work = np.zeros(2)
-    with ll.Flow() as flow:
-        grid, rain = flow.grid("h", (2, 6, 6), block=3), flow.grid("rain", (2, 6, 6), block=3, init=[[[1]], [[2]]])
-        cell = grid.cell(0, 2)
-        outer = cell.index
-        for _ in range(3):
-            cell.visit(pour, rain, holder(at=cell.index))
-        flow.export(grid)
-    assert ll.load()["h"][:, 0, 2].tolist() == [33, 36] and ll.load()["h"].sum() == 69

@@ -1,19 +1,38 @@
-"""State that kernels don't declare, and that differs between nodes. Such a run should fail, or be right."""
+"""State that kernels don't declare, and that differs between nodes. The run or `verify --recompute` finds it."""
 
-from pathlib import Path
-
-import ledgerline as ll
+import numpy as np
+import pytest
 import test_c_on_nodes
-from conftest import open_bug
-from test_program_order import kernel, program
+from test_program_order import both_ways, kernel, program
 
 
-@open_bug
-def test_known_issue_data_that_differs_behind_a_c_librarys_handle(scene):
+def test_a_full_check_finds_data_that_differs_behind_a_c_librarys_handle(scene):
     before = "import ctypes\nlibc = ctypes.CDLL(None)\nlibc.strdup.restype = ctypes.c_void_p\n"
     before += "handle = libc.strdup(b'%d' % os.getpid())" + kernel("h += libc.atoi(ctypes.c_void_p(handle))")
-    if scene.completes("--nodes", 2, program(scene, before, "step.map(y)")):
-        assert len(set(ll.load("out")["y"])) == 1, "known issue"
+    assert_found_by_a_full_check(scene, program(scene, before, "step.map(y)"))
+
+
+def assert_found_by_a_full_check(scene, program):
+    scene.run("--nodes", 2, program)
+    assert "is not this program's result" in scene.command("verify", "--recompute", "out", program, code=1)
+
+
+DRAWS = "import pandas\nnp.random.seed(1)\ndef draw(**seed): return pandas.Series(range(1000)).sample(**seed).item()"
+
+
+@both_ways
+@pytest.mark.parametrize("body", ["h += draw()", "h += 1 if h[0] < 20 else draw()"])
+def test_a_librarys_draw_from_numpys_own_generator_is_refused(scene, way, body):
+    script = program(scene, DRAWS + kernel(body), "for _ in range(21):\n    step.map(y)")
+    assert "step depends on NumPy's global generator" in scene.fail(*way.split(), "--audit", 0, script)
+
+
+@pytest.mark.parametrize(
+    "body", ["h += draw() >= 0", "h += draw(random_state=1) >= 0", "reset()\nh += draw() == first"]
+)
+def test_a_draw_that_is_seeded_or_reaches_no_tile_is_not(scene, body):
+    before = f"{DRAWS}\ndef reset(): np.random.seed(1)\nfirst = draw()"
+    assert (scene.run("--nodes", 2, program(scene, before + kernel(body), "step.map(y)"))["y"] == 1).all()
 
 
 SETS_NUMPYS_ERRORS = """
@@ -36,12 +55,9 @@ SETS_NUMPYS_ERRORS = """
 """
 
 
-@open_bug
-def test_known_issue_numpys_error_handling_that_one_kernel_sets_for_another(scene):
-    script = scene.script(SETS_NUMPYS_ERRORS)
-    if scene.completes("--nodes", 2, "--workers", 1, "--audit", 0, script):
-        on_one = scene.run("--sequential", "--audit", 0, script, out="one")
-        assert ll.load("out")["b"] == on_one["b"], "known issue"
+@both_ways
+def test_numpys_error_handling_ends_with_the_task_that_sets_it(scene, way):
+    assert scene.run(*way.split(), "--audit", 0, scene.script(SETS_NUMPYS_ERRORS))["b"] == np.inf
 
 
 COUNTS_IN_A_GLOBAL = r"""
@@ -68,7 +84,5 @@ int main(void) {
 """
 
 
-@open_bug
-def test_known_issue_a_global_that_one_c_kernel_leaves_for_another(scene, built):
-    if scene.completes("--nodes", 2, test_c_on_nodes.program(built, COUNTS_IN_A_GLOBAL)):
-        assert Path("out/b.bin").read_bytes() == (1).to_bytes(4, "little"), "known issue"
+def test_a_full_check_finds_a_global_that_one_c_kernel_leaves_for_another(scene, built):
+    assert_found_by_a_full_check(scene, test_c_on_nodes.program(built, COUNTS_IN_A_GLOBAL))

@@ -408,12 +408,32 @@ def test_known_issue_other_work_before_a_threads_stop_fails_the_run(scene):
     assert Path("gauge").read_text().split() == ["kept"]
 
 
-@open_bug
-def test_known_issue_a_daemon_threads_queue_is_not_waited_for(scene):
-    rest = "words = queue.Queue()\nwords.join = lambda: note('joined')\n"
-    rest += "threading.Thread(target=threading.Event().wait, daemon=True).start()\nmain()\nwords.join()"
-    scene.run(*ON_A_NODE, around(scene, "", rest))
-    assert Path("gauge").exists(), "known issue"
+DAEMON = """
+words = queue.Queue()
+def write():
+    while True:
+        word = words.get()
+        # It has work left for as long as the flow's block lasts.
+        while not ll._ending.Script._ending: time.sleep(0.01)
+        time.sleep(PAUSE), note(word), words.task_done()
+threading.Thread(target=write, daemon=True).start()
+for word in "abc": words.put(word)
+main()
+"""
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_a_daemon_threads_queue_is_waited_for(scene, way):
+    scene.run(way, around(scene, "", DAEMON.replace("PAUSE", "0.1") + "words.join()"))
+    assert Path("gauge").read_text().split() == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("way", ["--sequential", "--nodes=1"])
+def test_a_wait_for_a_daemon_is_not_skipped_in_silence(scene, way):
+    rest = DAEMON.replace("PAUSE", str(PATIENCE)) + "ll.load()\n"
+    script = around(scene, "", rest + "words.join()")
+    assert "cut off the thread or queue" in scene.command("run", way, "--out", "out", script, code=1)
+    scene.run(way, around(scene, "", rest + "print(' '.join(words.queue))"))
 
 
 def test_another_classs_method_and_an_unrelated_transaction_stop_nothing(scene):

@@ -1,5 +1,6 @@
 """Padding, threads, forks and reports don't make one way of running a script differ from another."""
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -55,6 +56,21 @@ def test_numba_has_one_thread_inside_a_flow(scene, imported, monkeypatch):
     script.write_text(script.read_text() + "\nimport numba\nassert numba.njit(lambda: 1)()")
     subprocess.run([sys.executable, script], check=True)
     assert (ll.load()["y"] == 1).all() and (scene.run("--nodes", 2, script)["y"] == 1).all()
+
+
+@pytest.mark.parametrize("chosen", [{}, {"OMP_NUM_THREADS": "2"}, {"OPENBLAS_NUM_THREADS": "2"}], ids=str)
+def test_what_comes_above_the_flow_has_the_commands_threads(scene, chosen, monkeypatch):
+    for name in [name for name in os.environ if name.endswith("_NUM_THREADS")]:
+        monkeypatch.delenv(name)
+    for name, count in chosen.items():
+        monkeypatch.setenv(name, count)
+    # NumPy's BLAS is loaded before Ledgerline, and SciPy's after it.
+    before = (
+        "import scipy.linalg, threadpoolctl\ncounts = [it['num_threads'] for it in threadpoolctl.threadpool_info()]"
+    )
+    script = program(scene, before, "flow.report('counts', counts)")
+    subprocess.run([sys.executable, script], check=True)
+    assert ll.load().report["counts"] == scene.run("--sequential", script).report["counts"]
 
 
 def test_a_forked_child_keeps_an_output_as_it_was(scene):

@@ -1,13 +1,10 @@
 """The reruns that test a task's variables never disturb a correct script, and find what an incorrect one leaves."""
 
-import subprocess
-import textwrap
 from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray
-from conftest import COMMAND, PATIENCE, open_bug
 from test_program_order import both_ways, kernel, program
 
 WORK = "work = np.zeros(8)\n"
@@ -31,7 +28,7 @@ def test_a_loop_over_what_a_kernel_reads_sees_every_item(scene, days, way):
     assert (scene.run(*way.split(), script)["y"] == 4321).all()
 
 
-def test_no_trial_runs_while_a_pure_task_does(scene):
+def test_no_pure_task_sees_a_trial(scene):
     # A trial empties the cache. The pure task lasts until it has seen one, or has had every chance to.
     before = """
         import threading
@@ -113,6 +110,11 @@ RIGHT = {
     "a store that is loaded when first read": (
         "import xarray\nforcing = xarray.open_zarr('rain.zarr', chunks=None, consolidated=False)",
         "h += forcing.rain.values[t]",
+        EACH_DAY.format("forcing.sizes['t']"),
+    ),
+    "a dataset of dask's": (
+        "import xarray as x\nforcing = x.open_mfdataset(['rain4.nc']) + x.open_zarr('rain.zarr', consolidated=False)",
+        "h += forcing.rain[t].values / 2",
         EACH_DAY.format("forcing.sizes['t']"),
     ),
     "a masked array": (
@@ -259,6 +261,7 @@ def test_a_flag_is_found_although_the_script_has_moved_on(scene, way):
         ("scipy.interpolate.UnivariateSpline(range(4), drawn)", "rain(1)"),
         ("scipy.spatial.KDTree(drawn[:, None])", "rain.query([0])[0]"),
         ("scipy.interpolate.Rbf(range(4), drawn, function=lambda r: r + 1)", "rain(1)"),
+        ("__import__('dask.array').array.from_array(drawn, 2)", "rain[0].compute()"),
         ("[drawn, np.zeros(4)]", "np.add(h, rain[0], out=rain[1])[0]"),
     ],
 )
@@ -353,15 +356,8 @@ def test_a_stand_in_for_a_cache_spoils_no_correct_script(scene, before, value, b
 
 
 def test_a_trials_process_id_is_no_other_processes(scene):
-    body = """
-        status = dict(line.split(":", 1) for line in open(f"/proc/{os.getpid()}/status"))
-        h += status["Tgid"].strip() == os.readlink("/proc/self")
-        open("real" if os.getpid() == int(status["Tgid"]) else "false", "w").close()
-    """
-    # The next process id is not one of this process's threads.
-    before = "import subprocess\nsubprocess.run('true')" + kernel(textwrap.dedent(body))
-    assert (scene.run("--sequential", program(scene, before, "step.map(y)"))["y"] == 1).all()
-    assert Path("false").exists()
+    body = 'h += os.getpid() == int(os.readlink("/proc/self"))'
+    assert (scene.run("--sequential", program(scene, kernel(body), "step.map(y)"))["y"] == 1).all()
 
 
 def last_written(scene, way, writes, step="h += rate()"):
@@ -393,35 +389,16 @@ def test_a_trial_leaves_a_kernels_links_and_rotated_files_as_they_were(scene, wr
     assert float(Path("step1").read_text()) == 1
 
 
-@open_bug
-def test_known_issue_a_trial_leaves_an_earlier_state_in_a_file_that_python_does_not_open(scene):
-    assert last_written(scene, "--sequential", "subprocess.run(f'echo {h[0]} >latest', shell=True)") == 40, (
-        "known issue"
-    )
+@both_ways
+def test_a_trial_leaves_no_earlier_state_in_a_file_that_python_does_not_open(scene, way):
+    assert last_written(scene, way, "subprocess.run(f'echo {h[0]} >latest', shell=True)") == 40
 
 
-@open_bug
-def test_known_issue_a_trial_brings_back_a_file_that_a_later_task_has_deleted(scene):
+def test_a_trial_brings_back_no_file_that_a_later_task_has_deleted(scene):
     deletes = "last = f'step{h[0] - 1:.0f}'\nos.path.exists(last) and os.remove(last)"
     writes = "np.savetxt(f'step{h[0]:.0f}', h); np.savetxt('latest', h)"
     assert last_written(scene, "--sequential --audit 0", f"{deletes}\n{writes}") == 40
-    assert not Path("step1").exists(), "known issue"
-
-
-@open_bug
-def test_known_issue_a_librarys_draw_from_numpys_own_generator(scene):
-    before = "import pandas\nnp.random.seed(1)" + kernel("h += pandas.Series(range(1000)).sample().item()")
-    script = program(scene, before, "step.map(y)")
-    alone = scene.run("--sequential", "--audit", 0, script, out="alone")["y"]
-    nodes = [COMMAND, "run", "--nodes", "2", "--audit", "0", "--out", "out", script]
-    assert subprocess.run(nodes, timeout=PATIENCE).returncode or (np.load("out/y.npy") == alone).all(), "known issue"
-
-
-@open_bug
-def test_known_issue_a_cells_index_in_a_copy_of_a_block_with_layers(scene):
-    before = kernel("h[...] = h.copy()[index].size", parameters="h: ll.Update, index")
-    block = "y = flow.grid('g', (3, 8, 8), block=8)\ncell = y.cell(0, 0)\ncell.visit(step, cell.index)"
-    assert scene.run("--sequential", program(scene, before, block))["y"].max() == 3, "known issue"
+    assert not Path("step1").exists()
 
 
 def test_a_trial_deletes_no_file_that_later_tasks_have_written(scene):

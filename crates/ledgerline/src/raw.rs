@@ -12,7 +12,8 @@ pub use ledgerline_core::names::MAX_TILE_BYTES;
 pub use ledgerline_core::stamp::{GOLDEN, scramble};
 use ledgerline_core::walk::{Step, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
-pub use ledgerline_node_io::printing;
+pub use ledgerline_node_io::kernel::waive_audit;
+pub use ledgerline_node_io::{OwnChild, printing};
 use parking_lot::Mutex;
 
 pub use crate::arg::fold_bytes;

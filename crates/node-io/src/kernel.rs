@@ -1,6 +1,7 @@
 //! Kernels, and how a thread runs them: with a known floating-point environment, a catch for panics, and the audit.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -148,6 +149,9 @@ pub enum Failure {
 /// The share of kernel time that the audit takes, unless the run says otherwise.
 pub const DEFAULT_AUDIT: f64 = 0.005;
 
+/// For a task that has worked once.
+const IN_THE_AUDIT: &str = " when the audit ran it a second time, as a recovery may too";
+
 /// The audit's head start, so that short runs of quick kernels are checked too.
 const FIRST_CREDIT: Duration = Duration::from_micros(100);
 
@@ -193,6 +197,13 @@ fn clock_second() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
 }
 
+thread_local!(static IS_WAIVED: Cell<bool> = const { Cell::new(false) });
+
+/// For a kernel, whose task the audit then does not run a second time.
+pub fn waive_audit() {
+    IS_WAIVED.set(true);
+}
+
 /// Runs kernels on the thread that made it.
 pub struct Runner {
     audit: f64,
@@ -228,6 +239,9 @@ impl Runner {
     pub fn run(&mut self, kernel: &Kernel, job: Job, due: bool) -> Result<(Outputs, Duration), Failure> {
         let (writer, began, mut audited) = (job.writer, Instant::now(), false);
         let mut next_round = if due { Round::First } else { Round::Only };
+        if due {
+            IS_WAIVED.set(false);
+        }
         let function = |views: &mut [View]| {
             let before = (due && kernel.foreign.is_some()).then(|| digests_of_inputs(views));
             let round = std::mem::replace(&mut next_round, Round::Again);
@@ -247,11 +261,14 @@ impl Runner {
             // A task may take far longer than its kernel's earlier ones, on which the audit was decided.
             let credit = self.timings.get(&kernel.key()).map_or(0.0, |timing| timing.credit);
             audited = self.audit >= 1.0 || self.is_first_call(kernel) || began.elapsed().as_secs_f64() <= 2.0 * credit;
+            audited &= !IS_WAIVED.get();
             audited
         };
         let run = || if due { job.audit(function, affordable) } else { job.run(function).map(Some) };
         let what = || kernel.describe(writer);
-        let outputs = match catch_unwind(AssertUnwindSafe(run)) {
+        let outcome = catch_unwind(AssertUnwindSafe(run));
+        let when = if audited { IN_THE_AUDIT } else { "" };
+        let outputs = match outcome {
             Ok(Ok(Some(outputs))) => outputs,
             Ok(Ok(None)) => {
                 return Err(Failure::NotDeterministic(format!(
@@ -263,9 +280,9 @@ impl Runner {
             }
             Ok(Err(Returned { message, blames_input })) => {
                 let failure = if blames_input { Failure::BadInput } else { Failure::Final };
-                return Err(failure(format!("{} failed: {message}", what())));
+                return Err(failure(format!("{} failed{when}: {message}", what())));
             }
-            Err(panic) => return Err(Failure::Panic(format!("{} panicked: {}", what(), panic_message(&*panic)))),
+            Err(panic) => return Err(Failure::Panic(format!("{} panicked{when}: {}", what(), panic_message(&*panic)))),
         };
         let took = began.elapsed();
         if audited && self.is_first_call(kernel) {

@@ -35,6 +35,7 @@ mod worker;
 
 pub use courier::Courier;
 pub use ledgerline_node::Gauges;
+pub use notice::OwnChild;
 pub use pieces::{can_get_help, in_pieces, side_by_side};
 pub use program::{Program, VariableLog, WaitWrapper};
 pub use start::{join, start};

@@ -10,7 +10,7 @@
 
 use std::mem::zeroed;
 use std::ptr::{null, null_mut};
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -39,6 +39,64 @@ impl LastEnd {
 static NODE: AtomicI64 = AtomicI64::new(0);
 static CHILDREN_AT_START: AtomicI64 = AtomicI64::new(0);
 
+/// 0 without an [`OwnChild`], and -1 with one, until a signal puts its number here.
+static PUT_OFF: AtomicI32 = AtomicI32::new(0);
+
+/// A child that Ledgerline has forked, and on which no tile depends. There is one at a time.
+///
+/// It and its process group end when this is dropped. It then leaves no sign that the node has had a child.
+pub struct OwnChild(libc::pid_t);
+
+impl OwnChild {
+    /// For the process with this id, right after the fork.
+    pub fn adopt(id: libc::pid_t) -> Self {
+        PUT_OFF.store(-1, Relaxed);
+        Self(id)
+    }
+
+    /// Its process id.
+    pub fn id(&self) -> libc::pid_t {
+        self.0
+    }
+
+    /// Whether a signal waits for it to go. Until then the node can't tell whether it has other children.
+    pub fn is_in_the_way(&self) -> bool {
+        PUT_OFF.load(Relaxed) > 0
+    }
+
+    /// Never waits.
+    pub fn has_ended(&self) -> bool {
+        self.look(libc::WNOHANG)
+    }
+
+    fn look(&self, flags: i32) -> bool {
+        // SAFETY: all zeros are a valid `siginfo_t`, which the call fills in. It reaps nothing.
+        unsafe {
+            let mut info: libc::siginfo_t = zeroed();
+            match libc::waitid(libc::P_PID, self.0 as _, &mut info, libc::WEXITED | libc::WNOWAIT | flags) {
+                0 => info.si_pid() != 0,
+                _ => *libc::__errno_location() != libc::EINTR,
+            }
+        }
+    }
+}
+
+impl Drop for OwnChild {
+    fn drop(&mut self) {
+        // SAFETY: a signal to another process touches no memory. The id is the child's until it is reaped.
+        [self.0, -self.0].into_iter().for_each(|id| _ = unsafe { libc::kill(id, libc::SIGKILL) });
+        while !self.look(0) {}
+        let (last_end, before) = (LAST_END.lock(), use_by_children());
+        // SAFETY: the call is given nothing to write to.
+        unsafe { libc::waitpid(self.0, null_mut(), 0) };
+        CHILDREN_AT_START.fetch_add(use_by_children() - before, Relaxed);
+        drop(last_end);
+        if let signal @ 1.. = PUT_OFF.swap(0, Relaxed) {
+            on_notice(signal);
+        }
+    }
+}
+
 /// Has this process outlive SIGTERM while that is safe. Its children still die of it, which they would not if it were
 /// ignored or blocked.
 pub fn outlive_sigterm() {
@@ -63,8 +121,9 @@ pub fn await_own_signal() {
 
 /// Call it often, so that the gap counts from about a child's end. Says how much of it is left.
 pub fn note_ended_children() -> Duration {
+    let mut last_end = LAST_END.lock();
     let used = if NODE.load(Relaxed) == 0 { 0 } else { use_by_children() - CHILDREN_AT_START.load(Relaxed) };
-    LAST_END.lock().doubt_left(used, Instant::now())
+    last_end.doubt_left(used, Instant::now())
 }
 
 fn our_handler() -> libc::sighandler_t {
@@ -105,7 +164,8 @@ extern "C" fn on_notice(signal: i32) {
         let errno = *libc::__errno_location();
         // A child that was forked and has not started another program inherits this handler.
         let is_node = i64::from(libc::getpid()) == NODE.load(Relaxed);
-        if !is_node || handler_of(libc::SIGTERM) != our_handler() || has_had_children() {
+        let is_put_off = || PUT_OFF.fetch_update(Relaxed, Relaxed, |it| (it != 0).then_some(signal)).is_ok();
+        if !is_node || handler_of(libc::SIGTERM) != our_handler() || (!is_put_off() && has_had_children()) {
             libc::signal(signal, libc::SIG_DFL);
             libc::raise(signal);
         }
@@ -148,6 +208,25 @@ mod tests {
         assert_eq!(end_of_node(|| _ = end_of(|| {})), Some(libc::SIGTERM));
         // SAFETY: this only changes a signal's action, in a process that is about to end.
         assert_eq!(end_of_node(|| _ = unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) }), Some(libc::SIGPWR));
+    }
+
+    #[test]
+    fn a_child_of_ledgerlines_own_does_not_count_and_hides_no_other() {
+        let with_own_child = |meanwhile: fn()| {
+            // SAFETY: the child only waits to be killed.
+            let child = match unsafe { libc::fork() } {
+                0 => loop {
+                    std::thread::sleep(GAP);
+                },
+                id => OwnChild::adopt(id),
+            };
+            meanwhile();
+            // SAFETY: raising a signal touches no memory.
+            unsafe { libc::raise(libc::SIGTERM) };
+            assert!(child.is_in_the_way() && !child.has_ended());
+        };
+        assert_eq!(end_of_node(|| with_own_child(|| {})), None);
+        assert_eq!(end_of(|| (outlive_sigterm(), with_own_child(|| _ = end_of(|| {}))).1), Some(libc::SIGTERM));
     }
 
     #[test]

@@ -179,12 +179,6 @@ fn mark_call(begins: bool, mark: impl FnOnce()) {
     IS_IN_CALL.store(begins, Relaxed);
 }
 
-/// Runs a kernel once more, to check it. What it prints is dropped.
-pub fn quietly<T>(kernel: impl FnOnce() -> T) -> T {
-    let _stand_in = hooks::StandIn::new();
-    Voice { round: Round::Again, muted: target(), ..VOICE.get() }.speak(kernel)
-}
-
 /// Takes what this thread prints to standard output, if that is a task's. If it returns `false`, the caller writes it.
 pub fn take(text: &[u8]) -> bool {
     let voice = VOICE.get();

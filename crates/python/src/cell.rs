@@ -2,6 +2,7 @@
 
 use ledgerline::grid::Block;
 use ledgerline::raw::TileId;
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
@@ -31,13 +32,21 @@ impl Cell {
 
 #[pymethods]
 impl Cell {
-    /// Its row and column in each layer of the array that a kernel gets for its block, which begins with the halo.
+    /// Its row and column in the array that a kernel gets for its block, which begins with the halo.
     #[getter]
-    pub fn index<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        match self.block.layers {
-            1 => Ok(self.index.into_pyobject(py)?.into_any()),
-            _ => py.import("ledgerline._cells")?.call_method1("index_in_layer", self.index),
-        }
+    fn index(&self) -> PyResult<(usize, usize)> {
+        (self.block.layers == 1).then_some(self.index).ok_or_else(|| {
+            PyTypeError::new_err(
+                "the grid has layers, so NumPy would take `cell.index` for a layer and a row. Pass `cell.at(layer)`, \
+                 and write `h[at]`. `cell.at(slice(None))` picks all layers, and `cell.at(0)[1:]` is the row and column",
+            )
+        })
+    }
+
+    /// The same for a grid with layers: `layer`, which may be a slice, and then its row and column.
+    fn at(&self, layer: Py<PyAny>) -> PyResult<(Py<PyAny>, usize, usize)> {
+        let at = (self.block.layers > 1).then_some((layer, self.index.0, self.index.1));
+        at.ok_or_else(|| PyTypeError::new_err("the grid has no layers. Use `cell.index`"))
     }
 
     /// Its block's place in the grid's `blocks` and `strides`.

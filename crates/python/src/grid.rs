@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use smallvec::SmallVec;
 
-use crate::call::{self, Body, Call, Cells, Operand, Operands, describe};
+use crate::call::{self, Call, Cells, Operand, Operands, describe};
 use crate::cell::Cell;
 use crate::kernel::Kernel;
 use crate::padding::Padding;
@@ -224,15 +224,7 @@ impl Grid {
         operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(this))?;
         let mut blocks = only.map_or(0..this.tiles.len(), |block| block.index..block.index + 1);
         let manner = kernel.pass_call(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
-        let mut call = kernel.call(operands)?;
-        let grids = (!reads).then_some(Some(this)).into_iter().chain(call.operands.iter().map(Operand::grid));
-        let layered =
-            Vec::from_iter(grids.enumerate().filter_map(|(at, grid)| (grid?.layout.layers > 1).then_some(at)));
-        if let (Body::Python(body), [_, ..]) = (&mut call.body, &layered[..]) {
-            let guarded = py.import("ledgerline._cells")?.call_method1("guarded", (&**body, layered))?;
-            *body = Arc::new(guarded.unbind());
-        }
-        let call = Arc::new(call);
+        let call = Arc::new(kernel.call(operands)?);
         this.walker.patiently(py, |flow| {
             call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow, only));
             this.halos_are_old.fetch_or(!reads, Ordering::Relaxed);
@@ -294,9 +286,7 @@ impl Grid {
             let size = format!("which has {rows} rows and {cols} columns");
             return Err(PyIndexError::new_err(format!("the cell ({row}, {col}) is outside `{name}`, {size}")));
         }
-        let cell = Cell::new(this, row as usize, col as usize);
-        // Calls must know of the index, even if only a kernel asks for it.
-        cell.index(this.py()).map(|_| cell)
+        Ok(Cell::new(this, row as usize, col as usize))
     }
 
     /// The shape of the whole grid, with layers first if there are several.

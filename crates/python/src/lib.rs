@@ -1,9 +1,11 @@
 //! The compiled part of the Python module: whatever a task passes through. Defaults, documentation and the public
 //! classes are in `python/ledgerline`.
 
+mod apart;
 mod call;
 mod cell;
 mod compiled;
+mod confined;
 mod copy;
 mod digest;
 mod flood;
@@ -34,6 +36,12 @@ fn leave_on_purpose() {
     ledgerline::leave_on_purpose();
 }
 
+/// Keeps the audit from running this thread's task a second time.
+#[pyfunction]
+fn waive_audit() {
+    ledgerline::raw::waive_audit();
+}
+
 // The check for kept views counts references, and the kernels' guards share state, both without locks of their own.
 #[pymodule(name = "_native", gil_used = true)]
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
@@ -62,7 +70,8 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(kinds::forget_kinds, module)?)?;
     module.add_function(wrap_pyfunction!(printing::take_printed, module)?)?;
     module.add_function(wrap_pyfunction!(leave_on_purpose, module)?)?;
-    module.add_function(wrap_pyfunction!(printing::quietly, module)?)?;
+    module.add_function(wrap_pyfunction!(waive_audit, module)?)?;
+    module.add_function(wrap_pyfunction!(apart::apart, module)?)?;
     module.add_function(wrap_pyfunction!(own::without_mirror, module)?)?;
     module.add_function(wrap_pyfunction!(compiled::fail_compiled_kernel, module)?)
 }

@@ -8,9 +8,3 @@ use pyo3::prelude::*;
 pub fn take_printed(py: Python, text: &[u8]) -> bool {
     py.detach(|| printing::take(text))
 }
-
-/// Calls `function`, and drops what it prints.
-#[pyfunction]
-pub fn quietly<'py>(function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-    printing::quietly(|| function.call0())
-}

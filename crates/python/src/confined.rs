@@ -1,0 +1,202 @@
+//! Keeps a forked process from changing anything outside itself.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use libc::c_long;
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
+use nix::mount::{MsFlags, mount};
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::resource::{Resource, setrlimit};
+use nix::sys::stat::{SFlag, fstat};
+use nix::unistd::{Whence, getegid, geteuid, lseek};
+use seccompiler::SeccompCmpOp::MaskedEq;
+use seccompiler::{BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCondition, SeccompFilter, SeccompRule};
+
+/// An open file up to this size is copied. A larger one can only be read.
+const LARGEST_COPY: i64 = 16 << 20;
+/// Where the changes of files are kept. Every system has this folder, and no kernel needs it.
+const CHANGES: &str = "/proc/fs";
+
+/// `fchmodat2`, `setxattrat`, `removexattrat` and `file_setattr`, which have these numbers on every processor.
+const RECENT_CALLS: [c_long; 4] = [452, 463, 466, 469];
+/// These reach other processes, or have arguments that a filter can't see.
+const ABSENT_CALLS: [c_long; 5] =
+    [libc::SYS_socket, libc::SYS_kill, libc::SYS_clone3, libc::SYS_openat2, libc::SYS_io_uring_setup];
+#[rustfmt::skip]
+const CHANGING_CALLS: &[c_long] = {
+    use libc::*;
+    &[
+        SYS_execve, SYS_execveat, SYS_truncate, SYS_unlinkat, SYS_renameat2, SYS_mkdirat, SYS_mknodat, SYS_linkat,
+        SYS_symlinkat, SYS_fchmod, SYS_fchmodat, SYS_fchown, SYS_fchownat, SYS_utimensat, SYS_setxattr, SYS_lsetxattr,
+        SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
+    ]
+};
+#[rustfmt::skip]
+#[cfg(target_arch = "x86_64")]
+const OLDER_CHANGING_CALLS: &[c_long] = {
+    use libc::*;
+    &[
+        SYS_fork, SYS_vfork, SYS_creat, SYS_unlink, SYS_rename, SYS_renameat, SYS_mkdir, SYS_rmdir, SYS_mknod, SYS_link,
+        SYS_symlink, SYS_chmod, SYS_chown, SYS_lchown, SYS_utime, SYS_utimes, SYS_futimesat,
+    ]
+};
+/// `renameat`.
+#[cfg(not(target_arch = "x86_64"))]
+const OLDER_CHANGING_CALLS: &[c_long] = &[38];
+
+/// What becomes of an attempt to change a file, or to start a process.
+#[derive(Clone, Copy)]
+pub enum Changes<'a> {
+    /// It ends the process.
+    Fatal,
+    /// It works in these folders, but nobody else sees that. Other files can't be changed. This takes a namespace.
+    PrivateIn(&'a [PathBuf]),
+}
+
+/// For a process that has one thread. It may still write to `kept`.
+pub fn confine(changes: Changes, kept: RawFd) -> Result<()> {
+    // With exactly this limit no core is dumped, not even to a pipe. It fails only where the limit is 0.
+    _ = setrlimit(Resource::RLIMIT_CORE, 1, 1);
+    for signal in 1..32 {
+        // SAFETY: the default action runs no code.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+    protect_shared_memory()?;
+    replace_descriptors(kept)?;
+    filter(ABSENT_CALLS.map(|call| (call, Vec::new())).into(), SeccompAction::Errno(libc::ENOSYS as u32))?;
+    match changes {
+        Changes::Fatal => end_at_a_change(),
+        Changes::PrivateIn(folders) => overlay(folders),
+    }
+}
+
+/// A write to a mapped file then ends the process.
+fn protect_shared_memory() -> Result<()> {
+    for line in String::from_utf8_lossy(&fs::read("/proc/self/maps")?).lines() {
+        if let [start, end, "rw-s" | "-w-s" | "rwxs"] =
+            Vec::from_iter(line.splitn(2, '-').flat_map(|it| it.split(' ')).take(3))[..]
+        {
+            let (start, end) = (usize::from_str_radix(start, 16)?, usize::from_str_radix(end, 16)?);
+            // SAFETY: the pages stay mapped, and keep their bytes.
+            ensure!(unsafe { libc::mprotect(start as *mut _, end - start, libc::PROT_READ) } == 0);
+        }
+    }
+    Ok(())
+}
+
+/// The parent shares each descriptor's position and locks, and whatever is at its other end.
+fn replace_descriptors(kept: RawFd) -> Result<()> {
+    let names = fs::read_dir("/proc/self/fd")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let mut numbers: Vec<RawFd> = names.collect();
+    // SAFETY: the call only looks. The listing's own descriptor is closed by now.
+    numbers.retain(|&number| number != kept && unsafe { libc::fcntl(number, libc::F_GETFD) } >= 0);
+    for number in numbers {
+        // SAFETY: it is open, and there is no other thread to close it.
+        let new = stand_in(unsafe { BorrowedFd::borrow_raw(number) })?;
+        let flags = if number > libc::STDERR_FILENO { libc::O_CLOEXEC } else { 0 };
+        // SAFETY: the number stays open for its owner.
+        ensure!(unsafe { libc::dup3(new.as_raw_fd(), number, flags) } >= 0);
+    }
+    Ok(())
+}
+
+fn stand_in(old: BorrowedFd) -> Result<OwnedFd> {
+    let (status, flags) = (fstat(old)?, OFlag::from_bits_truncate(fcntl(old, FcntlArg::F_GETFL)?));
+    let (kind, access) = (SFlag::from_bits_truncate(status.st_mode & libc::S_IFMT), flags & OFlag::O_ACCMODE);
+    let has_bytes = kind == SFlag::S_IFREG || (kind == SFlag::S_IFCHR && access == OFlag::O_RDONLY);
+    if matches!(old.as_raw_fd(), 1 | 2) || (has_bytes && access == OFlag::O_WRONLY) {
+        return Ok(File::options().write(true).open("/dev/null")?.into());
+    }
+    let Some(Ok(mut file)) = has_bytes.then(|| File::open(format!("/proc/self/fd/{}", old.as_raw_fd()))) else {
+        // To read this fails, and to write it ends the process.
+        return Ok(io::pipe()?.1.into());
+    };
+    if access == OFlag::O_RDWR && status.st_size <= LARGEST_COPY {
+        let mut copy = File::from(memfd_create("copy", MFdFlags::empty())?);
+        io::copy(&mut file, &mut copy)?;
+        fcntl(&copy, FcntlArg::F_SETFL(flags & OFlag::O_APPEND))?;
+        file = copy;
+    }
+    if let Ok(position) = lseek(old, 0, Whence::SeekCur) {
+        file.seek(SeekFrom::Start(position as u64))?;
+    }
+    Ok(file.into())
+}
+
+fn end_at_a_change() -> Result<()> {
+    let masked = |argument, mask: i32, value: i32| {
+        let condition = SeccompCondition::new(argument, SeccompCmpArgLen::Dword, MaskedEq(mask as u64), value as u64);
+        SeccompRule::new(vec![condition?])
+    };
+    let writing = |argument| -> Result<Vec<_>, _> {
+        [libc::O_WRONLY, libc::O_RDWR, libc::O_CREAT, libc::O_TRUNC]
+            .map(|it| masked(argument, it, it))
+            .into_iter()
+            .collect()
+    };
+    let always = [CHANGING_CALLS, OLDER_CHANGING_CALLS, &RECENT_CALLS].concat();
+    let mut rules = BTreeMap::from_iter(always.into_iter().map(|call| (call, Vec::new())));
+    rules.insert(libc::SYS_clone, vec![masked(0, libc::CLONE_THREAD, 0)?]);
+    rules.insert(libc::SYS_openat, writing(2)?);
+    #[cfg(target_arch = "x86_64")]
+    rules.insert(libc::SYS_open, writing(1)?);
+    filter(rules, SeccompAction::KillProcess)
+}
+
+fn filter(rules: BTreeMap<c_long, Vec<SeccompRule>>, action: SeccompAction) -> Result<()> {
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, action, std::env::consts::ARCH.try_into()?)?;
+    Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
+}
+
+/// The changes are kept in memory, and go with the process.
+fn overlay(folders: &[PathBuf]) -> Result<()> {
+    let (working_folder, mounts) = (std::env::current_dir()?, fs::read("/proc/self/mounts")?);
+    if unshare(CloneFlags::CLONE_NEWNS).is_err() {
+        let (user, group) = (geteuid(), getegid());
+        unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNS)?;
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
+        fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
+    }
+    let only_read = libc::mount_attr {
+        attr_set: libc::MOUNT_ATTR_RDONLY,
+        attr_clr: 0,
+        propagation: libc::MS_PRIVATE,
+        userns_fd: 0,
+    };
+    // SAFETY: the call only reads the path and the attributes.
+    let outcome = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            -1,
+            c"/".as_ptr(),
+            libc::AT_RECURSIVE,
+            &only_read,
+            size_of_val(&only_read),
+        )
+    };
+    ensure!(outcome == 0);
+    mount(Some("tmpfs"), CHANGES, Some("tmpfs"), MsFlags::empty(), Some("size=1g"))?;
+    let is_below = |path: &Path, folder: &Path| path.parent().is_some_and(|it| it.starts_with(folder));
+    for (number, folder) in
+        folders.iter().enumerate().filter(|(_, it)| !folders.iter().any(|above| is_below(it, above)))
+    {
+        let mounts = String::from_utf8_lossy(&mounts);
+        let hides_a_mount =
+            mounts.lines().filter_map(|line| line.split(' ').nth(1)).any(|it| is_below(it.as_ref(), folder));
+        ensure!(!hides_a_mount);
+        let [upper, work] = ["upper", "work"].map(|name| format!("{CHANGES}/{name}{number}"));
+        [&upper, &work].into_iter().try_for_each(fs::create_dir)?;
+        // A path could have a comma or a colon in it.
+        let lower = File::open(folder)?;
+        let options = format!("lowerdir=/proc/self/fd/{},upperdir={upper},workdir={work},userxattr", lower.as_raw_fd());
+        mount(Some("overlay"), folder, Some("overlay"), MsFlags::empty(), Some(&*options))?;
+    }
+    Ok(std::env::set_current_dir(working_folder)?)
+}
