@@ -37,7 +37,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [lost-early-exports](lost-early-exports.md) | where their copies go, and computing a lost one again |
 | [pure-kernels-and-their-variables](pure-kernels-and-their-variables.md) | holding a task that runs later to what its call saw |
 | [how-a-script-ends](how-a-script-ends.md) | ending a script as if its functions returned |
-| [undeclared-state](undeclared-state.md) | what no check by samples can catch in a kernel |
+| [undeclared-state](undeclared-state.md) | what no check can catch in a kernel or a wrapper, and so is the user's promise |
+| [confined-trials](confined-trials.md) | running a Python check in a fork that can change nothing, and why the audit stays outside |
+| [one-script-in-every-way](one-script-in-every-way.md) | reads after the block, threads above it, daemons, a cell's layer, pinned packages and dask |
 
 ## Saves and recovery
 

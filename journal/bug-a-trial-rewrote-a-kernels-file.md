@@ -1,5 +1,7 @@
 # A trial left the first step in a kernel's own file
 
+*Superseded by [confined trials](confined-trials.md). Nothing is put back any more.*
+
 Found by a model testing the clients. A kernel with a cache saved its latest state in a file. After 40 steps the file held the first, with exit code 0.
 
 **Cause.** The checks run a kept copy of the first task again at the flow's end, and it wrote the file again.

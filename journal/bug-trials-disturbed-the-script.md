@@ -1,5 +1,7 @@
 # The checks' reruns disturbed correct Python scripts
 
+*Superseded by [confined trials](confined-trials.md). The gate and the careful restoring are gone. The rule for kept tasks stays.*
+
 **Found by** a model testing the Python client, in three forms.
 
 | how it showed | cause |
