@@ -34,7 +34,7 @@ pub async fn answer(agent: &Agent, role: &Role) -> Reply {
     if *role != Role::Admin {
         return Reply::Refused("only the admin may make a cluster".into());
     } else if agent.config.no_vote {
-        return Reply::Elsewhere(Vec::new());
+        return Reply::Elsewhere(Vec::new(), None);
     }
     found(agent, async || Ok(())).await.map_or_else(Reply::Later, |()| Reply::Done)
 }
@@ -134,7 +134,7 @@ pub async fn call_the_lost(group: &Group<Registry>, leader: &Leader) -> ! {
 /// The agent is asked, and not only its member of the registry, which is empty on a machine that has never voted.
 async fn objection(agent: &Agent, other: SocketAddr, must_answer: bool) -> Option<String> {
     match ask_agent(&agent.dialer, &other.to_string(), &Request::Leader).await {
-        Ok(Reply::Elsewhere(voters)) if voters.is_empty() => None,
+        Ok(Reply::Elsewhere(voters, _)) if voters.is_empty() => None,
         Ok(_) => Some(format!("the agent at {other} knows of one. {ADVICE}")),
         Err(error) => must_answer.then(|| format!("the agent at {other} does not answer: {error}")),
     }

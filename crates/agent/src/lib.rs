@@ -224,6 +224,11 @@ impl Agent {
         voters
     }
 
+    /// Why this machine's member of the registry takes no part for now.
+    fn waits(&self) -> Option<String> {
+        self.group.borrow().as_ref()?.status().borrow().waits.clone()
+    }
+
     async fn serve(self: Arc<Self>, service: Service, link: Link) -> io::Result<()> {
         let (group, leader) = (self.group.borrow().clone(), self.leader.borrow().clone());
         let role = link.peer().clone();
@@ -272,7 +277,7 @@ impl Agent {
             tokio::pin!(answer);
             let reply = loop {
                 match timeout(ledgerline_api::client::ANSWER_EVERY, &mut answer).await {
-                    Ok(reply) => break reply.unwrap_or_else(|| Reply::Elsewhere(self.voters())),
+                    Ok(reply) => break reply.unwrap_or_else(|| Reply::Elsewhere(self.voters(), self.waits())),
                     Err(_) => link.send(&Reply::Pending).await?,
                 }
             };

@@ -89,8 +89,7 @@ async fn find_leader(agent: &Arc<Agent>) -> SocketAddr {
         if cluster.is_some() {
             // Silence proves nothing about a disk. It is far more often a switch or a power cut.
             let are_gone = !voters.is_empty() && voters.iter().all(|voter| search.empty.contains(voter));
-            let advice =
-                if are_gone { ADVICE } else { "Keep the folder: the cluster goes on once most of them are back" };
+            let advice = if are_gone { ADVICE } else { "Keep the folder: the cluster goes on once they have a leader" };
             log(format_args!("this machine's folder belongs to a cluster with the voters {voters:?}. {advice}"));
         } else if let Some(group) = agent.group.borrow().clone().filter(|_| !search.known.is_empty()) {
             while introductions.try_join_next().is_some() {}

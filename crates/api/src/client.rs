@@ -1,6 +1,6 @@
 //! Talking to whichever agent leads the registry.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -126,7 +126,7 @@ impl Client {
             };
             match self.ask(&mut link, is_new, request, at_work).await {
                 Err(error) => self.search.trouble = format!("the registry's leader: {error}"),
-                Ok(Reply::Elsewhere(voters)) => self.search.known.extend(voters),
+                Ok(Reply::Elsewhere(voters, _)) => self.search.known.extend(voters),
                 Ok(reply) => {
                     self.link = Some(link);
                     match reply {
@@ -251,7 +251,7 @@ impl Search {
         let (dialer, mut next_review) = (self.dialer.clone(), Instant::now() + REVIEW_EVERY);
         let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
         let mut places = Vec::from_iter(self.known.iter().map(SocketAddr::to_string).chain(self.seeds.clone()));
-        let (mut refusers, mut heard) = (HashSet::new(), false);
+        let (mut refusers, mut waits, mut heard) = (HashSet::new(), BTreeMap::new(), false);
         loop {
             let new = places.drain(..).filter(|place| asked.insert(place.clone()));
             asking.extend(new.map(|place| ask(&dialer, place, None, Duration::ZERO)));
@@ -263,12 +263,18 @@ impl Search {
                 }
             };
             self.empty.retain(|address| address.to_string() != place);
+            waits.remove(&place);
             let link = match answer {
-                Ok((link, Reply::Elsewhere(voters))) => {
+                Ok((link, Reply::Elsewhere(voters, why))) => {
+                    waits.extend(why.map(|why| (place.clone(), why)));
                     self.empty.extend(link.socket().peer_addr().ok().filter(|_| voters.is_empty()));
                     places.extend(voters.iter().map(SocketAddr::to_string));
                     self.known.extend(voters);
-                    (heard, self.trouble) = (true, if self.known.is_empty() { NO_CLUSTER } else { NO_LEADER }.into());
+                    heard = true;
+                    self.trouble = match waits.first_key_value() {
+                        Some((agent, why)) => format!("the registry has no leader. The agent at {agent} says: {why}"),
+                        None => if self.known.is_empty() { NO_CLUSTER } else { NO_LEADER }.into(),
+                    };
                     Some(link)
                 }
                 Ok((link, Reply::Leading(others))) => match link.socket().peer_addr() {
@@ -396,8 +402,12 @@ mod tests {
                 state.0.fetch_add(1, SeqCst);
                 loop {
                     link.recv::<Request>(REPLY_BYTES).await?;
-                    let reply = if state.1.load(SeqCst) { Reply::Leading } else { Reply::Elsewhere };
-                    link.send(&reply(Vec::new())).await?;
+                    let reply = if state.1.load(SeqCst) {
+                        Reply::Leading(Vec::new())
+                    } else {
+                        Reply::Elsewhere(Vec::new(), None)
+                    };
+                    link.send(&reply).await?;
                 }
             }
         };

@@ -97,8 +97,8 @@ pub enum Request {
 /// An agent's reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// This agent doesn't lead. One of these may.
-    Elsewhere(Vec<SocketAddr>),
+    /// This agent doesn't lead. One of these may. If its own vote waits for something, it says what.
+    Elsewhere(Vec<SocketAddr>, Option<String>),
     /// This agent leads. If it is lost, one of these others will.
     Leading(Vec<SocketAddr>),
     /// Not now, for this reason. Ask again.

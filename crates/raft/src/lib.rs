@@ -122,6 +122,8 @@ pub struct Status {
     pub absent: Vec<u64>,
     /// Whether this member has made up for anything that its disk forgot, and is a voter.
     pub caught_up: bool,
+    /// Why it takes no part for now, and what ends that, if its disk may be old.
+    pub waits: Option<String>,
     /// Why it has stopped for good, if it has: a failed disk, say. Opening it again may help.
     pub stopped: Option<String>,
 }

@@ -109,7 +109,8 @@ impl<M: Machine> Local<M> {
     }
 
     async fn take_part(&self) -> Result<Infallible, Failure> {
-        let recovery = Recovery { config: &self.config, disk: &self.disk, network: &self.network };
+        let recovery =
+            Recovery { config: &self.config, disk: &self.disk, network: &self.network, status: &self.status };
         match self.disk.summary().trust {
             Trust::Proven => self.disk.rewrite().await?,
             _ => recovery.prove_disk().await?,
@@ -320,6 +321,7 @@ impl<M: Machine> Local<M> {
             electorates: electorates.iter().map(|voters| voters.values().map(|voter| voter.id).collect()).collect(),
             absent: absent.map(|(_, member)| member.id).collect(),
             caught_up: membership.voter_ids().any(|id| id == metrics.id) && membership.get_joint_config().len() == 1,
+            waits: None,
             stopped: None,
         }
     }

@@ -67,6 +67,7 @@ pub(crate) struct Recovery<'a> {
     pub config: &'a Config,
     pub disk: &'a Disk,
     pub network: &'a Network,
+    pub status: &'a watch::Sender<Status>,
 }
 
 impl Recovery<'_> {
@@ -84,6 +85,7 @@ impl Recovery<'_> {
             if verdict != last_verdict {
                 (last_verdict, since) = (verdict, Instant::now());
             }
+            self.explain((verdict == Verdict::Wait).then(|| answers.advice(self.config.trust_disk)));
             let id = match verdict {
                 Verdict::KeepId(wait) if since.elapsed() >= wait * stretch() => Some(answers.own.id),
                 Verdict::NewId => Some(random_id()?),
@@ -99,6 +101,10 @@ impl Recovery<'_> {
             }
             sleep(RETRY).await;
         }
+    }
+
+    fn explain(&self, waits: Option<String>) {
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.waits, waits) != status.waits);
     }
 
     /// Replaces a log that has [branched off](crate::lineage) with the true one.

@@ -50,7 +50,7 @@ async fn try_once(dialer: &Dialer, agents: &[String]) -> Result<Outcome> {
         agents.iter().zip(join_all(agents.iter().map(|it| ask_agent(dialer, it, &Request::Leader))).await)
     {
         match answer {
-            Ok(Reply::Elsewhere(voters)) if voters.is_empty() => {}
+            Ok(Reply::Elsewhere(voters, _)) if voters.is_empty() => {}
             Ok(_) => return Ok(Outcome::Exists(agent.clone())),
             Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => return Err(bad_input(error)),
             Err(error) => doubt = Some(silent(agent, error)),

@@ -53,6 +53,19 @@ fn a_machine_that_has_never_voted_stops_a_restored_voter_until_the_admin_gives_t
     cluster.until_whole(1);
 }
 
+/// A copy of a folder is in doubt, as the folder itself is after a power cut.
+#[test]
+fn a_command_says_whom_the_voters_wait_for() {
+    let scene = Scene::new();
+    let mut cluster = StandIn::founded(&scene, 3, "");
+    back_up(&scene, &mut cluster, &[0, 1, 2]);
+    cluster.kill(&[2]);
+    restore(&scene, &mut cluster, &[0, 1]);
+    let silent = format!("waits for the agents at [{}]", cluster.machines[2].address);
+    let says = || cluster.ask("admin", "cluster status --patience 1").output;
+    assert!(wait_for(&silent, || Some(says()).filter(|it| it.contains(&silent))).contains("--trust-disk"));
+}
+
 /// All machines are put back to before a run that only its client remembers.
 fn forgetful_of_a_run(scene: &Scene) -> StandIn<'_> {
     let mut cluster = StandIn::founded(scene, 3, "");
