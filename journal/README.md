@@ -163,6 +163,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [one-rule-of-cover](one-rule-of-cover.md) | dated records that end early, checking every cell before a run, units in any metadata, and guesses that went |
 | [tiles-and-radar](tiles-and-radar.md) | ten thousand tiles without reading every header, libraries for NetCDF and Zarr, and placing pixels in any grid |
 | [coordinate-systems](coordinate-systems.md) | the libraries for projections, markers of nodata, and advice that works |
+| [first-depths-and-roofs](first-depths-and-roofs.md) | taking a level from one ground to another, and roofs that hold no water |
+| [stating-what-files-leave-open](stating-what-files-leave-open.md) | skipped shapes, gaps in rain, calendars and datums: what is asked, and what is assumed |
 | [placing-lines](placing-lines.md) | which system a line is in, datums, and labels that leave doubt |
 | [chosen-maps](chosen-maps.md) | records that follow `maps`, durations without drift, velocities of cells, and the place that limits the step |
 | [result-maps](result-maps.md) | writing one map from many owners |
@@ -679,5 +681,6 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 - [Four small faults of clusters](bug-small-untruths-of-clusters.md)
 - [A new Zarr array refused a resume](bug-a-new-zarr-array-refused-a-resume.md)
 - [A notice trusted a backup that had no copy](bug-a-notice-trusted-a-backup-that-had-no-copy.md)
+- [The page showed other readings than the tables](bug-the-page-showed-other-readings.md)
 - [Open bugs of clusters](open-bugs-of-clusters.md)
 - [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)

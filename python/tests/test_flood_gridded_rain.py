@@ -333,3 +333,32 @@ def test_a_hole_beside_an_outer_frame_is_refused(totals, hours):
 def test_an_outer_frame_has_the_whole_of_a_step_that_is_meant():
     frames([30, 0, 0, 0], "mm", [3, 9, 10, 11]).to_netcdf("r.nc")
     assert fallen_mm(3, '{ file = "r.nc", totals = "ending", max_gap_s = 21600 }') == 15
+
+
+@pytest.mark.parametrize(("units", "totals", "late"), [("mm/h", "", 0), ("mm", ', totals = "ending"', 1)])
+def test_frames_of_only_the_wet_hours_keep_their_amount(units, totals, late):
+    frames([2] * 12, units, [hour + late for hour in (*range(6), *range(18, 24))]).to_netcdf("r.nc")
+    rain = f'{{ file = "r.nc"{totals} }}'
+    assert "dry, `period_s` is 3600" in refusal(24, rain)
+    stated = rain.replace(" }", ", period_s = 3600 }")
+    assert (fallen_mm(24, stated), fallen_mm(12, stated)) == (24, 12)
+    assert totals or "period_s = ?" in refusal(24, '{ file = "r.nc", max_gap_s = 46800 }')
+
+
+@pytest.mark.parametrize(
+    ("calendar", "units", "first", "key"),
+    [
+        ("julian", "seconds since 2024-04-18 06:00", 0, ', calendar = "julian"'),
+        ("julian", "seconds since 1850-01-01", 5_500_332_000, ', calendar = "julian"'),
+        ("julian", "seconds since 2024-05-01 06:00", 0, ', calendar = "standard"'),
+        ("julian", "seconds since 1980-01-06 00:00:00 UTC", 1_398_578_400, ""),
+        ("utc", "seconds since 1980-01-06", 1_398_578_418, ""),
+        ("tai", "seconds since 2024-05-01 06:00", 37, ""),
+    ],
+)
+def test_every_real_calendar_dates_a_burst_to_the_second(calendar, units, first, key):
+    data = frames([0, 3600, 0], hours=[first - 10, first, first + 10])
+    data.time.attrs.update(units=units, calendar=calendar)
+    data.to_netcdf("r.nc")
+    assert fallen_mm(10 / 3600, f'{{ file = "r.nc"{key} }}') == 10
+    assert not key or 'calendar = "julian" if it is meant' in refusal(1, '"r.nc"')

@@ -72,3 +72,21 @@ def test_a_continued_run_notices_polygons_that_have_changed():
     assert "the terrain has changed" in attempt("built", 900, CONTINUES + STUDY + BUILDINGS).stderr
     write_polygons("catchment.shp", [box(0, 0, 300)])
     assert attempt("clipped", 900, CONTINUES + STUDY).returncode == 2
+
+
+@pytest.mark.parametrize(
+    "soil",
+    [
+        "20",
+        '{ model = "green-ampt", conductivity_mm_h = 6, suction_mm = 99, deficit = 0.3 }',
+        '{ model = "curve-number", cn = 60 }',
+    ],
+)
+def test_roofs_lose_no_rain_and_hold_none(soil):
+    write_grid(10, 10, 10, lambda x, y: 20 - (np.hypot(x - 25, y - 45) < 11))
+    write_polygons("houses.gpkg", [box(0, 20, 50)])
+    keys = f"{CLOSED}rain_mm_h = 200\ninfiltration_mm_h = {soil}\n"
+    bare, built = solve("bare", 1800, keys), solve("built", 1800, keys + BUILDINGS)
+    lost = [json.loads((folder / "volume.json").read_text())["infiltration_m3"] for folder in (bare, built)]
+    assert lost[1] == pytest.approx(0.75 * lost[0], rel=0.01)
+    assert cells(built / "depth.tif")[3:8, :5].max() < 0.03

@@ -210,3 +210,14 @@ def test_the_lines_for_a_winding_river_in_a_ragged_clip_let_it_out_at_its_end_al
     out = solve("out", 1800, mended('terrain = "dem.asc"\ninflow = [{ x = 15, y = 445, m3_s = 300 }]'))
     volume = json.loads((out / "volume.json").read_text())
     assert volume["outflow_by_edge_m3"]["east"] == volume["outflow_m3"] > 0.3 * volume["inflow_m3"]
+
+
+def test_a_forecasts_cycles_do_not_pile_up_their_notes():
+    write_grid(10, 10, 10, slope)
+    for hour in range(5):
+        rows = [f"2024-06-01T0{hour}:{15 * row:02}Z,{3 + hour + row}\n" for row in range(4)]
+        Path("rain.csv").write_text("time,rain (mm/h)\n" + "".join(rows))
+        rain = 'rain_mm_h = "rain.csv"\n'
+        before = f'continue_from = "h{hour - 1}"\n' if hour else ""
+        last = solve(f"h{hour}", 3600 * (hour + 1), f"{CLOSED}{KEEPS}start = 2024-06-01T00:00:00Z\n{rain}{before}")
+    assert [note.split("minutes before ")[1].split()[0] for note in notes(last)] == ["3600", "14400"]

@@ -20,11 +20,19 @@ const KNOWN: [(&str, &str); 11] = [
     ("mean sea level", "msl"),
 ];
 
+/// Old gauges' records are on these, which are up to 1.5 m and 0.6 m from the datums that replaced them.
+const SUPERSEDED: [&str; 2] = ["NGVD29", "NN"];
+
 /// A datum of heights, by its name.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct VerticalDatum(pub &'static str);
 
 impl VerticalDatum {
+    /// Whether today's surveys of its country are on another.
+    pub fn is_superseded(self) -> bool {
+        SUPERSEDED.contains(&self.0)
+    }
+
     /// The known datum that some text names.
     pub fn named_in(text: &str) -> Option<VerticalDatum> {
         let label = Label::read(text);

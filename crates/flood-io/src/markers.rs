@@ -16,6 +16,8 @@ const GAUGE_MARKERS: [f32; 30] = [
 ];
 /// How many readings on each side of a value show how fast the record changes there.
 const NEAR: usize = 12;
+/// More rows than these are a record.
+const CORNERS_MAX: usize = 8;
 
 /// Whether a number is of the kind that stands for a missing one: all nines, or the end of an integer type's range.
 pub(crate) fn is_like_a_marker(value: f64) -> bool {
@@ -44,8 +46,14 @@ pub(crate) fn without_noise(value: f64, noise: f64) -> f64 {
 
 /// Makes NaN of the numbers that stand for missing ones: those that look like it, and stand out from the rest. Both
 /// are judged on the numbers as the file has them, since a marker is the same in any unit.
-pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit) {
+pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Unit, is_dated: bool) {
     let is_level = quantity.unit == Unit::M;
+    // A designed flow has a few corners, at uneven times or between zeros. Its peak leaps as a marker would.
+    let steps = || points.array_windows().map(|[a, b]| b.time_s - a.time_s);
+    let is_uneven = steps().zip(steps().skip(1)).any(|(a, b)| (a - b).abs() > 0.25 * a.min(b));
+    let is_lone_peak = matches!(points, [a, _, b] if a.value == 0.0 && b.value == 0.0);
+    let is_designed =
+        !is_dated && !is_level && !quantity.is_rain() && points.len() <= CORNERS_MAX && (is_uneven || is_lone_peak);
     // A designed storm may have 99 mm, but not 99 inches.
     let is_in_inches = ["in", "in/h"].into_iter().any(|inches| Unit::given(inches) == Some(unit));
     let is_marker = |value: f64| is_like_a_marker(value) || GAUGE_MARKERS.contains(&(value as f32));
@@ -67,6 +75,7 @@ pub(crate) fn blank_markers(points: &mut [Point], quantity: &Quantity, unit: Uni
         };
         passed += own;
         let is_missing = is_suspect(value)
+            && !(is_designed && value == 999.0)
             && match most {
                 None => value > 99.9 || value <= -99.0,
                 // Loggers also write 0. A level may start from there, or end there, but doesn't drop to it and come back.

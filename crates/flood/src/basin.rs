@@ -55,7 +55,8 @@ struct Kept {
 
 /// The whole grid.
 pub struct Basin {
-    model: Arc<Model>,
+    /// What it is.
+    pub model: Arc<Model>,
     /// The blocks that are awake.
     pub water: Grid<f32>,
     /// For each block, its other tiles once it is awake.
@@ -320,6 +321,11 @@ impl Basin {
     /// A block's tile of maxima and arrival times, if it is awake.
     pub fn records(&self, block: &Block) -> Option<Tile<f32>> {
         self.companions[block.index].map(|tiles| tiles.records)
+    }
+
+    /// Whether any gauge stands in a block.
+    pub fn has_gauges(&self, block: &Block) -> bool {
+        self.gauged.contains_key(&block.index)
     }
 
     /// For each gauge, the tile of its block's readings, and its place among that block's gauges.

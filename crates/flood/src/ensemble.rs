@@ -155,6 +155,7 @@ impl<'a> Wave<'a> {
     fn take(&mut self, flow: &mut Flow, slot: usize, survey: Survey, round: &mut Round) -> Result<()> {
         let Slot::Taken(member) = &mut self.slots[slot] else { unreachable!("a member that has ended has no survey") };
         let (place, mut outputs) = (member.place, Vec::new());
+        member.ending().inspect(|solve| self.shown.keep_if_wettest(flow, slot, solve));
         let maps = match member.take(flow, &survey) {
             Ok(member::Step::Sound(model)) => {
                 self.shown.note(slot, &model, survey);
@@ -202,6 +203,7 @@ impl<'a> Wave<'a> {
     /// Writes the maps and the figures of all members together.
     fn finish(self, flow: &mut Flow) -> Result<()> {
         let is_whole = self.outcomes.count_solved() == self.all.members.len();
+        self.shown.finish(flow);
         self.outcomes.report(flow);
         self.envelope
             .filter(|_| is_whole)

@@ -1,7 +1,7 @@
 //! The tables of readings: depths and levels at the gauges, and discharges through the sections and the structures.
 
 use ledgerline::{Flow, Result, Tile};
-use ledgerline_flood_io::{Cell, Job, Raster, Readings, Window};
+use ledgerline_flood_io::{Cell, Job, Raster, Readings, Scenario, Window};
 
 use crate::Model;
 use crate::basin::Basin;
@@ -10,6 +10,28 @@ use crate::settings::MOST_READINGS;
 
 /// The culverts' table.
 pub const CULVERTS: &str = "culverts.csv";
+
+/// What a gauge reads. The tables, the page and `ps` all show this.
+pub struct Reading {
+    /// Over the gauge's own ground.
+    pub depth_m: f32,
+    /// That of the ground, if it is dry.
+    pub level_m: f32,
+}
+
+impl Reading {
+    /// That of one of a scenario's gauges at a time, given its cell's bed before any breach, and that cell's depth.
+    pub fn of(scenario: &Scenario, gauge: usize, [bed_m, depth_m]: [f32; 2], time_s: f64) -> Self {
+        let floors = scenario.notch_floors(Window::around([scenario.gauges[gauge].cell]), time_s);
+        let floor_m = floors.map(|(_, floor_m)| floor_m as f32).fold(f32::INFINITY, f32::min);
+        let bed_m = bed_m.min(floor_m);
+        // The gauge's own pixel may be higher than its cell's lowest.
+        let pixel_m = scenario.subgrid.as_ref().and_then(|subgrid| subgrid.gauges_m.get(gauge));
+        let ground_m = pixel_m.map_or(bed_m, |&pixel_m| floor_m.min(pixel_m as f32));
+        let depth_m = if depth_m > 0.0 { (depth_m - (ground_m - bed_m)).max(0.0) } else { depth_m };
+        Self { depth_m, level_m: ground_m + depth_m }
+    }
+}
 
 /// Gathers each table, with its file's name.
 pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(String, Readings)>> {
@@ -20,15 +42,10 @@ pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(Stri
     let cells = Vec::from_iter(scenario.gauges.iter().map(|gauge| gauge.cell));
     let beds = cells_of(flow, "gauge beds", &scenario.terrain, &cells)?;
     for (gauge, depths) in depths.chunks_mut(times_s.len()).enumerate() {
-        let pixel_m = scenario.subgrid.as_ref().and_then(|subgrid| subgrid.gauges_m.get(gauge));
         for (depth_m, &time_s) in depths.iter_mut().zip(times_s) {
-            let floors = scenario.notch_floors(Window::around([cells[gauge]]), time_s);
-            let floor_m = floors.map(|(_, floor_m)| floor_m as f32).fold(f32::INFINITY, f32::min);
-            let bed_m = beds[gauge].min(floor_m);
-            // The gauge's own pixel may be higher than its cell's lowest.
-            let ground_m = pixel_m.map_or(bed_m, |&pixel_m| floor_m.min(pixel_m as f32));
-            *depth_m = if *depth_m > 0.0 { (*depth_m - (ground_m - bed_m)).max(0.0) } else { *depth_m };
-            levels.push(ground_m + *depth_m);
+            let reading = Reading::of(scenario, gauge, [beds[gauge], *depth_m], time_s);
+            *depth_m = reading.depth_m;
+            levels.push(reading.level_m);
         }
     }
     let mut tables = vec![("gauges.csv", table(gauges(), depths)), ("levels.csv", table(gauges(), levels))];

@@ -76,6 +76,7 @@ impl Tree {
     }
 }
 
-fn reads<T: Pod>(children: &[Tile<T>]) -> [Option<Read<T>>; FAN_IN] {
+/// The accesses that read up to [`FAN_IN`] tiles.
+pub fn reads<T: Pod>(children: &[Tile<T>]) -> [Option<Read<T>>; FAN_IN] {
     std::array::from_fn(|child| children.get(child).map(|child| child.read()))
 }

@@ -1,14 +1,18 @@
 //! What the page and `ps` show of a flood while it runs.
 
+use std::sync::Arc;
+
 use ledgerline::grid::Block;
 use ledgerline::{Flow, ScratchTiles, Tile};
-use ledgerline_flood_io::{Glance, Volume};
+use ledgerline_flood_io::{FIRST_GROUP, Glance, Volume};
 
 use crate::basin::Basin;
+use crate::ground::Ground;
 use crate::kernel::DEPTH;
+use crate::readings::Reading;
 use crate::solve::Solve;
 use crate::survey::Survey;
-use crate::tree::{Children, Tree};
+use crate::tree::{Children, Reads, Tree, reads};
 use crate::{Model, ground};
 
 /// The gauges and the map are shown afresh this many times in a run, or in each wave of an ensemble, at most.
@@ -40,13 +44,14 @@ impl Period {
 pub struct Watch {
     period: Period,
     glances: Glances,
+    board: Board,
     /// The share of the run at the last glance, in steps of `1 / GLANCES`.
     glanced: u32,
 }
 
 impl Watch {
     pub fn new(model: &Model) -> Self {
-        Self { period: Period::of(model), glances: Glances::new(model), glanced: 0 }
+        Self { period: Period::of(model), glances: Glances::new(model), board: Board::default(), glanced: 0 }
     }
 
     /// Shows the time and the volume ledger.
@@ -61,13 +66,14 @@ impl Watch {
         let due = (self.period.share(time_s) * GLANCES) as u32;
         if due > self.glanced {
             self.glanced = due;
-            self.glances.take(flow, basin, clock(time_s));
+            let sights = self.glances.gather(flow, basin, time_s);
+            self.board.show(flow, &self.glances.glance, sights, clock(time_s));
         }
     }
 }
 
 /// Shows an ensemble's progress, the volumes of the member that holds the most water, and the gauges and map of the wettest
-/// one that is running.
+/// one that is running. In the end, they are those of the wettest of all.
 pub struct EnsembleWatch {
     /// How many members there are, and how many have ended.
     count: usize,
@@ -76,14 +82,23 @@ pub struct EnsembleWatch {
     slots: Vec<Option<Watched>>,
     /// The solved member that ended with the most water.
     wettest_solved: Option<Water>,
-    /// What the last glance showed.
-    glanced: Option<Glance>,
-    /// How many glances were due then.
+    /// Its last gauges and map.
+    last_sights: Option<Sights>,
+    board: Board,
+    /// How many glances were due at the last.
     glances: u32,
 }
 
 /// A member's name and its volume ledger.
 type Water = (String, Volume);
+
+/// A glance that outlasts its member.
+struct Sights {
+    glance: Glance,
+    list: Tile<u64>,
+    time: String,
+    tiles: ScratchTiles,
+}
 
 struct Watched {
     water: Water,
@@ -105,7 +120,7 @@ impl EnsembleWatch {
     /// For `count` members in so many `slots`.
     pub fn new(slots: usize, count: usize) -> Self {
         let slots = (0..slots).map(|_| None).collect();
-        Self { count, ended: 0, slots, wettest_solved: None, glanced: None, glances: 0 }
+        Self { count, ended: 0, slots, wettest_solved: None, last_sights: None, board: Board::default(), glances: 0 }
     }
 
     /// Takes the newest sound survey of the member in a slot.
@@ -117,6 +132,32 @@ impl EnsembleWatch {
                 let (period, glances) = (Period::of(model), Some(Glances::new(model)));
                 *other = Some(Watched { water, time_s, period, glances, tiles: ScratchTiles::default() });
             }
+        }
+    }
+
+    /// The member in a slot is about to end. If it is the wettest so far, this keeps its gauges and its map.
+    pub fn keep_if_wettest(&mut self, flow: &mut Flow, slot: usize, solve: &Solve) {
+        if let Some(Watched { water, glances: Some(glances), tiles, .. }) = &mut self.slots[slot]
+            && self.wettest_solved.as_ref().is_none_or(|other| by_water(water, other).is_ge())
+        {
+            let (mut own, len) =
+                (ScratchTiles::default(), glances.most_sights(solve.model.settings.layout.blocks().len()));
+            let list = flow.adding_to(&mut own, |flow| flow.tile(&solve.model.own("last glance"), len, FIRST_GROUP));
+            flow.adding_to(tiles, |flow| {
+                let children = glances.gather(flow, &solve.basin, solve.time_s());
+                flow.task("keep a glance", (children, list.write()), |(children, list)| {
+                    Glance::merge(lists(children), list)
+                });
+            });
+            let sights = Sights { glance: glances.glance.clone(), list, time: named_time(solve), tiles: own };
+            self.last_sights.replace(sights).into_iter().for_each(|earlier| flow.discard(earlier.tiles));
+        }
+    }
+
+    /// Shows the gauges and the map of the wettest member, once all have ended.
+    pub fn finish(mut self, flow: &mut Flow) {
+        if let Some(Sights { glance, list, time, .. }) = self.last_sights {
+            self.board.show(flow, &glance, (reads(&[list]), reads(&[])), time);
         }
     }
 
@@ -157,51 +198,82 @@ impl EnsembleWatch {
             && let Some(solve) = wave[slot]
             && let Some(Watched { glances: Some(glances), tiles, .. }) = &mut self.slots[slot]
         {
-            self.glanced.iter().for_each(|before| before.give_way_to(&glances.glance, flow));
-            let time = format!("{} in {}", clock(solve.time_s()), solve.model.name());
-            flow.adding_to(tiles, |flow| glances.take(flow, &solve.basin, time));
-            (self.glanced, self.glances) = (Some(glances.glance.clone()), due);
+            let sights = flow.adding_to(tiles, |flow| glances.gather(flow, &solve.basin, solve.time_s()));
+            self.board.show(flow, &glances.glance, sights, named_time(solve));
+            self.glances = due;
         }
         done / self.count as f64
     }
 }
 
-/// Adds the tasks that show a flood's gauges and map. Nothing is read, so no node waits for them.
+/// Where glances are shown. Each node keeps reporting what it has shown, so all are shown by one node, and in order.
+#[derive(Default)]
+struct Board {
+    /// Holds nothing, but a task must have an output.
+    shown: Option<Tile<u8>>,
+    last: Option<Glance>,
+}
+
+impl Board {
+    /// Shows some sights, which are those at `time`, in place of the last.
+    fn show(&mut self, flow: &mut Flow, glance: &Glance, sights: Reads<u64>, time: String) {
+        let shown = *self.shown.get_or_insert_with(|| flow.tile("glance", 8, FIRST_GROUP));
+        let (screen, glance, last) = (flow.screen(), glance.clone(), self.last.replace(glance.clone()));
+        flow.task("show", (sights, shown.update()), move |(sights, _)| {
+            last.iter().for_each(|last| last.give_way_to(&glance, &screen));
+            glance.show(&screen, lists(sights), &time);
+        });
+    }
+}
+
+/// Adds the tasks that look at a flood's gauges and map. Nothing is read, so no node waits for them.
 struct Glances {
     glance: Glance,
+    /// The rows and columns of a block.
+    size: (usize, usize),
     /// The list of each block's sights, in the order in which they woke. Each glance overwrites those of the last.
     lists: Vec<Tile<u64>>,
     tree: Tree,
-    /// Holds nothing, but a task must have an output.
-    shown: Option<Tile<u8>>,
 }
 
 impl Glances {
     fn new(Model { scenario, settings, .. }: &Model) -> Self {
         let glance = Glance::new(scenario.terrain.grid(), &scenario.gauges);
         let tree = Tree::new("glances", settings.layout.blocks().len());
-        Self { glance, lists: Vec::new(), tree, shown: None }
+        Self { glance, size: settings.layout.block, lists: Vec::new(), tree }
     }
 
-    /// Shows the basin as it is now, which is at `time`.
-    fn take(&mut self, flow: &mut Flow, Basin { water, .. }: &Basin, time: String) {
-        let (glance, size) = (self.glance.clone(), water.layout().block);
+    fn most_sights(&self, blocks: usize) -> usize {
+        self.glance.most_sights(blocks, self.size)
+    }
+
+    /// Lists the sights of a basin, which is at `time_s`, in so few lists that one task can read them.
+    fn gather(&mut self, flow: &mut Flow, basin: &Basin, time_s: f64) -> Reads<u64> {
+        let (glance, water, model) = (self.glance.clone(), &basin.water, Arc::clone(&basin.model));
         for block in water.blocks_after(self.lists.len()) {
             let (_, group) = water.tile(&block).expect("it has been added");
-            self.lists.push(flow.tile(block.label("glance"), glance.most_sights(1, size), group));
+            self.lists.push(flow.tile(block.label("glance"), self.most_sights(1), group));
         }
         let accesses = |block: &Block, tile: Tile<f32>| {
-            (tile.read(), self.lists[water.place(block.index).expect("it has been added")].write())
+            let ground = basin.ground(block).filter(|_| basin.has_gauges(block)).map(Tile::read);
+            (tile.read(), ground, self.lists[water.place(block.index).expect("it has been added")].write())
         };
-        water.for_each(flow, "glance", (), accesses, move |(), block, (water, list)| {
-            glance.shrink(ground::own_window(block), &water[block.at(DEPTH, 0, 0)..], block.pitch(), list);
+        water.for_each(flow, "glance", time_s, accesses, move |time_s, block, (water, ground, list)| {
+            let read = |gauge: usize, depth_m: f32| {
+                let at = ground::window(block).index_of(model.scenario.gauges[gauge].cell).expect("it is in the block");
+                let bed_m = Ground::of(block, ground.expect("the block has a gauge")).bed[at];
+                Reading::of(&model.scenario, gauge, [bed_m, depth_m], time_s).depth_m
+            };
+            glance.shrink(ground::own_window(block), (&water[block.at(DEPTH, 0, 0)..], block.pitch()), read, list);
         });
-        let len = |blocks| self.glance.most_sights(blocks, size);
-        let children = self.tree.climb(flow, &self.lists, len, |children, list| Glance::merge(lists(children), list));
-        let (group, screen, glance) = (flow.group(self.lists[0]), flow.screen(), self.glance.clone());
-        let shown = *self.shown.get_or_insert_with(|| flow.tile("glance", 8, group));
-        flow.task("show", (children, shown.write()), move |(children, _)| glance.show(&screen, lists(children), &time));
+        let len = |blocks| self.glance.most_sights(blocks, self.size);
+        self.tree.climb(flow, &self.lists, len, |children, list| Glance::merge(lists(children), list))
     }
+}
+
+/// A member's time, with its name.
+fn named_time(solve: &Solve) -> String {
+    format!("{} in {}", clock(solve.time_s()), solve.model.name())
 }
 
 fn lists((blocks, joins): Children<'_, u64>) -> impl Iterator<Item = &[u64]> {

@@ -15,9 +15,12 @@ const RIVER: &str = "terrain = { seed = 1, rows = 32, cols = 64, cell_m = 20 }\n
 
 /// Solves the river with these further lines, and returns what the complete run shows.
 fn figures_of(members: &str) -> BTreeMap<String, String> {
-    let scene = Scene::new();
-    let cluster = StandIn::up(&scene, "--machines 3");
-    fs::write(scene.path("river.toml"), [RIVER, members].concat()).unwrap();
+    figures_in(&Scene::new(), &[RIVER, members].concat())
+}
+
+fn figures_in(scene: &Scene, scenario: &str) -> BTreeMap<String, String> {
+    let cluster = StandIn::up(scene, "--machines 3");
+    fs::write(scene.path("river.toml"), scenario).unwrap();
     cluster.ask("ana", "submit --nodes 2 --wait flood river.toml").says(0, &[]);
     let figures = cluster.json("ana", "ps 1 --json")["readout"]["figures"].take();
     BTreeMap::from_iter(serde_json::from_value::<Vec<(String, String)>>(figures).unwrap())
@@ -45,6 +48,21 @@ fn the_wettest_member_is_shown_with_its_own_gauges() {
     assert_eq!(figures["wettest member"], "high");
     assert!(figures.contains_key("gauge town"), "it has the gauges of the ensemble");
     assert!(figures.get("gauge inlet").is_none_or(|it| it == "not in this member"), "{figures:?}");
+}
+
+#[test]
+fn a_finished_ensemble_shows_what_the_wettest_members_gauges_read_over_their_own_pixels() {
+    let (scene, quay_and_ditch) = (Scene::new(), format!("{}10 10 {}\n", "13 ".repeat(15), "11.5 ".repeat(15)));
+    let head = "ncols 32\nnrows 32\nxllcorner 0\nyllcorner 0\ncellsize 1\n";
+    fs::write(scene.path("bed.asc"), head.to_owned() + &quay_and_ditch.repeat(32)).unwrap();
+    let figures = figures_in(
+        &scene,
+        "terrain = { file = 'bed.asc', cell_m = 8, subgrid = true }\nedges = 'closed'\nduration_s = 60\nmembers_at_once = 1\n\
+         gauge = [{ name = 'quay', x = 10.5, y = 12.5 }, { name = 'berm', x = 20.5, y = 12.5 }]\n\
+         member = [{ name = 'high', initial_level_m = 12 }, { name = 'low', initial_level_m = 11 }]\n",
+    );
+    let shown = ["wettest member", "gauges read at", "gauge quay", "gauge berm"].map(|label| &*figures[label]);
+    assert_eq!(shown, ["high", "0:01:00 in high", "0.00 m", "0.50 m"]);
 }
 
 #[test]

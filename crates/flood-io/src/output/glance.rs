@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ledgerline::{Flow, Screen};
+use ledgerline::Screen;
 
 use super::render::{deeper, depth_class, depth_key};
 use crate::{Gauge, Grid, Window};
@@ -32,9 +32,9 @@ impl Glance {
     }
 
     /// Takes back the readings of the gauges that `next`, which is shown in their place, doesn't have.
-    pub fn give_way_to(&self, next: &Self, flow: &mut Flow) {
+    pub fn give_way_to(&self, next: &Self, screen: &Screen) {
         for gauge in self.gauges.iter().filter(|gauge| next.gauges.iter().all(|it| it.name != gauge.name)) {
-            flow.show(&format!("gauge {}", gauge.name), "not in this member");
+            screen.show(&format!("gauge {}", gauge.name), "not in this member");
         }
     }
 
@@ -44,8 +44,15 @@ impl Glance {
         self.pixels.cells().min(blocks * pixels(rows) * pixels(cols)) + self.gauges.len()
     }
 
-    /// Lists the sights of some cells in a list of zeros. The rows of their `depths_m` are `stride` apart.
-    pub fn shrink(&self, cells: Window, depths_m: &[f32], stride: usize, list: &mut [u64]) {
+    /// Lists the sights of some cells in a list of zeros. The rows of their `depths_m` are `stride` apart. `read`
+    /// gives a gauge's reading, from its number and its cell's depth.
+    pub fn shrink(
+        &self,
+        cells: Window,
+        (depths_m, stride): (&[f32], usize),
+        read: impl Fn(usize, f32) -> f32,
+        list: &mut [u64],
+    ) {
         let (factor, mut list) = (self.factor, list.iter_mut());
         let mut add = |place: usize, depth_m: f32| {
             if depth_m > 0.0 {
@@ -67,9 +74,12 @@ impl Glance {
             }
             columns.fill(0.0);
         }
-        for (place, gauge) in (self.pixels.cells()..).zip(&*self.gauges) {
+        for (number, gauge) in self.gauges.iter().enumerate() {
             if let Some(cell) = cells.index_of(gauge.cell) {
-                add(place, depths_m[cell / cells.cols * stride + cell % cells.cols]);
+                add(
+                    self.pixels.cells() + number,
+                    read(number, depths_m[cell / cells.cols * stride + cell % cells.cols]),
+                );
             }
         }
     }
@@ -144,7 +154,12 @@ mod tests {
             let lists = Vec::from_iter(Layout::new(rows, cols).block(size.0, size.1).blocks().map(|block| {
                 let mut list = vec![0; glance.most_sights(1, size)];
                 let cells = Window::new(block.row, block.col, block.rows, block.cols);
-                glance.shrink(cells, &depths_m[block.row * cols + block.col..], cols, &mut list);
+                glance.shrink(
+                    cells,
+                    (&depths_m[block.row * cols + block.col..], cols),
+                    |_, depth_m| depth_m,
+                    &mut list,
+                );
                 list
             }));
             let merged = Vec::from_iter(lists.chunks(16).map(|lists| {

@@ -78,7 +78,7 @@ impl Measure {
         let unit = Unit::given(text).or_else(|| Label::read(text).unit().filter(|_| !has_number));
         let size_as = |dimension| unit.filter(|unit| unit.dimension == dimension).map(|unit| unit.size);
         let text = text.to_lowercase().replace('³', "3").replace("⁻¹", "-1");
-        let bare = text.replace(|c: char| c.is_whitespace() || "^*()[]{}".contains(c), "");
+        let bare = text.replace(|c: char| c.is_whitespace() || "^*.·⋅()[]{}".contains(c), "");
         match self {
             Measure::Height | Measure::Length => size_as(Dimension::Length),
             Measure::Speed => size_as(Dimension::Speed),

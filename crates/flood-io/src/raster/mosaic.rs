@@ -61,6 +61,8 @@ pub(crate) struct Mosaic {
     told: Option<Told>,
     /// Its first tile's labels, under the name of the whole.
     pub source: Source,
+    /// How many of its pixels lie along one of the files that cover most of it. A VRT has chosen its own pixels, and has 1.
+    pub usual_factor: usize,
     /// The rows and columns of the largest tile.
     bucket: (usize, usize),
     /// The tiles that touch each part of that size.
@@ -93,7 +95,11 @@ impl Mosaic {
             let Some(((row, rows, down), (col, cols, across))) = fit(rows, own.rows).zip(fit(cols, own.cols)) else {
                 let what =
                     format!("the pixels of {} are not on one grid with those of the other tiles", path.display());
-                return Err(source.warp(what, format_args!("-tr {} {} -r bilinear", grid.cell_width, grid.cell_height)));
+                let size =
+                    |it: &Grid| ((it.cell_width, it.cell_height), (it.east() - it.west) * (it.north - it.south()));
+                let (width, height) = commonest(grids.iter().map(size).collect());
+                let method = if width > 1.5 * grid.cell_width { "average" } else { "bilinear" };
+                return Err(source.merge(what, format_args!("-tr {width} {height} -r {method}")));
             };
             (grid.rows, grid.cols) = (grid.rows.max(row + rows), grid.cols.max(col + cols));
             let window = Window::new(row, col, rows, cols);
@@ -107,7 +113,10 @@ impl Mosaic {
                 set: Some(set),
             });
         }
-        Mosaic::new(source, grid, tiles, None)
+        let sizes =
+            tiles.iter().zip(grids).map(|(tile, own)| (tile.window.cols / own.cols, tile.window.cells() as f64));
+        let usual_factor = commonest(sizes.collect());
+        Ok(Mosaic { usual_factor, ..Mosaic::new(source, grid, tiles, None)? })
     }
 
     pub(super) fn new(source: Source, grid: Grid, tiles: Vec<Tile>, told: Option<Told>) -> Result<Mosaic> {
@@ -121,7 +130,15 @@ impl Mosaic {
         for (number, tile) in tiles.iter().enumerate() {
             tile.window.blocks_touched(bucket.0, bucket.1).for_each(|at| buckets.entry(at).or_default().push(number));
         }
-        Ok(Mosaic { grid, tiles, told, source: Source { is_in_rows: false, ..source }, bucket, buckets })
+        Ok(Mosaic {
+            grid,
+            tiles,
+            told,
+            source: Source { is_in_rows: false, ..source },
+            usual_factor: 1,
+            bucket,
+            buckets,
+        })
     }
 
     /// Opens one of its tiles.
@@ -217,6 +234,17 @@ impl Tile {
         let rows = Vec::from_iter(part.row_range().map(|row| down.under(row)));
         file.pick(&rows, &Vec::from_iter(part.col_range().map(|col| across.under(col))))
     }
+}
+
+/// Of some sizes of pixels, each with an area, the least that half of the area reaches down to.
+fn commonest<T: PartialOrd + Copy>(mut sizes: Vec<(T, f64)>) -> T {
+    sizes.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("sizes are numbers"));
+    let mut left = 0.5 * sizes.iter().map(|(_, area)| area).sum::<f64>();
+    let is_half_way = |(_, area): &&(T, f64)| {
+        left -= area;
+        left <= 0.0
+    };
+    sizes.iter().find(is_half_way).expect("there is a file").0
 }
 
 /// Opens a file that is to be a tile of `whole`. A VRT has `told` where it is. Any other must be in the whole's system.

@@ -109,14 +109,27 @@ impl Source {
     /// A fault that `gdalwarp` mends with these options.
     pub fn warp(&self, what: impl Display, options: impl Display) -> Error {
         let (name, path) = (copy_name("tif"), self.input());
-        // The copy has a nodata value and no bytes, so its zeros and its 255s would pass for values.
-        let gaps = format!("-mo {GAPS_ITEM}={}", if self.has_bytes { "bytes" } else { "numbers" });
-        let labels = joined(&[&self.labels(), if self.declares_gaps { "" } else { &gaps }]);
+        let labels = self.labels_for_warping();
         let (first, input) = match labels.is_empty() {
             true => (String::new(), path),
             false => (format!("gdal_translate {labels} {path} {name}.vrt &&"), format!("{name}.vrt")),
         };
         self.advise(what, &[&first, WARP, &options.to_string(), TILED, &input], &name)
+    }
+
+    /// A fault of tiles that `gdalwarp` mends with these options. Unlike a VRT, it joins files of any format and type.
+    pub fn merge(&self, what: impl Display, options: impl Display) -> Error {
+        let (name, tiles) = (copy_name("tif"), self.tile_words.as_deref().unwrap_or_default());
+        let system = if self.crs.is_stated() { format!("-s_srs {0} -t_srs {0}", self.system()) } else { String::new() };
+        let warp = joined(&[WARP, &system, &options.to_string(), TILED, tiles, "all-tiles.tif"]);
+        let label = joined(&["gdal_translate", &self.labels_for_warping(), TILED, "all-tiles.tif"]);
+        self.error(format_args!("{what}{MAKE_A_COPY}{warp} && {label} {name}.tif"))
+    }
+
+    fn labels_for_warping(&self) -> String {
+        // The copy has a nodata value and no bytes, so its zeros and its 255s would pass for values.
+        let gaps = format!("-mo {GAPS_ITEM}={}", if self.has_bytes { "bytes" } else { "numbers" });
+        joined(&[&self.labels(), if self.declares_gaps { "" } else { &gaps }])
     }
 
     /// A fault that is mended by making nodata of a stored number, besides the cells that already are.

@@ -97,6 +97,8 @@ pub(super) enum SoilKeys {
 pub(super) struct ClassKeys {
     pub classes: String,
     pub layer: Option<String>,
+    #[serde(default)]
+    pub skip: Vec<crate::vector::Skip>,
     pub property: Option<String>,
     pub n: BTreeMap<String, f64>,
     pub default: Option<f64>,

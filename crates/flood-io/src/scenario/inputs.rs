@@ -26,7 +26,7 @@ use crate::extract::Extract;
 use crate::raster::{Check, Footprint, Source};
 use crate::table::{self, NO_START, Point, Quantity, Record, Request, Run, Start, Values};
 use crate::vector::{self, Layer};
-use crate::{Grid, Result, Series, Times};
+use crate::{Grid, Raster, Result, Series, Times};
 
 /// What the members of an ensemble need to find out only once.
 #[derive(Default)]
@@ -52,6 +52,8 @@ pub(super) struct Inputs<'a> {
     pub run: Run,
     /// The terrain's file, once it is open.
     pub ground: Option<Source>,
+    /// The terrain's own pixels, if its cells are means of those.
+    pub pixels: Option<Raster>,
     /// The terrain's file has its heights in metres.
     pub is_in_metres: bool,
     /// The datum of heights: the terrain's, or else the first that a file of levels names.
@@ -89,6 +91,7 @@ impl<'a> Inputs<'a> {
             document,
             run,
             ground: None,
+            pixels: None,
             is_in_metres: true,
             datum: None,
             sets: vec![vec![document.path().to_owned()]],
@@ -123,15 +126,24 @@ impl<'a> Inputs<'a> {
         Ok((table.points, table.times))
     }
 
-    /// Refuses the datum of a key's levels, unless it is that of the other heights.
+    /// Refuses the datum of a key's levels, unless it is that of the other heights. Where those name none, they are
+    /// taken to be on it, unless surveys have long since left it.
     pub fn meet_datum(&mut self, at: &Spanned<Value>, key: &str, datum: Option<VerticalDatum>) -> Result<()> {
-        if let Some((theirs, ours)) = datum.zip(self.datum).filter(|(theirs, ours)| theirs != ours) {
-            let what = format!("its levels are on {}, and the scenario's other heights on {}", theirs.0, ours.0);
-            let fix = format!("{}:\n  {} = {}", table::GIVE_AN_OFFSET, key, with(at.get_ref(), "offset_m = ?"));
-            return Err(self.document.error(at, format_args!("{what}. {fix}")));
-        }
-        self.datum = self.datum.or(datum);
-        Ok(())
+        let Some(theirs) = datum.filter(|_| datum != self.datum) else { return Ok(()) };
+        let others = match self.datum {
+            Some(ours) => format!("the scenario's other heights on {}", ours.0),
+            None if theirs.is_superseded() => {
+                "the terrain names no datum, though few surveys are still on that one".to_owned()
+            }
+            None => {
+                self.datum = datum;
+                self.notes
+                    .push(format!("the terrain names no datum, and is taken to be on {}, like `{key}`", theirs.0));
+                return Ok(());
+            }
+        };
+        let fix = format!("{}:\n  {} = {}", table::GIVE_AN_OFFSET, key, with(at.get_ref(), "offset_m = ?"));
+        Err(self.document.error(at, format_args!("its levels are on {}, and {others}. {fix}", theirs.0)))
     }
 
     /// The points that the scenario itself holds.

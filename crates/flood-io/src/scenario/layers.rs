@@ -9,7 +9,7 @@ use super::document::{ClassKeys, SoilKeys};
 use super::inputs::{Inputs, Pixels, are_dated, names_files, number, with_unit};
 use super::polygons::Classes;
 use super::suspects::{Markers, are_levels};
-use super::{Rain, Requirement, Soil, SoilLaw};
+use super::{Rain, Requirement, Soil, SoilLaw, first_depths};
 use crate::markers::{is_like_a_marker, without_noise};
 use crate::raster::{Check, Footprint, Measure, Source};
 use crate::table::RAIN;
@@ -101,12 +101,12 @@ impl Inputs<'_> {
 
     /// A table by class, from a raster of classes or from polygons.
     fn classes(&mut self, (at, value): (&Spanned<Value>, &Value), layer: &Layer, terrain: &Raster) -> Result<Raster> {
-        let ClassKeys { classes: file, layer: name, property, n, default } = self.keys(at, value, layer.key)?;
+        let ClassKeys { classes: file, layer: name, skip, property, n, default } = self.keys(at, value, layer.key)?;
         let in_si = |number: f64| self.within(at, layer, number).map(|number| number * layer.to_si);
         let values = n.into_iter().map(|(class, number)| Ok((class, in_si(number)?))).collect::<Result<Vec<_>>>()?;
         let default = default.map(in_si).transpose()?;
         if vector::is_vector(&file) || property.is_some() || name.is_some() {
-            let classes = Classes { file, layer: name, property, values, default };
+            let classes = Classes { file, layer: name, skip, property, values, default };
             return self.polygon_classes((at, layer.key), value, classes, terrain);
         }
         let entry = |(class, number): (String, f64)| match class.parse::<i64>() {
@@ -129,14 +129,30 @@ impl Inputs<'_> {
         Ok(self.converted(value, (raster, pixels), cells, value_of, rule.to_owned()))
     }
 
-    pub fn initial_depth(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Raster> {
-        let depths = self.layer(value, value.get_ref(), &DEPTH, terrain)?;
+    /// Depths over `bare`, which is the terrain with no domain and no buildings.
+    pub fn initial_depth(&mut self, value: &Spanned<Value>, terrain: &Raster, bare: &Raster) -> Result<Raster> {
+        let Opened { raster, pixels, cells, convert, rule } =
+            self.open_layer(value, value.get_ref(), &DEPTH, terrain)?;
+        let (own, of_cell, source) = (*pixels.grid(), Arc::clone(&convert), cells.source.clone());
+        let depths =
+            self.converted(value.get_ref(), (raster, pixels.clone()), cells, move |it| of_cell(it), rule.clone());
         let what = "`initial_depth` holds levels, as it seems: its values meet the ground's heights at a shore, and are \
                     nowhere shallow. Subtract the terrain from it, or give `initial_level_m`";
-        let (raster, terrain) = (depths.clone(), terrain.clone());
-        let is_met = Arc::new(move || Ok(!are_levels(&raster, &terrain)?));
+        let (raster, heights) = (depths.clone(), terrain.clone());
+        let is_met = Arc::new(move || Ok(!are_levels(&raster, &heights)?));
         self.requirements.push(Requirement { is_met, error: self.document.error(value, what) });
-        Ok(depths)
+        let grid = bare.grid();
+        if first_depths::are_pixels(grid, &own) {
+            return Ok(depths);
+        }
+        if own.cell_width * own.cell_height > first_depths::CELLS_A_PIXEL_MAX * grid.cell_width * grid.cell_height {
+            let what = "each of its pixels covers over a million cells, so it can't tell their depths";
+            return Err(source.error(format_args!("{what}. Give finer depths, or `initial_level_m`")));
+        }
+        let ground = first_depths::ground_of(own, self.pixels.as_ref().unwrap_or(bare));
+        let cells = Cells { source, terrain: first_depths::ground_of(own, terrain), key: DEPTH.key };
+        let pixels = pixels.then(move |window, values| cells.convert(window, values, &*convert, &rule));
+        Ok(first_depths::regridded(pixels, ground, bare))
     }
 
     /// Rain is a series like any other, except that a rate in the scenario itself may be a raster, and a file may be gridded. Also returns whether
@@ -190,6 +206,17 @@ impl Inputs<'_> {
     }
 
     fn layer(&mut self, at: &Spanned<Value>, value: &Value, layer: &'static Layer, terrain: &Raster) -> Result<Raster> {
+        let Opened { raster, pixels, cells, convert, rule } = self.open_layer(at, value, layer, terrain)?;
+        Ok(self.converted(value, (raster, pixels), cells, move |it| convert(it), rule))
+    }
+
+    fn open_layer(
+        &mut self,
+        at: &Spanned<Value>,
+        value: &Value,
+        layer: &'static Layer,
+        terrain: &Raster,
+    ) -> Result<Opened> {
         if let Some(file) = value.as_str().filter(|file| vector::is_vector(file) && layer.key != DEPTH.key) {
             let form =
                 format!(r#"{{ classes = {file:?}, property = "?", n = {{ road = ?, wood = ? }}, default = ? }}"#);
@@ -216,7 +243,7 @@ impl Inputs<'_> {
             let is_marker = markers.is_one(value) || (converted >= 600.0 && is_like_a_marker(source.stored(value)));
             ((min..=max).contains(&converted) && !is_marker).then_some(converted * layer.to_si)
         };
-        Ok(self.converted(value, (raster, pixels), cells, convert, rule))
+        Ok(Opened { raster, pixels, cells, convert: Arc::new(convert), rule })
     }
 
     /// A layer that converts its values as [`Cells::convert`] does, and that is checked before the run. `raster` is its
@@ -284,6 +311,15 @@ fn in_one_unit(pixels: &Pixels, layer: &'static Layer) -> Result<Raster> {
             false => Err(source.unlike_the_first_tile(layer.key)),
         }
     })
+}
+
+/// A layer whose values are still as its files have them. See [`Inputs::converted`].
+struct Opened {
+    raster: Raster,
+    pixels: Raster,
+    cells: Cells,
+    convert: Arc<dyn Fn(f64) -> Option<f64> + Send + Sync>,
+    rule: String,
 }
 
 /// A raster's cells, over those of the terrain.

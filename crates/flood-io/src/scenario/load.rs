@@ -8,9 +8,9 @@ use toml::de::DeTable;
 
 use super::document::{Document, Headings, Keys, Number};
 use super::inputs::{Inputs, Shared};
-use super::{Fills, Gauge, Inflow, Initial, Scenario, Settings, Soil, SoilLaw, edges};
+use super::{Fills, Gauge, Inflow, Initial, Scenario, Settings, Soil, SoilLaw, edges, first_depths};
 use crate::table::{DISCHARGE, LEVEL};
-use crate::{Cell, Error, Field, Result};
+use crate::{Cell, Error, Field, Raster, Result};
 
 const VERSION: u32 = 1;
 const DURATION_MAX_S: f64 = 1e9;
@@ -54,13 +54,14 @@ impl Scenario {
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
         let mut inputs = Inputs::new(document, (shared, flow), keys.start.as_ref(), duration_s)?;
         let (terrain, pixels_a_cell) = inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?;
-        let mut scenario = Scenario::new(terrain, duration_s);
+        let mut scenario = Scenario::new(terrain.clone(), duration_s);
         if let Some(domain) = &keys.domain {
             scenario.unclipped_terrain = Some(scenario.terrain.clone());
             scenario.terrain = inputs.domain(domain, scenario.terrain)?;
         }
-        if let Some(buildings) = &keys.buildings {
-            scenario.terrain = inputs.buildings(buildings, scenario.terrain)?;
+        let roofs = keys.buildings.as_ref().map(|at| inputs.buildings(at, &scenario.terrain)).transpose()?;
+        if let Some(roofs) = &roofs {
+            scenario.terrain = roofs.on(&scenario.terrain);
         }
         scenario.continue_from =
             keys.continue_from.as_ref().map(|folder| inputs.in_one_set(|it| it.kept_state(folder))).transpose()?;
@@ -68,7 +69,13 @@ impl Scenario {
         scenario.exact_maps = keys.exact_maps;
         inputs.read_sloping_weirs(&mut keys.weir, scenario.terrain.grid())?;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
-        scenario.read_ground(document, &keys, &mut inputs)?;
+        scenario.read_ground(document, &keys, &mut inputs, &terrain)?;
+        if let Some(roofs) = &roofs {
+            roofs.seal(&mut scenario);
+            if let Initial::Depth(depths) = &mut scenario.initial {
+                *depths = first_depths::regraded(depths.clone(), terrain, scenario.terrain.clone());
+            }
+        }
         if let Some(side) = pixels_a_cell {
             scenario.use_subgrid(side);
             scenario.unfit_for_subgrid().map_or(Ok(()), |fault| Err(document.error(&keys.terrain, fault)))?;
@@ -90,8 +97,8 @@ impl Scenario {
         Ok(scenario)
     }
 
-    /// The keys that apply to every cell.
-    fn read_ground(&mut self, document: &Document, keys: &Keys, inputs: &mut Inputs) -> Result<()> {
+    /// The keys that apply to every cell. `bare` is the terrain with no domain and no buildings.
+    fn read_ground(&mut self, document: &Document, keys: &Keys, inputs: &mut Inputs, bare: &Raster) -> Result<()> {
         if let Some(manning) = &keys.manning {
             self.manning = inputs.manning(manning, &self.terrain)?;
         }
@@ -106,7 +113,7 @@ impl Scenario {
         self.initial = match (level, &keys.initial_depth) {
             (None, None) => Initial::Dry,
             (Some(level_m), None) => Initial::Level(level_m),
-            (None, Some(depth)) => Initial::Depth(inputs.initial_depth(depth, &self.terrain)?),
+            (None, Some(depth)) => Initial::Depth(inputs.initial_depth(depth, &self.terrain, bare)?),
             (Some(_), Some(depth)) => {
                 return Err(document.error(depth, "give `initial_level_m` or `initial_depth`, not both"));
             }

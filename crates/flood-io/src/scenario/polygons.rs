@@ -8,8 +8,9 @@ use toml::{Spanned, Value};
 
 use super::Requirement;
 use super::inputs::Inputs;
+use super::roofs::Roofs;
 use crate::raster::{Check, Source};
-use crate::vector::{Layer, Polygons, Request, listed};
+use crate::vector::{Layer, Polygons, Request, Skip, listed};
 use crate::{Error, Raster, Result};
 
 /// The files of lines and polygons that have been read. All members of an ensemble share one copy of each.
@@ -24,6 +25,8 @@ pub(super) struct Vectors {
 struct DomainKeys {
     file: String,
     layer: Option<String>,
+    #[serde(default)]
+    skip: Vec<Skip>,
 }
 
 #[derive(Deserialize)]
@@ -31,6 +34,8 @@ struct DomainKeys {
 struct BuildingKeys {
     file: String,
     layer: Option<String>,
+    #[serde(default)]
+    skip: Vec<Skip>,
     height_m: f64,
 }
 
@@ -38,6 +43,7 @@ struct BuildingKeys {
 pub(super) struct Classes {
     pub file: String,
     pub layer: Option<String>,
+    pub skip: Vec<Skip>,
     pub property: Option<String>,
     pub values: Vec<(String, f64)>,
     pub default: Option<f64>,
@@ -46,12 +52,12 @@ pub(super) struct Classes {
 impl Inputs<'_> {
     /// The terrain, with nodata in each cell whose centre is in no polygon.
     pub fn domain(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
-        let DomainKeys { file, layer } = match at.get_ref() {
-            Value::String(file) => DomainKeys { file: file.clone(), layer: None },
+        let DomainKeys { file, layer, skip } = match at.get_ref() {
+            Value::String(file) => DomainKeys { file: file.clone(), layer: None, skip: Vec::new() },
             Value::Table(_) => self.keys(at, at.get_ref(), "domain")?,
             _ => return Err(self.document.error(at, r#"`domain` takes a file of polygons, such as "catchment.shp""#)),
         };
-        let polygons = self.polygons((at, "domain"), &file, layer, None, &terrain)?;
+        let polygons = self.polygons((at, "domain"), (&file, layer, skip), None, &terrain)?;
         let clipped = terrain.derived(move |terrain, window| {
             let (mut runs, mut heights) = (Vec::new(), vec![f64::NAN; window.cells()]);
             polygons.paint(window, |run, _| runs.extend(Some(run).filter(|run| !run.is_empty())));
@@ -68,24 +74,18 @@ impl Inputs<'_> {
         Ok(clipped)
     }
 
-    /// The terrain, raised once in each cell whose centre is in any footprint.
-    pub fn buildings(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
+    /// The roofs over each cell whose centre is in any footprint.
+    pub fn buildings(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Roofs> {
         if !at.get_ref().is_table() {
             let form = r#"{ file = "footprints.shp", height_m = 5 }"#;
             return Err(self.document.error(at, format_args!("`buildings` takes a file and a height, as in {form}")));
         }
-        let BuildingKeys { file, layer, height_m } = self.keys(at, at.get_ref(), "buildings")?;
+        let BuildingKeys { file, layer, skip, height_m } = self.keys(at, at.get_ref(), "buildings")?;
         let height_m = self.document.within(at, "height_m", height_m, 0.0..=1000.0)?;
-        let polygons = self.polygons((at, "buildings"), &file, layer, None, &terrain)?;
-        Ok(terrain.then(move |window, heights| {
-            let mut is_built = vec![false; heights.len()];
-            polygons.paint(window, |run, _| is_built[run].fill(true));
-            heights
-                .iter_mut()
-                .zip(is_built)
-                .for_each(|(it, is_built)| *it = if is_built { *it + height_m } else { *it });
-            Ok(())
-        }))
+        let footprints = self.polygons((at, "buildings"), (&file, layer, skip), None, terrain)?;
+        let what =
+            "`buildings` leaves no open ground within a kilometre of some cells. Check that its file has footprints";
+        Ok(Roofs { footprints, height_m, if_too_large: self.document.error(at, what) })
     }
 
     /// For each cell, the value for the class of the last polygon that holds its centre.
@@ -96,9 +96,9 @@ impl Inputs<'_> {
         classes: Classes,
         terrain: &Raster,
     ) -> Result<Raster> {
-        let Classes { file, layer, property, values, default } = classes;
+        let Classes { file, layer, skip, property, values, default } = classes;
         // No property has an empty name, so a missing key is refused below, with those that the file has.
-        let polygons = self.polygons((at, key), &file, layer, Some(property.unwrap_or_default()), terrain)?;
+        let polygons = self.polygons((at, key), (&file, layer, skip), Some(property.unwrap_or_default()), terrain)?;
         let names = Vec::from_iter(polygons.values().iter().map(|(name, _)| name));
         let table = Vec::from_iter(names.iter().map(|name| value_of(name, &values)));
         if table.iter().all(Option::is_none) {
@@ -147,13 +147,12 @@ impl Inputs<'_> {
     fn polygons(
         &mut self,
         (at, key): (&Spanned<Value>, &str),
-        file: &str,
-        layer: Option<String>,
+        (file, layer, skip): (&str, Option<String>, Vec<Skip>),
         property: Option<String>,
         terrain: &Raster,
     ) -> Result<Arc<Polygons>> {
-        let name = format!("polygons {:?}", (file, &layer, &property));
-        let request = Request { path: self.file(at, key, file)?, layer, property, wants_lines: false };
+        let name = format!("polygons {:?}", (file, &layer, &skip, &property));
+        let request = Request { path: self.file(at, key, file)?, layer, skip, property, wants_lines: false };
         if !self.shared.vectors.polygons.contains_key(&name) {
             let extract = self.extract(name.clone(), |inputs| inputs.read_polygons(&request, terrain));
             let extract = extract.map_err(|error| self.document.error(at, format_args!("`{key}`: {error}")))?;
@@ -165,10 +164,12 @@ impl Inputs<'_> {
     fn read_polygons(&mut self, request: &Request, terrain: &Raster) -> Result<Vec<u8>> {
         let (ground, refuse) = (self.ground.clone().unwrap_or_default(), |what| Error::in_file(&request.path, what));
         let convert = ground.convert_vectors(&request.path, request.layer.as_deref());
-        let layer = self.vectors(request, &convert)?;
-        if !layer.shapes.iter().any(|shape| shape.is_polygon) {
-            let lines = if layer.shapes.is_empty() { "" } else { ", only lines. Make polygons of them in a GIS" };
-            return Err(refuse(format!("it has no polygon{lines}")));
+        let mut layer = self.vectors(request, &convert)?;
+        layer.close_lines();
+        if !layer.shapes.iter().any(|shape| shape.kind.has_an_area()) {
+            let others =
+                if layer.shapes.is_empty() { "" } else { ", and no closed line. Make polygons of it in a GIS" };
+            return Err(refuse(format!("it has no polygon{others}")));
         }
         if request.property.is_some() && !layer.has_property {
             return Err(refuse(format!(
@@ -176,7 +177,7 @@ impl Inputs<'_> {
                 layer.properties()
             )));
         }
-        Polygons::lay(layer, &ground, terrain.grid()).map_err(|what| refuse(format!("{what}. {convert}")))
+        Polygons::lay(layer, &ground, terrain.grid(), &convert).map_err(refuse)
     }
 }
 

@@ -8,7 +8,7 @@ use toml::{Spanned, Value};
 
 use super::document::BasinKeys;
 use super::fillers::{self, FILLERS, Filler, Meaning, Meanings, Undeclared};
-use super::inputs::{Inputs, names_files, with, with_unit};
+use super::inputs::{Inputs, Pixels, names_files, with, with_unit};
 use super::{Requirement, Subgrid};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Check, Distortion, Measure, Remedy, Source, parts_of};
@@ -82,11 +82,28 @@ impl Inputs<'_> {
             })
         });
         self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
-        match keys.cell_m {
+        let cell_m = keys.cell_m.or_else(|| self.usual_cell_m(value.get_ref(), &pixels).filter(|_| !is_subgrid));
+        match cell_m {
             cell_m if is_subgrid => self.pixels_a_cell(value, &terrain, cell_m).map(|side| (terrain, Some(side))),
-            Some(cell_m) => Ok((self.in_cells(value, terrain, cell_m)?, None)),
+            Some(cell_m) => {
+                self.pixels = Some(terrain.clone());
+                Ok((self.in_cells(value, terrain, cell_m)?, None))
+            }
             None => Ok((terrain, None)),
         }
+    }
+
+    /// The size of the pixels that most of the terrain has, if some of its tiles have smaller ones.
+    fn usual_cell_m(&mut self, written: &Value, pixels: &Pixels) -> Option<f64> {
+        let Pixels::Tiles(mosaic) = pixels else { return None };
+        let finest_m = pixels.raster().grid().cell_m();
+        let usual_m = Some(mosaic.usual_factor).filter(|&factor| factor > 1)? as f64 * finest_m;
+        let [usual, finest] = [usual_m, finest_m].map(|size_m| size_m as f32);
+        self.notes.push(format!(
+            "the cells are {usual} m, like most of the terrain's pixels. For those of its finest tile, write terrain = {}",
+            with(written, &format!("cell_m = {finest}"))
+        ));
+        Some(usual_m)
     }
 
     /// How many pixels lie along a cell of sub-grid terrain. `cell_m` may be rounded, since a pixel may be any size.

@@ -78,6 +78,9 @@ const NO_OFFSET: &str = "these times have a zone, and `start` has none. End it w
 impl Written {
     /// A day in one of the [`DAY_FORMATS`], then perhaps a time of day, then perhaps a zone.
     pub fn read(text: &str, day_format: &str) -> Option<Written> {
+        if let Some(usual) = of_hec(text) {
+            return Written::read(&usual, day_format);
+        }
         let hour =
             text.find(':').map_or(text.len(), |at| text[..at].trim_end_matches(|c: char| c.is_ascii_digit()).len());
         let (day, rest) = text.split_at(hour);
@@ -121,6 +124,23 @@ impl Written {
         };
         Some(Written { clock: parts.to_datetime().ok()?, offset: parts.offset().or(named) })
     }
+}
+
+/// A time of day as four digits, such as `0630` or `2400`, with its colon.
+pub(super) fn with_colon(clock: &str) -> Option<String> {
+    let is_digits = clock.len() == 4 && clock.bytes().all(|byte| byte.is_ascii_digit());
+    is_digits
+        .then(|| format!("{}:{}", &clock[..2], &clock[2..]))
+        .filter(|it| clock_s(it).is_some_and(|s| s <= 86_400.0))
+}
+
+/// The usual spelling of `01JAN2000 2400` or `01Jan2000:06:30`, as the US Army Corps of Engineers' programs write them.
+fn of_hec(text: &str) -> Option<String> {
+    let (day, rest) = text.split_at(text.find([' ', ',', ':'])?);
+    let clock = rest.trim_start_matches([' ', ',', ':']);
+    let clock =
+        with_colon(clock).or_else(|| (rest.starts_with(':') && clock.contains(':')).then(|| clock.to_owned()))?;
+    Date::strptime("%d%b%Y", day).is_ok().then(|| format!("{day} {clock}"))
 }
 
 /// What a format spells out, with a space for each of its fields.

@@ -28,7 +28,7 @@ pub(crate) struct Record {
     pub values: Values,
     /// Each row tells of the time before it.
     pub looks_back: bool,
-    /// The longest step that the scenario vouches for.
+    /// The longest step that the scenario vouches for. No rate of rain holds for so long on its word alone.
     pub max_gap_s: f64,
 }
 
@@ -58,10 +58,10 @@ fn is_regular(steps: &[[Point; 2]]) -> bool {
     steps.len() >= NEAR && 10 * rhythm(steps).1 >= 8 * steps.len()
 }
 
-fn gap(usual_s: f64, from_s: f64, to: &Point) -> Fault {
-    let rows = if usual_s > 0.0 { format!("the rows are {usual_s} s apart") } else { "it has one row".to_owned() };
-    let what = format!("{rows}, but there is none from {from_s} s to {} s", to.time_s);
-    Fault::asking("max_gap_s", to.line, what + ". Fill in the gap, or check `start` and `duration_s`")
+/// The two things that a long time between rows of rain may mean, and the `period_s` that says each.
+pub(crate) fn ask_period(usual_s: f64, gap_s: f64) -> String {
+    let dry = if usual_s > 0.0 { format!("{usual_s}") } else { "the seconds that a row is for".to_owned() };
+    format!("If the time with no rows was dry, `period_s` is {dry}. If it rained evenly all that time, it is {gap_s}")
 }
 
 /// Whether most of a record is from before the run. Such a one says nothing of the weather after its last row, even if
@@ -123,12 +123,46 @@ pub(crate) fn is_short_hole([from_s, to_s]: [f64; 2], next_s: f64) -> bool {
 }
 
 impl Record {
+    /// Whether a row is a rate of rain, which would go on falling through a gap after it.
+    fn would_rain_on(self, from: &Point) -> bool {
+        self.is_rain && self.values == Values::Rates && !from.value.is_nan() && !is_nothing(from)
+    }
+
+    /// The longest step from a row that the scenario vouches for.
+    fn vouched_s(self, from: &Point) -> f64 {
+        if self.would_rain_on(from) { 0.0 } else { self.max_gap_s }
+    }
+
+    /// The refusal of a time with no rows. `row` is the one that would be for all that time, if any would.
+    fn gap(self, usual_s: f64, from_s: f64, to: &Point, row: Option<&Point>) -> Fault {
+        let rows = if usual_s > 0.0 { format!("the rows are {usual_s} s apart") } else { "it has one row".to_owned() };
+        let what = format!("{rows}, but there is none from {from_s} s to {} s", to.time_s);
+        let what = what + ". Fill in the gap, or check `start` and `duration_s`";
+        let (key, fix) = match row.filter(|row| self.is_rain && !is_nothing(row)) {
+            _ if self.is_typed => return Fault::new(to.line, what),
+            Some(_) => ("period_s", ask_period(usual_s, to.time_s - from_s)),
+            None if self.is_rain => {
+                ("max_gap_s", "If it was dry, give its length in seconds as `max_gap_s`".to_owned())
+            }
+            None => {
+                let fix = "give its length in seconds as `max_gap_s`. Values are linear between rows, and constant beyond them";
+                ("max_gap_s", format!("If it is meant, {fix}"))
+            }
+        };
+        Fault::asking(key, to.line, format_args!("{what}. {fix}"))
+    }
+
+    /// The same between two rows.
+    fn gap_between(self, usual_s: f64, [from, to]: &[Point; 2]) -> Fault {
+        self.gap(usual_s, from.time_s, to, Some(if self.looks_back { to } else { from }))
+    }
+
     /// Refuses a record that leaves out a part of the run. It is the one rule for tables, pairs and frames of rain.
     pub fn check(self, points: &[Point], run: &Run) -> Result<(), Fault> {
         let is_measured =
             |point: &Point| !self.is_typed || point.value.is_nan() || (self.is_dated && !is_nothing(point));
-        if let Some((_, fault)) = self.holes(points, run).find(|(from, _)| is_measured(from)) {
-            return Err(fault);
+        if let Some((step, usual_s)) = self.holes(points, run).find(|([from, _], _)| is_measured(from)) {
+            return Err(self.gap_between(usual_s, &step));
         }
         let Some(last) = points.last() else { return Ok(()) };
         if self.is_dated {
@@ -159,8 +193,6 @@ impl Record {
                 false,
             ));
         }
-        let times_s = periods.iter().map(|period| period[0]).chain([last_s]);
-        let points = Vec::from_iter(times_s.enumerate().map(|(line, time_s)| Point { line, time_s, value: f64::NAN }));
         let is_left_out = |[[from_s, to_s], [next_s, _]]: &&[[f64; 2]; 2]| {
             *next_s > run.from_s
                 && *to_s < run.duration_s
@@ -169,11 +201,8 @@ impl Record {
         };
         let stated = periods.array_windows().find(is_left_out).map(|[period, next]| [period[1], next[0]]);
         // A period that a file states is no hole, however long. One that reaches to the next frame's time may be.
-        let hole = self
-            .holes(&points, run)
-            .map(|(from, fault)| [from.time_s, points[fault.line].time_s])
-            .next()
-            .filter(|_| !are_stated);
+        let mut holes = self.frames_over_holes(periods, run).map(|(frame, _)| periods[frame]);
+        let hole = holes.find(|[from_s, to_s]| to_s - from_s > self.max_gap_s && !are_stated);
         if let Some([from_s, to_s]) = stated.or(hole) {
             return Err((format!("it has no frame from {from_s} s to {to_s} s"), true));
         }
@@ -189,8 +218,16 @@ impl Record {
         }
     }
 
-    /// The holes in the run: steps that are far longer than the regular ones on either side.
-    fn holes(self, points: &[Point], run: &Run) -> impl Iterator<Item = (Point, Fault)> {
+    /// The frames whose periods reach over a hole, whether or not that is vouched for, each with the usual step there.
+    pub fn frames_over_holes(self, periods: &[[f64; 2]], run: &Run) -> impl Iterator<Item = (usize, f64)> + use<> {
+        let times_s = periods.iter().map(|period| period[0]).chain([periods[periods.len() - 1][1]]);
+        let points = Vec::from_iter(times_s.enumerate().map(|(line, time_s)| Point { line, time_s, value: f64::NAN }));
+        let holes = Record { max_gap_s: 0.0, ..self }.holes(&points, run);
+        Vec::from_iter(holes.map(|([from, _], usual_s)| (from.line, usual_s))).into_iter()
+    }
+
+    /// The holes in the run: steps that are far longer than the regular ones on either side, each with their length.
+    fn holes(self, points: &[Point], run: &Run) -> impl Iterator<Item = ([Point; 2], f64)> {
         let steps = Vec::from_iter(points.array_windows().copied().filter(|[a, b]| b.time_s > a.time_s));
         let shortest_s = steps.iter().map(|[a, b]| b.time_s - a.time_s).fold(f64::INFINITY, f64::min);
         // A designed series leaves out the time between its storms. A logger writes its rows then too.
@@ -198,17 +235,29 @@ impl Record {
         let rests = move |[a, b]: &[Point; 2]| a.value == rest && b.value == rest;
         let lists_rests = steps.array_windows::<3>().any(|steps| steps.iter().all(rests));
         let may_pause = !self.is_dated && self.values != Values::Levels && !lists_rests;
+        // Likewise, a designed flow gives a plateau by its two ends.
+        let is_flat = |[a, b]: &[Point; 2]| a.value == b.value;
+        let may_plateau =
+            may_pause && !self.is_rain && !steps.array_windows::<3>().any(|steps| steps.iter().all(is_flat));
+        // Some rain gauges list only their wet periods, however few of those follow each other.
+        let is_in_step = |[a, b]: &[Point; 2]| ((b.time_s - a.time_s) / shortest_s).fract() == 0.0;
+        let lists_only_rain = self.is_rain
+            && self.is_dated
+            && !self.is_typed
+            && steps.iter().all(is_in_step)
+            && steps.iter().filter(|[a, b]| b.time_s - a.time_s == shortest_s).count() >= 2
+            && points.iter().all(|it| it.value > 0.0);
         (0..steps.len()).filter_map(move |at| {
             let [from, to] = steps[at];
             let step_s = to.time_s - from.time_s;
             if to.time_s <= run.from_s
                 || from.time_s >= run.duration_s
-                || step_s <= self.max_gap_s.max(STEPS_MAX * shortest_s)
+                || step_s <= self.vouched_s(&from).max(STEPS_MAX * shortest_s)
             {
                 return None;
             }
             let holds_none = self.is_rain && self.values == Values::Rates && from.value == 0.0;
-            if may_pause && (holds_none || rests(&steps[at])) {
+            if (may_pause && (holds_none || rests(&steps[at]))) || (may_plateau && is_flat(&steps[at])) {
                 return None;
             }
             let (before, after) = (&steps[at.saturating_sub(NEAR)..at], &steps[at + 1..steps.len().min(at + 1 + NEAR)]);
@@ -224,8 +273,13 @@ impl Record {
             let pace_s = |side, side_s: f64| if is_pace(side) { side_s } else { 0.0 };
             let (usual_s, near) = (pace_s(before, early_s).max(pace_s(after, late_s)), before.len() + after.len());
             let is_regular = near >= if self.is_dated { 5 } else { 9 } && 10 * (early + late) >= 7 * near;
-            (is_regular && !is_a_lone_end && step_s > STEPS_MAX * usual_s)
-                .then(|| (from, gap(usual_s, from.time_s, &to)))
+            // A forecast's steps grow, and stay so.
+            let is_between_showers =
+                lists_only_rain && steps[at..].iter().any(|[a, b]| b.time_s - a.time_s == shortest_s);
+            match is_regular && !is_a_lone_end && step_s > STEPS_MAX * usual_s {
+                true => Some((steps[at], usual_s)),
+                false => is_between_showers.then_some((steps[at], shortest_s)),
+            }
         })
     }
 
@@ -236,10 +290,10 @@ impl Record {
         let is_too_long = |[a, b]: &&[Point; 2]| {
             b.time_s > run.from_s
                 && a.time_s < run.duration_s
-                && b.time_s - a.time_s > DATED_STEP_MAX_S.max(self.max_gap_s)
+                && b.time_s - a.time_s > DATED_STEP_MAX_S.max(self.vouched_s(a))
         };
-        if let Some([a, b]) = steps.iter().find(is_too_long) {
-            return Err(gap(usual_s, a.time_s, b));
+        if let Some(step) = steps.iter().find(is_too_long) {
+            return Err(self.gap_between(usual_s, step));
         }
         if steps.is_empty() && self.is_typed {
             return Ok(());
@@ -251,7 +305,7 @@ impl Record {
             let pace = outer.map(|steps| rhythm(steps)).filter(|(_, alike)| *alike == 2);
             let step_s = rhythm(side).0.max(pace.map_or(0.0, |(pace_s, _)| pace_s));
             let slack_s = (JITTER * step_s).min(LATE_MAX_S);
-            (if has_period || !self.is_rain { step_s + slack_s } else { slack_s }).max(self.max_gap_s)
+            if has_period || !self.is_rain { step_s + slack_s } else { slack_s }
         };
         let is_dry = |end: &Point| is_nothing(end) && self.values != Values::Levels;
         let (first, last) = (points[0], points[points.len() - 1]);
@@ -265,16 +319,17 @@ impl Record {
         let is_stale = (is_regular(&steps) || is_regular(late))
             && (is_stale(first.time_s, last.time_s.max(4.0 * usual_s))
                 || must_be_wet_after(first.time_s, last.time_s, run).is_some_and(is_dry_after));
-        if first.time_s - run.from_s > reach_s(early, steps.first_chunk(), self.looks_back)
+        if first.time_s - run.from_s > reach_s(early, steps.first_chunk(), self.looks_back).max(self.max_gap_s)
             && !is_dry(&first)
             && !is_a_storm
         {
-            return Err(gap(usual_s, run.from_s, &first));
+            return Err(self.gap(usual_s, run.from_s, &first, None));
         }
-        if run.duration_s - last.time_s > reach_s(late, steps.last_chunk(), !self.looks_back)
+        if run.duration_s - last.time_s > reach_s(late, steps.last_chunk(), !self.looks_back).max(self.vouched_s(&last))
             && (!is_dry(&last) || is_stale)
         {
-            let mut fault = gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last });
+            let held = Some(&last).filter(|last| self.would_rain_on(last));
+            let mut fault = self.gap(usual_s, last.time_s, &Point { time_s: run.duration_s, ..last }, held);
             fault.what += if is_dry(&last) && run.from_s > 0.0 { ". Leave the series out if it is over" } else { "" };
             return Err(fault);
         }

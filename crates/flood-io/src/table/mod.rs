@@ -24,7 +24,7 @@ use std::path::Path;
 
 pub(crate) use dates::Start;
 pub(crate) use datum::GIVE_AN_OFFSET;
-pub(crate) use gaps::{Record, Values, is_short_hole, meets, must_be_wet_after};
+pub(crate) use gaps::{Record, Values, ask_period, is_short_hole, meets, must_be_wet_after};
 pub(crate) use headings::{DISCHARGE, LEVEL, OPENING, Quantity, RAIN};
 pub(crate) use points::{Point, check_times, check_values};
 use serde::Deserialize;
@@ -34,6 +34,9 @@ use toml::Value;
 
 use crate::datums::VerticalDatum;
 use crate::{Error, Result, text};
+
+/// What `period_s` may be.
+pub(crate) const PERIODS_S: std::ops::RangeInclusive<f64> = 0.001..=1e9;
 
 /// What a scenario says of a table: `{ file, column, unit, time_unit }` and the rarer keys.
 #[derive(Default, Deserialize)]
@@ -52,6 +55,8 @@ pub(crate) struct Request {
     offset_m: Option<f64>,
     decimal: Option<Mark>,
     max_gap_s: Option<f64>,
+    period_s: Option<f64>,
+    missing: Option<Vec<f64>>,
 }
 
 /// The decimal mark.
@@ -82,6 +87,17 @@ pub(crate) enum Totals {
     Starting,
     /// Each amount includes those before it.
     Running,
+}
+
+impl Totals {
+    /// The part of the time between two rows that a row is for, if none is for longer than `period_s`.
+    pub fn cut(self, [from_s, to_s]: [f64; 2], period_s: Option<f64>) -> [f64; 2] {
+        match (self, period_s) {
+            (_, None) => [from_s, to_s],
+            (Totals::Starting, Some(period_s)) => [from_s, to_s.min(from_s + period_s)],
+            (Totals::Ending | Totals::Running, Some(period_s)) => [from_s.max(to_s - period_s), to_s],
+        }
+    }
 }
 
 /// When a run begins, and how long it lasts.

@@ -85,7 +85,13 @@ pub(super) fn drop_missing_past(points: &mut Vec<Point>, run: &Run) -> Vec<Range
 /// Turns amounts into amounts a second, each of which holds until the next time. The last is 0.
 ///
 /// The period at an open end is as long as the one beside it. But elapsed times that begin after 0 tell of nothing before.
-pub(super) fn rates(points: &[Point], totals: Totals, is_dated: bool, run: &Run) -> Result<Vec<Point>, Fault> {
+/// No period is longer than `longest_s`.
+pub(super) fn rates(
+    points: &[Point],
+    (totals, longest_s): (Totals, Option<f64>),
+    is_dated: bool,
+    run: &Run,
+) -> Result<Vec<Point>, Fault> {
     let ([first, second, ..], [.., before, last]) = (points, points) else {
         return Err(Fault::new(points[0].line, "one total has no period. Add a row at the period's other end"));
     };
@@ -102,7 +108,11 @@ pub(super) fn rates(points: &[Point], totals: Totals, is_dated: bool, run: &Run)
     let is_uneven =
         points.get(2).is_some_and(|third| (third.time_s - second.time_s - period_s).abs() > 0.25 * period_s);
     let may_be_cut = earlier < run.from_s && run.from_s < first.time_s && first.value > 0.0;
-    if matches!(totals, Totals::Ending) && is_uneven && may_be_cut {
+    if matches!(totals, Totals::Ending)
+        && is_uneven
+        && may_be_cut
+        && longest_s.is_none_or(|longest_s| longest_s > period_s)
+    {
         let what = "the periods are uneven, so the first may have begun before the run";
         return Err(Fault::new(
             first.line,
@@ -120,10 +130,30 @@ pub(super) fn rates(points: &[Point], totals: Totals, is_dated: bool, run: &Run)
             Totals::Starting => (from.line, from.value),
             Totals::Running => (if from.value.is_nan() { from.line } else { to.line }, to.value - from.value),
         };
-        match to.time_s - from.time_s {
+        let [from_s, to_s] = totals.cut([from.time_s, to.time_s], longest_s);
+        let dry = |time_s| Point { line, time_s, value: 0.0 };
+        match to_s - from_s {
             0.0 => Err(Fault::new(to.line, "two totals have one time")),
-            period_s => Ok(Point { line, time_s: from.time_s, value: amount / period_s }),
+            period_s => Ok([
+                (from.time_s < from_s).then(|| dry(from.time_s)),
+                Some(Point { line, time_s: from_s, value: amount / period_s }),
+                (to_s < to.time_s).then(|| dry(to_s)),
+            ]),
         }
     };
-    bounds.array_windows().map(rate).chain([Ok(Point { value: 0.0, ..bounds[bounds.len() - 1] })]).collect()
+    let rates: Vec<_> = bounds.array_windows().map(rate).collect::<Result<_, _>>()?;
+    Ok(rates.into_iter().flatten().flatten().chain([Point { value: 0.0, ..bounds[bounds.len() - 1] }]).collect())
+}
+
+/// Ends each rate of rain after `period_s`, unless the next comes sooner.
+pub(super) fn ended(rates: &[Point], period_s: f64) -> Vec<Point> {
+    let with_end = |(at, rate): (usize, &Point)| {
+        let next_s = rates.get(at + 1).map(|next| next.time_s);
+        let end_s = rate.time_s + period_s;
+        [
+            Some(*rate),
+            next_s.is_none_or(|next_s| end_s < next_s).then_some(Point { time_s: end_s, value: 0.0, ..*rate }),
+        ]
+    };
+    rates.iter().enumerate().flat_map(with_end).flatten().collect()
 }

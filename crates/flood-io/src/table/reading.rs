@@ -11,7 +11,7 @@ use super::numbers::{self, Unreadable};
 use super::points::{self, Point, check_times, check_values};
 use super::sheet::{self, Sheet};
 use super::times::{TimeColumn, Times};
-use super::{Fault, Mark, Quantity, Record, Request, Run, Table, Totals};
+use super::{Fault, Mark, PERIODS_S, Quantity, Record, Request, Run, Table, Totals};
 use super::{datum, flags, gaps, headings, origins, time_columns, value_column};
 use crate::markers::blank_markers;
 use crate::units::{Dimension, Label, Unit};
@@ -172,10 +172,11 @@ impl Reading<'_> {
             let level = points.iter().rev().take_while(|point| point.value == last.value).count();
             amounts.iter_mut().rev().take(level.saturating_sub(1)).for_each(|point| point.value = 0.0);
         }
-        record.check(&amounts, run).map_err(|mut fault| {
-            fault.what += fault.asks.map_or("", |_| ". If it is meant, give its length in seconds as `max_gap_s`");
-            fault
-        })?;
+        match request.period_s {
+            None => record.check(&amounts, run)?,
+            Some(period_s) if quantity.is_rain() && PERIODS_S.contains(&period_s) => {}
+            Some(_) => return Err(Fault::new(sheet.line, "only rain takes a `period_s`, which is above 0")),
+        }
         let (points, unknown_s) = self.convert(points, column, unit, is_dated)?;
         Ok(Table { points, times: crate::Times { are_dated: is_dated, unknown_s }, datum })
     }
@@ -234,10 +235,15 @@ impl Reading<'_> {
         is_dated: bool,
     ) -> Result<(Vec<Point>, Vec<Range<f64>>), Fault> {
         let Reading { sheet, request, quantity, run, .. } = *self;
-        blank_markers(&mut points, quantity, unit);
+        match &request.missing {
+            Some(markers) => {
+                points.iter_mut().filter(|it| markers.contains(&it.value)).for_each(|it| it.value = f64::NAN)
+            }
+            None => blank_markers(&mut points, quantity, unit, is_dated),
+        }
         let is_totals = unit.dimension != quantity.unit.dimension;
         match self.totals(column) {
-            Some(totals) if is_totals => points = points::rates(&points, totals, is_dated, run)?,
+            Some(totals) if is_totals => points = points::rates(&points, (totals, request.period_s), is_dated, run)?,
             None if is_totals => {
                 let what = r#"these are totals: say whether each is for the period "ending" or "starting" at its time, or is a "running" one"#;
                 return Err(Fault::doubt(sheet.line, what));
@@ -245,7 +251,7 @@ impl Reading<'_> {
             Some(_) => {
                 return Err(Fault::new(sheet.line, r#"only rain has totals, and their unit is one such as "mm""#));
             }
-            None => {}
+            None => points = request.period_s.map(|period_s| points::ended(&points, period_s)).unwrap_or(points),
         }
         if request.offset_m.is_some() && quantity.unit.dimension != Dimension::Length {
             return Err(Fault::new(sheet.line, "only a level takes an `offset_m`"));
@@ -265,6 +271,15 @@ impl Reading<'_> {
                         row.cell(flags),
                         sheet.list([flags])
                     )
+                }
+                cell if numbers::is_number(cell) && request.missing.is_none() => {
+                    let what =
+                        format!("{}: `{cell}` marks a missing value. Fill it in, or delete the row", quantity.key);
+                    let fix = "If it is a true value, list the file's own markers, or none";
+                    return Err(Fault::new(
+                        missing.line,
+                        format_args!("{what}. {fix}:\n  {}", self.keys(Some("missing"))),
+                    ));
                 }
                 cell if numbers::is_number(cell) => format!("`{cell}` marks a missing value"),
                 cell => format!("`{cell:.40}` is not a number"),
@@ -321,9 +336,12 @@ impl Reading<'_> {
             ("offset_m", request.offset_m.map(|offset_m| Value::from(offset_m).to_string())),
             ("decimal", request.decimal.map(|mark| quoted(if matches!(mark, Mark::Point) { "." } else { "," }))),
             ("max_gap_s", request.max_gap_s.map(|gap_s| gap_s.to_string())),
+            ("period_s", request.period_s.map(|period_s| period_s.to_string())),
+            ("missing", request.missing.as_ref().map(|markers| format!("{markers:?}"))),
         ];
         let line = |(key, value): (&str, Option<String>)| match key {
-            "max_gap_s" | "offset_m" if asks == Some(key) => Some(format!("{key} = ?")),
+            "missing" if asks == Some(key) => Some(format!("{key} = []")),
+            "max_gap_s" | "period_s" | "offset_m" if asks == Some(key) => Some(format!("{key} = ?")),
             _ => Some(format!("{key} = {}", if asks == Some(key) { quoted("?") } else { value? })),
         };
         let keys: Vec<String> = keys.into_iter().filter_map(line).collect();

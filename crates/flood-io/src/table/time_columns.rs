@@ -19,7 +19,11 @@ pub(super) fn choose(sheet: &Sheet, request: &Request, run: &Run) -> Result<Vec<
     let those = |fits: &dyn Fn(usize) -> bool| Vec::from_iter(sheet.columns().filter(|&column| fits(column)));
     let heading = |column: usize| &*sheet.headings[column];
     let dated = those(&|column| sheet.is_date(sheet.sample(column)) || is_compact_date(sheet, column));
-    let clocks = those(&|column| !dated.contains(&column) && is_clock(sheet.sample(column)));
+    let is_in_digits = |column| {
+        let is_headed = is_among(&words(heading(column)).concat(), "time hhmm");
+        is_headed && dated.len() == 1 && sheet.cells(column).all(|cell| dates::with_colon(cell).is_some())
+    };
+    let clocks = those(&|column| !dated.contains(&column) && (is_clock(sheet.sample(column)) || is_in_digits(column)));
     let is_other = |column| !dated.contains(&column) && !clocks.contains(&column) && !is_zones(sheet, column);
     let mut counted = those(&|column| is_other(column) && names_time(heading(column), sheet.sample(column)));
     // Beside a column that surely tells the time, `H` is a level, `T` a temperature and `min` a least value.

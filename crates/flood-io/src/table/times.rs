@@ -197,8 +197,10 @@ impl TimeColumn<'_> {
     /// A row's time, with its parts joined.
     pub(super) fn text(&self, row: &Row) -> String {
         let mut parts = Vec::from_iter(self.columns.iter().map(|&column| row.cell(column)));
+        let clock = parts.get(1).and_then(|clock| dates::with_colon(clock));
         if let ([day, _, ..], None) = (&parts[..], &self.request.time_format) {
             let day = dates::day_alone(day).unwrap_or(day);
+            parts[1] = clock.as_deref().unwrap_or(parts[1]);
             if let Some(compact) = Written::read_compact(day).filter(|_| day.len() == 8) {
                 return format!("{} {}", compact.clock.date(), parts[1..].join(" "));
             }

@@ -7,7 +7,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::Value as Json;
 
-use super::{Layer, Request};
+use super::{Kind, Layer, Request};
 use crate::raster::System;
 
 /// The OGC's names for longitude and latitude on a datum, with their EPSG codes.
@@ -110,27 +110,25 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
                     reader.systems.extend(Some(crs).filter(|crs| !crs.is_null() && reader.systems.last() != Some(crs)));
                 }
                 Key::Coordinates => {
-                    if let Nested::Lists(lists) = map.next_value_seed(Seed(Coordinates(reader.layer)))? {
-                        depth = Some(lists);
-                    }
-                    reader.layer.end_shape(false);
-                    if depth == Some(1) {
-                        reader.layer.truncate(first);
-                    }
+                    let nested = map.next_value_seed(Seed(Coordinates(reader.layer)))?;
+                    depth = Some(if let Nested::Lists(lists) = nested { lists } else { 0 });
+                    reader.layer.end_part();
+                    reader.layer.end_shape(Kind::Line);
                 }
                 Key::Properties => value = map.next_value_seed(Seed(Properties(reader)))?,
                 Key::Features => map.next_value_seed(Seed(Objects(reader)))?,
                 Key::Other => drop(map.next_value::<IgnoredAny>()?),
             }
         }
-        match (kind.as_str(), depth) {
-            (_, None) | ("LineString", Some(2)) | ("MultiLineString", Some(3)) => {}
-            ("Polygon", Some(3)) | ("MultiPolygon", Some(4)) => {
-                reader.layer.shapes[first..].iter_mut().for_each(|shape| shape.is_polygon = true);
-            }
-            ("Point" | "MultiPoint", _) => reader.layer.truncate(first),
+        let own = match (kind.as_str(), depth) {
+            ("Polygon", Some(3)) | ("MultiPolygon", Some(4)) => Some(Kind::Polygon),
+            ("Point", Some(1)) | ("MultiPoint", Some(2)) => Some(Kind::Point),
+            (_, Some(0)) | ("LineString", Some(2)) | ("MultiLineString", Some(3)) => None,
+            ("" | "Feature" | "FeatureCollection" | "GeometryCollection", None) => None,
+            (_, None) => return Err(Error::custom(format_args!("it has a {kind:.40?} with no `coordinates`"))),
             _ => return Err(Error::custom(format_args!("its `coordinates` don't fit the `type` {kind:.40?}"))),
-        }
+        };
+        own.inspect(|&kind| reader.layer.shapes[first..].iter_mut().for_each(|shape| shape.kind = kind));
         value.inspect(|value| reader.layer.label(first, value));
         Ok(())
     }
@@ -190,7 +188,7 @@ impl<'de> Visitor<'de> for Coordinates<'_> {
             (Some(1), [Some(x), Some(y), height]) => self.0.add_point([x, y], height).map_err(Error::custom)?,
             (Some(1), _) => return Err(Error::custom("a point has no x and y")),
             (Some(2), _) => self.0.end_part(),
-            (Some(3), _) => self.0.end_shape(false),
+            (Some(3), _) => self.0.end_shape(Kind::Line),
             _ => {}
         }
         Ok(depth.map_or(Nested::Empty, Nested::Lists))

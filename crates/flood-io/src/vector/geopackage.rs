@@ -4,12 +4,12 @@ use std::io::Read;
 
 use geo_traits::{
     CoordTrait, Dimensions, GeometryCollectionTrait, GeometryTrait, GeometryType, LineStringTrait,
-    MultiLineStringTrait, MultiPolygonTrait, PolygonTrait,
+    MultiLineStringTrait, MultiPointTrait, MultiPolygonTrait, PointTrait, PolygonTrait,
 };
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 
-use super::{Layer, Request, listed};
+use super::{Kind, Layer, Request, listed};
 use crate::files::{self, Bytes};
 use crate::raster::System;
 use crate::{Error, Result};
@@ -94,8 +94,10 @@ fn read_layer(database: &Connection, request: &Request, layer: &mut Layer) -> Re
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
         let (id, first): (i64, _) = (row.get(0)?, layer.shapes.len());
-        if let ValueRef::Blob(blob) = row.get_ref(1)? {
-            add_blob(blob, layer).map_err(|what| Fault::Contents(format!("feature {id}: {what}")))?;
+        let geometry = row.get_ref(1)?;
+        if geometry != ValueRef::Null {
+            add_blob(geometry.as_blob().unwrap_or_default(), layer)
+                .map_err(|what| Fault::Contents(format!("feature {id}: {what}")))?;
         }
         match row.get_ref(2)? {
             ValueRef::Integer(number) => layer.label(first, &number.to_string()),
@@ -173,15 +175,24 @@ fn add(geometry: &impl GeometryTrait<T = f64>, layer: &mut Layer) -> Result<(), 
         GeometryType::Polygon(polygon) => add_polygon(polygon, layer)?,
         GeometryType::MultiPolygon(polygons) => polygons.polygons().try_for_each(|it| add_polygon(&it, layer))?,
         GeometryType::GeometryCollection(all) => all.geometries().try_for_each(|it| add(&it, layer))?,
-        _ => {}
+        GeometryType::Point(point) => add_point(point, layer)?,
+        GeometryType::MultiPoint(points) => points.points().try_for_each(|it| add_point(&it, layer))?,
+        _ => return Err("it is no point, line or polygon. Export it as one".to_owned()),
     }
-    layer.end_shape(false);
+    layer.end_shape(Kind::Line);
+    Ok(())
+}
+
+fn add_point(point: &impl PointTrait<T = f64>, layer: &mut Layer) -> Result<(), String> {
+    point.coord().map_or(Ok(()), |at| layer.add_point([at.x(), at.y()], None))?;
+    layer.end_part();
+    layer.end_shape(Kind::Point);
     Ok(())
 }
 
 fn add_polygon(polygon: &impl PolygonTrait<T = f64>, layer: &mut Layer) -> Result<(), String> {
     polygon.exterior().into_iter().chain(polygon.interiors()).try_for_each(|ring| add_part(&ring, layer))?;
-    layer.end_shape(true);
+    layer.end_shape(Kind::Polygon);
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! Lines and polygons, from GeoJSON, GeoPackages and shapefiles. Libraries parse each format, from bytes that come
 //! through [`crate::files`].
 
+mod areas;
 mod bending;
 mod geojson;
 mod geopackage;
@@ -34,13 +35,40 @@ pub(crate) struct Request {
     pub path: PathBuf,
     /// Which of a GeoPackage's layers.
     pub layer: Option<String>,
+    /// The features that the scenario leaves out.
+    pub skip: Vec<Skip>,
     /// The one property that is kept, in upper or lower case.
     pub property: Option<String>,
     /// Whether lines are of use, and heights are kept.
     pub wants_lines: bool,
 }
 
-/// The lines and polygons of a file, in its order and its coordinates. Points, and features with no geometry, are left out.
+/// Features that a key has no use for. They are refused, unless its `skip` names them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Skip {
+    Points,
+    /// Closed ones too.
+    Lines,
+}
+
+/// What a shape is.
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Kind {
+    Line,
+    Polygon,
+    Point,
+    /// Closed lines that are taken for a polygon.
+    Outline,
+}
+
+impl Kind {
+    pub fn has_an_area(self) -> bool {
+        matches!(self, Kind::Polygon | Kind::Outline)
+    }
+}
+
+/// The shapes of a file, in its order and its coordinates. A feature with no geometry is nowhere, and has none.
 #[derive(Default)]
 pub(crate) struct Layer {
     pub points: Vec<Point>,
@@ -63,12 +91,12 @@ pub(crate) struct Layer {
     pub sources: Vec<(PathBuf, [u8; 32])>,
 }
 
-/// One or more lines, or the rings of a polygon.
+/// One or more points or lines, or the rings of a polygon.
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Shape {
     /// Its places among the layer's `ends`.
     parts: Range<u32>,
-    pub is_polygon: bool,
+    pub kind: Kind,
     /// The number of its property's value, if it has one.
     pub value: Option<u32>,
 }
@@ -98,6 +126,11 @@ impl Layer {
                 .read_through(path, |layer, file| geojson::read(file, request, layer))?
                 .map_err(|what| Error::in_file(path, format_args!("{what}. {convert}")))?,
         }
+        layer.shapes.retain(|shape| match shape.kind {
+            Kind::Point => !request.skip.contains(&Skip::Points),
+            Kind::Line => !request.skip.contains(&Skip::Lines),
+            Kind::Polygon | Kind::Outline => true,
+        });
         Ok(layer)
     }
 
@@ -174,9 +207,9 @@ impl Layer {
     }
 
     /// Makes a shape of the parts that have been added since the last one, if there are any.
-    fn end_shape(&mut self, is_polygon: bool) {
+    fn end_shape(&mut self, kind: Kind) {
         let parts = self.shapes.last().map_or(0, |shape| shape.parts.end)..self.ends.len() as u32;
-        self.shapes.extend((!parts.is_empty()).then_some(Shape { parts, is_polygon, value: None }));
+        self.shapes.extend((!parts.is_empty()).then_some(Shape { parts, kind, value: None }));
     }
 
     /// Forgets the shapes from one on, and all that has been added after them.

@@ -66,7 +66,7 @@ pub(super) fn bounds<'a>(points: impl IntoIterator<Item = &'a Point>) -> Bounds 
     points.into_iter().fold(nowhere, |[x0, y0, x1, y1], &[x, y]| [x0.min(x), y0.min(y), x1.max(x), y1.max(y)])
 }
 
-fn meet(one: Bounds, other: Bounds) -> bool {
+pub(super) fn meet(one: Bounds, other: Bounds) -> bool {
     (0..2).all(|axis| one[axis] <= other[axis + 2] && other[axis] <= one[axis + 2])
 }
 
@@ -77,20 +77,20 @@ pub(super) fn index(all: impl ExactSizeIterator<Item = Bounds>) -> StaticAABB2DI
 }
 
 impl Layer {
-    fn bounds(&self, shape: &Shape) -> Bounds {
+    pub(super) fn bounds(&self, shape: &Shape) -> Bounds {
         bounds(self.parts(shape).flat_map(|part| &self.points[part]))
     }
 
-    /// Those of its polygons whose boxes meet a box, with their rings closed.
-    fn polygons_in(&self, within: Bounds) -> Layer {
-        self.with_only(self.shapes.iter().filter(|shape| shape.is_polygon && meet(self.bounds(shape), within)))
+    /// Those of its shapes whose boxes meet a box, with their rings closed.
+    fn shapes_in(&self, within: Bounds) -> Layer {
+        self.with_only(self.shapes.iter().filter(|shape| meet(self.bounds(shape), within)))
     }
 
     fn count_points(&self, shape: &Shape) -> usize {
         self.parts(shape).map(|part| part.len()).sum()
     }
 
-    /// These of its polygons, with their rings closed.
+    /// These of its shapes, with their rings closed.
     fn with_only<'a>(&self, shapes: impl Iterator<Item = &'a Shape>) -> Layer {
         let mut kept = Layer::default();
         for shape in shapes {
@@ -98,7 +98,7 @@ impl Layer {
                 kept.points.extend(ring.iter().chain(ring.first().filter(|&first| Some(first) != ring.last())));
                 kept.end_part();
             }
-            kept.end_shape(true);
+            kept.end_shape(shape.kind);
             kept.shapes.last_mut().expect("it has just been added").value = shape.value;
         }
         kept
@@ -109,7 +109,7 @@ impl Placed for Layer {
     /// Polygons that are far from the terrain are left out first, since there a conversion may not hold.
     fn converted(&self, conversion: Option<&Conversion>, grid: &Grid) -> Result<(Layer, bool), String> {
         let extent = [grid.west, grid.south(), grid.east(), grid.north];
-        let near = self.polygons_in(conversion.map_or(Ok(extent), |it| it.surroundings(grid))?);
+        let near = self.shapes_in(conversion.map_or(Ok(extent), |it| it.surroundings(grid))?);
         let near = conversion.map(|conversion| near.bent(conversion, grid)).transpose()?.unwrap_or(near);
         let touches = near.shapes.iter().any(|shape| meet(near.bounds(shape), extent));
         Ok((near, touches))
@@ -121,13 +121,15 @@ impl Placed for Layer {
 }
 
 impl Polygons {
-    /// Lays a layer on a terrain's grid, as the bytes of an extract. Otherwise, why that can't be done.
-    pub fn lay(read: Layer, ground: &Source, grid: &Grid) -> Result<Vec<u8>, String> {
-        let mut layer = read.place(&read, ground, grid)?;
+    /// Lays a layer on a terrain's grid, as the bytes of an extract. Otherwise, why that can't be done. `convert` is the
+    /// advice for a layer that is in another place.
+    pub fn lay(read: Layer, ground: &Source, grid: &Grid, convert: &str) -> Result<Vec<u8>, String> {
+        let mut layer = read.place(&read, ground, grid).map_err(|what| format!("{what}. {convert}"))?;
+        layer.keep_areas(grid)?;
         if layer.shapes.is_empty() {
             let [x0, y0, x1, y1] = bounds(&read.points);
             let theirs = format!("its points span x from {x0} to {x1} and y from {y0} to {y1}");
-            return Err(format!("no polygon reaches the terrain, which spans {}: {theirs}", grid.extent()));
+            return Err(format!("no polygon reaches the terrain, which spans {}: {theirs}. {convert}", grid.extent()));
         }
         let mut values = Vec::from_iter(read.values().into_iter().map(|value| (value.to_owned(), false)));
         layer.shapes.iter().filter_map(|shape| shape.value).for_each(|value| values[value as usize].1 = true);
@@ -249,12 +251,13 @@ mod tests {
                 layer.add_point([grid.west + x + east, grid.north - y - south], None).unwrap();
             }
             layer.end_part();
-            layer.end_shape(true);
+            layer.end_shape(crate::vector::Kind::Polygon);
             layer.label(first, value);
         };
         (0..400 * 400)
             .for_each(|cell| add([cell % 400, cell / 400].map(|at| f64::from(at) * 10.0), 30.0, &cell.to_string()));
-        let polygons = Polygons::open(Extract::Made(Polygons::lay(layer, &Source::default(), &grid).unwrap().into()));
+        let polygons =
+            Polygons::open(Extract::Made(Polygons::lay(layer, &Source::default(), &grid, "").unwrap().into()));
         let (window, mut cells) = (Window::new(180, 180, 40, 40), [None; 1600]);
         polygons.paint(window, |run, value| cells[run].fill(value));
         assert!(window.each_cell().map(|cell| Some((cell.row * 400 + cell.col) as u32)).eq(cells));

@@ -62,6 +62,20 @@ impl<'a> Ring<'a> {
     }
 }
 
+/// A point inside the first of some rings that lies within another, larger polygon. Each of `polygons` is its rings.
+pub(super) fn first_within<'a>(rings: impl Iterator<Item = &'a [Point]>, polygons: &[Vec<&[Point]>]) -> Option<Point> {
+    let polygons = Vec::from_iter(polygons.iter().map(|rings| Vec::from_iter(rings.iter().map(|it| Ring::new(it)))));
+    let boxes = index(polygons.iter().map(|rings| bounds(rings.iter().flat_map(|ring| ring.points))));
+    rings.map(Ring::new).find_map(|ring| {
+        let [x, y] = ring.inner_point()?;
+        let is_around = |other: &&Ring| {
+            ring.area.abs() < (1.0 - SLACK) * other.area.abs() && ring.is_in_box_of(other) && other.holds([x, y])
+        };
+        let holds = |other: usize| polygons[other].iter().filter(is_around).count() % 2 == 1;
+        boxes.query_iter(x, y, x, y).any(holds).then_some([x, y])
+    })
+}
+
 /// The numbers of each polygon's rings, with its outline first. All points are finite.
 pub(super) fn into_polygons(rings: &[&[Point]]) -> Vec<Vec<usize>> {
     let rings = Vec::from_iter(rings.iter().map(|points| Ring::new(points)));

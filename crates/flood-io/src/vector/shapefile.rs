@@ -10,7 +10,7 @@ use shapefile::dbase::{self, CodePageMark, FieldIndex, FieldValue};
 use shapefile::record::traits::HasXY;
 use shapefile::{PolygonRing, Shape, ShapeReader};
 
-use super::{Layer, Request, damaged, rings};
+use super::{Kind, Layer, Request, damaged, rings};
 use crate::raster::System;
 use crate::{Error, Result, files, text};
 
@@ -143,10 +143,20 @@ fn add(shape: &Shape, layer: &mut Layer) -> Result<(), String> {
         Shape::PolygonM(it) => add_parts(it.rings().iter().map(PolygonRing::points), |_| None, layer)?,
         Shape::PolygonZ(it) => add_parts(it.rings().iter().map(PolygonRing::points), |point| Some(point.z), layer)?,
         Shape::Multipatch(_) => return Err("it is a solid. Export its footprint as a polygon".to_owned()),
-        _ => {}
+        Shape::Point(it) => add_parts([std::slice::from_ref(it)].into_iter(), |_| None, layer)?,
+        Shape::PointM(it) => add_parts([std::slice::from_ref(it)].into_iter(), |_| None, layer)?,
+        Shape::PointZ(it) => add_parts([std::slice::from_ref(it)].into_iter(), |_| None, layer)?,
+        Shape::Multipoint(it) => add_parts([it.points()].into_iter(), |_| None, layer)?,
+        Shape::MultipointM(it) => add_parts([it.points()].into_iter(), |_| None, layer)?,
+        Shape::MultipointZ(it) => add_parts([it.points()].into_iter(), |_| None, layer)?,
+        Shape::NullShape => {}
     }
-    layer.end_shape(matches!(shape, Shape::Polygon(_) | Shape::PolygonM(_) | Shape::PolygonZ(_)));
-    if layer.shapes.get(first).is_some_and(|shape| shape.is_polygon && shape.parts.len() > 1) {
+    layer.end_shape(match shape {
+        Shape::Polygon(_) | Shape::PolygonM(_) | Shape::PolygonZ(_) => Kind::Polygon,
+        Shape::Polyline(_) | Shape::PolylineM(_) | Shape::PolylineZ(_) => Kind::Line,
+        _ => Kind::Point,
+    });
+    if layer.shapes.get(first).is_some_and(|shape| shape.kind == Kind::Polygon && shape.parts.len() > 1) {
         split_into_polygons(first, layer)?;
     }
     Ok(())
@@ -165,7 +175,7 @@ fn split_into_polygons(last: usize, layer: &mut Layer) -> Result<(), String> {
             rings[ring].iter().try_for_each(|&(point, height)| layer.add_point(point, height))?;
             layer.end_part();
         }
-        layer.end_shape(true);
+        layer.end_shape(Kind::Polygon);
     }
     Ok(())
 }

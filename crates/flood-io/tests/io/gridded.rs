@@ -78,7 +78,11 @@ fn frames_must_cover_the_run_unless_they_end_dry_or_the_scenario_says_so() {
     assert_near(&[mm(&from(&folder, "06:10:00Z", ends_dry).unwrap(), 0, 0)], &[5.0], 1e-6, "dry");
     assert_refused(from(&folder, "06:45:00Z", ends_dry), "says nothing of the run");
     assert_refused(from(&folder, "06:00:00Z", "'hole.nc'"), "no frame from 2400 s to 6600 s");
-    from(&folder, "06:00:00Z", "{ file = 'hole.nc', max_gap_s = 4200 }").unwrap();
+    assert_refused(from(&folder, "06:00:00Z", "{ file = 'hole.nc', max_gap_s = 4200 }"), "period_s = ?");
+    let [dry, held] = [600, 4200].map(|period_s| {
+        mm(&from(&folder, "06:00:00Z", &format!("{{ file = 'hole.nc', period_s = {period_s} }}")).unwrap(), 0, 0)
+    });
+    assert!(0.0 < dry && dry < held, "{dry} {held}");
     let long_frame = from(&folder, "06:00:00Z", "'uneven.nc'").unwrap();
     assert_near(&[mm(&long_frame, 0, 0)], &[(7.0 + 5.0 * 8.0) / 6.0], 1e-6, "a long frame is no hole");
     // A missing total adds no rain, as in a table.

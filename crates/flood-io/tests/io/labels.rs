@@ -310,7 +310,9 @@ fn a_label_that_is_not_understood_is_never_passed_over() {
     assert_refused(totals.scenario_on("t.tif", rain), "described as `rain_5min_mm`");
 
     let manning = |unit| with_unit(on_flat(), "n.tif", 0.5, unit, "").scenario_on("t.tif", "manning = 'n.tif'");
-    manning("s/m^(1/3)").unwrap();
+    for unit in ["s/m^(1/3)", "s.m-1/3", "s·m^(-1/3)"] {
+        manning(unit).unwrap();
+    }
     assert_refused(manning("m"), "with a unit such as \"s/m^(1/3)\"");
 }
 

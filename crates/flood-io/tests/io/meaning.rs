@@ -265,9 +265,14 @@ fn a_hole_is_refused_in_every_kind_of_record() {
         };
         read(&key, csv(0), "").unwrap();
         read(&key, csv(3), "").unwrap();
-        assert_refused(read(&key, csv(5), ""), "max_gap_s = ?");
-        read(&key, csv(5), "max_gap_s = 400").unwrap();
-        assert_refused(read(&key, csv(10), "max_gap_s = 400"), "there is none from");
+        // The row before the hole is wet, so `max_gap_s` would leave it raining.
+        assert_refused(read(&key, csv(5), ""), "period_s = ?");
+        assert_refused(read(&key, csv(5), "max_gap_s = 400"), "period_s = ?");
+        read(&key, csv(5), "period_s = 60").unwrap();
+        let dry = |missing| csv(missing).replace(",1\n", ",0\n");
+        assert_refused(read(&key, dry(5), ""), "max_gap_s = ?");
+        read(&key, dry(5), "max_gap_s = 400").unwrap();
+        assert_refused(read(&key, dry(10), "max_gap_s = 400"), "there is none from");
     }
     // A designed series may end with a row far out, but a rate of rain is not held until then.
     let designed =
@@ -382,6 +387,22 @@ fn a_stage_is_not_a_level() {
     // The ground is at 1 m.
     assert_advice_leads_to(LEVEL, "time_s,Stage (m)\n0,0.5\n", "", &["2"], &[0.0, 2.5]);
     assert_reads(LEVEL, "time_s,Tide (m)\n0,0.5\n", "", &[0.0, 0.5]);
+}
+
+#[test]
+fn a_terrain_that_names_no_datum_is_on_that_of_the_levels_unless_that_is_superseded() {
+    let on = |datum: &str, keys: &str| {
+        let folder = Folder::new().with("q.csv", format!("time_s,Level (m {datum})\n0,1\n"));
+        folder.scenario(&format!("{LEVEL} = {{ file = 'q.csv'{keys} }}"))
+    };
+    assert_eq!(
+        on("NAVD88", "").unwrap().notes,
+        ["the terrain names no datum, and is taken to be on NAVD88, like `level_m`"]
+    );
+    for datum in ["NGVD29", "NN"] {
+        assert_refused(on(datum, ""), "offset_m = ?");
+        assert_eq!(on(datum, ", offset_m = 0.25").unwrap().levels[0].level_m.points(), [(0.0, 1.25)]);
+    }
 }
 
 #[test]

@@ -264,7 +264,7 @@ fn bad_polygons_are_refused_with_the_key_and_the_place() {
     let folder = (site(UTM, CORNER).with("own.geojson", cover(CORNER)))
         .with("far.json", one("Polygon", json!([square(CORNER, [900.0, 0.0, 990.0, 90.0])])))
         .with("tiny.json", one("Polygon", json!([square(CORNER, [1.0, 1.0, 4.0, 4.0])])))
-        .with("line.json", one("LineString", square(CORNER, [0.0, 0.0, 90.0, 90.0])))
+        .with("line.json", one("LineString", json!([CORNER, [CORNER[0] + 90.0, CORNER[1] + 90.0]])))
         .with("flat.json", one("Polygon", square(CORNER, [0.0, 0.0, 90.0, 90.0])));
     folder.run(&format!(
         "for file in c.shp c.gpkg bare.shp; do ogr2ogr -a_srs {UTM} $file own.geojson; done; rm bare.dbf"
@@ -276,7 +276,7 @@ fn bad_polygons_are_refused_with_the_key_and_the_place() {
     for (keys, words) in [
         ("domain = 'far.json'".to_owned(), "no polygon reaches the terrain, which spans"),
         ("domain = 'tiny.json'".to_owned(), "line 5: `domain` holds the centre of no cell"),
-        ("domain = 'line.json'".to_owned(), "it has no polygon, only lines"),
+        ("domain = 'line.json'".to_owned(), "it has no polygon, and no closed line"),
         ("domain = 'flat.json'".to_owned(), "don't fit the `type` \"Polygon\" at line 1"),
         ("domain = 'zone.shp'".to_owned(), "which puts it off the terrain"),
         ("domain = 'curved.gpkg'".to_owned(), "feature 1: it has a type for curves"),
@@ -352,4 +352,70 @@ fn a_shapefiles_holes_are_found_whichever_way_its_rings_run() {
         std::fs::write(folder.path("parts.shp"), [&written[..written.len() - points.len()], &points].concat()).unwrap();
         assert!(roughness(&folder, "parts.shp") == by_gdal(&folder, CORNER), "{outlines_run_clockwise} {holes_do}");
     }
+}
+
+/// The area of the cells that a file's footprints raise.
+fn built_m2(folder: &Folder, keys: &str) -> ledgerline_flood_io::Result<usize> {
+    let terrain = open(folder, &format!("buildings = {{ {keys}, height_m = 3 }}"))?.terrain;
+    Ok(100 * whole(&Field::Raster(terrain)).iter().filter(|height| **height == Some(4.0)).count())
+}
+
+#[test]
+fn closed_lines_are_polygons_in_every_format_and_key() {
+    let (house, hall) = (square(CORNER, [10.0, 10.0, 60.0, 60.0]), square(CORNER, [100.0, 100.0, 300.0, 300.0]));
+    let (yard, road) = (square(CORNER, [150.0, 150.0, 250.0, 250.0]), json!({ "use": "road" }));
+    let mixed = [("Polygon", json!([house]), road.clone()), ("MultiLineString", json!([hall, yard]), road.clone())];
+    let lines = [("LineString", house, road.clone()), mixed[1].clone()];
+    let folder = site(UTM, CORNER).with("mixed.json", collection(&mixed)).with("lines.json", collection(&lines));
+    folder.run(&format!(
+        "ogr2ogr -a_srs {UTM} mixed.gpkg mixed.json; ogr2ogr -s_srs {UTM} -t_srs EPSG:4326 lines.shp lines.json"
+    ));
+    for file in ["mixed.json", "mixed.gpkg", "lines.shp"] {
+        assert_eq!(built_m2(&folder, &format!("file = '{file}'")).unwrap(), 32_500, "{file}");
+        let domain = open(&folder, &format!("domain = '{file}'")).unwrap().terrain;
+        assert_eq!(whole(&Field::Raster(domain)).iter().flatten().count(), 325, "{file}");
+        assert_eq!(roughness(&folder, file).iter().filter(|n| **n == Some(0.02)).count(), 325, "{file}");
+    }
+    // As a feature of its own, the yard may be a hole or a tower. A line that only repeats an outline is neither.
+    let with = |line: &Json| {
+        collection(&[("Polygon", json!([hall]), road.clone()), ("LineString", line.clone(), road.clone())])
+    };
+    let folder = folder.with("yard.json", with(&yard)).with("twice.json", with(&hall));
+    assert_refused(built_m2(&folder, "file = 'yard.json'"), "around x = 500200.0, y = 5500200.0 lies within another");
+    assert_eq!(built_m2(&folder, "file = 'twice.json'").unwrap(), 40_000);
+}
+
+#[test]
+fn no_feature_on_the_terrain_is_skipped_unasked() {
+    let ([x, y], road) = (CORNER, json!({ "use": "road" }));
+    let house = ("Polygon", json!([square(CORNER, [10.0, 10.0, 60.0, 60.0])]), road.clone());
+    let strays = |x: f64| {
+        let (a, b) = ([x + 200.0, y + 200.0], [x + 300.0, y + 250.0]);
+        [("Point", json!(a), "points"), ("MultiPoint", json!([a, b]), "points"), ("LineString", json!([a, b]), "lines")]
+    };
+    for ((kind, near, word), (_, far, _)) in strays(x).into_iter().zip(strays(x + 900.0)) {
+        let [near, far] = [near, far].map(|points| collection(&[house.clone(), (kind, points, road.clone())]));
+        let folder = site(UTM, CORNER).with("near.json", near).with("far.json", far);
+        folder.run(&format!("ogr2ogr -s_srs {UTM} -t_srs EPSG:4326 near.gpkg near.json"));
+        assert_eq!(built_m2(&folder, "file = 'far.json'").unwrap(), 2500);
+        let skip = format!("skip = [{word:?}]");
+        for file in ["near.json", "near.gpkg"] {
+            for key in
+                ["domain = { file", "buildings = { height_m = 3, file", &format!("manning = {{ {COVER}, classes")]
+            {
+                assert_refused(open(&folder, &format!("{key} = '{file}' }}")), &skip);
+                open(&folder, &format!("{key} = '{file}', {skip} }}")).unwrap();
+            }
+            assert_eq!(built_m2(&folder, &format!("file = '{file}', {skip}")).unwrap(), 2500);
+        }
+    }
+    let line = ("LineString", json!([[x + 101.0, y], [x + 101.0, y + 400.0]]), json!({}));
+    let bare = collection(&[house.clone(), house]).replacen("coordinates", "arcs", 1);
+    let folder = site(UTM, CORNER)
+        .with("l.json", collection(&[line, ("Point", json!(CORNER), json!({}))]))
+        .with("bare.json", bare);
+    let weir = |keys: &str| open(&folder, &format!("[[weir]]\ncrest_m = 3\nline = {{ file = 'l.json'{keys} }}"));
+    assert_refused(weir(""), r#"line = { file = "l.json", skip = ["points"] }"#);
+    assert_eq!(weir(", skip = ['points']").unwrap().weirs[0].faces.len(), 40);
+    assert_refused(open(&folder, "domain = 'bare.json'"), "a \"Polygon\" with no `coordinates`");
 }

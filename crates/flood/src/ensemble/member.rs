@@ -137,6 +137,11 @@ impl Member {
         if let Stage::Solving(solve) | Stage::Measuring(solve) = &self.stage { Some(solve) } else { None }
     }
 
+    /// Its flood, if its next survey is its last.
+    pub fn ending(&self) -> Option<&Solve> {
+        if let Stage::Measuring(solve) = &self.stage { Some(solve) } else { None }
+    }
+
     /// Its part of the line and its blocks' costs, while it has steps to take.
     pub fn stretch(&mut self) -> Option<(&mut Stretch, &[f64])> {
         match &mut self.stage {

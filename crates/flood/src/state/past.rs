@@ -168,7 +168,15 @@ pub fn settle(
             state.time_s()
         ));
     }
+    past.notes = first_and_last_of_each_kind(&past.notes);
     Ok(Model { past, ..model })
+}
+
+/// Each cycle of a forecast may add the same note with another time. Those between the first and the last would bury a new one.
+fn first_and_last_of_each_kind(notes: &[String]) -> Vec<String> {
+    let kinds = Vec::from_iter(notes.iter().map(|note| note.replace(|c: char| c.is_ascii_digit() || c == '.', "")));
+    let is_outer = |&at: &usize| !kinds[..at].contains(&kinds[at]) || !kinds[at + 1..].contains(&kinds[at]);
+    (0..notes.len()).filter(is_outer).map(|at| notes[at].clone()).collect()
 }
 
 fn digest(edges: &Edges) -> Result<u64> {

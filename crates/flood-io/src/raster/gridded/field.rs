@@ -19,6 +19,8 @@ pub(crate) struct Choice {
     pub variable: Option<String>,
     /// A place, from 0, along each dimension that is neither time nor the map.
     pub select: BTreeMap<String, usize>,
+    /// It overrules the file's.
+    pub calendar: Option<super::Calendar>,
 }
 
 pub(super) struct Field {
@@ -96,7 +98,7 @@ impl Field {
         self.times.and_then(|(_, along)| along).map_or(1, |along| self.variable().shape[along])
     }
 
-    pub fn stamps(&self) -> Result<Vec<Stamp>> {
+    pub fn stamps(&self, calendar: Option<super::Calendar>) -> Result<Vec<Stamp>> {
         let Some((times, along)) = self.times else {
             self.dataset.variables.iter().find_map(|it| times::absolute(&self.dataset, it)).map_or(Ok(()), Err)?;
             let fix = r#"It needs a coordinate with a unit such as `hours since 2024-05-01`. A single frame goes in pairs, as in [[0, "rain.nc"], [3600, 0]]"#;
@@ -108,7 +110,7 @@ impl Field {
         };
         let addend = self.addend.map(|at| &self.dataset.variables[at]);
         let addend = addend.map(|it| (it, it.dimensions.iter().map(range).collect()));
-        times::read(&self.dataset, &self.dataset.variables[times], addend)
+        times::read(&self.dataset, &self.dataset.variables[times], addend, calendar)
     }
 
     /// The step between two values that it can store. That of floats counts as 0.

@@ -5,6 +5,7 @@
 mod axes;
 mod blosc;
 mod cache;
+mod calendars;
 mod dataset;
 mod field;
 mod groups;
@@ -17,6 +18,7 @@ mod times;
 mod units;
 mod zarr;
 
+pub(crate) use calendars::Calendar;
 pub(crate) use dataset::{ENDINGS, Format};
 pub(crate) use field::Choice;
 pub(crate) use stack::Stack;

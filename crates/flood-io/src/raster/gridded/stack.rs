@@ -85,7 +85,7 @@ impl Stack {
     }
 
     pub fn stamps(&self, file: usize) -> Result<Vec<Stamp>> {
-        self.field(file)?.stamps()
+        self.field(file)?.stamps(self.choice.calendar)
     }
 
     /// A window of pixels that holds all those over the terrain.
@@ -119,7 +119,7 @@ impl Stack {
         }
         let field = self.field(file)?;
         if self.is_dated.is_some() {
-            field.stamps()?;
+            field.stamps(self.choice.calendar)?;
         }
         let mut paths = field.files(0, Window::new(0, 0, 0, 0));
         paths.extend(frames.flat_map(|frame| field.files(frame, self.pixels())));

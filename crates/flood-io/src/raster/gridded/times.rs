@@ -4,10 +4,14 @@ use std::ops::Range;
 
 use jiff::civil::Date;
 
+use super::Calendar;
 use super::dataset::{Dataset, Variable};
 use crate::units::time_s;
 use crate::words::is_among;
 use crate::{Error, Result};
+
+/// Satellites' files count from the epoch of Unix or of GPS, in UTC, and call the standard calendar `julian`.
+const EPOCHS_S: [f64; 2] = [0.0, 315_964_800.0];
 
 /// When a frame is, in seconds from 1970 in UTC, or from the run's start if its file has no dates.
 #[derive(Clone, Copy)]
@@ -75,15 +79,18 @@ pub(super) fn is_dated(times: &Variable) -> bool {
     times.text("units").to_lowercase().contains(" since ")
 }
 
-/// `addend` is the second result of [`find`], with the part of it that goes with these frames.
+/// `addend` is the second result of [`find`], with the part of it that goes with these frames. `calendar`
+/// overrules the file's.
 pub(super) fn read(
     dataset: &Dataset,
     times: &Variable,
     addend: Option<(&Variable, Vec<Range<usize>>)>,
+    calendar: Option<Calendar>,
 ) -> Result<Vec<Stamp>> {
-    let added_s = addend.map_or(Ok(vec![0.0]), |(it, ranges)| seconds(dataset, it, &ranges, it))?;
+    let seconds = |variable, ranges: &[_], labelled| seconds(dataset, variable, ranges, labelled, calendar);
+    let added_s = addend.map_or(Ok(vec![0.0]), |(it, ranges)| seconds(it, &ranges, it))?;
     let of_frame = |values: &[f64], frame: usize| values[frame % values.len()];
-    let own_s = seconds(dataset, times, &times.all(), times)?;
+    let own_s = seconds(times, &times.all(), times)?;
     let times_s = Vec::from_iter(own_s.iter().enumerate().map(|(frame, own_s)| own_s + of_frame(&added_s, frame)));
     // A forecast's periods may be stated only for its lead times.
     let is_its_lead = |it: &&Variable| {
@@ -93,10 +100,10 @@ pub(super) fn read(
     let Some((bounded, bounds)) = bounded.find_map(|it| Some((it, bounds_of(dataset, it)?))) else {
         return Ok(times_s.into_iter().map(|time_s| Stamp { time_s, bounds_s: None }).collect());
     };
-    let bounded_s = seconds(dataset, bounded, &bounded.all(), bounded)?;
+    let bounded_s = seconds(bounded, &bounded.all(), bounded)?;
     // Bounds have their variable's unit. xarray may have written them in another, and then says so.
     let has_unit = is_dated(bounds) || (is_a_span(bounds) && !is_dated(bounded));
-    let ends_s = seconds(dataset, bounds, &bounds.all(), if has_unit { bounds } else { bounded })?;
+    let ends_s = seconds(bounds, &bounds.all(), if has_unit { bounds } else { bounded })?;
     if bounds.shape.last() != Some(&2) || ends_s.len() != 2 * bounded_s.len() {
         return Err(dataset.error(format_args!("`{:.40}` must have two bounds for each time", bounds.name)));
     }
@@ -117,29 +124,44 @@ fn bounds_of<'a>(dataset: &'a Dataset, times: &Variable) -> Option<&'a Variable>
 }
 
 /// Some of a variable's values as whole seconds, by the unit and the calendar of `labelled`.
-fn seconds(dataset: &Dataset, variable: &Variable, ranges: &[Range<usize>], labelled: &Variable) -> Result<Vec<f64>> {
-    let (units, calendar) = (labelled.text("units").to_lowercase(), labelled.text("calendar").to_lowercase());
+fn seconds(
+    dataset: &Dataset,
+    variable: &Variable,
+    ranges: &[Range<usize>],
+    labelled: &Variable,
+    given: Option<Calendar>,
+) -> Result<Vec<f64>> {
+    let (units, name) = (labelled.text("units").to_lowercase(), labelled.text("calendar").to_lowercase());
     let refuse = |what: String| dataset.error(format_args!("`{:.40}` {what}", variable.name));
     let (unit, origin) = units.split_once(" since ").unwrap_or((&units, "1970-1-1"));
-    let is_mixed = match &*calendar {
-        "" | "standard" | "gregorian" => true,
-        // From 1901 to 2099 it has the same leap years, and satellites' files name it for the standard one.
-        "proleptic_gregorian" | "julian" => false,
-        _ => {
+    let is_of_a_satellite = ["utc", "z"].iter().any(|zone| origin.trim().ends_with(zone))
+        && origin_s(origin, Calendar::Standard).is_some_and(|origin_s| EPOCHS_S.contains(&origin_s));
+    let calendar = match (given, Calendar::named(&name)) {
+        _ if !is_dated(labelled) => Calendar::Standard,
+        (_, None) => {
             let command = format!("cdo setcalendar,standard {} fixed.nc", crate::raster::quoted(&dataset.path));
             return Err(refuse(format!(
-                "has the calendar `{calendar:.40}`, whose dates are not real ones. Relabel a copy with:\n  {command}"
+                "has the calendar `{name:.40}`, whose dates are not real ones. Relabel a copy with:\n  {command}"
             )));
         }
+        (None, Some(Calendar::Julian)) if is_of_a_satellite => Calendar::Standard,
+        (None, Some(Calendar::Julian)) => {
+            let doubt = "has the calendar `julian`, which is 13 days behind ours. Some files give that name to ours";
+            let fix = r#"Beside `file`, add calendar = "julian" if it is meant, or else calendar = "standard""#;
+            return Err(refuse(format!("{doubt}. {fix}")));
+        }
+        (Some(calendar), _) | (None, Some(calendar)) => calendar,
     };
-    let origin_s = origin_s(origin, is_mixed).filter(|origin_s| calendar != "julian" || *origin_s > -2.17e9);
+    let origin_s = origin_s(origin, calendar);
     let Some((unit_s, origin_s)) = unit_s(unit).zip(origin_s) else {
         return Err(refuse(format!(
             "has the unit `{units:.60}`. It must be one such as `hours since 2024-05-01 06:00:00`"
         )));
     };
     // A fraction of an hour or a day is seldom exact.
-    let values = Vec::from_iter(dataset.read(variable, ranges)?.into_iter().map(|it| (origin_s + it * unit_s).round()));
+    let values = Vec::from_iter(
+        dataset.read(variable, ranges)?.into_iter().map(|it| calendar.unix_s(origin_s, it * unit_s).round()),
+    );
     match values.iter().position(|value| value.is_nan() || value.abs() > 1e13) {
         Some(at) => Err(refuse(format!("has no time at place {at} (from 0). Fill it in, or leave that frame out"))),
         None => Ok(values),
@@ -155,24 +177,19 @@ fn unit_s(word: &str) -> Option<f64> {
     }
 }
 
-/// Seconds from 1970 to a moment such as `1992-10-8 15:15:42.5 -6:00`. With no zone it is in UTC. In the `is_mixed`
-/// calendar, a day before 15 October 1582 is a Julian one.
-fn origin_s(text: &str, is_mixed: bool) -> Option<f64> {
+/// Seconds from 1970 to a moment such as `1992-10-8 15:15:42.5 -6:00`. With no zone it is in UTC.
+fn origin_s(text: &str, calendar: Calendar) -> Option<f64> {
     let text = text.trim();
     let (day, rest) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '-').unwrap_or(text.len()));
     let [year, month, day] =
         <[i16; 3]>::try_from(day.split('-').map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?).ok()?;
     let date = Date::new(year, month.try_into().ok()?, day.try_into().ok()?).ok()?;
-    let centuries = (i32::from(year) - i32::from(month < 3)).div_euclid(100);
-    let lag_days =
-        if is_mixed && date < Date::constant(1582, 10, 15) { centuries - centuries.div_euclid(4) - 2 } else { 0 };
     let rest = rest.trim_start_matches(['t', ' ', '_']);
     let (clock, zone) =
         rest.split_at(rest.find(|c: char| !c.is_ascii_digit() && !":.".contains(c)).unwrap_or(rest.len()));
     let zone = zone.trim().trim_start_matches("utc").trim_start_matches("gmt").trim_start_matches('z');
     let ahead_s = clock_s(zone.trim_start_matches(['+', '-']))?;
-    let days_s = date.duration_since(Date::constant(1970, 1, 1)).as_secs_f64() + 86_400.0 * f64::from(lag_days);
-    Some(days_s + clock_s(clock)? - if zone.starts_with('-') { -ahead_s } else { ahead_s })
+    Some(calendar.midnight_s(date) + clock_s(clock)? - if zone.starts_with('-') { -ahead_s } else { ahead_s })
 }
 
 /// The seconds in a time of day or a zone's offset, such as `6`, `6:30:15.5`, `630` or `063015`.
@@ -206,15 +223,15 @@ mod tests {
             "2024-05-01t17:30:00+0530",
             "2024-05-01 12:00:00 0:00",
         ] {
-            assert_eq!(origin_s(text, true), Some(noon_s), "{text}");
+            assert_eq!(origin_s(text, Calendar::Standard), Some(noon_s), "{text}");
         }
         // The first day of 1948 is hour 17,067,072 in the files of NCEP's reanalysis.
         assert_eq!(
-            origin_s("1-1-1 00:00:0.0", true).map(|it| it + 17_067_072.0 * 3600.0),
-            origin_s("1948-01-01", true)
+            origin_s("1-1-1 00:00:0.0", Calendar::Standard).map(|it| it + 17_067_072.0 * 3600.0),
+            origin_s("1948-01-01", Calendar::Standard)
         );
         for text in ["2024", "2024-13-01", "2024-05-01 12:00 cet", "the start", "2024-05-01 36:00"] {
-            assert_eq!(origin_s(text, true), None, "{text}");
+            assert_eq!(origin_s(text, Calendar::Standard), None, "{text}");
         }
     }
 }

@@ -31,7 +31,7 @@ pub(super) fn periods(
     stamps: &[Stamp],
     zero_s: f64,
     (totals, restart_s): (Option<Totals>, Option<f64>),
-    max_gap_s: f64,
+    (max_gap_s, period_s): (f64, Option<f64>),
     (size, is_amount): (f64, bool),
 ) -> Result<Vec<Period>, String> {
     let bounds = match (totals, stated(stamps)) {
@@ -50,7 +50,11 @@ pub(super) fn periods(
         }
         (Some(Totals::Running), _) if let Some(restart_s) = restart_s => since_restarts(stamps, restart_s)?,
         // As in a table, a rate holds until the next time.
-        (totals, _) => between(stamps, totals.unwrap_or(Totals::Starting), max_gap_s)?,
+        (totals, _) => {
+            let totals = totals.unwrap_or(Totals::Starting);
+            let own = |bounds| totals.cut(bounds, period_s);
+            between(stamps, totals, max_gap_s)?.into_iter().map(own).collect()
+        }
     };
     let mut periods = Vec::<Period>::new();
     for (frame, &[from_s, to_s]) in bounds.iter().enumerate().filter(|(_, [from_s, to_s])| from_s < to_s) {

@@ -13,9 +13,9 @@ use super::listing::{Kind, is_a_pattern};
 use super::periods::{Period, periods, stated};
 use super::rates::rates;
 use super::{Inputs, with};
-use crate::raster::gridded::{Choice, ENDINGS, Format, Stack, Stamp, rain_unit};
+use crate::raster::gridded::{Calendar, Choice, ENDINGS, Format, Stack, Stamp, rain_unit};
 use crate::raster::{Check, Footprint, Source};
-use crate::table::{NO_START, RAIN, Record, Totals, Values, is_short_hole, must_be_wet_after};
+use crate::table::{self, NO_START, PERIODS_S, RAIN, Record, Totals, Values, is_short_hole, must_be_wet_after};
 use crate::units::{Dimension, Unit};
 use crate::{Error, Field, Grid, Raster, Result, Times, Window, files};
 
@@ -37,6 +37,8 @@ struct Keys {
     totals: Option<Totals>,
     restart_utc_h: Option<f64>,
     max_gap_s: Option<f64>,
+    period_s: Option<f64>,
+    calendar: Option<Calendar>,
     missing_mm_h: Option<f64>,
 }
 
@@ -90,29 +92,42 @@ impl Inputs<'_> {
         let stamps = Vec::from_iter(frames.iter().map(|(stamp, _)| *stamp));
         let restart_s = keys.restart_utc_h.map(|hour| document.within(at, "restart_utc_h", hour, 0.0..=24.0));
         let restart_s = restart_s.transpose()?.map(|hour| (3600.0 * hour).round());
+        let are_stated = keys.totals.is_none() && stated(&stamps).is_some();
+        let period_s = keys.period_s.map(|it| document.within(at, "period_s", it, PERIODS_S)).transpose()?;
+        if period_s.is_some() && (are_stated || matches!(keys.totals, Some(Totals::Running))) {
+            return Err(refuse("bounds and running totals tell each frame's period. Delete `period_s`".to_owned()));
+        }
+        let max_gap_s = if period_s.is_some() { f64::INFINITY } else { keys.max_gap_s.unwrap_or(0.0) };
         let periods = periods(
             &stamps,
             zero_s.map_err(refuse)?,
             (keys.totals, restart_s),
-            keys.max_gap_s.unwrap_or(0.0),
+            (max_gap_s, period_s),
             (size, is_amount),
         )
         .map_err(|what| refuse(what.replace("KEYS", &with(value, "totals = \"?\""))))?;
 
         let values = if is_amount { Values::Totals } else { Values::Rates };
-        let record = Record {
-            is_dated: true,
-            is_typed: false,
-            is_rain: true,
-            values,
-            looks_back: false,
-            max_gap_s: keys.max_gap_s.unwrap_or(0.0),
-        };
+        let record = Record { is_dated: true, is_typed: false, is_rain: true, values, looks_back: false, max_gap_s };
         let (spans, run) = (Vec::from_iter(periods.iter().map(|it| it.during_s)), self.run);
         let explain =
             |what: String| refuse(format!("{what}. If that is meant, write {}", with(value, "max_gap_s = ?")));
+        let has_own_periods = are_stated || matches!(keys.totals, Some(Totals::Running));
+        let holes =
+            Vec::from_iter(record.frames_over_holes(&spans, &run).filter(|_| !has_own_periods && period_s.is_none()));
+        for (frame, usual_s) in holes {
+            let [from_s, to_s] = spans[frame];
+            let what =
+                format!("it has no frame from {from_s} s to {to_s} s. {}", table::ask_period(usual_s, to_s - from_s));
+            let error = refuse(format!("{what}:\n  {} = {}", RAIN.key, with(value, "period_s = ?")));
+            if to_s - from_s > max_gap_s {
+                return Err(error);
+            }
+            // A rate that held all that time would make rain.
+            self.requirements.extend((!is_amount).then(|| reading.dry(periods[frame], error)));
+        }
         for (end, what) in record
-            .check_periods(&spans, keys.totals.is_none() && stated(&stamps).is_some(), &run)
+            .check_periods(&spans, are_stated, &run)
             .map_err(|(what, may_be_meant)| if may_be_meant { explain(what) } else { refuse(what) })?
         {
             let [_, last_s] = periods[end].during_s;
@@ -152,7 +167,8 @@ impl Inputs<'_> {
         for (number, period) in periods.iter().enumerate().filter(|(_, it)| it.during_s[0] < run.duration_s) {
             let ([from_s, to_s], next_s) = (period.during_s, periods.get(number + 1).map(|next| next.during_s[0]));
             // As in a table, a rate holds over a few missing frames, and totals are all the rain that there is.
-            let until_s = next_s.filter(|next_s| !is_amount && is_short_hole(period.during_s, *next_s)).unwrap_or(to_s);
+            let may_hold = !is_amount && period_s.is_none();
+            let until_s = next_s.filter(|next_s| may_hold && is_short_hole(period.during_s, *next_s)).unwrap_or(to_s);
             let pixels = reading.pixels(Arc::clone(&periods), number);
             let frame = self.of_spell_until(until_s, |inputs| inputs.frame(value, &reading, pixels, period));
             spells.push(Rain { from_s, m_s: Field::Raster(frame) });
@@ -174,7 +190,11 @@ impl Inputs<'_> {
         let refuse = |what: String| document.error(at, format_args!("`{}`: {what}", RAIN.key));
         let (keys, mut reading) = self.reading(at, value, terrain, false)?;
         let stack = Arc::clone(&reading.radar.stack);
-        if stack.paths.len() > 1 || stack.frames(0)? != 1 || keys.totals.is_some() || keys.max_gap_s.is_some() {
+        if stack.paths.len() > 1
+            || stack.frames(0)? != 1
+            || keys.totals.is_some()
+            || keys.max_gap_s.or(keys.period_s).is_some()
+        {
             return Err(refuse(format!("a pair takes one frame. For a whole record, write {} = {value}", RAIN.key)));
         }
         if reading.unit.dimension == Dimension::Length {
@@ -206,7 +226,7 @@ impl Inputs<'_> {
             .ok_or_else(|| self.document.error(at, format_args!("`{}` needs a `file`", RAIN.key)))?;
         let within = |mm_h| self.document.within(at, "missing_mm_h", mm_h, RAIN.range[0]..=RAIN.range[1]);
         let missing_mm_h = keys.missing_mm_h.map(within).transpose()?;
-        let choice = Choice { variable: keys.variable.clone(), select: keys.select.clone() };
+        let choice = Choice { variable: keys.variable.clone(), select: keys.select.clone(), calendar: keys.calendar };
         let name = format!("{files} {choice:?} {has_times}");
         let radar = match self.shared.radars.get(&name) {
             Some(radar) => radar.clone(),

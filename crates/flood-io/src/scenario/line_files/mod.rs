@@ -15,7 +15,7 @@ use super::document::{Line, WeirKeys};
 use super::inputs::Inputs;
 use crate::extract::append;
 use crate::raster::Measure;
-use crate::vector::{Layer, Request};
+use crate::vector::{Kind, Layer, Request, Skip};
 use crate::{Error, Grid, Result};
 
 /// Joining compares every end with every other.
@@ -28,6 +28,8 @@ const GAP_MAX: f64 = 0.1;
 struct FileKeys {
     file: String,
     layer: Option<String>,
+    #[serde(default)]
+    skip: Vec<Skip>,
     name: Option<String>,
     part: Option<usize>,
     /// That of its heights.
@@ -73,7 +75,13 @@ impl Inputs<'_> {
         let (ground, refuse) = (self.ground.clone().unwrap_or_default(), |what| Error::in_file(&path, what));
         let convert = ground.convert_vectors(&path, keys.layer.as_deref());
         let property = Some("name".to_owned());
-        let request = Request { path: path.clone(), layer: keys.layer.clone(), property, wants_lines: true };
+        let request = Request {
+            path: path.clone(),
+            layer: keys.layer.clone(),
+            skip: keys.skip.clone(),
+            property,
+            wants_lines: true,
+        };
         if !self.shared.vectors.lines.contains_key(&request) {
             let layer = self.vectors(&request, &convert)?;
             self.shared.vectors.lines.insert(request.clone(), layer.into());
@@ -112,13 +120,19 @@ impl FileKeys {
     fn named(&self, layer: &Layer) -> Result<Vec<Range<usize>>, String> {
         let wanted = self.name.as_ref().map(|name| layer.number_of(name));
         let chosen = layer.shapes.iter().filter(|shape| wanted.is_none_or(|it| it.is_some() && it == shape.value));
-        let parts = Vec::from_iter(chosen.flat_map(|shape| layer.parts(shape)));
+        let parts = Vec::from_iter(chosen.clone().flat_map(|shape| layer.parts(shape)));
         let choices = || {
             let names = BTreeSet::from_iter(layer.values());
             String::from_iter(names.into_iter().take(10).map(|name| self.written(Some(name), "")))
         };
         match &self.name {
-            _ if layer.shapes.is_empty() => Err("it has no line and no polygon".to_owned()),
+            _ if layer.shapes.iter().all(|shape| shape.kind == Kind::Point) => {
+                Err("it has no line and no polygon".to_owned())
+            }
+            _ if chosen.clone().any(|shape| shape.kind == Kind::Point) => {
+                let keys = self.written(self.name.as_deref(), r#", skip = ["points"]"#);
+                Err(format!("it has points among its lines. If they are no part of this one, write:{keys}"))
+            }
             Some(name) if parts.is_empty() => {
                 Err(format!("it has no line whose `name` property is {name:?}{}", choices()))
             }
@@ -154,6 +168,7 @@ impl FileKeys {
         let key =
             |key: &str, text: Option<&str>| text.map_or(String::new(), |it| format!(", {key} = {}", Value::from(it)));
         let (layer, name) = (key("layer", self.layer.as_deref()), key("name", name));
-        format!("\n  line = {{ file = {}{layer}{name}{more} }}", Value::from(self.file.as_str()))
+        let skip = if self.skip.contains(&Skip::Points) { r#", skip = ["points"]"# } else { "" };
+        format!("\n  line = {{ file = {}{layer}{skip}{name}{more} }}", Value::from(self.file.as_str()))
     }
 }

@@ -152,8 +152,12 @@ impl Scenario {
     /// The depth of each cell's first water, if that comes from a raster.
     pub fn first_depths(&self) -> Option<Raster> {
         let Initial::Depth(depths) = self.initial.clone() else { return None };
-        Some(match &self.subgrid {
+        let depths = match &self.subgrid {
             Some(subgrid) => subgrid.in_cells(move |subgrid, cells| subgrid.levelled(&depths, cells)),
+            None => depths,
+        };
+        Some(match &self.uncut_terrain {
+            Some(uncut) => super::first_depths::regraded(depths, uncut.clone(), self.terrain.clone()),
             None => depths,
         })
     }
