@@ -4,8 +4,9 @@ mod support;
 
 use support::Scene;
 
-fn each_release() -> [(&'static str, Scene); 6] {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"].map(|release| (release, Scene::with_files_of(release)))
+fn each_release() -> [(&'static str, Scene); 7] {
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"]
+        .map(|release| (release, Scene::with_files_of(release)))
 }
 
 /// Resumes the task list, which has at least 20 tasks saved.
@@ -61,10 +62,12 @@ fn run_own_program(scene: &Scene, out: &str, options: &str, last: &str) -> suppo
 
 #[test]
 fn a_programs_saves_of_version_5_go_on() {
-    let scene = with_own_program("0.6.0");
-    for (out, last) in [("plain", "rain"), ("folder", "soils"), ("option", "--rates=rates")] {
-        run_own_program(&scene, out, "--resume", last).says(0, &["going on from the saves"]);
-        scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
+    for scene in ["0.6.0", "0.6.1"].map(with_own_program) {
+        for (out, last) in [("plain", "rain"), ("folder", "soils"), ("option", "--rates=rates")] {
+            // It names the command, which has moved.
+            run_own_program(&scene, out, "--resume --no-env TEST_COMMAND", last).says(0, &["going on from the saves"]);
+            scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use crate::stand_in::StandIn;
 use crate::support::{COMMAND, Scene, wait_for};
 
 const OPTIONS: &str = "--voters 1 --cores 1 --memory 1GiB";
-const RELEASES: [&str; 5] = ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"];
+const RELEASES: [&str; 6] = ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"];
 
 #[test]
 fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way() {
@@ -22,7 +22,7 @@ fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way()
 }
 
 #[test]
-fn a_registry_of_format_3_to_5_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
+fn a_registry_of_format_3_or_later_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
     for release in RELEASES {
         let scene = Scene::with_files_of(release);
         let mut cluster = StandIn::on_disks(&scene, 2, &format!("TEST_COMMAND={COMMAND}"), OPTIONS);
@@ -99,11 +99,12 @@ fn under_the_same_packages<'a>(scene: &'a Scene, more: &str) -> StandIn<'a> {
 }
 
 #[test]
-fn an_ordinary_scripts_saves_of_0_6_0_are_not_refused() {
-    let scene = with_disks("0.6.0/scripts.tar.gz");
-    let cluster = under_the_same_packages(&scene, "");
-    for line in ["wait 2", "resume 1 --wait"] {
-        cluster.ask("ana", line).says(1, &["the script has started"]);
+fn an_ordinary_scripts_saves_of_0_6_are_not_refused() {
+    for scene in ["0.6.0/scripts.tar.gz", "0.6.1/scripts.tar.gz"].map(with_disks) {
+        let cluster = under_the_same_packages(&scene, "");
+        for line in ["wait 2", "resume 1 --wait"] {
+            cluster.ask("ana", line).says(1, &["the script has started"]);
+        }
     }
 }
 
@@ -140,10 +141,14 @@ fn scripts_are_refused_only_if_they_have_saved(release: &str) {
 
 #[test]
 fn an_outside_store_of_version_1_gives_its_save_and_its_results() {
-    let scene = Scene::with_files_of("0.6.0");
+    ["0.6.0", "0.6.1"].into_iter().for_each(store_gives_its_save_and_its_results);
+}
+
+fn store_gives_its_save_and_its_results(release: &str) {
+    let scene = Scene::with_files_of(release);
     let tiles = scene.files("cluster").remove("tiles.jsonl").unwrap();
     fs::remove_dir_all(scene.path("cluster")).unwrap();
-    unpack("0.6.0/stores.tar.gz", &scene.path(""));
+    unpack(&format!("{release}/stores.tar.gz"), &scene.path(""));
     let cluster = crate::store::cluster(&scene, 2, &format!("TEST_COMMAND={COMMAND}"));
     for (run, store, least) in [(1, "saved", 20), (2, "complete", 60)] {
         let options = format!("--nodes 2 --no-env TEST_COMMAND --resume --store {}", scene.path(store).display());

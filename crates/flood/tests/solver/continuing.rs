@@ -350,6 +350,11 @@ fn a_state_of_version_4_is_continued() {
 }
 
 #[test]
+fn a_state_of_scheme_9_is_continued() {
+    assert!(continue_old("kept-scheme-9").contains("the first 900 s with another scheme"));
+}
+
+#[test]
 fn coarse_rain_is_compared_with_that_of_a_state_of_version_3() {
     let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/kept-v3-rain");
     let (days, text) = (Days::new(), |file: &str| std::fs::read_to_string(kept.join(file)).unwrap());
