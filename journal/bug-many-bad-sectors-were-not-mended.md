@@ -1,5 +1,7 @@
 # Copies with many bad sectors did not mend each other
 
+*Superseded by [sums-of-sectors](sums-of-sectors.md).*
+
 **Found by** the model that [widened the search](bug-neighbouring-damage-was-not-mended.md), as its bound: two copies were not mended if their damage alternated more than ten or 14 times.
 
 **Cause.** Only the whole file's hash is known, so each place in dispute doubles the search.

@@ -1,5 +1,7 @@
 # Copies with neighbouring bad sectors did not mend each other
 
+*Superseded by [sums-of-sectors](sums-of-sectors.md).*
+
 **Found by** a model testing the operator's tools. Results were called lost if sector 10 was bad in one copy and 11 in the other, or if six bits had flipped in each. `cluster salvage` mended no packing list.
 
 **Cause.** Only the whole file's hash is known, so each choice of sides is tried. Touching stretches counted as one, and so did the nearest beyond ten.

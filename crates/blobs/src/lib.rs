@@ -11,6 +11,7 @@ mod mend;
 mod protocol;
 mod relay;
 mod spans;
+mod splices;
 mod store;
 mod stream;
 
@@ -25,10 +26,10 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{put, put_stored, read};
 pub use excerpt::{Excerpter, Original, read_excerpt};
-pub use mend::splices;
 pub use protocol::Way;
 pub use relay::{Relay, route};
 use spans::Spans;
+pub use splices::splices;
 pub use store::{Offer, Store};
 pub use stream::Disk;
 

@@ -1,31 +1,88 @@
 //! Making a blob whole from two copies that are damaged in different places.
 //!
-//! Only the hash of the whole is known. Where the copies differ, one of them is right, so each choice is tried. BLAKE3 is
-//! a tree, so a try hashes only the pieces that no earlier try has.
-//!
-//! A sector that can't be read, or was never written, is blank. So the search first takes each such sector from the other
-//! copy, however many there are. It is repeated without that, since a sound sector may be blank too.
+//! Each copy has *sums* beside it: a CRC-32 of each sector, little-endian. They say which copy is right where the two
+//! differ. They are only advice, since the blob's hash has the last word, so they are never synced and may be missing.
 
-use std::collections::HashMap;
-use std::fs::File;
-use std::io::{self, Write};
-use std::ops::Range;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-
-use ledgerline_files::{Hashes, hash_piece};
+use std::path::{Path, PathBuf};
 
 use crate::Blob;
+use crate::splices::{is_blank, splices};
+use crate::store::DAMAGED;
 
 const PIECE_BYTES: u64 = 256 << 10;
+/// A blob up to this size can do without sums, since each guess costs little.
+const GUESSED_BYTES: u64 = 1 << 20;
 /// What a bad sector costs.
 const PAGE_BYTES: usize = 4096;
 /// Damage often begins and ends at a multiple of this.
-const SECTOR_BYTES: u64 = 512;
+pub(crate) const SECTOR_BYTES: usize = 512;
 
-/// Each dispute doubles the tries, and a try takes longer in a larger file. Beyond this many, the nearest two count as one.
-fn most_disputes(bytes: u64) -> usize {
-    22_usize.saturating_sub((bytes / PIECE_BYTES + 1).ilog2() as usize).clamp(10, 14)
+/// The length of the sums of this many bytes.
+pub(crate) fn sums_for(bytes: u64) -> u64 {
+    4 * bytes.div_ceil(SECTOR_BYTES as u64)
+}
+
+/// The folder of sums, beside that of the whole blobs.
+pub(crate) fn sums_folder(whole: &Path) -> PathBuf {
+    whole.with_file_name("sums")
+}
+
+/// Where the sums are of the blob at `path`.
+pub(crate) fn sums_path(path: &Path) -> PathBuf {
+    sums_folder(path.parent().unwrap_or(path)).join(path.file_name().unwrap_or_default()).with_extension("crc32")
+}
+
+/// Gives the blob at `path` the sums of a `sound` copy, unless it has them or they don't fit. It blocks.
+pub(crate) fn keep_sums(sound: &File, blob: Blob, path: &Path) {
+    let path = sums_path(path);
+    let write = || {
+        let (mut sums, mut piece) = (BufWriter::new(File::create(&path)?), Vec::new());
+        for start in starts(blob) {
+            piece.resize(PIECE_BYTES.min(blob.bytes - start) as usize, 0);
+            sound.read_exact_at(&mut piece, start)?;
+            piece.chunks(SECTOR_BYTES).try_for_each(|sector| sums.write_all(&crc32fast::hash(sector).to_le_bytes()))?;
+        }
+        sums.flush()
+    };
+    if !fs::metadata(&path).is_ok_and(|it| it.len() == sums_for(blob.bytes)) && write().is_err() {
+        let _ = fs::remove_file(&path);
+    }
+}
+
+/// What is left of a copy.
+pub(crate) struct Remains {
+    pub bytes: File,
+    pub sums: Option<File>,
+}
+
+impl Remains {
+    /// Those of the blob at `path`, whatever its state.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let bytes = File::open(path).or_else(|_| File::open(path.with_extension(DAMAGED)))?;
+        Ok(Self { bytes, sums: File::open(sums_path(path)).ok() })
+    }
+
+    /// The piece of `blob` that begins at `start`.
+    pub fn piece(&self, blob: Blob, start: u64) -> Vec<u8> {
+        read(Some(&self.bytes), start, PIECE_BYTES.min(blob.bytes - start))
+    }
+
+    /// That piece's sums.
+    pub fn sums(&self, blob: Blob, start: u64) -> Vec<u8> {
+        read(self.sums.as_ref(), sums_for(start), sums_for(PIECE_BYTES.min(blob.bytes - start)))
+    }
+}
+
+/// What is missing or can't be read is zeros.
+fn read(file: Option<&File>, start: u64, length: u64) -> Vec<u8> {
+    let mut bytes = vec![0; length as usize];
+    for (page, offset) in bytes.chunks_mut(PAGE_BYTES).zip((start..).step_by(PAGE_BYTES)) {
+        let _ = file.map(|file| file.read_exact_at(page, offset));
+    }
+    bytes
 }
 
 /// Where each of a blob's pieces begins.
@@ -33,144 +90,38 @@ pub(crate) fn starts(blob: Blob) -> impl Iterator<Item = u64> {
     (0..blob.bytes).step_by(PIECE_BYTES as usize)
 }
 
-/// A piece of a damaged copy, with zeros for what is missing or can't be read.
-pub(crate) fn piece(copy: &File, blob: Blob, start: u64) -> Vec<u8> {
-    let mut piece = vec![0; PIECE_BYTES.min(blob.bytes - start) as usize];
-    for (page, offset) in piece.chunks_mut(PAGE_BYTES).zip((start..).step_by(PAGE_BYTES)) {
-        let _ = copy.read_exact_at(page, offset);
+/// Writes `blob` if the two copies have all of it between them, and says whether they do. It blocks.
+pub(crate) fn splice(copies: [&Remains; 2], blob: Blob, to: &Path) -> io::Result<bool> {
+    if splice_by_sums(copies, blob, to)? {
+        return Ok(true);
+    } else if blob.bytes > GUESSED_BYTES {
+        return Ok(false);
     }
-    piece
+    let mut guesses = splices(copies.map(|copy| read(Some(&copy.bytes), 0, blob.bytes)));
+    guesses.find(|it| blake3::hash(it) == blob.hash).map_or(Ok(false), |whole| fs::write(to, whole).map(|()| true))
 }
 
-/// Writes `blob` if the two copies have all of it between them, and says whether they do. It blocks.
-pub(crate) fn splice(copies: [&File; 2], blob: Blob, to: &Path) -> io::Result<bool> {
-    let search = |fills_blanks| {
-        let (pair, mut hashes) = (Pair::new(copies, blob, fills_blanks), HashMap::new());
-        let choice = choices(pair.disputes.len()).find(|&choice| pair.hash(choice, &mut hashes) == blob.hash)?;
-        Some((pair, choice))
-    };
-    let Some((pair, choice)) = [true, false].into_iter().find_map(search) else { return Ok(false) };
+fn splice_by_sums(copies: [&Remains; 2], blob: Blob, to: &Path) -> io::Result<bool> {
     let mut file = File::create(to)?;
-    starts(blob).try_for_each(|start| file.write_all(&pair.piece(start, choice)))?;
-    // An ailing disk may not give the same bytes twice.
+    for start in starts(blob) {
+        let [[mut piece, sums], [other, other_sums]] = copies.map(|it| [it.piece(blob, start), it.sums(blob, start)]);
+        let sectors = piece.chunks_mut(SECTOR_BYTES).zip(other.chunks(SECTOR_BYTES));
+        for ((own, other), sums) in sectors.zip(sums.chunks(4).zip(other_sums.chunks(4))) {
+            if own != other {
+                let Some(right) = right_sector([own, other], sums.into()) else { return Ok(false) };
+                own.copy_from_slice(&right);
+            }
+        }
+        file.write_all(&piece)?;
+    }
     Ok(Blob::of_path(to)? == blob)
 }
 
-/// The ways to make a small file from two damaged copies, for a caller that can tell the right one.
-pub fn splices(mut copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
-    let bytes = copies[0].len().max(copies[1].len());
-    copies.iter_mut().for_each(|copy| copy.resize(bytes, 0));
-    [with_blanks_filled(copies.clone()), copies].into_iter().flat_map(splices_of)
-}
-
-fn splices_of(copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
-    let disputes = disputes(differences(0, copies.clone()), most_disputes(u64::MAX));
-    choices(disputes.len()).map(move |choice| {
-        let mut file = copies[0].clone();
-        for range in chosen(&disputes, choice).map(|it| it.start as usize..it.end as usize) {
-            file[range.clone()].copy_from_slice(&copies[1][range]);
-        }
-        file
-    })
-}
-
-fn with_blanks_filled(mut copies: [Vec<u8>; 2]) -> [Vec<u8>; 2] {
-    let [firsts, seconds] = copies.each_mut().map(|copy| copy.chunks_mut(SECTOR_BYTES as usize));
-    let is_blank = |sector: &[u8]| sector.iter().all(|&byte| byte == 0);
-    for (first, second) in firsts.zip(seconds) {
-        if is_blank(first) {
-            first.copy_from_slice(second);
-        } else if is_blank(second) {
-            second.copy_from_slice(first);
-        }
-    }
-    copies
-}
-
-fn differences(start: u64, [first, second]: [Vec<u8>; 2]) -> impl Iterator<Item = u64> {
-    (start..).zip(first.into_iter().zip(second)).filter_map(|(at, (a, b))| (a != b).then_some(at))
-}
-
-/// At `most` so many stretches, which have all the `differing` bytes.
-fn disputes(differing: impl Iterator<Item = u64>, most: usize) -> Vec<Range<u64>> {
-    let mut disputes = Vec::<Range<u64>>::new();
-    for at in differing {
-        match disputes.last_mut() {
-            Some(last) if last.end == at && !at.is_multiple_of(SECTOR_BYTES) => last.end += 1,
-            _ => disputes.push(at..at + 1),
-        }
-        if disputes.len() > most {
-            let next =
-                (1..disputes.len()).min_by_key(|&next| distance(disputes[next - 1].end - 1, disputes[next].start));
-            let next = next.expect("there are several");
-            disputes[next - 1].end = disputes.remove(next).end;
-        }
-    }
-    disputes
-}
-
-/// How likely two bytes are to be damaged in different copies. Among near ones, a page's border counts for more than a sector's.
-fn distance(before: u64, after: u64) -> (u64, u32) {
-    ((after - before) / SECTOR_BYTES, (before ^ after).ilog2())
-}
-
-/// All choices, first those that change sides least often.
-fn choices(disputes: usize) -> impl Iterator<Item = Choice> {
-    let mut all = Vec::from_iter(0..1 << disputes);
-    all.sort_by_key(|choice: &Choice| (choice ^ (choice >> 1)).count_ones());
-    all.into_iter()
-}
-
-fn chosen(disputes: &[Range<u64>], choice: Choice) -> impl Iterator<Item = &Range<u64>> {
-    disputes.iter().enumerate().filter_map(move |(bit, dispute)| (choice >> bit & 1 == 1).then_some(dispute))
-}
-
-/// A bit for each dispute, which is set if the second copy is believed there.
-type Choice = u32;
-
-struct Pair<'a> {
-    copies: [&'a File; 2],
-    blob: Blob,
-    fills_blanks: bool,
-    disputes: Vec<Range<u64>>,
-}
-
-impl<'a> Pair<'a> {
-    fn new(copies: [&'a File; 2], blob: Blob, fills_blanks: bool) -> Self {
-        let pair = Self { copies, blob, fills_blanks, disputes: Vec::new() };
-        let differing = starts(blob).flat_map(|start| differences(start, pair.sides(start)));
-        Self { disputes: disputes(differing, most_disputes(blob.bytes)), ..pair }
-    }
-
-    /// A piece as each copy has it.
-    fn sides(&self, start: u64) -> [Vec<u8>; 2] {
-        let sides = self.copies.map(|copy| piece(copy, self.blob, start));
-        if self.fills_blanks { with_blanks_filled(sides) } else { sides }
-    }
-
-    /// The bytes of a piece that are taken from the second copy.
-    fn patches(&self, start: u64, choice: Choice) -> Vec<Range<usize>> {
-        let within = |at: u64| at.saturating_sub(start).min(PIECE_BYTES) as usize;
-        chosen(&self.disputes, choice).map(|it| within(it.start)..within(it.end)).filter(|it| !it.is_empty()).collect()
-    }
-
-    fn piece(&self, start: u64, choice: Choice) -> Vec<u8> {
-        let [mut first, second] = self.sides(start);
-        self.patches(start, choice).into_iter().for_each(|patch| first[patch.clone()].copy_from_slice(&second[patch]));
-        first
-    }
-
-    fn hash(&self, choice: Choice, known: &mut HashMap<(u64, Vec<Range<usize>>), [u8; 32]>) -> [u8; 32] {
-        if self.blob.bytes <= PIECE_BYTES {
-            return blake3::hash(&self.piece(0, choice)).into();
-        }
-        let hash = |start| {
-            *known
-                .entry((start, self.patches(start, choice)))
-                .or_insert_with(|| hash_piece(&self.piece(start, choice), start))
-        };
-        Hashes::merged(self.blob.bytes, starts(self.blob).map(hash).collect()).whole
-    }
+/// Without sums, only a blank sector is known to be the wrong one.
+fn right_sector(copies: [&[u8]; 2], sums: [&[u8]; 2]) -> Option<Vec<u8>> {
+    let fits = |sector: &[u8]| sums.contains(&&crc32fast::hash(sector).to_le_bytes()[..]);
+    let whole = copies.iter().position(|it| fits(it)).or_else(|| Some(1 - copies.iter().position(|it| is_blank(it))?));
+    whole.map(|copy| copies[copy].into()).or_else(|| splices(copies.map(Vec::from)).find(|it| fits(it)))
 }
 
 #[cfg(test)]
@@ -180,14 +131,23 @@ mod tests {
     const BLANK_FROM: usize = 890_000;
 
     fn is_mended(damage: impl Fn(&mut [u8], usize)) -> bool {
+        is_mended_with([true; 2], damage)
+    }
+
+    fn is_mended_with(has_sums: [bool; 2], damage: impl Fn(&mut [u8], usize)) -> bool {
         let (dir, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
         let sound = Vec::from_iter((0..900_000).map(|at| if at < BLANK_FROM { random.u8(..) } else { 0 }));
-        let copies = [0, 1].map(|copy| {
-            let (mut bytes, path) = (sound.clone(), dir.path().join(copy.to_string()));
-            damage(&mut bytes, copy);
-            std::fs::write(&path, bytes).and_then(|()| File::open(path)).unwrap()
-        });
         let blob = Blob { hash: blake3::hash(&sound).into(), bytes: 900_000 };
+        ["v1", "sums"].iter().for_each(|folder| fs::create_dir(dir.path().join(folder)).unwrap());
+        let copies = [0, 1].map(|copy| {
+            let (mut bytes, path) = (sound.clone(), dir.path().join(format!("v1/{copy}")));
+            fs::write(&path, &bytes).unwrap();
+            if has_sums[copy] {
+                keep_sums(&File::open(&path).unwrap(), blob, &path);
+            }
+            damage(&mut bytes, copy);
+            fs::write(&path, bytes).and_then(|()| Remains::open(&path)).unwrap()
+        });
         splice(copies.each_ref(), blob, &dir.path().join("whole")).unwrap()
     }
 
@@ -212,7 +172,21 @@ mod tests {
     }
 
     #[test]
-    fn seven_bits_may_flip_in_each_copy_by_turns() {
-        assert!(is_mended(|file, copy| (0..7).for_each(|flip| file[flip * 100_000 + copy * 50_000] ^= 1)));
+    fn any_number_of_bits_may_flip_by_turns_if_either_copy_has_sums() {
+        for has_sums in [[true, false], [false, true]] {
+            let flip = |file: &mut [u8], copy| (0..800).for_each(|flip| file[flip * 1024 + copy * 512] ^= 1);
+            assert!(is_mended_with(has_sums, flip));
+        }
+    }
+
+    #[test]
+    fn both_copies_of_a_sector_may_be_damaged_but_not_at_one_byte() {
+        assert!(is_mended(|file, copy| (0..100).for_each(|flip| file[flip * 5120 + copy * 7] ^= 1)));
+        assert!(!is_mended(|file, copy| file[5000] ^= 1 << copy));
+    }
+
+    #[test]
+    fn copies_without_sums_fill_each_others_blanks() {
+        assert!(is_mended_with([false; 2], |file, copy| file[copy * 8192..][..4096].fill(0)));
     }
 }

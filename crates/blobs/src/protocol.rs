@@ -33,7 +33,7 @@ pub(crate) enum Request {
         blob: Blob,
         query: Vec<u8>,
     },
-    /// As many bytes as the blob has, from a copy that may be damaged.
+    /// As many bytes as the blob has, from a copy that may be damaged, and then their sums.
     GetRemains(Blob),
 }
 

@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_chunks::Span;
-use ledgerline_files::{about, create_durably, if_present, is_damage, sync};
+use ledgerline_files::{about, begin_sync, create_durably, if_present, is_damage, sync};
 use ledgerline_wire::credentials::Role;
 use ledgerline_wire::link::{Dialer, Link, within};
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::excerpt::{self, Excerpter};
 use crate::labels::Labels;
+use crate::mend::Remains;
 use crate::protocol::{FRAME_LIMIT, IDLE_TIMEOUT, Reply, Request, keep_waiting};
 use crate::stream::{self, Fault};
 use crate::{Blob, Relay, Spans, blocking, client, mend};
@@ -115,6 +116,15 @@ impl Store {
             create_durably(&whole)?;
             // The last process may have died between naming a blob and syncing that name.
             sync(&whole)?;
+            let sums = mend::sums_folder(&whole);
+            // Blobs do without them.
+            let _ = fs::create_dir(&sums);
+            for entry in fs::read_dir(&sums).into_iter().flatten().flatten() {
+                let blob = whole.join(entry.file_name());
+                if ["", DAMAGED].iter().all(|kind| !blob.with_extension(kind).exists()) {
+                    let _ = fs::remove_file(entry.path());
+                }
+            }
             // The folder itself stays, as a full disk would have no room to make it again.
             let mut left = if_present(fs::read_dir(&drafts))?.into_iter().flatten();
             left.try_for_each(|draft| fs::remove_file(draft?.path()))
@@ -170,7 +180,7 @@ impl Store {
 
     /// Writes `blob` to a file, if two stores in `dirs` that are not open have all of it between them. It blocks.
     pub fn mend_in(dirs: &[PathBuf], blob: Blob, to: &Path) -> io::Result<bool> {
-        let copies = Vec::from_iter(dirs.iter().flat_map(|dir| open_remains(&Self::path_in(dir, blob))));
+        let copies = Vec::from_iter(dirs.iter().flat_map(|dir| Remains::open(&Self::path_in(dir, blob))));
         for (place, first) in copies.iter().enumerate() {
             for second in &copies[..place] {
                 if mend::splice([first, second], blob, to)? {
@@ -243,12 +253,16 @@ impl Store {
         })
     }
 
-    /// Like [`Store::verify`], but it reads the disk, and leaves nothing in the page cache.
+    /// Like [`Store::verify`], but it reads the disk, and leaves nothing in the page cache. A sound copy that lacks its
+    /// sums, as those of 0.6 do, gets them.
     pub async fn scrub(&self, blob: Blob) -> io::Result<bool> {
         let path = self.path(blob);
         let uncache = move || Ok(rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?);
         let _ = blocking(uncache.clone()).await;
         let sound = self.verify(blob).await;
+        if let (Ok(true), path) = (&sound, self.path(blob)) {
+            let _ = blocking(move || File::open(&path).map(|file| mend::keep_sums(&file, blob, &path))).await;
+        }
         let _ = blocking(uncache).await;
         sound
     }
@@ -326,15 +340,18 @@ impl Store {
     }
 
     async fn mend_with(&self, blob: Blob, source: SocketAddr) -> io::Result<()> {
-        let (own, mut theirs) = (open_remains(&self.path(blob))?, stream::draft(self.drafts()?, blob)?);
+        let (own, mut theirs) = (Remains::open(&self.path(blob))?, stream::draft(self.drafts()?, blob)?);
         let mut link = match client::ask(&self.0.dialer, source, Request::GetRemains(blob), IDLE_TIMEOUT).await? {
             (Reply::Go, link) => link,
             (other, _) => return Err(client::unexpected(other)),
         };
         theirs = stream::fill(&mut link, theirs, blob.bytes, &watch::Sender::new(0)).await?.0;
+        let sums = NamedTempFile::new_in(self.drafts()?)?;
+        let sums = stream::fill(&mut link, sums, mend::sums_for(blob.bytes), &watch::Sender::new(0)).await?.0;
+        let theirs = Remains { bytes: theirs.into_file(), sums: Some(sums.into_file()) };
         let mended = stream::draft(self.drafts()?, blob)?;
         let splice = move || {
-            let is_whole = mend::splice([&own, theirs.as_file()], blob, mended.path())?;
+            let is_whole = mend::splice([&own, &theirs], blob, mended.path())?;
             is_whole.then(|| mended.into_temp_path()).ok_or_else(stream::mismatch)
         };
         self.publish(blocking(splice).await?, blob).await
@@ -375,6 +392,7 @@ impl Store {
     /// Deletes `blob`, if it is held.
     pub fn remove(&self, blob: Blob) -> io::Result<()> {
         if_present(fs::remove_file(self.path(blob)))?;
+        let _ = fs::remove_file(mend::sums_path(&self.path(blob)));
         self.drop_damaged(blob)
     }
 
@@ -490,14 +508,16 @@ impl Store {
     }
 
     async fn serve_remains(&self, mut link: Link, blob: Blob) -> io::Result<()> {
-        let Some(copy) = open_remains(&self.path(blob)).ok().filter(|_| *link.peer() == Role::Machine).map(Arc::new)
+        let Some(copy) = Remains::open(&self.path(blob)).ok().filter(|_| *link.peer() == Role::Machine).map(Arc::new)
         else {
             return link.send(&Reply::Absent).await;
         };
         link.send(&Reply::Go).await?;
-        for (start, copy) in mend::starts(blob).zip(std::iter::repeat(copy)) {
-            let piece = blocking(move || Ok(mend::piece(&copy, blob, start))).await?;
-            within(IDLE_TIMEOUT, async { link.write_all(&piece).await.and(link.flush().await) }).await?;
+        for read in [Remains::piece, Remains::sums] {
+            for (start, copy) in mend::starts(blob).zip(std::iter::repeat(copy.clone())) {
+                let piece = blocking(move || Ok(read(&copy, blob, start))).await?;
+                within(IDLE_TIMEOUT, async { link.write_all(&piece).await.and(link.flush().await) }).await?;
+            }
         }
         Ok(())
     }
@@ -538,8 +558,15 @@ impl Store {
     }
 
     async fn publish(&self, draft: TempPath, blob: Blob) -> io::Result<()> {
-        let store = self.clone();
-        blocking(move || stream::publish(draft, &store.path(blob)).map(|()| _ = store.drop_damaged(blob))).await
+        let (store, path) = (self.clone(), self.path(blob));
+        let publish = move || {
+            let sound = File::open(&draft)?;
+            // The sums are made while the disk writes.
+            begin_sync(&sound);
+            mend::keep_sums(&sound, blob, &path);
+            stream::publish(draft, &path).map(|()| _ = store.drop_damaged(blob))
+        };
+        blocking(publish).await
     }
 
     fn activity(&self, blob: Blob) -> Arc<Activity> {
@@ -551,11 +578,6 @@ impl Store {
             activity
         })
     }
-}
-
-/// A blob's file, whatever its state.
-fn open_remains(path: &Path) -> io::Result<File> {
-    File::open(path).or_else(|_| File::open(path.with_extension(DAMAGED)))
 }
 
 /// The files in `dir` that are named by a hash and this extension.

@@ -426,13 +426,28 @@ fn small_copies_with_many_blank_sectors_mend_each_other() {
     assert!(ledgerline_blobs::splices([0, 1].map(damaged)).any(|file| !file.contains(&0)));
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_copies_with_many_damaged_places_mend_each_other() {
-    let is_mended = |flips: usize| {
-        let damaged = |copy: usize| Vec::from_iter((0..1024 * flips).map(|at| 2 + u8::from(at % 1024 == 512 * copy)));
-        ledgerline_blobs::splices([0, 1].map(damaged)).any(|file| !file.contains(&3))
-    };
-    assert!(is_mended(5));
-    assert!(is_mended(8), "known issue");
+#[tokio::test]
+async fn copies_with_many_damaged_places_mend_each_other() {
+    let world = World::new();
+    let (agents, (path, blob)) = ([world.agent().await, world.agent().await], world.file(1_000_000));
+    for (copy, agent) in agents.iter().enumerate() {
+        agent.store.import(&path).await.unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        (0..900).for_each(|flip| bytes[1024 * flip + 512 * copy] ^= 1);
+        fs::remove_file(agent.store.path(blob)).and_then(|()| fs::write(agent.store.path(blob), bytes)).unwrap();
+    }
+    agents[0].store.fetch(blob, &[agents[1].address]).await.unwrap();
+    assert!(fs::read(agents[0].store.path(blob)).unwrap() == fs::read(&path).unwrap());
+}
+
+#[tokio::test]
+async fn a_copy_without_sums_gets_them_from_its_scrub_and_they_go_with_it() {
+    let world = World::new();
+    let (store, (path, blob)) = (world.agent().await.store.clone(), world.file(5120));
+    fs::copy(path, store.path(blob)).unwrap();
+    let sums = store.path(blob).parent().unwrap().with_file_name(format!("sums/{blob}.crc32"));
+    assert!(store.scrub(blob).await.unwrap());
+    assert_eq!(fs::metadata(&sums).unwrap().len(), 40);
+    store.remove(blob).unwrap();
+    assert!(!sums.exists());
 }
