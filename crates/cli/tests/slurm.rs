@@ -169,6 +169,8 @@ fn a_command_that_leaves_a_run_unfinished_fails_the_job() {
     sbatch(&scene, "--nodes=2 --mem=1G", "./ledgerline submit --nodes 2 sleep 9999").says(1, &["before run 1"]);
 }
 
+/// A job's line that outlasts run 1 without a `wait`, which would copy its results.
+const UNTIL_COMPLETE: &str = r#"until ./ledgerline ps 1 --json | grep -q '"state":"complete'; do sleep 0.1; done"#;
 const TASKS: &str = "$4 == \"slurm-task\"";
 
 /// A job's line that signals those of its processes which this awk pattern picks.
@@ -286,17 +288,16 @@ fn results_are_left_to_be_salvaged_if_the_jobs_folder_has_room_for_no_byte_and_n
     scene.ledgerline(&format!("cluster salvage --out saved {}", kept.join(" "))).says(0, &["saved/1"]);
 }
 
-/// The launcher is paused, so that the job ends before it has made a copy.
+/// The launcher is paused, so that it makes no copy.
 #[test]
 #[ignore = "needs root and Slurm"]
-#[should_panic(expected = "known issue")]
-fn known_issue_results_outlast_a_job_that_is_killed_before_they_are_copied_out() {
-    let scene = Scene::new();
-    let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
+fn results_outlast_a_job_that_is_killed_as_soon_as_a_wait_has_ended() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
+    let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&list));
     let job = format!("kill -STOP $PPID\n{submit}\n{}\nkill -KILL $PPID", signal("KILL", TASKS));
     let ended = sbatch(&scene, "--nodes=2 --mem=1G", &job);
     assert!(ended.output.contains("complete: "), "{}", ended.output);
-    assert!(scene.path("ledgerline-1-results/1").exists(), "known issue: they are only in the scratch folders");
+    scene.ledgerline(&format!("verify --recompute .ledgerline-1-spare/1 {}", scene.tasks(&list))).says(0, &["digests"]);
 }
 
 #[test]
@@ -323,7 +324,7 @@ fn complete_results_need_no_fetch_at_a_jobs_end() {
     for proctrack in ["linuxproc", "pgid"] {
         let (scene, list) = (Scene::new(), List::ring(2, 4096, 5));
         fs::write(scene.path("proctrack"), proctrack).unwrap();
-        let submit = format!("./ledgerline submit --nodes 2 --wait {}\n", scene.tasks(&list));
+        let submit = format!("./ledgerline submit --nodes 2 {}\n", scene.tasks(&list));
         let rest =
             "timeout 300 sh -c 'for run in 1 2 3; do until [ -d .ledgerline-1-spare/$run ]; do sleep 0.1; done; done'
             ./ledgerline fetch 1 --out out
@@ -342,8 +343,8 @@ fn complete_results_need_no_fetch_at_a_jobs_end() {
 fn results_outlast_a_sigterm_for_the_steps_alone_and_a_hang_up() {
     for end in ["scancel --signal=TERM $SLURM_JOB_ID", "kill -HUP $PPID"] {
         let scene = Scene::new();
-        let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
-        let ended = sbatch(&scene, "--nodes=2 --mem=1G", &format!("{submit}\n{end}\nexec sleep 999"));
+        let submit = format!("./ledgerline submit --nodes 2 {}", scene.tasks(&List::ring(2, 4096, 5)));
+        let ended = sbatch(&scene, "--nodes=2 --mem=1G", &format!("{submit}\n{UNTIL_COMPLETE}\n{end}\nexec sleep 999"));
         assert!(scene.path("ledgerline-1-results/1/tiles.jsonl").exists(), "{}", ended.output);
     }
 }
@@ -357,8 +358,8 @@ fn the_deputy_of_a_killed_launcher_outlasts_its_own_agent_and_another_commands_s
         "kill -KILL $PPID\nwhile [ -e /proc/$PPID/fd/1 ]; do sleep 0.1; done\n./ledgerline submit ./absent || true";
     for fault in [crash, [signal("STOP", TASKS), sweep.into(), signal("CONT", TASKS)].join("\n")] {
         let scene = Scene::new();
-        let submit = format!("./ledgerline submit --nodes 2 --wait {}", scene.tasks(&List::ring(2, 4096, 5)));
-        scene.script("inner", &format!("kill -STOP $PPID\n{submit}\n{fault}"));
+        let submit = format!("./ledgerline submit --nodes 2 {}", scene.tasks(&List::ring(2, 4096, 5)));
+        scene.script("inner", &format!("kill -STOP $PPID\n{submit}\n{UNTIL_COMPLETE}\n{fault}"));
         let job = "./ledgerline cluster slurm --notice 300 ./inner || true
             timeout 200 sh -c 'until [ -e ledgerline-1-results/1/tiles.jsonl ]; do sleep 0.1; done'";
         sbatch(&scene, "--nodes=3 --mem=1G --no-kill", job).says(0, &[]);

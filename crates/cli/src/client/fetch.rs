@@ -170,6 +170,7 @@ pub(super) async fn conclude(
             download.folder.fail(&Report { error: Some("the run was cancelled".into()), ..report.clone() })?;
         }
         (Some(download), Outcome::Failed { .. }) => report_failure(&download.folder, &report, outcome.exit_code())?,
+        (None, Outcome::Complete) => crate::cluster::slurm::spares::secure(connect, run).await,
         (None, _) => {}
     }
     if json {

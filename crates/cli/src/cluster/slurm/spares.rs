@@ -1,5 +1,7 @@
 //! Copies of the results that the command leaves on the cluster, made while the job still has time for them.
 //!
+//! A client that waits for a run makes its copy before it says `complete`, and the launcher makes those of the others.
+//!
 //! A copy is in `RUN.partial` until it is whole. It goes when the command fetches or removes its run. Those that are left
 //! when the cluster is wound up become the job's results.
 
@@ -9,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use ledgerline_api::{RunId, RunView};
 use ledgerline_files::{SPARE, remove_tree, sync_parent};
 use tokio::sync::oneshot;
@@ -78,7 +80,32 @@ async fn copy_next(connect: &Connect, runs: &[RunView], due: &mut BTreeMap<RunId
     due.insert(run.id, Instant::now() + RETRY);
 }
 
+/// Returns once a complete run's results would outlast a job that is killed, or it has warned that they won't.
+pub async fn secure(connect: &Connect, run: &RunView) {
+    let Some(folder) = folder(connect).filter(|_| run.store.is_none()) else { return };
+    while !unfetched::among(connect, std::slice::from_ref(run)).is_empty() {
+        let copied = match folder_note(connect, NO_ROOM).exists() {
+            true => Err(anyhow!("{} has no room", folder.display())),
+            false if fetched::is_under_way(connect, run.id) => Ok(()),
+            false => copy(connect, run, &folder.join(run.id.to_string())).await,
+        };
+        if let Err(error) = copied {
+            return eprintln!(
+                "warning: run {}'s results are only on the job's machines, so fetch them: {error:#}",
+                run.id
+            );
+        } else if !all(connect).contains_key(&run.id) {
+            tokio::time::sleep(crate::cluster::POLL).await;
+        }
+    }
+}
+
+/// It leaves the copy to another process that is making it, or that fetches the run.
 async fn copy(connect: &Connect, run: &RunView, to: &Path) -> Result<()> {
+    let turn = fs::File::create(folder_note(connect, &format!("copying-{}", run.id)))?;
+    if turn.try_lock().is_err() || to.is_dir() {
+        return Ok(());
+    }
     let draft = to.with_extension("partial");
     // The command's own fetch may need the room.
     let is_overtaken = async {
