@@ -70,6 +70,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [zones](zones.md) | keeping copies and votes in different racks |
 | [notices](notices.md) | moving a node with no work redone |
 | [outside-store](outside-store.md) | going on after the loss of a whole cluster, from a folder or from S3 |
+| [trusting-a-store](trusting-a-store.md) | reading back from the disk, probing a store and its mount, and when Slurm's results are safe |
+| [editions](editions.md) | one number for the rules that computed a result, so that hashes can change |
+| [sums-of-sectors](sums-of-sectors.md) | mending two damaged copies of a file without a search |
 | [saves-during-a-replay](saves-during-a-replay.md) | why losses every few seconds starved saves, and the cut that allows for a replay |
 | [cheap-losses](cheap-losses.md) | where the seconds of a loss go, and understudies against more nodes a machine |
 | [roster](roster.md) | keeping tiles' names in the record, so that a stop can name them |

@@ -1,5 +1,7 @@
 # A script's saves of 0.6.0 were taken up
 
+*Superseded by [editions](editions.md).*
+
 **Found by** a model testing the operator's tools. A script that 0.6.0 computes wrongly went on through the upgrade, and ended with 10,489 for 8,400. So did `run --resume`, and a store gave 0.6.0's results back.
 
 **Cause.** [The guard](bug-upgrade-mixed-two-releases-halos.md) knew only releases before 0.6.0, and only the registry had it.

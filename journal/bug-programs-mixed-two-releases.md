@@ -1,5 +1,7 @@
 # Wrapped scripts, C programs and `ll.flood.run` mixed two releases
 
+*Superseded by [editions](editions.md).*
+
 Found by a model testing the operator's tools. Three kinds of run went on through an upgrade by themselves, and ended with the bits of neither release: a wrapped script with pure kernels,
 a C program on the shared library, and a script whose kernels solve floods.
 

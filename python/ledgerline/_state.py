@@ -61,7 +61,7 @@ class State:
     open: list[State] = []  # noqa: RUF012
 
     def __init__(self, session: Session, frame: types.FrameType) -> None:
-        self.session, self.release = session, session.release()
+        self.session = session
         self.variables: dict[str, Variable] = {}
         self.functions: dict[str, Function] = {}
         self.watchers: weakref.WeakSet[Watcher] = weakref.WeakSet()

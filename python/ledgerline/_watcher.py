@@ -14,7 +14,7 @@ from . import _caches, _process, _processor, _seldom, _tasks, _tracing
 from ._apart import Forks
 from ._contents import OWN_PACKAGES, is_own
 from ._frozen import Frozen
-from ._native import Error, Slot, Watch, forget_kinds, waive_audit
+from ._native import Error, Slot, Watch, allow_pure_kernels, forget_kinds, waive_audit
 from ._numpys_state import error_handling, generators_position, set_error_handling
 from ._reach import Place, Reach
 from ._source import inner, name_of
@@ -92,7 +92,7 @@ class Watcher:
             name = name_of(self._source)
             self._function = self._state.function(getattr(found, "__code__", None) or name, name)
             if self._pure:
-                self._state.release.allow("pure kernels")
+                allow_pure_kernels()
             self._state.watchers.add(self)
             self._function.calls += 1
             self._function.is_pure |= self._pure

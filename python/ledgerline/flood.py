@@ -14,10 +14,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._native import Error, solve_flood
+from ._native import Error, allow_flood_solver, solve_flood
 from ._process import LAUNCHED
 from ._scenario import Document, Raster
-from ._state import State
 
 __all__ = ["FailedInPart", "Raster", "Result", "run"]
 
@@ -68,8 +67,7 @@ def run(scenario: Mapping[str, object], *, threads: int | None = None) -> Result
         raise TypeError(f"the scenario must be a dict, and not {scenario!r:.60}. Read a file with tomllib.load")
     if threads is not None and threads < 1:
         raise ValueError(f"`threads` is {threads}, and must be at least 1")
-    for state in State.open:
-        state.release.allow("flood solver")
+    allow_flood_solver()
     document = Document(scenario)
     try:
         files, fields = solve_flood(document.text(), threads or (1 if LAUNCHED else None))

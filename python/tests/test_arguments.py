@@ -196,9 +196,52 @@ def test_results_of_earlier_releases_are_verified_with_their_own_hash(scene, mon
             flow.export(h)
     """)
     # `verify` sets this for such results. The hash is the one that 0.5.0 reports with NumPy 2.
-    monkeypatch.setenv("LEDGERLINE_EARLIER_HASH", "1")
+    monkeypatch.setenv("LEDGERLINE_EDITION", "0")
     subprocess.run([sys.executable, script], check=True)
     assert ll.load().report["list_hash"] == "2308a7575327ee7a"
+
+
+def test_results_of_0_6_1_are_verified_with_their_own_hash(scene, monkeypatch):
+    script = scene.script("""
+        early = ll.each([1, "a", (2.0, None), np.float64(3)])
+
+        @ll.kernel
+        def step(h: ll.Update, given):
+            h += 1
+
+        with ll.Flow() as flow:
+            h = flow.array("h", 4, tile=1)
+            for given in [1, 2.0, True, "", None, (1, "a"), np.uint8(200), np.float32(0.1), [1], early]:
+                step.map(h, given)
+            step.map(h, ll.each(np.arange(4)))
+            flow.export(h)
+    """)
+    monkeypatch.setenv("LEDGERLINE_EDITION", "2")
+    subprocess.run([sys.executable, script], check=True)
+    assert ll.load().report["list_hash"] == "7be880d19ada5f17"
+
+
+def test_unlike_arguments_have_unlike_hashes():
+    class Metres(float):
+        def __new__(cls, value, _unit):
+            return super().__new__(cls, value)
+
+    @ll.kernel
+    def step(h: ll.Update, given):
+        h += 1
+
+    def hash_with(given):
+        with ll.Flow() as flow:
+            h = flow.array("h", 1, tile=1)
+            step.map(h, given)
+            flow.export(h)
+        return ll.load().report["list_hash"]
+
+    numbers = [*range(7), 0.0, -0.0, 1.0, 2.0, True, False, np.float64(2), np.float32(2), np.int64(2), np.uint8(2)]
+    others = [None, "", b"", (), [], (1,), (2.0,), (np.int64(1),), ((),), Metres(2, "m")]
+    assert len({hash_with(given) for given in numbers + others}) == len(numbers + others)
+    for number in (3, 2.5):
+        assert hash_with(ll.each(np.array([number]))) == hash_with(ll.each([number])) == hash_with(number)
 
 
 def test_keywords_and_defaults_are_bound_as_in_python():

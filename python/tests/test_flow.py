@@ -65,7 +65,12 @@ def test_map_makes_the_same_list_as_a_loop():
             flow.export(a)
         return ll.load().report["list_hash"], ll.load()["a"].tolist()
 
-    looped = outcome(lambda a: [add(a[i, j], amount=x) for i, j, x in zip(rows, cols, amounts, strict=True)])
+    def loop(given):
+        return outcome(lambda a: [add(a[i, j], amount=x) for i, j, x in zip(rows, cols, given, strict=True)])
+
+    # `ll.each` gives kernels Python's floats for such an array, and a loop over it gives NumPy's.
+    looped = loop(amounts.tolist())
+    assert outcome(lambda a: add.map(a[rows, cols], ll.each(list(amounts)))) == loop(amounts) != looped
     assert looped[1] == [[0, 0.5, 0], [0, 0, 0], [3, 0, 4]]
     assert outcome(lambda a: add.map(a[rows, cols], ll.each(amounts))) == looped
     assert outcome(lambda a: add.map(a[rows, cols], ll.each(amounts.tolist()))) == looped

@@ -222,7 +222,7 @@ def test_a_grids_results_from_0_5_verify_although_sweeps_have_another_hash_now(s
     report = json.loads(path.read_text())
     # Release 0.5.0 gave this hash, the same tiles, and no checksum of its report.
     report["list_hash"] = "1d4cd42659b2b4b8"
-    del report["report_crc32"]
+    del report["report_crc32"], report["rules_edition"]
     path.write_text(json.dumps(report))
     assert "the list hash" in scene.command("verify", "out", script, code=1)
     report["provenance"]["release"] = "0.5.0"

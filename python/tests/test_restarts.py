@@ -4,9 +4,11 @@ import json
 import signal
 import subprocess
 import time
+from pathlib import Path
 
+import ledgerline as ll
 import pytest
-from conftest import COMMAND, PATIENCE, open_bug
+from conftest import COMMAND, PATIENCE
 from test_program_order import kernel, program
 
 STEPS = 6000
@@ -198,32 +200,51 @@ def test_a_process_id_is_refused_before_a_save_can_hide_it(scene):
     assert "depends on `os.getpid`" in scene.fail("--nodes", 2, program(scene, kernel("h += os.getpid()"), block))
 
 
-# While the brake is on, the saves lack the note of their release, as those of 0.6.0 do.
-AS_IN_0_6_0 = """
-if os.path.exists({brake!r}):
-    ll._native.Session.release = lambda _: types.SimpleNamespace(allow=len)
-"""
+def begin_as(stopped, release, before, first, last=""):
+    """Leaves saves as that release did: with its hashes, and with no record that names their edition."""
+    edition = {"0.6.0": "1", "0.6.1": "2", "0.7.0": "3"}[release]
+    earlier = f"if os.path.exists({str(stopped.brake)!r}):\n    os.environ['LEDGERLINE_EDITION'] = {edition!r}\n"
+    # Until the stop, the script itself stands in for a release that knew no refusal.
+    earlier += "    ll._watcher.allow_pure_kernels = int\n"
+    stopped.begin(f"import contextlib\n{earlier}{before}\n", first, last=last)
+    (saves,) = Path("out/.ledgerline-state").glob("run-*")
+    (saves / "record").unlink()
+    (saves / "release").write_text(release)
+
+
 CHANGED = {
     "pure kernels": ("def step(h: ll.Update): h += 1\nstep = ll.kernel(step, **{'pu' 're': True})", "step.map(y)", ""),
     "flood solver": (kernel("with contextlib.suppress(ValueError): ll.flood.run({})\nh += 1"), "", "step.map(y)"),
 }
 
 
-@pytest.mark.parametrize("what", CHANGED)
-@pytest.mark.parametrize("is_earlier", [True, False])
-def test_saves_of_an_earlier_release_are_refused_for_what_has_changed_since(stopped, what, is_earlier):
-    before, first, last = CHANGED[what]
-    earlier = AS_IN_0_6_0.format(brake=str(stopped.brake)) * is_earlier
-    stopped.begin(f"import contextlib\n{earlier}{before}\n", first, last=last)
-    if is_earlier:
-        assert all(f"another release, whose {what}" in stopped.refusal(nodes) for nodes in (2, 3))
+@pytest.mark.parametrize(
+    ("what", "release", "is_refused"),
+    [
+        ("pure kernels", "0.6.0", True),
+        ("pure kernels", "0.6.1", False),
+        ("flood solver", "0.6.1", True),
+        ("flood solver", "0.7.0", False),
+    ],
+)
+def test_saves_of_an_earlier_release_are_refused_for_what_has_changed_since(stopped, what, release, is_refused):
+    begin_as(stopped, release, *CHANGED[what])
+    if is_refused:
+        assert f"another release, whose {what}" in stopped.refusal(2)
+        # A pure kernel is met in the walk that precedes a reshard, and so before the run begins.
+        words = "run", "--out", "out", "--resume", "--nodes", 3, stopped.script
+        assert f"whose {what}" in stopped.scene.command(*words, code=2 if what == "pure kernels" else 1)
     else:
         assert (stopped.result(3) == 1).all()
 
 
-def test_saves_of_an_earlier_release_go_on_otherwise(stopped):
-    stopped.begin(AS_IN_0_6_0.format(brake=str(stopped.brake)), "")
-    assert (stopped.result(2) == 0).all()
+@pytest.mark.parametrize(("release", "edition", "nodes"), [("0.6.0", 1, 2), ("0.6.1", 2, 3)])
+def test_saves_of_an_earlier_release_go_on_otherwise_with_their_own_hashes(stopped, release, edition, nodes):
+    before = "rate = [2.0]" + kernel("h += x * rate[0]", parameters="h: ll.Update, x")
+    begin_as(stopped, release, before, "step.map(y, 1)")
+    assert (stopped.result(nodes) == 2).all()
+    assert ll.load("out").report["rules_edition"] == edition
+    stopped.scene.command("verify", "out", stopped.script)
 
 
 @pytest.mark.parametrize("rate", ["0.0 if value == 5000000 else 3", "[0 if value == 5000000 else True]"])
@@ -233,9 +254,14 @@ def test_a_variable_that_becomes_a_small_number_of_another_type_is_refused(stopp
     assert "`rate`" in stopped.refusal(2)
 
 
-@open_bug
-def test_known_issue_the_arguments_1_and_2_0_pass_for_each_other(stopped):
+@pytest.mark.parametrize("rate", ["0.1 if value == 5000000 else np.float64(0.1)", "[3] if value == 5000000 else (3,)"])
+def test_a_variable_that_keeps_its_value_and_changes_its_class_is_refused(stopped, rate):
+    stopped.begin(f"rate = {rate}" + kernel("h += rate"), "step.map(y)")
+    stopped.value.write_text("1")
+    assert "`rate`" in stopped.refusal(2)
+
+
+def test_the_arguments_1_and_2_0_dont_pass_for_each_other(stopped):
     stopped.begin(kernel("h += x", parameters="h: ll.Update, x"), "step.map(y, 1 if value == 5000000 else 2.0)")
     stopped.value.write_text("1")
-    resume = [COMMAND, "run", "--resume", "--out", "out", "--output", stopped.value, "--nodes", "2", stopped.script]
-    assert subprocess.run(resume, timeout=PATIENCE).returncode == 1, "known issue"
+    assert "differs from the one that it saved" in stopped.refusal(2)

@@ -9,8 +9,7 @@ from conftest import COMMAND, PATIENCE, ROOT, open_bug, started
 OF_0_6_0 = ROOT / "crates/cli/tests/fixtures/0.6.0"
 
 
-@open_bug
-def test_known_issue_a_store_with_no_work_is_locked_again_once_its_run_is_removed(scene, monkeypatch):
+def test_a_store_with_no_work_is_free_once_its_run_is_removed(scene, monkeypatch):
     up = "cluster", "up", "--dir", "cluster", "--machines", 2, "--cores", 1, "--memory", "1GiB", "--silence", PATIENCE
     submit = "submit", "--nodes", "1", "--store", scene.folder / "store", "--wait"
     with started(*up) as export:
@@ -19,18 +18,15 @@ def test_known_issue_a_store_with_no_work_is_locked_again_once_its_run_is_remove
         scene.command(*submit, scene.script("raise SystemExit(2)"), code=1)
         scene.command("rm", 1)
         mended = scene.script("with ll.Flow() as flow:\n    flow.export(flow.tile('total', 1))")
-        done = subprocess.run([COMMAND, *submit, mended], capture_output=True, text=True, timeout=PATIENCE)
-    assert "--fresh" not in done.stderr, "known issue"
-    done.check_returncode()
+        scene.command(*submit, mended)
 
 
-@open_bug
-def test_known_issue_salvage_does_not_warn_of_results_of_the_pure_kernels_of_0_6_0(scene):
+def test_salvage_warns_of_results_of_the_pure_kernels_of_0_6_0(scene):
     subprocess.run(["tar", "-xzf", OF_0_6_0 / "computed.tar.gz", "--no-same-owner"], check=True)
     words = COMMAND, "cluster", "salvage", "--store", scene.folder / "pure", "--out", "out"
     done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
     assert Path("out/total.npy").exists()
-    assert "pure kernels" in done.stdout + done.stderr, "known issue"
+    assert "pure kernels" in done.stderr and done.returncode == 1
 
 
 @open_bug

@@ -412,6 +412,10 @@ impl Runs {
                 }
                 Dock { run_dir: self.dir(run), place, generation }.run(errand, store).await
             }
+            Ask::SeeProbe(place, probe) => match probe.is_seen_in(&place).await.map_err(io::Error::other)? {
+                true => Ok(Answer::Held),
+                false => Ok(Answer::Torn("it is not there".into())),
+            },
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)

@@ -14,7 +14,7 @@ use std::collections::HashMap;
 use std::ffi::{c_char, c_int, c_void};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use ledgerline::raw::{Access, Foreign, Kernel, Mode, Release, Shape, exit_code, fold_bytes};
+use ledgerline::raw::{Access, Changed, Foreign, Kernel, Mode, Shape, allow, exit_code, fold_bytes};
 use ledgerline::{Arg, Flow, Group};
 use smallvec::SmallVec;
 
@@ -23,7 +23,6 @@ use crate::convert::{attempt, items, kernel_of, text};
 /// A program's one sequential list of tiles and tasks.
 pub struct ll_flow {
     flow: Flow,
-    release: Release,
     /// The addresses of the kernels that are declared pure.
     pure: Vec<usize>,
     /// A tile of each group that ll_group has named. An array's groups have homes that their numbers don't tell.
@@ -78,8 +77,7 @@ pub type ll_kernel = Option<unsafe extern "C" fn(views: *const ll_view, count: u
 pub extern "C" fn ll_open() -> *mut ll_flow {
     static_link::link_thread_functions();
     let flow = Flow::open();
-    let release = flow.release();
-    Box::into_raw(Box::new(ll_flow { flow, release, pure: Vec::new(), named: HashMap::new() }))
+    Box::into_raw(Box::new(ll_flow { flow, pure: Vec::new(), named: HashMap::new() }))
 }
 
 /// Ends the list, delivers the results and frees the flow. Returns the program's exit code, after printing any error.
@@ -187,8 +185,7 @@ pub unsafe extern "C" fn ll_declare_pure(flow: *mut ll_flow, kernel: ll_kernel) 
         && !flow.pure.contains(&(kernel as usize))
     {
         flow.pure.push(kernel as usize);
-        let release = flow.release;
-        unsafe { attempt(flow, |_| release.allow("pure kernels")) };
+        unsafe { attempt(flow, |_| allow(Changed::PureKernels)) };
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_core::{NodeId, Rules};
+use ledgerline_core::{Edition, NodeId, Rules};
 use serde::{Deserialize, Serialize};
 
 /// When to save.
@@ -50,6 +50,8 @@ pub struct Config {
     pub copies_inputs: bool,
     /// Whether those include data that can change what a node sends, and not its walk. The loss of a machine is then a roll-back.
     pub has_inputs: bool,
+    /// That of the run's work, if its record names none.
+    pub edition: Edition,
     /// Fresh random bits, different for every coordinator. Epochs are drawn from them.
     pub seed: u64,
     /// [`Rules::ALL`], except in the simulator.
@@ -74,6 +76,7 @@ impl Config {
             restart_limit: 9,
             copies_inputs: false,
             has_inputs: false,
+            edition: Edition::CURRENT,
             seed,
             rules: Rules::ALL,
         }

@@ -78,6 +78,7 @@ impl Coordinator {
         let inherited = record.is_some();
         let mut record = record.unwrap_or_else(|| Record::new(config.nodes));
         record.began_since_0_6 |= !record.may_have_saves();
+        record.edition.get_or_insert(config.edition);
         let mut run = Run::new(config, record, now);
         let mut collection = Collection::default();
         collection.start_timing(now);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ledgerline_core::control::{Order, Peer, Report};
-use ledgerline_core::{Incarnation, NodeId, SaveId};
+use ledgerline_core::{Edition, Incarnation, NodeId, SaveId};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
@@ -162,6 +162,8 @@ pub enum Action {
         instance: Instance,
         /// For `Launch::borrowed_workers`.
         borrowed_workers: u32,
+        /// The run's.
+        edition: Edition,
     },
     /// Kill this process, if it is alive.
     Kill(MachineId, Instance),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_core::control::Counters;
 use ledgerline_core::control::RunLayout;
-use ledgerline_core::{Incarnation, NodeId, Position, SaveId};
+use ledgerline_core::{Edition, Incarnation, NodeId, Position, SaveId};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::Roster;
@@ -103,6 +103,9 @@ pub struct Record {
     /// That of a process which is added. It is above those of this epoch's processes that have been dropped.
     #[serde(default)]
     pub(crate) first_incarnation: Incarnation,
+    /// What its work began under. Without one, [`Config::edition`](crate::Config::edition) says.
+    #[serde(default)]
+    pub(crate) edition: Option<Edition>,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -165,7 +168,7 @@ impl Record {
         let mut sums = self.retired;
         self.nodes.iter_mut().for_each(|it| add_counters(&mut sums, &std::mem::take(&mut it.counters)));
         if !self.may_have_saves() && !has_exports {
-            (self.software, self.undeclared) = Default::default();
+            (self.software, self.undeclared, self.edition) = Default::default();
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {

@@ -116,7 +116,8 @@ impl Recovery {
             for &node in &nodes {
                 run.nodes.edit(node, |state| state.phase = Phase::Launching);
                 let borrowed_workers = spare / nodes.len() as u32;
-                run.outbox.push(Action::Spawn { machine, instance: run.instance(node), borrowed_workers });
+                let (instance, edition) = (run.instance(node), run.edition());
+                run.outbox.push(Action::Spawn { machine, instance, borrowed_workers, edition });
             }
         }
     }

@@ -8,7 +8,7 @@ use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Counters, Order, Status, TileList};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::stamp::scramble;
-use ledgerline_core::{NodeId, Position, Rule, SaveId};
+use ledgerline_core::{Edition, NodeId, Position, Rule, SaveId};
 
 use crate::clock::Clock;
 use crate::copies::Question;
@@ -221,6 +221,10 @@ impl Run {
             self.outbox.record_changed();
             self.note(Change::Began);
         }
+    }
+
+    pub fn edition(&self) -> Edition {
+        self.record.edition.unwrap_or(self.config.edition)
     }
 
     pub fn layout(&self) -> &RunLayout {

@@ -9,25 +9,14 @@ use crate::{MachineId, Process};
 const FROM: &str = " from the file ";
 /// In that line, if the machine has compiled the package.
 const COMPILED: &str = " compiled to ";
-/// The line of a script that has pure kernels. Earlier releases let those see later values of its variables.
+/// Release 0.6.1 had this line for a script with pure kernels. It names no package.
 const PURE: &str = "pure kernels as of 0.6.1";
 
 impl Process {
-    /// Whether work under the software of `then` may go on `now`.
-    fn is_same_software(now: &[String], then: &[String]) -> bool {
-        Self::has_same_packages(now, then) && !Self::had_other_pure_kernels(now, then)
-    }
-
     /// Whether the two name the same Python and packages. Up to 0.6.0, no line said which file a package came from.
     pub fn has_same_packages(now: &[String], then: &[String]) -> bool {
-        let [now, then] = [now, then].map(|lines| lines.iter().filter(|line| *line != PURE));
-        now.clone().eq(then.clone()) || now.filter(|line| !line.contains(FROM)).eq(then)
-    }
-
-    /// Whether a script has pure kernels, which a release up to 0.6.0 ran `then`.
-    pub fn had_other_pure_kernels(now: &[String], then: &[String]) -> bool {
-        let has_ours = |lines: &[String]| lines.iter().any(|line| line == PURE);
-        has_ours(now) && !has_ours(then)
+        let then = then.iter().filter(|line| *line != PURE);
+        now.iter().eq(then.clone()) || now.iter().filter(|line| !line.contains(FROM)).eq(then)
     }
 }
 
@@ -36,7 +25,7 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
     if only_copies(run, machine) || software.is_empty() || software == run.record.software {
         return;
     }
-    if run.record.software.is_empty() || Process::is_same_software(software, &run.record.software) {
+    if run.record.software.is_empty() || Process::has_same_packages(software, &run.record.software) {
         run.record.software = software.to_vec();
         return;
     }
@@ -48,7 +37,7 @@ pub(crate) fn check(run: &mut Run, machine: MachineId, software: &[String]) {
 pub(crate) fn check_folder(run: &mut Run, node: NodeId) {
     let Some((process, machine)) = run.nodes[node].process.clone().zip(run.machine_of(node)) else { return };
     let (now, then) = (&process.software, &process.software_of_folder);
-    if !only_copies(run, machine) && !now.is_empty() && !then.is_empty() && !Process::is_same_software(now, then) {
+    if !only_copies(run, machine) && !now.is_empty() && !then.is_empty() && !Process::has_same_packages(now, then) {
         refuse(run, machine, now, then);
     }
 }
@@ -59,11 +48,6 @@ fn only_copies(run: &Run, machine: MachineId) -> bool {
 }
 
 fn refuse(run: &mut Run, machine: MachineId, software: &[String], first: &[String]) {
-    if Process::has_same_packages(software, first) {
-        let why = "this script began under another release, whose pure kernels can give other values, and a result \
-                   could mix the two. Its saves are kept: run or submit the script again, from the start";
-        return run.fail(why.into());
-    }
     let only = |these: &[String], others: &[String]| {
         let lines = Vec::from_iter(these.iter().filter(|line| !others.contains(line)).map(String::as_str));
         if lines.is_empty() { "no such package".into() } else { lines.join(", ") }
@@ -88,8 +72,8 @@ mod tests {
     #[test]
     fn a_save_that_names_no_files_is_held_only_to_its_versions() {
         let now = ["drag 1.0", "drag from the file 6e1b"].map(String::from);
-        assert!(Process::is_same_software(&now, &now[..1]));
-        assert!(!Process::is_same_software(&now, &["drag 0.9".into()]));
-        assert!(!Process::is_same_software(&now, &["drag 1.0".into(), "drag from the file 960b".into()]));
+        assert!(Process::has_same_packages(&now, &now[..1]));
+        assert!(!Process::has_same_packages(&now, &["drag 0.9".into()]));
+        assert!(!Process::has_same_packages(&now, &["drag 1.0".into(), "drag from the file 960b".into()]));
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use ledgerline_core::control::{Counters, Readout, WalkEnd};
-use ledgerline_core::{Incarnation, NodeId, TileId};
+use ledgerline_core::{Edition, Incarnation, NodeId, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::collection::Collection;
@@ -90,6 +90,9 @@ pub struct View {
     /// Its mean pace since then, with stalls, recoveries and redone work left out.
     #[serde(default)]
     pub seconds_a_task: Option<f64>,
+    /// The edition of the rules that it computes by. Releases before 0.7 named none.
+    #[serde(default)]
+    pub rules_edition: Option<Edition>,
 }
 
 impl View {
@@ -183,6 +186,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
         readout: run.readout.clone(),
         tasks_resumed: run.record.tasks_resumed,
         earlier_seconds: run.record.times.earlier_total.as_secs_f64(),
+        rules_edition: Some(run.edition()),
         seconds_a_task: run.record.times.seconds_a_task(),
         nodes,
     }

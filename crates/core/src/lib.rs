@@ -4,6 +4,7 @@
 
 pub mod buffer;
 pub mod control;
+pub mod edition;
 pub mod engine;
 pub mod job;
 pub mod manifest;
@@ -14,6 +15,7 @@ pub mod stamp;
 pub mod walk;
 
 pub use buffer::Buffer;
+pub use edition::Edition;
 pub use engine::Engine;
 pub use names::{Access, Digest, Incarnation, Mode, Name, NodeId, Position, SaveId, TileId};
 pub use rules::{Rule, Rules};

@@ -351,11 +351,6 @@ impl Walk {
         Self { saved_walked, saved_hash, saved_later, saved_in_any_layout: true, ..self }
     }
 
-    /// Whether it has yet to get as far as the save that it has restored. A reshard's walk has restored none.
-    pub fn has_save_ahead(&self) -> bool {
-        self.position < self.saved_walked && !self.saved_in_any_layout
-    }
-
     /// The run's nodes, and their shares at this position.
     pub fn layout(&self) -> &RunLayout {
         &self.layout

@@ -27,8 +27,8 @@ pub enum Step {
 impl From<Action> for Step {
     fn from(action: Action) -> Self {
         match action {
-            Action::Spawn { machine, instance, borrowed_workers } => {
-                Step::To(machine, Command::Spawn { instance, borrowed_workers })
+            Action::Spawn { machine, instance, borrowed_workers, edition } => {
+                Step::To(machine, Command::Spawn { instance, borrowed_workers, edition })
             }
             Action::Kill(machine, instance) => Step::To(machine, Command::Kill(instance)),
             Action::Discard(machine, node) => Step::To(machine, Command::Discard(node)),
@@ -67,6 +67,7 @@ pub fn last_view(mut view: View, outcome: &Outcome) -> View {
 pub fn view_of(report: &Report) -> View {
     let &Report { tiles, tasks, list_hash, tasks_executed, transfers, transfer_bytes, backup_bytes, .. } = report;
     View {
+        rules_edition: report.rules_edition,
         tasks_done: tasks,
         walk: Some(WalkEnd { tasks, tiles, list_hash, ..WalkEnd::default() }),
         counters: Counters {
@@ -113,6 +114,7 @@ pub fn report(view: &View, nodes: u32, outcome: &Outcome) -> Report {
         recoveries: view.recoveries,
         run_seconds: view.run_seconds,
         total_seconds: view.earlier_seconds,
+        rules_edition: view.rules_edition,
         ..Report::default()
     }
 }

@@ -29,6 +29,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
+use ledgerline_core::Edition;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, Order, Report, Settings};
 use ledgerline_files::Pin;
@@ -129,6 +130,8 @@ pub enum Command {
         instance: Instance,
         /// Extra workers, for a restarted node to use until the next save commits.
         borrowed_workers: u32,
+        /// The run's.
+        edition: Edition,
     },
     /// End this instance, if it still runs.
     Kill(Instance),
@@ -248,7 +251,7 @@ impl HostedNodes {
     /// Starts to carry out a command, without waiting for it.
     pub fn obey(&mut self, command: &Command) {
         match *command {
-            Command::Spawn { instance, borrowed_workers } => self.spawn(instance, borrowed_workers),
+            Command::Spawn { instance, borrowed_workers, edition } => self.spawn(instance, borrowed_workers, edition),
             Command::Kill(instance) => {
                 self.folders.get_mut(&instance.node).and_then(|used| used.alive.take_if(|it| it.instance == instance));
             }
@@ -268,7 +271,7 @@ impl HostedNodes {
         }
     }
 
-    fn spawn(&mut self, instance: Instance, borrowed_workers: u32) {
+    fn spawn(&mut self, instance: Instance, borrowed_workers: u32, edition: Edition) {
         let (orders, queued) = mpsc::unbounded_channel();
         let (kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
@@ -293,6 +296,7 @@ impl HostedNodes {
                         software,
                         instance,
                         borrowed_workers,
+                        edition,
                         dir,
                         sink,
                     }

@@ -13,6 +13,7 @@ use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use ledgerline_coordinator::{Instance, Process};
 use ledgerline_core::control::{CRASH_FILE, Launch, NODE_ENV, Order, PART_FILE, Report, SPILL_FILE};
+use ledgerline_core::edition::{EDITION_ENV, Edition};
 use ledgerline_files::{Pin, about};
 use ledgerline_wire::frame;
 use ledgerline_wire::node::{Identity, Line};
@@ -46,6 +47,7 @@ pub(super) struct Node {
     pub software: Arc<Software>,
     pub instance: Instance,
     pub borrowed_workers: u32,
+    pub edition: Edition,
     pub dir: PathBuf,
     pub sink: Sink,
 }
@@ -108,7 +110,7 @@ impl Node {
         let stdio = [stdout.map_or_else(|| stderr.try_clone(), Ok)?.into(), stderr.into()];
         let descriptors = Descriptors { control: theirs.into(), listener, lock: lock.into() };
         let mut exec = self.setup.exec.clone();
-        exec.env.push((NODE_ENV.into(), "1".into()));
+        exec.env.extend([(NODE_ENV.into(), "1".into()), (EDITION_ENV.into(), self.edition.0.to_string().into())]);
         let process = Supervised::start_with(&self.machine, exec, stdio, Some(descriptors)).await;
         let process = process.map_err(about(self.setup.exec.program.as_ref()))?;
         // The program imports its packages meanwhile, and runs no task before it has its launch.

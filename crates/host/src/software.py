@@ -13,7 +13,7 @@ import hashlib  # noqa: E402
 import json  # noqa: E402
 import re  # noqa: E402
 import sysconfig  # noqa: E402
-from collections.abc import Iterable, Iterator  # noqa: E402
+from collections.abc import Iterator  # noqa: E402
 from importlib import metadata, util  # noqa: E402
 from pathlib import Path  # noqa: E402
 
@@ -90,21 +90,9 @@ def with_hash(code: list[Path]) -> str:
     return f"with hash {digest.hexdigest()[:12]}"
 
 
-def declares_pure(source: bytes) -> bool:
-    return bool(re.search(rb"""\bpure(\s*=|["']\s*:)(?!\s*False\b)""", source))
-
-
-def has_pure_kernels(package: Iterable[Path]) -> bool:
-    """Other libraries have an option `pure` too, so the package must also name Ledgerline."""
-    sources = [file for file in package if file.suffix == ".py" and file.is_file()]
-    is_ours = any(b"ledgerline" in file.read_bytes() for file in sources)
-    return is_ours and any(declares_pure(file.read_bytes()) for file in sources)
-
-
 def describe(files: list[str]) -> dict[str, str]:
     found, unread = {"Python": "{}.{}.{}".format(*sys.version_info)}, []
     modules, seen = {name for file in files for name in imports(file)}, {"__main__", *sys.stdlib_module_names}
-    is_pure = any(declares_pure(Path(file).read_bytes()) for file in files)
     while modules := modules - seen:
         seen.add(module := modules.pop())
         if distributions := installers(module):
@@ -113,7 +101,6 @@ def describe(files: list[str]) -> dict[str, str]:
             # It is on PYTHONPATH, or installed to be edited, so no version vouches for it.
             found[module] = with_hash(code)
             if module != "ledgerline":
-                is_pure = is_pure or has_pure_kernels(code)
                 modules.update(name for file in code if is_own_source(file) for name in imports(str(file)))
     while unread:
         distribution = unread.pop()
@@ -122,8 +109,6 @@ def describe(files: list[str]) -> dict[str, str]:
         if name not in found:
             code = unreleased_code(distribution) if name != "ledgerline" else []
             found[name] = f"{about['Version']} {with_hash(code)}" if code else str(about["Version"])
-            if name != "ledgerline":
-                is_pure = is_pure or has_pure_kernels(Path(str(it.locate())) for it in distribution.files or [])
             for need in about.get_all("Requires-Dist") or []:
                 # An extra is used only by a script that imports it.
                 if not re.search(r";.*\bextra\b", need):
@@ -136,8 +121,6 @@ def describe(files: list[str]) -> dict[str, str]:
         found[f"{name} from the file"] = f"{SOURCES[name]} with {compiled} compiled modules"
     # Its own releases say whether they can go on from a save.
     found.pop("ledgerline", None)
-    if is_pure:
-        found["pure kernels"] = "as of 0.6.1"
     return found
 
 

@@ -115,6 +115,7 @@ pub fn launch(
     // A new leader must not give up on a machine sooner than an old one would.
     config.patience = config.patience.max(leader.policy.silence);
     let repairs = !run.is_under_way();
+    config.edition = run.edition();
     config.machines = machines_needed(registry, run.copies(), repairs);
     (config.copies_inputs, config.has_inputs) = (!repairs, spec.package.has_inputs());
     let mut coordinator = match record.cloned().map(|it| it.with_outputs(&spec.package.folders.written)) {

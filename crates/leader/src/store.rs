@@ -4,6 +4,7 @@
 
 mod application;
 mod away;
+mod earlier;
 mod fetch;
 mod salvage;
 mod stops;

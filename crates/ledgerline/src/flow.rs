@@ -3,7 +3,6 @@
 pub(crate) mod compared;
 pub(crate) mod early;
 mod foreign;
-pub(crate) mod release;
 pub(crate) mod scratch;
 mod snapshots;
 pub(crate) mod sweeps;
@@ -51,7 +50,7 @@ impl Flow {
     pub fn open() -> Self {
         crate::only_flow::refuse_a_second();
         crate::node::join().or_else(Self::for_plan).unwrap_or_else(|| {
-            let hashes_each_task = std::env::var_os(crate::EARLIER_HASH_ENV).is_some();
+            let hashes_each_task = crate::edition::edition() == ledgerline_core::Edition::UP_TO_0_5;
             Self { hashes_each_task, ..Self::alone(Sequential::from_env()) }
         })
     }

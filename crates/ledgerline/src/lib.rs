@@ -23,6 +23,7 @@ mod arg;
 mod array;
 mod backend;
 mod due_flow;
+mod edition;
 mod error;
 mod exports;
 mod flow;
@@ -69,7 +70,7 @@ pub use only_flow::{before_sudden_exit, forget_flows, unfinished_flow};
 pub use placement::Placement;
 pub use reduce::Reduction;
 pub use screen::Screen;
-pub use sequential::{AUDIT_ENV, DEFAULT_OUT, DRY_ENV, DUMP_ENV, EARLIER_HASH_ENV, ELAPSED_ENV, OUT_ENV};
+pub use sequential::{AUDIT_ENV, DEFAULT_OUT, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
 pub use shares::Shares;
 pub use tiling::{Block, Tiling};
 

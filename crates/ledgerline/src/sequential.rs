@@ -32,8 +32,6 @@ pub const DUMP_ENV: &str = "LEDGERLINE_DUMP";
 /// Names the results of an earlier run. A sequential run then takes the values of `flow.read` from there, runs no
 /// kernel, and writes only versions and stamps.
 pub const DRY_ENV: &str = "LEDGERLINE_DRY";
-/// If set, a sequential run hashes a sweep task by task, as releases up to 0.5 did, so that their results verify.
-pub const EARLIER_HASH_ENV: &str = "LEDGERLINE_EARLIER_HASH";
 /// The share of a sequential run's kernel time to spend on the audit.
 pub const AUDIT_ENV: &str = "LEDGERLINE_AUDIT";
 /// The seconds that the command spent before it started a sequential run, which count in its total time.

@@ -147,7 +147,7 @@ impl Launcher {
         let resumed = load_record(&record, &notify).map(Record::resumed);
         let began = Instant::from_std(request.began);
         let machines = request.machines.min(options.copies.into()) as u8;
-        let config = coordinator::Config { machines, ..options.config(&settings) };
+        let config = coordinator::Config { machines, edition: state.edition(), ..options.config(&settings) };
         let mut coordinator = Coordinator::new(config, resumed, began.elapsed());
         let spare_workers = (size.cores / u32::from(request.machines)).saturating_sub(settings.workers).min(8);
         let unshown = Arc::<AtomicUsize>::default();

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use ledgerline_coordinator::Record;
+use ledgerline_core::Edition;
 use ledgerline_files::{about, create_durably, sync};
 use ledgerline_host::disk;
 use ledgerline_registry::format_2;
@@ -57,6 +58,11 @@ impl Saves {
     pub fn other_release(&self) -> Option<String> {
         let release = fs::read_to_string(self.0.join(BEGUN_BY)).unwrap_or_else(|_| FIRST_RELEASE.into());
         (release != RELEASE).then_some(release)
+    }
+
+    /// That of their work, by the release that began it.
+    pub(super) fn edition(&self) -> Edition {
+        Edition::of_saves(&fs::read_to_string(self.0.join(BEGUN_BY)).unwrap_or_default())
     }
 
     pub(super) fn record(&self) -> PathBuf {

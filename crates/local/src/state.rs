@@ -105,6 +105,10 @@ impl State {
         (saves.record(), disks.clone())
     }
 
+    pub(super) fn edition(&self) -> ledgerline_core::Edition {
+        self.run.as_ref().expect("the run has begun").0.edition()
+    }
+
     pub(super) fn listen(&self) -> io::Result<UnixListener> {
         let _ = fs::remove_file(self.dir.join(SOCKET));
         UnixListener::bind(socket_path(&self.opened)).map_err(about(&self.dir.join(SOCKET)))

@@ -61,6 +61,9 @@ pub struct Claim {
     /// The release under which the work started. Release 0.6.0 named none.
     #[serde(default)]
     pub release: Option<String>,
+    /// The cluster that it was submitted to. Releases before 0.7 named none.
+    #[serde(default)]
+    pub cluster: Option<u64>,
 }
 
 /// One save of a run, or its results.

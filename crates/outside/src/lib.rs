@@ -35,6 +35,7 @@ mod objects;
 mod outlet;
 mod ownership;
 mod place;
+mod probe;
 #[cfg(test)]
 mod tests;
 
@@ -47,6 +48,7 @@ pub use objects::Outside;
 pub use outlet::{Mark, Outlet, Step};
 pub use ownership::{Admission, Applicant, Start};
 pub use place::Place;
+pub use probe::Probe;
 
 /// The number of one upload to a store, from 1.
 pub type Generation = u64;

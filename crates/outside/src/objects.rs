@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledgerline_files::{about, create_durably, sync_parent, without_logins};
+use ledgerline_files::{about, create_durably, sync_parent, uncache, without_logins};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -139,11 +139,25 @@ impl Outside {
         let (length, (sent, bytes)) = (bytes.len() as u64, hashed(bytes).await?);
         self.put(name, bytes, PutMode::Overwrite).await?;
         for _ in 0..READS {
+            self.uncache(name).await?;
             if hashed(self.get(name, length).await?.unwrap_or_default()).await?.0 == sent {
                 return Ok(());
             }
         }
         Err(Error::Failed(format!("it gives {} back with other bytes than were written", name.path())))
+    }
+
+    /// Has the next read of a synced object in a folder go to the disk or the file server, and not to this machine's memory.
+    async fn uncache(&self, name: Name) -> Result<()> {
+        let Some(folder) = self.place.folder() else { return Ok(()) };
+        let path = folder.join(OWN_FOLDER).join(name.path().as_ref());
+        // The read says what is wrong with a file that can't be opened.
+        let forget = move || {
+            // An empty range means the whole file.
+            fs::File::open(path).iter().for_each(|file| uncache(file, 0..0));
+            Ok(())
+        };
+        within(SHORT, blocking(forget)).await
     }
 
     pub(crate) async fn delete(&self, names: Vec<Name>) -> Result<()> {

@@ -34,8 +34,10 @@ pub struct Applicant {
     pub start: Start,
     /// Whether its program is the flood solver. It is given another solver's results of its scenario, and never its saves.
     pub is_flood: bool,
-    /// The submissions whose runs are known to have ended with nothing to store.
-    pub spent: Vec<[u8; 32]>,
+    /// The cluster that it is submitted to.
+    pub cluster: u64,
+    /// The submissions there whose runs may yet store something. Its others have ended with nothing, or were removed.
+    pub busy: Vec<[u8; 32]>,
 }
 
 /// What a submission may do with a store.
@@ -88,6 +90,7 @@ impl Outside {
             finding: None,
             follows,
             release: Some(env!("CARGO_PKG_VERSION").into()),
+            cluster: Some(applicant.cluster),
         };
         let fresh = Admission { claim, may_write: true, has_work: false, manifests: Vec::new() };
         let or_else = "choose another --store, or give --fresh to delete that work and start anew";
@@ -103,10 +106,11 @@ impl Outside {
         let has_work = !work.manifests.is_empty() || !work.unknown.is_empty();
         let has_other_solver = applicant.is_flood && has_work && identity.differs_only_in_program(&last.identity);
         let difference = identity.difference(&last.identity).filter(|_| !has_other_solver);
+        let is_spent = last.cluster == fresh.claim.cluster && !applicant.busy.contains(&last.submission);
         let refusal = match (start, difference, self.finding(&listing, &last).await?) {
             (Start::Fresh, ..) if is_owner => return Ok(fresh),
             (Start::Fresh, ..) => return Err(last.refusal()),
-            (_, Some(_), _) if is_owner && !has_work && applicant.spent.contains(&last.submission) => return Ok(fresh),
+            (_, Some(_), _) if is_owner && !has_work && is_spent => return Ok(fresh),
             (_, Some(other), _) if last.release != fresh.claim.release => format!(
                 "it holds {other}, which began under release {}. If that is complete, `ledgerline cluster salvage --store {} \
                  --out DIR` gives its results. To run this command, {or_else}",
@@ -117,7 +121,7 @@ impl Outside {
             (_, _, Some(finding)) => format!("an audit has ruled its work out, so {or_else}. It found: {finding}"),
             (Start::Resume, ..) => {
                 let may_write = (is_owner || last.owner == admin) && !has_other_solver;
-                let claim = Claim { submission, follows: follows.filter(|_| may_write), ..last };
+                let claim = Claim { submission, follows: follows.filter(|_| may_write), cluster: fresh.claim.cluster, ..last };
                 return Ok(Admission { claim, may_write, has_work, manifests: work.manifests });
             }
             (Start::Unsaid, ..) if !has_work => return if is_owner { Ok(fresh) } else { Err(last.refusal()) },
@@ -135,11 +139,6 @@ impl Outside {
             Some(claim) => self.manifests(&claim).await,
             None => Ok(Vec::new()),
         }
-    }
-
-    /// Fails unless the store takes a write. The next upload deletes what this leaves.
-    pub async fn try_writing(&self) -> Result<()> {
-        self.put(Object::Piece([0; 32], 0).of(0), Vec::new(), object_store::PutMode::Create).await.map(drop)
     }
 
     /// Gives the store to the run with this claim, unless it has it already. Its first upload would do so too.

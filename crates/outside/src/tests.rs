@@ -17,8 +17,8 @@ use crate::listing::Object;
 
 fn applicant(number: u8, start: Start) -> Applicant {
     let identity = Identity { program: [1; 32], args: [2; 32], inputs: [3; 32] };
-    let (owner, spent) = ("ana".into(), Vec::new());
-    Applicant { submission: [number; 32], identity, owner, admin: "admin", start, is_flood: false, spent }
+    let (owner, busy) = ("ana".into(), Vec::from_iter((0..number).map(|it| [it; 32])));
+    Applicant { submission: [number; 32], identity, owner, admin: "admin", start, is_flood: false, cluster: 1, busy }
 }
 
 /// Does what a submission and its run do. Returns its claim, and whether there is work to go on from.
@@ -337,7 +337,8 @@ async fn the_claim_of_a_run_that_has_ended_with_no_work_keeps_no_other_command_o
     let mut other = applicant(1, Start::Resume);
     other.identity.program = [4; 32];
     assert!(!folder.refusal(&other).await.contains("release"));
-    other.spent = vec![claim.submission];
+    other.busy.clear();
+    folder.refusal(&Applicant { cluster: 2, ..other.clone() }).await;
     assert!(store.admit(&other).await.is_ok());
     store_save(store, &Claim { release: None, ..claim.clone() }, 5, &[]).await.unwrap();
     assert!(folder.refusal(&other).await.contains("under release 0.6.0"));
@@ -378,4 +379,32 @@ async fn a_finding_that_release_0_6_0_left_in_its_claim_rules_the_work_out() {
     fs::write(folder.object("00000009.claim"), format::seal(&old)).unwrap();
     assert!(folder.refusal(&applicant(1, Start::Resume)).await.contains("dice"));
     assert_eq!(store.latest_work().await, Err(Error::RuledOut("dice".into())));
+}
+
+#[tokio::test]
+async fn a_folders_read_back_comes_from_its_disk() {
+    // The build's folder is on a disk, and the temporary one may not be.
+    let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let store = Outside::create(&dir.path().to_str().unwrap().parse().unwrap()).await.unwrap();
+    let read_from_disks = || {
+        let counts = fs::read_to_string("/proc/self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse::<u64>().ok()).unwrap()
+    };
+    let before = read_from_disks();
+    store.put_and_check(Object::Manifest.of(1), vec![7; 8 << 20]).await.unwrap();
+    assert!(read_from_disks() - before >= 8 << 20);
+}
+
+#[tokio::test]
+async fn a_probe_is_seen_only_in_its_own_store_and_leaves_nothing() {
+    let (own, other) = (Folder::new().await, Folder::new().await);
+    let (before, absent) = (own.store.list().await.unwrap().0, "/no/such/store".parse().unwrap());
+    let look = async |probe: Probe| {
+        for (place, is_seen) in [(&own.store.place, true), (&other.store.place, false), (&absent, false)] {
+            assert_eq!(probe.is_seen_in(place).await, Ok(is_seen));
+        }
+        Ok(())
+    };
+    own.store.with_probe(look).await.unwrap();
+    assert!(own.store.list().await.unwrap().0 == before);
 }

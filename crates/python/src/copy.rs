@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 
 use crate::kinds::{Form, Kind, OwnCode};
 use crate::own;
+use crate::value::Number;
 
 /// What is nested deeper is left to pickle, so that the stack stays small.
 const DEEPEST: usize = 24;
@@ -48,6 +49,15 @@ impl Copied {
         let mut copier = Copier::default();
         let copied = copier.copy(object)?;
         Some((copied, copier.hash, copier.code))
+    }
+
+    /// The hash that [`Copied::of`] gives a Python number.
+    #[inline]
+    pub fn hash_of(number: Number) -> u64 {
+        match number {
+            Number::Int(int) => noted(0, Tag::Int, halves(int.into())),
+            Number::Float(float) => noted(0, Tag::Float, float),
+        }
     }
 
     /// A new object for one run of a kernel.
@@ -111,6 +121,16 @@ enum Tag {
     Dtype,
 }
 
+#[inline]
+fn noted(hash: u64, tag: Tag, contents: impl Arg) -> u64 {
+    contents.fold(scramble(tag as u64).fold(hash))
+}
+
+#[inline]
+fn halves(int: i128) -> (u64, u64) {
+    (int as u64, (int >> 64) as u64)
+}
+
 type Parts = SmallVec<[Copied; 4]>;
 
 /// Its methods return `None` for what has to be pickled. That includes any error, which pickle then explains.
@@ -127,7 +147,7 @@ struct Copier {
 impl Copier {
     #[inline]
     fn note(&mut self, tag: Tag, contents: impl Arg) {
-        self.hash = contents.fold(scramble(tag as u64).fold(self.hash));
+        self.hash = noted(self.hash, tag, contents);
     }
 
     #[inline]
@@ -153,7 +173,7 @@ impl Copier {
             self.note(Tag::Float, float.value());
         } else if object.is_exact_instance_of::<PyInt>() {
             let int = object.extract::<i64>().map(i128::from).or_else(|_| object.extract::<i128>()).ok()?;
-            self.note(Tag::Int, (int as u64, (int >> 64) as u64));
+            self.note(Tag::Int, halves(int));
         } else if let Ok(text) = object.cast_exact::<PyString>() {
             self.note_bytes(Tag::Text, &own::without_mirror(text.to_str().ok()?.as_bytes()));
         } else if object.is_none() {

@@ -1,10 +1,9 @@
 //! The digest of any Python value. `ledgerline._contents` takes apart the kinds that are not known here.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ledgerline::Arg;
-use ledgerline::raw::{digest_of, fold_bytes};
+use ledgerline::raw::{Edition, digest_of, edition, fold_bytes};
 use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -24,9 +23,6 @@ const SAMPLES: usize = 8;
 
 /// What is nested deeper is digested afterwards, so that the stack stays small.
 const DEPTH: usize = 24;
-
-/// Whether an earlier release began the run.
-pub static HAS_EARLIER_SAVES: AtomicBool = AtomicBool::new(false);
 
 /// What a digest is for.
 #[derive(Clone, Copy, PartialEq)]
@@ -94,11 +90,16 @@ impl<'py> Digester<'py> {
         matches!(self.purpose, Purpose::Saves | Purpose::EarlierSaves)
     }
 
-    /// What a kind's digests begin with. A small number cancels a small value, so that `0` and `True` have one digest.
-    /// What is compared with the digests in earlier saves must stay so.
+    /// What a kind's digests begin with. In earlier editions a small number cancels a small value, so that `0` and `True`
+    /// have one digest.
     fn tag(&self, kind: u64) -> u64 {
-        let stays = self.is_for_saves() || (self.purpose != Purpose::Local && HAS_EARLIER_SAVES.load(Relaxed));
-        if stays { kind } else { kind.fold(0) }
+        let mixed_from = match self.purpose {
+            Purpose::Local => Edition::UP_TO_0_5,
+            Purpose::Glance(_) | Purpose::Whole => Edition::OF_0_6_1,
+            Purpose::Saves => Edition::OF_0_7,
+            Purpose::EarlierSaves => return kind,
+        };
+        if edition() >= mixed_from { kind.fold(0) } else { kind }
     }
 
     fn pays(&mut self, cost: u64) -> bool {
@@ -107,6 +108,12 @@ impl<'py> Digester<'py> {
     }
 
     fn digest(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
+        let digest = self.without_class(value)?;
+        let has_class = edition() >= Edition::OF_0_7 && self.purpose != Purpose::EarlierSaves;
+        Ok(if has_class { digest.fold(class_of(value)?) } else { digest })
+    }
+
+    fn without_class(&mut self, value: &Bound<'py, PyAny>) -> PyResult<u64> {
         if let Ok(float) = value.cast::<PyFloat>() {
             return Ok(float.value().fold(self.tag(1)));
         } else if let Some(int) = value.cast_exact::<PyInt>().ok().and_then(|int| int.extract::<i64>().ok()) {
@@ -193,6 +200,22 @@ impl<'py> Digester<'py> {
         }
         items().try_fold(len.fold(self.tag(10)), |hash, item| Ok(self.digest(&item)?.fold(hash)))
     }
+}
+
+/// What tells a value from an equal one of another class, or an array from one with other items.
+fn class_of(value: &Bound<PyAny>) -> PyResult<u64> {
+    let is_tagged = value.is_exact_instance_of::<PyFloat>()
+        || value.is_exact_instance_of::<PyInt>()
+        || value.is_exact_instance_of::<PyString>()
+        || value.is_exact_instance_of::<PyTuple>();
+    // A module that is loaded lazily changes its class.
+    if is_tagged || value.is_instance_of::<PyModule>() {
+        return Ok(0);
+    }
+    let Ok(array) = value.cast::<PyUntypedArray>() else { return Ok(value.get_type().name()?.to_str()?.fold(0)) };
+    // An array of texts is as wide as its longest, which may be a path.
+    let items = array.dtype();
+    Ok((items.kind(), if b"SU".contains(&items.kind()) { 0 } else { items.itemsize() }).fold(0))
 }
 
 pub fn is_function(value: &Bound<PyAny>) -> PyResult<bool> {

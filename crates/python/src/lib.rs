@@ -54,7 +54,8 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<grid::Grid>()?;
     module.add_class::<kernel::Kernel>()?;
     module.add_class::<session::Placement>()?;
-    module.add_class::<session::Release>()?;
+    module.add_function(wrap_pyfunction!(session::allow_pure_kernels, module)?)?;
+    module.add_function(wrap_pyfunction!(session::allow_flood_solver, module)?)?;
     module.add_class::<session::Session>()?;
     module.add_class::<tiles::Array>()?;
     module.add_class::<tiles::Tile>()?;

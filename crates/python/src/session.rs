@@ -72,15 +72,20 @@ pub struct Session {
     variable_log: Option<VariableLog>,
 }
 
-/// Which release began a run.
-#[pyclass(frozen, module = "ledgerline._native")]
-pub struct Release(raw::Release);
+/// Refuses pure kernels in a run whose saves have others' values.
+#[pyfunction]
+pub fn allow_pure_kernels() -> PyResult<()> {
+    allow(raw::Changed::PureKernels)
+}
 
-#[pymethods]
-impl Release {
-    fn allow(&self, what: &str) -> PyResult<()> {
-        self.0.allow(what).map_err(|error| crate::Error::new_err(error.to_string()))
-    }
+/// The same for the flood solver.
+#[pyfunction]
+pub fn allow_flood_solver() -> PyResult<()> {
+    allow(raw::Changed::FloodSolver)
+}
+
+fn allow(part: raw::Changed) -> PyResult<()> {
+    raw::allow(part).map_err(|error| crate::Error::new_err(error.to_string()))
 }
 
 /// An `init` function or a fold.
@@ -218,12 +223,6 @@ impl Session {
         keep_temporaries();
         let flow = py.detach(Flow::open);
         Self { variable_log: flow.variable_log(), walker: Arc::new(Walker::new(flow)), totals: Mutex::default() }
-    }
-
-    fn release(&self) -> PyResult<Release> {
-        let release = self.walker.quickly(|flow| Ok(flow.release()))?;
-        crate::digest::HAS_EARLIER_SAVES.store(release.is_earlier, std::sync::atomic::Ordering::Relaxed);
-        Ok(Release(release))
     }
 
     fn end(&self, py: Python) -> PyResult<()> {

@@ -1,9 +1,9 @@
 //! A task's arguments other than tiles: hashed alike on every node, and fixed as they were when the task was added.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use ledgerline::Arg;
-use ledgerline::raw::fold_bytes;
+use ledgerline::raw::{Edition, edition, fold_bytes};
 use numpy::PyReadonlyArray1;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -34,6 +34,7 @@ impl Number {
     #[inline]
     fn hash(self) -> u64 {
         match self {
+            _ if edition() >= Edition::OF_0_7 => Copied::hash_of(self),
             Number::Int(int) => int.fold(1),
             Number::Float(float) => float.fold(1 << 62),
         }
@@ -75,7 +76,7 @@ enum Kept {
     Pickled(Py<PyAny>, Option<Py<PyAny>>),
 }
 
-/// The hash of an object that can't change, if it is of the common kinds.
+/// The hash that editions before 0.7 give an object that can't change, if it is of the common kinds. Unlike ones may share it.
 fn plain_hash(object: &Bound<PyAny>) -> Option<u64> {
     if let Ok(text) = object.cast_exact::<PyString>() {
         Some(str::from_utf8(&own::without_mirror(text.to_str().ok()?.as_bytes())).ok()?.fold(2))
@@ -95,17 +96,23 @@ fn plain_hash(object: &Bound<PyAny>) -> Option<u64> {
 impl Value {
     #[inline]
     pub fn of(object: &Bound<PyAny>) -> PyResult<Self> {
-        /// The results of releases up to 0.5 are verified with the hashes of pickles.
-        static PICKLES_ALL: LazyLock<bool> = LazyLock::new(|| std::env::var_os(ledgerline::EARLIER_HASH_ENV).is_some());
         let number = Number::of(object);
-        if let Some(hash) = number.map(Number::hash).or_else(|| plain_hash(object)) {
+        let itself = |hash| {
             let kept = Kept::Copied(Copied::Itself(object.clone().unbind()));
-            return Ok(Self { hash, number, kept, code: OwnCode::default() });
+            Ok(Self { hash, number, kept, code: OwnCode::default() })
+        };
+        let is_built_in = object.is_exact_instance_of::<PyInt>() || object.is_exact_instance_of::<PyFloat>();
+        if let Some(number) = number.filter(|_| is_built_in) {
+            return itself(number.hash());
+        } else if let Some(hash) = (edition() < Edition::OF_0_7).then(|| plain_hash(object)).flatten() {
+            return itself(hash);
         }
-        let number = narrow_float(object);
-        match (!*PICKLES_ALL).then(|| Copied::of(object)).flatten() {
-            Some((copied, hash, code)) => Ok(Self { hash, number, kept: Kept::Copied(copied), code }),
-            None => Self::pickled(object, number),
+        let any_number = number.or_else(|| narrow_float(object));
+        match ((edition() > Edition::UP_TO_0_5).then(|| Copied::of(object)).flatten(), number) {
+            (Some((copied, hash, code)), _) => Ok(Self { hash, number: any_number, kept: Kept::Copied(copied), code }),
+            // A class that is derived from a number's may be beyond pickle.
+            (None, Some(number)) => itself(object.get_type().qualname()?.to_str()?.fold(number.hash())),
+            (None, None) => Self::pickled(object, any_number),
         }
     }
 

@@ -8,6 +8,7 @@ use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::package::Package;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Outcome, Record, View};
+use ledgerline_core::Edition;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
@@ -256,6 +257,17 @@ impl Run {
             ));
         }
         Ok(())
+    }
+
+    /// The edition of its work, for a record that names none. Work from a store may be older than the run.
+    pub fn edition(&self) -> Edition {
+        let (release, has_saves) =
+            (&self.spec.package.provenance.release, self.record().is_some_and(Record::may_have_saves));
+        let fetched = self.store.as_ref().filter(|store| store.stored.is_some()).map(|store| store.claim.release());
+        match has_saves || !self.early_parts.is_empty() || self.may_have_lost_record {
+            true => Edition::of_saves(fetched.unwrap_or(release)),
+            false => Edition::CURRENT,
+        }
     }
 
     /// How many machines are to hold each of its files.

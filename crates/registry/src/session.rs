@@ -213,6 +213,8 @@ pub enum Ask {
     PackingLists(RunId),
     /// Do this for one generation of a run's store.
     Store(RunId, Place, Generation, Errand),
+    /// Look for the leader's probe in a store. Answered by [`Answer::Torn`] if it is not there.
+    SeeProbe(Place, ledgerline_outside::Probe),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.

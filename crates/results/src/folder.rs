@@ -261,6 +261,7 @@ impl Folder {
         let error = fields.remove(crate::ERROR_FIELD).and_then(|why| why.as_str().map(str::to_owned));
         let mut report =
             Report { status: Status::Complete, error, provenance, checksums, not_fetched, ..report.clone() };
+        report.rules_edition = Some(report.edition());
         report.extra.extend(fields);
         let is_pending = self.start().held.is_some();
         if is_pending {

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use ledgerline_core::Edition;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -48,6 +49,9 @@ pub struct Report {
     /// The hash of the whole walk, written as 16 hex digits.
     #[serde(with = "crate::hex")]
     pub list_hash: u64,
+    /// The edition of the rules that gave that hash, and the results. Releases before 0.7 named none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rules_edition: Option<Edition>,
     /// Kernel runs, those redone after a fault included.
     pub tasks_executed: u64,
     /// Tile versions sent between nodes as inputs.
@@ -110,6 +114,11 @@ impl Report {
         Ok(report)
     }
 
+    /// The edition of the rules that computed the results.
+    pub fn edition(&self) -> Edition {
+        self.rules_edition.unwrap_or_else(|| Edition::of_release(&self.provenance.release))
+    }
+
     /// The text of its file.
     pub fn to_json(&self) -> String {
         let text = |report_crc32| {
@@ -149,7 +158,12 @@ pub(crate) fn check_part_field(name: &str) -> Result<()> {
 pub fn check_field_name(name: &str) -> Result<()> {
     static OURS: LazyLock<Value> = LazyLock::new(|| {
         let not_fetched = [Default::default()].into();
-        let report = Report { error: Some(String::new()), not_fetched, ..Report::default() };
+        let report = Report {
+            error: Some(String::new()),
+            rules_edition: Some(Edition::CURRENT),
+            not_fetched,
+            ..Report::default()
+        };
         serde_json::from_str(&report.to_json()).expect("a report is JSON")
     });
     match OURS.get(name) {

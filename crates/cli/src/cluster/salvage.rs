@@ -47,15 +47,16 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn from_store(place: &Place, out: &Path) -> Result<()> {
     let (scratch, folder) = (Scratch::new()?, Folder::hold(out)?);
-    let StoredResults { report, parts, early_parts } =
+    let StoredResults { report, parts, early_parts, warning } =
         StoredResults::get(place, scratch.path()).await.map_err(|error| {
             exit::with_code(INCOMPLETE, printable(&format!("nothing is salvaged from {place}: {error}")))
         })?;
     let (folder, early) = (begin_with(folder, Provenance::default())?, early_parts.into_iter().map(|it| vec![it]));
-    let report = block_in_place(|| folder.assemble_with(&Vec::from_iter(early), &parts, &report));
-    let Report { provenance, error, .. } = report.context("can't write the results")?;
+    let written = block_in_place(|| folder.assemble_with(&Vec::from_iter(early), &parts, &report));
+    let Report { provenance, error, .. } = written.context("can't write the results")?;
+    warning.iter().for_each(|line| eprintln!("warning: {}", printable(line)));
     say(format!("the results that release {} computed are in {}", printable(&provenance.release), out.display()))?;
-    error.map_or(Ok(()), |why| bail!("the run failed in part: {}", printable_lines(&why)))
+    error.or(report.error).map_or(Ok(()), |why| bail!("the run failed in part: {}", printable_lines(&why)))
 }
 
 fn from_disks(args: &Args) -> Result<()> {

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::{env, io};
 
 use anyhow::Result;
+use ledgerline_core::Edition;
 use ledgerline_files::resolved;
 use ledgerline_host::undeclared::{Changes, Named, Surroundings};
 use ledgerline_host::{Exec, is_python};
@@ -137,7 +138,8 @@ impl OldSaves {
         let (recorded, options) = files.split_at(files.len().saturating_sub(named.filter(is_an_option).count()));
         let identity = by_contents(checked, program.hash, recorded);
         let saves = state.saves(&identity);
-        let release = saves.other_release().filter(|_| saves.exist() && saves.conflict(&identity).is_none())?;
+        let release = saves.other_release().filter(|it| Edition::of_release(it) == Edition::UP_TO_0_5);
+        let release = release.filter(|_| saves.exist() && saves.conflict(&identity).is_none())?;
         let inputs = inputs.iter().filter(|input| input.tree.is_some()).chain(options);
         let inputs = inputs.map(|input| format!("the contents of {}", input.path.display()));
         let unrecorded = inputs.chain(args.env.iter().map(|name| format!("the value of {name}"))).next();

@@ -12,6 +12,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_blobs::Blob;
+use ledgerline_core::edition::{EDITION_ENV, Edition};
 use ledgerline_files::Pin;
 use ledgerline_results::{RELEASE, Report, Status, TILES_FILE, TileLine, check_file_name, published_files, read_tiles};
 
@@ -185,8 +186,7 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
 
 fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let (dir, mut findings) = (&args.dir, Findings::default());
-    let command =
-        reference_command(job, &found.report.provenance.release, reference, (!args.recompute).then_some(dir))?;
+    let command = reference_command(job, found.report.edition(), reference, (!args.recompute).then_some(dir))?;
     args.outputs(job, &found.report).kept_from(job, &command, reference)?;
     let right = Results::read(reference).context("the program left no results. Is it built on Ledgerline?")?;
     findings.lists(&found.report, &right.report);
@@ -212,15 +212,12 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     Ok(findings)
 }
 
-/// What runs the job alone, with the list hash of `release`. With `dry`, it runs no kernel, and takes the values that it
+/// What runs the job alone, with the hashes of an `edition`. With `dry`, it runs no kernel, and takes the values that it
 /// reads from that folder.
-fn reference_command(job: &Job, release: &str, out: &Path, dry: Option<&PathBuf>) -> Result<Command> {
+fn reference_command(job: &Job, edition: Edition, out: &Path, dry: Option<&PathBuf>) -> Result<Command> {
     let mut command = job.command();
     command.env(ledgerline::OUT_ENV, out).env(ledgerline::AUDIT_ENV, "0");
-    command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV).env_remove(ledgerline::EARLIER_HASH_ENV);
-    if (1..=5).any(|minor| release.starts_with(&format!("0.{minor}."))) {
-        command.env(ledgerline::EARLIER_HASH_ENV, "1");
-    }
+    command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV).env(EDITION_ENV, edition.0.to_string());
     if let Some(dir) = dry {
         command.env(ledgerline::DRY_ENV, std::path::absolute(dir)?);
     }

@@ -120,8 +120,7 @@ fn a_run_that_fails_for_a_later_save_than_its_store_has_says_how_to_go_on_from_t
 
 #[test]
 #[ignore = "needs mount namespaces"]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero() {
+fn a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero() {
     let lasting = Lasting::new();
     let stored = lasting.store_a_save();
     let mut cluster = StandIn::founding(&lasting.scene, 3, "--cores 2 --voters 1");
@@ -129,10 +128,29 @@ fn known_issue_a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero() {
     cluster.machines[0].command.splice(..0, hide.map(String::from));
     (0..3).for_each(|machine| cluster.restart(machine));
     cluster.until_whole(1);
-    if cluster.ask("ana", &lasting.submit("--resume --nodes 3")).code == Some(0) {
-        let run = until(&cluster, |run| number(run, "tasks_done") > 0);
-        assert_eq!(run["tasks_resumed"], stored, "known issue");
+    for start in ["--resume", "--fresh"] {
+        cluster.ask("ana", &lasting.submit(&format!("{start} --nodes 3"))).says(2, &["check the mounts"]);
     }
+    assert_eq!(cluster.runs(), 0);
+
+    cluster.kill(&[0]);
+    cluster.machines[0].command.drain(..hide.len());
+    cluster.restart(0);
+    cluster.until_whole(1);
+    cluster.json("ana", &lasting.submit("--resume --nodes 3"));
+    assert_eq!(until(&cluster, |run| number(run, "tasks_done") > 0)["tasks_resumed"], stored);
+}
+
+#[test]
+fn a_server_that_ignores_conditional_writes_is_refused() {
+    let server = crate::s3::mock(|head| match head.split(' ').next() {
+        Some("PUT") => (200, "ETag: 1\r\n\r\n".into()),
+        Some("GET") => (200, "\r\n<ListBucketResult></ListBucketResult>".into()),
+        _ => (404, "\r\n".into()),
+    });
+    let scene = Scene::new();
+    let cluster = cluster(&scene, 2, &crate::s3::env(server));
+    cluster.ask("ana", "submit --store s3://runs ./program sum").says(2, &["If-None-Match"]);
 }
 
 /// Kills the machines of node 0 and of its backup.

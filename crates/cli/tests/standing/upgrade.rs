@@ -87,37 +87,26 @@ fn all_saves(scene: &Scene) -> Vec<Vec<u8>> {
     Vec::from_iter(files.filter(|it| is_save(it.path())).map(|it| fs::read(it.path()).unwrap()))
 }
 
-/// The variable for a stand-in that lists the fixtures' packages and `more`, and ends as soon as it is given the script.
-fn stand_in_for_python(scene: &Scene, more: &str) -> String {
-    let list = format!(r"printf 'uses Python 3.11.7\nuses numpy 2.4.6\nuses threadpoolctl 3.8.0\n{more}'");
-    scene.script("python", &format!("test $1 = -c && exec {list}; echo the script has started >&2; exit 2"));
+/// The variable for a stand-in that lists the fixtures' packages, and ends as soon as it is given the script.
+fn stand_in_for_python(scene: &Scene) -> String {
+    let list = r"printf 'uses Python 3.11.7\nuses numpy 2.4.6\nuses threadpoolctl 3.8.0\n'";
+    let script = "echo the script has started with edition $LEDGERLINE_EDITION >&2; exit 2";
+    scene.script("python", &format!("test $1 = -c && exec {list}; {script}"));
     format!("LEDGERLINE_PYTHON={}", scene.path("python").display())
 }
 
-fn under_the_same_packages<'a>(scene: &'a Scene, more: &str) -> StandIn<'a> {
-    StandIn::on_disks(scene, 2, &stand_in_for_python(scene, more), OPTIONS)
-}
-
+/// Run 3 has no saves. `test_restarts.py` shows what a script does with its edition.
 #[test]
-fn an_ordinary_scripts_saves_of_0_6_are_not_refused() {
-    for scene in ["0.6.0/scripts.tar.gz", "0.6.1/scripts.tar.gz"].map(with_disks) {
-        let cluster = under_the_same_packages(&scene, "");
-        for line in ["wait 2", "resume 1 --wait"] {
-            cluster.ask("ana", line).says(1, &["the script has started"]);
+fn a_scripts_saves_of_0_6_go_on_by_their_own_edition() {
+    for (release, edition) in [("0.6.0", 1), ("0.6.1", 2)] {
+        let scene = with_disks(&format!("{release}/scripts.tar.gz"));
+        let cluster = StandIn::on_disks(&scene, 2, &stand_in_for_python(&scene), OPTIONS);
+        for (line, edition) in [("wait 2", edition), ("wait 3", 3), ("resume 1 --wait", edition)] {
+            cluster.ask("ana", line).says(1, &[&format!("the script has started with edition {edition}")]);
         }
+        let saved = |run| cluster.json("ana", &format!("ps {run} --json"))["tasks_saved"].as_u64();
+        assert!([1, 2].into_iter().all(|run| saved(run) >= Some(20)));
     }
-}
-
-#[test]
-fn saves_of_0_6_0_are_refused_if_the_script_has_pure_kernels() {
-    let scene = with_disks("0.6.0/scripts.tar.gz");
-    let cluster = under_the_same_packages(&scene, "uses pure kernels as of 0.6.1");
-    for line in ["wait 2", "resume 1 --wait"] {
-        cluster.ask("ana", line).says(1, &["script began under another release", "submit the script again"]);
-    }
-    assert!(
-        [1, 2].iter().all(|run| cluster.json("ana", &format!("ps {run} --json"))["tasks_saved"].as_u64() >= Some(20))
-    );
 }
 
 fn scripts_are_refused_only_if_they_have_saved(release: &str) {
@@ -158,11 +147,11 @@ fn store_gives_its_save_and_its_results(release: &str) {
     }
 }
 
-/// The stores `flood` and `pure` have results, which 0.6.0 fetched to `flood-out` and `pure-out`. `flood-save` has a save.
-fn with_stores_of_0_6_0() -> Scene {
-    let scene = Scene::with_files_of("0.6.0");
+/// The stores `flood` and `pure` have results, which that release fetched to `flood-out` and `pure-out`. `flood-save` has a save.
+fn with_stores_of(release: &str) -> Scene {
+    let scene = Scene::with_files_of(release);
     fs::remove_dir_all(scene.path("cluster")).unwrap();
-    unpack("0.6.0/computed.tar.gz", &scene.path(""));
+    unpack(&format!("{release}/computed.tar.gz"), &scene.path(""));
     scene
 }
 
@@ -171,22 +160,22 @@ fn release_of(scene: &Scene, out: &str) -> Value {
 }
 
 #[track_caller]
-fn assert_has_results_of_0_6_0(scene: &Scene, out: &str, store: &str) {
+fn assert_has_results_of(release: &str, scene: &Scene, out: &str, store: &str) {
     let mut files = scene.files(out);
     files.retain(|name, _| !["report.json", ".ledgerline-files"].contains(&name.as_str()));
     assert!(files == scene.files(&format!("{store}-out")));
-    assert_eq!(release_of(scene, out), "0.6.0");
+    assert_eq!(release_of(scene, out), release);
 }
 
 #[test]
 fn a_floods_stored_results_of_0_6_0_are_fetched_as_that_releases_and_its_save_is_refused() {
-    let scene = with_stores_of_0_6_0();
+    let scene = with_stores_of("0.6.0");
     let stores = || ["flood", "flood-save"].map(|store| scene.files(store));
     let (before, cluster) = (stores(), crate::store::cluster(&scene, 2, ""));
     let submit =
         |store: &str, rest: &str| cluster.ask("ana", &format!("submit --store {} {rest}", scene.path(store).display()));
     submit("flood", "--out old flood short.toml").says(0, &["release 0.6.0 computed these", "another --store"]);
-    assert_has_results_of_0_6_0(&scene, "old", "flood");
+    assert_has_results_of("0.6.0", &scene, "old", "flood");
     submit("flood", "flood long.toml").says(2, &["release 0.6.0", "cluster salvage --store"]);
     for rest in ["--dump flood short.toml", "flood long.toml"] {
         let store = if rest.contains("long") { "flood-save" } else { "flood" };
@@ -199,7 +188,7 @@ fn a_floods_stored_results_of_0_6_0_are_fetched_as_that_releases_and_its_save_is
 
 #[test]
 fn a_flood_whose_stored_results_of_0_6_0_are_damaged_is_computed_and_leaves_them_alone() {
-    let scene = with_stores_of_0_6_0();
+    let scene = with_stores_of("0.6.0");
     let piece = scene.files("flood").into_keys().find(|name| name.ends_with(".0")).unwrap();
     fs::remove_file(scene.path("flood").join(piece)).unwrap();
     let (before, cluster) = (scene.files("flood"), crate::store::cluster(&scene, 2, ""));
@@ -211,27 +200,39 @@ fn a_flood_whose_stored_results_of_0_6_0_are_damaged_is_computed_and_leaves_them
 
 #[test]
 fn stored_results_of_the_pure_kernels_of_0_6_0_are_fetched_with_exit_code_1() {
-    let scene = with_stores_of_0_6_0();
-    let python = stand_in_for_python(&scene, "uses pure kernels as of 0.6.1");
+    let scene = with_stores_of("0.6.0");
+    let python = stand_in_for_python(&scene);
     let cluster = crate::store::cluster(&scene, 2, &python);
     for out in ["once", "twice"] {
         let line = format!("submit --resume --store {} --out {out} pure.py", scene.path("pure").display());
         cluster.ask("ana", &line).says(1, &["release 0.6.0 computed", "pure kernels", "another --store"]);
-        assert_has_results_of_0_6_0(&scene, out, "pure");
+        assert_has_results_of("0.6.0", &scene, out, "pure");
     }
 }
 
 #[test]
-fn stored_results_of_0_6_0_are_salvaged_with_no_cluster_and_no_inputs() {
-    let scene = with_stores_of_0_6_0();
-    let salvage =
-        |store: &str| scene.ledgerline(&format!("cluster salvage --out got --store {}", scene.path(store).display()));
-    for store in ["flood", "pure"] {
-        let before = scene.files(store);
-        salvage(store).says(0, &["release 0.6.0"]);
+fn earlier_results_are_salvaged_with_no_cluster_and_no_inputs_and_judged_as_a_fetch_does() {
+    for (release, store, code, why) in [
+        ("0.6.0", "flood", 0, "floods can be wrong"),
+        ("0.6.0", "pure", 1, "pure kernels"),
+        ("0.6.1", "flood", 0, "floods can be wrong"),
+        ("0.6.1", "pure", 0, "the changelog lists"),
+    ] {
+        let scene = with_stores_of(release);
+        let salvage = |store: &str| {
+            scene.ledgerline(&format!("cluster salvage --out got --store {}", scene.path(store).display()))
+        };
+        let (before, words) = (scene.files(store), [&format!("release {release} computed"), why]);
+        salvage(store).says(code, &words);
         salvage("flood-save").says(3, &["holds no results"]);
-        assert_has_results_of_0_6_0(&scene, "got", store);
+        assert_has_results_of(release, &scene, "got", store);
         assert!(scene.files(store) == before);
+
+        let cluster = crate::store::cluster(&scene, 2, &stand_in_for_python(&scene));
+        let command = if store == "pure" { "--resume pure.py" } else { "flood short.toml" };
+        let line = format!("submit --store {} --out out {command}", scene.path(store).display());
+        cluster.ask("ana", &line).says(code, &words);
+        assert_has_results_of(release, &scene, "out", store);
     }
 }
 

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ledgerline_api::options::RunOptions;
 use ledgerline_api::store::Storing;
 use ledgerline_api::{Reply, RunId};
 use ledgerline_coordinator::Record;
-use ledgerline_outside::{Admission, Applicant, Claim, Error, Outside, Result, Start};
+use ledgerline_outside::{Admission, Applicant, Claim, Error, Outside, Place, Result, Start};
+use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_registry::store::RunStore;
 use ledgerline_registry::{ADMIN, Registry, Run};
 use tokio::sync::OwnedMutexGuard;
@@ -15,6 +18,7 @@ use tokio::time::sleep;
 
 use super::{Contents, Work, refuse_to_drop};
 use crate::Leader;
+use crate::sessions::Session;
 
 const RETRY: Duration = Duration::from_secs(5);
 
@@ -31,13 +35,40 @@ impl Leader {
         let cluster = self.group.peek(|registry| registry.cluster);
         let submission = blake3::hash(format!("{cluster}\n{owner}\n{token}").as_bytes()).into();
         let Storing { identity, start, .. } = storing;
-        let spent = self.group.peek(|registry| {
-            let has_work = |run: &Run| run.is_complete() || run.record().is_some_and(Record::may_have_saves);
-            let spent = registry.runs.values().filter(|run| run.ending().is_some() && !has_work(run));
-            spent.filter_map(|run| Some(run.store.as_ref()?.claim.submission)).collect()
-        });
-        let applicant = Applicant { submission, identity, owner: owner.into(), admin: ADMIN, start, is_flood, spent };
+        let (owner, busy) = (owner.into(), Vec::new());
+        let applicant = Applicant { submission, identity, owner, admin: ADMIN, start, is_flood, cluster, busy };
         Application { leader: self, storing, applicant }
+    }
+
+    /// Fails unless another machine sees what the leader writes to a store. A leader that lacks a mount has a folder of its
+    /// own under that name, which is empty whatever the real one holds.
+    pub(super) async fn confirm_store(&self, outside: &Outside, place: &Place) -> Result<()> {
+        let others = Vec::from_iter(self.live.lock().sessions().filter(|it| it.id != self.id).cloned());
+        let look = async |probe| {
+            let ask = |it: &Arc<Session>| {
+                let (session, ask) = (it.clone(), Ask::SeeProbe(place.clone(), probe));
+                async move { (session.ask(ask).await, session.profile.name.clone()) }
+            };
+            let (mut answers, mut blind, mut trouble) =
+                (FuturesUnordered::from_iter(others.iter().map(ask)), Vec::new(), None);
+            while let Some((answer, name)) = answers.next().await {
+                match answer {
+                    Some(Ok(Answer::Held)) => return Ok(()),
+                    Some(Ok(_)) => blind.push(name),
+                    Some(Err(why)) => trouble = Some(format!("{name}: {why}")),
+                    None => trouble = Some(format!("{name} is out of reach")),
+                }
+            }
+            match (trouble, blind.iter().min()) {
+                (Some(why), _) => Err(Error::Failed(why)),
+                (None, None) => Err(Error::Failed("no second machine is up to look at it".into())),
+                (None, Some(name)) => Err(Error::Refused(format!(
+                    "neither {name} nor any other machine sees what the registry's leader writes there. Every machine must \
+                     reach the same store under this name: check the mounts, the leader's first"
+                ))),
+            }
+        };
+        outside.with_probe(look).await
     }
 
     /// Makes up for a submission whose store or leader failed just after its commit.
@@ -100,9 +131,12 @@ impl Application<'_> {
             true => format!("it holds a flood of release {}", claim.release()),
             false => format!("it belongs to {}", claim.owner),
         });
-        if may_write && claim.follows.is_none() {
-            // No run loses an empty store, and only a claim keeps another cluster from finding it empty too.
-            outside.take_over(&claim).await?;
+        if may_write && !must_fetch {
+            self.leader.confirm_store(&outside, &place).await?;
+            if claim.follows.is_none() {
+                // No run loses an empty store, and only a claim keeps another cluster from finding it empty too.
+                outside.take_over(&claim).await?;
+            }
         } else if may_write {
             match outside.try_writing().await {
                 Err(why) if only_fetches => (closed, claim.follows) = (Some(why.to_string()), None),
@@ -128,7 +162,13 @@ impl Application<'_> {
 
     /// Another user may only fetch results, and so may a flood with another solver. It also says whether that is all that this run does.
     async fn admit(&self, outside: &Outside, options: &RunOptions) -> Result<(Admission, bool)> {
-        let (admission, user) = (outside.admit(&self.applicant).await?, self.applicant.owner.as_str());
+        let busy = self.leader.group.peek(|registry| {
+            let has_work = |run: &Run| run.is_complete() || run.record().is_some_and(Record::may_have_saves);
+            let busy = registry.runs.values().filter(|run| run.ending().is_none() || has_work(run));
+            busy.filter_map(|run| Some(run.store.as_ref()?.claim.submission)).collect()
+        });
+        let (admission, user) =
+            (outside.admit(&Applicant { busy, ..self.applicant.clone() }).await?, self.applicant.owner.as_str());
         let (claim, mut only_fetches) = (&admission.claim, false);
         if let Some(Ok(Contents { work: Work::Results { dump, trace, .. }, .. })) =
             admission.manifests.iter().find(|it| Contents::are_results(it)).map(Contents::of)

@@ -18,11 +18,10 @@ use ledgerline_queue::Allotment;
 use ledgerline_registry::session::{Claim, Down, Keep};
 use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Spec};
-use ledgerline_results::RELEASE;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::{Contents, Errands, Work, failure, in_turns, refuse_to_drop};
+use super::{Contents, Errands, Work, earlier, failure, in_turns, refuse_to_drop};
 use crate::files::{Pinned, rank};
 use crate::runner::Input;
 use crate::sessions::Session;
@@ -33,8 +32,6 @@ const TRIES: u32 = 4;
 /// A run that waits for its store tries its own disks again after this long, since a broken link may have been mended. The
 /// pause doubles, four times at most.
 const OWN_DISKS_AFTER: Duration = Duration::from_secs(20);
-
-const COMPUTE_AGAIN: &str = "To compute them again and keep these, submit the run with another --store";
 
 /// How a run's tries to fetch have gone.
 #[derive(Default)]
@@ -64,10 +61,6 @@ struct Fetched {
 
 impl Fetched {
     const NOTHING: Self = Self { edit: StoreEdit::MustFetch(false), ending: None, files: Vec::new() };
-
-    fn has_results(&self) -> bool {
-        self.ending.as_ref().is_some_and(|ending| ending.outcome == Outcome::Complete)
-    }
 
     /// The run fails, and fetches again if it is resumed. One with a save of its `own` goes back to its disks instead, and
     /// names the tiles that they lack.
@@ -257,13 +250,7 @@ impl Leader {
             };
             let fetched = fetch.run(own).await;
             self.clear_docks(&fetch.errands).await;
-            let Err(error) = fetched else {
-                let release = manifest.claim.release();
-                if release != RELEASE && fetched.as_ref().is_ok_and(Fetched::has_results) {
-                    self.log_for(id, format!("release {release} computed these results. {COMPUTE_AGAIN}"));
-                }
-                return fetched;
-            };
+            let Err(error) = fetched else { return fetched };
             let mut live = self.live.lock();
             let fetches = &mut live.keeper(id).fetches;
             fetches.shunned.extend(fetch.errands.failed.into_inner());
@@ -289,6 +276,10 @@ impl Leader {
             }
             let advice = "Resume the run to try again, or submit it with --fresh to delete that work";
             return Ok(Fetched::failure(format!("{why}. {advice}"), own));
+        }
+        if manifests.is_empty() && own.is_none() && store.closed.is_none() {
+            // The leader may have changed since the work was seen.
+            self.confirm_store(&Outside::open(place).await?, place).await?;
         }
         self.log_for(id, format!("{place} has nothing whole to go on from"));
         Ok(Fetched::NOTHING)
@@ -353,6 +344,7 @@ impl Fetch<'_> {
         let &Manifest { generation, tasks, .. } = self.manifest;
         let (Contents { early_parts, lost_parts, work }, options) = (Contents::of(self.manifest)?, &self.spec.options);
         let (mut blobs, mut parts, mut record, mut ending) = (early_parts.clone(), Vec::new(), None, None);
+        let mut warning = None;
         match work {
             Work::Save { record: stored, parts: of_nodes } if own.is_none_or(|own| own.save() == stored.save()) => {
                 (record, parts) = (Some(own.cloned().unwrap_or_else(|| stored.resumed())), of_nodes);
@@ -371,13 +363,7 @@ impl Fetch<'_> {
             Work::Results { ending: mut stored, dump, trace, software }
                 if (dump, trace) == (options.dump, options.trace) =>
             {
-                if self.software.is_some_and(|own| Process::had_other_pure_kernels(own, &software)) {
-                    stored.view.error = Some(format!(
-                        "release {} computed these results, and its pure kernels can give wrong values. \
-                         `ledgerline verify --recompute` checks them. {COMPUTE_AGAIN}",
-                        self.manifest.claim.release()
-                    ));
-                }
+                warning = earlier::judge(&self.manifest.claim, &software, &mut stored.view);
                 blobs.extend(&stored.parts);
                 (stored.view.tasks_resumed, stored.view.counters.tasks_executed) = (tasks, 0);
                 ending = Some(stored);
@@ -406,6 +392,7 @@ impl Fetch<'_> {
         let stored =
             Stored { generation, save: record.as_ref().and_then(|it| it.save()), tasks, at: SystemTime::now() };
         ending.iter_mut().for_each(|ending| ending.at = stored.at);
+        warning.into_iter().for_each(|line| self.leader.log_for(self.errands.run, line));
         Ok(Fetched { edit: StoreEdit::Fetched(stored, &early_parts | &lost_parts, record), ending, files })
     }
 

@@ -7,7 +7,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_outside::{Error, Outside, Place, Result};
 use ledgerline_results::Report;
 
-use super::{Contents, Work, in_turns};
+use super::{Contents, Work, earlier, in_turns};
 
 /// A complete run's parts, as files on this machine.
 pub struct StoredResults {
@@ -17,6 +17,8 @@ pub struct StoredResults {
     pub parts: Vec<PathBuf>,
     /// What its nodes exported while it went on.
     pub early_parts: Vec<PathBuf>,
+    /// What to tell the user, if an earlier release has computed them.
+    pub warning: Option<String>,
 }
 
 impl StoredResults {
@@ -25,10 +27,14 @@ impl StoredResults {
         let outside = Outside::open(place).await?;
         let manifests = outside.latest_work().await?;
         let results = manifests.iter().find_map(|manifest| match Contents::of(manifest).ok()? {
-            Contents { early_parts, work: Work::Results { ending, .. }, .. } => Some((manifest, early_parts, ending)),
+            Contents { early_parts, work: Work::Results { ending, software, .. }, .. } => {
+                Some((manifest, early_parts, ending, software))
+            }
             _ => None,
         });
-        let (manifest, early_parts, ending) = results.ok_or(Error::Damaged("it holds no results".into()))?;
+        let (manifest, early_parts, mut ending, software) =
+            results.ok_or(Error::Damaged("it holds no results".into()))?;
+        let warning = earlier::judge(&manifest.claim, &software, &mut ending.view);
         let stored = BTreeMap::from_iter(manifest.files.iter().map(|&file| (file.blob, file)));
         let path = |blob: &Blob| folder.join(blob.to_string());
         let get = async |blob: &Blob| {
@@ -37,10 +43,12 @@ impl StoredResults {
         };
         let blobs = BTreeSet::from_iter(early_parts.iter().chain(&ending.parts));
         in_turns(1, blobs.into_iter().map(get).collect()).await.into_iter().collect::<Result<()>>()?;
+        let report = ledgerline_host::drive::report(&ending.view, ending.parts.len() as u32, &ending.outcome);
         Ok(Self {
-            report: ledgerline_host::drive::report(&ending.view, ending.parts.len() as u32, &ending.outcome),
+            report: Report { error: ending.view.error.clone(), ..report },
             parts: ending.parts.iter().map(path).collect(),
             early_parts: early_parts.iter().map(path).collect(),
+            warning,
         })
     }
 }
