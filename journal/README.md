@@ -35,6 +35,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [variables-that-differ](variables-that-differ.md) | catching a Python kernel that reads something that differs between nodes |
 | [early-exports](early-exports.md) | results that leave a run while it goes on, and stay out of its saves |
 | [lost-early-exports](lost-early-exports.md) | where their copies go, and computing a lost one again |
+| [confirmed-exports](confirmed-exports.md) | showing an early export only once a second walk agrees |
+| [lines-without-guesses](lines-without-guesses.md) | lines whose author is unknown, a wrapper's filters, withdrawn lines, and output on full disks |
 | [pure-kernels-and-their-variables](pure-kernels-and-their-variables.md) | holding a task that runs later to what its call saw |
 | [how-a-script-ends](how-a-script-ends.md) | ending a script as if its functions returned |
 | [undeclared-state](undeclared-state.md) | what no check can catch in a kernel or a wrapper, and so is the user's promise |
@@ -69,6 +71,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |
 | [zones](zones.md) | keeping copies and votes in different racks |
 | [notices](notices.md) | moving a node with no work redone |
+| [probing-before-a-move](probing-before-a-move.md) | asking all machines at once whom they reach, in place of trying them one by one |
 | [outside-store](outside-store.md) | going on after the loss of a whole cluster, from a folder or from S3 |
 | [trusting-a-store](trusting-a-store.md) | reading back from the disk, probing a store and its mount, and when Slurm's results are safe |
 | [editions](editions.md) | one number for the rules that computed a result, so that hashes can change |

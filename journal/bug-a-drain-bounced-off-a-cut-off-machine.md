@@ -1,5 +1,7 @@
 # A drain bounced a node off a machine that was cut off
 
+*Superseded in part by [probing-before-a-move](probing-before-a-move.md), which deals with what this page leaves open.*
+
 **Found by** a model testing the core. 0.6.0 has it too.
 
 **How it showed.** An idle machine reached the leader, but not the run's machines. A drain sent a node there, which heard no holder of its save, went back to its old folder, and was sent there again, every 6 s.

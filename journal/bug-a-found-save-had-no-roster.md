@@ -16,3 +16,10 @@
 
 The new report changed the simulator's seeds, and 8,297 of `--focus zones` then failed a check that was wrong. A machine lost power with its first order to spawn on the way, so the leader avoided it, as it may.
 The check took it for untried, since it counted the spawns that arrived. It now counts those that are ordered.
+
+**A later save could commit first.** A node may save again before its walk is back at its last tiles, and its late list was then thrown away, since it was of an older save. The roster now notes which nodes still owe one, and takes their names when they come.
+It leaves out tiles that had a version in the old save and have none now, since those were discarded. Until then a stall says that newer tiles may be missing too. Holding the save back for the lists was not built: a name is not worth a save.
+See `the_newest_tiles_of_a_found_save_are_named_although_another_commits_first`.
+
+Probes changed the simulator's seeds again, and two then named a tile that was not missing. In 8,547 of `--focus notices` the run went back from a found save to the committed one, whose roster it had replaced. It now keeps that until the next commit.
+In 6,521 of `--focus shifts` a reshard had listed tiles beyond its save, and a shift gave one to another node. A reshard's list now ends at its save.

@@ -1,5 +1,7 @@
 # A kernel's child's lines counted as the walk's
 
+*Superseded in part by [lines-without-guesses](lines-without-guesses.md), which deals with what this page leaves open.*
+
 Found by a model testing [the fix to printed lines](bug-lines-were-doubled-or-lost.md), which had caused both faults. Equal lines from a kernel's child process went missing after a restart.
 A C kernel's `stdout` was a stand-in, so it differed from the pointer that `main` had taken.
 

@@ -1,5 +1,7 @@
 # A notice trusted a backup that had no copy
 
+*Superseded in part by [probing-before-a-move](probing-before-a-move.md), which deals with what this page leaves open.*
+
 Found by a model checking the record of clients' requests. Two of a run's three machines got notice, and the third had a full disk, or could not reach them. Three healthy machines got nothing, and the saved work went with the two.
 
 **Cause.** At half of a notice, the leader stops a run to copy its save, unless each node has a backup that stays. But the notice itself had made the third machine the backup, and the copy never arrived. No node moves until it has.

@@ -1,5 +1,7 @@
 # A repair spent a notice on machines that were cut off
 
+*Superseded in part by [probing-before-a-move](probing-before-a-move.md), which deals with what this page leaves open.*
+
 **Found by** a model testing clusters.
 
 **How it showed.** A pool got the default notice of 25 s. Its three successors reached the voters, but not the old pool. The repair that begins half way tried them one by one, for 6 s each, and never got to the three healthy voters. The saves went with the pool.

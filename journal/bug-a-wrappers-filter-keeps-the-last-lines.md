@@ -1,5 +1,7 @@
 # A wrapper's filter keeps the last lines
 
+*Superseded in part by [lines-without-guesses](lines-without-guesses.md), which deals with what this page leaves open.*
+
 **Open.** Found by a model whose run of the tests failed at a load of 270: the start of a line stood in the log twice. A `tee` behind the program had got no core before the run ended, so the wrapper's own unfinished line was taken for complete.
 With `program | sort`, no line is ever shown.
 

@@ -1,5 +1,7 @@
 # Printed lines were doubled or lost
 
+*Superseded in part by [lines-without-guesses](lines-without-guesses.md), which deals with what this page leaves open.*
+
 Found by a model reviewing the design, and shown by models testing the README's limits. The checker's long runs met a doubled line now and then.
 
 | how it showed | cause |

@@ -1,5 +1,7 @@
 # A roll-back compared the sound walk with the rotten one
 
+*Superseded in part by [lines-without-guesses](lines-without-guesses.md), which deals with what this page leaves open.*
+
 **Found by** a model testing [the fix for rot on a lost machine](bug-rot-on-a-lost-machine.md). In a program with an adaptive step, the roll-back failed the run with "the nodes walk different lists". No release has it.
 
 **Cause.** The coordinator kept the walk's hashes and the program's values that nodes had reported from the work that it undid.

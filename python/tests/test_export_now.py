@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 import xarray as xr
-from conftest import assert_same_bits, compile_with, open_bug
+from conftest import assert_same_bits, compile_with
 
 SCRIPT = """
 import os, time
@@ -141,7 +141,6 @@ def test_nodes_compare_their_calls_at_each_early_export(scene):
     assert "by position 8204, where node" in own_odd_call(scene, "pass")
 
 
-@open_bug
-def test_known_issue_nothing_is_exported_that_came_of_a_nodes_own_different_call(scene):
+def test_nothing_is_exported_that_came_of_a_nodes_own_different_call(scene):
     assert "different lists" in own_odd_call(scene, "pause(theirs)")
-    assert not [*Path("out").rglob("same.npy")], "known issue"
+    assert not [*Path("out").rglob("same.npy")]

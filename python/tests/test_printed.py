@@ -84,9 +84,9 @@ end program
 """
 
 
-def lines_of(program, way="--nodes 2 --save-every 1"):
+def lines_of(program, way="--nodes 2 --save-every 1", audit="1"):
     Path("step").write_text(STEP * (way != "--sequential"))
-    words = [COMMAND, "run", *way.split(), "--audit", "1", "--out", "out", program]
+    words = [COMMAND, "run", *way.split(), "--audit", audit, "--out", "out", program]
     return subprocess.check_output(words, text=True, timeout=PATIENCE).splitlines()
 
 
@@ -118,9 +118,10 @@ def test_the_lines_of_a_kernels_child_process_or_library_are_shown_once(scene, p
     assert lines_of(script(scene, prints)) == ["overtopped"] * 40
 
 
-@pytest.mark.xfail(reason="known issue: they count as the walk's lines", raises=AssertionError)
-def test_known_issue_the_lines_of_a_pure_kernels_child_process_are_shown_once(scene):
-    assert lines_of(script(scene, "os.system('echo overtopped')", pure=True)) == ["overtopped"] * 40
+def test_no_line_of_a_pure_kernels_child_process_is_lost(scene):
+    """Nobody knows which task printed one, so those of the tasks that are redone come again. They are five at most."""
+    lines = lines_of(script(scene, "os.system('echo overtopped')", pure=True), audit="0")
+    assert set(lines) == {"overtopped"} and 40 <= len(lines) <= 45 and Path("killed").exists()
 
 
 def test_a_kernel_that_reads_what_a_library_prints_gets_it_in_an_audit_too(scene):

@@ -13,6 +13,7 @@ mod notice;
 mod output;
 mod packing;
 mod parts;
+mod probe;
 pub mod python;
 mod revoked;
 mod room;
@@ -240,6 +241,7 @@ impl Agent {
                 self.revoked.unless_revoked(&role, serve).await
             }
             (Service::Delivery, ..) => self.revoked.unless_revoked(&role, delivery::serve(&self, link)).await,
+            (Service::Probe, ..) => probe::serve(link).await,
             (Service::Client, ..) => self.serve_client(link).await,
             (Service::Http, ..) => {
                 let site = ledgerline_web::Site::new(self.client(ledgerline_web::PATIENCE));

@@ -396,6 +396,7 @@ impl Runs {
                 parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, claim, wanted)
                     .await
             }
+            Ask::Probe(agents) => Ok(Answer::Reached(crate::probe::reach(&self.agent.dialer, &agents).await)),
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
             Ask::KeepPackingList(run, list) => packing::keep(self.logs(run), list).await,

@@ -143,9 +143,22 @@ pub struct Line {
     pub printed: bool,
     /// The text, without a line end.
     pub text: String,
+    /// Whether it was printed by work that may have used a damaged input, and has not come again since that was undone.
+    #[serde(default)]
+    pub withdrawn: bool,
 }
 
 impl Line {
+    /// One that says what has happened to a run just now.
+    pub fn event(text: String) -> Self {
+        Self { at: SystemTime::now(), printed: false, text, withdrawn: false }
+    }
+
+    /// Its text for people, which says if it is withdrawn.
+    pub fn marked_text(&self) -> String {
+        [if self.withdrawn { "[withdrawn] " } else { "" }, &self.text].concat()
+    }
+
     /// How the event of a run's failure begins.
     pub const FAILURE: &str = "the run has failed";
 }

@@ -39,7 +39,8 @@ use crate::values::Comparisons;
 use crate::vouching::Vouching;
 use crate::walks::Walks;
 use crate::{
-    Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, State, Time, View, view,
+    Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, State, Time, View, reach,
+    unconfirmed, view,
 };
 
 /// One run's state machine. See the [crate's documentation](crate).
@@ -170,6 +171,10 @@ impl Coordinator {
                 self.collection.record_time(run);
                 self.timer.hear(run, &reading);
             }
+            Event::Probed(round, machine, reached) => {
+                run.reach.hear(round, machine, reached);
+                run.clock.wake_at(now);
+            }
             Event::Spawned(machine, process) => self.spawned(machine, process),
             Event::Exited { instance, signalled, how, crash } => {
                 match run.is_current(instance) {
@@ -219,6 +224,7 @@ impl Coordinator {
             return self.run.outbox.drain_ready();
         }
         let repair: &[fn(&mut Self)] = &[
+            |this| reach::poll(&mut this.run),
             |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
@@ -232,6 +238,7 @@ impl Coordinator {
             },
         ];
         let compute: &[fn(&mut Self)] = &[
+            |this| reach::poll(&mut this.run),
             |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
@@ -292,6 +299,11 @@ impl Coordinator {
             run.record.short_of_copies = copies_wait;
             run.record.clone()
         })
+    }
+
+    /// The record as it stands, which may not be durable yet.
+    pub fn record(&self) -> &Record {
+        &self.run.record
     }
 
     /// Whether the run is over, even if its outcome has yet to be polled.
@@ -389,7 +401,7 @@ impl Coordinator {
                 self.lossy.node_restarted(node, now);
                 self.deadlock.disturb();
             }
-            Change::Moved => {
+            Change::Moved | Change::Probed => {
                 self.relocation.look_again();
                 self.crowding.look_again();
             }
@@ -404,6 +416,7 @@ impl Coordinator {
                 // Each node checks the walk's hash in its save.
                 self.run.walks = Walks::default();
                 self.values.forget_unsaved();
+                self.run.withdraw_lines();
             }
             Change::RolledBack => {
                 self.run.leavers = Default::default();
@@ -688,11 +701,18 @@ impl Coordinator {
             Report::Ready => run.nodes.edit(node, |state| state.ready = true),
             Report::Status(status) => self.status(node, status),
             Report::Readout(readout) => run.readout.update(readout),
-            Report::Marks(marks) => run.walks.passed(node, marks).unwrap_or_else(|error| run.blame_program(error)),
+            Report::Marks(marks) => {
+                unconfirmed::compare(run, &marks);
+                run.walks.passed(node, marks).unwrap_or_else(|error| run.blame_program(error));
+                unconfirmed::confirm(run);
+            }
             Report::Values(values) => {
                 self.values.now.add(node, values).unwrap_or_else(|error| run.blame_program(error))
             }
-            Report::Exported(part) => self.vouching.exported(run, node, part),
+            Report::Exported(part, position) => {
+                unconfirmed::exported(run, node, part, position);
+                self.vouching.exported(run, node, part);
+            }
             Report::Vouched(round) => self.vouching.vouched(node, round),
             Report::LacksInput(why) => self.lacking_inputs.hear(run, instance, why),
             Report::CutOff(why) => {
@@ -712,7 +732,10 @@ impl Coordinator {
             Report::Terminated => {}
             // The node's own agent answers this.
             Report::Sealing(_) | Report::Read(_) => {}
-            Report::Walked(end) => run.walks.ended(node, end).unwrap_or_else(|error| run.blame_program(error)),
+            Report::Walked(end) => {
+                run.walks.ended(node, end).unwrap_or_else(|error| run.blame_program(error));
+                unconfirmed::confirm(run);
+            }
             Report::Saved(ack) => self.saves.saved(run, ack),
             Report::SaveFailed(save, failure) => self.saves.failed(run, node, save, &failure),
             Report::CopyFailed(failure) => self.relocation.copy_failed(run, node, &failure),
@@ -752,7 +775,10 @@ impl Coordinator {
                 self.search.node_broken(run, node);
                 self.failures.broken(run, node, &error);
             }
-            Report::Spoilt(error) => run.fail(error),
+            Report::Spoilt(error) => {
+                run.withdraw_lines();
+                run.fail(error);
+            }
             Report::NotDeterministic(error) => Failures::not_deterministic(run, error),
             Report::Failed { error, bad_input: true } => run.blame_program_for(Cause::BadInput, error),
             Report::Failed { error, .. } => missing::fail_for_node(run, error),

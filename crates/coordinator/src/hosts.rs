@@ -33,6 +33,8 @@ pub(crate) struct Host {
     pub saves_until: Time,
     /// Whether the coordinator itself is emptying it. Unlike draining, this outlasts a reconnection.
     pub evacuating: bool,
+    /// Whether [it can't reach](crate::reach) the run's machines.
+    pub is_cut_off: bool,
     avoided_until: Time,
     /// When it is tried again, if the run's copies need it.
     pub retry_at: Time,
@@ -48,7 +50,7 @@ impl Host {
     }
 
     pub fn is_avoided(&self, now: Time) -> bool {
-        now < self.avoided_until
+        self.is_cut_off || now < self.avoided_until
     }
 
     /// Whether its admin wants no nodes on it.
@@ -164,16 +166,8 @@ impl Hosts {
         host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
     }
 
-    /// The same for a trouble that may soon pass. The while is short at first, and doubles each time. Other machines' troubles
-    /// lengthen it too, or the first of many would be tried again before the last.
-    pub fn avoid_briefly(&mut self, machine: MachineId, now: Time) {
-        if !self[machine].is_avoided(now) {
-            self.avoid(machine, now);
-            let troubles: u32 = self.hosts.values().map(|host| host.retries).sum();
-            let least = now + AVOIDED_FOR.min(FIRST_RETRY * (1 << troubles.min(20)));
-            let host = self.entry(machine);
-            (host.avoided_until, host.retries) = (host.retry_at.max(least), host.retries + 1);
-        }
+    pub fn set_cut_off(&mut self, machine: MachineId, is_cut_off: bool) {
+        self.entry(machine).is_cut_off = is_cut_off;
     }
 
     /// When a machine next stops being avoided.
@@ -292,32 +286,5 @@ impl Index<MachineId> for Hosts {
 
     fn index(&self, machine: MachineId) -> &Host {
         &self.hosts[&machine]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// How often six cut-off machines are tried, at 6 s a try, before the run may rest.
-    fn tries_of_six() -> u32 {
-        let (mut hosts, mut now, mut tries) = (Hosts::default(), Time::ZERO, 0);
-        (0..6).for_each(|id| _ = hosts.entry(id));
-        while let Some(id) = (0..6).find(|&id| !hosts[id].is_avoided(now)) {
-            (now, tries) = (now + Duration::from_secs(6), tries + 1);
-            hosts.avoid_briefly(id, now);
-        }
-        tries
-    }
-
-    #[test]
-    fn many_cut_off_machines_are_not_tried_round_and_round() {
-        assert!(tries_of_six() <= 9);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_a_run_rests_once_each_cut_off_machine_has_been_tried() {
-        assert_eq!(tries_of_six(), 6, "known issue");
     }
 }

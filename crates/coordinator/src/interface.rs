@@ -112,6 +112,8 @@ pub enum Event {
     Room(MachineId, u32),
     /// What a machine's clock says, if it has been given the run's [age](crate::Coordinator::age).
     Clock(crate::Reading),
+    /// The answer to [`Action::Probe`]: its round, its machine, and the targets that this has reached.
+    Probed(u64, MachineId, Vec<MachineId>),
     /// The answer to [`Action::Spawn`]. It comes before the process's reports.
     Spawned(MachineId, Process),
     /// A process ended, could not be spawned, or was killed by its agent for a long silence.
@@ -178,6 +180,23 @@ pub enum Action {
     /// Every node has delivered its part. Gather them, and answer [`Event::Collected`] or [`Event::CollectFailed`].
     /// If a node is lost meanwhile, it is restarted and this comes again.
     Collect(Vec<(MachineId, Instance)>),
+    /// Have a machine exchange large packets with some others, for up to [`PROBE_TIME`](crate::PROBE_TIME), and answer
+    /// [`Event::Probed`].
+    Probe {
+        /// Which.
+        machine: MachineId,
+        /// The others.
+        targets: Vec<MachineId>,
+        /// Tells the answer from a late one.
+        round: u64,
+    },
+    /// Lines that have been printed may have come of a damaged input. Those that are right will be printed again.
+    Withdraw {
+        /// The save whose lines stand.
+        since: Option<SaveId>,
+        /// The first start of node 0 that is not in doubt.
+        sound_from: Instance,
+    },
     /// A line for the run's log.
     Log(String),
     /// The run is over: kill its processes. Nothing follows.

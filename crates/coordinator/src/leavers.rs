@@ -72,7 +72,7 @@ pub(crate) fn poll(run: &mut Run) {
     if is_overdue || lacks_word && (0..run.layout().nodes()).any(|node| run.nodes[node].may_have_run()) {
         run.log(
             "a machine can't say whether its copies of the inputs were sound, so its work is undone. Lines that were \
-             printed since the last save come again if they were wrong"
+             printed since the last save are withdrawn until they come again"
                 .into(),
         );
         run.note(Change::MustRollBack);

@@ -23,6 +23,8 @@ pub(crate) struct Missing {
     pub tiles: Vec<String>,
     /// Whether they may have more tiles.
     is_partial: bool,
+    /// The same, since the roster is not yet whole and no walk has made up for that.
+    lacks_newest: bool,
 }
 
 impl Missing {
@@ -41,7 +43,9 @@ impl Missing {
         }
         self.tiles.extend(roster.of(node));
         // A save that was only found on the disks has no roster, so the node's walk must add to an earlier one.
-        let is_known = run.record.roster.save == run.record.save && roster.names_all_of(node);
+        let is_whole = run.record.roster.save == run.record.save && run.record.roster.unlisted.is_empty();
+        let is_known = is_whole && roster.names_all_of(node);
+        self.lacks_newest |= !is_known && answer.is_none();
         if let Some(answer) = answer.filter(|_| !is_known) {
             self.tiles.extend_from_slice(&answer.tiles);
             self.tiles.extend_from_slice(&run.assignment(node).late_tiles);
@@ -59,6 +63,8 @@ impl Missing {
         // A node's walk may have been cut short before it met its tiles.
         let missing = if !tiles.is_empty() && self.is_partial {
             format!("tiles {tiles} are missing, and any that come after a flow.read whose saved value is lost too")
+        } else if !tiles.is_empty() && self.lacks_newest {
+            format!("tiles {tiles} are missing, and perhaps newer ones whose names are not yet on record")
         } else if !tiles.is_empty() {
             format!("tiles {tiles} are missing")
         } else {

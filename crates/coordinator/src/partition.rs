@@ -10,7 +10,7 @@ use crate::clock::doubled;
 use crate::relocation::move_some;
 use crate::run::{Destination, Run};
 use crate::text::{out_of_reach, some_of};
-use crate::{MachineId, Time};
+use crate::{MachineId, Time, reach};
 
 /// So many moves are tried, however short the stall's time-out is.
 const LEAST_MOVES: u32 = 3;
@@ -101,6 +101,8 @@ impl Partition {
         if self.look_at.is_some_and(|time| !run.clock.due(time)) {
             return;
         }
+        // The verdict is there before the first move is due.
+        reach::is_known(run);
         let InVain { moves, waited } = self.in_vain;
         let (now, least) = (run.now(), run.config.patience);
         let may_move = moves < LEAST_MOVES || waited < run.config.stall_timeout;

@@ -106,6 +106,8 @@ pub struct Record {
     /// What its work began under. Without one, [`Config::edition`](crate::Config::edition) says.
     #[serde(default)]
     pub(crate) edition: Option<Edition>,
+    #[serde(default)]
+    pub(crate) unconfirmed: crate::unconfirmed::Unconfirmed,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -143,6 +145,11 @@ impl Assignment {
 const PAST_EPOCHS: usize = 256;
 
 impl Record {
+    /// Whether the early part of this number must not be shown before the run is complete, as no other walk agrees with it yet.
+    pub fn withholds(&self, part: u64) -> bool {
+        self.unconfirmed.contains_key(&part)
+    }
+
     /// The record of a run that has yet to start.
     pub(crate) fn new(nodes: NodeId) -> Self {
         Self { nodes: vec![Assignment::default(); nodes.into()], ..Self::default() }.with_layouts()

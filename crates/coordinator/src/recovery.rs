@@ -9,7 +9,7 @@ use ledgerline_core::stamp::scramble;
 use crate::nodes::Phase;
 use crate::placement::{self, Home};
 use crate::run::{Change, Destination, Run};
-use crate::{Action, Instance, MachineId};
+use crate::{Action, Instance, MachineId, reach};
 
 /// The nodes that are spawned together, by machine.
 type Batch = BTreeMap<MachineId, Vec<NodeId>>;
@@ -85,7 +85,9 @@ impl Recovery {
         if !self.placed {
             self.placed = place_new_nodes(run);
         }
-        if run.to_spawn.is_empty() {
+        // A run at work can't wait with a lost node, and goes by the last probe.
+        let is_homeless = |&node: &NodeId| run.machine_of(node).is_none_or(|home| !run.hosts.is_connected(home));
+        if run.to_spawn.is_empty() || run.repairs && run.to_spawn.keys().any(is_homeless) && !reach::is_known(run) {
             return;
         }
         let mut batch = Batch::new();
@@ -223,8 +225,6 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     let has_to_name = run.record.save.is_some() && run.hosts.with_cores().next().is_none();
     // A keeper takes no room, so every run would choose the same machine for it. Runs with keepers draw lots instead.
     let lot = |id: MachineId| (run.keepers() > run.layout().nodes()).then(|| scramble(run.config.seed ^ id));
-    // A repair may be racing a notice. If one worker has failed it, the others may be on the same broken network.
-    let shuns_workers = run.repairs && run.hosts.iter().any(|(_, it)| !it.is_last_resort && it.is_avoided(run.now()));
     let best = run.hosts.connected().filter(|(_, host)| !host.has_no_cores || has_to_name).min_by_key(|&(id, host)| {
         let zone = run.hosts.place(id).zone;
         (
@@ -234,7 +234,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
             lacks_zones && shared_zones.contains(&zone),
             // Machines that fall silent together are given up one by one.
             run.hosts.late.contains(&id),
-            host.is_last_resort != shuns_workers,
+            host.is_last_resort,
             lot(id).filter(|_| !run.is_in_layout(node)),
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),

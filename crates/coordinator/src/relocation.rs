@@ -11,7 +11,7 @@ use crate::clock::doubled;
 use crate::pause::Pause;
 use crate::run::{Change, Destination, Run};
 use crate::trouble::Trouble;
-use crate::{Instance, MachineId, Time, Zone, placement};
+use crate::{Instance, MachineId, Time, Zone, placement, reach};
 
 const EMPTYING: &str = "to empty that machine";
 /// The reason for moves that only spread the load of backups, and the least pause after them. It doubles each time.
@@ -93,7 +93,7 @@ impl Relocation {
         if moves.is_empty() || run.clock.due(limit) {
             return true;
         }
-        if run.copies_are_made() {
+        if reach::is_known(run) && run.copies_are_made() {
             self.sent.extend(move_some(run, moves.into_iter().map(|(node, home)| (node, Destination::At(home)))));
             self.sent_at = Some(run.now());
         }
@@ -111,7 +111,7 @@ impl Relocation {
         if run.copies_are_made() {
             (self.trouble, self.damaged) = Default::default();
         }
-        self.waits_since.take_if(|_| may_move);
+        let waited_since = self.waits_since.take_if(|_| may_move);
         self.holds_starts = self.is_about_to_spread(run, patience);
         if !self.changed {
             return;
@@ -119,7 +119,9 @@ impl Relocation {
         self.changed = !may_move || run.all_computed();
         self.pardon = run.hosts.next_pardon(run.now()).inspect(|&time| run.clock.wake_at(time));
         let (moves, why) = self.moves(run, may_move);
-        let may_move = may_move && !(why == EMPTYING && awaits_machine(run, &moves));
+        let awaits_probe = !moves.is_empty() && !reach::is_known(run);
+        self.waits_since = self.waits_since.or(waited_since.filter(|_| awaits_probe));
+        let may_move = may_move && !awaits_probe && !(why == EMPTYING && awaits_machine(run, &moves));
         self.changed |= !may_move;
         let narrows = why == EMPTYING && would_leave_too_few(run, &moves);
         let saving = self.saving_first(run, &moves, patience);
@@ -203,8 +205,8 @@ impl Relocation {
         let in_use = run.machines_of_keepers(|_| true);
         let mut leaving = Vec::new();
         if in_use.len() < run.machines_needed() {
-            let vacant =
-                run.hosts.connected().filter(|(id, host)| may_move && !in_use.contains(id) && !host.is_closed());
+            let vacant = run.hosts.connected().filter(|(id, _)| may_move && !in_use.contains(id));
+            let vacant = vacant.filter(|(_, host)| !host.is_closed() && !host.is_cut_off);
             let next_retry = vacant.clone().map(|(id, host)| (host.retry_at, id)).min();
             if vacant.map(|(_, host)| host).any(|host| host.accepts_nodes(run.now())) {
                 leaving = half_of_fullest(run);

@@ -18,6 +18,12 @@ pub(crate) struct Roster {
     pub save: Option<SaveId>,
     declared: ByteBuf,
     parts: ByteBuf,
+    /// The nodes that have yet to name the last tiles that they had declared in a save which was only found on the disks.
+    #[serde(default)]
+    pub unlisted: BTreeSet<NodeId>,
+    /// If its save was only found: the roster of the committed one, to which the run may yet go back.
+    #[serde(default)]
+    pub committed: Option<Box<Roster>>,
 }
 
 /// Each tile's name, with the node that declared it.
@@ -53,6 +59,17 @@ impl Roster {
             declared.retain(|tile, _| !discarded.contains(tile));
             self.declared = pack_names(&declared);
         }
+    }
+
+    /// Takes in a node's list for an earlier save. A tile that had a version there, and has none now, has been discarded.
+    pub fn add_late(&mut self, node: NodeId, list: TileList) {
+        let Tiles { mut declared, of_nodes } = self.unpack();
+        let mut discarded = BTreeSet::from_iter(list.saved.iter().map(|&(tile, _)| tile));
+        of_nodes.values().flatten().chain(&list.tiny).for_each(|tile| _ = discarded.remove(tile));
+        let kept = list.declared.into_iter().filter(|(tile, _)| !discarded.contains(tile));
+        declared.extend(kept.map(|(tile, name)| (tile, (node, name))));
+        self.declared = pack_names(&declared);
+        self.unlisted.remove(&node);
     }
 
     pub fn unpack(&self) -> Tiles {
@@ -144,6 +161,14 @@ mod tests {
         (first.tiny, first.saved) = (vec![0], vec![(0, 1), (1, 1), (2, 1)]);
         roster.update(None, vec![first, list(&[], &[2])]);
         assert_eq!([0, 1].map(|node| Vec::from_iter(roster.unpack().of(node))), [["flag"], ["still read"]]);
+    }
+
+    #[test]
+    fn a_late_list_brings_no_discarded_tile_back() {
+        let mut roster = Roster::default();
+        roster.update(None, vec![list(&[], &[0])]);
+        roster.add_late(0, list(&[(0, "kept"), (1, "discarded"), (2, "unwritten")], &[0, 1]));
+        assert_eq!(Vec::from_iter(roster.unpack().of(0)), ["kept", "unwritten"]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use crate::missing::each_once;
 use crate::nodes::{Node, Nodes, Phase};
 use crate::outbox::Outbox;
 use crate::pause::{Halt, Pause};
+use crate::reach::Reach;
 use crate::record::{Assignment, add_counters};
 use crate::roster::{Roster, Tiles};
 use crate::walks::{Walks, fraction};
@@ -46,6 +47,8 @@ pub(crate) enum Change {
     },
     /// A node has been assigned to another machine.
     Moved,
+    /// A probe has said which machines are cut off.
+    Probed,
     /// A node is about to be spawned on this machine.
     Spawning(NodeId, MachineId),
     /// Replay can't work, so all nodes must restart.
@@ -87,6 +90,7 @@ pub(crate) struct Run {
     pub record: Record,
     pub outbox: Outbox,
     pub hosts: Hosts,
+    pub reach: Reach,
     pub nodes: Nodes,
     pub leavers: Leavers,
     /// The failure that it ends with, [unless an input is damaged](crate::blame).
@@ -126,6 +130,7 @@ impl Run {
             clock: Clock::new(now),
             outbox: Outbox::default(),
             hosts: Hosts::default(),
+            reach: Reach::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
             leavers: Leavers::new(&record),
             blame: None,
@@ -446,6 +451,9 @@ impl Run {
         if self.record.tasks_in_save() == self.record.floor() {
             self.record.fallback = self.record.save;
         }
+        if let Some(roster) = self.record.roster.committed.take_if(|roster| roster.save == Some(save)) {
+            (self.record.roster, self.tiles) = (*roster, OnceCell::new());
+        }
         self.forget_save();
         (self.record.save, self.record.saved_layout) = (Some(save), layout);
         // Every node that uses this save gets a new probe number, by which a record from before the save is found to be
@@ -474,12 +482,27 @@ impl Run {
             self.record.roster = Roster::default();
         }
         let nodes = 0..self.layout().nodes();
-        let lists = nodes.map(|node| self.nodes.edit(node, |state| std::mem::take(&mut state.tiles))).collect();
+        let lacks_roster = save.is_some() && self.record.roster.save != self.record.save && !self.is_resharding();
+        let lists = nodes.clone().map(|node| self.nodes.edit(node, |state| std::mem::take(&mut state.tiles))).collect();
         self.update_roster(save, lists);
+        self.record.roster.committed = None;
+        // A node may save again before its walk is back where it had declared the last tiles of a save that was only found.
+        for node in nodes.filter(|_| lacks_roster) {
+            match self.nodes.edit(node, |state| state.restored_tiles.take()) {
+                Some(tiles) => self.record.roster.add_late(node, tiles),
+                None if self.assignment(node).tasks > 0 => _ = self.record.roster.unlisted.insert(node),
+                None => {}
+            }
+        }
     }
 
     /// Gives a save that was only found on the disks its roster, once all nodes have listed their parts.
     pub fn tiles_restored(&mut self, node: NodeId, save: SaveId, tiles: TileList) {
+        if self.record.roster.unlisted.contains(&node) && self.record.roster.save == self.record.save {
+            self.record.roster.add_late(node, tiles);
+            self.tiles.take();
+            return self.outbox.record_changed();
+        }
         if self.record.save != Some(save) || self.record.roster.save == Some(save) || self.is_resharding() {
             return;
         }
@@ -487,7 +510,9 @@ impl Run {
         let nodes = 0..self.layout().nodes();
         if nodes.clone().all(|node| self.nodes[node].restored_tiles.is_some()) {
             let lists = nodes.flat_map(|node| self.nodes.edit(node, |state| state.restored_tiles.take())).collect();
+            let committed = self.record.roster.committed.take().unwrap_or_else(|| self.record.roster.clone().into());
             self.update_roster(Some(save), lists);
+            (self.record.roster.unlisted, self.record.roster.committed) = (BTreeSet::new(), Some(committed));
             self.outbox.record_changed();
         }
     }
@@ -513,6 +538,13 @@ impl Run {
             (assignment.holders, assignment.walked, assignment.tasks) = (Vec::new(), 0, 0);
             assignment.saved_on.clear();
         }
+    }
+
+    /// Has the driver mark what node 0 has printed since the save. Call it before that node is restarted for this.
+    pub fn withdraw_lines(&mut self) {
+        let mut sound_from = self.instance(0);
+        sound_from.incarnation += u32::from(self.nodes[0].may_have_run());
+        self.outbox.push_now(Action::Withdraw { since: self.record.save, sound_from });
     }
 
     pub fn log(&mut self, line: String) {

@@ -12,7 +12,7 @@ use crate::nodes::Phase;
 use crate::partition::Partition;
 use crate::run::{Destination, Run};
 use crate::text::out_of_reach;
-use crate::{MachineId, Time};
+use crate::{MachineId, Time, reach};
 
 /// The wait before the first new try. It doubles after each one that found no other folder to look in.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -159,7 +159,7 @@ impl Stall {
             if let Some(left) =
                 run.machine_of(disk).filter(|_| met_silence && (!run.repairs || run.has_elsewhere(disk)))
             {
-                run.hosts.avoid_briefly(left, run.now());
+                reach::met_silence(run, left);
             }
             run.restart(disk, Destination::At(machine));
         }

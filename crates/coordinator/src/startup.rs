@@ -95,7 +95,7 @@ pub(crate) fn go(run: &mut Run) {
 /// Ends a repair once the save has all the copies that it can have, and the durable record says so. It has failed if
 /// they are on too few machines. It `may_tidy` if the folders that nodes have left can't hold a better save.
 pub(crate) fn end_repair(run: &mut Run, may_tidy: bool) {
-    if !run.copies_are_made() {
+    if !run.copies_are_made() || crate::reach::holds_up_leaving(run) {
         return;
     }
     if run.record.short_of_copies {

@@ -10,8 +10,8 @@ use std::mem::take;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Order;
 
-use crate::Action;
 use crate::run::Run;
+use crate::{Action, Time, reach};
 
 /// The number of an early part for each of some nodes. A node hands in one at a time.
 type Parts = BTreeMap<NodeId, u64>;
@@ -24,6 +24,8 @@ pub(crate) struct Vouching {
     sound: Parts,
     /// Whether a round has passed that began after the last task.
     has_passed_end: bool,
+    /// Each node's latest part, and when it first asked for that to be kept.
+    asked: BTreeMap<NodeId, (u64, Time)>,
 }
 
 struct Round {
@@ -36,6 +38,11 @@ struct Round {
 
 impl Vouching {
     pub fn exported(&mut self, run: &mut Run, node: NodeId, part: u64) {
+        match self.asked.get(&node).filter(|&&(asked, _)| asked == part) {
+            Some(&(_, since)) if run.now() >= since + run.config.patience => reach::export_is_stuck(run),
+            Some(_) => {}
+            None => _ = self.asked.insert(node, (part, run.now())),
+        }
         if !run.config.copies_inputs || self.sound.get(&node) == Some(&part) {
             keep(run, node, part);
         } else if self.round.as_ref().is_none_or(|round| round.parts.get(&node) != Some(&part)) {
@@ -89,6 +96,8 @@ impl Vouching {
 
 fn keep(run: &mut Run, node: NodeId, part: u64) {
     if let Some(machine) = run.machine_of(node) {
-        run.outbox.push_now(Action::Keep(machine, run.instance(node), part));
+        let keep = Action::Keep(machine, run.instance(node), part);
+        // Whoever finds the part must also find that it is withheld.
+        if run.record.withholds(part) { run.outbox.push(keep) } else { run.outbox.push_now(keep) }
     }
 }

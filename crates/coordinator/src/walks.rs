@@ -22,12 +22,30 @@ pub(crate) struct Walks {
     /// The first report of each mark.
     marks: BTreeMap<Position, (NodeId, Mark)>,
     end: Option<(NodeId, WalkEnd)>,
+    /// How far some other node is known to walk as each one does.
+    agreed: BTreeMap<NodeId, Position>,
 }
 
 impl Walks {
     /// How the list ends, once a node has walked that far.
     pub fn end(&self) -> Option<WalkEnd> {
         self.end.map(|(_, end)| end)
+    }
+
+    pub fn is_agreed(&self, node: NodeId, position: Position) -> bool {
+        self.agreed.get(&node).is_some_and(|&agreed| agreed >= position)
+    }
+
+    /// The first mark that covers `position`.
+    pub fn mark_from(&self, position: Position) -> Option<&Mark> {
+        self.marks.range(position..).next().map(|(_, (_, mark))| mark)
+    }
+
+    fn agree(&mut self, nodes: [NodeId; 2], position: Position) {
+        for node in nodes.into_iter().filter(|_| nodes[0] != nodes[1]) {
+            let agreed = self.agreed.entry(node).or_default();
+            *agreed = position.max(*agreed);
+        }
     }
 
     /// The shares shift after `position`, so what a lost node had found beyond it no longer holds.
@@ -43,7 +61,7 @@ impl Walks {
                     let what = format!("where node {other} has {} and node {node} has {}", theirs.what, mark.what);
                     return Err(self.differ(mark.position, &what));
                 }
-                Some(_) => {}
+                Some(&(other, _)) => self.agree([node, other], mark.position),
                 None => drop(self.marks.insert(mark.position, (node, mark))),
             }
             if self.marks.len() > MARKS_KEPT {
@@ -61,6 +79,7 @@ impl Walks {
             let what = format!("where node {other} ends with {} and node {node} with {}", size(theirs), size(end));
             return Err(self.differ(end.position.min(theirs.position), &what));
         }
+        self.agree([node, other], end.position);
         self.check_overrun()
     }
 

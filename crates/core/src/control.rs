@@ -403,8 +403,8 @@ pub enum Report {
     /// Its walk has ended and its last task has finished. A final [`Report::Status`] comes just before.
     Computed,
     /// Its [`early_part`] with this number is synced, for the coordinator's driver to keep. Until [`Order::Kept`], it
-    /// says so again and again, and seals no save.
-    Exported(u64),
+    /// says so again and again, and seals no save. The position is that of the part's last export.
+    Exported(u64, Position),
     /// Its part of the results is on disk.
     Delivered,
     /// A kernel panicked. The node exits. A second time at one task fails the run.

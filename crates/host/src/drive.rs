@@ -1,6 +1,7 @@
 //! What every driver of a coordinator does alike, on one machine or many.
 
 use ledgerline_coordinator::{Action, Instance, MachineId, Outcome, Record, State, View};
+use ledgerline_core::SaveId;
 use ledgerline_core::control::{Counters, WalkEnd};
 use ledgerline_results::{Report, Status};
 
@@ -18,6 +19,10 @@ pub enum Step {
     Keep(MachineId, Instance, u64),
     /// Gather these nodes' parts of the results.
     Collect(Vec<(MachineId, Instance)>),
+    /// See [`Action::Probe`], whose round, machine and targets these are.
+    Probe(u64, MachineId, Vec<MachineId>),
+    /// See [`Action::Withdraw`].
+    Withdraw(Option<SaveId>, Instance),
     /// Add a line to the run's log.
     Log(String),
     /// The run is over.
@@ -37,6 +42,8 @@ impl From<Action> for Step {
             Action::Persist(record) => Step::Persist(record),
             Action::Keep(machine, instance, part) => Step::Keep(machine, instance, part),
             Action::Collect(parts) => Step::Collect(parts),
+            Action::Probe { machine, targets, round } => Step::Probe(round, machine, targets),
+            Action::Withdraw { since, sound_from } => Step::Withdraw(since, sound_from),
             Action::Log(line) => Step::Log(line),
             Action::End(outcome) => Step::End(outcome),
         }

@@ -138,7 +138,7 @@ impl Node {
         let (answer, answers) = mpsc::unbounded_channel();
         let (ask, questions) = mpsc::unbounded_channel();
         let show = |piece| (self.sink)(Event::Output(self.instance, piece));
-        let shown = shown.map(|pipe| Printout::new(pipe, log, &show));
+        let shown = shown.map(|pipe| Printout::new(pipe, self.instance, log, &show));
         let reports = self.relay_reports(reader, ask, &liveness, shown.as_ref(), new_software).shared();
         let pass = |question| match question {
             // Once the node has printed, the run's driver answers, when those lines are safe.
@@ -332,7 +332,7 @@ impl Node {
 /// Whether a report lets something outlive the node's process. Nothing may, unless the inputs are still unchanged.
 fn vouches_for_inputs(report: &Report) -> bool {
     match report {
-        Report::Sealing(_) | Report::Exported(_) | Report::Vouched(_) | Report::Computed | Report::Delivered => true,
+        Report::Sealing(_) | Report::Exported(..) | Report::Vouched(_) | Report::Computed | Report::Delivered => true,
         // Its save was vouched for before its seal.
         Report::Saved(_) | Report::Copied { .. } | Report::SaveFailed { .. } => false,
         Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,

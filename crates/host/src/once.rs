@@ -49,8 +49,6 @@ pub struct Shown {
     of_walk: BTreeMap<u64, u64>,
     /// The same for each of the latest tasks that have printed.
     of_tasks: BTreeMap<(u64, u64), u64>,
-    /// The last task that has been dropped from those, and the process that had got so far beyond it.
-    forgotten: Option<(u64, Instance)>,
     /// The process that printed the latest line.
     latest: Option<Instance>,
 }
@@ -68,10 +66,9 @@ impl Shown {
         self.of_walk.is_empty() && self.of_tasks.is_empty()
     }
 
-    fn contains(&self, source: Instance, id: LineId) -> bool {
+    fn contains(&self, id: LineId) -> bool {
         let count = if id.task == 0 { self.of_walk.get(&id.text) } else { self.of_tasks.get(&(id.task, id.text)) };
         count.is_some_and(|&count| id.count <= count)
-            || self.forgotten.is_some_and(|(last, by)| (1..=last).contains(&id.task) && by != source)
     }
 
     /// Adds a line that `source` has printed.
@@ -83,7 +80,6 @@ impl Shown {
     /// Adds lines that were shown later.
     pub fn append(&mut self, more: Shown) {
         self.latest = more.latest.or(self.latest);
-        self.forgotten = self.forgotten.max(more.forgotten);
         let lines = more.of_walk.into_iter().map(|(text, count)| ((0, text), count)).chain(more.of_tasks);
         lines.for_each(|((task, text), count)| self.raise(LineId { task, text, count }));
     }
@@ -99,8 +95,7 @@ impl Shown {
         };
         *known = count.max(*known);
         if self.of_tasks.len() > REMEMBERED {
-            let oldest = self.of_tasks.pop_first().map(|((task, _), _)| task);
-            self.forgotten = self.forgotten.max(oldest.zip(self.latest));
+            self.of_tasks.pop_first();
         }
     }
 }
@@ -121,7 +116,7 @@ impl Once {
 
     /// Whether `piece`, which `source` has printed, is to be shown now.
     pub fn is_new(&mut self, source: Instance, piece: &Piece) -> bool {
-        if self.shown.contains(source, piece.id) {
+        if self.shown.contains(piece.id) {
             return false;
         }
         if !piece.is_cut_off {
@@ -159,7 +154,8 @@ mod tests {
 
     /// What is shown of a process that prints this and dies.
     fn shown(once: &mut Once, incarnation: u32, printed: &[&str]) -> String {
-        let (source, mut lines, mut shown) = (Instance { epoch: 1, node: 0, incarnation }, Lines::default(), vec![]);
+        let source = Instance { epoch: 1, node: 0, incarnation };
+        let (mut lines, mut shown) = (Lines::of(source), vec![]);
         let mut show = |piece: Piece| shown.extend(once.is_new(source, &piece).then_some(piece.text));
         lines.take(printed.concat().as_bytes(), &mut show);
         lines.finish(&mut show);
@@ -243,11 +239,21 @@ mod tests {
     }
 
     #[test]
-    fn a_very_long_log_remembers_every_line() {
+    fn a_very_long_log_remembers_all_of_the_walks_lines_and_drops_no_others_unseen() {
         let lines = |count| String::from_iter((1..=count).map(|step| format!("step {step}\n{}", task(step, "x\n"))));
         let (mut once, first) = (Once::default(), lines(100_000));
         assert_eq!(shown(&mut once, 1, &[&first]).lines().count(), 200_000);
         assert!(once.shown.of_walk.len() + once.shown.of_tasks.len() <= 2 * REMEMBERED + 1);
-        assert_eq!(shown(&mut Once::after(once.shown), 2, &[&lines(100_001)]), "step 100001\nx\n");
+        let forgotten = "x\n".repeat(100_000 - REMEMBERED);
+        assert!(shown(&mut Once::after(once.shown), 2, &[&lines(100_001)]) == forgotten + "step 100001\nx\n");
+    }
+
+    #[test]
+    fn a_line_whose_author_is_not_known_is_shown_for_each_start_and_hides_none_of_the_walks() {
+        let say = |kind| String::from_utf8(Frame { kind, ..Frame::default() }.encode()).unwrap();
+        let (once, mixed, unmixed) = (&mut Once::default(), say(Kind::Mixed), say(Kind::Unmixed));
+        assert_eq!(shown(once, 1, &["x\n", &mixed, "x\nx\nhalf"]), "x\nx\nx\nhalf\n");
+        assert_eq!(shown(once, 1, &["x\n", &mixed, "x\nx\nhalf"]), "", "a machine has redialled");
+        assert_eq!(shown(once, 2, &["x\n", &mixed, "x\n", &unmixed, "x\n"]), "x\nx\n");
     }
 }

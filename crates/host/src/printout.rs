@@ -1,10 +1,13 @@
 //! Reads node 0's standard output, cuts it into lines, and gives each the identity that it has in every start of the node.
+//!
+//! A line whose author is not known has an identity that no other start shares. So it is shown, even if it may be a repeat.
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use ledgerline_coordinator::Instance;
 use ledgerline_core::control::Report;
 use ledgerline_core::control::printing::{Frame, Kind};
 use parking_lot::Mutex;
@@ -26,8 +29,8 @@ pub(crate) struct Printout<'a> {
 }
 
 impl<'a> Printout<'a> {
-    pub fn new(pipe: pipe::Receiver, log: &'a NodeLog, pass: &'a (dyn Fn(Piece) + Sync)) -> Self {
-        Self { pipe, lines: Mutex::default(), log, pass }
+    pub fn new(pipe: pipe::Receiver, source: Instance, log: &'a NodeLog, pass: &'a (dyn Fn(Piece) + Sync)) -> Self {
+        Self { pipe, lines: Lines::of(source).into(), log, pass }
     }
 
     /// Passes lines on until the pipe closes.
@@ -51,6 +54,11 @@ impl<'a> Printout<'a> {
     /// A report that ends the run, or puts tasks beyond redoing, must not overtake what was printed before it.
     pub fn catch_up_with(&self, report: &Report) {
         match report {
+            // No task has run so far.
+            Report::Up(_) => {
+                _ = self.read();
+                self.lines.lock().end_set_up();
+            }
             Report::Sealing(_) => _ = self.read(),
             Report::Delivered | Report::Failed { .. } | Report::NotDeterministic(_) => {
                 self.lines.lock().is_over = true;
@@ -93,17 +101,42 @@ pub(crate) struct Lines {
     voices: HashMap<u64, Voice>,
     /// The task for which the walk waits, or 0.
     called: u64,
+    /// That of the lines whose author is not known.
+    unknown: Voice,
+    /// Whether bytes without a frame are those, once that is settled.
+    is_mixed: Option<bool>,
     has_begun: bool,
     /// Whether the program has ended, so that no successor will finish a line.
     is_over: bool,
 }
 
 impl Lines {
+    pub fn of(source: Instance) -> Self {
+        let own_text = Some(fingerprint(format!("\0{source:?}").as_bytes()));
+        Self { unknown: Voice { own_text, ..Voice::default() }, ..Self::default() }
+    }
+
+    /// If no frame has come by now, none can: a wrapper has led the output elsewhere.
+    pub fn end_set_up(&mut self) {
+        self.is_mixed.get_or_insert(true);
+    }
+
     pub fn take(&mut self, mut bytes: &[u8], pass: &mut dyn FnMut(Piece)) {
         while !bytes.is_empty() {
             let (task, at_call, text) = match Frame::take(&mut bytes) {
                 Frame { task, kind: Kind::Call, .. } => {
                     self.called = task;
+                    continue;
+                }
+                Frame { kind: kind @ (Kind::Mixed | Kind::Unmixed), .. } => {
+                    self.is_mixed = Some(kind == Kind::Mixed);
+                    self.unknown.end_line().into_iter().for_each(&mut *pass);
+                    continue;
+                }
+                Frame { kind: Kind::Bare, text, .. } if self.is_mixed == Some(true) && !text.is_empty() => {
+                    self.has_begun = true;
+                    self.voices.get_mut(&0).and_then(Voice::start_of_line).into_iter().for_each(&mut *pass);
+                    self.unknown.take(text, pass);
                     continue;
                 }
                 Frame { kind: Kind::Bare, text, .. } => (self.called, self.called > 0, text),
@@ -127,6 +160,11 @@ impl Lines {
         let mut rest = Vec::from_iter(self.voices.values_mut().filter_map(Voice::end_line));
         rest.sort_by_key(|piece| piece.id);
         rest.into_iter().for_each(|piece| pass(Piece { is_cut_off: !self.is_over, ..piece }));
+        // No successor is sure to print this one again.
+        if !self.unknown.line.is_empty() && !self.is_over {
+            self.unknown.take(b"\n", pass);
+        }
+        self.unknown.end_line().into_iter().for_each(pass);
     }
 }
 
@@ -134,6 +172,8 @@ impl Lines {
 #[derive(Default)]
 struct Voice {
     task: u64,
+    /// What all its lines are known by, if not by their texts.
+    own_text: Option<u64>,
     /// The line that it has begun, and how much of that has been passed on.
     line: Vec<u8>,
     passed: usize,
@@ -170,7 +210,7 @@ impl Voice {
         if line.len() == passed {
             return None;
         }
-        let mut text = fingerprint(line.strip_suffix(b"\n").unwrap_or(&line));
+        let mut text = self.own_text.unwrap_or_else(|| fingerprint(line.strip_suffix(b"\n").unwrap_or(&line)));
         if !self.counts.contains_key(&text) {
             if self.counts.len() < REMEMBERED {
                 self.all_texts ^= text;

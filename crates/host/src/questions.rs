@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 /// Whether a report is such a question.
 pub(super) fn is_question(report: &Report) -> bool {
-    matches!(report, Report::Sealing(_) | Report::Exported(_) | Report::Vouched(_))
+    matches!(report, Report::Sealing(_) | Report::Exported(..) | Report::Vouched(_))
 }
 
 /// Gives `pass` those of one node's questions whose `check` holds, until no more can come.
@@ -38,8 +38,8 @@ pub(super) async fn vouch<Check: Future<Output = bool>>(
             Some(checked) = checks.next() => {
                 let (Ok(question) | Err(question)) = &checked;
                 open.retain(|it| it != question);
-                if let Ok(Report::Exported(part)) = checked {
-                    last_part = Some(Report::Exported(part));
+                if let Ok(part @ Report::Exported(..)) = &checked {
+                    last_part = Some(part.clone());
                 }
                 checked.into_iter().for_each(&pass);
             }
@@ -72,13 +72,13 @@ mod tests {
             (checks.get(), passed.take().len())
         };
         for _ in 0..3 {
-            assert_eq!(after(&[Report::Exported(7), Report::Sealing(1)]), (2, 0));
+            assert_eq!(after(&[Report::Exported(7, 1), Report::Sealing(1)]), (2, 0));
         }
         end.send_replace(Some(true));
         assert_eq!(after(&[]), (2, 2));
-        assert_eq!(after(&[Report::Exported(7)]), (2, 1));
+        assert_eq!(after(&[Report::Exported(7, 1)]), (2, 1));
         end.send_replace(Some(false));
-        assert_eq!(after(&[Report::Exported(8), Report::Sealing(2)]), (4, 0));
-        assert_eq!(after(&[Report::Exported(8)]), (5, 0));
+        assert_eq!(after(&[Report::Exported(8, 2), Report::Sealing(2)]), (4, 0));
+        assert_eq!(after(&[Report::Exported(8, 2)]), (5, 0));
     }
 }

@@ -77,7 +77,7 @@ impl EarlyParts {
             let answer = match copied {
                 Ok((pinned, _, coverage)) => {
                     let blob = pinned.blob;
-                    if !leader.register_part(run, pinned).await {
+                    if !leader.register_part(run, part, pinned).await {
                         return part;
                     }
                     collection.tally.count(blob, coverage);
@@ -174,9 +174,12 @@ impl Live {
 impl Leader {
     /// Puts a part in the registry, and says whether it is there. The part stays pinned until then, even if the caller
     /// gives up, or the registry could come to name a part that had been deleted as a leftover.
-    async fn register_part(self: &Arc<Self>, run: RunId, pinned: Pinned) -> bool {
+    async fn register_part(self: &Arc<Self>, run: RunId, number: u64, pinned: Pinned) -> bool {
         let (leader, part) = (self.clone(), pinned.blob);
         let register = async move {
+            if leader.group.peek(|it| it.runs.get(&run).and_then(Run::record).is_some_and(|it| it.withholds(number))) {
+                leader.commit(Edit::WithheldPart(run, number, part)).await;
+            }
             leader.commit(Edit::EarlyPart(run, part)).await;
             drop(pinned);
         };
@@ -225,7 +228,9 @@ impl Leader {
 
     pub(super) fn early_parts(&self, id: RunId) -> Result<Reply, String> {
         self.with_run(id, |live, _, run| {
-            let held = Vec::from_iter(run.early_parts.iter().map(|&part| (part, live.sources(part))));
+            let withheld = HashSet::<_>::from_iter(run.withheld_parts.values().filter(|_| !run.is_complete()));
+            let shown = run.early_parts.iter().filter(|part| !withheld.contains(part));
+            let held = Vec::from_iter(shown.map(|&part| (part, live.sources(part))));
             // A new leader learns who holds what only as the machines dial it.
             if held.iter().any(|(part, sources)| sources.is_empty() && live.out_of_reach(*part).is_none()) {
                 return Ok(Reply::Later("a machine that may hold some of the run's exports has yet to answer".into()));

@@ -40,7 +40,7 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use ledgerline_api::options::random;
 use ledgerline_api::{Line, Load, RunId};
@@ -227,7 +227,7 @@ impl Leader {
     /// Adds a line to a run's log, without waiting for that.
     fn log_for(self: &Arc<Self>, run: RunId, text: String) {
         let (leader, mut log) = (self.clone(), Log::default());
-        log.push(Line { at: SystemTime::now(), printed: false, text });
+        log.push(Line::event(text));
         self.spawn(async move { leader.commit(Edit::Log(run, log)).await });
     }
 

@@ -1,17 +1,25 @@
 //! Makes the lines of a run's log out of what its node 0 prints.
 
-use std::time::SystemTime;
+use std::collections::{HashSet, VecDeque};
 
 use ledgerline_api::Line;
 use ledgerline_coordinator::Instance;
-use ledgerline_host::once::{LINE_BYTES, LineId, Once, Piece};
+use ledgerline_core::SaveId;
+use ledgerline_host::once::{LINE_BYTES, LineId, Once, Piece, fingerprint};
 use ledgerline_registry::Log;
+use ledgerline_registry::verdicts::Verdict;
 
 pub struct Printed {
     once: Once,
     /// The line that has been begun, and its pieces. They count as shown only in the commit that has the line.
     begun: Vec<u8>,
     pieces: Vec<(Instance, LineId)>,
+    /// The fingerprints of as many of the last lines as a log can hold, and of those that may be withdrawn.
+    latest: VecDeque<u64>,
+    in_doubt: HashSet<u64>,
+    /// The first process that is not in doubt, and the line that such a one has begun, whether or not that is new.
+    sound_from: Option<Instance>,
+    sound_line: Vec<u8>,
 }
 
 impl Printed {
@@ -20,14 +28,45 @@ impl Printed {
         let (mut shown, mut next) = (committed.shown.clone(), Log::default());
         next.shown = committed.shown_by_text();
         shown.append(next.shown.clone());
-        (Self { once: Once::after(shown), begun: Vec::new(), pieces: Vec::new() }, next)
+        let text = |line: &Line| fingerprint(line.text.as_bytes());
+        let latest = committed.lines.iter().map(text).collect();
+        let in_doubt = committed.lines.iter().filter(|line| line.withdrawn).map(text).collect();
+        let (begun, pieces, sound_from, sound_line) = Default::default();
+        (Self { once: Once::after(shown), begun, pieces, latest, in_doubt, sound_from, sound_line }, next)
+    }
+
+    /// Withdraws the lines `since` a save, until a process from `sound_from` on prints them again. Commit the `log` next.
+    pub fn withdraw(&mut self, since: Option<SaveId>, sound_from: Instance, log: &mut Log) {
+        log.verdicts.push(Verdict::Undone(since));
+        self.in_doubt = self.latest.iter().copied().collect();
+        (self.sound_from, self.sound_line) = (Some(sound_from), Vec::new());
+    }
+
+    fn is_undone(&self, source: Instance) -> bool {
+        self.sound_from.is_some_and(|sound| source.epoch == sound.epoch && source < sound)
+    }
+
+    /// Lets the withdrawn lines stand of which this piece ends a repeat.
+    fn reinstate(&mut self, piece: &Piece, log: &mut Log) {
+        self.sound_line.extend(&piece.text);
+        if ends_line(&mut self.sound_line) {
+            let text = fingerprint(String::from_utf8_lossy(&std::mem::take(&mut self.sound_line)).as_bytes());
+            match (self.in_doubt.take(&text), log.verdicts.last_mut()) {
+                (Some(text), Some(Verdict::Repeated(texts))) => _ = texts.insert(text),
+                (Some(text), _) => log.verdicts.push(Verdict::Repeated([text].into())),
+                (None, _) => {}
+            }
+        }
     }
 
     pub fn take(&mut self, source: Instance, piece: Piece, log: &mut Log) {
+        if !self.in_doubt.is_empty() && !self.is_undone(source) && !piece.is_cut_off {
+            self.reinstate(&piece, log);
+        }
         if self.once.is_new(source, &piece) {
             self.pieces.push((source, piece.id));
             self.begun.extend(piece.text);
-            if self.begun.pop_if(|last| *last == b'\n').is_some() || self.begun.len() >= LINE_BYTES {
+            if ends_line(&mut self.begun) {
                 self.end_line(log);
             }
         }
@@ -44,8 +83,17 @@ impl Printed {
     }
 
     fn end_line(&mut self, log: &mut Log) {
+        let text = String::from_utf8_lossy(&std::mem::take(&mut self.begun)).into_owned();
+        let withdrawn = self.pieces.iter().any(|&(source, _)| self.is_undone(source));
         self.pieces.drain(..).for_each(|(source, id)| log.shown.insert(source, id));
-        log.push(Line { at: SystemTime::now(), printed: true, text: String::from_utf8_lossy(&self.begun).into() });
-        self.begun.clear();
+        self.latest.push_back(fingerprint(text.as_bytes()));
+        self.in_doubt.extend(self.latest.back().filter(|_| withdrawn));
+        self.latest.drain(..self.latest.len().saturating_sub(Log::BYTES / Log::size_of("")));
+        log.push(Line { printed: true, withdrawn, ..Line::event(text) });
     }
+}
+
+/// Whether a line is whole, or too long. Takes its end off.
+fn ends_line(line: &mut Vec<u8>) -> bool {
+    line.pop_if(|last| *last == b'\n').is_some() || line.len() >= LINE_BYTES
 }

@@ -3,7 +3,7 @@
 //! Their heartbeats arrive, but nobody could get a file from them, so no run with a node there could end. The leader
 //! dials a machine whose files could not be had, and treats it as lost for as long as that fails.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +12,10 @@ use futures_util::future::join_all;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::MachineId;
 use ledgerline_registry::Profile;
+use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_wire::link::Service;
 
+use super::sessions::Session;
 use super::{Leader, Member};
 use crate::log;
 
@@ -25,6 +27,22 @@ const REDIAL: Duration = Duration::from_secs(1);
 pub enum Doubt {
     Checking,
     Unreachable,
+}
+
+/// Those of the `targets` with which a machine can exchange large packets.
+pub(super) fn probe(
+    sessions: &HashMap<MachineId, Arc<Session>>,
+    machine: MachineId,
+    targets: Vec<MachineId>,
+) -> impl Future<Output = Vec<MachineId>> + use<> {
+    let (targets, addresses): (Vec<_>, _) =
+        targets.into_iter().filter_map(|id| Some((id, sessions.get(&id)?.profile.address))).unzip();
+    let session = sessions.get(&machine).cloned();
+    let ask = async move { session?.ask(Ask::Probe(addresses)).await?.ok() };
+    async move {
+        let Some(Answer::Reached(reached)) = ask.await else { return Vec::new() };
+        targets.into_iter().zip(reached).filter_map(|(id, is_reached)| is_reached.then_some(id)).collect()
+    }
 }
 
 impl Leader {

@@ -4,7 +4,6 @@
 use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use ledgerline_api::options::RunOptions;
 use ledgerline_api::package::Package;
@@ -85,7 +84,7 @@ impl Leader {
             if self.live.lock().under_way(id).is_some() {
                 return Ok(Reply::Later("the run's nodes are still being stopped".into()));
             }
-            let line = Line { at: SystemTime::now(), printed: false, text: format!("resumed by {role}") };
+            let line = Line::event(format!("resumed by {role}"));
             let nodes = options.nodes;
             self.commit(Edit::Refit(id, Box::new((options, settings)))).await;
             self.commit(Edit::Resume(id, nodes, line)).await;

@@ -4,22 +4,23 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::mem::replace;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture, Shared};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
 use ledgerline_core::control::{Order, Report};
-use ledgerline_core::{Incarnation, NodeId, TileId};
+use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
 use ledgerline_host::Command;
 use ledgerline_host::drive::{self, Step};
 use ledgerline_queue::{Allotment, Demand};
 use ledgerline_registry::session::{Down, Opening, Presence, Sources, hold_among};
 use ledgerline_registry::store::StoreEdit;
+use ledgerline_registry::verdicts::Verdict;
 use ledgerline_registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -154,6 +155,7 @@ pub fn launch(
         sessions: HashMap::new(),
         opened: HashSet::new(),
         with_processes: HashSet::new(),
+        probes: FuturesUnordered::new(),
         persisting: None,
         collecting: None,
         has_met_gap: false,
@@ -221,6 +223,7 @@ struct Runner {
     opened: HashSet<MachineId>,
     /// The machines that may have one of the run's processes, to which broadcasts go.
     with_processes: HashSet<MachineId>,
+    probes: FuturesUnordered<BoxFuture<'static, Event>>,
     persisting: Option<BoxFuture<'static, ()>>,
     collecting: Option<AbortOnDropHandle<Collected>>,
     /// Whether the run has gone back to its save for exports that no part has. If they still lack, that save has their tasks.
@@ -268,6 +271,7 @@ impl Runner {
                     self.handle(Event::Persisted);
                     self.early.follow_nodes();
                 }
+                Some(probed) = self.probes.next() => self.handle(probed),
                 Some(acks) = self.gate.passed() => acks.into_iter().for_each(|ack| self.handle(ack)),
                 Some(collected) = OptionFuture::from(self.collecting.as_mut()) => {
                     self.collecting = None;
@@ -415,7 +419,8 @@ impl Runner {
 
     /// Commits the lines so far, after those that are on their way.
     fn commit_log(&mut self) {
-        if !self.repairs && !self.log.lines.is_empty() {
+        let has_news = !self.log.lines.is_empty() || !self.log.verdicts.is_empty();
+        if has_news && !self.repairs {
             let (earlier, lines) = (OptionFuture::from(self.logging.take()), self.take_log());
             let commit = self.commit(Edit::Log(self.id, lines));
             self.logging = Some(earlier.then(|_| commit).boxed().shared());
@@ -424,6 +429,7 @@ impl Runner {
 
     /// Saved tasks never print again, so node 0 may seal a save only once its lines are committed.
     fn seal(&mut self, machine: MachineId, node: Instance, save: u64) {
+        self.log.verdicts.push(Verdict::Sealed(SaveId { epoch: node.epoch, number: save }));
         self.commit_log();
         let (logged, session) = (OptionFuture::from(self.logging.clone()), self.sessions.get(&machine).cloned());
         let order = Down::Command(self.id, Command::Order(node, Order::Seal(save)));
@@ -431,7 +437,7 @@ impl Runner {
     }
 
     fn note(&mut self, text: String) {
-        self.log.push(Line { at: SystemTime::now(), printed: false, text });
+        self.log.push(Line::event(text));
     }
 
     fn act(&mut self) -> Option<Outcome> {
@@ -461,6 +467,14 @@ impl Runner {
                     let to_store = self.has_store.then(|| self.view());
                     let collect = self.collection.clone().collect(parts, self.early.given_up(), to_store);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
+                }
+                Step::Probe(round, machine, targets) => {
+                    let probe = super::reach::probe(&self.sessions, machine, targets);
+                    self.probes.push(probe.map(move |reached| Event::Probed(round, machine, reached)).boxed());
+                }
+                Step::Withdraw(since, sound_from) => {
+                    self.printed.withdraw(since, sound_from, &mut self.log);
+                    self.commit_log();
                 }
                 Step::Log(text) => self.note(text),
                 Step::End(outcome) => return Some(outcome),

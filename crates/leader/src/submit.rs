@@ -181,6 +181,7 @@ fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) 
         kept: None,
         may_have_lost_record: false,
         early_parts: Default::default(),
+        withheld_parts: Default::default(),
         unsaved_parts: Default::default(),
         accepts_losses: false,
         last_view: None,

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ledgerline_core::Position;
 use ledgerline_core::control::{EARLY_FOLDER, Launch, early_part};
 use ledgerline_node_io::Courier;
 use ledgerline_results::PartWriter;
@@ -37,6 +38,8 @@ struct State {
     begun: u64,
     awaited: u64,
     safe: u64,
+    /// That of the last export in the list that has been begun.
+    position: Position,
 }
 
 impl Outbox {
@@ -67,9 +70,9 @@ impl Outbox {
     fn send(&self) {
         loop {
             let (part, count) = self.next_due();
-            let number = self.base.wrapping_add(count);
+            let (number, position) = (self.base.wrapping_add(count), self.state.lock().position);
             part.finish().unwrap_or_else(|error| self.fail(error.into()));
-            self.courier.hand_in(number).unwrap_or_else(|error| self.fail(anyhow::Error::msg(error)));
+            self.courier.hand_in(number, position).unwrap_or_else(|error| self.fail(anyhow::Error::msg(error)));
             _ = fs::remove_file(early_part(&self.courier.launch().dir, number));
             self.state.lock().safe = count;
             self.changed.notify_all();
@@ -116,6 +119,11 @@ impl Outbox {
 }
 
 impl EarlyParts for Outbox {
+    fn reach(&self, position: Position) {
+        let state = &mut *self.state.lock();
+        state.position = position.max(state.position);
+    }
+
     fn write(&self, write: &dyn Fn(&PartWriter) -> Result<()>) -> Result<()> {
         // The node ends with the lock held, so a part with half an entry is never sent.
         let state = &mut *self.state.lock();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ledgerline_api::options::RunOptions;
-use ledgerline_coordinator::{Instance, MachineId, SaveEvery};
+use ledgerline_coordinator::{Instance, MachineId, Record, SaveEvery};
 use ledgerline_core::SaveId;
 use ledgerline_core::control::{EARLY_FOLDER, Order, early_part};
 use ledgerline_files::{about, create_durably, sync};
@@ -83,6 +83,12 @@ impl EarlyParts {
     /// The copies of each part, of this launcher and of earlier ones.
     pub fn all(&self) -> Vec<Vec<PathBuf>> {
         all(&self.disks)
+    }
+
+    /// Those of the parts that may be shown before the run is complete.
+    pub fn confirmed(&self, record: &Record) -> Vec<Vec<PathBuf>> {
+        let number = |copy: &PathBuf| u64::from_str_radix(copy.file_name()?.to_str()?, 16).ok();
+        self.all().into_iter().filter(|copies| !number(&copies[0]).is_some_and(|it| record.withholds(it))).collect()
     }
 }
 

@@ -226,7 +226,7 @@ impl Launcher {
             self.show(source, piece);
         }
         self.early.settle().await;
-        let (parts, out) = (self.early.all(), self.out.clone());
+        let (parts, out) = (self.early.confirmed(self.coordinator.record()), self.out.clone());
         if outcome != Outcome::Complete && !parts.is_empty() {
             let ready = blocking(move || early::show_ready(&parts, &out)).await;
             self.log(ready);
@@ -306,6 +306,12 @@ impl Launcher {
                     }
                     Step::Keep(machine, instance, part) => self.early.keep(machine, instance, part),
                     Step::Collect(parts) => self.collect(&parts).await?,
+                    // All of its machines are this one.
+                    Step::Probe(round, machine, targets) => {
+                        self.coordinator.handle(self.began.elapsed(), Event::Probed(round, machine, targets))
+                    }
+                    // A terminal takes nothing back, and the line that follows says so.
+                    Step::Withdraw(..) => {}
                     Step::Log(line) => self.log(line),
                     Step::End(outcome) => return Err(Ended(outcome)),
                 }

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use ledgerline_core::Position;
 use ledgerline_core::control::{Launch, Order, Report};
 use parking_lot::{Condvar, Mutex};
 
@@ -43,7 +44,7 @@ struct Question {
 }
 
 impl Question {
-    fn ask(&self, process: &Process, about: u64, report: fn(u64) -> Report) -> Answer {
+    fn ask(&self, process: &Process, about: u64, report: impl Fn(u64) -> Report) -> Answer {
         let mut asked = self.asked.lock();
         *asked = (about, None);
         loop {
@@ -94,14 +95,14 @@ impl Courier {
         self.0.spawn("exports", SMALL_STACK, sender);
     }
 
-    /// Returns once the finished part with this number is safe, or can't be made so. One thread may call it.
-    pub fn hand_in(self, part: u64) -> Answer {
+    /// Returns once the finished part with this number, and exports up to `position`, is safe, or can't be made so. One thread may call it.
+    pub fn hand_in(self, part: u64, position: Position) -> Answer {
         await_own_signal();
         let doubt = self.0.lock().node.doubt_of_exports();
         if let Some(failure) = doubt {
             self.0.kernel_failed(failure)
         }
-        self.0.post.part.ask(self.0, part, Report::Exported)
+        self.0.post.part.ask(self.0, part, |part| Report::Exported(part, position))
     }
 
     /// Ends the node. A restart, maybe elsewhere, may help.

@@ -2,7 +2,9 @@
 //!
 //! Threads share standard output, so the bytes are taken where the thread is still known: in `write`, in C's `stdout`
 //! and in Python's. Whatever goes round those, as a child process's output does, belongs to the task for which the walk waits.
-//! So frames also say when such a task begins and ends.
+//! So frames also say when such a task begins and ends, and when kernels on workers make it anybody's.
+
+mod filters;
 
 #[cfg(all(target_env = "gnu", any(target_arch = "x86_64", target_arch = "aarch64")))]
 #[path = "printing"]
@@ -33,8 +35,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_core::Digest;
 use ledgerline_core::control::printing::{FRAME_TEXT_BYTES, Frame, Kind};
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fd::BorrowedFd;
+use rustix::fd::{BorrowedFd, OwnedFd};
 use rustix::io::Errno;
 
 use crate::kernel::Foreign;
@@ -43,15 +46,23 @@ unsafe extern "C" {
     static mut stdout: *mut libc::FILE;
 }
 
-// SAFETY: it is only looked at, and written to if it is the shown pipe.
+// SAFETY: it is only looked at.
 const STDOUT: BorrowedFd = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
 
 /// The pipe whose lines are shown as the run's, and the process that has been given it.
 static SHOWN: OnceLock<((u64, u64), u32)> = OnceLock::new();
+/// A descriptor of that pipe, if standard output led there at first. The program may lead it elsewhere.
+static FRAMES: OnceLock<OwnedFd> = OnceLock::new();
 /// How often tasks have printed. Most never do, and need no frame for their end.
 static PRINTS: AtomicU64 = AtomicU64::new(0);
 /// Whether the host has been told that the walk waits for a task. The walk's other threads then need frames too.
 static IS_IN_CALL: AtomicBool = AtomicBool::new(false);
+/// Whether the host has been told that bytes without a frame may be anybody's. The walk's then need frames too.
+static IS_MIXED: AtomicBool = AtomicBool::new(false);
+/// How many kernels in other languages run on workers, and the stand-in that frames what the walk prints in C meanwhile.
+static MIXERS: Mutex<(usize, Option<hooks::StandIn>)> = Mutex::new((0, None));
+/// Whether the program is in another language than Rust. Its kernels in Rust are then the library's, which never print.
+static IS_FOREIGN: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static VOICE: Cell<Voice> = const { Cell::new(Voice { task: 0, at_call: false, round: Round::Only, muted: None }) };
@@ -97,8 +108,7 @@ impl Voice {
 
     /// Output that the program or a wrapper has sent elsewhere gets no frames, since nothing would take them out again.
     fn is_framed(self) -> bool {
-        (self.task > 0 || IS_IN_CALL.load(Relaxed))
-            && SHOWN.get().is_some_and(|&(pipe, process)| target() == Some(pipe) && process == std::process::id())
+        (self.task > 0 || IS_IN_CALL.load(Relaxed) || IS_MIXED.load(Relaxed)) && is_shown()
     }
 
     fn is_muted(self) -> bool {
@@ -110,13 +120,22 @@ impl Voice {
     }
 
     fn frame(self, kind: Kind, text: &[u8]) {
+        let Some(pipe) = FRAMES.get() else { return };
         let frame = Frame { task: self.task, kind, text }.encode();
         // Unlike `write`, this has no stand-in.
-        let write = || rustix::io::writev(STDOUT, &[IoSlice::new(&frame)]);
+        let write = || rustix::io::writev(pipe, &[IoSlice::new(&frame)]);
         while let Err(Errno::INTR | Errno::AGAIN) = write() {
-            _ = poll(&mut [PollFd::new(&STDOUT, PollFlags::OUT)], None);
+            _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], None);
         }
     }
+}
+
+/// Whether standard output leads straight to the host, which shows it.
+fn is_shown() -> bool {
+    FRAMES
+        .get()
+        .and(SHOWN.get())
+        .is_some_and(|&(pipe, process)| target() == Some(pipe) && process == std::process::id())
 }
 
 /// The device and inode of standard output.
@@ -135,7 +154,73 @@ pub(crate) fn begin(shown: Option<(u64, u64)>) {
     if let Some(pipe) = shown {
         SHOWN.get_or_init(|| (pipe, std::process::id()));
     }
+    if let Some(pipe) = STDOUT.try_clone_to_owned().ok().filter(|_| shown.is_some() && shown == target()) {
+        FRAMES.get_or_init(|| pipe);
+        VOICE.get().frame(Kind::Unmixed, &[]);
+    }
     hooks::link();
+}
+
+/// The program prints no more. Returns once a wrapper's filters have passed on what they can.
+pub(crate) fn end() {
+    flush();
+    if let Some((_, pipe)) = SHOWN.get().and_then(|&(shown, _)| target().filter(|&it| it != shown)) {
+        filters::drain(pipe);
+    }
+}
+
+/// Says that the program is in another language than Rust.
+#[inline]
+pub fn note_foreign_program() {
+    if !IS_FOREIGN.load(Relaxed) {
+        IS_FOREIGN.store(true, Relaxed);
+    }
+}
+
+/// Tells the host that bytes without a frame may be anybody's, until [`unmix`].
+fn mix(stand_in: &mut Option<hooks::StandIn>) {
+    if !IS_MIXED.load(Relaxed) {
+        *stand_in = IS_FOREIGN.load(Relaxed).then(hooks::StandIn::new);
+        VOICE.get().frame(Kind::Mixed, &[]);
+        IS_MIXED.store(true, Relaxed);
+    }
+}
+
+/// Ends that, if no kernel is left on the workers. A Rust program's own lines all have frames, so there it never ends.
+#[inline]
+pub(crate) fn unmix() {
+    if IS_MIXED.load(Relaxed)
+        && IS_FOREIGN.load(Relaxed)
+        && let (0, stand_in) = &mut *MIXERS.lock()
+        && is_shown()
+    {
+        VOICE.get().frame(Kind::Unmixed, &[]);
+        IS_MIXED.store(false, Relaxed);
+        *stand_in = None;
+    }
+}
+
+/// A kernel in another language whose bytes the host can't tell from the walk's.
+struct Mixer;
+
+impl Mixer {
+    fn new() -> Self {
+        let (count, stand_in) = &mut *MIXERS.lock();
+        *count += 1;
+        mix(stand_in);
+        Self
+    }
+}
+
+impl Drop for Mixer {
+    fn drop(&mut self) {
+        MIXERS.lock().0 -= 1;
+    }
+}
+
+fn flush() {
+    // SAFETY: the C library locks the stream.
+    unsafe { libc::fflush(stdout) };
 }
 
 /// Runs `kernel` as one round of this task.
@@ -159,6 +244,11 @@ pub(crate) fn as_task<T>(task: u64, code: Option<Foreign>, round: Round, kernel:
     if is_call {
         mark_call(true, || voice.frame(Kind::Call, &[]));
     }
+    let mixes = !is_call && task > 0 && FRAMES.get().is_some();
+    let _mixer = (mixes && code.is_some()).then(Mixer::new);
+    if mixes && !IS_MIXED.load(Relaxed) && !IS_FOREIGN.load(Relaxed) {
+        mix(&mut MIXERS.lock().1);
+    }
     let needs_stand_in = if voice.at_call { muted.is_some() } else { code.is_some() };
     let _stand_in = needs_stand_in.then(hooks::StandIn::new);
     let result = voice.speak(kernel);
@@ -172,8 +262,7 @@ pub(crate) fn as_task<T>(task: u64, code: Option<Foreign>, round: Round, kernel:
 
 /// Has `mark` tell the host that a call begins or ends, after what C has kept of an unfinished line.
 fn mark_call(begins: bool, mark: impl FnOnce()) {
-    // SAFETY: the C library locks the stream.
-    unsafe { libc::fflush(stdout) };
+    flush();
     IS_IN_CALL.store(true, Relaxed);
     mark();
     IS_IN_CALL.store(begins, Relaxed);

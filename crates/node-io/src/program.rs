@@ -14,6 +14,7 @@ use ledgerline_node::{Diverged, Findings, Gauges, Wait, Walker};
 use parking_lot::MutexGuard;
 
 use crate::kernel::Kernel;
+use crate::printing;
 use crate::process::Process;
 use crate::pump::GATHER;
 use crate::window::{Verdict, Window};
@@ -230,12 +231,14 @@ impl Program {
     /// Says how writing the results went. The node then serves the others until its agent ends it.
     pub fn delivered(&mut self, outcome: Result<(), impl Display>) {
         outcome.unwrap_or_else(|error| self.process.results_failed(error));
+        printing::end();
         let wait = self.process.update(|state| state.node.delivered());
         self.wait_for(wait);
     }
 
     /// Fails the run. It does not return.
     pub fn fail(&mut self, error: String, bad_input: bool) {
+        printing::end();
         let mut found = self.process.found.lock();
         let wait =
             self.process.update(|state| state.node.program_failed(&mut found, Report::Failed { error, bad_input }));
@@ -306,6 +309,7 @@ impl Program {
             Some(wrapper) => wrapper(&mut || body(&mut self.hand)),
             None => body(&mut self.hand),
         }
+        printing::unmix();
     }
 
     /// Waits for all of this node's tasks, and says how many there were.

@@ -10,6 +10,8 @@ use crate::Findings;
 pub(crate) struct Names {
     /// Ascending by number.
     all: Vec<(TileId, String)>,
+    /// Each position at which some were declared, with how many there were before.
+    starts: Vec<(Position, usize)>,
     /// How many of them the record is known to have.
     recorded: usize,
     tiny: Vec<TileId>,
@@ -32,8 +34,18 @@ fn versions(entries: impl IntoIterator<Item = (Name, u32)>) -> Vec<(TileId, u32)
 
 impl Names {
     pub fn take_in<K>(&mut self, found: &mut Findings<K>) {
-        self.all.extend(found.names.drain(..).map(|(_, tile, name)| (tile, name)));
+        for (position, tile, name) in found.names.drain(..) {
+            if self.starts.last().is_none_or(|&(last, _)| last < position) {
+                self.starts.push((position, self.all.len()));
+            }
+            self.all.push((tile, name));
+        }
         self.tiny.append(&mut found.tiny);
+    }
+
+    pub fn forget_after(&mut self, position: Position) {
+        let later = self.starts.split_off(self.starts.partition_point(|&(start, _)| start <= position));
+        self.all.truncate(later.first().map_or(usize::MAX, |&(_, count)| count));
     }
 
     pub fn restore(&mut self, part: &Manifest) {

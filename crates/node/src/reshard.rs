@@ -131,6 +131,8 @@ impl<K: Named> Node<K> {
         match reshard.take_in(&mut found.batch) {
             Ok(None) => {}
             Ok(Some(part)) => {
+                // After a shift, a later tile may be another node's.
+                self.names.forget_after(part.cut.walked);
                 self.out.report(self.names.list(None, part.entries.iter().map(|(_, entry)| (entry.name, entry.bytes))));
                 self.resharding().step = Step::Gathering(part);
                 self.go_on_resharding();

@@ -104,7 +104,7 @@ mod tests {
         for (cause, accepts) in [(Cause::Other, false), (Cause::MissingExports, true), (Cause::Other, true)] {
             let failure = Outcome::Failed { error: String::new(), cause, missing_tiles: Vec::new() };
             registry.edit(Edit::End(1, crate::Ending::new(failure, Default::default(), vec![]).into(), Log::default()));
-            let line = ledgerline_api::Line { at: std::time::UNIX_EPOCH, printed: false, text: String::new() };
+            let line = ledgerline_api::Line::event(String::new());
             registry.edit(Edit::Resume(1, 2, line));
             assert_eq!(registry.runs[&1].accepts_losses, accepts);
         }

@@ -10,6 +10,7 @@ mod log;
 mod run;
 pub mod session;
 pub mod store;
+pub mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -144,6 +145,7 @@ pub fn machine_id(name: &str) -> MachineId {
 
 /// An entry of the Raft log.
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all changes are edits")]
 pub enum Change {
     /// Answers a new fencing token. The first one also gives the cluster this random identity.
     Lead(u64),
@@ -207,6 +209,8 @@ pub enum Edit {
     FoundResults(RunId, Box<Ending>, BTreeSet<Blob>),
     /// Runs have been started this often, in a history that this registry has lost.
     MissedStarts(u64),
+    /// Says which file the early part of this number is, if the run's record withholds it. It comes before [`Edit::EarlyPart`].
+    WithheldPart(RunId, u64, Blob),
 }
 
 impl Registry {
@@ -377,6 +381,10 @@ impl Registry {
             Edit::Superfluous(id, parts) => {
                 let run = self.runs.get_mut(&id).filter(|run| !run.is_complete())?;
                 (run.early_parts, run.unsaved_parts) = (&run.early_parts - &parts, &run.unsaved_parts - &parts);
+            }
+            Edit::WithheldPart(id, number, part) => {
+                let run = self.runs.get_mut(&id).filter(|run| run.record().is_some_and(|it| it.withholds(number)))?;
+                run.withheld_parts.insert(number, part);
             }
             Edit::EarlyPart(id, part) => {
                 let run = self.runs.get_mut(&id).filter(|run| run.closing() == Keep::Saves)?;

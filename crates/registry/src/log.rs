@@ -6,6 +6,8 @@ use ledgerline_api::Line;
 use ledgerline_host::once::{Shown, fingerprint};
 use serde::{Deserialize, Serialize};
 
+use crate::verdicts::{Seals, Verdict};
+
 /// The newest lines of a log, within a bound on their size.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Log {
@@ -20,6 +22,11 @@ pub struct Log {
     /// What releases up to 0.6.0 kept instead: the fingerprints of the first printed lines that are gone.
     #[serde(default)]
     gone: Vec<u64>,
+    /// In a log that is to be appended: what holds of all lines up to its last.
+    #[serde(default)]
+    pub verdicts: Vec<Verdict>,
+    #[serde(default)]
+    pub(crate) seals: Seals,
 }
 
 impl Log {
@@ -44,7 +51,7 @@ impl Log {
 
     /// No node will print again.
     pub(crate) fn close(&mut self) {
-        (self.shown, self.gone) = Default::default();
+        (self.shown, self.gone, self.seals) = Default::default();
     }
 
     /// Adds a line, and drops the oldest that no longer fit.
@@ -71,6 +78,7 @@ impl Log {
             self.gone.extend(more.gone);
         }
         more.lines.into_iter().for_each(|line| self.push(line));
+        more.verdicts.into_iter().for_each(|verdict| self.apply(verdict));
     }
 
     /// Keeps what has happened, and about `bytes` of the newest output.
@@ -82,12 +90,13 @@ impl Log {
             } else if line.printed {
                 bytes = bytes.saturating_sub(Self::size_of(&line.text));
                 if bytes == 0 {
-                    line.text = "[output is left out here, since the registry's disks are full]".into();
+                    line.text =
+                        "[output is left out here, since the registry's disks are full. Try `logs --node 0`]".into();
                 }
             }
             kept.push_front(line);
         }
-        let mut log = Self { dropped: self.dropped, shown: self.shown, ..Self::default() };
+        let mut log = Self { dropped: self.dropped, shown: self.shown, verdicts: self.verdicts, ..Self::default() };
         kept.into_iter().for_each(|line| log.push(line));
         log
     }
@@ -105,7 +114,7 @@ mod tests {
     fn line(step: u32) -> (Line, Piece) {
         let text = format!("step {step}");
         let id = LineId { task: 0, text: fingerprint(text.as_bytes()), count: 1 };
-        (Line { at: std::time::UNIX_EPOCH, printed: true, text }, Piece { id, text: Vec::new(), is_cut_off: false })
+        (Line { printed: true, ..Line::event(text) }, Piece { id, text: Vec::new(), is_cut_off: false })
     }
 
     fn new_steps(shown: Shown, steps: u32) -> Vec<u32> {

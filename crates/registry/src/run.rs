@@ -1,6 +1,6 @@
 //! One run, from its submission to its end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -101,6 +101,9 @@ pub struct Run {
     /// Those of them that have come once, since its record last named another save. That save has none of their tasks.
     #[serde(default)]
     pub unsaved_parts: BTreeSet<Blob>,
+    /// Those of them that its record [withholds](Record::withholds), by their numbers.
+    #[serde(default)]
+    pub withheld_parts: BTreeMap<u64, Blob>,
     /// Whether it completes without early exports that are gone. It has failed for some, and has been resumed.
     #[serde(default)]
     pub accepts_losses: bool,
@@ -227,6 +230,7 @@ impl Run {
         if self.record().and_then(Record::save) != new.save() && !self.record().is_some_and(has_same_tasks) {
             self.unsaved_parts.clear();
         }
+        self.withheld_parts.retain(|&number, _| new.withholds(number));
         self.may_have_lost_record = false;
         *(if let Stage::Started(_, record) = &mut self.stage { record } else { &mut self.kept }) = Some(new);
     }

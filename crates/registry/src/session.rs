@@ -215,6 +215,8 @@ pub enum Ask {
     Store(RunId, Place, Generation, Errand),
     /// Look for the leader's probe in a store. Answered by [`Answer::Torn`] if it is not there.
     SeeProbe(Place, ledgerline_outside::Probe),
+    /// Exchange large packets with the agents at these addresses.
+    Probe(Vec<SocketAddr>),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.
@@ -247,6 +249,8 @@ pub enum Answer {
     Torn(String),
     /// The store answers, but does not give out what was to be fetched.
     Unreadable(String),
+    /// Whether each agent of a probe has answered in time.
+    Reached(Vec<bool>),
 }
 
 /// How long agents may hold reports back in a cluster of this many cores, if at all.

@@ -219,6 +219,8 @@ impl World {
                 }
                 (0..self.machines.len()).for_each(|machine| self.tell_agent(machine, action.clone()));
             }
+            Action::Probe { machine, targets, round } => self.probe(machine as usize, targets, round),
+            Action::Withdraw { .. } => {}
             Action::Keep(..) => unreachable!("no simulated program exports early"),
             Action::Collect(parts) => {
                 self.moment(Moment::Collect);
@@ -229,6 +231,11 @@ impl World {
             Action::Log(line) => {
                 self.say(|| format!("LOG {line}"));
                 self.check_log(&line);
+                // A probe is a try too.
+                if let Some(name) = line.strip_suffix(" is cut off from the run's machines") {
+                    self.tally.note("machines found cut off");
+                    self.machines[name[1..].parse::<usize>().expect("it is m and a number")].was_used = true;
+                }
                 if line.contains("gone for good leave the cluster") {
                     self.registry.asks_admin = true;
                     self.poll_soon();
@@ -237,6 +244,21 @@ impl World {
             Action::End(coordinator::Outcome::Cancelled) => self.resume(),
             Action::End(outcome) => self.outcome = Some(outcome),
         }
+    }
+
+    /// A probe passes if the links are open both ways before its time is up.
+    fn probe(&mut self, index: usize, mut targets: Vec<MachineId>, round: u64) {
+        let (now, limit, asked) = (self.clock.now, coordinator::PROBE_TIME.as_micros() as Micros, targets.len());
+        let wait = |to: MachineId| {
+            let blocked = self.net.blocked[index][to as usize].max(self.net.blocked[to as usize][index]);
+            blocked.max(self.machines[to as usize].away_until).saturating_sub(now)
+        };
+        let longest = targets.iter().map(|&to| wait(to)).fold(0, Micros::max).min(limit);
+        targets.retain(|&to| wait(to) < limit);
+        let takes = longest + self.dice.delay(self.conditions.network) + self.dice.delay(self.conditions.control);
+        self.tally.note(if targets.len() < asked { "probes that failed" } else { "probes that passed" });
+        let event = coordinator::Event::Probed(round, index as MachineId, targets);
+        self.clock.after(takes, Event::ToLeader { machine: index, session: self.machines[index].session, event });
     }
 
     /// Takes each node's part from its live process. It tries again while one is out of reach.

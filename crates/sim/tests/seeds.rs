@@ -57,7 +57,11 @@ fn seeds_with_a_focus_pass() {
 fn seeds_pass_while_zones_go_and_machines_get_notice() {
     let paths = ["runs with only notices", "machines left in time", "notices that ran out", "runs stopped and resumed"];
     pass_and_reach(10_000, Some(Focus::Notices), &paths);
-    pass_and_reach(10_000, Some(Focus::Zones), &["moves to even out the zones", "fault: spares join late"]);
+    pass_and_reach(
+        10_000,
+        Some(Focus::Zones),
+        &["moves to even out the zones", "fault: spares join late", "machines found cut off"],
+    );
 }
 
 #[test]

@@ -51,12 +51,14 @@ pub enum Service {
     Http,
     /// Writing a run's results to a bucket.
     Delivery,
+    /// Sending large packets back, to show that they get through. Machines only.
+    Probe,
 }
 
 impl Service {
     fn admits(self, role: &Role) -> Result<(), String> {
         match self {
-            Self::Raft | Self::Agent if *role != Role::Machine => {
+            Self::Raft | Self::Agent | Self::Probe if *role != Role::Machine => {
                 Err(format!("only machines may use the {self:?} service, and these credentials are for {role}"))
             }
             _ => Ok(()),

@@ -49,12 +49,13 @@ pub(super) async fn run(args: Args) -> Result<()> {
     }
 }
 
-fn describe(Line { at, printed, text }: &Line, json: bool) -> String {
+fn describe(line @ Line { at, printed, text, withdrawn }: &Line, json: bool) -> String {
     if json {
-        return json!({ "at": unix_seconds(*at), "printed": printed, "text": text }).to_string();
+        return json!({ "at": unix_seconds(*at), "printed": printed, "text": text, "withdrawn": withdrawn })
+            .to_string();
     }
     let mark = if *printed { '|' } else { '*' };
-    format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable_entry(text))
+    format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable_entry(&line.marked_text()))
 }
 
 async fn show_node(client: &mut Client, id: RunId, node: NodeId, json: bool) -> Result<()> {

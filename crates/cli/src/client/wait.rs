@@ -120,7 +120,11 @@ async fn follow(client: &mut Client, id: RunId, mut download: Option<&mut Downlo
         let run = run_view(client, Request::Wait(id)).await?;
         // A failure is told in full at the end.
         let is_news = |line: &&Line| line.printed || !line.text.starts_with(Line::FAILURE);
-        tail.next(client).await?.iter().filter(is_news).for_each(|line| progress.log(&printable_entry(&line.text)));
+        tail.next(client)
+            .await?
+            .iter()
+            .filter(is_news)
+            .for_each(|line| progress.log(&printable_entry(&line.marked_text())));
         if std::mem::replace(&mut lost, run.inputs_lost.clone()) != lost {
             lost.iter().for_each(|lost| progress.log(&printable(lost)));
         }

@@ -192,7 +192,7 @@ fn logs_has_every_line_that_was_printed_on_full_disks() {
 /// Output would otherwise use up the reserve that `cancel` and `rm` depend on.
 #[test]
 #[ignore = "needs mount namespaces"]
-#[should_panic(expected = "known issue")]
-fn known_issue_logs_leaves_nothing_out_of_much_output_on_full_disks() {
-    assert!(!log_on_full_disks(2).contains("left out"), "known issue: lines are left out");
+fn logs_says_where_it_leaves_out_some_of_much_output_on_full_disks() {
+    let log = log_on_full_disks(2);
+    assert!(log.contains("output is left out here") && log.contains("logs --node 0") && log.contains("the end 1"));
 }

@@ -120,24 +120,46 @@ fn a_restarted_nodes_mark_reaches_neither_the_logs_nor_a_wrappers_file() {
     }
 }
 
-/// `sort` holds all lines until its input ends.
+/// `sort` holds all lines until its input ends. Behind `timeout`, which holds the pipe open, that never happens.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_lines_that_are_still_in_a_wrappers_filter_at_the_end_are_shown() {
+fn lines_that_are_still_in_a_wrappers_filter_at_the_end_are_shown() {
     let scene = Scene::new();
-    scene.script("model", &format!("cd '{}'\n./program warnings | sort", scene.path("").display()));
     let cluster = StandIn::up(&scene, "--machines 3");
-    cluster.ask("ana", "submit --nodes 2 --out out ./model").complete();
-    assert_eq!(printed(&cluster, "no convergence").len(), 1000, "known issue");
+    let lines = ["./program warnings 2>&1 | sort | cat", "timeout 900 ./program warnings | (sleep 1; cat)"];
+    for (run, line) in (1..).zip(lines) {
+        scene.script("model", &format!("cd '{}'\n{line}", scene.path("").display()));
+        cluster.ask("ana", &format!("submit --nodes 2 --out out{run} ./model")).says(0, &[]);
+        assert_eq!(cluster.ask("ana", &format!("logs {run}")).output.matches("no convergence").count(), 1000, "{line}");
+    }
+}
+
+/// A pipe takes no frames, so nothing says which task has printed a line.
+#[test]
+fn no_equal_line_is_lost_behind_a_wrappers_pipe() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 3");
+    fs::create_dir(scene.path("brake")).unwrap();
+    scene.script("model", &format!("cd '{}'\n./program warnings | cat", scene.path("").display()));
+    cluster.json("ana", "submit --nodes 2 --save-every 0.2 ./model");
+    until(&cluster, 1, |now| now.tasks_saved >= 500);
+    wait_for("the lines", || (printed(&cluster, "no convergence").len() >= 500).then_some(()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    scene.release();
+    cluster.ask("ana", "resume 1 --out out").complete();
+    assert!(printed(&cluster, "no convergence").len() >= 1000);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_line_that_came_of_undone_rot_leaves_the_log() {
+fn a_line_that_came_of_undone_rot_is_marked_as_withdrawn() {
     let (scene, list) = (Scene::new(), List::ring(2, 64, 100));
     let cluster = StandIn::up(&scene, "--machines 3 --cores 2");
     let go = scene.path("go");
-    scene.model("model", &list, 20, &format!("(until test -e '{}'; do sleep 0.02; done; cat rain) &", go.display()));
+    scene.model(
+        "model",
+        &list,
+        20,
+        &format!("echo begun\n(until test -e '{}'; do sleep 0.02; done; cat rain) &", go.display()),
+    );
     fs::write(scene.path("rain"), "12 mm\n").unwrap();
     cluster.json("ana", "submit --nodes 2 --save-every 600 --input rain ./model");
     let first = until(&cluster, 1, |now| now.state == "running").nodes.remove(0).machine;
@@ -149,5 +171,6 @@ fn known_issue_a_line_that_came_of_undone_rot_leaves_the_log() {
     wait_for("the wrong line", || has_logged("92 mm").then_some(()));
     cluster.kill(&[machine]);
     wait_for("the right line", || has_logged("12 mm").then_some(()));
-    assert!(!has_logged("92 mm"), "known issue: the wrong line stays");
+    assert!(has_logged("| [withdrawn] 92 mm") && has_logged("| 12 mm"));
+    assert_eq!(printed(&cluster, "| begun").len(), 1, "a line that has come again stands");
 }

@@ -488,8 +488,7 @@ fn the_newest_tiles_of_a_save_that_was_only_found_are_named_without_the_program(
 
 /// Node 0 saves again before its walk is back where it declared that tile.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_newest_tiles_of_a_found_save_are_named_although_another_commits_first() {
+fn the_newest_tiles_of_a_found_save_are_named_although_another_commits_first() {
     let (mut stage, _, found) = with_a_later_save_on_the_disks();
     let record = stage.record.clone();
     elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
@@ -499,7 +498,21 @@ fn known_issue_the_newest_tiles_of_a_found_save_are_named_although_another_commi
     (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineLost(id)));
     stage.wait(1);
     assert!(stage.view().missing_tiles.contains(&"depth-0".into()));
-    assert!(stage.view().missing_tiles.contains(&"late".into()), "known issue");
+    assert!(stage.view().missing_tiles.contains(&"late".into()));
+}
+
+#[test]
+fn a_stall_says_that_more_tiles_may_be_missing_until_every_node_has_listed_a_found_save() {
+    for listed in 0..=2 {
+        let (mut stage, _, found) = with_a_later_save_on_the_disks();
+        let record = stage.record.clone();
+        elect(&mut stage, record, 2, &[(0, &[0]), (1, &[1])]);
+        stage.save(9);
+        (0..listed).for_each(|node| stage.say(node, Report::RestoredTiles(found, TileList::default())));
+        (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineLost(id)));
+        stage.wait(1);
+        assert_eq!(stage.view().error.unwrap().contains("perhaps newer ones"), listed < 2);
+    }
 }
 
 #[test]

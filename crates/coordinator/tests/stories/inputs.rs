@@ -126,10 +126,10 @@ fn a_value_from_before_the_save_is_still_compared_after_a_loss() {
 #[test]
 fn an_early_part_is_kept_only_after_a_round_that_began_after_it() {
     let mut stage = saved(true);
-    stage.say(0, Report::Exported(10));
+    stage.say(0, Report::Exported(10, 1));
     vouch(&mut stage, &[0, 1]);
-    stage.say(1, Report::Exported(11));
-    stage.say(0, Report::Exported(10));
+    stage.say(1, Report::Exported(11, 1));
+    stage.say(0, Report::Exported(10, 1));
     assert_eq!(kept(&stage), [0; 0]);
     vouch(&mut stage, &[2]);
     assert_eq!(kept(&stage), [10]);
@@ -137,7 +137,7 @@ fn an_early_part_is_kept_only_after_a_round_that_began_after_it() {
     vouch(&mut stage, &[0, 1]);
     assert_eq!(kept(&stage), [10]);
     vouch(&mut stage, &[2]);
-    stage.say(0, Report::Exported(10));
+    stage.say(0, Report::Exported(10, 1));
     assert_eq!((kept(&stage), rounds(&stage).len()), (vec![10, 11, 10], 2));
 }
 
@@ -145,7 +145,7 @@ fn an_early_part_is_kept_only_after_a_round_that_began_after_it() {
 fn an_early_part_waits_for_a_leaver_and_is_dropped_if_that_is_lost() {
     for answers in [true, false] {
         let mut stage = saved(true);
-        stage.say(0, Report::Exported(10));
+        stage.say(0, Report::Exported(10, 1));
         let (machine, instance) = (stage.nodes[&1].machine, move_away(&mut stage, 1));
         vouch(&mut stage, &[0, 1, 2]);
         assert_eq!(kept(&stage), [0; 0]);
@@ -161,7 +161,7 @@ fn an_early_part_waits_for_a_leaver_and_is_dropped_if_that_is_lost() {
 #[test]
 fn a_round_is_begun_again_for_a_machine_that_may_have_missed_it() {
     let mut stage = saved(true);
-    stage.say(0, Report::Exported(10));
+    stage.say(0, Report::Exported(10, 1));
     stage.connect(4);
     assert_eq!(rounds(&stage).len(), 2);
     vouch(&mut stage, &[0, 1, 2]);

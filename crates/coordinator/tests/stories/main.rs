@@ -2,6 +2,7 @@
 
 mod copies;
 mod doubts;
+mod exports;
 mod faults;
 mod inputs;
 mod machines;

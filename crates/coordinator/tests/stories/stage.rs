@@ -35,6 +35,8 @@ pub struct Stage {
     pub frozen: Vec<NodeId>,
     /// The machines on which a node hears none of the holders of its save.
     pub cut_off: Vec<MachineId>,
+    /// The machines whose probes reach only each other.
+    pub apart: Vec<MachineId>,
     /// The saves that no node can restore.
     pub rotten: Vec<SaveId>,
     /// What these machines say in place of starting a node.
@@ -78,6 +80,7 @@ impl Stage {
             doomed,
             frozen: Vec::new(),
             cut_off: Vec::new(),
+            apart: Vec::new(),
             rotten: Vec::new(),
             refusals: BTreeMap::new(),
             nameless,
@@ -227,6 +230,10 @@ impl Stage {
                 let whole = self.on_disks.iter().chain(own).cloned().collect();
                 self.note(instance.node, Report::Remains(self.remains.clone()));
                 self.note(instance.node, Report::Up(whole));
+            }
+            Action::Probe { machine, mut targets, round } => {
+                targets.retain(|target| self.apart.contains(target) == self.apart.contains(&machine));
+                self.run.handle(self.now, Event::Probed(round, machine, targets));
             }
             Action::Order(_, instance, order) => self.obey(instance.node, &order),
             Action::Broadcast(_, order) => {

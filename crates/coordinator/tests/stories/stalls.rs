@@ -129,29 +129,86 @@ fn a_drain_tries_machines_that_were_cut_off_again_after_growing_pauses() {
     }
 }
 
-/// How many of three machines that are cut off a repair tries, beside two that are not.
-fn vain_tries_of_a_repair(others_have_cores: bool) -> usize {
-    let mut stage = Stage::new(2, 2, |_| {});
+/// A stopped run whose first `going` machines have 12 s left, among seven. Those that are `apart` reach only each other.
+fn repaired_under_notice(nodes: u16, going: MachineId, apart: &[MachineId]) -> Stage {
+    let mut stage = Stage::new(nodes, nodes.into(), |_| {});
     stage.save(5);
     stage.nodes.clear();
     stage.run = Coordinator::repairing(stage.config.clone(), stage.record.clone().unwrap(), stage.now);
-    stage.cut_off = vec![2, 3, 4];
-    let up = |id| Event::MachineUp(Machine { id, has_no_cores: id > 4 && !others_have_cores, ..Machine::default() });
-    let notices = (0..2).map(|id| Event::MachineOnNotice(id, Duration::from_secs(12)));
+    // A node that stays where it was has its save on its own disk.
+    (stage.apart, stage.cut_off) = (apart.into(), apart.iter().copied().filter(|&id| id >= nodes.into()).collect());
+    let up = |id| Event::MachineUp(Machine { id, ..Machine::default() });
+    let notices = (0..going).map(|id| Event::MachineOnNotice(id, Duration::from_secs(12)));
     (0..7).map(up).chain(notices).for_each(|event| stage.run.handle(stage.now, event));
-    stage.wait(9);
-    assert_eq!(stage.view().machines, [5, 6]);
-    stage.actions.iter().filter(|it| matches!(it, Action::Spawn { machine: 2..=4, .. })).count()
+    stage.wait(1);
+    stage
+}
+
+fn tries_of_cut_off_machines(stage: &Stage) -> usize {
+    let is_try = |it: &&Action| matches!(it, Action::Spawn { machine, .. } if stage.cut_off.contains(machine));
+    stage.actions.iter().filter(is_try).count()
+}
+
+/// Each try would take 6 s, and a repair has half of a notice.
+#[test]
+fn a_repair_under_notice_gets_past_many_cut_off_machines_in_time() {
+    let stage = repaired_under_notice(2, 2, &[2, 3, 4]);
+    assert_eq!((stage.view().state, stage.view().machines), (State::Complete, vec![5, 6]));
+    assert_eq!(tries_of_cut_off_machines(&stage), 0);
 }
 
 #[test]
-fn a_repair_that_meets_a_cut_off_machine_turns_to_those_without_cores() {
-    assert_eq!(vain_tries_of_a_repair(false), 1);
+fn a_repair_under_notice_leaves_a_machine_that_stays_but_is_cut_off() {
+    let stage = repaired_under_notice(3, 2, &[2]);
+    assert_eq!(stage.view().state, State::Complete);
+    assert!(stage.view().machines.iter().all(|&machine| machine > 2), "{:?}", stage.view().machines);
 }
 
-/// Each try takes 6 s, and a repair has half of a notice.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_repair_under_notice_gets_past_many_cut_off_machines_in_time() {
-    assert!(vain_tries_of_a_repair(true) < 2, "known issue");
+fn a_repair_under_notice_waits_for_successors_that_are_cut_off_for_a_moment() {
+    let mut stage = repaired_under_notice(2, 2, &[2, 3, 4, 5, 6]);
+    stage.wait(3);
+    assert_eq!((stage.run.has_ended(), tries_of_cut_off_machines(&stage)), (false, 0));
+    (stage.apart, stage.cut_off) = Default::default();
+    stage.wait(4);
+    assert_eq!((stage.view().state, stage.view().machines), (State::Complete, vec![2, 3]));
+}
+
+#[test]
+fn a_zone_that_is_cut_off_gets_no_node_and_holds_up_no_save() {
+    let mut stage = Stage::in_zones(2, 2, &[1, 1], |_| {});
+    stage.save(5);
+    (stage.cut_off, stage.apart) = ((2..8).collect(), (2..8).collect());
+    let up = |id| Event::MachineUp(Machine { id, zone: Some(2), ..Machine::default() });
+    // The others arrive while the first is probed.
+    stage.run.handle(stage.now, up(2));
+    stage.run.poll(stage.now).iter().for_each(|action| stage.perform(action));
+    (3..8).for_each(|id| stage.run.handle(stage.now, up(id)));
+    stage.save(6);
+    assert_eq!((stage.view().tasks_saved, tries_of_cut_off_machines(&stage)), (12, 0));
+}
+
+#[test]
+fn a_run_rests_once_it_has_tried_each_machine_whose_probe_passes_in_vain() {
+    let mut stage = Stage::new(2, 2, |_| {});
+    stage.save(5);
+    stage.cut_off = (2..8).collect();
+    (2..8).for_each(|id| stage.happen(Event::MachineUp(Machine { id, ..Machine::default() })));
+    (0..2).for_each(|id| stage.run.handle(stage.now, Event::MachineOnNotice(id, Duration::ZERO)));
+    stage.wait(10);
+    assert_eq!((stage.view().state, tries_of_cut_off_machines(&stage)), (State::Running, 6));
+}
+
+/// Small packets get through, so no node finds a peer unreachable.
+#[test]
+fn a_run_whose_early_part_gets_no_copy_leaves_the_machine_that_loses_large_packets() {
+    for apart in [vec![1], vec![]] {
+        let mut stage = saved();
+        stage.apart = apart;
+        for _ in 0..12 {
+            stage.say(0, Report::Exported(7, 1));
+            stage.wait(1);
+        }
+        assert_eq!(stage.view().machines.contains(&1), stage.apart.is_empty());
+    }
 }

@@ -1,7 +1,7 @@
 //! How a node says which task has printed what.
 //!
 //! A task's output goes down the [shown pipe](super::Launch::shown_pipe) in frames, each in one atomic write. All other
-//! bytes there belong to the task for which the walk waits, or else to the walk. A frame is a mark, a header with the task
+//! bytes there belong to the task for which the walk waits, or else to the walk, unless the node says that it can't tell. A frame is a mark, a header with the task
 //! and the length, and the text.
 
 const MARK: &[u8] = b"\0ledgerline: ";
@@ -23,6 +23,10 @@ pub enum Kind {
     AtCall,
     /// Another task has printed it, or the walk.
     Aside,
+    /// From now on, nobody knows who has printed the bytes that come in no frame.
+    Mixed,
+    /// From now on, only the walk and the task that it waits for print those.
+    Unmixed,
 }
 
 /// Some of a node's standard output.
@@ -62,7 +66,8 @@ impl<'a> Frame<'a> {
         let (mut words, rest) = (str::from_utf8(&bytes[..end]).ok()?.split(' '), &bytes[end + HEADER_END.len()..]);
         let mut parse = || {
             let (task, code) = (words.next()?.parse().ok()?, words.next()?.parse::<u8>().ok()?);
-            let kind = [Kind::Call, Kind::AtCall, Kind::Aside].into_iter().find(|&kind| kind as u8 == code)?;
+            let kinds = [Kind::Call, Kind::AtCall, Kind::Aside, Kind::Mixed, Kind::Unmixed];
+            let kind = kinds.into_iter().find(|&kind| kind as u8 == code)?;
             let (text, rest) = rest.split_at_checked(words.next()?.parse().ok()?)?;
             Some((Self { task, kind, text }, rest))
         };

@@ -19,6 +19,9 @@ const NAME: &str = "export now";
 
 /// Where a process puts what its tasks export.
 pub(crate) trait EarlyParts: Send + Sync {
+    /// The task at this position is about to write.
+    fn reach(&self, _position: Position) {}
+
     /// Has `write` add to a part.
     fn write(&self, write: &dyn Fn(&PartWriter) -> Result<()>) -> Result<()>;
 
@@ -169,11 +172,13 @@ impl Flow {
         let parts = self.early.parts.insert(parts).clone();
         let receipt = Access { tile: self.receipt(group)?, mode: Mode::Update };
         let accesses = Vec::from_iter(input.map(|tile| Access { tile, mode: Mode::Read }).into_iter().chain([receipt]));
+        let position = self.walk.position() + 1;
         self.task_raw(NAME, NAME.fold(fingerprint), &accesses, || {
             // An audit runs the kernel twice.
             let is_written = AtomicBool::new(false);
             Kernel::new(NAME, move |views: &mut [View]| match &parts {
                 Some(parts) if !is_written.swap(true, Ordering::Relaxed) => {
+                    parts.reach(position);
                     write(&**parts, views[0].bytes()).map_err(|error| format!("{error:#}"))
                 }
                 _ => Ok(()),

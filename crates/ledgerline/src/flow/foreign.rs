@@ -39,6 +39,7 @@ impl Flow {
     /// thread before the call returns, in the order in which the inputs arrive.
     #[inline]
     pub fn call_foreign<V>(&mut self, code: Foreign, add: impl FnOnce(&mut Self) -> Result<V>) -> Result<V> {
+        ledgerline_node_io::printing::note_foreign_program();
         self.calls.current = Some(code);
         if !code.pure {
             self.backend.begin_call();
