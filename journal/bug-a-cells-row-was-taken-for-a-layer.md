@@ -1,5 +1,7 @@
 # A cell's row was taken for a layer
 
+*Superseded by [`cell.at(layer)`](one-script-in-every-way.md#a-cells-index-in-a-copy), and its test with it.*
+
 Found by a model testing the APIs. On a grid with layers, `h[cell.index] += 1` changed a whole row of another layer, if the cell was in its block's first rows. Elsewhere it raised an `IndexError`.
 
 **Cause.** The index is a row and a column, and the manual called it the cell's place in the kernel's array, which has three axes.

@@ -1,5 +1,7 @@
 # An index in a variable took its row for a layer
 
+*Superseded by [`cell.at(layer)`](one-script-in-every-way.md#a-cells-index-in-a-copy), and its test with it.*
+
 Found by a model testing the APIs. On a grid with layers, `h[index]` changed a row of another layer if `cell.index` came in an outer variable or inside another argument. So it did in any grid but the kernel's first.
 
 **Cause.** [The first fix](bug-a-cells-row-was-taken-for-a-layer.md) looked for the index among a call's whole arguments, and guarded only its first block.

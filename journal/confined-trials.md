@@ -18,6 +18,10 @@ Two cases stayed open: a file that compiled code or a child wrote, and a deleted
 
 Neither sees what is open already. So the fork replaces every descriptor, and makes shared mappings read-only. Otherwise it would move the script's files on, feed its pipes and write its mapped arrays.
 
+My first version gave a working folder inside `TMPDIR` no overlay of its own. That worked for root. But a user can't copy up a folder of root's on the way, so the trial had no answer.
+
+**What is left.** In the namespace, a write outside those two folders fails. A kernel that ignores such a failure of its child computes something else, and may be refused for it.
+
 ## What a fork breaks
 
 | hazard | what is done |

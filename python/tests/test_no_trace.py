@@ -3,11 +3,12 @@
 import os
 import subprocess
 import sys
+import tempfile
 import textwrap
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE
+from conftest import PATIENCE, Scene
 from test_program_order import both_ways, kernel, program
 
 WORK = "import mmap, socket, sqlite3, subprocess, threading\nwork = np.zeros(1)\n"
@@ -88,6 +89,23 @@ def test_a_kernel_with_files_or_an_executor_of_its_own_is_still_tried(scene, wri
     before += f"{WORK}log = open('log', 'w')" + kernel("work[0] = max(work[0], h[0])", "find")
     script = program(scene, before + kernel(f"{writes}\nh /= work[0]"), MAXIMUM)
     assert "step depends on `work`" in scene.fail("--sequential", "--audit", 0, script)
+
+
+AS_NOBODY = """
+import ctypes
+os.mkdir("own"), os.chown("own", 65534, 65534), os.chdir("own")
+os.setgroups([]), os.setgid(65534), os.setuid(65534), ctypes.CDLL(None).prctl(4, 1, 0, 0, 0)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
+def test_so_is_one_of_a_user_whose_folder_lies_in_anothers():
+    before = WORK + AS_NOBODY + kernel("work[0] = max(work[0], h[0])", "find")
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        script = program(Scene(Path(folder)), before + kernel("open('log', 'w').close()\nh /= work[0]"), MAXIMUM)
+        done = subprocess.run([sys.executable, script], cwd=folder, capture_output=True, text=True)
+    assert "step depends on `work`" in done.stderr
 
 
 SERVER = """

@@ -55,7 +55,7 @@ const OLDER_CHANGING_CALLS: &[c_long] = &[38];
 pub enum Changes<'a> {
     /// It ends the process.
     Fatal,
-    /// It works in these folders, but nobody else sees that. Other files can't be changed. This takes a namespace.
+    /// It works in these folders, which are sorted, but nobody else sees that. This takes a namespace.
     PrivateIn(&'a [PathBuf]),
 }
 
@@ -183,18 +183,15 @@ fn overlay(folders: &[PathBuf]) -> Result<()> {
     };
     ensure!(outcome == 0);
     mount(Some("tmpfs"), CHANGES, Some("tmpfs"), MsFlags::empty(), Some("size=1g"))?;
-    let is_below = |path: &Path, folder: &Path| path.parent().is_some_and(|it| it.starts_with(folder));
-    for (number, folder) in
-        folders.iter().enumerate().filter(|(_, it)| !folders.iter().any(|above| is_below(it, above)))
-    {
-        let mounts = String::from_utf8_lossy(&mounts);
-        let hides_a_mount =
-            mounts.lines().filter_map(|line| line.split(' ').nth(1)).any(|it| is_below(it.as_ref(), folder));
-        ensure!(!hides_a_mount);
+    let mounts = String::from_utf8_lossy(&mounts);
+    let points = Vec::from_iter(mounts.lines().filter_map(|line| Path::new(line.split(' ').nth(1)?).parent()));
+    // A folder inside another has an overlay of its own, since a user can't copy up what lies between them.
+    let opened = folders.iter().map(File::open).collect::<io::Result<Vec<_>>>()?;
+    for (number, (folder, lower)) in folders.iter().zip(opened).enumerate() {
+        ensure!(!points.iter().any(|point| point.starts_with(folder)), "it would hide a mount");
         let [upper, work] = ["upper", "work"].map(|name| format!("{CHANGES}/{name}{number}"));
         [&upper, &work].into_iter().try_for_each(fs::create_dir)?;
         // A path could have a comma or a colon in it.
-        let lower = File::open(folder)?;
         let options = format!("lowerdir=/proc/self/fd/{},upperdir={upper},workdir={work},userxattr", lower.as_raw_fd());
         mount(Some("overlay"), folder, Some("overlay"), MsFlags::empty(), Some(&*options))?;
     }
