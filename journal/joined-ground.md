@@ -17,9 +17,18 @@ The task that finds the edges does this, and every node gets the runs that stay 
 
 Weirs count as they stand at time 0, and sub-grid cells are joined by their sills. A hollow of under 16 cells and under a hectare is no polder: every rough shore has those. Only cells over 5 cm deep count for that.
 
-A culvert settles the doubt even if it has a flap, since a polder that starts level with the sea behind a sluice is an ordinary set-up. With `"joined"`, only culverts that are open from the sea's side let water in.
+At first any culvert settled the doubt, so a shut gate or a pipe above the level let a polder fill unasked. Now only one that is open at time 0 does.
+A flap is the hard case. A polder that starts level with the sea behind a sluice is an ordinary set-up, and one that should start dry has the very same inputs. So that is filled with a note, and stays a known issue.
+With `"joined"`, only culverts that are open from the sea's side let water in.
 
 One node reads the whole terrain for this. `initial_fills = "all"` skips that.
+
+These are CPU seconds of a flood of 1 s on a coast, three runs each on a loaded machine. Only 0.6.1 was a release build.
+
+| cells | 0.6.1 | `"all"` | with the scan | its memory, more than `"all"` |
+| --- | --- | --- | --- | --- |
+| 13 million | 1.4 to 2.1 | 1.4 to 2.1 | 1.8 to 2.2 | 4 MB |
+| 52 million | 4.5 to 5.4 | 8.2 to 9.3 | 8.8 to 9.9 | 2 MB |
 
 ## Thin walls shut a level's way
 
@@ -30,7 +39,14 @@ A prototype looked after the run for water that stood 0.5 m over pixels that wer
 A level can be judged before the run. Its pool is found twice: in the cells at its peak, and on the pixels half a metre under that. If the pixels' pool has four cells' worth that no wet cell touches, the flood is refused.
 Only the squares that the water reaches are read. Of 36 seas on Merewether's streets and Missoula's valley, at 2, 4 and 8 pixels, none was refused.
 
-First water has no level that holds along its way, so it is still not checked. That stays a known issue.
+The pixels' pool at first ignored weirs, and so refused a channel that a levee keeps dry. It now stops at them.
+
+First water and spills have no level that is known beforehand, so `dams.rs` does look after the run, in one task for each block. It takes the peaks, so it sees a flood that has drained.
+The prototype's false alarms are avoided by one more condition: dry ground doesn't count if any cell's water stood at an *open* way into it. That water was still on its way, or a weir held it.
+The rest is dammed if it has four cells' worth of pixels. That alone missed all five channels of half a cell, so ground that is over four cells long counts too.
+None of 147 floods on Merewether, Malpasset and Missoula was failed, at 2, 4 and 8 pixels. Of those, 132 were heaps of water at random places.
+
+It doesn't replace the two checks before the run. They cost no flood, and they also find a dam that has water on both sides, which this one does not look for.
 
 ## A notch ran through a cross bank
 
@@ -43,6 +59,9 @@ The first plan was to refuse such a gap. But sparing those cells gives the flood
 
 I tried 150 random junctions, with a gap that ends within 4 m of a cross bank at 23° to 60°, in cells of 1 to 4 pixels. Both versions refuse 63 of them, whose gaps can't fall to their floors.
 Of the rest, 16 flooded the land behind the cross bank before. Now one more is refused, and one gets 4 mm there, perhaps as a splash over a bank that is only 0.7 m above the sea.
+
+A state of 0.6.1 could not be continued if its notch had cut such a bank. It is now treated as those of 0.6.0 are: the bank stands again, and each cell keeps its water.
+The two fixtures are from a build of 0.6.1 that wrote the scheme's number as 10. That byte and its checksum were set by hand.
 
 ## Hidden bays and overlapping lines
 

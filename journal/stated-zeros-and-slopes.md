@@ -18,6 +18,8 @@ Each version refused a true coast or flooded a gap. The last one solved a low, w
 A cell counts if it touches two more of its kind, and no other height within 1 m. So the inside of any patch counts, and so does a seam one cell wide through land at 3 m.
 A contour doesn't, nor do scattered cells. From 32 such cells, the scenario must give `zeros`. The same holds for 255, whose key is `cells_of_255`.
 
+That let a seam or a small hole pass in land under 1 m. So a height within 1 m now has to lead there: it is within 0.15 m, or is a stored 1, or the ground beyond it goes on at least half as steeply.
+
 Two rules of value stay, since even one such cell is a pit that swallows water: no other height comes within 5 m of 0 or 50 m of 255, or the cell is at the foot of a cliff.
 
 The price is that a true sea of zeros, and a test bed on a floor of zeros, now need one line. A terrain that is all zeros needs none. `zeros.rs` is deleted.
@@ -55,3 +57,15 @@ These are 40 valleys for each height of the bumps. The error is the greatest dif
 | 1 m | 9 | 13.7 cm | 40 | none |
 
 The third exception is a compromise, and stays a known issue: the last reach of such a river may still be a tenth off. Deleting `LONG_FALL_M` ends that, and makes nearly every real river state its slope.
+
+We looked for a rule in place of those 20 m:
+
+| option | outcome |
+| --- | --- |
+| Ask every uneven river | It refuses the usual set-up of the Clark Fork, whose bed is rougher than any of the bad valleys |
+| Ask if a gauge or a section is within the outlet's backwater | The maps cover that reach too, and that set-up has a section there |
+| Ask unless the river falls by ten times its depth | It has a reason, but it would stop asking every stream under 2 m deep that falls by less than 20 m |
+| Keep it, and say how far upstream the doubt goes | Chosen |
+
+The note gives 0.7 times the normal depth over the slope, which is Samuels' length of a backwater. Of 40 valleys with bumps of 1 m below a fall of 25 m, nine are asked.
+Eleven of the others are over 3 cm off, and the worst by 14 cm in 1.6 m. Those errors end within 120 m of the outlet, and the notes say 180 to 400 m. On the Clark Fork they say 470 to 640 m.

@@ -22,4 +22,5 @@ A levee from a register is longer than the model. It was refused, and its coordi
 | Clip it into parts, each with its crest's slope | Chosen. A breach goes to the nearest part |
 
 A slip in one coordinate would now open a gap, where it was refused before. So a single piece that leaves the terrain for over 10 km, and further than the terrain is long, is still refused.
+A part that comes back only over nodata or a hill is left out, since it would have the whole levee refused.
 Sections are clipped alike. An inflow is not, as nothing says how much of its water is meant for the terrain.

@@ -219,3 +219,14 @@ def test_a_state_of_0_6_0_keeps_the_water_in_a_notch_that_it_cut_too_far(kept, s
         assert json.loads((out / "volume.json").read_text())["infiltration_m3"] == 0
     widened = keys.replace("width_m = 12", "width_m = 12.5")
     assert attempt("widened", 100, 'continue_from = "first"\n' + widened).returncode == 2
+
+
+@pytest.mark.parametrize("kept", ["cross-bank-cells", "cross-bank-subgrid"])
+def test_a_state_of_0_6_1_whose_notch_cut_a_cross_bank_goes_on(kept):
+    shutil.copytree(ROOT / "crates/flood/tests/fixtures/kept-far-notch" / kept, ".", dirs_exist_ok=True)
+    keys = Path("first.toml").read_text().removeprefix("duration_s = 90\n")
+    second = solve("second", 100, 'continue_from = "first"\n' + keys)
+    assert "stands again" in str(notes(second)) and "differ from the run" not in str(notes(second))
+    for out in second, solve("third", 110, 'continue_from = "second"\n' + keys):
+        assert_balanced(out)
+        assert json.loads((out / "volume.json").read_text())["infiltration_m3"] == 0

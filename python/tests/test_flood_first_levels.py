@@ -4,7 +4,7 @@ import tomllib
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, centres, is_refused, on_array, solve, write_grid
+from floods import CLOSED, attempt, cells, centres, is_refused, known_issue, on_array, solve, write_grid
 from ledgerline.flood import Raster, run
 
 SEA = {"level": [{"edge": "west", "level_m": 0.2}], "initial_level_m": 0.2}
@@ -74,6 +74,27 @@ def test_only_an_open_culvert_joins_a_polder(more, depth_m):
     culvert = {"line": [[57, 61], [43, 61]], "diameter_m": 1, **more}
     depths = on_array(ground, 2, 1, **SEA, culvert=[culvert], initial_fills="joined").maps["max_depth"]
     assert depths[:, 40:] == pytest.approx(depth_m, abs=1e-5)
+
+
+@pytest.mark.parametrize("more", [{"opening": 0}, {"invert_m": [1, 1]}])
+def test_a_culvert_that_is_shut_or_above_the_level_leaves_a_polder_in_doubt(more):
+    ground = np.where(abs(coast(0, 50)[0]) < 2, 4, -1.5)
+    assert is_refused(DOUBT, ground, 2, **SEA, culvert=[{"line": [[57, 61], [43, 61]], "diameter_m": 1, **more}])
+
+
+def behind_a_flap(**keys):
+    culvert = {"line": [[57, 61], [43, 61]], "diameter_m": 1, "flap": True}
+    return on_array(np.where(abs(coast(0, 50)[0]) < 2, 4, -1.5), 2, 1, **SEA, culvert=[culvert], **keys)
+
+
+def test_a_polder_that_was_filled_behind_a_flap_is_named():
+    assert "behind a culvert's flap, 1.70 m deep" in "".join(behind_a_flap().notes)
+    assert "flap" not in "".join(behind_a_flap(initial_fills="all").notes)
+
+
+@known_issue
+def test_known_issue_a_first_level_fills_a_polder_behind_a_flap_unasked():
+    assert behind_a_flap().maps["max_depth"][:, 40:].max() == 0
 
 
 def test_members_and_a_continued_run_keep_their_own_polders():

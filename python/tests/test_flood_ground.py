@@ -1,6 +1,7 @@
 """Terrains whose meaning is in doubt: undeclared zeros, arrays that may be upside down, and ground that changes."""
 
 import importlib
+import re
 
 import numpy as np
 import pytest
@@ -47,6 +48,7 @@ def test_a_large_patch_is_in_doubt_whatever_its_shape(degrees, cell_m, filler):
         (inland < 0, 3),
         (inland < 0, 0.2 * inland),
         (abs(x - 9) < 1, 3),
+        (abs(x - 9) < 1, 0.4),
         (abs(turned - 12) < 5, 0.1 * x),
         ((abs(x) > 5) | (abs(y) > 8), 4),
     ]:
@@ -60,6 +62,7 @@ def test_scattered_cells_a_contour_and_a_level_floor_need_nothing(filler):
         np.round(0.03 * (east - 30) + 10 * ROUGH, 1),
         np.round(0.4 * (east - 30) + 0.3 * (north - 30)),
         0.1 * (east - 0.5),
+        0.6 * abs(east - 20.5),
         0 * east,
     ]:
         assert (ground == 0).sum() > 32
@@ -116,8 +119,8 @@ def test_a_missing_tile_is_found_anywhere_in_a_large_terrain(side):
         assert done.returncode == 2 and "cells of 0" in done.stderr
 
 
-def below_bumps(seed, height_m, cols, turns=0, fall_m=0, is_named=True, **slope):
-    """The depths in a valley whose slope is 0.004, if it is clipped to some columns and then turned."""
+def rough_river(seed, height_m, cols, turns=0, fall_m=0, is_named=True, **slope):
+    """A flood in a valley whose slope is 0.004, if it is clipped to some columns and then turned."""
     x, y = centres(20, 90, 10)
     bumps = np.kron(2 * np.random.default_rng(seed).random((10, 15)) - 1, np.ones((2, 6)))
     valley = 20 - 0.004 * x + 0.05 * abs(y - 100) + (x < 560) * height_m * bumps
@@ -127,8 +130,11 @@ def below_bumps(seed, height_m, cols, turns=0, fall_m=0, is_named=True, **slope)
     tables = [{"edge": sides[0], "kind": "free", **slope}] * is_named + [
         {"edge": it, "kind": "closed"} for it in sides[1:]
     ]
-    flood = on_array(valley, 10, 1800, inflow=[{"line": ends, "m3_s": 100}], edges="free", boundary=tables)
-    return np.rot90(flood.maps["depth"], -turns)[:, :60]
+    return on_array(valley, 10, 1800, inflow=[{"line": ends, "m3_s": 100}], edges="free", boundary=tables)
+
+
+def below_bumps(seed, height_m, cols, turns=0, **keys):
+    return np.rot90(rough_river(seed, height_m, cols, turns, **keys).maps["depth"], -turns)[:, :60]
 
 
 def test_an_outlet_on_rough_ground_is_right_with_a_stated_slope():
@@ -161,6 +167,14 @@ def test_the_printed_slope_lets_a_rough_river_out(outlet):
         cells(solve("out", 1800, keys + it) / "depth.tif") for it in (lines, lines.split("slope")[0] + "slope = 0.004")
     )
     assert found[10, -1] > 1 and abs(found - stated).max() < 0.05
+
+
+@pytest.mark.parametrize("seed", [2, 9, 28, 38])
+def test_a_river_that_falls_far_says_how_far_upstream_its_outlet_is_in_doubt(seed):
+    flood = rough_river(seed, 1, 60, fall_m=25)
+    doubt_m = int(re.search(r"depths up to about (\d+) m upstream", "".join(flood.notes))[1])
+    errors_m = abs(flood.maps["depth"] - below_bumps(seed, 1, 60, fall_m=25, slope=0.004))
+    assert doubt_m < 450 and errors_m[:, : -doubt_m // 10].max() < 0.03 < errors_m.max()
 
 
 @known_issue

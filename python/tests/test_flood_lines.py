@@ -77,6 +77,14 @@ def test_a_ring_that_leaves_the_terrain_twice_has_its_breach_once():
     assert depths[:, 10:20].min() > 0.1 and depths[:, 20:].max() == 0
 
 
+@pytest.mark.parametrize("corner_m", [np.nan, 20])
+def test_a_levee_may_come_back_over_nodata_or_a_hill(corner_m):
+    ground = np.where((east > 100) & (north > 100), corner_m, FLAT)
+    weir = {"line": [[76, -20], [76, 170], [120, 170], [120, 120], [170, 120]], "crest_m": 13}
+    depths = on_array(ground, 5, 120, level=TIDE, weir=[weir]).maps["max_depth"]
+    assert np.nanmax(depths[:, 16:]) == 0 < depths[:, :15].min()
+
+
 def test_a_section_may_run_on_past_the_terrain():
     sections = [{"name": f"to {end}", "line": [[76, 150 - end], [76, end]]} for end in (150, 400)]
     flows = on_array(FLAT, 5, 40, level=TIDE, section=sections).readings["sections"]

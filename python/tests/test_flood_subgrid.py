@@ -1,12 +1,13 @@
 """Sub-grid cells beside banks and structures, against the same floods on the pixels."""
 
 import shutil
+from pathlib import Path
 
 import ledgerline as ll
 import numpy as np
 import pytest
 from conftest import ROOT
-from floods import cells, centres, known_issue, on_array, solve, write_grid
+from floods import attempt, cells, centres, known_issue, on_array, solve, write_grid
 
 east, north = centres(48, 160, 1)
 
@@ -158,12 +159,41 @@ def test_a_level_fills_a_channel_between_thin_walls_or_asks_for_smaller_cells(le
             break
 
 
-@known_issue
-def test_known_issue_first_water_runs_down_no_channel_between_thin_walls_that_has_no_cell_of_its_own():
-    ground, inside = raised_channel(0.14, 14, 12)
-    lake = ll.flood.Raster(3.0 * (ground == 10) * (np.arange(96) < 8), 1)
-    fine, coarse = (on_array(ground, 1, 100, it, initial_depth=lake).maps["max_depth"][inside] for it in (1, 8))
-    assert (coarse > 0).mean() == pytest.approx((fine > 0).mean(), rel=0.1)
+def test_a_channel_that_a_weir_keeps_dry_needs_no_cell_of_its_own():
+    keys = {"level": [{"edge": "west", "level_m": 11}], "weir": [{"line": [[8, 0], [8, 96]], "crest_m": 14.5}]}
+    assert on_array(raised_channel(0.14, 14, 12)[0], 1, 30, 8, **keys).maps["max_depth"][:, 16:].max() == 0
+
+
+LAKE = ll.flood.Raster(np.tile(3.0 * (np.arange(96) < 8), (96, 1)), 1)
+
+
+@pytest.mark.parametrize(("lean", "middle"), [(0, 44), (0, 47), (0.14, 14), (-0.3, 70), (0.6, 20)])
+@pytest.mark.parametrize("width", [4, 12, 24])
+def test_first_water_runs_down_a_channel_between_thin_walls_or_asks_for_smaller_cells(lean, middle, width):
+    ground, inside = raised_channel(lean, middle, width)
+    for pixels in 8, 4, 2, 1:
+        try:
+            flood = on_array(ground, 1, 60, pixels, initial_depth=LAKE, solver={"block": 8})
+        except ValueError as refusal:
+            assert "smaller `cell_m`" in str(refusal) and width < 3 * pixels
+        else:
+            assert (flood.maps["max_depth"][:, -16:][inside[:, -16:]] > 0).mean() > 0.5, pixels
+            break
+
+
+def test_a_spill_that_the_cells_dam_fails_the_run_and_names_its_member():
+    write_grid(96, 96, 1, lambda x, y: np.where((x < 3) | (x > 8), raised_channel(0.14, 14, 12)[0], 12))
+    keys = 'terrain = { file = "dem.asc", cell_m = 8, subgrid = true }\nedges = "closed"\n'
+    keys += '[[member]]\nname = "wet"\ninflow = [{ x = 1.5, y = 80, m3_s = 30 }]'
+    done = attempt("out", 60, keys)
+    assert done.returncode == 2 and 'member "wet": the flood was dammed near' in done.stderr
+    assert not list(Path("out").rglob("max_depth.tif"))
+
+
+@pytest.mark.parametrize("duration_s", [0.1, 2, 6])
+def test_a_wave_that_is_still_on_its_way_between_thin_walls_is_not_dammed(duration_s):
+    ground = raised_channel(0.14, 30, 24)[0]
+    assert on_array(ground, 1, duration_s, 4, initial_depth=LAKE).maps["max_depth"][:, -8:].max() == 0
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])

@@ -34,7 +34,7 @@ pub use output::{
 };
 pub use raster::{Coarse, Field, Margins, Raster, Values};
 pub use scenario::{
-    Beyond, Boundary, Breach, Bridge, Culvert, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
+    Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
     LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Reduction, Region, Scenario, Section,
     Settings, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir,
 };

@@ -15,6 +15,7 @@ use crate::kernel::records::{Line, Lines};
 use crate::kernel::{DEPTH, U, V};
 use crate::recorder::{self, record_map, water_map};
 use crate::state::regraded;
+use crate::subgrid::dams;
 use crate::subgrid::deepest::Deepest;
 use crate::subgrid::maps::{Quantity, refine};
 
@@ -52,6 +53,7 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
     }
     refine(flow, model, (&water_map(model, basin, String::new(), DEPTH, end_s).planes, &[]), last);
     refine_greatest(flow, model, basin, greatest);
+    dams::check(flow, model, &record_map(model, basin, String::new(), Line::Depth, end_s).planes);
     // This also completes the records of a continued run, and a run that continues this one needs it.
     if !scenario.maps.contains(&MapKind::MaxLevel) && scenario.subgrid.is_none() {
         let levels = regraded::max_level(flow, model, basin, KeptState::result_name(KeptState::MAX_LEVEL));

@@ -9,7 +9,9 @@ use serde::Deserialize;
 use crate::raster::{Source, Survey};
 use crate::{Error, Raster, Result, Window};
 
-/// Ground that is within this of a filler's height passes through it, as a slope in whole metres does.
+/// Ground leads to a filler's height by a step of up to this, which rounding or noise gives.
+const NOISE_M: f64 = 0.15;
+/// Or by one of up to this, if it is a stored 1 as on a slope in whole metres, or if the ground goes on half as steeply.
 const NEAR_M: f64 = 1.0;
 /// So many cells of patches are more than chance or rounding gives.
 const LARGE: usize = 32;
@@ -47,7 +49,7 @@ pub(super) fn place_of(stored: f64) -> Option<usize> {
 #[repr(C)]
 struct Tally {
     cells: usize,
-    /// Those that touch two more, and no ground that is near their height.
+    /// Those that touch two more, and no ground that leads to their height.
     in_patches: usize,
     /// How near any other height comes.
     nearest_m: f64,
@@ -100,7 +102,7 @@ impl Undeclared {
             FILLERS.map(|it| (it.stored * notes.scale.unwrap_or(1.0) + notes.offset.unwrap_or(0.0)) * self.to_m);
         let filler_of = |height_m: f64| place_of(self.source.stored(height_m / self.to_m));
         for &piece in pieces {
-            let window = piece.grown(1);
+            let window = piece.grown(2);
             let (heights, cols) = (self.terrain.read(window)?, window.cols);
             for at in window.spans(piece, cols).flatten() {
                 let own = filler_of(heights[at]);
@@ -108,10 +110,17 @@ impl Undeclared {
                     tally.nearest_m = tally.nearest_m.min((heights[at] - fillers_m[filler]).abs());
                 }
                 let Some(filler) = own else { continue };
-                let around =
-                    [1, cols - 1, cols, cols + 1].into_iter().flat_map(|by| [heights[at - by], heights[at + by]]);
-                let alike = around.clone().filter(|&height_m| filler_of(height_m) == own).count();
-                let near = around.filter(|height_m| (height_m - heights[at]).abs() <= NEAR_M).count();
+                let steps = [1, cols - 1, cols, cols + 1].into_iter();
+                let ways = steps.flat_map(|by| [[at - by, at - 2 * by], [at + by, at + 2 * by]]);
+                let around = ways.map(|way| way.map(|at| heights[at]));
+                let alike = around.clone().filter(|&[height_m, _]| filler_of(height_m) == own).count();
+                let leads_here = |&[height_m, beyond_m]: &[f64; 2]| {
+                    let step_m = (height_m - heights[at]).abs();
+                    let is_one =
+                        || (self.source.stored(height_m / self.to_m) - FILLERS[filler].stored).abs() as f32 == 1.0;
+                    step_m <= NOISE_M || step_m <= NEAR_M && (step_m <= 2.0 * (beyond_m - height_m).abs() || is_one())
+                };
+                let near = around.filter(leads_here).count();
                 tallies[filler].cells += 1;
                 tallies[filler].in_patches += usize::from(alike >= 2 && near == alike);
             }

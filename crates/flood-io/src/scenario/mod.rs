@@ -32,7 +32,7 @@ pub use culverts::Culvert;
 pub use edges::*;
 pub use kept::KeptState;
 use ledgerline_chunks::Extracts;
-pub use lines::{Breach, Face, Opening, Section, Share, Weir};
+pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
 pub use pools::{Depths, Region};
@@ -79,7 +79,7 @@ pub struct Scenario {
     pub initial_fills: Option<Fills>,
     /// The state to go on from, in place of that water.
     pub continue_from: Option<KeptState>,
-    /// The refusal of a breach that only release 0.6.0 would cut. It holds unless that state has the same weirs.
+    /// The refusal of a breach that only an earlier release would cut. It holds unless that state has the same weirs.
     pub unless_already_cut: Option<Error>,
     /// Whether to leave such a state in the results.
     pub keep_state: bool,
@@ -134,8 +134,8 @@ pub struct Scenario {
     requirements: Vec<Requirement>,
     checks: Arc<[Check]>,
     sides: sides::Sides,
-    /// Each breach that has begun in a kept state and that release 0.6.0 cut otherwise, with the place of its weir.
-    former_breaches: Vec<(usize, Breach)>,
+    /// Each breach that has begun in a kept state and that an earlier release cut otherwise, with the place of its weir.
+    former_breaches: Vec<(Cutter, usize, Breach)>,
 }
 
 /// What at least one cell of a raster, or along a line, must be, which no single window can tell.

@@ -66,6 +66,14 @@ pub(super) fn sills_of(ground: &Raster, window: Window) -> Result<Sills> {
     Ok(around.spans(window, around.cols).flatten().map(sills).collect())
 }
 
+/// The `sills` of a window, with some faces shut. Each has its cell, and whether it is that cell's south face.
+pub(super) fn shutting(faces: &[(Cell, bool)], window: Window, mut sills: Sills) -> Sills {
+    for (at, is_south) in faces.iter().filter_map(|&(cell, is_south)| Some((window.index_of(cell)?, is_south))) {
+        sills[at][1 + usize::from(is_south)] = f64::INFINITY;
+    }
+    sills
+}
+
 /// The ground under a level, in the parts that water on it could not pass between.
 pub(super) struct Pools {
     wet: Region,
@@ -209,6 +217,29 @@ impl Scenario {
     /// The cells under a level that water on the `held` ones can't get to at time 0.
     pub fn cut_off(&self, level_m: f64, held: &[Cell]) -> Result<Region> {
         let mut pools = self.first_pools(level_m)?;
+        let joined = self.joined(&mut pools, level_m, held, true);
+        Ok(pools.region(|pool| !joined.contains(pool)))
+    }
+
+    /// The largest hollow among those that can't drain to the `held` cells either, and the largest of all.
+    pub fn hollows_apart(&self, level_m: f64, held: &[Cell]) -> Result<[Option<Depths>; 2]> {
+        let (mut pools, cell_m) = (self.first_pools(level_m)?, self.terrain.grid().cell_m());
+        for run in 0..pools.leaders.len() {
+            let leader = pools.leader(run);
+            if leader != run {
+                pools.depths[leader] = pools.depths[leader].with(pools.depths[run]);
+            }
+        }
+        Ok([false, true].map(|flaps_hold| {
+            let joined = self.joined(&mut pools, level_m, held, flaps_hold);
+            let apart = (0..pools.leaders.len()).filter(|run| pools.leaders[*run] == *run && !joined.contains(run));
+            let largest = apart.map(|pool| pools.depths[pool]).max_by_key(|depths| depths.cells);
+            largest.filter(|it| it.cells >= HOLLOW_CELLS || it.cells as f64 * cell_m * cell_m >= HOLLOW_M2)
+        }))
+    }
+
+    /// The pools of the `held` cells, and those that culverts lead on to which are open under a level at time 0.
+    fn joined(&self, pools: &mut Pools, level_m: f64, held: &[Cell], flaps_hold: bool) -> HashSet<usize> {
         let is_open = |culvert: &&Culvert| {
             culvert.opening.as_ref().is_none_or(|share| share.at(0.0) > 0.0)
                 && culvert.invert_m.into_iter().flatten().all(|invert_m| invert_m < level_m)
@@ -216,41 +247,23 @@ impl Scenario {
         let mut ways = Vec::new();
         for culvert in self.culverts.iter().filter(is_open) {
             let [Some(from), Some(to)] = culvert.ends.map(|cell| pools.pool_of(cell)) else { continue };
-            ways.extend([[from, to]].into_iter().chain((!culvert.has_flap).then_some([to, from])));
+            ways.extend([[from, to]].into_iter().chain((!(culvert.has_flap && flaps_hold)).then_some([to, from])));
         }
         let mut joined = pools.pools_of(held);
         while let Some([_, to]) = ways.iter().find(|[from, to]| joined.contains(from) && !joined.contains(to)) {
             joined.insert(*to);
         }
-        Ok(pools.region(|pool| !joined.contains(pool)))
-    }
-
-    /// The largest hollow under a level that nothing joins to the `held` cells, not even a culvert that is shut.
-    pub fn hollow_apart(&self, level_m: f64, held: &[Cell]) -> Result<Option<Depths>> {
-        let mut pools = self.first_pools(level_m)?;
-        self.culverts.iter().for_each(|culvert| pools.join(culvert.ends));
-        let (joined, cell_m) = (pools.pools_of(held), self.terrain.grid().cell_m());
-        for run in 0..pools.leaders.len() {
-            let leader = pools.leader(run);
-            if leader != run {
-                pools.depths[leader] = pools.depths[leader].with(pools.depths[run]);
-            }
-        }
-        let apart = (0..pools.leaders.len()).filter(|run| pools.leaders[*run] == *run && !joined.contains(run));
-        let largest = apart.map(|pool| pools.depths[pool]).max_by_key(|depths| depths.cells);
-        Ok(largest.filter(|it| it.cells >= HOLLOW_CELLS || it.cells as f64 * cell_m * cell_m >= HOLLOW_M2))
+        joined
     }
 
     /// All of them, between the banks and the weirs of time 0.
     fn first_pools(&self, level_m: f64) -> Result<Pools> {
-        let (grid, shut) = (self.terrain.grid(), self.shut_faces(level_m));
+        let (grid, shut) = (self.terrain.grid(), self.shut_faces(level_m, 0.0));
         let subgrid = self.subgrid.clone().map(|it| super::Subgrid { pixels: self.mapped_terrain(0.0), ..it });
         let squares = grid.window().blocks_touched(SQUARE, SQUARE);
         Pools::find(grid, level_m, squares.map(|(row, col)| Cell { row: row * SQUARE, col: col * SQUARE }), |window| {
-            let mut sills = subgrid.as_ref().map_or_else(|| sills_of(&self.terrain, window), |it| it.sills(window))?;
-            for (at, is_south) in shut.iter().filter_map(|&(cell, is_south)| Some((window.index_of(cell)?, is_south))) {
-                sills[at][1 + usize::from(is_south)] = f64::INFINITY;
-            }
+            let sills = subgrid.as_ref().map_or_else(|| sills_of(&self.terrain, window), |it| it.sills(window))?;
+            let mut sills = shutting(&shut, window, sills);
             // A culvert's end may have been lowered.
             for (at, cell) in
                 self.culverts.iter().flat_map(|it| it.ends).filter_map(|cell| Some((window.index_of(cell)?, cell)))
@@ -261,10 +274,10 @@ impl Scenario {
         })
     }
 
-    /// The faces that a weir keeps shut against a level at time 0: each one's cell, and whether it is that cell's south face.
-    fn shut_faces(&self, level_m: f64) -> Vec<(Cell, bool)> {
+    /// The faces that a weir keeps shut against a level at a time: each one's cell, and whether it is that cell's south face.
+    pub fn shut_faces(&self, level_m: f64, time_s: f64) -> Vec<(Cell, bool)> {
         let is_open =
-            |it: &&super::Breach| it.during_s.end == 0.0 && it.crest_m.is_none_or(|crest_m| crest_m < level_m);
+            |it: &&super::Breach| it.during_s.end <= time_s && it.crest_m.is_none_or(|crest_m| crest_m < level_m);
         let gaps = Vec::from_iter(self.breaches().filter(is_open).flat_map(|breach| &breach.stretches));
         let mut shut = Vec::new();
         for (place, weir) in self.weirs.iter().enumerate() {

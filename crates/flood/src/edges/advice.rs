@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 
 use ledgerline::Result;
+use ledgerline_flood_io::Field;
 
-use super::compass::centre;
+use super::compass::{centre, heading};
 use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
 use super::slopes::{FLAT, Reach};
 use super::words;
@@ -16,6 +17,8 @@ const FACES: f64 = 0.5;
 const MOST_WALLS: usize = 8;
 /// The slope to propose if the terrain shows none.
 const LOWLAND: f64 = 1e-4;
+/// An outlet bends a river for this share of its depth over its slope (Samuels, 1989).
+const BACKWATER: f64 = 0.7;
 const TABLE: &str = "\n\n[[boundary]]\n";
 
 /// What to add to a scenario so that it says where water may leave. Its sources touch some faces that no table names.
@@ -48,6 +51,34 @@ pub fn slope(site: &Site<'_>, foot: usize, reach: &Reach) -> String {
     let far_m = |inlet: Inlet| cell_m * centre(inlet.cell()).distance(centre(post.cell)).max(1.0);
     let slopes = [Some(reach.slope), highest_inflow(site).map(|inlet| (inlet.bed_m - post.bed_m) / far_m(inlet))];
     words::slope(slopes.into_iter().flatten().find(|&slope| slope > FLAT).unwrap_or(LOWLAND))
+}
+
+/// Says that a `valley` took the slope of its reach. If its bed is uneven, it also says how far upstream that can matter.
+pub fn assumed_slope(site: &Site<'_>, foot: usize, valley: &[usize], reach: &Reach) -> Result<String> {
+    let (outline, scenario) = (&site.outline, site.scenario);
+    let (place, slope) = (site.place(foot), words::slope(reach.slope));
+    let note = format!("the outlet at {place} has no `slope`, so it took its bed's: {slope}");
+    let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.peak()).sum();
+    if reach.is_plain || m3_s <= 0.0 {
+        return Ok(note);
+    }
+    let manning = match &scenario.manning {
+        Field::Uniform(manning) => *manning,
+        Field::Raster(raster) => raster.at(outline[foot].cell)?,
+    };
+    let carried_m3_s = |depth_m: f64| -> f64 {
+        let face = |&at: &usize| {
+            let width_m = site.grid().cell_m() * reach.downstream.dot(heading(outline[at].facing)).max(0.0);
+            width_m * (outline[foot].bed_m + depth_m - outline[at].bed_m).max(0.0).powf(5.0 / 3.0)
+        };
+        valley.iter().map(face).sum::<f64>() * reach.slope.sqrt() / manning
+    };
+    let mut depths_m = (1..).map(|decimetres| 0.1 * f64::from(decimetres)).take_while(|&it| it < HIGHEST_RIVER_M);
+    let depth_m = depths_m.find(|&it| carried_m3_s(it) >= m3_s).unwrap_or(HIGHEST_RIVER_M);
+    Ok(format!(
+        "{note}. That bed is uneven, so the depths up to about {:.0} m upstream are in doubt. State the `slope` if those matter",
+        (BACKWATER * depth_m / reach.slope / 10.0).ceil() * 10.0
+    ))
 }
 
 /// The lowest cell of the inflow that enters highest.

@@ -12,8 +12,8 @@ use super::laws::Law;
 use super::rating::Rating;
 use super::site::{Site, VALLEY_M};
 use super::slopes::{FILLED_M, FITTED_CELLS, FLAT, Reach, fitted};
-use super::words::{self, refusal};
-use super::{rises, rules};
+use super::words::refusal;
+use super::{advice, rises, rules};
 use crate::inlets::Inlet;
 
 /// So many valleys of one stretch have their slopes measured.
@@ -66,7 +66,7 @@ impl Edges {
     /// Reads the terrain along the outline, and refuses a scenario that doesn't say enough.
     pub fn of(scenario: &Scenario) -> Result<Self> {
         let (site, mut edges) = (Site::of(scenario)?, Self::default());
-        rules::check(&site)?;
+        edges.notes = rules::check(&site)?;
         edges.add_outline(&site)?;
         edges.add_inlets(&site)?;
         edges.by_cell = (0..edges.faces.len() as u32).collect();
@@ -132,16 +132,15 @@ impl Edges {
                 if reach.slope <= FLAT || rank > 0 && !reach.is_steady || site.is_flank(&valley, reach.slope) {
                     continue;
                 }
-                for index in valley {
+                for &index in &valley {
                     // Only this share of the river's speed crosses the face.
                     let share = reach.downstream.dot(heading(outline[index].facing));
                     let law = Law::Falling((reach.slope * share * share) as f32, site.pool_m(index)? as f32);
                     laws.extend((share > GRAZING).then_some((index, law)));
                 }
-                self.notes.extend((rank == 0).then(|| {
-                    let (place, slope) = (site.place(foot), words::slope(reach.slope));
-                    format!("the outlet at {place} has no `slope`, so it took its bed's: {slope}")
-                }));
+                if rank == 0 {
+                    self.notes.push(advice::assumed_slope(site, foot, &valley, &reach)?);
+                }
             }
         }
         Ok(laws)

@@ -14,13 +14,14 @@ use crate::inlets::Inlet;
 /// The outlet of a river that falls further than this bends only the last of it, so a rough slope will do.
 const LONG_FALL_M: f64 = 20.0;
 
-/// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond.
-pub fn check(site: &Site<'_>) -> Result<()> {
+/// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond. It returns notes for the summary.
+pub fn check(site: &Site<'_>) -> Result<Vec<String>> {
+    let mut notes = Vec::new();
     slivers::check(site)?;
     (0..site.scenario.levels.len()).try_for_each(|index| check_level(site, index))?;
     // A kept state has its water, and can't take other cells.
     if site.scenario.continue_from.is_none() {
-        check_first_level(site)?;
+        notes.extend(check_first_level(site)?);
         (0..site.scenario.levels.len()).try_for_each(|index| check_thin_walls(site, index))?;
     }
     check_rest(site)?;
@@ -29,7 +30,7 @@ pub fn check(site: &Site<'_>) -> Result<()> {
         site.free_tables().filter(|_| may_stir).try_for_each(|owner| check_still_water(site, owner))?;
         check_slope(site)?;
     }
-    Ok(())
+    Ok(notes)
 }
 
 fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
@@ -64,25 +65,36 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
 }
 
 /// A first level beside a `[[level]]` may be meant for the sea alone, or for the land behind its dikes too.
-fn check_first_level(site: &Site<'_>) -> Result<()> {
+/// A polder that drains through a flap may well start as high as the sea, so that gets only a note.
+fn check_first_level(site: &Site<'_>) -> Result<Option<String>> {
     let (scenario, held) = (site.scenario, site.held());
     let (&Initial::Level(level_m), None, false) = (&scenario.initial, scenario.initial_fills, held.is_empty()) else {
-        return Ok(());
+        return Ok(None);
     };
-    let Some(Depths { deepest, depth_m, .. }) = scenario.hollow_apart(level_m, &held)? else { return Ok(()) };
-    Err(refusal(format!(
-        "`initial_level_m` would fill ground that is not joined to any [[level]], such as a polder behind a dike: {depth_m:.2} m \
-         deep at {}. Put one of these lines at the top of the scenario. The first leaves all such ground dry, and the \
-         second fills it:\n\ninitial_fills = \"joined\"\ninitial_fills = \"all\"",
-        words::point(site.grid(), centre(deepest))
-    )))
+    let [apart, behind_a_flap] = scenario.hollows_apart(level_m, &held)?.map(|hollow| {
+        let Depths { deepest, depth_m, .. } = hollow?;
+        Some(format!("{depth_m:.2} m deep at {}", words::point(site.grid(), centre(deepest))))
+    });
+    if let Some(hollow) = apart {
+        return Err(refusal(format!(
+            "`initial_level_m` would fill ground that is not joined to any [[level]], such as a polder behind a dike: {hollow}. \
+             Put one of these lines at the top of the scenario. The first leaves all such ground dry, and the second \
+             fills it:\n\ninitial_fills = \"joined\"\ninitial_fills = \"all\""
+        )));
+    }
+    Ok(behind_a_flap.map(|hollow| {
+        format!(
+            "`initial_level_m` also filled the ground behind a culvert's flap, {hollow}. `initial_fills = \"joined\"` \
+             leaves that dry"
+        )
+    }))
 }
 
 /// Sub-grid cells must let a level's water go where the pixels would.
 fn check_thin_walls(site: &Site<'_>, index: usize) -> Result<()> {
     let (Some(subgrid), owner) = (&site.scenario.subgrid, Owner::Level(index)) else { return Ok(()) };
     let held = Vec::from_iter(site.faces(owner).map(|at| site.outline[at].cell));
-    let Some(pixel) = subgrid.missed_by(site.grid(), site.scenario.levels[index].level_m.peak(), &held)? else {
+    let Some(pixel) = site.scenario.missed_by(site.scenario.levels[index].level_m.peak(), &held)? else {
         return Ok(());
     };
     Err(refusal(format!(

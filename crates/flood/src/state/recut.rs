@@ -1,4 +1,4 @@
-//! Continuing a state of 0.6.0, whose breaches also opened banks and weirs that stood near their own.
+//! Continuing a state of 0.6.0 or 0.6.1, whose breaches also opened banks and weirs that stood near their own.
 //!
 //! Those banks stand again, and each cell keeps its volume of water. A breach that has no other way through keeps
 //! its old notch.
@@ -6,26 +6,27 @@
 use std::collections::BTreeSet;
 
 use ledgerline::{Result, bad_input};
-use ledgerline_flood_io::{Scenario, Subgrid, Window};
+use ledgerline_flood_io::{Cutter, Scenario, Subgrid, Window};
 
 use crate::ground::drowned;
 
-/// The scheme of that release.
-const SCHEME: u32 = 6;
 /// What the summary says of it.
-pub const NOTE: &str = "release 0.6.0 cut a breach through more than its own bank or weir. The rest stands again, and \
+pub const NOTE: &str = "an earlier release cut a breach through more than its own bank or weir. The rest stands again, and \
                         any water that was in its place is on top of it";
 
 /// A scenario as the state of some `scheme` that it continues had it, if that had other notches by its end.
 pub fn former(scenario: &Scenario, scheme: u32) -> Result<Option<Scenario>> {
-    let Some(mut former) = (scheme == SCHEME).then(|| scenario.as_cut_by_0_6_0()).flatten() else {
-        return Ok(None);
+    let former = match scheme {
+        6 => scenario.as_cut_by(Cutter::Of0_6_0),
+        9 => scenario.as_cut_by(Cutter::Of0_6_1),
+        _ => None,
     };
+    let Some(mut former) = former else { return Ok(None) };
     drowned::recall(&mut former)?;
     Ok(Some(former))
 }
 
-/// Refuses a breach that only that release would cut, in a scenario whose weirs are not known to be those of its state.
+/// Refuses a breach that only an earlier release would cut, in a scenario whose weirs are not known to be those of its state.
 pub fn check_cuts(scenario: &Scenario) -> Result<()> {
     scenario.unless_already_cut.clone().map_or(Ok(()), |refusal| Err(bad_input(refusal)))
 }

@@ -34,13 +34,9 @@ pub fn refine<'a>(
 ) {
     let (maps, layout) = (Vec::from_iter(maps), model.settings.layout);
     let Some(&Subgrid { side, .. }) = model.scenario.subgrid.as_ref().filter(|_| !maps.is_empty()) else { return };
-    let by_block = |planes: &Planes, side: usize| {
-        let block = |it: &Plane| layout.holding(it.cells.row as usize / side, it.cells.col as usize / side).index;
-        BTreeMap::from_iter(planes.iter().map(|it| (block(&it), it)))
-    };
     let layers = [depths].into_iter().chain(maps.iter().map(|(map, _)| &map.planes));
-    let layers = Vec::from_iter(layers.map(|planes| by_block(planes, 1)));
-    let least = Vec::from_iter(least.iter().map(|planes| by_block(planes, side)));
+    let layers = Vec::from_iter(layers.map(|planes| by_block(model, planes, 1)));
+    let least = Vec::from_iter(least.iter().map(|planes| by_block(model, planes, side)));
     let rules = Arc::<[_]>::from_iter(maps.iter().map(|(map, quantity)| (*quantity, map.absent)));
     let (time_s, mut refined) = (maps[0].0.time_s, Vec::new());
     for (index, &Plane { tile, cells, .. }) in &layers[0] {
@@ -57,10 +53,7 @@ pub fn refine<'a>(
             let mut layers = vec![vec![0.0; window.cells()]; 1 + rules.len()];
             let (mut tiles, mut least_m) = (tiles.into_iter(), vec![0.0; pixels.len() / rules.len()]);
             for ((layer, plane), tile) in near.iter().zip(&mut tiles) {
-                let Some(part) = plane.cells.overlap(window) else { continue };
-                for (to, from) in window.spans(part, window.cols).zip(plane.cells.spans(part, plane.stride)) {
-                    layers[*layer][to].copy_from_slice(&tile[plane.start..][from]);
-                }
+                copy(plane, tile, window, &mut layers[*layer]);
             }
             for (plane, tile) in least.iter().zip(tiles) {
                 least_m.iter_mut().zip(&tile[plane.start..]).for_each(|(least, depth)| *least = depth.max(*least));
@@ -73,6 +66,20 @@ pub fn refine<'a>(
         let plane =
             |&(tile, cells): &(_, Window)| Plane { tile, cells, start: layer * cells.cells(), stride: cells.cols };
         map.planes = refined.iter().map(plane).collect();
+    }
+}
+
+/// Some planes, which have `side` values along a cell, by their blocks.
+pub(super) fn by_block(model: &Model, planes: &Planes, side: usize) -> BTreeMap<usize, Plane> {
+    let block = |cells: Window| model.settings.layout.holding(cells.row as usize / side, cells.col as usize / side);
+    BTreeMap::from_iter(planes.iter().map(|it| (block(it.cells).index, it)))
+}
+
+/// Copies what a plane's `tile` has of a window into that window's `values`.
+pub(super) fn copy(plane: &Plane, tile: &[f32], window: Window, values: &mut [f32]) {
+    let Some(part) = plane.cells.overlap(window) else { return };
+    for (to, from) in window.spans(part, window.cols).zip(plane.cells.spans(part, plane.stride)) {
+        values[to].copy_from_slice(&tile[plane.start..][from]);
     }
 }
 

@@ -5,6 +5,7 @@
 //! wet. The [`tables`] give both to the kernel. journal/flood-subgrid.md has the reasons.
 
 mod band;
+pub mod dams;
 pub mod deepest;
 pub mod maps;
 pub mod notches;

@@ -13,8 +13,10 @@ pub struct Surface {
     side: usize,
     /// The cells of a row.
     cols: usize,
-    heights: Pixels,
-    passes: Pixels,
+    /// Each pixel's height.
+    pub heights: Pixels,
+    /// Its [pass](Pixels::raise_to_passes), if its cell is wet or beside a wet one. Otherwise its height.
+    pub passes: Pixels,
     /// Each pixel's depth.
     pub depths: Pixels,
     /// The sum of the depths that each cell stores, on both sides of its banks.

@@ -3,7 +3,7 @@
 use std::f64::consts::PI;
 use std::path::Path;
 
-use ledgerline_flood::io::{Culvert, Edge, Initial, KeptState, LevelBoundary, Window};
+use ledgerline_flood::io::{Culvert, Edge, Fills, Initial, KeptState, LevelBoundary, Window};
 
 use crate::same_bits::assert_same;
 use crate::turned::Turned;
@@ -33,6 +33,7 @@ fn headwater_m(turned: Turned, width_m: Option<f64>, invert_m: [f64; 2], m3_s: f
     let mut scenario = turned.scenario(25_000.0, 0.03, |x, _| if (100.0..650.0).contains(&x) { 20.0 } else { 0.0 });
     (scenario.edges, scenario.levels) = (Edges::Closed, vec![turned.level(turned.end, &[(0.0, tail_m)])]);
     (scenario.initial, scenario.inflows) = (Initial::Level(tail_m), vec![turned.across(0.0, &[(0.0, m3_s)])]);
+    scenario.initial_fills = Some(Fills::All);
     let (pool, sea) = (turned.cell(95.0, 15.0), turned.cell(655.0, 15.0));
     scenario.culverts = vec![Culvert { invert_m: Some(invert_m), ..culvert([sea, pool], width_m) }];
     let run = Run::of(&scenario);

@@ -32,7 +32,7 @@ pub fn first_missing(points: &[(Point, f64)], ground: &mut Survey, side: usize) 
 }
 
 /// The lowest ground under a line, or NaN if it has none.
-fn lowest_m(line: &[(Point, f64)], ground: &mut Survey, side: usize) -> Result<f64> {
+pub fn lowest_m(line: &[(Point, f64)], ground: &mut Survey, side: usize) -> Result<f64> {
     let mut lowest_m = f64::NAN;
     for &[(from, _), (to, _)] in line.array_windows() {
         let steps = (distance(from, to) * side as f64).ceil().max(1.0);

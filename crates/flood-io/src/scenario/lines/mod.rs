@@ -37,6 +37,17 @@ use super::edges::{outside, pairs, points};
 use super::{Requirement, Scenario};
 use crate::{Error, Result};
 
+/// The release whose rules cut a breach's notch. A kept state's water stands in the notches of the one that solved it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cutter {
+    /// It also opened banks and weirs that stood near its own.
+    Of0_6_0,
+    /// It could run along a bank that leaves the levee beside the gap.
+    Of0_6_1,
+    /// This one.
+    Own,
+}
+
 /// A section or a bridge that ends within this share of a cell of a weir ends on it.
 const SECTION_MEETS: f64 = 0.5;
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::Breach;
+use super::{Breach, Cutter};
 use crate::scenario::Scenario;
 use crate::{Cell, Raster, Window};
 
@@ -70,10 +70,11 @@ impl Scenario {
         self.weirs.iter().flat_map(|weir| &weir.breach)
     }
 
-    /// A copy with the notches that release 0.6.0 would have cut in the state that it continues, if those are not its own.
-    pub fn as_cut_by_0_6_0(&self) -> Option<Scenario> {
-        let mut former = (!self.former_breaches.is_empty()).then(|| self.clone())?;
-        self.former_breaches.iter().for_each(|(weir, breach)| former.weirs[*weir].breach = Some(breach.clone()));
+    /// A copy with the notches that an earlier release would have cut in the state that it continues, if those are not its own.
+    pub fn as_cut_by(&self, cutter: Cutter) -> Option<Scenario> {
+        let mut breaches = self.former_breaches.iter().filter(|it| it.0 == cutter).peekable();
+        let mut former = breaches.peek().map(|_| self.clone())?;
+        breaches.for_each(|(_, weir, breach)| former.weirs[*weir].breach = Some(breach.clone()));
         former.terrain = former.terrain_at(0.0);
         Some(former)
     }

@@ -10,7 +10,7 @@ use super::gaps::{Network, Piece};
 use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::{Point, distance, foot, nearest};
-use super::{Breach, Drowning, Laid, Weir, compartments, heights};
+use super::{Breach, Cutter, Drowning, Laid, Weir, compartments, heights};
 use crate::Result;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
 use crate::scenario::edges::{outside, pairs};
@@ -60,15 +60,13 @@ impl Scenario {
             for table in &laid.levee.tables {
                 let Some(keys) = tables[table.place].breach.as_ref().filter(|_| table.has_breach) else { continue };
                 let what = format!("the breach of {}", name(tables, table.place));
-                let read = |is_of_0_6_0| {
-                    self.read_breach(document, (&what, keys), (weir, &table.along), (&network, is_of_0_6_0))
-                };
-                let former = self
-                    .continue_from
-                    .as_ref()
-                    .and_then(|state| read(true).ok().filter(|breach| breach.during_s.start < state.time_s()));
-                let breach = match (read(false), &former) {
-                    (Err(refusal), Some(former)) => {
+                let read = |cutter| self.read_breach(document, (&what, keys), (weir, &table.along), (&network, cutter));
+                let formers = Vec::from_iter([Cutter::Of0_6_1, Cutter::Of0_6_0].into_iter().filter_map(|cutter| {
+                    let end_s = self.continue_from.as_ref()?.time_s();
+                    Some((cutter, read(cutter).ok().filter(|breach| breach.during_s.start < end_s)?))
+                }));
+                let breach = match (read(Cutter::Own), formers.first()) {
+                    (Err(refusal), Some((_, former))) => {
                         self.unless_already_cut = Some(refusal);
                         former.clone()
                     }
@@ -79,11 +77,10 @@ impl Scenario {
                 if owner != weir {
                     self.weirs.push(Weir { faces: Vec::new(), crest_m, steps: Vec::new(), breach: None });
                 }
-                self.former_breaches.extend(
-                    former
-                        .filter(|it| (&it.bank, &it.stretches) != (&breach.bank, &breach.stretches))
-                        .map(|it| (owner, it)),
-                );
+                let others = formers
+                    .into_iter()
+                    .filter(|(_, it)| (&it.bank, &it.stretches) != (&breach.bank, &breach.stretches));
+                self.former_breaches.extend(others.map(|(cutter, it)| (cutter, owner, it)));
                 self.weirs[owner].breach = Some(breach);
             }
         }
@@ -153,7 +150,16 @@ impl Scenario {
             drawn.push((point, height_m));
         }
         let lay = |line: &[(Point, f64)]| Drawn::from_iter(line.iter().map(|&(point, m)| (grid.laid(&[point])[0], m)));
-        let parts = Vec::from_iter(self.on_grid(document, (what, line), &drawn)?.iter().map(|part| lay(part)));
+        let mut parts = Vec::from_iter(self.on_grid(document, (what, line), &drawn)?.iter().map(|part| lay(part)));
+        if parts.len() > 1 {
+            // A part that comes back only over nodata or a hill holds no water back.
+            let (mut beds, mut holding) = (Survey::new(&self.terrain), Vec::new());
+            for part in &parts {
+                let lowest_m = heights::lowest_m(part, &mut beds, 1)?;
+                holding.extend(part.iter().any(|&(_, crest_m)| crest_m > lowest_m).then(|| part.clone()));
+            }
+            parts = if holding.is_empty() { parts } else { holding };
+        }
         if is_sloping {
             let (fault, laid) = (document.error(line, format_args!("{what} seems to have no height")), lay(&drawn));
             let side = self.subgrid.as_ref().map_or(1, |subgrid| subgrid.side);
@@ -259,9 +265,9 @@ impl Scenario {
         document: &Document,
         (what, table): (&str, &Spanned<BreachKeys>),
         (weir, along): (usize, &Range<f64>),
-        (network, is_of_0_6_0): (&Network<'_>, bool),
+        (network, cutter): (&Network<'_>, Cutter),
     ) -> Result<Breach> {
-        let (grid, keys) = (self.terrain.grid(), table.get_ref());
+        let (grid, keys, is_of_0_6_0) = (self.terrain.grid(), table.get_ref(), cutter == Cutter::Of0_6_0);
         let refuse = |fault: String| document.error(table, format_args!("{what} {fault}"));
         let gap = match (keys.x, keys.y, keys.width_m) {
             (None, None, None) => network.part(weir, along),
@@ -301,7 +307,7 @@ impl Scenario {
             None => survey.doubt(&gap, is_whole)?.map_or(Ok(Notch::default()), Err),
         };
         let (during_s, mut notch) = (time_s..time_s + lasts_s, notch.map_err(refuse)?);
-        if let Some(floor_m) = crest_m.filter(|_| !is_of_0_6_0) {
+        if let Some(floor_m) = crest_m.filter(|_| cutter == Cutter::Own) {
             let side = self.subgrid.as_ref().map_or(1, |subgrid| subgrid.side);
             let spared = compartments::spared(&gap, &notch.cuts, floor_m, &self.mapped_terrain(0.0), side)?;
             let mut own = gap.iter().flat_map(|piece| piece.pass.face.between());

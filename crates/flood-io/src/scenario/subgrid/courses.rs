@@ -11,18 +11,14 @@ use std::sync::Arc;
 
 use super::places::AWAY;
 use super::{Pixels, Subgrid};
-use crate::scenario::Requirement;
 use crate::scenario::pools::{self, Pools};
+use crate::scenario::{Requirement, Scenario};
 use crate::{Cell, Error, Grid, Result, Window};
 
 /// The cells dam a river if it has to rise so much higher in them than on the pixels.
 const DAM_M: f64 = 1.0;
 /// In large cells it takes this share of their side, since they show any gorge only so well.
 const DAM_SHARE: f64 = 0.05;
-/// A sea stands still, so less will do.
-const SEA_DAM_M: f64 = 0.5;
-/// It is dammed if it misses so many cells' worth of pixels.
-const MISSED_CELLS: usize = 4;
 /// Rivers are followed through so many cells in all, their pools included. As many pixels are searched for a way out of a pool.
 const MOST_SEARCHED: usize = 1 << 16;
 /// Cells are read in squares of this side.
@@ -49,6 +45,14 @@ struct Shore {
 }
 
 impl Subgrid {
+    /// Water is dammed if it misses over so many cells' worth of pixels.
+    pub const DAMMED_CELLS: usize = 4;
+
+    /// How deep it would cover those at least, in cells of a size.
+    pub fn dam_m(cell_m: f64) -> f64 {
+        (0.5 * DAM_M).max(DAM_SHARE * cell_m)
+    }
+
     /// That the cells of a `grid` leave the way down from each of some open. Each comes with the start of its refusal.
     pub(in crate::scenario) fn open_courses(self, grid: Grid, starts: Vec<(Cell, Error)>) -> Option<Requirement> {
         let error = starts.first()?.1.clone();
@@ -66,24 +70,32 @@ impl Subgrid {
         };
         Some(Requirement { is_met: Arc::new(is_met), error })
     }
+}
 
-    /// The first pixel of much ground that a level would cover well from the `held` cells of a `grid`, and that no water in
-    /// the cells would come near.
-    pub fn missed_by(&self, grid: &Grid, level_m: f64, held: &[Cell]) -> Result<Option<Cell>> {
-        let reached = Pools::find(grid, level_m, held.iter().copied(), |cells| self.sills(cells))?.joined_to(held);
-        let mut lowest = Vec::new();
-        for (cell, side) in held.iter().map(|&cell| (cell, self.side)) {
-            let place = Pixels::read(&self.pixels, side, Window::around([cell]))?.lowest(0);
-            lowest.push(Cell { row: cell.row * side + place / side, col: cell.col * side + place % side });
-        }
-        let under_m = level_m - SEA_DAM_M.max(DAM_SHARE * grid.cell_m());
-        let sills = |pixels| pools::sills_of(&self.pixels, pixels);
-        let covered = Pools::find(self.pixels.grid(), under_m, lowest.iter().copied(), sills)?.joined_to(&lowest);
+impl Scenario {
+    /// The first pixel of much ground that a level would cover well from the `held` cells, and that no water in sub-grid
+    /// cells would come near. Ground behind a weir doesn't count.
+    pub fn missed_by(&self, level_m: f64, held: &[Cell]) -> Result<Option<Cell>> {
+        let (Some(subgrid), grid) = (&self.subgrid, self.terrain.grid()) else { return Ok(None) };
+        let (Subgrid { pixels, side, .. }, under_m) = (subgrid, level_m - Subgrid::dam_m(grid.cell_m()));
+        let reached = Pools::find(grid, level_m, held.iter().copied(), |cells| subgrid.sills(cells))?.joined_to(held);
+        let pixel = |cell: Cell, place: usize| Cell {
+            row: cell.row * side + place / side,
+            col: cell.col * side + place % side,
+        };
+        let lowest = |&cell: &Cell| Ok(pixel(cell, Pixels::read(pixels, *side, Window::around([cell]))?.lowest(0)));
+        let lowest = held.iter().map(lowest).collect::<Result<Vec<_>>>()?;
+        let shut = Vec::from_iter(self.shut_faces(under_m, 0.0).into_iter().flat_map(|(cell, is_south)| {
+            let place = move |along| if is_south { (side - 1) * side + along } else { along * side + side - 1 };
+            (0..*side).map(move |along| (pixel(cell, place(along)), is_south))
+        }));
+        let sills = |window| Ok(pools::shutting(&shut, window, pools::sills_of(pixels, window)?));
+        let covered = Pools::find(pixels.grid(), under_m, lowest.iter().copied(), sills)?.joined_to(&lowest);
         let mut missed = covered.cells().filter(|pixel| {
-            let cell = Cell { row: pixel.row / self.side, col: pixel.col / self.side };
+            let cell = Cell { row: pixel.row / side, col: pixel.col / side };
             !reached.has(cell) && !pools::around(grid, cell).any(|cell| reached.has(cell))
         });
-        Ok(missed.next().filter(|_| missed.nth(MISSED_CELLS * self.side * self.side).is_some()))
+        Ok(missed.next().filter(|_| missed.nth(Subgrid::DAMMED_CELLS * side * side).is_some()))
     }
 }
 
