@@ -79,7 +79,9 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [saves-during-a-replay](saves-during-a-replay.md) | why losses every few seconds starved saves, and the cut that allows for a replay |
 | [cheap-losses](cheap-losses.md) | where the seconds of a loss go, and understudies against more nodes a machine |
 | [roster](roster.md) | keeping tiles' names in the record, so that a stop can name them |
-| [what-a-resume-can-not-know](what-a-resume-can-not-know.md) | the changes that no watch can tell apart |
+| [what-a-resume-can-not-know](what-a-resume-can-not-know.md) | the changes that inotify could not tell apart (superseded) |
+| [hearing-what-a-program-opens](hearing-what-a-program-opens.md) | how a resume sees every file and variable, and what that costs |
+| [checks-that-write-nothing](checks-that-write-nothing.md) | `verify`'s overlay, inputs on a tmpfs, and the times and companions of shipped files |
 
 ## The standing cluster
 

@@ -1,5 +1,7 @@
 # A mapped input in memory was changed and changed back
 
+Superseded by [checks-that-write-nothing](checks-that-write-nothing.md).
+
 **Found by** a model testing the command. One step read another number, and the exit code was 0.
 
 **Cause.** [Linux keeps no trace of such a write](bug-input-swapped-and-swapped-back.md).

@@ -1,5 +1,7 @@
 # A resume mixed two versions of a file
 
+Superseded by [hearing-what-a-program-opens](hearing-what-a-program-opens.md).
+
 Found by a model testing the README's limits. A job script always gave `--resume`, as the manual suggests. After an edit of `rain.txt` the total was 541, for 600, with exit code 0.
 
 **Cause.** [0.6.0 had stopped looking](resuming-is-stated.md) at what a program reads, and took the option for the user's word. A word that is always given says nothing.

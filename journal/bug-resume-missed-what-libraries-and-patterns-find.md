@@ -1,5 +1,7 @@
 # A resume missed what libraries and patterns find
 
+Superseded by [hearing-what-a-program-opens](hearing-what-a-program-opens.md).
+
 **Found by** a model testing the clients, which got 128 for 80 or 160, and by earlier ones that left these as known issues.
 
 | what changed | cause | fix |

@@ -1,5 +1,7 @@
 # `verify` put back another run's file
 
+Superseded by [checks-that-write-nothing](checks-that-write-nothing.md).
+
 **Found by** a model testing programs. Two cases shared an output folder. Case b ran again while case a was verified, and `verify` then gave b's summary its old bytes.
 
 **Cause.** The verified program writes its outputs again, so `verify` put back each file of the folder that dated from the run and had changed. Nothing says who changed a file.

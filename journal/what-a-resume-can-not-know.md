@@ -1,5 +1,7 @@
 # What a resume can't know
 
+Superseded by [hearing-what-a-program-opens](hearing-what-a-program-opens.md).
+
 The watch has inotify's events, the program's text and Python's audit hook. Each pair below gives it the same evidence, so no rule on that evidence can serve both.
 
 | must be refused | must go on | today |

@@ -15,7 +15,7 @@
 `python model.py` is the sequential reference, and `ledgerline run --nodes 32 --out out model.py` is the cluster.
 """
 
-from . import _process, _undeclared, flood
+from . import _process, flood
 from ._dataset import Dataset
 from ._flow import Flow, Reduction
 from ._kernel import Block, Fill, Mode, Read, Update, Write, compiled, each, kernel
@@ -24,7 +24,6 @@ from ._native import Array, Cell, Each, Error, Grid, Kernel, Placement, Tile, Ti
 from ._results import Results, load
 
 _process.settle_threads()
-_undeclared.listen()
 
 __all__ = [
     "Array",

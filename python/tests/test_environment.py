@@ -32,7 +32,7 @@ SCRIPT = """
             add.map(y)
         flow.export(y)
 """
-RUN = ["run", "--out", "out", "--state", "state", "--nodes", "2", "--save-every", "0.05", "--resume"]
+RUN = ["run", "--output=.brake", "--out", "out", "--state", "state", "--nodes", "2", "--save-every", "0.05", "--resume"]
 
 
 def install(site, factor, version):
@@ -143,7 +143,7 @@ def test_a_kernel_may_read_a_copy_of_the_environment(scene, script, state, monke
     monkeypatch.setenv("HOME", str(scene.folder))
     source = script.read_text().replace("@ll.kernel", "ENV = dict(os.environ)\n\n@ll.kernel")
     script.write_text(source.replace("x += rate", "x += 'PATH' in ENV"))
-    run = [*RUN[:4], state, *RUN[5:], script]
+    run = [*RUN[:5], state, *RUN[6:], script]
     interrupt(scene, run, ["status", "--state", state])
     (scene.folder / ".brake").rmdir()
     assert "going on from the saves" in scene.command(*run)
@@ -180,7 +180,7 @@ def test_a_clusters_resume_keeps_the_submitted_values_and_packages(scene, script
     site = Path(os.environ["PYTHONPATH"])
     monkeypatch.setenv("BYPASS_RATE", "1000")
     assert "--env BYPASS_RATE" in scene.command("submit", script, code=2)
-    submit = ["submit", "--env", "BYPASS_RATE", "--nodes", 2, "--save-every", 0.05, "--wait", script]
+    submit = ["submit", "--output=.brake", "--env", "BYPASS_RATE", "--nodes", 2, "--save-every", 0.05, "--wait", script]
     interrupt(scene, submit, ["ps", "1"])
     scene.command("cancel", 1)
     (scene.folder / ".brake").rmdir()
@@ -194,7 +194,20 @@ def test_a_clusters_resume_keeps_the_submitted_values_and_packages(scene, script
 
 def test_neither_a_stored_save_nor_stored_results_pass_under_other_packages(scene, script, cluster):
     site = Path(os.environ["PYTHONPATH"])
-    submit = ["submit", "--store", "store", "--resume", "--nodes", 2, "--save-every", 0.05, "--out", "out", script]
+    submit = [
+        "submit",
+        "--output=.brake",
+        "--store",
+        "store",
+        "--resume",
+        "--nodes",
+        2,
+        "--save-every",
+        0.05,
+        "--out",
+        "out",
+        script,
+    ]
     interrupt(scene, submit, ["ps", "1"])
     scene.command("cancel", 1)
     deadline = time.monotonic() + PATIENCE
@@ -282,7 +295,8 @@ def test_a_resume_does_not_mix_two_paths_or_times(scene, script, values):
     module.write_text(str(values[0]))
     interrupt_locally(scene, script)
     module.write_text(str(values[1]))
-    assert "`day`" in scene.command(*RUN, script, code=1)
+    assert "day. Undo the change" in scene.command(*RUN, script, code=2)
+    assert "`day`" in scene.command(*RUN, "--output", module, script, code=1)
     module.write_text(str(values[0]))
     assert "going on from the saves" in scene.command(*RUN, script)
 

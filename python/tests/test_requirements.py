@@ -264,7 +264,17 @@ def test_a_machine_that_takes_over_a_node_builds_and_unused_environments_expire(
 
 def test_a_store_is_not_resumed_under_other_requirements(scene, script, cluster):
     cluster("--machines", 2, "--cores", 1)
-    submit = ["submit", "--store", scene.folder / "store", "--resume", "--out", "out", "--requirements", "wheels"]
+    submit = [
+        "submit",
+        "--output=.brake",
+        "--store",
+        scene.folder / "store",
+        "--resume",
+        "--out",
+        "out",
+        "--requirements",
+        "wheels",
+    ]
     wheels()
     for run in 1, 2:
         scene.command(*submit, script)

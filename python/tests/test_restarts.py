@@ -44,10 +44,12 @@ class Stopped:
 
     def refusal(self, nodes):
         # Even if the user vouches for the file, the value that came of it is compared.
-        return self.scene.fail("--resume", "--output", self.value, "--nodes", nodes, self.script)
+        return self.scene.fail(
+            "--resume", "--output", self.value, "--output", self.brake, "--nodes", nodes, self.script
+        )
 
     def result(self, nodes):
-        results = self.scene.run("--resume", "--nodes", nodes, self.script)
+        results = self.scene.run("--resume", "--output", self.brake, "--nodes", nodes, self.script)
         assert results.report["tasks_executed"] < 6 * STEPS
         return results["y"] - STEPS
 
@@ -232,7 +234,7 @@ def test_saves_of_an_earlier_release_are_refused_for_what_has_changed_since(stop
     if is_refused:
         assert f"another release, whose {what}" in stopped.refusal(2)
         # A pure kernel is met in the walk that precedes a reshard, and so before the run begins.
-        words = "run", "--out", "out", "--resume", "--nodes", 3, stopped.script
+        words = "run", "--out", "out", "--resume", "--output", stopped.brake, "--nodes", 3, stopped.script
         assert f"whose {what}" in stopped.scene.command(*words, code=2 if what == "pure kernels" else 1)
     else:
         assert (stopped.result(3) == 1).all()

@@ -27,12 +27,24 @@ with ll.Flow() as flow:
         work(total)
     flow.export(total)
 """
-RUN = ["run", "--nodes", "1", "--save-every", "0.1", "--silence", str(PATIENCE), "--out", "out", "--resume"]
+RUN = [
+    "run",
+    "--output=brake",
+    "--nodes",
+    "1",
+    "--save-every",
+    "0.1",
+    "--silence",
+    str(PATIENCE),
+    "--out",
+    "out",
+    "--resume",
+]
 
 
 @pytest.fixture(autouse=True)
 def work(scene, monkeypatch):
-    """The working folder, beside which `data` is out of the command's sight."""
+    """The working folder, beside which is `data`."""
     scene.folder /= "work"
     (scene.folder / "brake").mkdir(parents=True)
     Path("data").mkdir()
@@ -89,16 +101,19 @@ for variables in os.environ.copy(), dict(os.environ), {**os.environ}:
     subprocess.run("echo $$ >../data/childs", shell=True, env=variables)
     Path("../data/childs").read_text()
 Path("../data/rate").read_text()
+Path("rain.txt").read_text()
 """
 
 
 def test_its_own_files_the_same_bytes_and_a_new_job_stop_no_resume(scene, monkeypatch):
+    Path("rain.txt").write_text("1")
     killed(scene, OWN, times=2)
     for name in "../data/mine", "../data/childs", "mine":
         Path(name).unlink()
     Path("../data/rate").write_text("1")
     monkeypatch.setenv("SLURM_JOB_ID", "2")
-    monkeypatch.setenv("RAIN_RATE", "2")
+    for name in "slurm-2.out", "notes.txt", "plot.py":
+        Path(name).write_text("new")
     assert "going on" in scene.command(*RUN, "model.py")
 
 
@@ -135,7 +150,15 @@ def test_a_resume_on_a_cluster_sees_an_undeclared_file(scene, monkeypatch, throu
     with started(*up) as export:
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
         monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
-        submit = "submit", "--nodes", 2, "--save-every", 0.1, *(["--store", Path("store").resolve()] * through_a_store)
+        submit = (
+            "submit",
+            "--output=brake",
+            "--nodes",
+            2,
+            "--save-every",
+            0.1,
+            *(["--store", Path("store").resolve()] * through_a_store),
+        )
         script = scene.script(text)
 
         def resume(*options, code=0):
@@ -202,7 +225,7 @@ def test_an_output_folder_that_is_deleted_and_made_again_stops_no_resume(scene):
     Path("store").mkdir()
     Path("store/index").write_text("old")
     killed(scene, AS_ZARR_WRITES, meanwhile=let_it_write)
-    assert "going on" in scene.command(*RUN, "model.py")
+    assert "going on" in scene.command(*RUN, "--output=go", "model.py")
 
 
 def after_a_flow(scene, line):
@@ -261,7 +284,7 @@ def test_a_resume_on_a_cluster_sees_a_turned_link_and_files_that_come_or_go(scen
     with started(*up) as export:
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
         monkeypatch.setenv("LEDGERLINE_CREDENTIALS", "cluster/admin.pem")
-        scene.command("submit", "--nodes", 2, "--save-every", 0.1, scene.script(text))
+        scene.command("submit", "--output=brake", "--nodes", 2, "--save-every", 0.1, scene.script(text))
         until(lambda: has_saved(scene))
         scene.command("cancel", 1)
         subprocess.run("ln -sf other latest; mv gone new", shell=True, cwd=data, check=True)
@@ -269,27 +292,24 @@ def test_a_resume_on_a_cluster_sees_a_turned_link_and_files_that_come_or_go(scen
         assert f"{data}/gone, {data}/latest, {data}/new. " in scene.command("resume", 1, "--out", "out", code=1)
 
 
-AS_FORTRAN_LOGS = """
-import ctypes, threading
-opened = ctypes.CDLL(None).open(b"log", os.O_RDWR)
-if {is_read}:
-    os.read(opened, 9)
-os.close(opened)
-def append():
-    while not os.path.isdir("go"):
-        time.sleep(0.02)
-    with open("log", "a") as log:
-        log.write("new")
-threading.Thread(target=append).start()
+def test_an_old_log_that_is_opened_for_update_must_be_named_as_an_output(scene):
+    """No call tells it from an input that the program has read and then changed."""
+    Path("log").write_text("old")
+    killed(scene, "with open('log', 'r+') as log: log.write('newer')")
+    assert "add --output log" in scene.command(*RUN, "model.py", code=2)
+    assert "going on" in scene.command(*RUN, "--output", "log", "model.py")
+
+
+UNDER_A_TIMER = """
+import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+assert all(os.path.exists(__file__) for _ in range(10_000))
+signal.setitimer(signal.ITIMER_REAL, 0)
+with ll.Flow() as flow:
+    flow.export(flow.tile("first", 1))
 """
 
 
-@pytest.mark.parametrize("is_read", [False, True])
-def test_an_old_log_that_is_closed_before_its_first_write_may_grow_unless_it_was_read(scene, is_read):
-    def let_it_write():
-        Path("go").mkdir()
-        until(lambda: Path("log").stat().st_size > 3)
-
-    Path("log").write_text("old")
-    killed(scene, AS_FORTRAN_LOGS.format(is_read=is_read), meanwhile=let_it_write)
-    assert scene.completes("--nodes", 1, "--resume", "model.py") != is_read
+def test_no_signal_makes_a_watched_call_fail(scene):
+    scene.run("--nodes", 1, scene.script(UNDER_A_TIMER))

@@ -1,13 +1,14 @@
 """What a script reads without Python's `open`, and what other runs read beside it."""
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE, open_bug, started
+from conftest import COMMAND, PATIENCE, started
 from test_requirements import until
-from test_undeclared import RUN, SCRIPT, kill_after_a_save, killed, work
+from test_undeclared import RUN, SCRIPT, killed, work
 
 __all__ = ["work"]
 
@@ -33,7 +34,7 @@ def test_such_a_file_that_python_reads_too_counts_if_it_is_edited_during_the_run
 
 
 @pytest.mark.parametrize(("changed", "code"), [("b.txt", 0), ("a.txt", 2), ("dem.tif", 2)])
-def test_an_unread_file_in_a_catalogue_may_change_if_python_opens_its_kind(scene, changed, code):
+def test_an_unread_file_in_a_catalogue_may_change(scene, changed, code):
     files = [Path("../data", name).resolve() for name in ("a.txt", "b.txt", "dem.tif")]
     for file in files:
         file.write_text("1")
@@ -80,21 +81,30 @@ def test_a_file_counts_that_the_script_has_found_absent(scene, test):
     assert is_refused_for(scene, "override")
 
 
-@open_bug
-def test_known_issue_a_file_counts_that_the_script_has_found_absent_where_nothing_is_watched(scene):
-    killed(scene, "os.path.exists('options/override')")
-    Path("options").mkdir()
-    Path("options/override").write_text("2")
-    assert subprocess.run([COMMAND, *RUN, "model.py"]).returncode == 2, "known issue"
+def test_a_file_counts_that_the_script_has_sought_in_an_absent_folder(scene):
+    killed(scene, "os.access('../data/options/override', os.R_OK)")
+    Path("../data/options").mkdir()
+    Path("../data/options/override").write_text("2")
+    assert is_refused_for(scene, "data/options")
 
 
-@open_bug
-def test_known_issue_a_new_file_whose_path_was_only_resolved_stops_a_resume(scene):
+def test_a_file_whose_path_was_resolved_has_been_looked_for(scene):
     killed(scene, "Path('summary.csv').resolve()")
     Path("summary.csv").write_text("stopped")
-    done = subprocess.run([COMMAND, *RUN, "model.py"], capture_output=True, text=True, timeout=PATIENCE)
-    assert "summary.csv. Undo the change" not in done.stderr, "known issue"
-    done.check_returncode()
+    assert is_refused_for(scene, "summary.csv")
+    assert "going on" in scene.command(*RUN, "--output", "summary.csv", "model.py")
+
+
+def test_a_mapped_file_counts_that_has_grown_during_the_run(scene):
+    def append():
+        with Path("rain").open("a") as rain:
+            rain.write("x")
+
+    Path("rain").write_text("x")
+    killed(
+        scene, "import mmap\nwith open('rain', 'r+b') as file: mmap.mmap(file.fileno(), 0).close()", meanwhile=append
+    )
+    assert is_refused_for(scene, "rain")
 
 
 MAKES_WHAT_IS_ABSENT = """
@@ -116,19 +126,6 @@ Files().stat("cache", follow_symlinks=False)
 def test_what_it_makes_after_it_has_found_it_absent_stops_no_resume(scene):
     killed(scene, MAKES_WHAT_IS_ABSENT, times=2)
     assert "going on" in scene.command(*RUN, "model.py")
-
-
-@pytest.mark.parametrize(
-    ("line", "code"),
-    [("os.environ['RAIN_RATE']", 2), ('os.getenv("RAIN_RATE", 1)', 2), ("os.environ['RAIN_RATE'] = '3'", 0)],
-)
-def test_a_variable_counts_that_is_read_above_the_import(scene, monkeypatch, line, code):
-    script = Path(scene.script(SCRIPT.format(prelude="")))
-    script.write_text(f"import os\n{line}\n{script.read_text()}")
-    kill_after_a_save(lambda: None)
-    Path("brake").rmdir()
-    monkeypatch.setenv("RAIN_RATE", "2")
-    assert ("--no-env RAIN_RATE" in scene.command(*RUN, "model.py", code=code)) == bool(code)
 
 
 @pytest.mark.parametrize(("changed", "code"), [("b.txt", 0), ("a.txt", 2)])
@@ -162,7 +159,7 @@ def submit(scene, monkeypatch):
     def submit(prelude, *arguments):
         text = SCRIPT.format(prelude=f"import sys\nDATA = Path({str(Path('../data').resolve())!r})\n{prelude}")
         script = scene.script(text.replace('"brake"', repr(str(Path("brake").resolve()))))
-        scene.command("submit", "--nodes", 2, "--save-every", 0.1, script, *arguments)
+        scene.command("submit", "--nodes", 2, "--save-every", 0.1, "--output", "brake", script, *arguments)
 
     with started(*up) as export:
         monkeypatch.setenv("LEDGERLINE_CLUSTER", export.partition("=")[2])
@@ -218,6 +215,41 @@ def test_a_resume_on_a_cluster_sees_a_new_file_of_the_kind_that_was_read(scene, 
     pattern = Path("../data/*.csv").resolve()
     assert f"--output '{pattern}'" in scene.command("resume", 1, "--wait", code=1)
     scene.command("resume", 1, "--wait", "--output", pattern)
+
+
+def test_a_cluster_resumes_on_the_users_word_if_it_could_not_keep_track(scene, submit):
+    for number in range(300):
+        Path(f"../data/{number}").write_text("1")
+    submit("for number in range(300): (DATA / str(number)).read_text()")
+    save_more(1)
+    scene.command("cancel", 1)
+    Path("brake").rmdir()
+    remedy = scene.command("resume", 1, "--wait", code=1).split("unchanged, add ")[1].split(". ")[0]
+    scene.command("resume", 1, "--wait", *remedy.split())
+
+
+SEES_ITS_INPUTS = """
+from pathlib import Path
+seen = {str(it): it.stat().st_mtime_ns for it in [Path("rain"), *Path("rain").rglob("*"), *Path("gis").iterdir()]}
+with ll.Flow() as flow:
+    flow.report("seen", {name: str(time) for name, time in sorted(seen.items())})
+"""
+
+
+@pytest.mark.usefixtures("submit")
+def test_a_submitted_program_finds_its_inputs_with_their_times_and_companions(scene):
+    gis = "dem.tif", "dem.tfw", "dem.tif.aux.xml", "dikes.shp", "dikes.SHX", "dikes.dbf", "dikes.prj"
+    for number, name in enumerate(["rain/b/1", "rain/a", *(f"gis/{name}" for name in gis)]):
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
+        Path(name).write_text("1")
+        os.utime(name, ns=(0, 10**18 + number))
+    words = "--nodes", 2, scene.script(SEES_ITS_INPUTS), "rain", "gis/dem.tif", "--dikes=gis/dikes.shp"
+    scene.command("run", "--out", "here", *words)
+    Path("gis/dem.png").write_text("no companion")
+    scene.command("submit", "--out", "there", *words)
+    here, there = (json.loads(Path(out, "report.json").read_text())["seen"] for out in ("here", "there"))
+    assert here == there and len(here) == 11
+    scene.command("verify", "there", *words[2:])
 
 
 @pytest.mark.parametrize("put", ["os.replace", "os.link"])

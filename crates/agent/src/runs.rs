@@ -508,8 +508,8 @@ impl Runs {
                 } else {
                     Ok((copier(), Vec::new()))
                 };
-                let (mut exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
-                let watch = undeclared::watch(&spec.package, &mut exec, &pins, &dir, &agent.config.dir)?;
+                let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
+                let watch = undeclared::watch(&spec.package, &exec, &pins, &agent.config.dir);
                 let reread =
                     Some(copies::reread(&spec.package, &files, &pins, exec.program.as_ref(), &agent.config.name));
                 let workplace = Workplace::new(run, files, &dir)?;

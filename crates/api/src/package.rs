@@ -9,6 +9,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
 use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_chunks::{Access, Origin};
@@ -79,6 +80,9 @@ pub struct Folders {
     /// All that the program may write, and that may so have changed when the run is resumed.
     #[serde(default)]
     pub written: Vec<PathBuf>,
+    /// The inputs and the folders in them, with their [times](Input::modified).
+    #[serde(default)]
+    pub modified: Vec<(PathBuf, i64)>,
 }
 
 /// One of a package's files.
@@ -90,6 +94,9 @@ pub struct Input {
     pub blob: Blob,
     /// Whether every machine reads it at `path`, on shared storage, instead of being sent a copy.
     pub shared: bool,
+    /// Its time of modification in nanoseconds since 1970, which a copy gets too. A built-in program needs none.
+    #[serde(default)]
+    pub modified: Option<i64>,
 }
 
 /// An argument of a package's program.
@@ -141,8 +148,10 @@ impl Package {
         let mut folders: HashSet<&Path> = self.folder.ancestors().collect();
         folders.extend(self.files.iter().flat_map(|file| file.path.ancestors().skip(1)));
         let mut seen = HashSet::new();
-        let Folders { inputs, outputs, empty, shared, written } = &self.folders;
-        if inputs.len().max(shared.len()) + outputs.len() + empty.len().max(written.len()) > MAX_FILES {
+        let Folders { inputs, outputs, empty, shared, written, modified } = &self.folders;
+        if inputs.len().max(shared.len()) + outputs.len() + empty.len().max(written.len()) > MAX_FILES
+            || modified.len() > 2 * MAX_FILES
+        {
             return Err(format!("a run has at most {MAX_FILES} folders that are empty or that its command names"));
         }
         inputs
@@ -150,6 +159,7 @@ impl Package {
             .chain(outputs)
             .chain(empty)
             .chain(shared)
+            .chain(modified.iter().map(|(folder, _)| folder))
             .chain([&self.folder])
             .try_for_each(|path| check_path(path))?;
         folders.extend(inputs.iter().chain(empty).flat_map(|folder| folder.ancestors()));
@@ -227,6 +237,7 @@ impl Package {
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
+                file.modified.into_iter().try_for_each(|time| set_modified(&place, time))?;
                 pins.push(Pin::copy(&place)?);
             }
         }
@@ -274,6 +285,7 @@ impl Package {
         let [inputs, outputs, empty] =
             [&self.folders.inputs, &self.folders.outputs, &self.folders.empty].map(|it| mirrored(it));
         inputs.iter().chain(&empty).try_for_each(|folder| fs::create_dir_all(folder).map_err(about(folder)))?;
+        self.folders.modified.iter().try_for_each(|(folder, time)| set_modified(&Self::mirror(root, folder), *time))?;
         inputs.iter().map(|folder| Pin::names(&Tree::list(folder, &outputs)?)).collect()
     }
 
@@ -312,6 +324,12 @@ impl Input {
         }
         Ok(pin)
     }
+}
+
+fn set_modified(path: &Path, nanoseconds: i64) -> io::Result<()> {
+    let span = Duration::from_nanos(nanoseconds.unsigned_abs());
+    let time = if nanoseconds < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span };
+    fs::File::open(path).and_then(|file| file.set_modified(time)).map_err(about(path))
 }
 
 /// What to say of an error in reading a shared input. The error names the file.

@@ -1,13 +1,15 @@
-//! The environment variables that `submit` sends to a program's nodes.
+//! The environment variables that `submit` sends to a program's nodes, and those that may change before a resume.
 //!
 //! No name is judged to be a secret or a setting. What a program mentions, the user must send or hold back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::env;
+use std::ffi::OsStr;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use ledgerline_api::package::HELD_BACK;
+use ledgerline_host::watch::UNWATCHED_ENV;
 use ledgerline_host::{Code, set_variables, settled_environment};
 
 use crate::exit::bad_input;
@@ -31,17 +33,12 @@ const MACHINES_OWN: [&str; 15] = [
     "USER",
 ];
 
-/// How the names begin that describe a login or a batch job.
-const SESSIONS_OWN: [&str; 8] = ["LEDGERLINE_", "LSB_", "PBS_", "SGE_", "SLURM", "SSH_", "TMUX", "XDG_"];
-/// These describe a terminal or a job too.
-const TERMINALS_OWN: [&str; 8] = ["COLORTERM", "COLUMNS", "DISPLAY", "JOB_ID", "LINES", "NO_COLOR", "SHLVL", "STY"];
+/// The variables that describe a machine, a login or one try of a batch job, with blanks and comments between them.
+const SESSIONS_OWN: &str = include_str!("session_variables.txt");
 
 /// Whether a variable may well differ in the next login or job, with no change to what a program computes.
-pub fn describes_the_session(name: &str) -> bool {
-    let chooses_a_case = name.contains("_ARRAY") && !name.contains("JOB");
-    MACHINES_OWN.contains(&name)
-        || TERMINALS_OWN.contains(&name)
-        || SESSIONS_OWN.iter().any(|start| name.starts_with(start)) && !chooses_a_case
+pub fn describes_the_session(name: &OsStr) -> bool {
+    SESSIONS_OWN.lines().filter(|line| !line.starts_with('#')).flat_map(str::split_whitespace).any(|it| it == name)
 }
 
 /// What the user has said about variables.
@@ -53,6 +50,9 @@ pub struct Named {
     /// Hold back your value of a variable that the program mentions. The nodes have their machine's own, if any
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     no_env: Vec<String>,
+    /// Don't watch which files the program opens, so that it can use `sudo`. With a resume, you vouch for those files
+    #[arg(long)]
+    unwatched: bool,
 }
 
 /// Parses a variable's name.
@@ -90,7 +90,7 @@ impl Mentioned {
 
 impl Named {
     pub fn holding_back_all() -> Self {
-        Self { env: Vec::new(), no_env: set_variables().collect() }
+        Self { env: Vec::new(), no_env: set_variables().collect(), unwatched: false }
     }
 
     /// What the nodes of a program with these `files` get. It says what it has settled without being told.
@@ -122,6 +122,7 @@ impl Named {
         }
         variables.extend(settled_environment());
         variables.insert(HELD_BACK.into(), self.no_env.join(","));
+        variables.extend(self.unwatched.then(|| (UNWATCHED_ENV.into(), "1".into())));
         if !kept.is_empty() {
             eprintln!("the executable may ask for {}: its nodes have their machine's, unless --env", kept.join(", "));
         }

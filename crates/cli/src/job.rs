@@ -113,7 +113,6 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
             let (machine, mut stop) = (Machine::on_loopback()?, crate::signals::Stop::new()?);
             let child = Supervised::start_quietly(&machine, exec).await;
             let mut child = child.with_context(|| format!("can't start {}", self.program.display()))?;
-            // The caller may have files to put back.
             tokio::select! {
                 _ = child.wait() => {}
                 _ = stop.heard() => child.kill(),

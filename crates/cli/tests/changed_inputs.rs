@@ -4,6 +4,7 @@ mod support;
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 
 use support::{Ended, List, Scene, example};
 
@@ -99,15 +100,7 @@ fn linked_rain() -> Scene {
 
 #[test]
 fn a_write_through_an_old_mapping_fails_the_run() {
-    // A tmpfs moves no time for such a write.
-    for folder in [env!("CARGO_TARGET_TMPDIR"), "/dev/shm"] {
-        with_writes_through_an_old_mapping(folder, &[2]).failed(1, &["changed while the run was using it"]);
-    }
-    with_writes_through_an_old_mapping("/dev/shm", &[]).complete();
-}
-
-fn with_writes_through_an_old_mapping(folder: &str, bytes: &[u8]) -> Ended {
-    let (scene, input) = (Scene::new(), tempfile::NamedTempFile::new_in(folder).unwrap());
+    let (scene, input) = (Scene::new(), tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     input.as_file().set_len(1).unwrap();
     // SAFETY: nothing else changes the file.
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(input.as_file()) }.unwrap();
@@ -115,47 +108,44 @@ fn with_writes_through_an_old_mapping(folder: &str, bytes: &[u8]) -> Ended {
     let options = format!("--nodes 2 --input {}", input.path().display());
     let mut run = scene.start(&options, &scene.braked(&List::ring(2, 64, 40), 4));
     run.until("a task", |now| now.tasks_done > 0);
-    for &byte in bytes {
-        mapping[0] = byte;
-        std::hint::black_box(&mapping[0]);
-    }
+    mapping[0] = 2;
+    std::hint::black_box(&mapping[0]);
     scene.release();
-    run.wait()
+    run.wait().failed(1, &["changed while the run was using it"]);
 }
 
-/// Whether a run fails or is right, if its input in memory is 2 during step 2 alone. It is mapped before the run or during it.
-fn withstands_an_undone_write(options: &str, is_mapped_before: bool) -> bool {
-    let (scene, input) = (Scene::new(), tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
-    scene.script("model", &format!("exec '{}' {STEPS} $1 signs", example("rain_total").display()));
-    fs::write(&input, "1").unwrap();
+fn mapped(file: &Path) -> memmap2::MmapMut {
     // SAFETY: nothing else changes the file.
-    let map = || unsafe { memmap2::MmapMut::map_mut(input.as_file()) }.unwrap();
-    let mut mapping = is_mapped_before.then(map);
-    (1..=2).for_each(|step| fs::create_dir_all(scene.path(&format!("signs/brake-{step}"))).unwrap());
-    let run = scene.start(options, &format!("./model {}", input.path().display()));
-    for (step, byte) in [(1, b'2'), (2, b'1')] {
-        support::wait_for("the step", || scene.path(&format!("signs/reached-{step}")).exists().then_some(()));
-        let mapping = mapping.get_or_insert_with(map);
-        // After a read, a write moves no time.
-        assert_ne!(std::hint::black_box(mapping[0]), byte);
-        mapping[0] = byte;
-        fs::remove_dir(scene.path(&format!("signs/brake-{step}"))).unwrap();
-    }
-    let ended = run.wait();
-    ended.output.contains("changed while the run was using it")
-        || number(&scene, "out/sum.bin") == (1..=STEPS).sum::<u64>()
+    unsafe { memmap2::MmapMut::map_mut(&fs::File::options().read(true).write(true).open(file).unwrap()) }.unwrap()
 }
 
+/// A tmpfs moves no time for such a write.
 #[test]
-#[ignore = "needs namespaces"]
-fn a_write_through_an_old_mapping_in_memory_that_is_undone_changes_no_result() {
-    for options in ["--sequential --audit 0", "--nodes 2 --save-every never --audit 0"] {
-        assert!(withstands_an_undone_write(options, true), "{options}");
-    }
-}
+fn an_input_in_memory_can_not_be_changed_and_changed_back_through_a_mapping() {
+    for (options, is_in_a_folder) in
+        [("--sequential --audit 0", false), ("--nodes 2 --save-every never --audit 0", true)]
+    {
+        let (scene, folder) = (Scene::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let input = folder.path().join("rain");
+        fs::write(&input, "1").unwrap();
+        scene.script("model", &format!("exec '{}' {STEPS} {} signs", example("rain_total").display(), input.display()));
+        let what = format!("./model {}", if is_in_a_folder { folder.path() } else { &input }.display());
+        let mut mapping = Some(mapped(&input));
+        scene.run(options, &what).says(2, &["rain: it is in memory", "open for writing"]);
+        drop(mapping.take());
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_input_in_memory_can_be_changed_and_changed_back_through_a_mapping() {
-    assert!(withstands_an_undone_write("--sequential --audit 0", false), "known issue");
+        (1..=2).for_each(|step| fs::create_dir_all(scene.path(&format!("signs/brake-{step}"))).unwrap());
+        let run = scene.start(options, &what);
+        for (step, byte) in [(1, b'2'), (2, b'1')] {
+            support::wait_for("the step", || scene.path(&format!("signs/reached-{step}")).exists().then_some(()));
+            let mut mapping = mapped(&input);
+            // After a read, a write moves no time.
+            assert_ne!(std::hint::black_box(mapping[0]), byte);
+            mapping[0] = byte;
+            drop(mapping);
+            fs::remove_dir(scene.path(&format!("signs/brake-{step}"))).unwrap();
+        }
+        run.wait().failed(1, &["rain was opened for writing while the run was using it"]);
+        scene.run(&format!("--fresh {options}"), &what).complete();
+    }
 }

@@ -95,7 +95,7 @@ fn children_end_with_a_sequential_run_however_it_ends() {
 
 #[test]
 fn children_end_with_a_killed_verify_or_plan() {
-    for command in ["verify --recompute out ./model", "plan --nodes 2 ./model"] {
+    for command in ["verify --in-place --recompute out ./model", "plan --nodes 2 ./model"] {
         let scene = Scene::new();
         let family = Family::new(&scene, "model", "sh -c 'while test -d gate; do sleep 0.1; done; exec ./program sum'");
         scene.run("--sequential", "./model").complete();

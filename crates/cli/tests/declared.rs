@@ -106,7 +106,8 @@ fn resume_vouches_for_no_named_variable() {
     for storm in [None, Some("b")] {
         start(storm, "1").wait().says(2, &["--env", "--fresh"]);
     }
-    went_on(start(Some(""), "2").wait());
+    start(Some(""), "2").wait().says(2, &["--no-env OTHER"]);
+    went_on(start(Some(""), "1").wait());
 }
 
 fn shell(scene: &Scene, line: &str) {
@@ -147,7 +148,7 @@ fn a_resume_is_refused_if_an_undeclared_file_has_changed_since_it_was_read() {
         (["ln -s wet/rate now", "cat now", "", "ln -sf dry/rate now"], "now"),
         (["ln -s wet now", "cat now/rate", "", "ln -sfn dry now"], "now"),
         ([&link_far, "cat far", "", "echo 2 >far"], elsewhere.path().to_str().unwrap()),
-        (["", "cat lib/__pycache__/*", "", "echo 2 >lib/a.py"], "lib/a.py"),
+        (["", "stat lib/a.py; cat lib/__pycache__/*", "", "echo 2 >lib/a.py"], "lib/a.py"),
         (["", "flock . sh -c 'test -f made || echo 1 >made'; cat made", "", "echo 2 >made"], "made"),
         (["cp /bin/true tool", "./tool", "", "cp /bin/echo tool"], "tool"),
     ];
@@ -166,37 +167,9 @@ fn a_refused_resume_goes_on_once_the_file_is_put_back_or_vouched_for() {
     }
 }
 
-/// Kills and resumes a run of `work`, whose launcher hears of all that at once. `rate` is edited in between.
-fn resumed_after_a_pause(work: &str) -> Ended {
-    let prelude = format!("mkdir -p waits; until test -d go; do sleep 0.05; done; {work}; mkdir -p read");
-    let scene = braked(&prelude, &["rate", "other", "old.nc", "zarr.json"]);
-    let start = || scene.start("--nodes 1 --save-every 0.1 --silence 300", "./model");
-    let run = start();
-    support::wait_for("the program", || scene.path("waits").exists().then_some(()));
-    signal(run.pid(), libc::SIGSTOP);
-    shell(&scene, "mkdir go");
-    support::wait_for("the reading", || scene.path("read").exists().then_some(()));
-    signal(run.pid(), libc::SIGCONT);
-    kill_after_a_save(run);
-    shell(&scene, "echo 2 >rate");
-    release(&scene);
-    start().wait()
-}
-
-#[test]
-fn a_file_counts_though_the_kernel_has_dropped_the_news_of_its_reading() {
-    let burst = "for it in $(seq $(cat /proc/sys/fs/inotify/max_queued_events)); do : <other; done; cat rate";
-    resumed_after_a_pause(burst).says(2, &["was read: rate. "]);
-}
-
-#[test]
-fn an_old_output_that_is_looked_at_just_before_it_is_replaced_stops_no_resume() {
-    resumed_after_a_pause("cat rate; rm rate; echo $$ >rate").says(0, &["going on"]);
-}
-
 #[test]
 fn logs_outputs_and_files_that_were_not_read_stop_no_resume() {
-    let before = "for it in summary appended replaced updated job.log slurm-1.out notes; do echo 0 >$it; done";
+    let before = "for it in summary appended replaced job.log slurm-1.out notes; do echo 0 >$it; done";
     let prelude = "cat rate; echo $$ >summary; echo $$ >>appended; echo $$ >new.$$; mv new.$$ replaced\n\
                    exec 7<>updated; echo $$ >&7; echo 1 >tmp.$$; cat tmp.$$; rm tmp.$$; flock lock true; ls . out";
     let other_run = format!("{} run --sequential --out other ./program sum", support::COMMAND);
@@ -204,6 +177,20 @@ fn logs_outputs_and_files_that_were_not_read_stop_no_resume() {
                  cp wet/rate rate; rm lock replaced";
     let [before, during, after] = [before, "cat job.log slurm-1.out", after].map(|it| format!("{it}\n{other_run}"));
     went_on(resumed([&before, prelude, &during, &after]).1);
+}
+
+#[test]
+fn a_file_that_the_program_makes_after_its_last_save_stops_no_resume() {
+    let scene =
+        braked("test -f late || true; (until test -d out/.ledgerline-go; do sleep 0.05; done; echo 1 >late) &", &[]);
+    let mut run = scene.start(OPTIONS, "./model");
+    run.until_saved(FREE);
+    shell(&scene, "mkdir -p out/.ledgerline-go");
+    support::wait_for("the file", || scene.path("late").exists().then_some(()));
+    signal(run.pid(), libc::SIGKILL);
+    run.wait();
+    release(&scene);
+    went_on(scene.start(OPTIONS, "./model").wait());
 }
 
 #[test]
@@ -243,7 +230,63 @@ fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
 fn a_resume_sees_a_new_file_that_a_wrappers_pattern_would_find_in_the_working_folder() {
     let (before, prelude) = ("echo 1 | tee rain-a.csv a.nml a.tmp", "cat rain*.csv a.nml; rm -f *.tmp # Not *.nml");
     resumed([before, prelude, "", "echo 2 >rain-b.csv"]).1.says(2, &["was read: rain-b.csv. "]);
-    went_on(resumed([before, prelude, "", "echo 2 | tee b.csv b.nml b.tmp"]).1);
+    went_on(resumed([before, prelude, "", "echo 2 | tee b.tmp slurm-2.out notes.txt"]).1);
+}
+
+#[test]
+fn a_resume_sees_the_first_file_of_its_kind_and_a_name_that_is_only_listed() {
+    resumed(["", "ls wet", "", "echo 2 >wet/more.txt"]).1.says(2, &["was read: wet/more.txt. "]);
+    let (scene, ended) = resumed(["", "cat *.csv || true", "", "echo 2 >first.csv"]);
+    ended.says(1, &["listed its folder: first.csv. "]);
+    scene.start(OPTIONS, "./model").wait().says(1, &["--output first.csv"]);
+    shell(&scene, "rm first.csv");
+    went_on(scene.start(OPTIONS, "./model").wait());
+}
+
+#[test]
+fn a_resume_sees_what_the_program_has_only_looked_for() {
+    let cases = [
+        (["", "test -r options/rate || true", "", "mkdir options"], "options"),
+        (["", "test -f late || true", "echo 2 >late", ""], "late"),
+        (["", "ln rate staged || true; cat staged", "", "echo 22 >new; mv new rate"], "rate"),
+        (["", "test -d dry", "", "rm -r dry"], "dry"),
+        (["", "test wet/rate -nt dry/rate || true", "", "touch wet/rate"], "wet/rate"),
+        (["", "cd wet; cat /proc/self/cwd/rate; cd ..", "", "echo 2 >wet/rate"], "wet/rate"),
+    ];
+    for (lines, file) in cases {
+        resumed(lines).1.says(2, &[&format!("was read: {file}. ")]);
+    }
+}
+
+#[test]
+fn undoing_a_change_that_the_saved_work_has_read_lets_no_resume_through() {
+    let prelude = "cat rate; (while sleep 0.02; do cat rate >/dev/null; touch seen; done) &";
+    let during = "echo 2 >rate; for it in 1 2 3; do rm -f seen; until test -f seen; do sleep 0.01; done; done";
+    resumed(["", prelude, during, "echo 1 >rate"]).1.says(2, &["was read: rate. "]);
+}
+
+#[test]
+fn a_run_that_was_not_heard_in_full_goes_on_only_on_the_users_word() {
+    let ring = "echo 'long syscall(long, ...); int main() { syscall(425, 0, 0); }' | cc -x c -o tool -";
+    let (scene, ended) = resumed([ring, "./tool", "", ""]);
+    ended.says(2, &["used io_uring", "--unwatched"]);
+    went_on(scene.start(&format!("{OPTIONS} --unwatched"), "./model").wait());
+
+    let scene = braked("grep Seccomp_filters /proc/self/status >filters", &[]);
+    kill(&scene, "--unwatched ./model");
+    shell(&scene, "grep Seccomp_filters /proc/self/status | cmp - filters");
+    release(&scene);
+    scene.run(OPTIONS, "--resume ./model").says(2, &["was not watched"]);
+    went_on(scene.run(OPTIONS, "--resume --unwatched ./model"));
+}
+
+#[test]
+fn where_the_kernel_refuses_the_filter_a_run_says_so() {
+    // A process can have only one listener.
+    let inner = format!("{} run --nodes 1 --out inner ./program sum 2>said", support::COMMAND);
+    let scene = quick(&format!("env -u LEDGERLINE_NODE {inner}"), &[]);
+    scene.run("--nodes 1 --silence 300", "./model").complete();
+    shell(&scene, "grep 'your word alone' said; test -f inner/tiles.jsonl");
 }
 
 /// Makes `./tool`, which calls a function of `libphys.so` in the folder `lib`.
@@ -255,12 +298,11 @@ fn linked(lib: &str, body: &str) -> String {
 }
 
 #[test]
-fn a_resume_sees_a_faraway_library_of_an_executable_and_a_variable_that_stands_only_there() {
+fn a_resume_sees_a_faraway_library_of_an_executable() {
     let far = Scene::new();
     let lib = far.path("").display().to_string();
     resumed([&linked(&lib, "1"), "./tool", "", &linked(&lib, "2")]).1.says(2, &["libphys.so. "]);
     went_on(resumed([&linked(&lib, "1"), "./tool", "", &linked(&lib, "1")]).1);
-    resumed_with_a_variable(&linked(&lib, r#"!getenv("RAIN_RATE")"#), "./tool").says(2, &["--no-env RAIN_RATE"]);
 }
 
 #[test]
@@ -269,66 +311,58 @@ fn a_resume_sees_an_edit_of_a_file_that_the_program_holds_open() {
 }
 
 #[test]
-fn a_resume_is_refused_if_the_program_has_overwritten_what_it_had_just_read() {
-    resumed_after_a_pause("echo $(($(cat rate) + 1)) >rate").says(2, &["was read: rate. "]);
-    resumed_after_a_pause("cat rate old.nc zarr.json; echo started >>rate; echo 2 >old.nc; echo 2 >zarr.json")
-        .says(0, &["going on"]);
+fn a_resume_is_refused_if_the_program_has_overwritten_what_it_had_read() {
+    for prelude in ["echo $(($(cat rate) + 1)) >rate", "echo $(($(cat rate) + 1)) >new.$$; mv new.$$ rate"] {
+        resumed(["", prelude, "", ""]).1.says(2, &["was read: rate. "]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_resume_sees_every_change_of_what_a_program_has_not_declared() {
+fn a_resume_sees_a_faraway_file_whose_path_is_computed() {
     let elsewhere = tempfile::NamedTempFile::new().unwrap();
     let far = elsewhere.path().display().to_string();
     let (read_far, edit_far) = (format!("cat $(echo {} | tr @ /)", far.replace('/', "@")), format!("echo 2 >{far}"));
-    let ends = [
-        resumed(["", &read_far, "", &edit_far]).1,
-        resumed_after_a_pause("echo $(($(cat rate) + 1)) >new; mv new rate"),
-    ];
-    assert!(ends.iter().any(|ended| ended.code == Some(2)), "known issue: the run went on");
+    resumed(["", &read_far, "", &edit_far]).1.says(2, &[&format!("was read: {far}. ")]);
 }
 
-/// Kills a run of `prelude`, and resumes it with `RAIN_RATE` set.
-fn resumed_with_a_variable(before: &str, prelude: &str) -> Ended {
-    let scene = braked(prelude, &[]);
-    shell(&scene, before);
+#[test]
+fn a_resume_sees_every_variable_but_those_of_a_login_or_a_try() {
+    let scene = braked("printenv $(echo rain_rate | tr a-z A-Z) || true; sleep 0", &[]);
     kill(&scene, "./model");
     release(&scene);
-    let mut command = scene.command(&format!("run --out out {OPTIONS} --resume ./model"));
-    command.env("RAIN_RATE", "2").envs(["RAIN", "SLURM_JOB_ID", "CC", "N", "NAME"].map(|name| (name, "2")));
-    Run::start(&scene, command).wait()
+    shell(&scene, "mkdir other empty; cp /bin/true other/sleep");
+    let resume = |variables: &[(&str, &str)]| {
+        let mut command = scene.command(&format!("run --out out {OPTIONS} --resume ./model"));
+        command.envs(variables.iter().copied());
+        Run::start(&scene, command).wait()
+    };
+    for name in ["RAIN_RATE", "N", "SGE_TASK_ID", "LSB_JOBINDEX", "SLURM_PROCID", "SLURM_ARRAY_TASK_ID", "SLURM_RAIN"] {
+        resume(&[(name, "2")]).says(2, &[&format!("--no-env {name}")]);
+    }
+    let path = |first| format!("{}:{}", scene.path(first).display(), std::env::var("PATH").unwrap());
+    resume(&[("PATH", &path("other"))]).says(2, &["--no-env PATH"]);
+    went_on(resume(&[("PATH", &path("empty")), ("SLURM_JOB_ID", "2"), ("SLURM_RESTART_COUNT", "1"), ("SSH_TTY", "2")]));
 }
 
 #[test]
-fn a_resume_sees_a_variable_that_a_wrapper_or_its_executable_names() {
-    let compile =
-        r#"echo 'char *getenv(const char *); int main() { return !getenv("RAIN_RATE"); }' | cc -x c -o tool -"#;
-    resumed_with_a_variable("", "printenv RAIN_RATE || true").says(2, &["--no-env RAIN_RATE"]);
-    resumed_with_a_variable(compile, "./tool || true").says(2, &["--no-env RAIN_RATE"]);
-    resumed_with_a_variable("echo 'rate=$RAIN_RATE' >env.sh", ". ./env.sh").says(2, &["--no-env RAIN_RATE"]);
-    let shared = r#"echo 'char *getenv(const char *); int puts(const char *);
-        int main() { return !getenv("RAIN") && puts("please set RAIN"); }' | cc -O2 -x c -o tool -"#;
-    resumed_with_a_variable(shared, "./tool || true").says(2, &["--no-env RAIN"]);
-    went_on(resumed_with_a_variable(compile, "echo $SLURM_JOB_ID; export RAIN_RATE=1"));
+fn a_job_goes_on_with_another_scratch_folder_if_that_holds_the_same() {
+    let (scene, jobs) = (braked("cat $TMPDIR/rate; rm $(mktemp)", &[]), with_files(&["1/rate", "2/rate"]));
+    let start = |job| {
+        let mut command = scene.command(&format!("run --out out {OPTIONS} --resume ./model"));
+        command.env("TMPDIR", jobs.path(job));
+        Run::start(&scene, command).with_state_in("out")
+    };
+    kill_after_a_save(start("1"));
+    release(&scene);
+    shell(&jobs, "rm -r 1; echo 2 >2/rate");
+    start("2").wait().says(2, &["2/rate. "]);
+    shell(&jobs, "echo 1 >2/rate");
+    went_on(start("2").wait());
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_resume_sees_a_variable_whose_name_is_computed_outside_python() {
-    let ended = resumed_with_a_variable("", "printenv $(echo rain_rate | tr a-z A-Z) || true");
-    assert!(ended.code == Some(2), "known issue: the run went on");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_file_that_only_another_process_has_read_stops_no_resume() {
-    let (_scene, ended) = resumed([
-        "(timeout 300 sh -c 'until test -d waits; do sleep 0.05; done'; cat rate; mkdir go) >/dev/null 2>&1 &",
-        "mkdir -p waits; until test -d go; do sleep 0.05; done",
-        "",
-        "echo 2 >rate",
-    ]);
-    assert!(ended.code != Some(2), "known issue: the resume is refused");
+fn a_file_that_only_another_process_has_read_stops_no_resume() {
+    went_on(resumed(["", "", "cat rate; ls wet", "echo 2 | tee rate wet/more"]).1);
 }
 
 #[test]
@@ -426,7 +460,7 @@ fn verify_holds_a_folder_to_its_contents() {
         verify(folder).says(1, &["another hash"]);
     }
     fs::write(scene.path("spoil"), "").unwrap();
-    verify("data").says(1, &["nothing is verified", "data/a changed"]);
+    scene.ledgerline("verify --in-place out ./model data").says(1, &["nothing is verified", "data/a changed"]);
     fs::remove_file(scene.path("spoil")).unwrap();
     verify("data").says(1, &["another hash"]);
 }
@@ -498,108 +532,56 @@ fn verify_passes_no_input_that_the_run_did_not_have() {
     scene.ledgerline("verify out ./model optional").says(1, &["optional: the run had no such input"]);
 }
 
-fn verify_keeps_the_log(output: &str) -> bool {
-    let scene = quick("echo $$ >logs/run", &["logs/run"]);
-    scene.run("--sequential", &format!("--output {output} ./model")).complete();
-    let before = scene.files("logs");
-    scene.ledgerline(&format!("verify --output {output} out ./model")).says(0, &[]);
-    scene.files("logs") == before
+#[test]
+fn verify_leaves_every_file_as_the_run_wrote_it() {
+    let far = with_files(&["logs/run", "summary"]);
+    let [logs, summary] = ["logs", "summary"].map(|name| far.path(name).display().to_string());
+    let writes =
+        format!("for it in log untold {logs}/run {summary}; do echo $$ >$it; done; echo $$ >new; mv new work/log");
+    let scene = quick(&format!("set -e; {writes}; ln -f model work/model; touch left.$$"), &["work/log"]);
+    let outputs = format!("--output log --output work --output {logs} --output {summary}");
+    scene.run("--sequential", &format!("{outputs} ./model")).complete();
+    let before = [scene.files(""), far.files("")];
+    for scratch in [std::env::temp_dir(), scene.path("work")] {
+        let mut verify = scene.command(&format!("verify --recompute {outputs} out ./model"));
+        verify.env("TMPDIR", scratch);
+        Run::start(&scene, verify).wait().says(0, &["verified"]);
+        assert!([scene.files(""), far.files("")] == before);
+    }
 }
 
 #[test]
-fn verify_leaves_an_output_file_as_the_run_wrote_it() {
-    assert!(verify_keeps_the_log("logs/run"));
+fn verify_puts_nothing_back_however_it_ends() {
+    for end in [None, Some(libc::SIGTERM), Some(libc::SIGKILL)] {
+        let gates = Scene::new();
+        let [gate, waits] = ["gate", "waits"].map(|name| gates.path(name));
+        let hold = format!("while test -d {}; do mkdir -p {}; sleep 0.1; done", gate.display(), waits.display());
+        let scene = quick(&format!("set -e; echo $$ >work/log; ln -f model work/model; {hold}"), &["work/others"]);
+        scene.run("--sequential", "--output work ./model").complete();
+        shell(&scene, "cp work/log before; touch -r work/log work/others");
+        fs::create_dir(&gate).unwrap();
+        let verify = Run::start(&scene, scene.command("verify --output work out ./model"));
+        support::wait_for("the program", || waits.exists().then_some(()));
+        shell(&scene, "echo 2 >work/others");
+        match end {
+            Some(end) => signal(verify.pid(), end),
+            None => fs::remove_dir(&gate).unwrap(),
+        }
+        assert_eq!(verify.wait().code == Some(0), end.is_none());
+        shell(&scene, "cmp work/log before; grep 2 work/others");
+    }
 }
 
 #[test]
-fn verify_leaves_an_output_folder_as_the_run_wrote_it() {
-    assert!(verify_keeps_the_log("logs"));
-}
-
-#[test]
-fn an_interrupted_verify_puts_back_an_argument_that_was_the_runs_output() {
-    let scene = quick("echo $$ >log; while test -d gate; do mkdir -p waits; sleep 0.1; done", &[]);
-    scene.run("--sequential --output log", "./model log").complete();
-    shell(&scene, "cp log before; mkdir gate");
-    let verify = Run::start(&scene, scene.command("verify out ./model log"));
-    support::wait_for("the program", || scene.path("waits").exists().then_some(()));
-    signal(verify.pid(), libc::SIGTERM);
-    verify.wait().says(1, &["nothing is verified"]);
+fn verify_runs_a_program_on_the_real_folders_only_when_told_to() {
+    // No overlay can cover the root, which has mounts in it.
+    let scene = quick("echo $$ >log", &[]);
+    scene.run("--sequential", "./model").complete();
+    shell(&scene, "cp log before");
+    for options in ["", "--recompute"] {
+        scene.ledgerline(&format!("verify {options} --output / out ./model")).says(1, &["not checked", "--in-place"]);
+    }
     shell(&scene, "cmp log before");
-}
-
-#[test]
-fn a_killed_verify_leaves_a_copy_of_the_runs_output() {
-    let scene = quick("echo $$ >log; while test -d gate; do mkdir -p waits; sleep 0.1; done", &[]);
-    scene.run("--sequential --output log", "./model log").complete();
-    shell(&scene, "cp log before; mkdir -p gate tmp");
-    let verify = || {
-        let mut command = scene.command("verify out ./model log");
-        command.env("TMPDIR", scene.path("tmp"));
-        Run::start(&scene, command)
-    };
-    let killed = verify();
-    support::wait_for("the program", || scene.path("waits").exists().then_some(()));
-    signal(killed.pid(), libc::SIGKILL);
-    killed.wait();
-    shell(&scene, "rmdir gate");
-    verify().wait().says(0, &[]);
-    shell(&scene, "cmp before $(find tmp -name log) </dev/null");
-}
-
-/// Verifies a run that writes `work/log`, and does `more`. Meanwhile another process writes to the `others` there.
-/// Says whether those writes have lasted.
-fn verify_keeps_what_others_write(output: &str, more: &str, others: &str) -> bool {
-    let gates = with_files(&[]);
-    let [gate, waits] = ["gate", "waits"].map(|name| gates.path(name));
-    let hold = format!("while test -d {}; do mkdir -p {}; sleep 0.1; done", gate.display(), waits.display());
-    let files = ["work/b/map", "work/b/report.json", "work/notes", "work/summary-b"];
-    let scene = quick(&format!("set -e; echo $$ >work/log; {more}; {hold}"), &files);
-    shell(&scene, "touch -d yesterday work/notes");
-    scene.run("--sequential", &format!("--output {output} ./model")).complete();
-    // So the other run's summary dates from this run's time.
-    shell(&scene, "touch -r work/log work/summary-b");
-    let log = fs::read(scene.path("work/log")).unwrap();
-    fs::create_dir(&gate).unwrap();
-    let verify = Run::start(&scene, scene.command(&format!("verify --output {output} out ./model")));
-    support::wait_for("the program", || waits.exists().then_some(()));
-    shell(&scene, &format!("cd work; echo 2 | tee {others}"));
-    fs::remove_dir(&gate).unwrap();
-    verify.wait().says(0, &[]);
-    assert_eq!(fs::read(scene.path("work/log")).unwrap(), log);
-    others.split(' ').all(|file| fs::read(scene.path("work").join(file)).unwrap() == b"2\n")
-}
-
-#[test]
-fn verify_may_have_its_scratch_folder_in_an_output_folder() {
-    let scene = quick("echo $$ >work/log", &["work/log"]);
-    scene.run("--sequential", "--output work ./model").complete();
-    let (before, mut verify) = (fs::read(scene.path("work/log")), scene.command("verify --output work out ./model"));
-    verify.env("TMPDIR", scene.path("work"));
-    Run::start(&scene, verify).wait().says(0, &[]);
-    assert_eq!(fs::read(scene.path("work/log")).unwrap(), before.unwrap());
-}
-
-/// A hard link can't lead into an overlay.
-const LINKS_IN: &str = "ln -f model work/model";
-
-#[test]
-fn verify_puts_nothing_back_over_another_runs_results_or_an_old_file_in_an_output_folder() {
-    for more in ["true", LINKS_IN] {
-        assert!(verify_keeps_what_others_write("work", more, "b/map notes"));
-    }
-}
-
-#[test]
-#[ignore = "needs namespaces"]
-fn verify_leaves_what_another_run_writes_in_a_shared_output_folder() {
-    for output in ["work", ". --output work/b"] {
-        assert!(verify_keeps_what_others_write(output, "echo $$ >work/new; mv work/new work/log", "summary-b"));
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_verify_leaves_another_runs_file_without_an_overlay() {
-    assert!(verify_keeps_what_others_write("work", LINKS_IN, "summary-b"), "known issue: it was put back");
+    scene.ledgerline("verify --in-place --output / out ./model").says(0, &["verified"]);
+    shell(&scene, "! cmp log before");
 }

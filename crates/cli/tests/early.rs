@@ -37,7 +37,11 @@ struct Frames<'a> {
 impl<'a> Frames<'a> {
     fn new(scene: &'a Scene, words: usize, signs: &[&str]) -> Self {
         let program = example("frames");
-        scene.script("model", &format!("exec '{}' {STEPS} {words} '{}'", program.display(), scene.path("").display()));
+        scene.script(
+            "model",
+            &format!("exec '{}' {STEPS} {words} '{}'", program.display(), scene.path("signs").display()),
+        );
+        fs::create_dir_all(scene.path("signs")).unwrap();
         let mut all = Vec::from_iter(0..(TILES * words) as u32);
         let frame = |step: u32| {
             (0..all.len())
@@ -50,11 +54,11 @@ impl<'a> Frames<'a> {
     }
 
     fn put(&self, sign: &str) {
-        fs::create_dir(self.scene.path(sign)).unwrap();
+        fs::create_dir(self.scene.path("signs").join(sign)).unwrap();
     }
 
     fn take(&self, sign: &str) {
-        fs::remove_dir(self.scene.path(sign)).unwrap();
+        fs::remove_dir(self.scene.path("signs").join(sign)).unwrap();
     }
 
     /// How many frames are in `folder`. Each must be right.

@@ -307,8 +307,10 @@ fn a_run_with_a_store_goes_on_in_the_next_job_however_the_first_ends() {
         let (first, second, list) = (Scene::new(), Scene::new(), List::ring(3, 4096, 300));
         first.model("model", &list, 20, "");
         fs::copy(first.path("model"), second.path("model")).unwrap();
-        let submit =
-            format!("./ledgerline submit --save-every 9999 --resume --store {}", first.path("store").display());
+        let submit = format!(
+            "./ledgerline submit --save-every 9999 --resume --output {0}model.d --store {0}store",
+            first.path("").display()
+        );
         let started = r#"until ./ledgerline ps 1 --json | grep -q '"tasks_done":[1-9][0-9]'; do sleep 0.1; done"#;
         sbatch(&first, "--nodes=3 --mem=1G", &format!("{submit} --nodes 3 ./model\n{started}\n{end}"));
         fs::remove_dir(first.path("model.d/brake")).unwrap();

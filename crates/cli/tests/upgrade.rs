@@ -64,8 +64,10 @@ fn run_own_program(scene: &Scene, out: &str, options: &str, last: &str) -> suppo
 fn a_programs_saves_of_version_5_go_on() {
     for scene in ["0.6.0", "0.6.1"].map(with_own_program) {
         for (out, last) in [("plain", "rain"), ("folder", "soils"), ("option", "--rates=rates")] {
-            // It names the command, which has moved.
-            run_own_program(&scene, out, "--resume --no-env TEST_COMMAND", last).says(0, &["going on from the saves"]);
+            let before = scene.files(out);
+            run_own_program(&scene, out, "--resume", last).says(2, &["no full notes", "--unwatched"]);
+            assert!(scene.files(out) == before);
+            run_own_program(&scene, out, "--resume --unwatched", last).says(0, &["going on from the saves"]);
             scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
         }
     }
@@ -91,7 +93,7 @@ fn a_programs_old_saves_go_on_only_if_they_cover_all_that_its_command_declares()
     }
     for (out, options, last) in [("plain", "--resume", "rain"), ("option", "--resume --output rates", "--rates=rates")]
     {
-        run(out, options, last).says(0, &["going on from the saves"]);
+        run_own_program(&scene, out, &format!("{options} --unwatched"), last).says(0, &["going on from the saves"]);
         scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
     }
     assert!(!run("folder", "--fresh", "soils").says(0, &[]).output.contains("saves of"));

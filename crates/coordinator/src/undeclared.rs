@@ -25,15 +25,29 @@ impl Undeclared {
 
     /// Notes what a machine has read, or says why the run can't go on. A file that differs between machines is their own.
     pub fn hear(&mut self, files: Vec<FileRead>) -> Result<(), String> {
+        use FileVersion::{Absent, Any, Present, Unknown};
+        let is_unknown =
+            |(path, known): (&String, &(FileVersion, bool))| (*known == (Unknown, true)).then(|| path.clone());
+        if let Some(path) = self.0.iter().find_map(is_unknown) {
+            return Err(format!(
+                "the run can't go on, since it has no full record of what its program has read in {path}. \
+                 If all of that is unchanged, add --output {path}. Otherwise start anew"
+            ));
+        }
         let mut changed = Vec::new();
         for FileRead { path, version } in files {
-            let has_room = self.0.len() < FileRead::MOST * if version == FileVersion::Any { 1 } else { 2 };
-            match self.0.get_mut(&path) {
-                None => self.0.extend(has_room.then_some((path, (version, false)))),
-                Some((known, _)) if version == FileVersion::Any => *known = version,
-                Some((known, _)) if *known == version || discriminant(known) != discriminant(&version) => {}
-                Some((_, true)) => changed.push(path),
-                Some((known, false)) => *known = FileVersion::Any,
+            let has_room = self.0.len() < FileRead::MOST * if version == Any { 1 } else { 2 };
+            match (self.0.get_mut(&path), version) {
+                (None, _) if has_room => _ = self.0.insert(path, (version, false)),
+                (None, Any) | (Some((Any, _)), _) => {}
+                (None, _) => _ = self.0.entry("/".into()).or_insert((Unknown, false)),
+                (Some(known), Any | Unknown) => *known = (version, false),
+                (Some((known, _)), _) if *known == version || *known == Unknown => {}
+                (Some((known @ Present, _)), _) if version != Absent => *known = version,
+                (Some((known, _)), _)
+                    if ![*known, version].contains(&Absent) && discriminant(known) != discriminant(&version) => {}
+                (Some((_, true)), _) => changed.push(path),
+                (Some((known, false)), _) => *known = Any,
             }
         }
         if changed.is_empty() {

@@ -472,4 +472,10 @@ pub enum FileVersion {
     Date([u8; 32]),
     /// It may change, as an output does.
     Any,
+    /// There was no such file.
+    Absent,
+    /// It was there, and was not opened.
+    Present,
+    /// What was read there can't be compared.
+    Unknown,
 }

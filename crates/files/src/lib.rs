@@ -13,6 +13,7 @@ mod pin;
 mod seen;
 mod tree;
 mod urls;
+mod writers;
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::hash::Hash;
 use crate::moves::Moves;
 use crate::seen::{Change, Depth, SeenFile, SeenFolder, SeenLink};
+use crate::writers::Writers;
 use crate::{Tree, about, in_parallel};
 
 /// The exit code of a node that has found by itself that an input has changed. Its run fails, since a restart would find the same.
@@ -37,6 +38,8 @@ struct Pinned {
     broken_links: Vec<OsString>,
     /// The folders on the way.
     moves: Moves,
+    /// The files in memory.
+    writers: Writers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +97,8 @@ impl Pin {
 
     /// A file may have changed while it was being hashed.
     fn checked(pinned: Pinned) -> io::Result<Self> {
-        let pin = Self(pinned.into());
+        let writers = Writers::watch(pinned.files.iter().filter_map(SeenFile::path_in_memory))?;
+        let pin = Self(Pinned { writers, ..pinned }.into());
         pin.check().map(|()| pin).map_err(io::Error::other)
     }
 
@@ -118,11 +122,6 @@ impl Pin {
         self.0.kind == Kind::Program
     }
 
-    /// Whether it is one input file on a tmpfs or the like.
-    pub fn is_in_memory(&self) -> bool {
-        self.0.kind == Kind::Input && self.0.files.iter().any(|file| file.is_in_memory)
-    }
-
     /// Whether it is a [`Pin::copy`].
     pub fn is_copy(&self) -> bool {
         self.0.kind == Kind::Copy
@@ -144,7 +143,7 @@ impl Pin {
     }
 
     fn check_to(&self, depth: Depth) -> Result<(), String> {
-        let Pinned { files, folders, links, broken_links, moves, .. } = &*self.0;
+        let Pinned { files, folders, links, broken_links, moves, writers, .. } = &*self.0;
         let change = |what| Change { path: self.absolute().into(), what };
         let look = || {
             folders.iter().try_for_each(SeenFolder::check)?;
@@ -152,6 +151,9 @@ impl Pin {
                 return Err(Change { path: link.into(), what: "appeared".into() });
             }
             in_parallel(files, |file| file.check(depth))?;
+            if let Some(path) = writers.written() {
+                return Err(Change { path: path.into(), what: "was opened for writing".into() });
+            }
             if !links.iter().all(SeenLink::holds) {
                 return Err(change("changed".into()));
             }
@@ -172,9 +174,9 @@ impl Pin {
 
 impl Pinned {
     fn new(path: &Path, kind: Kind) -> io::Result<Self> {
-        let (absolute, (files, folders, links, broken_links, moves)) =
+        let (absolute, (files, folders, links, broken_links, moves, writers)) =
             (std::path::absolute(path)?.into(), Default::default());
-        Ok(Self { path: path.into(), absolute, kind, hash: None, files, folders, links, broken_links, moves })
+        Ok(Self { path: path.into(), absolute, kind, hash: None, files, folders, links, broken_links, moves, writers })
     }
 
     fn of_folder(tree: &Tree) -> io::Result<Self> {

@@ -83,7 +83,7 @@ pub(crate) struct SeenFile {
     /// Without it only the inode, the length and the time of modification count.
     hash: Option<Hash>,
     /// No write through a mapping moves the times of such a file.
-    pub is_in_memory: bool,
+    is_in_memory: bool,
 }
 
 impl SeenFile {
@@ -107,6 +107,10 @@ impl SeenFile {
     pub fn checked_input(path: &Path, hash: impl Fn(&Path) -> io::Result<Hash>) -> io::Result<Self> {
         let seen = Self::without_bytes(path)?;
         Ok(Self { hash: Some(hash(path)?), ..seen })
+    }
+
+    pub fn path_in_memory(&self) -> Option<&Path> {
+        self.is_in_memory.then_some(self.path.as_ref())
     }
 
     pub fn hash(&self) -> Option<Hash> {

@@ -73,10 +73,8 @@ pub struct Exec {
     pub unset: Vec<OsString>,
     /// Its working folder, if not this process's.
     pub folder: Option<OsString>,
-    /// What it reads in place of some of its inputs.
-    pub copies: Vec<crate::PrivateCopy>,
     /// The folders that it must leave as they are. It does not start if that can't be had.
-    pub overlays: Vec<crate::Overlay>,
+    pub overlays: Option<crate::Overlays>,
 }
 
 impl Exec {
@@ -89,8 +87,7 @@ impl Exec {
             env: own.collect(),
             unset: command.get_envs().filter(|(_, value)| value.is_none()).map(|(name, _)| name.into()).collect(),
             folder: command.get_current_dir().map(Into::into),
-            copies: Vec::new(),
-            overlays: Vec::new(),
+            overlays: None,
         }
     }
 

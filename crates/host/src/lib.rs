@@ -9,7 +9,6 @@ mod node;
 pub mod once;
 mod overlay;
 mod printout;
-mod private_copies;
 mod process;
 mod questions;
 mod reread;
@@ -17,7 +16,7 @@ mod silence;
 mod software;
 mod strays;
 mod supervisor;
-pub mod undeclared;
+pub mod watch;
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
@@ -40,8 +39,7 @@ use tokio::task::JoinSet;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
 pub use mentions::{Code, set_variables};
-pub use overlay::Overlay;
-pub use private_copies::PrivateCopy;
+pub use overlay::Overlays;
 pub use process::{Machine, Ports, raise_descriptor_limit};
 pub use reread::{Reread, reread};
 pub use strays::end_strays;
@@ -55,8 +53,8 @@ pub struct Setup {
     pub pins: Vec<Pin>,
     /// Checks the bytes of this machine's own copies of files, and of inputs in memory, if it has any.
     pub reread: Option<Reread>,
-    /// Notes the other files that the nodes read, if their coordinator is to hear of those.
-    pub watch: Option<undeclared::Watch>,
+    /// Notes the other files that the nodes use, if the program is a user's.
+    pub watch: Option<watch::Watch>,
     /// The tasks that serve the nodes, which end when this is dropped.
     pub services: JoinSet<()>,
     /// Where the nodes' logs go.

@@ -1,4 +1,4 @@
-//! Which environment variables a program's files mention, so that `submit` can ask whether to send them, and a resume can compare them.
+//! Which environment variables a program's files mention, so that `submit` can ask whether to send them.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -28,16 +28,6 @@ impl Code {
         Self::read(files, |_| Ok(Vec::new()))
     }
 
-    /// Like [`Code::of`], with only the sections of an executable that hold its strings.
-    pub(crate) fn strings_of(files: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<Self> {
-        Self::read(files, |path| constants_of(path).map_or_else(|| std::fs::read(path), Ok))
-    }
-
-    /// A shell's script, which needs no `#!` if it is sourced.
-    pub(crate) fn of_shell(text: Vec<u8>) -> Self {
-        Self { scripts: vec![text], ..Self::default() }
-    }
-
     fn read(
         files: impl IntoIterator<Item = impl AsRef<Path>>,
         read_executable: fn(&Path) -> io::Result<Vec<u8>>,
@@ -58,21 +48,6 @@ impl Code {
         Ok(code)
     }
 
-    /// The text of its `#!` scripts.
-    pub(crate) fn scripts(&self) -> &[Vec<u8>] {
-        &self.scripts
-    }
-
-    /// That of those and of its Python files.
-    pub(crate) fn sources(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.python.iter().chain(&self.scripts)
-    }
-
-    /// That of all its files.
-    pub(crate) fn texts(&self) -> impl Iterator<Item = &Vec<u8>> {
-        self.sources().chain(&self.compiled)
-    }
-
     /// Whether `name` is a word in a script, or in Python a whole string or a word after `$`.
     pub fn source_mentions(&self, name: &str) -> bool {
         let is_in_python = |before: &[u8], after: &[u8]| {
@@ -83,43 +58,12 @@ impl Code {
             || self.scripts.iter().any(|text| words(text, name).next().is_some())
     }
 
-    /// A stricter test, since a refused resume costs more than a question. A script must do more than set it, and a short
-    /// name must be the last word of an executable's string. Python tells what it asks for, but only once it has imported Ledgerline.
-    pub(crate) fn seems_to_read(&self, name: &str) -> bool {
-        let is_compiled_in = match name.len() {
-            ..3 => false,
-            // A linker keeps one copy of a string that is the end of another.
-            3..6 => ['\0', ' ', '$'].iter().any(|before| self.executable_holds(&format!("{before}{name}\0"))),
-            _ => self.executable_holds(name),
-        };
-        let is_looked_up = |(before, after): (&[u8], &[u8])| {
-            let ([call @ .., b'"' | b'\''], [b'"' | b'\'', rest @ ..]) = (before, after) else { return false };
-            let is_set = rest
-                .strip_prefix(b"]")
-                .is_some_and(|it| matches!(it.trim_ascii_start(), [b'=', next, ..] if *next != b'='));
-            !is_set && ["environ[", "environ.get(", "getenv("].iter().any(|it| call.ends_with(it.as_bytes()))
-        };
-        is_compiled_in
-            || self.scripts.iter().any(|text| words(text, name).any(|(_, after)| !after.starts_with(b"=")))
-            || self.python.iter().any(|text| words(text, name).any(is_looked_up))
-    }
-
     /// Whether an executable has the bytes of `name`. Its strings have no ends, so this may be by chance. Only an
     /// underscore after it is taken to show a longer name: every executable has `SHARED_VTABLE`, for one.
     pub fn executable_holds(&self, name: &str) -> bool {
         let holds = |bytes: &[u8]| memmem::find_iter(bytes, name).any(|at| bytes.get(at + name.len()) != Some(&b'_'));
         self.compiled.iter().map(Vec::as_slice).any(holds)
     }
-}
-
-/// The sections of an executable that hold its strings, if it lists them.
-fn constants_of(path: &Path) -> Option<Vec<u8>> {
-    let mut file = elf::ElfStream::<elf::endian::AnyEndian, _>::open_stream(File::open(path).ok()?).ok()?;
-    let mut section = |name| {
-        let header = *file.section_header_by_name(name).ok()??;
-        Some(file.section_data(&header).ok()?.0.to_vec())
-    };
-    Some([section(".rodata")?, section(".data").unwrap_or_default()].join(&0))
 }
 
 /// What precedes and follows each place where `word` is no part of a longer one.

@@ -30,6 +30,7 @@ use super::questions::{is_question, vouch};
 use super::silence::Liveness;
 use super::software::{self, Software};
 use super::supervisor::{Descriptors, Supervised};
+use super::watch::Watch;
 use super::{Event, Frame, Setup, Sink, Unready, is_disk_trouble};
 use crate::disk;
 
@@ -108,7 +109,8 @@ impl Node {
         // Every node runs the same program and prints the same things, so only node 0's output is shown.
         let (shown, stdout) = (self.instance.node == 0).then(output_pipe).transpose()?.unzip();
         let stdio = [stdout.map_or_else(|| stderr.try_clone(), Ok)?.into(), stderr.into()];
-        let descriptors = Descriptors { control: theirs.into(), listener, lock: lock.into() };
+        let watch = self.setup.watch.as_ref().map(Watch::socket).transpose()?.flatten();
+        let descriptors = Descriptors { control: theirs.into(), listener, lock: lock.into(), watch };
         let mut exec = self.setup.exec.clone();
         exec.env.extend([(NODE_ENV.into(), "1".into()), (EDITION_ENV.into(), self.edition.0.to_string().into())]);
         let process = Supervised::start_with(&self.machine, exec, stdio, Some(descriptors)).await;
@@ -277,14 +279,19 @@ impl Node {
         }
     }
 
-    /// Whether the node's work so far may outlive it. Its coordinator first hears what that may have come from.
+    /// Whether the node's work so far may outlive it. What that may have come from is first stored, or told to its coordinator.
     async fn may_outlive(&self) -> bool {
-        if let Some(watch) = self.setup.watch.clone()
-            && let files = disk::blocking(move || watch.files()).await
-            && !files.is_empty()
-        {
-            self.has_read.store(true, Ordering::Relaxed);
-            (self.sink)(Event::Report(self.instance, Report::Read(files)));
+        let watch = self.setup.watch.clone();
+        match OptionFuture::from(watch.map(|watch| disk::blocking(move || watch.settle()))).await {
+            Some(Ok(files)) if !files.is_empty() => {
+                self.has_read.store(true, Ordering::Relaxed);
+                (self.sink)(Event::Report(self.instance, Report::Read(files)));
+            }
+            Some(Err(error)) => {
+                self.fail(error.to_string());
+                return false;
+            }
+            _ => {}
         }
         self.inputs_hold().await
     }

@@ -26,7 +26,7 @@ use tokio::io::Interest;
 
 use super::process::{children, die_with_parent};
 use super::strays::Mark;
-use super::{Exec, Machine};
+use super::{Exec, Machine, Overlays};
 
 /// The name under which the command's own executable is a supervisor.
 pub const SUPERVISOR: &str = "node-supervisor";
@@ -51,6 +51,8 @@ pub(super) struct Descriptors {
     pub control: OwnedFd,
     pub listener: OwnedFd,
     pub lock: OwnedFd,
+    /// Leads to the host's [watch](crate::watch), if the program is to be heard.
+    pub watch: Option<OwnedFd>,
 }
 
 /// A program under a supervisor. Dropping this kills it and its descendants.
@@ -133,13 +135,16 @@ impl Drop for Supervised {
 }
 
 fn send_descriptors(to: &UnixStream, node: Option<Descriptors>) -> io::Result<()> {
-    let three = node.iter().flat_map(|it| [&it.control, &it.listener, &it.lock]);
-    descriptors::send(to, &Vec::from_iter(three.map(AsFd::as_fd)))
+    let all = node.iter().flat_map(|it| [&it.control, &it.listener, &it.lock].into_iter().chain(&it.watch));
+    descriptors::send(to, &Vec::from_iter(all.map(AsFd::as_fd)))
 }
 
 fn receive_descriptors(from: &UnixStream) -> io::Result<Option<Descriptors>> {
-    let three = <[OwnedFd; 3]>::try_from(descriptors::receive(from)?);
-    Ok(three.ok().map(|[control, listener, lock]| Descriptors { control, listener, lock }))
+    let mut all = descriptors::receive(from)?.into_iter();
+    let [Some(control), Some(listener), Some(lock), watch] = std::array::from_fn(|_| all.next()) else {
+        return Ok(None);
+    };
+    Ok(Some(Descriptors { control, listener, lock, watch }))
 }
 
 /// The supervisor's `main`, for a process that was started under the name [`SUPERVISOR`]. Returns the program's exit
@@ -154,13 +159,20 @@ pub fn supervise() -> io::Result<u8> {
     rustix::process::set_parent_process_death_signal(Some(Signal::CONT))?;
 
     let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let node = receive_descriptors(&socket)?;
+    let mut node = receive_descriptors(&socket)?;
+    let watch = node.as_mut().and_then(|node| node.watch.take());
     let Request { host, exec, mark } = frame::read(&mut &socket, REQUEST_BYTES)?;
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
-    // Without them it reads the inputs themselves, which are still checked.
-    _ = crate::private_copies::put_in_place(&exec.copies);
-    let started = crate::overlay::put_in_place(&exec.overlays)
-        .and_then(|()| start(exec.command(), mark, sockets.into_iter().flatten()));
+    let (kept, keeper) = UnixStream::pair()?;
+    let hearers = watch.map(|host| [host, keeper.into()]);
+    let is_heard = hearers.is_some();
+    let started = exec
+        .overlays
+        .iter()
+        .try_for_each(Overlays::put_in_place)
+        .and_then(|()| start(exec.command(), mark, sockets.into_iter().flatten(), hearers));
+    // With no listener left, the program's calls would fail between its host's death and its own.
+    let _listener = is_heard.then(|| descriptors::receive(kept));
     let started = started.and_then(|pid| Ok((pid, Tripwire::for_group(pid)?)));
     let reply: Reply = started.as_ref().map(|(pid, _)| *pid).map_err(|error| (error.raw_os_error(), error.to_string()));
     // If the write fails the host is dead, and the loop below notices that.
@@ -197,17 +209,27 @@ pub fn supervise() -> io::Result<u8> {
     Ok(end_like(status))
 }
 
-fn start(mut command: Command, mark: Mark, sockets: impl Iterator<Item = (OwnedFd, i32)>) -> io::Result<u32> {
+fn start(
+    mut command: Command,
+    mark: Mark,
+    sockets: impl Iterator<Item = (OwnedFd, i32)>,
+    hearers: Option<[OwnedFd; 2]>,
+) -> io::Result<u32> {
     let mappings = sockets.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd });
-    command.stdin(Stdio::null()).process_group(0).fd_mappings(mappings.collect()).map_err(io::Error::other)?;
     die_with_parent(&mut command);
-    // SAFETY: the closure makes three system calls, and neither allocates nor locks.
+    // SAFETY: this process has one thread, so the closure may allocate.
     unsafe {
         command.pre_exec(move || {
             mark.put_on();
+            if let Some(hearers) = &hearers {
+                let listener = crate::watch::install()?;
+                hearers.iter().try_for_each(|to| descriptors::send(to, &[listener.as_fd()]))?;
+            }
             Ok(SigSet::empty().thread_set_mask()?)
         })
     };
+    // This comes last, since it may take the numbers of those sockets.
+    command.stdin(Stdio::null()).process_group(0).fd_mappings(mappings.collect()).map_err(io::Error::other)?;
     Ok(command.spawn()?.id())
 }
 

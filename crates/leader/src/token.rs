@@ -77,7 +77,12 @@ mod tests {
 
     /// A task list as a release submits it, with a command that is `bytes` long.
     fn job(release: &str, bytes: u64, list: &str, rate: &str) -> Job {
-        let file = |path: &str, bytes| Input { path: path.into(), blob: Blob { hash: [0; 32], bytes }, shared: false };
+        let file = |path: &str, bytes| Input {
+            path: path.into(),
+            blob: Blob { hash: [0; 32], bytes },
+            shared: false,
+            modified: None,
+        };
         let package = Package {
             files: vec![file("/bin/ledgerline", bytes), file(list, 7)],
             args: ["program", "tasks", "--"].map(|word| Arg::Text(word.into())).into(),

@@ -16,8 +16,8 @@ use futures_util::future::join_all;
 use ledgerline_coordinator::{
     self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
+use ledgerline_core::NodeId;
 use ledgerline_core::control::{self, Cores, Order, PART_FILE};
-use ledgerline_core::{NodeId, SaveId};
 use ledgerline_files::{about, create_durably};
 use ledgerline_results::{self as results, Folder, Report};
 use tokio::io::AsyncWriteExt;
@@ -35,14 +35,14 @@ use ledgerline_files::Pin;
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::drive::{self, Step};
 use ledgerline_host::once::{Once, Piece};
-use ledgerline_host::undeclared::Watch;
+use ledgerline_host::watch::Watch;
 use ledgerline_host::{Command, Exec, HostedNodes, Machine, Setup};
 
 /// How often the caller is shown the run's state.
 const GLIMPSE: Duration = Duration::from_millis(200);
 /// Beside the saves, once the user has been told of lost early exports. The next command completes the run without them.
 const TOLD_OF_LOSS: &str = "lost-exports";
-/// The launcher holds two sockets, a pipe and a process handle for each node, and more for those that it is starting.
+/// The launcher holds two sockets, a pipe and a process handle for each node, a listener if it is watched, and more for those that it is starting.
 const DESCRIPTORS_PER_NODE: u64 = 4;
 
 /// What to run.
@@ -119,9 +119,6 @@ struct Launcher {
     events: mpsc::UnboundedReceiver<(MachineId, ledgerline_host::Event)>,
     persisting: Option<tokio::task::JoinHandle<std::io::Result<()>>>,
     record: PathBuf,
-    watch: Option<Watch>,
-    /// The last save that the watch's notes were stored for.
-    noted: Option<SaveId>,
     disks: PathBuf,
     early: EarlyParts,
     /// Whether the run has gone back to its save for a lost export. If one is still lost, that save has its task.
@@ -138,8 +135,7 @@ struct Launcher {
 }
 
 impl Launcher {
-    fn new(mut request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
-        request.exec.env.extend(request.watch.as_ref().map(Watch::variable));
+    fn new(request: Request, state: &State, out: Arc<Folder>, notify: Notify) -> Result<Self, Ended> {
         let (options, size) = (&request.options, Size::of_this_machine());
         let nodes = u32::from(options.nodes);
         let (record, disks) = state.record_and_disks();
@@ -153,7 +149,7 @@ impl Launcher {
         let unshown = Arc::<AtomicUsize>::default();
         let setup = Setup {
             reread: Some(ledgerline_host::reread(&request.pins, || Ok(()))),
-            watch: None,
+            watch: request.watch,
             services: Default::default(),
             exec: request.exec,
             // No wrong byte can reach such a program, so the one pass that all nodes share is enough for its inputs.
@@ -189,8 +185,6 @@ impl Launcher {
             events,
             persisting: None,
             record,
-            watch: request.watch,
-            noted: None,
             early: EarlyParts::new(&disks, options),
             has_redone_exports: false,
             check_inputs: request.check_inputs,
@@ -297,12 +291,9 @@ impl Launcher {
                     Step::ToAll(command) => self.hosts.iter_mut().for_each(|host| host.obey(&command)),
                     Step::Persist(record) => {
                         self.early.mend(record.save());
-                        let is_new = std::mem::replace(&mut self.noted, record.save()) != record.save();
-                        let (path, watch) = (self.record.clone(), self.watch.clone().filter(|_| is_new));
-                        self.persisting = Some(tokio::task::spawn_blocking(move || {
-                            watch.iter().try_for_each(Watch::store)?;
-                            disk::store_by_name(&path, &record)
-                        }));
+                        let path = self.record.clone();
+                        self.persisting =
+                            Some(tokio::task::spawn_blocking(move || disk::store_by_name(&path, &record)));
                     }
                     Step::Keep(machine, instance, part) => self.early.keep(machine, instance, part),
                     Step::Collect(parts) => self.collect(&parts).await?,
@@ -372,8 +363,9 @@ impl Launcher {
 }
 
 /// Raises the limit on open files for a run of this many nodes, or says that it is too low.
-pub fn reserve_descriptors(nodes: NodeId) -> std::io::Result<()> {
-    let (limit, needed) = (ledgerline_host::raise_descriptor_limit()?, u64::from(nodes) * DESCRIPTORS_PER_NODE + 320);
+pub fn reserve_descriptors(nodes: NodeId, is_watched: bool) -> std::io::Result<()> {
+    let each = DESCRIPTORS_PER_NODE + u64::from(is_watched);
+    let (limit, needed) = (ledgerline_host::raise_descriptor_limit()?, u64::from(nodes) * each + 320);
     if limit < needed {
         let error = format!(
             "{nodes} nodes need {needed} open files, and the hard limit is {limit}: raise it (ulimit -Hn), or use fewer nodes"

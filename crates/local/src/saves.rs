@@ -18,10 +18,8 @@ const IDENTITY: &str = "identity";
 const RECORD: &str = "record";
 /// Names the release that began the run. The first release left none.
 const BEGUN_BY: &str = "release";
-/// Releases up to 0.5 noted here what else the program had read. It is deleted with their saves.
-const READS: &str = "reads";
-/// The [`Notes`], in their format 1.
-const UNDECLARED: &str = "undeclared-1";
+/// What their program has opened or looked for, in format 2. Other files of its notes begin alike, and so did format 1.
+const UNDECLARED: &str = "undeclared-2";
 /// Followed by a hash of the run's identity, so that disks are never mistaken for another run's, even if every
 /// other file is lost.
 const DISKS_PREFIX: &str = "disks-";
@@ -125,7 +123,8 @@ impl Saves {
         }
         let _ = (fs::remove_file(self.record()), sync(&self.0));
         entries(&self.0, DELETED_PREFIX).chain(self.all_disks()).for_each(remove);
-        let _ = [READS, UNDECLARED].map(|name| fs::remove_file(self.0.join(name)));
+        // Releases up to 0.5 had the second name.
+        entries(&self.0, "undeclared-").chain([self.0.join("reads")]).for_each(|notes| _ = fs::remove_file(notes));
     }
 
     /// Deletes the saves, and frees the folder for any run.

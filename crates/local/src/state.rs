@@ -20,7 +20,7 @@ use super::Identity;
 use super::saves::{Saves, can_be_listed, entries};
 
 /// All of the state is in a folder of its own, so that the user may name one that holds other things.
-pub(crate) const NAMED: &str = ledgerline_host::undeclared::STATE_FOLDER;
+pub(crate) const NAMED: &str = "ledgerline-state";
 const DEFAULT: &str = ".ledgerline-state";
 const RUN_PREFIX: &str = "run-";
 const LOGS: &str = "logs";

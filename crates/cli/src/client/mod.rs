@@ -1,6 +1,7 @@
 //! The commands with which modelers use a standing cluster.
 
 mod bucket;
+mod companions;
 mod download;
 mod early;
 mod end;

@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -12,8 +13,10 @@ use ledgerline_blobs::Blob;
 use ledgerline_chunks::Commit;
 use ledgerline_files::{Tree, about, in_parallel, without_steps_back};
 use ledgerline_flood::io::Scenario;
+use ledgerline_host::watch::UNWATCHED_ENV;
 use ledgerline_results::{Start, path_in};
 
+use super::companions::companions;
 use super::upload::LocalFiles;
 use crate::environment::Named;
 use crate::exit::bad_input;
@@ -66,7 +69,12 @@ impl Parcel {
     /// Checks and hashes it. It blocks.
     pub fn pack(&self, scratch: &Path) -> Result<Packed> {
         let mut job = job::prepare(&self.words, scratch)?;
-        job.declare(&self.declared, &self.written)?;
+        let mut declared = self.declared.clone();
+        let arguments = job.args.iter().filter_map(|arg| Some(path_in(arg)?.1));
+        let named = arguments.chain(declared.input.iter().chain(&self.shared).map(PathBuf::as_path));
+        let companions = companions(named.filter(|_| job.built_in.is_none()), &declared.output);
+        declared.input.extend(companions);
+        job.declare(&declared, &self.written)?;
         job.refuse_streams(true)?;
         let (folder, items) = (std::env::current_dir()?, self.items(&job)?);
         let place = |path: &Path| match path.strip_prefix(scratch) {
@@ -89,7 +97,8 @@ impl Parcel {
             alone.into_iter().map(|(path, shared)| Stored { paths: vec![path.clone()], blob: blobs[path], shared });
         let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
         for Stored { paths, blob, shared } in alone.chain(of_flood) {
-            let input = Input { path: place(&paths[0])?, blob, shared };
+            let modified = job.built_in.is_none().then(|| modified(&paths[0])).transpose()?;
+            let input = Input { path: place(&paths[0])?, blob, shared, modified };
             local.insert(blob, paths);
             match numbers.entry(input.path.clone()) {
                 Entry::Vacant(number) => {
@@ -122,16 +131,18 @@ impl Parcel {
             written.map(|file| {
                 local.insert(file.contents.into(), vec![file.path.clone()]);
                 let path = Path::new(MADE_FILES).join(file.path.file_name().unwrap_or_default());
-                Input { path, blob: file.contents.into(), shared: false }
+                Input { path, blob: file.contents.into(), shared: false, modified: None }
             })
         });
 
-        let folders = folders(&items, &self.declared.output)?;
+        let folders = folders(&items, &self.declared.output, job.built_in.is_none())?;
         let argument = |text| argument(text, &folders, |path| numbers.get(&place(path).ok()?).copied());
         let args = job.args.iter().map(argument).collect::<Result<_>>()?;
         let env = self.variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
-        let sent =
-            env.iter().filter(|(name, _)| name != HELD_BACK).map(|(name, value)| (name.clone(), Some(value.into())));
+        let sent = env
+            .iter()
+            .filter(|(name, _)| name != HELD_BACK && name != UNWATCHED_ENV)
+            .map(|(name, value)| (name.clone(), Some(value.into())));
         let identity = job.identity(1, &self.words, &hashed, sent);
         // Its links are not followed: an environment's Python is a link to the system's.
         let python = self.python.as_deref().map(normalized).transpose()?;
@@ -217,7 +228,12 @@ pub(super) fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Re
     }
 }
 
-fn folders(items: &[Item], outputs: &[PathBuf]) -> Result<Folders> {
+fn modified(path: &Path) -> Result<i64> {
+    let found = path.metadata().map_err(about(path)).map_err(bad_input)?;
+    Ok(found.mtime().saturating_mul(1_000_000_000).saturating_add(found.mtime_nsec()))
+}
+
+fn folders(items: &[Item], outputs: &[PathBuf], with_times: bool) -> Result<Folders> {
     let mut folders = Folders::default();
     for (tree, is_shared) in items.iter().filter_map(|item| Some((item.tree.as_ref()?, item.is_shared))) {
         let root = normalized(&tree.root)?;
@@ -225,6 +241,9 @@ fn folders(items: &[Item], outputs: &[PathBuf]) -> Result<Folders> {
         folders.empty.extend(tree.folders.iter().skip(1).filter(|it| !filled.contains(&***it)).map(|it| root.join(it)));
         folders.outputs.extend(tree.left_out.iter().map(|path| root.join(path)));
         folders.shared.extend(is_shared.then(|| root.clone()));
+        for inside in tree.folders.iter().filter(|_| with_times) {
+            folders.modified.push((root.iter().chain(inside).collect(), modified(&tree.root.join(inside))?));
+        }
         folders.inputs.push(root);
     }
     for output in outputs {

@@ -10,7 +10,6 @@ use ledgerline_api::sizing::local_nodes;
 use ledgerline_chunks::{Access, Commit, Origin};
 use ledgerline_files::{Pin, in_parallel, is_object};
 use ledgerline_flood::io::Scenario;
-use ledgerline_host::PrivateCopy;
 use ledgerline_results::{Folder, Start};
 use rustix::process::{Resource, getrlimit};
 
@@ -24,7 +23,6 @@ pub(super) struct Checked {
     pub job: Job,
     pub options: RunOptions,
     pub pins: Vec<Pin>,
-    pub copies: Vec<PrivateCopy>,
     /// The inputs, and last the program.
     pub hashed: Vec<Hashed>,
     pub start: Start,
@@ -57,18 +55,14 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     folder.admits(&start).map_err(bad_input)?;
     job.build_environment()?;
 
-    // A flood checks each byte as it reads it.
-    let copies = PrivateCopy::of(if job.reads_by_chunk() { &[] } else { &pins }, scratch).map_err(bad_input)?;
-    let is_read = |pin: &&Pin| !pin.is_program() && copies.iter().all(|copy| copy.input != pin.absolute());
-
     let fewest = args.machines.max(args.options.copies.into());
     let by_default = || local_nodes(Size::of_this_machine().cores, job.is_single_threaded(), fewest);
     let nodes = args.options.nodes.unwrap_or_else(by_default);
     match args.sequential {
-        true => start.pinned = Vec::from_iter(pins.iter().filter(is_read).cloned()),
-        false => ledgerline_local::reserve_descriptors(nodes).map_err(bad_input)?,
+        true => start.pinned = Vec::from_iter(pins.iter().filter(|pin| !pin.is_program()).cloned()),
+        false => ledgerline_local::reserve_descriptors(nodes, job.built_in.is_none()).map_err(bad_input)?,
     }
-    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, copies, hashed, start })
+    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, hashed, start })
 }
 
 /// Refuses a flood that surely can't fit, before its cells are read. Nodes keep on the disk what their memory can't hold.

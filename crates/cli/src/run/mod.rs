@@ -17,12 +17,12 @@ use ledgerline_chunks::Origin;
 use ledgerline_coordinator::{Cause, Outcome, SaveEvery};
 use ledgerline_files::{Pin, resolved};
 use ledgerline_host::drive::until;
-use ledgerline_host::undeclared::Watch;
 use ledgerline_host::{Exec, Machine, Supervised};
-use ledgerline_local::{Identity, Notice, Request, Saves, State};
+use ledgerline_local::{Notice, Request, State};
 use ledgerline_results::{Folder, Report, START_ENV, Start};
 
 use self::admit::Checked;
+use self::resume::Chosen;
 use crate::inputs::Declared;
 use crate::options::{self, Options};
 use crate::program::report_failure;
@@ -50,16 +50,19 @@ pub struct Args {
     /// Delete the saves of an interrupted run, and start from the beginning
     #[arg(long)]
     fresh: bool,
-    /// Let your own program go on from its saves, if it has any. It is refused if something that it was seen to read
-    /// has changed. You vouch for the rest
+    /// Let your own program go on from its saves, if it has any. It is refused if a variable has changed, or a file
+    /// that it has opened or looked for
     #[arg(long, conflicts_with = "fresh")]
     resume: bool,
+    /// Don't watch which files your program opens, so that it can use `sudo`. With --resume, you vouch for those files
+    #[arg(long)]
+    unwatched: bool,
     #[command(flatten)]
     declared: Declared,
     /// An environment variable that your program reads. Saves are used only under the value that they were made with
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = environment::name)]
     env: Vec<String>,
-    /// A variable that your script asks for, and whose value makes no difference to its results
+    /// A variable whose value makes no difference to your program's results, so that it may change before a resume
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = environment::name)]
     no_env: Vec<String>,
     /// How long a node may stay paused before it is replaced
@@ -83,8 +86,8 @@ struct Launch {
     began: Instant,
     stop: Stop,
     state: State,
-    /// Its saves, and the identity that they go by. A sequential run has none.
-    saves: Option<(Saves, Identity)>,
+    /// A sequential run has none.
+    saves: Option<Chosen>,
     folder: Arc<Folder>,
     report: Report,
 }
@@ -125,36 +128,29 @@ impl Launch {
     }
 
     async fn attempt(&mut self) -> Result<()> {
-        if let others @ 1.. = self.state.other_runs(self.saves.as_ref().map(|(saves, _)| saves)) {
+        if let others @ 1.. = self.state.other_runs(self.saves.as_ref().map(|chosen| &chosen.saves)) {
             let (others, dir) = (count(others as u64, "other command"), self.state.dir().display());
             Progress::default().log(&format!("the saves of {others} stay in {dir}, until you delete that folder"));
         }
         match self.saves.clone() {
-            Some((saves, identity)) => self.on_nodes(&saves, &identity).await,
+            Some(chosen) => self.on_nodes(chosen).await,
             None => self.sequentially().await,
         }
     }
 
-    async fn on_nodes(&mut self, saves: &Saves, identity: &Identity) -> Result<()> {
+    async fn on_nodes(&mut self, Chosen { saves, identity, watch }: Chosen) -> Result<()> {
         let Checked { job, options, pins, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
         if saves.exist() {
             log("going on from the saves of an interrupted run. --fresh would start anew");
         }
-        self.state.begin(identity)?;
+        self.state.begin(&identity)?;
         if options.nodes == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
-        let watch =
-            || Watch::begin(resume::surroundings(&self.args, job)?, Some(saves.undeclared()), &self.state.scratch());
-        let watch = (job.built_in.is_none()).then(watch).transpose()?;
-        if let Some(folder) = watch.as_ref().and_then(Watch::beyond) {
-            let folder = folder.display();
-            log(&format!("too many folders to watch: give --input for what the program reads as deep as {folder}"));
-        }
         let request = Request {
             watch,
-            exec: Exec { copies: self.checked.copies.clone(), ..Exec::of(&job.command()) },
+            exec: Exec::of(&job.command()),
             pins: pins.clone(),
             check_inputs: ledgerline_chunks::objects::check_unchanged,
             reads_by_chunk: job.reads_by_chunk(),
@@ -216,8 +212,7 @@ impl Launch {
         command.env(ledgerline::ELAPSED_ENV, self.began.elapsed().as_secs_f64().to_string());
         command.envs(options.dump.then_some((ledgerline::DUMP_ENV, "1")));
         let (machine, name) = (Machine::on_loopback()?, job.program.display());
-        let child =
-            Supervised::start(&machine, Exec { copies: self.checked.copies.clone(), ..Exec::of(&command) }).await;
+        let child = Supervised::start(&machine, Exec::of(&command)).await;
         let mut child = child.with_context(|| format!("can't start {name}"))?;
         let signal = tokio::select! {
             _ = child.wait() => None,

@@ -1,13 +1,14 @@
 //! Whether a command goes on from saves. It may only if it has their identity, and a user's program must be told to.
 
+use std::collections::BTreeMap;
+use std::env;
 use std::ffi::OsStr;
 use std::path::Path;
-use std::{env, io};
 
 use anyhow::Result;
 use ledgerline_core::Edition;
 use ledgerline_files::resolved;
-use ledgerline_host::undeclared::{Changes, Named, Surroundings};
+use ledgerline_host::watch::{Changes, Surroundings, Watch, check_system};
 use ledgerline_host::{Exec, is_python};
 use ledgerline_local::{Identity, Saves, State};
 use ledgerline_results::{EARLIER_FOLDER, PARTIAL_FOLDER, REPORT_FILE, TILES_FILE, path_in};
@@ -16,12 +17,19 @@ use super::Args;
 use super::admit::Checked;
 use crate::environment::describes_the_session;
 use crate::exit::bad_input;
+use crate::inputs::Hashed;
 use crate::job::Job;
 
-use crate::inputs::Hashed;
+/// A run's saves, the identity that they go by, and what watches a user's program.
+#[derive(Clone)]
+pub(super) struct Chosen {
+    pub saves: Saves,
+    pub identity: Identity,
+    pub watch: Option<Watch>,
+}
 
 /// Settles whether the run goes on from saves, starts anew, or is refused so as to keep saves that it may not use.
-pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Result<(Saves, Identity)> {
+pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Result<Chosen> {
     let place = args.state.as_ref().unwrap_or(&args.out).display();
     let variables = args.env.iter().map(|name| (name.clone(), env::var_os(name)));
     let mut identity = checked.job.identity(checked.options.nodes, &args.words, &checked.hashed, variables);
@@ -46,8 +54,7 @@ pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Res
             let or = format!("or choose another {option}, or give --fresh to delete it and start anew");
             return Err(bad_input(format!("{place} holds {what}, {or}")));
         }
-        None if saves.exist() && checked.job.built_in.is_some() => {}
-        None if saves.exist() && args.resume => refuse_changes(&saves, &surroundings(args, &checked.job)?)?,
+        None if saves.exist() && (args.resume || checked.job.built_in.is_some()) => {}
         None if saves.exist() => {
             return Err(bad_input(format!(
                 "{place} holds this command's saves. Its program, arguments and inputs are the same, but Ledgerline \
@@ -58,45 +65,56 @@ pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Res
         // With no save the run starts from the top, and must not inherit an earlier try's early exports.
         _ => saves.forget(),
     }
-    Ok((saves, identity))
+    let watch = checked.job.built_in.is_none().then(|| watch(args, state, &checked.job, &saves)).transpose()?;
+    Ok(Chosen { saves, identity, watch })
 }
 
-/// Where a user's program may find what it doesn't declare: in the working folder, beside itself and beside its arguments.
-pub(super) fn surroundings(args: &Args, job: &Job) -> io::Result<Surroundings> {
-    let is_installed =
-        !Path::new(&args.words[0]).is_file() || job.program.parent().is_some_and(|it| it.ends_with("bin"));
-    let named =
-        job.args.iter().filter_map(|arg| Some(path_in(arg)?.1)).filter(|it| job.inputs.iter().any(|input| input == it));
-    let files = named.chain((!is_installed).then_some(&*job.program)).filter(|file| file.is_file());
-    let folders = files.filter_map(|file| Some(resolved(std::path::absolute(file).ok()?.parent()?)));
-    // All the machine's programs keep files there.
-    let shared = [env::temp_dir(), "/tmp".into(), "/".into()].map(|folder| resolved(&folder));
-    let vouched = args.no_env.clone();
+/// The watch of a user's program, unless something has changed that its saves may have come from.
+fn watch(args: &Args, state: &State, job: &Job, saves: &Saves) -> Result<Watch> {
     let out = resolved(&args.out);
     let ours = [REPORT_FILE, TILES_FILE, EARLIER_FOLDER, PARTIAL_FOLDER].map(|name| out.join(name));
     let declared = args.declared.output.iter().map(|path| resolved(path));
-    let outputs = job.outputs.iter().filter(|it| **it != out).cloned().chain(declared).chain(ours).collect();
-    let working_folder = env::current_dir()?;
-    Ok(Surroundings {
-        named: Named::by(&Vec::from_iter([&job.program].into_iter().chain(&job.inputs).cloned()), &working_folder),
-        working_folder,
-        folders: folders.filter(|folder| !shared.contains(folder)).collect(),
-        inputs: job.inputs.iter().chain([&job.program]).map(|path| resolved(path)).collect(),
-        outputs,
-        out,
-        is_a_setting: Box::new(move |name| !describes_the_session(name) && !vouched.iter().any(|it| it == name)),
-    })
-}
-
-fn refuse_changes(saves: &Saves, around: &Surroundings) -> Result<()> {
-    const NAMED_MAX: usize = 10;
-    let Changes { files, variables, working_folder } = Changes::since(&saves.undeclared(), around).map_err(|error| {
+    let around = Surroundings {
+        working_folder: env::current_dir()?,
+        program: resolved(&job.program),
+        inputs: job
+            .inputs
+            .iter()
+            .chain([&job.program])
+            .map(|path| resolved(path))
+            .chain([state.dir().into()])
+            .collect(),
+        outputs: job.outputs.iter().filter(|it| **it != out).cloned().chain(declared).chain(ours).collect(),
+        counts_packages: true,
+    };
+    let variables = BTreeMap::from_iter(env::vars_os().chain(Exec::of(&job.command()).env));
+    let refusal = check_system().err().filter(|_| !args.unwatched).inspect(|why| {
+        eprintln!(
+            "this system can't show which files a program opens ({why}), so --resume is your word alone for those"
+        )
+    });
+    let listens = !args.unwatched && refusal.is_none();
+    let (watch, mut changes) = Watch::resume(around, &variables, listens, saves.undeclared()).map_err(|error| {
         bad_input(format!(
-            "{error}. It lists what the saved work has read. Delete it if all of that is unchanged, or give --fresh to start anew"
+            "{error}. It lists what the saved work has read. If all of that is unchanged, delete it and add --unwatched. \
+             Or give --fresh to start anew"
         ))
     })?;
+    changes.variables.retain(|name| !describes_the_session(name) && !args.no_env.iter().any(|it| **it == **name));
+    changes.doubt.take_if(|_| !listens);
+    if saves.exist() { refuse(changes).map(|()| watch) } else { Ok(watch) }
+}
+
+fn refuse(Changes { files, variables, working_folder, doubt }: Changes) -> Result<()> {
+    const NAMED_MAX: usize = 10;
+    if let Some(doubt) = doubt {
+        return Err(bad_input(format!(
+            "the run can't go on, since it {doubt}. If every file and variable that it reads is unchanged, add --unwatched. \
+             Otherwise give --fresh in place of --resume to start anew"
+        )));
+    }
     let files = files.iter().map(|file| ("--output", file.display().to_string()));
-    let all = Vec::from_iter(variables.into_iter().map(|name| ("--no-env", name)).chain(files));
+    let all = Vec::from_iter(variables.iter().map(|name| ("--no-env", name.display().to_string())).chain(files));
     if all.is_empty() {
         return Ok(());
     }

@@ -25,6 +25,7 @@ use crate::text::{count, say};
 
 /// How many differences are spelt out.
 const SHOWN_MAX: usize = 10;
+const UPSHOT: &str = "nothing is verified";
 
 /// The arguments of `verify`.
 #[derive(clap::Args)]
@@ -35,6 +36,9 @@ pub struct Args {
     /// A file or folder that the program writes. It is not compared with the run's inputs
     #[arg(long, value_name = "PATH")]
     output: Vec<PathBuf>,
+    /// Let the program write to your real folders, if the system allows no private view of them
+    #[arg(long)]
+    in_place: bool,
     /// The requirements file or the folder of wheels that the run had
     #[arg(long, value_name = "FILE|FOLDER")]
     requirements: Option<PathBuf>,
@@ -45,12 +49,6 @@ pub struct Args {
 }
 
 impl Args {
-    /// Those of `--output`, and the arguments that were outputs in the run.
-    fn outputs(&self, job: &Job, report: &Report) -> outputs::Outputs {
-        let all = job.inputs.iter().filter(|path| inputs::is_listed_as_output(report, path)).chain(&self.output);
-        outputs::Outputs::new(all.map(|path| ledgerline_files::resolved(path)), &self.dir, report.total_seconds)
-    }
-
     fn job(&self, scratch: &Path) -> Result<Job> {
         // The run has checked the cells of its rasters, and their hashes will show whether these are the same.
         let mut job = job::prepare_with(&self.words, scratch, |_| Ok(()))?;
@@ -123,7 +121,7 @@ pub fn run(args: Args) -> Result<()> {
     if !report.not_fetched.is_empty() {
         say(format!("this is a subset: `fetch --only` left out {}", count(report.not_fetched.len() as u64, "file")))?;
     }
-    for what in findings.unchecked.iter().filter(|_| !args.recompute) {
+    for what in findings.unchecked.iter().filter(|_| !args.recompute || findings.is_partial) {
         say(format!("not checked: {what}"))?;
     }
     ensure!(!findings.is_partial, "{} may or may not be this program's result", dir.display());
@@ -167,7 +165,7 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
             findings = Findings::default();
         }
         findings.extend(check_list(args, job, found, reference)?);
-        pins.iter().try_for_each(Pin::check_fully).map_err(|why| anyhow!("nothing is verified: {why}"))?;
+        pins.iter().try_for_each(Pin::check_fully).map_err(|why| anyhow!("{UPSHOT}: {why}"))?;
         return Ok(findings);
     };
     let why = format!("the run read {input}, and replaced it with its own result");
@@ -187,7 +185,13 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
 fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let (dir, mut findings) = (&args.dir, Findings::default());
     let command = reference_command(job, found.report.edition(), reference, (!args.recompute).then_some(dir))?;
-    args.outputs(job, &found.report).kept_from(job, &command, reference)?;
+    let outputs = job.inputs.iter().filter(|path| inputs::is_listed_as_output(&found.report, path)).chain(&args.output);
+    if args.in_place || job.built_in.is_some() {
+        job.run_alone(&command, UPSHOT)?;
+    } else if let Some(why) = outputs::run_aside(job, &command, outputs, reference.parent().unwrap_or(reference))? {
+        findings.lacks_list(&why);
+        return Ok(findings);
+    }
     let right = Results::read(reference).context("the program left no results. Is it built on Ledgerline?")?;
     findings.lists(&found.report, &right.report);
     for (found, right) in found.tiles.iter().zip(&right.tiles) {

@@ -149,6 +149,7 @@ impl<'a> StandIn<'a> {
     /// `ledgerline` with these arguments, and the credentials of `user`.
     pub fn command(&self, user: &str, line: &str) -> Command {
         let agents: Vec<_> = self.machines.iter().map(|machine| machine.address.to_string()).collect();
+        let line = self.scene.with_brakes(line);
         let mut command = self.spell(self.enter.iter().map(String::as_str).chain([COMMAND]).chain(line.split(' ')));
         // `submit` asks about each set variable whose name is in an executable, even by chance.
         command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));

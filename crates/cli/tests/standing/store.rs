@@ -62,7 +62,8 @@ impl Lasting {
     }
 
     pub fn submit(&self, options: &str) -> String {
-        format!("submit --store {} {options} ./held", self.scene.path("store").display())
+        let [store, brake] = ["store", "held.d/brake"].map(|name| self.scene.path(name));
+        format!("submit --store {} --output {} {options} ./held", store.display(), brake.display())
     }
 
     /// Submits run 1, and returns its saved tasks once it has some.
@@ -245,7 +246,7 @@ fn exports_that_rot_in_the_store_are_written_again() {
     let cluster = cluster(&scene, 2, "");
     scene.script("frames", &format!("exec {} 4 64 {}", example("frames").display(), scene.path("").display()));
     fs::write(scene.path("brake-3"), "").unwrap();
-    let submit = "submit --store store --store-every 0.2 --save-every 0.1 --resume --nodes 2";
+    let submit = "submit --store store --store-every 0.2 --save-every 0.1 --resume --nodes 2 --output brake-3";
     cluster.json("ana", &format!("{submit} ./frames"));
     let exported = until(&cluster, |run| number(run, "tasks_done") > 30 && number(run, "early_parts") > 0);
     until(&cluster, |run| number(run, "tasks_stored") >= number(&exported, "tasks_done"));

@@ -166,7 +166,7 @@ fn rot_in_all_that_the_newest_save_names_costs_only_that_save() {
     let cluster = cluster(&scene, 2, "");
     scene.script("frames", &format!("exec {} 4 64 {}", example("frames").display(), scene.path("").display()));
     ["brake-2", "brake-3"].iter().for_each(|brake| fs::write(scene.path(brake), "").unwrap());
-    let submit = "submit --store store --save-every 0.1 --resume --nodes 2";
+    let submit = "submit --store store --save-every 0.1 --resume --nodes 2 --output brake-2 --output brake-3";
     cluster.json("ana", &format!("{submit} ./frames"));
     until(&cluster, |run| number(run, "early_parts") > 0 && number(run, "tasks_saved") >= 15);
     let earlier = store_more(&cluster);

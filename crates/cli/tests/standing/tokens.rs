@@ -12,8 +12,12 @@ use crate::support::{COMMAND, List, Run, Scene};
 
 /// A submission of these files of the scene, which no machine has yet.
 pub fn submission(scene: &Scene, files: &[&str]) -> Submission {
-    let input =
-        |name: &&str| Input { path: scene.path(name), blob: Blob::of_file(&scene.path(name)).unwrap(), shared: false };
+    let input = |name: &&str| Input {
+        path: scene.path(name),
+        blob: Blob::of_file(&scene.path(name)).unwrap(),
+        shared: false,
+        modified: None,
+    };
     let (files, folder, (args, env, python, provenance)) =
         (files.iter().map(input).collect(), scene.path(""), Default::default());
     let package =

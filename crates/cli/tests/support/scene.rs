@@ -112,8 +112,20 @@ impl Scene {
     /// `ledgerline` with these arguments.
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(COMMAND);
-        command.current_dir(self.dir.path()).args(line.split_whitespace());
+        command.current_dir(self.dir.path()).args(self.with_brakes(line).split_whitespace());
         command
+    }
+
+    /// A test steers its program by files that come and go. A resume counts that as a change, unless they are outputs.
+    pub fn with_brakes(&self, line: &str) -> String {
+        let brakes = ["brake", "broken", "gate", "model.d/brake", "signs"];
+        let brakes = brakes.map(|it| format!("--output {}", self.path(it).display())).join(" ");
+        let is_built_in = line.split(' ').any(|word| word == "tasks" || word == "flood");
+        match line.split_once(' ') {
+            Some((verb @ "run", rest)) if rest.contains("--resume") => format!("{verb} {brakes} {rest}"),
+            Some((verb @ "submit", rest)) if !is_built_in => format!("{verb} {brakes} {rest}"),
+            _ => line.into(),
+        }
     }
 
     /// Runs any subcommand to its end.
