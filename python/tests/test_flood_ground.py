@@ -194,12 +194,21 @@ def test_what_long_steps_do_to_a_brief_peak_shrinks_with_the_cell(scene, monkeyp
     assert off_percent(2) / 0.6 < off_percent(1) < 6
 
 
-@known_issue
-def test_known_issue_a_brief_peak_depends_on_the_length_of_the_steps(scene, monkeypatch):
+@pytest.mark.parametrize("seed", [18, 39])
+def test_a_brief_peak_converges_with_the_step_and_its_cells_cost_more(scene, monkeypatch, seed):
     monkeypatch.syspath_prepend(ROOT / "bench")
     showers = importlib.import_module("flood_showers")
-    scenario, cell_m, _ = showers.write(scene.folder, 18, [])
-    assert showers.judge(COMMAND, scene.folder / "usual", scenario, cell_m).peak_percent < 2
+
+    def peaks(longest_s, split=1):
+        scenario = f"solver = {{ max_dt_s = {longest_s} }}\n{showers.write(scene.folder, seed, [], split)[0]}"
+        return abs(showers.solve(COMMAND, scene.folder / f"in{split}at{1000 * longest_s:.0f}", scenario)).max(0)
+
+    right = peaks(0.03)
+    runs = peaks(5), peaks(0.5), peaks(0.25), peaks(0.125), peaks(5, split=2)
+    usual, long, middling, short, by_cells = (abs(it / right - 1)[right > 0.1 * right.max()].max() for it in runs)
+    assert short < middling < long < usual < 0.06
+    assert short < 0.1 * usual
+    assert by_cells > 3 * usual
 
 
 @pytest.mark.parametrize("turns", range(4))

@@ -145,6 +145,7 @@ pub struct Boundary {
     pub openings: ByRow<Opening>,
     pub row_costs: RowCosts,
     pub notches: Notches,
+    pub walls: ground::walls::Found,
 }
 
 impl Boundary {
@@ -184,6 +185,7 @@ impl Boundary {
             openings,
             row_costs: RowCosts::new(block),
             notches: Notches::default(),
+            walls: Default::default(),
         }
     }
 

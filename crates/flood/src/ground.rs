@@ -2,7 +2,9 @@
 //!
 //! It is a tile's first value, with the halo read straight from the rasters, so it is never sent and never saved.
 
+mod contours;
 pub mod drowned;
+pub mod walls;
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -64,6 +66,11 @@ pub fn heights(scenario: &Scenario, block: &Block) -> Result<Vec<f64>> {
     Ok(heights)
 }
 
+/// The bed of a cell with such a height.
+fn bed(height: f64) -> f32 {
+    if height.is_nan() { OUTSIDE } else { height as f32 }
+}
+
 /// The soil's parameters, if it has any and they are the same everywhere.
 pub fn uniform_soil(scenario: &Scenario) -> Option<[f32; SOIL_LAYERS]> {
     match scenario.soil.as_ref()?.parameters {
@@ -103,7 +110,7 @@ impl<'a> Ground<'a> {
         let (layers, soil) = tile.split_at_mut(tile.len() - Self::soil_len(block, tile));
         let (bed, n2) = layers.split_at_mut(window.cells());
         for (bed, height) in bed.iter_mut().zip(heights(scenario, block)?) {
-            *bed = if height.is_nan() { OUTSIDE } else { height as f32 };
+            *bed = self::bed(height);
         }
         if scenario.subgrid.is_some() {
             tables::fill(scenario, (block, Window::new(0, 0, window.rows, window.cols), 0.0), bed, n2, tables)?;

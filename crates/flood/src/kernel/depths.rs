@@ -12,6 +12,7 @@ use super::schedule::Schedule;
 use super::sheet::{Extra, Extras, Field, Patch, Rows, around_mut, with_next};
 use super::soil::{self, Soil};
 use super::vector::{Band, CELLS, Cells, SIDE, apart, for_parts};
+use super::walls::Walls;
 use super::{Constants, FILM_M, storage, times};
 use crate::subgrid::tables::{NONE, Tables, by_side};
 
@@ -35,6 +36,7 @@ pub struct Depths<'a, S: Simd> {
     simd: S,
     constants: &'a Constants,
     tables: Tables<'a>,
+    walls: &'a Walls,
     /// That of all cells, unless it comes from a raster.
     roughness: Roughness<S>,
     /// The Courant numbers of the block's own cells.
@@ -66,7 +68,7 @@ pub mod then {
     pub const JUDGE: u8 = 2;
 }
 
-/// One loop over a row. It `IS_PLAIN` if only uniform rain and friction act on the water, and has [`PIXELS`](by_side) on
+/// One loop over a row. It `IS_PLAIN` if only uniform rain and friction act on the water, and no wall is near. It has [`PIXELS`](by_side) on
 /// sub-grid terrain.
 struct Pass<'a, S: Simd, const IS_PLAIN: bool, const PIXELS: usize> {
     simd: S,
@@ -74,30 +76,32 @@ struct Pass<'a, S: Simd, const IS_PLAIN: bool, const PIXELS: usize> {
     constants: &'a Constants,
     roughness: Roughness<S>,
     now: Moment<'a>,
+    /// The patches that are [near](Walls::near) walls.
+    walled: Cols,
 }
 
 /// Calls a loop of the [`Pass`] that suits some [`Depths`] at a moment.
 macro_rules! pass {
     ($depths:expr, $now:expr, $($call:tt)*) => {{
         let (simd, constants, roughness, now) = ($depths.simd, $depths.constants, &$depths.roughness, $now);
-        let tables = &$depths.tables;
+        let (tables, walled) = (&$depths.tables, $depths.walls.near(now.row));
         if tables.are_some() {
             by_side!(tables, PIXELS => apart!(simd, {
-                Pass::<S, false, PIXELS> { simd, tables, constants, roughness: *roughness, now: now.clone() }.$($call)*
+                Pass::<S, false, PIXELS> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*
             }))
-        } else if !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map || constants.lines.are_timed() {
-            apart!(simd, Pass::<S, false, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone() }.$($call)*)
+        } else if walled.are_some() || !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map || constants.lines.are_timed() {
+            apart!(simd, Pass::<S, false, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*)
         } else {
-            apart!(simd, Pass::<S, true, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone() }.$($call)*)
+            apart!(simd, Pass::<S, true, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*)
         }
     }};
 }
 
 impl<'a, S: Simd> Depths<'a, S> {
     /// For a task.
-    pub fn new(simd: S, constants: &'a Constants, tables: Tables<'a>) -> Self {
+    pub fn new(simd: S, constants: &'a Constants, tables: Tables<'a>, walls: &'a Walls) -> Self {
         let roughness = Roughness::new(constants, Lanes::splat(simd, constants.n2));
-        Self { simd, constants, tables, roughness, fastest: Fastest::none(simd) }
+        Self { simd, constants, tables, walls, roughness, fastest: Fastest::none(simd) }
     }
 
     /// Judges some patches at the start of the cycle.
@@ -149,7 +153,8 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &extras[col]);
             let mut haste = Lanes::splat(simd, 0.0);
             for_parts!(part, {
-                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.rain(extras, part);
+                let fluxes = sides(simd, part, [patch, before, above], FLUXES);
+                let brought = fluxes.net() + self.rain(extras, part);
                 let (depth, is_inside) =
                     (patch[Field::Depth].get(simd, part), patch[Field::Since].get(simd, part).under(f32::INFINITY));
                 let gain = is_inside.select(self.less_soil(extras, part, brought, depth), 0.0);
@@ -158,6 +163,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                     depth: self.mean_depth(extras, part, depth),
                     gain,
                     velocities,
+                    leaving: self.leaving(col, [&velocities, &fluxes], depth),
                     rises: rises(simd, part, patch, [before, after, above, &below[col]]),
                 };
                 haste = haste
@@ -194,15 +200,16 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 let old_volume = extras[Extra::Volume].get(simd, part);
                 let depth = self.take((patch, extras), (col, part), brought, steps);
                 let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
+                let leaving = self.leaving(col, [&velocities, &fluxes], old.max(depth));
                 if THEN == then::END || now.own.contains(&col) {
-                    fastest.note(is_inside, depth, velocities, steps);
+                    fastest.note(is_inside, depth, leaving, steps);
                     let middle = (patch[Field::Lead].get(simd, part) * 0.5).mul_add(steps, old);
-                    let [mut speed2, mut hazard2] =
-                        mass::speeds2(middle, if Self::HAS_TABLES { old_volume } else { middle }, &fluxes);
-                    if Self::HAS_TABLES {
-                        // Water that only cuts a corner of its cell has a great flux for its volume.
+                    let volume = if Self::HAS_TABLES { old_volume } else { middle };
+                    let [mut speed2, mut hazard2] = mass::speeds2(middle, volume, &fluxes);
+                    if Self::HAS_TABLES || self.is_walled(col) {
+                        // Water that only cuts a corner of its cell, or leaves by a wide face, has a great flux for its volume.
                         speed2 = speed2.min(velocities.leaving2() * (constants.spread * constants.spread));
-                        hazard2 = speed2 * (old_volume * old_volume);
+                        hazard2 = speed2 * (volume * volume);
                     }
                     raise(simd, &mut patch[Field::Speed2], part, speed2);
                     raise(simd, &mut patch[Field::Hazard2], part, hazard2);
@@ -217,6 +224,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                             depth: self.mean_depth(extras, part, depth),
                             gain,
                             velocities,
+                            leaving,
                             rises: rises(simd, part, patch, [before, after, above, &below[col]]),
                         };
                         haste = haste.further(is_inside.select(constants.pace.haste(water, &roughness), 0.0));
@@ -244,15 +252,17 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             let touching = &TOUCHING[usize::from(west.has(col)) + 2 * usize::from(north.has(col))];
             for_parts!(part, {
                 let (until, since) = (touching.get(simd, part) * step, patch[Field::Since].get(simd, part));
-                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.rain(extras, part);
-                let steps = (until - since).max(0.0);
+                let fluxes = sides(simd, part, [patch, before, above], FLUXES);
+                let brought = fluxes.net() + self.rain(extras, part);
+                let (old, steps) = (patch[Field::Depth].get(simd, part), (until - since).max(0.0));
                 let (depth, is_touched) = (self.take((patch, extras), (col, part), brought, steps), steps.over(0.0));
                 let gain =
                     is_touched.select(self.less_soil(extras, part, brought, depth), patch[Field::Gain].get(simd, part));
                 patch[Field::Since].set(simd, part, since.max(until));
                 patch[Field::Gain].set(simd, part, gain);
                 if self.now.own.contains(&col) {
-                    fastest.note(is_touched, depth, sides(simd, part, [patch, before, above], VELOCITIES), steps);
+                    let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
+                    fastest.note(is_touched, depth, self.leaving(col, [&velocities, &fluxes], old.max(depth)), steps);
                 }
             });
         }
@@ -276,6 +286,20 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 );
             });
         }
+    }
+
+    #[inline(always)]
+    fn is_walled(&self, col: usize) -> bool {
+        !IS_PLAIN && !Self::HAS_TABLES && self.walled.has(col)
+    }
+
+    /// The speed at which water of some depth leaves a part of the patch in a column. A wide face counts by its width.
+    #[inline(always)]
+    fn leaving(&self, col: usize, [velocities, fluxes]: [&Sides<S>; 2], depth: Lanes<S>) -> Lanes<S> {
+        if !self.is_walled(col) {
+            return velocities.leaving();
+        }
+        velocities.leaving().max(fluxes.leaving() / (depth.max(FILM_M) * self.constants.spread))
     }
 
     /// Takes each cell of a part through some `steps`, in each of which it is `brought` a depth, and returns the new

@@ -4,7 +4,7 @@
 //! through four short loops: `advect`, `drive`, `rub` and `resist`. Sources and weirs have their say after the second.
 //!
 //! Each loop is compiled a second time for sub-grid terrain, which `HAS_TABLES`. Its `drive` would be too long, so
-//! the first half of that is a fifth loop, `push`.
+//! the first half of that is a fifth loop, `push`. Patches beside walls at a slant have [loops of their own](walled).
 
 use std::ops::Index;
 
@@ -19,6 +19,7 @@ use super::schedule::Waits;
 use super::sheet::{Extra, Extras, Field, Patch, Rows, Sheet, around, with_next};
 use super::strips::Strips;
 use super::vector::{Cells, Line, apart, east, for_parts, west};
+use super::walls::{Reaches, Walls};
 use super::{Constants, U, V};
 use crate::subgrid::tables::{Tables, by_side};
 
@@ -50,6 +51,8 @@ macro_rules! stage {
     }};
 }
 
+mod walled;
+
 /// A patch that is due.
 #[derive(Clone, Copy, Default)]
 pub struct Due {
@@ -68,6 +71,8 @@ pub struct Staged<'a> {
     wait: &'a Wait,
     /// What depends on the time for which their velocities are being changed.
     pub kick: &'a Kick,
+    /// What its faces gain by walls, if any does.
+    pub reaches: Option<&'a Reaches>,
     /// Its east faces and its south faces.
     pub layers: [Stage; 2],
 }
@@ -127,25 +132,40 @@ pub fn list(above: &[Patch], cols: Cols, list: &mut [Due]) {
 pub struct Faces<'a> {
     constants: &'a Constants,
     tables: Tables<'a>,
+    walls: &'a Walls,
     staged: [Staged<'a>; AT_ONCE + 1],
 }
 
 impl<'a> Faces<'a> {
     /// For a task.
-    pub fn new(constants: &'a Constants, tables: Tables<'a>) -> Self {
-        let none = Staged { col: 0, wait: &constants.waits[1], kick: &constants.kicks[2], layers: Zeroable::zeroed() };
-        Self { constants, tables, staged: [none; _] }
+    pub fn new(constants: &'a Constants, tables: Tables<'a>, walls: &'a Walls) -> Self {
+        let none = Staged {
+            col: 0,
+            wait: &constants.waits[1],
+            kick: &constants.kicks[2],
+            reaches: None,
+            layers: Zeroable::zeroed(),
+        };
+        Self { constants, tables, walls, staged: [none; _] }
     }
 
     /// Gives some patches of a row the fluxes that go with their velocities.
     #[inline(always)]
     pub fn resume<S: Simd>(&self, simd: S, rows: &mut Rows<'_>, (row, cols): (usize, Cols)) {
+        let (all, walled) = ((self.constants, self.walls), cols & self.walls.cols(row));
+        let cols = cols - walled;
         if self.tables.are_some() {
             by_side!(self.tables, PIXELS => apart!(simd, {
                 resume::<S, true>(simd, self.constants, (rows.even(), &self.tables.known::<PIXELS>(), row), cols);
             }));
+            if walled.are_some() {
+                apart!(simd, walled::resume::<S, true>(simd, all, (rows.even(), &self.tables, row), walled));
+            }
         } else {
             apart!(simd, resume::<S, false>(simd, self.constants, (rows.even(), &self.tables, row), cols));
+            if walled.are_some() {
+                apart!(simd, walled::resume::<S, false>(simd, all, (rows.even(), &self.tables, row), walled));
+            }
         }
     }
 
@@ -178,8 +198,17 @@ impl<'a> Faces<'a> {
     ) {
         let (constants, rows, mut rubbed) = (self.constants, &mut sheet.rows(row), &due[..0]);
         for some in due.chunks(AT_ONCE) {
-            let staged = &mut self.staged[..];
-            apart!(simd, advect::<S, HAS_TABLES>(simd, constants, rows.even(), waits, some, staged));
+            let (staged, walls, mut is_walled) = (&mut self.staged[..], self.walls, false);
+            if walls.are_some() {
+                for (due, staged) in some.iter().zip(&mut *staged) {
+                    staged.reaches = walls.at(row, due.col);
+                    is_walled |= staged.reaches.is_some();
+                }
+            }
+            apart!(simd, advect::<S, HAS_TABLES, false>(simd, constants, rows.even(), waits, some, staged));
+            if is_walled {
+                apart!(simd, advect::<S, HAS_TABLES, true>(simd, constants, rows.even(), waits, some, staged));
+            }
             meanwhile();
             // The last few patches get their new flows only now that these have read the old ones.
             if !rubbed.is_empty() {
@@ -201,6 +230,12 @@ impl<'a> Faces<'a> {
             } else {
                 apart!(simd, drive::<S, false>(simd, constants, (rows.even(), &self.tables, row), staged));
             }
+            if is_walled {
+                apart!(
+                    simd,
+                    walled::drive::<S, HAS_TABLES>(simd, (constants, walls), (rows.even(), &self.tables, row), staged)
+                );
+            }
             meanwhile();
             if has_levels {
                 apart!(simd, limit_held(simd, constants, rows.even(), staged));
@@ -209,6 +244,9 @@ impl<'a> Faces<'a> {
                 hooks.limit(rows, waits, (row, step), staged);
             }
             apart!(simd, rub::<S, HAS_TABLES>(simd, constants, rows.even(), staged));
+            if is_walled {
+                apart!(simd, walled::rub::<S, HAS_TABLES>(simd, constants, rows.even(), staged));
+            }
             meanwhile();
             rubbed = some;
         }
@@ -228,13 +266,14 @@ fn resume<S: Simd, const HAS_TABLES: bool>(
         for_parts!(part, {
             let sill = sill(simd, part, patch, [after, &below[col]]);
             let relief = relief::<S, HAS_TABLES>(simd, tables, (row, col, part), [extras, extras_below]);
-            set_flows(simd, patch, part, sill.resume(constants, velocities(simd, patch, part), relief));
+            set_flows(simd, patch, part, sill.resume(constants, velocities(simd, patch, part), relief, None));
         });
     }
 }
 
+/// It starts the patches' waits, and leaves those beside walls to a second loop, which `IS_WALLED`.
 #[inline(always)]
-fn advect<'a, S: Simd, const HAS_TABLES: bool>(
+fn advect<'a, S: Simd, const HAS_TABLES: bool, const IS_WALLED: bool>(
     simd: S,
     constants: &'a Constants,
     Rows { here, below, extras, extras_below, .. }: Rows<'_>,
@@ -243,13 +282,26 @@ fn advect<'a, S: Simd, const HAS_TABLES: bool>(
     staged: &mut [Staged<'a>],
 ) {
     for (&Due { col, ref above }, staged) in due.iter().zip(staged) {
-        let (wait, kick) = waits.start(col);
-        (staged.col, staged.wait, staged.kick) = (col, &constants.waits[wait], &constants.kicks[kick]);
+        if !IS_WALLED {
+            let (wait, kick) = waits.start(col);
+            (staged.col, staged.wait, staged.kick) = (col, &constants.waits[wait], &constants.kicks[kick]);
+        }
+        let reaches = staged.reaches;
+        if reaches.is_some() != IS_WALLED {
+            continue;
+        }
         let (row, below) = (around(here, col), around(below, col));
         // This formula needs too many registers to be done for both layers at once, and a loop would not be unrolled.
         macro_rules! advect {
             ($part:ident, $layer:ident) => {
-                let flows = flows(simd, ($part, $layer), above, row, below);
+                let mut flows = flows(simd, ($part, $layer), above, row, below);
+                let across = match reaches {
+                    Some(reaches) if IS_WALLED => {
+                        let (.., crosswise) = stencil(simd, ($part, $layer), (Field::velocity, 0), above, row, below);
+                        walled::pass_over_shut(reaches.reach(simd, $part, $layer), &mut flows, crosswise)
+                    }
+                    _ => flows.across(),
+                };
                 let depths = if HAS_TABLES {
                     pair(simd, $part, &extras[col], [&extras[col + 1], &extras_below[col]], Extra::Volume)
                 } else {
@@ -259,7 +311,7 @@ fn advect<'a, S: Simd, const HAS_TABLES: bool>(
                 let stage = &mut staged.layers[$layer];
                 stage.in_line[0].set(simd, $part, flows.parallel[0]);
                 stage.in_line[1].set(simd, $part, flows.parallel[1]);
-                stage.across.set(simd, $part, flows.across());
+                stage.across.set(simd, $part, across);
                 let advected = momentum::advect(constants, &flows, depths);
                 stage.brought.set(simd, $part, advected.brought);
                 stage.entering.set(simd, $part, advected.entering);
@@ -314,7 +366,10 @@ fn push<S: Simd>(
     (Rows { here, below, extras, extras_below, .. }, tables, row): (Rows<'_>, &Tables<'_>, usize),
     staged: &mut [Staged<'_>],
 ) {
-    for &mut Staged { col, wait, kick, ref mut layers } in staged {
+    for &mut Staged { col, wait, kick, reaches, ref mut layers } in staged {
+        if reaches.is_some() {
+            continue;
+        }
         let [patch, after] = &*with_next(here, col);
         for_parts!(part, {
             let relief = relief::<S, true>(simd, tables, (row, col, part), [extras, extras_below]);
@@ -329,12 +384,16 @@ fn pushed<S: Simd>(
     simd: S,
     (layers, part): (&[Stage; 2], usize),
     (patch, next, relief): (&Patch, [&Patch; 2], Option<Relief<'_, S>>),
-    times: (&Wait, &Kick),
+    (wait, kick): (&Wait, &Kick),
 ) -> Pushed<S> {
     let advected =
         Advected { brought: staged!(simd, layers, part, brought), entering: staged!(simd, layers, part, entering) };
-    let water = (&sill(simd, part, patch, next), pair(simd, part, patch, next, Field::Gain), relief);
-    momentum::push((velocities(simd, patch, part), advected), water, times)
+    let (sill, mut inertia) = (sill(simd, part, patch, next), None);
+    if let Some(relief) = relief {
+        inertia = Some(relief.inertia(&sill, (advected.entering, advected.entering.all(1.0)), wait));
+    }
+    let water = (&sill, pair(simd, part, patch, next, Field::Gain), inertia);
+    momentum::push((velocities(simd, patch, part), advected), water, kick)
 }
 
 #[inline(always)]
@@ -344,7 +403,10 @@ fn drive<S: Simd, const HAS_TABLES: bool>(
     (Rows { here, below, extras, extras_below, .. }, tables, row): (Rows<'_>, &Tables<'_>, usize),
     staged: &mut [Staged<'_>],
 ) {
-    for &mut Staged { col, wait, kick, ref mut layers } in staged {
+    for &mut Staged { col, wait, kick, reaches, ref mut layers } in staged {
+        if reaches.is_some() {
+            continue;
+        }
         let [patch, after] = &*with_next(here, col);
         let next = [after, &below[col]];
         for_parts!(part, {
@@ -373,16 +435,17 @@ fn drive<S: Simd, const HAS_TABLES: bool>(
 #[inline(always)]
 fn rub<S: Simd, const HAS_TABLES: bool>(simd: S, constants: &Constants, rows: Rows<'_>, staged: &mut [Staged<'_>]) {
     let Rows { here, extras, extras_below, .. } = rows;
-    for &mut Staged { col, wait, kick, ref mut layers } in staged {
+    for &mut Staged { col, wait, kick, reaches, ref mut layers } in staged {
+        if reaches.is_some() {
+            continue;
+        }
         for_parts!(part, {
             let speeds = [velocities(simd, &here[col], part), staged!(simd, layers, part, across)];
-            let mut n2 = speeds[0].all(2.0 * constants.n2);
-            if HAS_TABLES {
-                n2 = staged!(simd, layers, part, n2);
-            } else if constants.has_n2_map {
-                let [before, after] = pair(simd, part, &extras[col], [&extras[col + 1], &extras_below[col]], Extra::N2);
-                n2 = before + after;
-            }
+            let n2 = if HAS_TABLES {
+                staged!(simd, layers, part, n2)
+            } else {
+                roughness(simd, constants, (col, part), [extras, extras_below])
+            };
             let friction = driven(simd, layers, part).rub(constants, speeds, n2 * kick.steps, wait);
             stage!(simd, layers, part, friction: drag, half, fastest);
         });
@@ -411,6 +474,21 @@ fn resist<S: Simd, const HAS_TABLES: bool>(
             set_flows(simd, patch, part, flows);
         });
     }
+}
+
+/// The sum of the two cells' n² at a part's faces, given the extras of its row and of the next.
+#[inline(always)]
+fn roughness<S: Simd>(
+    simd: S,
+    constants: &Constants,
+    (col, part): (usize, usize),
+    [extras, below]: [&[Extras]; 2],
+) -> Lanes<S, 2> {
+    if !constants.has_n2_map {
+        return both!(_layer, Lanes::splat(simd, 2.0 * constants.n2));
+    }
+    let [before, after] = pair(simd, part, &extras[col], [&extras[col + 1], &below[col]], Extra::N2);
+    before + after
 }
 
 /// The velocities through a part's faces.

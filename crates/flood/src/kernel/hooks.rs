@@ -253,6 +253,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
         for line in lines {
             for crest in boundary.weirs.row(line).iter().filter(|crest| cols.contains(&crest.col)) {
                 let Some(patch) = find(staged, crest.col) else { continue };
+                let has_width = self.tables.are_some() || staged[patch].reaches.is_some();
                 let kick_s_m = staged[patch].kick.steps * self.constants.spread;
                 let (faces, place) = (&mut staged[patch].layers[crest.layer], sheet::place(line, crest.col));
                 if faces.depth.0[place] > 0.0 {
@@ -262,7 +263,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
                         faces.velocity.0[place] =
                             span.slowed(faces.velocity.0[place], across_m_s * across_m_s, kick_s_m);
                     }
-                    let width = if self.tables.are_some() { faces.width.0[place] } else { 1.0 };
+                    let width = if has_width { faces.width.0[place] } else { 1.0 };
                     let driven = faces.velocity.0[place] * faces.depth.0[place] * self.constants.spread * width;
                     let (in_line_m_s, [flux, _]) = (faces.in_line(place), both(Field::flux(crest.layer)));
                     let water = Passing {

@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | the formulas, as pure functions of lanes | `momentum`, `mass`, `soil`, `pace` |
 //! | those that sub-grid terrain adds | `storage`, `strips` |
+//! | those that walls and banks at a slant add | `walls` |
 //! | those lanes, and how they lie in a patch | `lanes`, `vector` |
 //! | the patches, and which are due | `bands`, `sheet`, `copy`, `coming`, `schedule`, `cols` |
 //! | the loops over them, and their order | `depths`, `faces`, `wavefront`, `sharing` |
@@ -44,6 +45,7 @@ pub mod storage;
 pub mod strips;
 mod times;
 mod vector;
+pub mod walls;
 mod wavefront;
 pub mod weirs;
 
@@ -79,6 +81,7 @@ use pumps::Pumping;
 use records::{Line, Lines};
 pub use schedule::CYCLE;
 pub use vector::SIDE;
+use walls::Walls;
 use wavefront::Wavefront;
 
 /// The water tile's layer of velocities through east faces, positive eastward.
@@ -196,6 +199,7 @@ impl Constants {
 pub struct Work<'a> {
     block: Block,
     boundary: &'a Boundary,
+    walls: &'a Walls,
     batch: Batch,
     /// Which of its steps.
     steps: Range<usize>,
@@ -272,7 +276,8 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let due = sections::Due::of(model, batch, &steps);
     // A breach may set water going that was at rest.
     let resting = if matches!(bed, Cow::Owned(_)) { Resting::none(block) } else { Resting::of(block, tiles.tally) };
-    let work = Work { block: *block, boundary, batch, steps, due, resting, uniform_rain_m_s, gains: tiles.gains };
+    let (walls, gains) = (&*boundary.walls.at(model, (block, tiles.ground), batch.end_s)?, tiles.gains);
+    let work = Work { block: *block, boundary, walls, batch, steps, due, resting, uniform_rain_m_s, gains };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, batch, work.steps.clone(), discharges);

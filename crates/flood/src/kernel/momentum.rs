@@ -85,12 +85,21 @@ pub struct Narrowed<S: Simd, const N: usize> {
     pub spare: Lanes<S, N>,
 }
 
+/// How faces answer forces, unless that is as on a flat bed.
+#[derive(Clone, Copy)]
+pub struct Inertia<S: Simd> {
+    /// Twice the water in which each one's momentum is.
+    pub volume: Lanes<S, 2>,
+    /// The share of each force that acts.
+    pub lightness: Lanes<S, 2>,
+}
+
 /// A vector of faces once all forces but friction have acted.
 #[derive(Clone, Copy)]
 pub struct Pushed<S: Simd> {
     /// Their velocities.
     pub velocity: Lanes<S, 2>,
-    /// The [share](Relief::lightness) of each force that acts, which is 1 except on sub-grid terrain.
+    /// The share of each force that acts, which is 1 except on sub-grid terrain and beside walls.
     pub lightness: Lanes<S, 2>,
 }
 
@@ -186,15 +195,47 @@ impl<S: Simd> Sill<S, 2> {
         Self { depth, level: [depth[0] - step.max(0.0), depth[1] + step.min(0.0)], step }
     }
 
-    /// The velocities and fluxes with which a cycle starts, given the velocities with which the last one ended.
+    /// The sum of the two depths.
+    #[inline(always)]
+    pub fn both(&self) -> Lanes<S, 2> {
+        self.depth[0] + self.depth[1]
+    }
+
+    /// How much higher the bed is after each face.
+    #[inline(always)]
+    pub fn step(&self) -> Lanes<S, 2> {
+        self.step
+    }
+
+    /// The depths over the higher bed: the lesser, and the greater.
+    #[inline(always)]
+    pub fn levels(&self) -> [Lanes<S, 2>; 2] {
+        let (before, after) = (self.level[0].max(0.0), self.level[1].max(0.0));
+        [before.min(after), before.max(after)]
+    }
+
+    /// The same, but at some `faces` only the water over the higher bed flows.
+    #[inline(always)]
+    pub fn flattened(self, faces: Flags<S, 2>) -> Self {
+        Self { depth: [faces.select(self.level[0], self.depth[0]), faces.select(self.level[1], self.depth[1])], ..self }
+    }
+
+    /// The velocities and fluxes with which a cycle starts, given the velocities with which the last one ended. They may be
+    /// `widened` by a factor.
     #[inline(always)]
     pub fn resume(
         self,
         constants: &Constants,
         velocity: Lanes<S, 2>,
         relief: Option<Relief<'_, S>>,
+        widened: Option<Lanes<S, 2>>,
     ) -> [Lanes<S, 2>; 2] {
         let Passage { level, depth, narrowed, .. } = self.passage(velocity.over(0.0), None, relief);
+        let narrowed = match (narrowed, widened) {
+            (Some(narrowed), Some(factor)) => Some(Narrowed { width: narrowed.width * factor, ..narrowed }),
+            (None, Some(width)) => Some(Narrowed { width, spare: width.all(f32::INFINITY) }),
+            (_, None) => narrowed,
+        };
         with_flux(constants, level.over(FILM_M).select(velocity, 0.0), depth, narrowed)
     }
 
@@ -242,18 +283,18 @@ struct Passage<S: Simd> {
 }
 
 impl<S: Simd> Relief<'_, S> {
-    /// The share of all forces that acts on each face during a wait.
+    /// That of its faces during a wait, given the water that is `entering` them and a factor for their `width`.
     ///
     /// A wide face would make the level of a nearly dry cell swing faster than a step can follow. More inertia slows
     /// that down, and changes no steady flow.
     #[inline(always)]
-    fn lightness(&self, sill: &Sill<S, 2>, wait: &Wait) -> Lanes<S, 2> {
+    pub fn inertia(&self, sill: &Sill<S, 2>, (entering, width): (Lanes<S, 2>, Lanes<S, 2>), wait: &Wait) -> Inertia<S> {
         let level = sill.level[0].max(sill.level[1]);
-        let stiffness = self.strips.area(level) * (self.narrowness[0] + self.narrowness[1]);
+        let stiffness = self.strips.area(level) * width * (self.narrowness[0] + self.narrowness[1]);
         // Such a cell also drains quickly, so what it has beyond a flat bed's stiffness counts twice.
         let stiffness = stiffness + (stiffness - (level + level)).max(0.0);
         let most = stiffness.all(wait.most_stiff_m);
-        most / stiffness.max(most)
+        Inertia { volume: (self.volume[0] + self.volume[1]).max(entering), lightness: most / stiffness.max(most) }
     }
 }
 
@@ -335,14 +376,11 @@ pub fn advect<S: Simd, const N: usize>(
 #[inline(always)]
 pub fn push<S: Simd>(
     (own, advected): (Lanes<S, 2>, Advected<S, 2>),
-    (sill, gain, relief): (&Sill<S, 2>, [Lanes<S, 2>; 2], Option<Relief<'_, S>>),
-    (wait, kick): (&Wait, &Kick),
+    (sill, gain, inertia): (&Sill<S, 2>, [Lanes<S, 2>; 2], Option<Inertia<S>>),
+    kick: &Kick,
 ) -> Pushed<S> {
-    let both = sill.depth[0] + sill.depth[1];
-    let volume = match relief {
-        Some(Relief { volume, .. }) => (volume[0] + volume[1]).max(advected.entering),
-        None => both,
-    };
+    let both = sill.both();
+    let volume = if let Some(inertia) = inertia { inertia.volume } else { both };
     // However many steps it takes, a face can't gain more speed than its neighbours have.
     let per_volume = own.all(kick.steps) / volume.max(FILM_M).max(advected.entering * kick.filling);
     let gained = (gain[1] - gain[0]) * kick.ahead;
@@ -350,8 +388,8 @@ pub fn push<S: Simd>(
     let rise = rise.abs().over(both * ROUNDING).select(rise, 0.0);
     let mut velocity = rise.mul_add(kick.gravity, advected.brought.mul_add(per_volume, own));
     let mut lightness = own.all(1.0);
-    if let Some(relief) = relief {
-        lightness = relief.lightness(sill, wait);
+    if let Some(inertia) = inertia {
+        lightness = inertia.lightness;
         velocity = (velocity - own).mul_add(lightness, own);
     }
     Pushed { velocity, lightness }
@@ -409,9 +447,14 @@ impl<S: Simd, const N: usize> Driven<S, N> {
             (drag, sideways) =
                 (clings.select(drag * clinging, drag), clings.select(was_shut.select(1.0, 0.0), sideways));
         }
-        // The cell upstream keeps its film.
-        let fastest = (self.most2.sqrt() / (self.depth * constants.spread)).min(freed * wait.crossing_m_s);
+        let fastest = (self.most2.sqrt() / (self.depth * constants.spread)).min(self.keeping_film(wait));
         Friction { drag, half: drag.mul_add(sideways, 0.5), fastest }
+    }
+
+    /// The greatest speed at which the cell upstream keeps its film.
+    #[inline(always)]
+    pub fn keeping_film(&self, wait: &Wait) -> Lanes<S, N> {
+        self.freed * wait.crossing_m_s
     }
 
     /// The new velocities and fluxes.

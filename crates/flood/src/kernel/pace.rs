@@ -61,6 +61,8 @@ pub struct Water<S: Simd> {
     pub gain: Lanes<S>,
     /// The velocities through their faces.
     pub velocities: Sides<S>,
+    /// The speed at which their water leaves.
+    pub leaving: Lanes<S>,
     /// How much higher the bed is beyond those faces.
     pub rises: Sides<S>,
 }
@@ -102,13 +104,12 @@ impl Pace {
     #[inline(always)]
     pub fn haste<S: Simd>(
         &self,
-        Water { depth, gain, velocities, rises }: Water<S>,
+        Water { depth, gain, velocities, leaving, rises }: Water<S>,
         roughness: &Roughness<S>,
     ) -> Lanes<S> {
         let crossing = crossing(rises, depth);
         let is_deep = (crossing * roughness.per_stopped).over(DEEP);
         // A patch computes its east and south faces, whichever way they flow.
-        let leaving = velocities.leaving();
         let speed = leaving.max(velocities.east.abs().max(velocities.south.abs()));
         // Friction doesn't damp a calm pond, and one of its faces may be four times as deep as their mean.
         let is_calm = (speed * speed).under(depth * (CALM * CALM * (2.0 * GRAVITY) as f32));
@@ -142,10 +143,9 @@ impl<S: Simd> Fastest<S> {
         Self { step: Lanes::splat(simd, 0.0), wait: Lanes::splat(simd, 0.0) }
     }
 
-    /// Takes in some `cells` that have kept their `velocities` for some `steps`, and so reached a depth.
+    /// Takes in some `cells` whose water has been `leaving` at a speed for some `steps`, and so reached a depth.
     #[inline(always)]
-    pub fn note(&mut self, cells: Flags<S>, depth: Lanes<S>, velocities: Sides<S>, steps: Lanes<S>) {
-        let leaving = velocities.leaving();
+    pub fn note(&mut self, cells: Flags<S>, depth: Lanes<S>, leaving: Lanes<S>, steps: Lanes<S>) {
         self.step = self.step.further(cells.select(signal(leaving, wave_speed(depth)), 0.0));
         self.wait = self.wait.max(leaving * steps);
     }

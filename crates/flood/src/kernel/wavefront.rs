@@ -97,8 +97,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             tiles,
             sheet: Sheet::new(block),
             schedule: Schedule::new(down, work.steps.len(), constants.pace.slowest),
-            depths: Depths::new(simd, constants, tables),
-            faces: Faces::new(constants, tables),
+            depths: Depths::new(simd, constants, tables, work.walls),
+            faces: Faces::new(constants, tables, work.walls),
             own_cols: block.halo / SIDE..ground::own_cols(block).end.div_ceil(SIDE),
             front,
             // A short task stores rows that a cut's halo would need.

@@ -406,17 +406,9 @@ fn too_deep_at_a_slant(cell_m: f64) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_narrow_channel_with_vertical_walls_is_too_deep_at_a_slant() {
-    let too_deep = too_deep_at_a_slant(10.0);
-    assert!(too_deep.abs() < 0.03, "known issue: {too_deep}");
-}
-
-#[test]
-fn the_drag_of_walls_at_a_slant_shrinks_with_the_cells() {
+fn walls_at_a_slant_hold_no_water_back_in_cells_of_any_size() {
     let too_deep = [20.0, 10.0, 5.0].map(too_deep_at_a_slant);
-    assert!((0.0..0.13).contains(&too_deep[1]), "{too_deep:?}");
-    assert!(too_deep.array_windows().all(|[coarse, fine]| *fine < 0.75 * coarse), "{too_deep:?}");
+    assert!(too_deep.iter().all(|share| share.abs() < 0.03), "{too_deep:?}");
 }
 
 #[test]

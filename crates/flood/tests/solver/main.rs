@@ -31,6 +31,7 @@ mod structures;
 mod subgrid;
 mod time_steps;
 mod turned;
+mod walls;
 mod weirs;
 
 use std::path::PathBuf;

@@ -1,0 +1,124 @@
+//! The loops for patches whose faces [reach](crate::kernel::walls) to walls. The plain loops pass over those.
+
+use fearless_simd::prelude::*;
+
+use super::{Staged, driven, pair, relief, roughness, set_flows, sill, velocities};
+use crate::kernel::cols::Cols;
+use crate::kernel::lanes::{Flags, Lanes};
+use crate::kernel::momentum::{self, Advected, Driven, Flows, Inertia, Narrowed};
+use crate::kernel::sheet::{Field, Rows, with_next};
+use crate::kernel::vector::for_parts;
+use crate::kernel::walls::{self, Reaching, Walls};
+use crate::kernel::{Constants, U, V};
+use crate::subgrid::tables::Tables;
+
+#[inline(always)]
+pub fn resume<S: Simd, const HAS_TABLES: bool>(
+    simd: S,
+    (constants, walls): (&Constants, &Walls),
+    (Rows { here, below, extras, extras_below, .. }, tables, row): (Rows<'_>, &Tables<'_>, usize),
+    cols: Cols,
+) {
+    for col in cols {
+        let ([patch, after], Some(reaches)) = (with_next(here, col), walls.at(row, col)) else { continue };
+        for_parts!(part, {
+            let (mut sill, own) = (sill(simd, part, patch, [after, &below[col]]), velocities(simd, patch, part));
+            let relief = relief::<S, HAS_TABLES>(simd, tables, (row, col, part), [extras, extras_below]);
+            let width = if let Some(relief) = &relief {
+                reaches.among_strips((simd, part), (&sill, relief), (own.all(0.0), &constants.waits[1])).width
+            } else {
+                let Reaching { reach, width, .. } = reaches.at(simd, part, &sill, walls.steep_m);
+                sill = sill.flattened(reach);
+                width
+            };
+            set_flows(simd, patch, part, sill.resume(constants, own, relief, Some(width)));
+        });
+    }
+}
+
+/// Changes the `flows` around the faces that `reach`, given their four `crosswise` velocities. Returns the speed across them.
+///
+/// A shut face beside a wall says nothing of the current. So water from there has the face's own speed, and only the open
+/// crosswise faces count.
+#[inline(always)]
+pub fn pass_over_shut<S: Simd>(reach: Flags<S>, flows: &mut Flows<S, 1>, crosswise: [[Lanes<S>; 2]; 2]) -> Lanes<S> {
+    let (across, mut open) = (flows.across(), flows.own.all(0.0));
+    for &velocity in crosswise.as_flattened() {
+        open = open + velocity.equals(0.0).select(0.0, 0.25);
+    }
+    flows.crosswise[0] = reach.select(flows.own, flows.crosswise[0]);
+    reach.select(across / open.max(0.25), across)
+}
+
+#[inline(always)]
+pub fn drive<S: Simd, const HAS_TABLES: bool>(
+    simd: S,
+    (constants, walls): (&Constants, &Walls),
+    (Rows { here, below, extras, extras_below, .. }, tables, row): (Rows<'_>, &Tables<'_>, usize),
+    staged: &mut [Staged<'_>],
+) {
+    for &mut Staged { col, wait, kick, reaches, ref mut layers } in staged {
+        let ([patch, after], Some(reaches)) = (&*with_next(here, col), reaches) else { continue };
+        let next = [after, &below[col]];
+        for_parts!(part, {
+            let (mut sill, own) = (sill(simd, part, patch, next), velocities(simd, patch, part));
+            let relief = relief::<S, HAS_TABLES>(simd, tables, (row, col, part), [extras, extras_below]);
+            let (brought, entering) = (staged!(simd, layers, part, brought), staged!(simd, layers, part, entering));
+            let reaching @ Reaching { reach, inertia, .. } = match &relief {
+                Some(relief) => reaches.among_strips((simd, part), (&sill, relief), (entering, wait)),
+                None => reaches.at(simd, part, &sill, walls.steep_m),
+            };
+            let volume = inertia.volume.max(reach.select(entering * kick.steps, 0.0));
+            let water = (&sill, pair(simd, part, patch, next, Field::Gain), Some(Inertia { volume, ..inertia }));
+            let pushed = momentum::push((own, Advected { brought, entering }), water, kick);
+            let across = staged!(simd, layers, part, across);
+            let approach = reach.select(walls::approach2(&sill, across.mul_add(across, own * own)).sqrt(), 0.0);
+            let [behind, ahead] = [staged!(simd, layers, part, in_line[0]), staged!(simd, layers, part, in_line[1])];
+            let in_line = [behind.abs().max(approach), ahead.abs().max(approach)];
+            if !HAS_TABLES {
+                sill = sill.flattened(reach);
+            }
+            let water = (&sill, pair(simd, part, patch, next, Field::Lead), relief);
+            let (driven, narrowed, n2) = momentum::drive(constants, (pushed, in_line), water, wait);
+            stage!(simd, layers, part, driven: velocity, depth, most2, freed);
+            if let Some(narrowed) = narrowed {
+                let narrowed = Narrowed { width: narrowed.width * reaching.width, ..narrowed };
+                stage!(simd, layers, part, narrowed: width, spare);
+                layers[U].n2.set(simd, part, n2.nth(U));
+                layers[V].n2.set(simd, part, n2.nth(V));
+            } else {
+                stage!(simd, layers, part, reaching: width);
+                stage!(simd, layers, part, pushed: lightness);
+            }
+        });
+    }
+}
+
+/// Without tables, it leaves each face's whole area as the depth that flows, so the plain `resist` can follow.
+#[inline(always)]
+pub fn rub<S: Simd, const HAS_TABLES: bool>(simd: S, constants: &Constants, rows: Rows<'_>, staged: &mut [Staged<'_>]) {
+    let Rows { here, below, extras, extras_below, .. } = rows;
+    for &mut Staged { col, wait, kick, reaches, ref mut layers } in staged {
+        let ([patch, after], Some(reaches)) = (&*with_next(here, col), reaches) else { continue };
+        for_parts!(part, {
+            let (faces, width) = (driven(simd, layers, part), staged!(simd, layers, part, width));
+            let rubbed = walls::rubbed(&sill(simd, part, patch, [after, &below[col]]), faces.depth);
+            let depth = (reaches.reach_both(simd, part) & faces.depth.over(0.0)).select(rubbed, faces.depth);
+            let deeper = depth.equals(faces.depth).select(1.0, depth / faces.depth);
+            let speeds = [velocities(simd, patch, part), staged!(simd, layers, part, across)];
+            let n2 = if HAS_TABLES {
+                staged!(simd, layers, part, n2)
+            } else {
+                roughness(simd, constants, (col, part), [extras, extras_below]) * staged!(simd, layers, part, lightness)
+            };
+            let rubbed = Driven { depth, most2: faces.most2 * (deeper * deeper), ..faces };
+            let mut friction = rubbed.rub(constants, speeds, n2 * kick.steps, wait);
+            if !HAS_TABLES {
+                friction.fastest = friction.fastest.min(faces.keeping_film(wait) / width.max(1.0));
+                let whole = Driven { depth: faces.depth * width, ..faces };
+                stage!(simd, layers, part, whole: depth);
+            }
+            stage!(simd, layers, part, friction: drag, half, fastest);
+        });
+    }
+}
