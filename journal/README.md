@@ -135,7 +135,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [stated-zeros-and-slopes](stated-zeros-and-slopes.md) | asking what a patch of zeros is, and for an outlet's slope, in place of guesses at shapes |
 | [joined-ground](joined-ground.md) | first levels behind dikes, thin walls that shut a sea out, and notches at a cross bank |
 | [surveyed-lines](surveyed-lines.md) | heights that mean "none", and lines that run past the terrain |
-| [channels-at-a-slant](channels-at-a-slant.md) | a narrow channel's outlet, and why the drag of its staircase walls stays |
+| [channels-at-a-slant](channels-at-a-slant.md) | a narrow channel's outlet, and the first attempts at its staircase walls |
+| [walls-and-banks](walls-and-banks.md) | faces that reach to the true line of a wall or a bank at a slant |
 | [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
 | [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that braked it |
 | [flood-kernel](flood-kernel.md) | the kernel's layout, and each step of its tuning |

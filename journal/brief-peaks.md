@@ -16,8 +16,17 @@ Their peaks differ by 13 to 43% between the first and the last of those grids, s
 
 Of 200 fresh showers from seed 70,000, ten were over 2% off, and the worst 5.8%, which is past the script's own limit of 5%. With `--split 2` all ten are closer, and none is over 1.9%.
 
-No row of the table brings every shower within 2%, so the bug is open. `test_known_issue_a_brief_peak_depends_on_the_length_of_the_steps` asks one shower for that, and
-`test_what_long_steps_do_to_a_brief_peak_shrinks_with_the_cell` bounds the error.
+## It is no bug
+
+No row of the table brings every shower within 2%, and for a while that counted as an open bug. But a fault would stay as the step shrinks, and this goes. These are two of the worst showers, in cells of 30 m, against steps of 0.03 s:
+
+| `max_dt_s` | none | 0.5 | 0.25 | 0.125 | none, in cells of 15 m |
+| --- | --- | --- | --- | --- | --- |
+| seed 18 | 3.6% | 0.3% | 0.3% | 0.1% | 23% |
+| seed 39 | 4.5% | 2.3% | 1.4% | 0.2% | 31% |
+
+I had expected half the step to halve the error at once. It hardly moves until the step is an eighth, since slow water then just takes more steps in one wait.
+The cells' own error is six times the steps', so the limit is in [the manual](../docs/flood.md#time-steps), and no known issue. `test_a_brief_peak_converges_with_the_step_and_its_cells_cost_more` checks this table.
 
 ## Ponds across two patches
 

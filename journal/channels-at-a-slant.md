@@ -30,6 +30,8 @@ so a change of slope further up moves nothing, and by at most a tenth of the dep
 
 ## The walls
 
+[Faces now reach to a wall's true line](walls-and-banks.md), which supersedes this part.
+
 Each corner of the staircase loses some energy, as any corner does in an upwind scheme that conserves momentum. Half the cell gives twice the corners at half the loss, so the error falls only with the square root of the cell, as the slow layer by the wall thins.
 
 | cells across, at 20° | 5 | 10 | 20 | 40 | 80 |
@@ -66,4 +68,4 @@ A later attempt told the two apart from outside, in a new C program of the same 
 
 So that would cure it. But the program was told where the abutment is. The solver would need a layer of the ground tile that marks straight walls, for walls that are wet or dry by turns, and that was not built.
 
-The tests are `a_narrow_channel_leaves_at_its_normal_depth_at_any_angle` and `the_drag_of_walls_at_a_slant_shrinks_with_the_cells`.
+The outlet's test is `a_narrow_channel_leaves_at_its_normal_depth_at_any_angle`.

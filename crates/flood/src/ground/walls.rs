@@ -1,6 +1,6 @@
 //! Finding the straight walls and banks that are at a slant to the grid, so that faces can [reach](crate::kernel::walls) them.
 //!
-//! What a corner of cells gets follows from the ground within [`MARGIN`] of it at the time. So it is the same in every block,
+//! What a corner of cells gets follows from the ground within [`MARGIN`] of it, and the time. So it is the same in every block,
 //! and is never sent or saved.
 
 mod pixels;
@@ -17,6 +17,7 @@ use super::contours::{Beds, Line, MOST_FACES, Side, WAYS, Xy, around, moved};
 use super::{Ground, OUTSIDE, own_window};
 use crate::kernel::walls::{End, Face, WIDTHS, Walls};
 use crate::kernel::{U, V};
+use crate::subgrid::notches::Notches;
 use crate::{GRAVITY, Model, edges};
 
 /// The cells beyond a tile that are read.
@@ -30,8 +31,8 @@ const BANK_M: f32 = 0.1;
 /// A cell's rise is also so many times g·n²·Δx, or friction hides its stairs. No more of it counts than an ordinary flood's depth.
 const SMOOTH: f32 = 15.0;
 const ORDINARY_M: f32 = 2.0;
-/// Unlike a hillside, it has a floor within so many cells, where the ground falls a third as fast or less.
-const WIDEST_BANK: i32 = 12;
+/// Unlike a hillside, it has a floor within so many cells and metres, where the ground falls a third as fast or less.
+const WIDEST_BANK: (i32, f64) = (12, 25.0);
 /// A wall has to be straight for so many faces, and a bank for so many.
 const LEAST_FACES: [usize; 2] = [5, 16];
 /// A face that is within this share of a corner's rise from its top is on the wall, and not beside it.
@@ -57,22 +58,25 @@ struct Corner {
 }
 
 impl Found {
-    /// Those in the moments before a time, given the `ground` of then.
+    /// Those in the moments before a time, given the `ground` before any breach. They are those of the ground as it was when
+    /// a breach last ended, since a search at each of its stairs would take longer than the flood.
     pub fn at(&self, model: &Model, (block, ground): (&Block, Ground<'_>), time_s: f64) -> Result<Arc<Walls>> {
-        let floors = Vec::from_iter(model.scenario.notch_floors(tile(block).grown(MARGIN), time_s));
+        let scenario = &model.scenario;
+        let ends_s = scenario.breaches().filter(|breach| !breach.bank.is_empty()).map(|breach| breach.fall_s().end);
+        let time_s = ends_s.filter(|&end_s| end_s < time_s).fold(0.0, |last_s, end_s| end_s.next_up().max(last_s));
+        let floors = Vec::from_iter(scenario.notch_floors(tile(block).grown(MARGIN), time_s));
         let mut last = self.0.lock();
-        match &*last {
-            Some((known, walls)) if *known == floors => Ok(Arc::clone(walls)),
-            _ => {
-                let faces = if ground.tables.are_some() {
-                    pixels::faces(model, (block, ground), time_s)?
-                } else {
-                    faces(model, (block, ground), &floors)?
-                };
-                let walls = Arc::new(Walls::new(block, faces, steep_m(model.cell_m())));
-                Ok(Arc::clone(&last.insert((floors, walls)).1))
-            }
+        if let Some((_, walls)) = last.as_ref().filter(|(known, _)| *known == floors) {
+            return Ok(Arc::clone(walls));
         }
+        let (bed, stair) =
+            (ground.bed_at(scenario, block, time_s), Notches::default().at(scenario, block, ground, time_s)?);
+        let tables = stair.as_ref().map_or(ground.tables, |stair| stair.tables(scenario, block));
+        let ground = (block, Ground { tables, ..ground.with_bed(&bed) });
+        let faces =
+            if tables.are_some() { pixels::faces(model, ground, time_s)? } else { faces(model, ground, &floors)? };
+        let walls = Arc::new(Walls::new(block, faces, steep_m(model.cell_m())));
+        Ok(Arc::clone(&last.insert((floors, walls)).1))
     }
 }
 
@@ -113,6 +117,7 @@ fn corners<'a>(
 ) -> impl Iterator<Item = Corner> + 'a {
     let side = ground.tables.side().max(1);
     let (part, steep_m) = (inside(model, block).refined(side), steep_m(model.cell_m() / side as f64));
+    let widest = ((WIDEST_BANK.1 * side as f64 / model.cell_m()) as i32).clamp(1, WIDEST_BANK.0);
     let (uniform_n2, stopping) = (model.uniform_n2(), (GRAVITY * model.cell_m()) as f32);
     let n2 = move |at: Xy| {
         let [col, row] = at.map(|place| (place as usize - MARGIN) / side);
@@ -124,7 +129,7 @@ fn corners<'a>(
     };
     let part = Window { row: part.row + MARGIN as isize, col: part.col + MARGIN as isize, ..part };
     rises(&beds.values, beds.cols, part, steep_m).filter_map(move |(at, span)| {
-        let bank = is_bank(at, span[1] - span[0]).then(|| bank(beds, at, span)).flatten();
+        let bank = is_bank(at, span[1] - span[0]).then(|| bank(beds, at, span, widest)).flatten();
         let lines = bank.or_else(|| wall(beds, at, span).map(|line| [line; 2]))?;
         lines.iter().any(Line::slants).then_some(Corner { at, span, lines })
     })
@@ -185,11 +190,11 @@ fn heights([low, high]: [f32; 2]) -> [f32; 2] {
     [0.25, 0.75].map(|share| low + share * (high - low))
 }
 
-/// The lines of a bank at a corner's [`heights`].
-fn bank(beds: &Beds, corner: Xy, span: [f32; 2]) -> Option<[Line; 2]> {
+/// The lines of a bank at a corner's [`heights`], if its floor is within so many cells.
+fn bank(beds: &Beds, corner: Xy, span: [f32; 2], widest: i32) -> Option<[Line; 2]> {
     let (steepest, rise_m) = steepest(beds, corner);
     let down = |steps: i32| beds.at(moved(steepest.cells()[0], steepest.up(), -steps));
-    if !(0..WIDEST_BANK).any(|steps| SHEER * (down(steps) - down(steps + 1)) < rise_m) {
+    if !(0..widest).any(|steps| SHEER * (down(steps) - down(steps + 1)) < rise_m) {
         return None;
     }
     let [lower, upper] = heights(span).map(|height_m| move || beds.contour(corner, height_m, |_| true));

@@ -244,6 +244,7 @@ pub struct Tiles<'a> {
 pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, steps: Range<usize>) -> Result<()> {
     assert!(steps.start.is_multiple_of(CYCLE) && steps.len() <= CYCLE, "a task is one cycle of steps");
     let boundary = model.boundary(block, tiles.ground);
+    let walls = &*boundary.walls.at(model, (block, tiles.ground), batch.end_s)?;
     let bed = tiles.ground.bed_at(&model.scenario, block, batch.end_s);
     if steps.start == 0 && matches!(bed, Cow::Owned(_)) {
         let before = tiles.ground.bed_at(&model.scenario, block, batch.start_s);
@@ -276,7 +277,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let due = sections::Due::of(model, batch, &steps);
     // A breach may set water going that was at rest.
     let resting = if matches!(bed, Cow::Owned(_)) { Resting::none(block) } else { Resting::of(block, tiles.tally) };
-    let (walls, gains) = (&*boundary.walls.at(model, (block, tiles.ground), batch.end_s)?, tiles.gains);
+    let gains = tiles.gains;
     let work = Work { block: *block, boundary, walls, batch, steps, due, resting, uniform_rain_m_s, gains };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {

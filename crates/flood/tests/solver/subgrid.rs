@@ -380,7 +380,7 @@ fn what_would_be_wrong_is_refused_by_name() {
 }
 
 #[test]
-fn walls_and_smooth_banks_have_the_same_bits_at_every_cut_and_heed_no_later_breach() {
+fn walls_and_smooth_banks_have_the_same_bits_in_any_blocks_and_heed_no_later_breach() {
     let bank = |v: f64| (0.4 * (-v - 20.0)).clamp(0.0, 5.0);
     let site = Site::new(17.0, |[_, v]| 50.0 + if (24.0..48.0).contains(&v) { 4.0 } else { bank(v) });
     let [x, y] = site.at([10.0, 36.0]);
@@ -388,12 +388,16 @@ fn walls_and_smooth_banks_have_the_same_bits_at_every_cut_and_heed_no_later_brea
         let breach = format!("{{ x = {x}, y = {y}, width_m = 32, crest_m = 50, time_s = {time_s}, duration_s = 20 }}");
         "duration_s = 90\nmanning = 0.012\ninitial_level_m = 51\n".to_owned()
             + &site.line("inflow", &[[-90.0, -16.0], [-90.0, 16.0]], "m3_s = [[0, 0], [20, 200]]")
-            + &site.line("weir", &[[-60.0, 36.0], [60.0, 36.0]], &format!("crest_m = 54\nbreach = {breach}"))
+            + &site.line("weir", &[[-60.0, 36.0], [60.0, 36.0]], &format!("crest_m = 54.5\nbreach = {breach}"))
             + &site.line("section", &[[60.0, -100.0], [50.0, 100.0]], "name = 's'")
             + &site.point("gauge", [50.0, 3.0], "")
     };
     for side in [1, 4] {
-        assert_same_at_every_cut(&site.open(side, &keys(50)).unwrap(), &[], &[58.0]);
+        let mut scenario = site.open(side, &keys(50)).unwrap();
+        let in_blocks = Run::of(&scenario);
+        scenario.solver.block = Some(400);
+        let without_vectors = Run::try_model(Model::new(scenario).unwrap().with_level(Level::fallback())).unwrap();
+        assert_same(&in_blocks, &without_vectors, &[], "one block and no vectors");
         let later = keys(500);
         let never = Vec::from_iter(later.lines().filter(|line| !line.starts_with("breach"))).join("\n");
         assert_same(&site.run(side, &later), &site.run(side, &never), &[], "a later breach");

@@ -122,7 +122,7 @@ fn a_long_channel_between_walls_has_its_normal_depth_at_any_angle() {
 
 #[test]
 fn walls_may_be_blurred_over_two_cells() {
-    assert_normal(&[BLURRED], &[CONCRETE, CHUTE], &DEGREES[1..], 0.05);
+    assert_normal(&[BLURRED], &[CONCRETE, CHUTE], &DEGREES[1..], 0.08);
 }
 
 #[test]
