@@ -149,6 +149,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [culverts](culverts.md) | culverts as chains of cells that hold water and have momentum |
 | [pumps](pumps.md) | water that leaps between blocks, letting dry structures sleep, and what 5,000 cost |
 | [bridges-and-gates](bridges-and-gates.md) | their laws, where those differ from HEC-RAS, and chatter at a deck |
+| [bridges-as-steps](bridges-as-steps.md) | bridges at a slant, when a raster shows a width, and the law under a great fall |
 | [continuing](continuing.md) | making a short run take the steps of a long one |
 | [continuing-checked](continuing-checked.md) | checking that a continued run is one longer run |
 | [flood-ensembles](flood-ensembles.md) | many floods in one list, and where their blocks go |

@@ -1,5 +1,7 @@
 # The laws of bridges, gates and flaps
 
+For bridges at a slant and for the sluice's coefficient, this is superseded by [a bridge as one step](bridges-as-steps.md).
+
 ## The problem
 
 A bridge could only be built as a culvert, which loses 1.5 velocity heads even when the water is far below its roof. Culverts had no flap and no gate.

@@ -1,6 +1,8 @@
 # A bridge passes more than the published law
 
-Found by a model checking the laws against their sources. Over a low tailwater, openings of 20% to 100% of a channel's width passed 0.55 to 0.62 times A·√(2g·(E − Z/2)). The published coefficient is 0.5, so the water upstream was too low. It is still open.
+Superseded by [a bridge as one step](bridges-as-steps.md#a-great-fall), which takes 0.5.
+
+Found by a model checking the laws against their sources. Over a low tailwater, openings of 20% to 100% of a channel's width passed 0.55 to 0.62 times A·√(2g·(E − Z/2)). The published coefficient is 0.5, so the water upstream was too low.
 
 | law | source | published | ours |
 | --- | --- | --- | --- |
@@ -20,5 +22,3 @@ The manuals jump from the sluice to the drowned law once the tailwater touches t
 | 0.5 | It meets the sluice within 2%, but is up to 37% under the drowned law. That only moves the error, and changes a documented law |
 | from 0.5 to 0.8, as the tailwater rises by half the opening's height | The cell below a narrow span is too deep, I believe because its jet has no speed. One span passed 17.0 to 19.4 m³/s, by its angle to the grid |
 | 0.6, rising to the drowned law as the tailwater goes a tenth of the opening's height over the soffit | It meets the drowned law. But 9 of the sweeps of narrow spans, whose flow is free, then miss their law |
-
-The test is `test_known_issue_a_bridge_under_a_great_fall_misses_the_published_laws`.

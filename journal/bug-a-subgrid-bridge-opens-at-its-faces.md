@@ -1,5 +1,7 @@
 # A sub-grid bridge had the opening of its faces
 
+Partly superseded by [a bridge as one step](bridges-as-steps.md).
+
 Found by a model testing floods. A road 6 m wide lay inside one column of 8 m cells. Spans of 4 and 20 m in it passed 31% more than on the pixels, and one of 3 m nearly three times as much.
 
 The opening went by the strips of the faces, which may be half a cell from the bridge's line. Those count [the ground on the way](flood-subgrid.md), but the lowest is always open. In a valley at a slant they err the other way, and the water above a low bridge stood 0.12 m too high.
@@ -21,6 +23,5 @@ A model testing that found half of the flow at a line near its road's edge, wher
 I solved six of the worst again with a soffit above the water. Five were as far off or further, so what is left is the sub-grid channel's own error.
 
 A slanting span of 3 m in cells of 4 m, with its line near its road's edge, still passes 0.6 to 1.26 times its law. In a tester's sweep of 106, three such spans were about 30% low that had been within 8%.
-That is open: `test_known_issue_a_slanting_span_under_a_subgrid_cell_misses_its_law`.
 
 The test is `test_a_bridge_in_a_road_that_is_narrower_than_a_cell_has_the_opening_under_its_line`.

@@ -1,5 +1,7 @@
 # Bridges at a slant passed less than their law
 
+Superseded by [a bridge as one step](bridges-as-steps.md), which replaces both the moved opening and the mean of the lines.
+
 Found by a model testing the hydraulics. At a skew of 45°, a line of 56.6 m acted as 52 m with a low opening and as 41 m with a high one. A square bridge in a channel at 30° to the grid passed 6% too little. It is partly fixed.
 
 ## Two causes
@@ -47,4 +49,3 @@ No published case was compared.
 ## Tests
 
 In python/tests/test_flood_bridges.py, `test_a_skewed_bridge_passes_its_law` and `test_a_bridge_in_a_turned_channel_has_all_of_its_width` fail on 0.6.0.
-`test_known_issue_a_skewed_bridge_in_a_turned_channel_passes_too_little` has the rest.

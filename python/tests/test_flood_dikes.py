@@ -138,7 +138,7 @@ def test_a_bridge_has_its_own_width_anywhere_on_the_grid(span_m, is_breach, degr
     for shift in SHIFTS:
         under, past = through(span_m, shift + 0.05, degrees, is_breach=is_breach, soffit_m=5.5)
         assert under == pytest.approx(past, rel=1e-4)
-        assert under == pytest.approx(0.6 * 0.5 * span_m * np.sqrt(2 * 9.81 * 1.75), rel=0.05)
+        assert under == pytest.approx(0.5 * 0.5 * span_m * np.sqrt(2 * 9.81 * 1.75), rel=0.05)
 
 
 def test_a_clear_span_that_is_narrower_than_a_cell_passes_what_a_gap_does():

@@ -59,7 +59,7 @@ def near_a_roads_edge(degrees, span_m):
         "initial_level_m": 12,
         "manning": 0.015,
         "level": [{"edge": "west", "level_m": [[0, 12], [40, 12.5]]}, {"edge": "east", "level_m": 12}],
-        "bridge": [{"line": line, "soffit_m": 11, "deck_m": 13.5}],
+        "bridge": [{"line": line, "soffit_m": 11, "deck_m": 13.5, "width_m": span_m}],
         "output_every_s": 10,
     }
     flood = on_array(10 + 4.0 * ((abs(place.real) < 8) & (abs(place.imag) > span_m / 2)), 1, 200, 4, **keys)
@@ -68,12 +68,16 @@ def near_a_roads_edge(degrees, span_m):
 
 @pytest.mark.parametrize("degrees", [-35, 40])
 def test_a_bridge_near_its_roads_edge_loses_no_opening_to_the_cells_in_front_of_the_road(degrees):
-    assert near_a_roads_edge(degrees, 6) == pytest.approx(1, abs=0.15)
+    assert near_a_roads_edge(degrees, 6) == pytest.approx(1, abs=0.08)
+
+
+def test_a_slanting_span_under_a_subgrid_cell_passes_its_law():
+    assert near_a_roads_edge(23, 3) == pytest.approx(1, abs=0.05)
 
 
 @known_issue
-def test_known_issue_a_slanting_span_under_a_subgrid_cell_misses_its_law():
-    assert near_a_roads_edge(23, 3) == pytest.approx(1, abs=0.15)
+def test_known_issue_a_slanting_gap_of_about_a_cell_loses_head_beside_its_bridge():
+    assert near_a_roads_edge(-12, 3) == pytest.approx(1, abs=0.05)
 
 
 @pytest.mark.parametrize("pixels", [2, 4, 8])

@@ -11,6 +11,7 @@ use ledgerline_flood_io::{Field, Initial, Window};
 
 use crate::clock::Batch;
 use crate::dealer::Dealer;
+use crate::drifts::Drifts;
 use crate::edges::Owner;
 use crate::gains::Gains;
 use crate::ground::Ground;
@@ -73,6 +74,7 @@ pub struct Basin {
     pub deepest: Deepest,
     passed: Passed,
     gains: Gains,
+    drifts: Drifts,
     /// Chooses the blocks' nodes.
     pub dealer: Dealer,
     reach: Reach,
@@ -100,6 +102,7 @@ impl Basin {
             deepest: Deepest::default(),
             passed: Passed::new(&model.edges, layout),
             gains: Gains::new(model),
+            drifts: Drifts::new(model),
             dealer: Dealer::new(model),
             reach: Reach::new(model),
             surveyor: Surveyor::new("survey", model),
@@ -163,11 +166,13 @@ impl Basin {
     pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
         self.change_rain(flow, batch.spell(&self.model.scenario));
         self.gains.find(flow, &self.model, &self.water);
+        self.drifts.find(flow, (&self.model, batch), &mut self.water, |block| awake(&self.companions, block).ground);
         for steps in batch.parts(kernel::CYCLE) {
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
                 let tiles = awake(&self.companions, block);
-                let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read), self.gains.tile(block).map(Tile::read));
+                let found = (self.gains.tile(block).map(Tile::read), self.drifts.tile(block).map(Tile::read));
+                let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read), found);
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
                 let parts = (self.culverts.accesses(block), self.pumps.accesses(block));
                 (
@@ -184,7 +189,8 @@ impl Basin {
                 (self.culverts.key(), self.pumps.key()),
                 others,
                 move |(batch, steps), block, water, others| {
-                    let ((ground, rain, gains), records, ((readings, discharges), parts, passed), tally) = others;
+                    let ((ground, rain, (gains, drifts)), records, ((readings, discharges), parts, passed), tally) =
+                        others;
                     let ((near_culverts, culverts), (near_pumps, pumps)) = parts;
                     let culverts = PartTiles {
                         near: &near_culverts,
@@ -203,6 +209,7 @@ impl Basin {
                         ground,
                         rain: rain.and_then(stock::rain_rates),
                         gains,
+                        drifts: drifts.unwrap_or_default(),
                         water,
                         records,
                         readings,

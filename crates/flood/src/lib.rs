@@ -7,6 +7,7 @@ mod boundary;
 mod clock;
 mod culverts;
 mod dealer;
+mod drifts;
 mod edges;
 mod effort;
 mod ensemble;

@@ -27,6 +27,11 @@ impl ByBlock {
         Self(all)
     }
 
+    /// The indices of the blocks that any is near.
+    pub fn blocks(&self) -> impl Iterator<Item = usize> {
+        self.0.keys().copied()
+    }
+
     /// The places in the scenario of those near a block, in order.
     pub fn near<'a>(&'a self, block: &Block) -> impl Iterator<Item = usize> + use<'a> {
         self.0.get(&block.index).into_iter().flatten().copied()

@@ -33,6 +33,7 @@ pub(super) struct BridgeKeys {
     soffit_m: Number,
     deck_m: Number,
     form_loss: Option<Number>,
+    width_m: Option<Number>,
 }
 
 /// A pump, which lifts water from one cell to another, or out of the model.
@@ -63,8 +64,8 @@ pub struct Bridge {
     pub shares: Vec<Share>,
     /// Those of a section on its line, by which a continued run knows it.
     pub place: Vec<Face>,
-    /// Its opening, if the pixels of sub-grid terrain show that better than its faces do.
-    pub opening: Option<Opening>,
+    /// Its opening.
+    pub opening: Opening,
     /// The height of its underside.
     pub soffit_m: f64,
     /// The height that water spills over, which is no lower.
@@ -172,10 +173,12 @@ impl Scenario {
             return Err(document.error(&keys.deck_m, fault));
         }
         let form_loss = document.optional("form_loss", &keys.form_loss, 0.0..=100.0)?.unwrap_or(0.0);
+        let width_m = document.optional("width_m", &keys.width_m, 0.01..=1e5)?;
         let line = self.lay(document, what, &keys.line)?;
         let refuse = |fault| document.error(&keys.line, format_args!("{what} {fault}"));
-        let (mut faces, shares): (Vec<_>, Vec<_>) =
-            self.span(&line, soffit_m, earlier_ends)?.map_err(refuse)?.into_iter().unzip();
+        let mut span = self.span(&line, earlier_ends)?.map_err(refuse)?;
+        let opening = self.opening(&line, (soffit_m, width_m), &mut span)?.map_err(refuse)?;
+        let (faces, shares): (Vec<_>, Vec<_>) = span.into_iter().unzip();
         self.require_faces(document, what, &keys.line, &faces)?;
         let is_walled = |face: &Face| crests.get(&face.between()).is_some_and(|&crest_m| crest_m >= soffit_m);
         if faces.iter().zip(&shares).all(|(face, share)| share.taken_from.is_none() && is_walled(face)) {
@@ -191,7 +194,6 @@ impl Scenario {
         let fault = format_args!("{what} has a `soffit_m` of {soffit_m}, which is nowhere above the ground. {fix}");
         let is_open = move |beds_m: [f64; 2]| beds_m.iter().all(|&bed_m| bed_m < soffit_m);
         self.require_any_ground(document.error(&keys.soffit_m, fault), (&line, &faces), is_open);
-        let opening = self.fit_to_pixels(&line, soffit_m, &mut faces, &shares)?;
         let place = self.faces_across(line)?;
         self.bridges.push(Bridge { name, faces, shares, place, opening, soffit_m, deck_m, form_loss });
         Ok(())

@@ -88,13 +88,13 @@ pub struct Stage {
     pub velocity: Cells,
     pub depth: Cells,
     pub most2: Cells,
-    freed: Cells,
+    pub freed: Cells,
     drag: Cells,
     half: Cells,
     fastest: Cells,
     pub width: Cells,
-    lightness: Cells,
-    spare: Cells,
+    pub lightness: Cells,
+    pub spare: Cells,
     n2: Cells,
 }
 

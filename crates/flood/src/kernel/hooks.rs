@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use super::cols::Cols;
 use super::culverts::Barrels;
-use super::faces::Staged;
+use super::drifts::Drift;
+use super::faces::{Stage, Staged};
 use super::gauges::Traces;
 use super::openings::Open;
 use super::pumps::Pumping;
@@ -16,8 +17,8 @@ use super::schedule::Waits;
 use super::sheet::{self, Extra, Field, Rows, Sheet};
 use super::sources::Sources;
 use super::vector::SIDE;
-use super::weirs::Passing;
-use super::{Constants, Tiles, U, V, Work, momentum, sections, strips};
+use super::weirs::{Crest, Passing};
+use super::{Constants, Tiles, U, V, Work, drifts, momentum, sections, strips};
 use crate::boundary::{Boundary, ByRow};
 use crate::subgrid::tables::Tables;
 use crate::tally::Moved;
@@ -253,34 +254,50 @@ impl<'a, 'w> Hooks<'a, 'w> {
         for line in lines {
             for crest in boundary.weirs.row(line).iter().filter(|crest| cols.contains(&crest.col)) {
                 let Some(patch) = find(staged, crest.col) else { continue };
-                let has_width = self.tables.are_some() || staged[patch].reaches.is_some();
-                let kick_s_m = staged[patch].kick.steps * self.constants.spread;
-                let (faces, place) = (&mut staged[patch].layers[crest.layer], sheet::place(line, crest.col));
-                if faces.depth.0[place] > 0.0 {
-                    let both = |field| rows.beside(field, crest.layer, line, crest.col);
-                    let across_m_s = faces.across.0[place];
-                    if let Some(span) = crest.span {
-                        faces.velocity.0[place] =
-                            span.slowed(faces.velocity.0[place], across_m_s * across_m_s, kick_s_m);
-                    }
-                    let width = if has_width { faces.width.0[place] } else { 1.0 };
-                    let driven = faces.velocity.0[place] * faces.depth.0[place] * self.constants.spread * width;
-                    let (in_line_m_s, [flux, _]) = (faces.in_line(place), both(Field::flux(crest.layer)));
-                    let water = Passing {
-                        bed_m: both(Field::Bed),
-                        depth_m: both(Field::Depth),
-                        in_line_m_s,
-                        across_m_s,
-                        flux,
-                        driven,
-                    };
-                    let wait = waits.of(crest.col / SIDE) as f32;
-                    let strips = strips::heights(&self.tables, (crest.layer, line, crest.col));
-                    let limit2 =
-                        crest.limit((&water, strips), batch.time_s(steps.start + step), self.constants.spread, wait);
-                    faces.most2.0[place] = faces.most2.0[place].min(limit2 / (width * width));
-                }
+                let wait = (batch.time_s(steps.start + step), waits.of(crest.col / SIDE) as f32);
+                self.cross(rows, (crest, line), wait, &mut staged[patch]);
             }
+        }
+    }
+
+    /// Applies a weir's or a bridge's law to its face in a `line`, for a wait of some steps that starts at a time.
+    fn cross(
+        &self,
+        rows: &Rows<'_>,
+        (crest, line): (&Crest, usize),
+        (time_s, wait): (f64, f32),
+        patch: &mut Staged<'_>,
+    ) {
+        let (spread, has_width) = (self.constants.spread, self.tables.are_some() || patch.reaches.is_some());
+        let (face, place) = ((crest.layer, line, crest.col), sheet::place(line, crest.col));
+        let faces = &mut patch.layers[crest.layer];
+        if faces.depth.0[place] <= 0.0 {
+            return;
+        }
+        let both = |field| rows.beside(field, crest.layer, line, crest.col);
+        let (beside, drift) = ([Field::Bed, Field::Depth].map(both), crest.span.map(|it| &self.work.drifts[it.place]));
+        let impose = |faces: &mut Stage, m_s| {
+            drifts::impose((self.constants, (&self.tables, self.work.walls), wait), (faces, face), beside, m_s)
+        };
+        let width = |faces: &Stage| if has_width { faces.width.0[place] } else { 1.0 };
+        if let Some((span, drift)) = crest.span.zip(drift) {
+            let speeds = [both(Field::velocity(crest.layer))[0], faces.across.0[place]];
+            let s_m = patch.kick.steps * spread * if has_width { faces.lightness.0[place] } else { 1.0 };
+            impose(faces, span.slowed(faces.velocity.0[place], speeds, drift, s_m));
+        }
+        let Drift { m2_s, heads_m, .. } = drift.copied().unwrap_or_default();
+        let (along, driven) = (m2_s * spread, faces.velocity.0[place] * faces.depth.0[place] * spread * width(faces));
+        let (in_line_m_s, [flux, _]) = (faces.in_line(place), both(Field::flux(crest.layer)));
+        let water = Passing { beside, in_line_m_s, heads_m, flux: flux - along, driven: driven - along };
+        let most = crest.limit((&water, strips::heights(&self.tables, face)), time_s, spread, wait);
+        let (limit, binds) = (along + most.copysign(water.driven), most < water.driven.abs());
+        if along == 0.0 || binds && (0.0..=1.0).contains(&(limit / driven)) {
+            faces.most2.0[place] = faces.most2.0[place].min(limit * limit / (width(faces) * width(faces)));
+        } else if binds {
+            // The drift goes against the fall. The first call finds the water that flows that way.
+            impose(faces, limit);
+            let per_m_s = faces.depth.0[place] * spread * width(faces);
+            impose(faces, if per_m_s > 0.0 { limit / per_m_s } else { 0.0 });
         }
     }
 

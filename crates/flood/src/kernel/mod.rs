@@ -17,12 +17,13 @@
 //! | single cells and faces that need more | `hooks`, which calls the rest |
 
 mod bands;
-mod bridges;
+pub mod bridges;
 mod cols;
 mod coming;
 mod copy;
 pub mod culverts;
 mod depths;
+pub mod drifts;
 mod effort;
 mod faces;
 mod gauges;
@@ -70,6 +71,7 @@ use crate::tally::{Fault, Moved, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
 use bands::{Bands, Resting};
 use culverts::Barrels;
+use drifts::Drift;
 pub use effort::locate;
 use gauges::Traces;
 use hooks::Hooks;
@@ -210,6 +212,8 @@ pub struct Work<'a> {
     uniform_rain_m_s: f64,
     /// As in [`Tiles`].
     gains: &'a [f64],
+    /// Likewise.
+    drifts: &'a [Drift],
 }
 
 /// One block's tiles.
@@ -220,6 +224,8 @@ pub struct Tiles<'a> {
     pub rain: Option<&'a [f32]>,
     /// The ratings' gains, if it has a rated face. See [`crate::gains`].
     pub gains: &'a [f64],
+    /// The drifts of the bridges that are near it. See [`crate::drifts`].
+    pub drifts: &'a [Drift],
     /// The water, with a fresh halo.
     pub water: &'a mut [f32],
     /// See [`records`].
@@ -277,8 +283,8 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let due = sections::Due::of(model, batch, &steps);
     // A breach may set water going that was at rest.
     let resting = if matches!(bed, Cow::Owned(_)) { Resting::none(block) } else { Resting::of(block, tiles.tally) };
-    let gains = tiles.gains;
-    let work = Work { block: *block, boundary, walls, batch, steps, due, resting, uniform_rain_m_s, gains };
+    let (gains, drifts) = (tiles.gains, tiles.drifts);
+    let work = Work { block: *block, boundary, walls, batch, steps, due, resting, uniform_rain_m_s, gains, drifts };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, batch, work.steps.clone(), discharges);

@@ -28,7 +28,7 @@ const AHEAD: f32 = 0.5;
 /// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
 const MOST_SLANT: f32 = 1e4;
 /// On sub-grid terrain, a face takes at most this share of a cell's water in a wait. On a flat bed the Courant limit sees to that.
-const MOST_GIVEN: f32 = 0.6;
+pub const MOST_GIVEN: f32 = 0.6;
 /// Likewise, the square of the greatest Courant number that the waves between two cells may have.
 const MOST_STIFF: f32 = 0.81;
 /// A speed that is as good as none, and can be divided by.

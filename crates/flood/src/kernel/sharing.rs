@@ -72,7 +72,7 @@ impl RowCosts {
 
 /// The [`Tiles`] of the worker that takes over the rows below a cut. Its sums start from zero.
 pub(super) struct Lower<'a> {
-    inputs: (Ground<'a>, Option<&'a [f32]>, &'a [f64]),
+    inputs: (Ground<'a>, Option<&'a [f32]>, &'a [f64], &'a [super::Drift]),
     discharges: Option<Vec<i64>>,
     culverts: (PartTiles<'a, Part>, Vec<Part>),
     pumps: (PartTiles<'a, End>, Vec<End>),
@@ -85,7 +85,7 @@ impl<'a> Lower<'a> {
     /// From those of the task.
     pub fn new(tiles: &Tiles<'a>) -> Self {
         Self {
-            inputs: (tiles.ground, tiles.rain, tiles.gains),
+            inputs: (tiles.ground, tiles.rain, tiles.gains, tiles.drifts),
             discharges: tiles.discharges.as_ref().map(|all| vec![0; all.len()]),
             culverts: (PartTiles { own: &mut [], ..tiles.culverts }, tiles.culverts.own.to_vec()),
             pumps: (PartTiles { own: &mut [], ..tiles.pumps }, tiles.pumps.own.to_vec()),
@@ -97,11 +97,12 @@ impl<'a> Lower<'a> {
 
     /// Views them. The water and the records are in its [bands](super::bands).
     pub fn tiles(&mut self) -> Tiles<'_> {
-        let (ground, rain, gains) = self.inputs;
+        let (ground, rain, gains, drifts) = self.inputs;
         Tiles {
             ground,
             rain,
             gains,
+            drifts,
             water: &mut [],
             records: &mut [],
             readings: None,

@@ -19,6 +19,7 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
         ground: Ground::of(&block, &beds),
         rain: None,
         gains: &[],
+        drifts: &[],
         water: &mut [],
         records: &mut [],
         readings: None,
@@ -39,6 +40,7 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
         resting: Resting::of(&block, tiles.tally),
         uniform_rain_m_s: 0.0,
         gains: &[],
+        drifts: &[],
     };
     let (simd, constants, mut sheet) = (Fallback::new(), &Constants::new(model, &work, tiles), Sheet::new(&block));
     let (row, col) = (8, 8);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Breach, Face};
 
-use super::bridges::Span;
+use super::bridges::{self, Span};
 use super::{FILM_M, U, V};
 use crate::boundary::ByRow;
 use crate::ground::{self, Ground, OUTSIDE};
@@ -18,10 +18,10 @@ use crate::{GRAVITY, Model};
 
 /// No face counts as having less of a weir's line than this share of its own side.
 const LEAST_LENGTH: f64 = 1e-3;
-/// A current turns half way to square with a bridge if its velocity head is this share of the fall there.
-const TURNING: f64 = 0.1;
-/// That gives way to the rule of a drowned crest as the tailwater comes within this of the deck.
-const DROWNING_M: f64 = 0.2;
+/// A bridge's faces [drift](super::drifts) less as its free law comes under its drowned one, and not at all by this share.
+const FREEING: f64 = 0.1;
+/// A fall that is as good as none, and can be divided by.
+const LEAST_FALL_M: f64 = 1e-6;
 
 /// A face of a block's tile that is part of a weir or a bridge.
 pub struct Crest {
@@ -131,11 +131,11 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
             crests.push((row, crest));
         }
     }
-    for number in model.nearby.bridges.near(block) {
+    for (number, places) in bridges::near(model, block) {
         let bridge = &model.scenario.bridges[number];
         for (place, (face, share)) in bridge.faces.iter().zip(&bridge.shares).enumerate() {
             let length = face.length_m / model.cell_m();
-            let span = Span::of(bridge, place, length, model.opening_scales[number]);
+            let span = Span::of(bridge, (places.start, place), length, model.opening_scales[number]);
             let weirs = share.taken_from.and_then(|weir| laid.remove(&(weir, face.between())));
             let top_m = share.road_m.map_or(bridge.deck_m, |road_m| road_m.max(bridge.deck_m));
             if let Some(at) = weirs {
@@ -154,38 +154,50 @@ pub fn faces(model: &Model, block: &Block, ground: Ground<'_>) -> ByRow<Crest> {
 
 /// The water at one face, with the cell before it first.
 pub struct Passing {
-    /// The beds of its cells.
-    pub bed_m: [f32; 2],
-    /// Their depths.
-    pub depth_m: [f32; 2],
+    /// The beds of its cells, and their depths.
+    pub beside: [[f32; 2]; 2],
     /// The last velocities of the parallel faces behind and ahead.
     pub in_line_m_s: [f32; 2],
-    /// The velocity along it.
-    pub across_m_s: f32,
-    /// Its own last flux.
+    /// At a bridge, the mean velocity heads on both sides.
+    pub heads_m: [f32; 2],
+    /// Its own last flux, less any [drift](super::drifts).
     pub flux: f32,
-    /// The flux that it would have next, but for friction and the crest.
+    /// The flux that it would have next, but for friction and the crest, likewise.
     pub driven: f32,
 }
 
+/// The [heights](super::strips::heights) of a face's strips. A crest is nowhere lower than those.
+pub trait Heights: ExactSizeIterator<Item = f32> + Clone {}
+
+impl<T: ExactSizeIterator<Item = f32> + Clone> Heights for T {}
+
+/// The levels on both sides of a face, and the heights of its strips, over the datum.
+fn over_datum(
+    [bed_m, depth_m]: [[f32; 2]; 2],
+    strips: impl Heights,
+) -> ([f64; 2], impl ExactSizeIterator<Item = f64> + Clone) {
+    let level_m = [0, 1].map(|side| f64::from(bed_m[side]) + f64::from(depth_m[side]));
+    (level_m, strips.map(move |it| f64::from(bed_m[0].max(bed_m[1])) + f64::from(it)))
+}
+
+/// Cuts some lengths of crest, each with its height, into strips.
+fn on_strips(
+    crests: impl Iterator<Item = (f64, f64)>,
+    strips_m: impl ExactSizeIterator<Item = f64> + Clone,
+) -> impl Iterator<Item = (f64, f64)> {
+    let each = 1.0 / strips_m.len() as f64;
+    crests.flat_map(move |(share, crest_m)| strips_m.clone().map(move |strip_m| (share * each, crest_m.max(strip_m))))
+}
+
 impl Crest {
-    /// The square of the greatest flux the way that the water is driven, for some `steps` that start at a time.
-    /// `spread` is Δt / Δx. The crest is nowhere lower than the face's [`strips`](super::strips::heights).
-    pub fn limit(
-        &self,
-        (water, strips): (&Passing, impl ExactSizeIterator<Item = f32> + Clone),
-        time_s: f64,
-        spread: f32,
-        steps: f32,
-    ) -> f32 {
-        let bed_m = water.bed_m.map(f64::from);
-        let (each, strips_m) = (1.0 / strips.len() as f64, strips.map(|it| bed_m[0].max(bed_m[1]) + f64::from(it)));
-        let ground_m = strips_m.clone().fold(f64::INFINITY, f64::min);
+    /// The greatest flux the way that the water is driven, for some `steps` that start at a time. `spread` is Δt / Δx.
+    pub fn limit(&self, (water, strips): (&Passing, impl Heights), time_s: f64, spread: f32, steps: f32) -> f32 {
+        let (level_m, strips_m) = over_datum(water.beside, strips);
+        let (each, ground_m) = (1.0 / strips_m.len() as f64, strips_m.clone().fold(f64::INFINITY, f64::min));
         let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
         if self.crest_m <= ground_m || self.parts.iter().all(|part| is_cleared(&part.falls)) {
             return f32::INFINITY;
         }
-        let level_m = [0, 1].map(|side| bed_m[side] + f64::from(water.depth_m[side]));
         let from = usize::from(water.driven.is_sign_negative());
         let pressure = self.span.map_or(1.0, |span| span.pressure(level_m[from], ground_m)) as f32;
         let is_narrow = self.span.is_some_and(|span| span.is_narrow);
@@ -193,53 +205,59 @@ impl Crest {
             return f32::INFINITY;
         }
         let [behind, ahead] = water.in_line_m_s;
-        let towards_m_s = [behind, -ahead];
-        let forward_m2_s = f64::from(water.flux / spread);
-        let wait_s = f64::from(spread * steps) * self.cell_m;
-        let has_begun = self.parts.iter().flat_map(|part| &part.falls).any(|fall| time_s >= fall.during_s.start);
-        let parts = if has_begun { &self.parts } else { &self.intact };
-        let crests = parts.iter().map(|part| {
-            let crests_m = part.falls.iter().map(|fall| fall.crest_m(part.crest_m, time_s, wait_s));
-            (part.share, crests_m.fold(part.crest_m, f64::min))
-        });
-        let on_strips =
-            |(share, crest_m): (f64, f64)| strips_m.clone().map(move |strip_m| (share * each, crest_m.max(strip_m)));
-        let speed_m_s = f64::from(towards_m_s[from].max(0.0));
-        // The current under a deck has speed before any water spills. Its head counts only as far as that gives the deck no
-        // deeper water than stands above it, or the flow would jump as the level passed the deck.
-        let most_head_m = self.span.map_or(f64::INFINITY, |span| 0.5 * (level_m[from] - span.deck_m).max(0.0));
+        let (speed_m_s, forward_m2_s) = (f64::from([behind, -ahead][from].max(0.0)), f64::from(water.flux / spread));
+        let crests = self.crests(time_s, f64::from(spread * steps) * self.cell_m);
         let depth_m = strips_m.clone().map(|strip_m| (level_m[from] - strip_m.min(level_m[from].max(ground_m))) * each);
-        let mut approach = Approach {
+        let approach = Approach {
             speed_m_s,
             square_m_s: speed_m_s / self.length.clamp(LEAST_LENGTH, 1.0),
             level_m: level_m[from],
-            energy_m: level_m[from] + (speed_m_s * speed_m_s / (2.0 * GRAVITY)).min(most_head_m),
+            energy_m: level_m[from] + speed_m_s * speed_m_s / (2.0 * GRAVITY),
             tail_m: level_m[1 - from],
             last_m2_s: [forward_m2_s, -forward_m2_s][from],
             yield_m_s: GRAVITY * depth_m.sum::<f64>() * f64::from(spread * steps),
         };
-        // Next to a wall or a road, the current doesn't show the river's way.
-        let gain = self.span.filter(|_| !is_narrow && towards_m_s[from] != 0.0).map_or(1.0, |span| {
-            let most = ((span.deck_m - approach.tail_m) / DROWNING_M).clamp(0.0, 1.0);
-            let crosswise_m_s = span.lean * [1.0, -1.0][from] * f64::from(water.across_m_s);
-            approach.keep_course(self.length, crosswise_m_s, most)
-        });
-        let mut under = Orifice::default();
-        for (span, strip_m) in self.span.iter().cycle().zip(strips_m.clone()) {
-            let Orifice { drowned_m, free_m2_s } = span.orifice(&approach, strip_m, span.length * each * gain);
-            under = Orifice { drowned_m: under.drowned_m + drowned_m, free_m2_s: under.free_m2_s + free_m2_s };
-        }
-        let flux = approach.discharge_m2_s(crests.clone().flat_map(on_strips), under) as f32 * spread;
+        let flux = |law: Law| law.m2_s() as f32 * spread;
+        let Some(span) = self.span else { return flux(approach.law(on_strips(crests, strips_m), Orifice::default())) };
+        let pressed = flux(approach.under(&span, water.heads_m[from]).bridged(&span, crests.clone(), strips_m.clone()));
         // Under its soffit, a bridge is a gap in its road.
-        let clear = match self.span.filter(|_| is_narrow && pressure < 1.0) {
-            Some(span) => {
-                let gap = crests.take(parts.len() - 1).chain([(span.length, ground_m)]);
-                approach.discharge_m2_s(gap.flat_map(on_strips), Orifice::default()) as f32 * spread
-            }
-            None => water.driven.abs(),
+        let clear = if is_narrow && pressure < 1.0 {
+            let gap = crests.clone().take(crests.len() - 1).chain([(span.length, ground_m)]);
+            let approach = Approach { energy_m: approach.energy_m.min(approach.most_energy_m(&span)), ..approach };
+            flux(approach.law(on_strips(gap, strips_m), Orifice::default()))
+        } else {
+            water.driven.abs()
         };
-        let flux = flux + (1.0 - pressure) * (clear - flux);
-        flux * flux
+        pressed + (1.0 - pressure) * (clear - pressed)
+    }
+
+    /// What a bridge's face would pass at a time if its levels held, over the speed that its fall gives. And how far that is
+    /// drowned, from 0 to 1. `heads_m` are its cells' velocity heads.
+    pub fn share(&self, (beside, strips): ([[f32; 2]; 2], impl Heights), heads_m: [f32; 2], time_s: f64) -> [f32; 2] {
+        let (level_m, strips_m) = over_datum(beside, strips);
+        let (from, ground_m) = (usize::from(level_m[1] > level_m[0]), strips_m.clone().fold(f64::INFINITY, f64::min));
+        let Some(span) = self.span.filter(|_| level_m[from] - ground_m > f64::from(FILM_M)) else { return [0.0; 2] };
+        let tail_m = level_m[1 - from].min(level_m[from] - LEAST_FALL_M);
+        let steady = Approach { level_m: level_m[from], tail_m, yield_m_s: f64::INFINITY, ..Approach::default() };
+        let approach = steady.under(&span, heads_m[from]);
+        let law = approach.bridged(&span, self.crests(time_s, 0.0), strips_m);
+        if law.m2_s() <= 0.0 {
+            return [0.0; 2];
+        }
+        let unchoked = 1.0 - (1.0 - law.critical_m2_s / (law.free_m2_s + law.drowned_m2_s)) / FREEING;
+        let drowned = unchoked.min(2.0 * law.drowned_m2_s / law.m2_s()).clamp(0.0, 1.0);
+        let m_s = (2.0 * GRAVITY * (approach.square_energy_m() - tail_m)).sqrt();
+        [law.m2_s() / m_s, drowned * span.pressure(level_m[from], ground_m)].map(|it| it as f32)
+    }
+
+    /// The length and the height of each of its parts, for a flow that starts at a time and is kept for `wait_s`.
+    fn crests(&self, time_s: f64, wait_s: f64) -> impl ExactSizeIterator<Item = (f64, f64)> + Clone {
+        let has_begun = self.parts.iter().flat_map(|part| &part.falls).any(|fall| time_s >= fall.during_s.start);
+        let parts = if has_begun { &self.parts } else { &self.intact };
+        parts.iter().map(move |part| {
+            let crests_m = part.falls.iter().map(|fall| fall.crest_m(part.crest_m, time_s, wait_s));
+            (part.share, crests_m.fold(part.crest_m, f64::min))
+        })
     }
 }
 
@@ -264,7 +282,24 @@ pub struct Orifice {
     pub free_m2_s: f64,
 }
 
+/// What a face may pass.
+struct Law {
+    /// Over the crests that are free.
+    free_m2_s: f64,
+    /// Through the parts that are drowned.
+    drowned_m2_s: f64,
+    /// If all were free.
+    critical_m2_s: f64,
+}
+
+impl Law {
+    fn m2_s(&self) -> f64 {
+        (self.free_m2_s + self.drowned_m2_s).min(self.critical_m2_s)
+    }
+}
+
 /// The water that comes to a face from one side.
+#[derive(Clone, Copy, Default)]
 pub struct Approach {
     level_m: f64,
     /// That and the head of its speed.
@@ -288,27 +323,38 @@ impl Approach {
         self.level_m + self.square_m_s * self.square_m_s / (2.0 * GRAVITY)
     }
 
-    /// Lets a current go under a slanting bridge without turning square to it, as it does where the bridge takes little
-    /// more than its velocity head. The faces that it runs at then need more of the opening, and the others less. This
-    /// returns that factor for a face with some `length` of the line, and counts the head of the whole speed.
-    /// It does at `most` a share of both. The `crosswise` speed is that towards the line's other faces. If it is away from
-    /// them, they can pass nothing against the fall, and this face needs all of the opening.
-    fn keep_course(&mut self, length: f64, crosswise_m_s: f64, most: f64) -> f64 {
-        let (cos, whole2) =
-            (length.clamp(LEAST_LENGTH, 1.0), self.speed_m_s * self.speed_m_s + crosswise_m_s * crosswise_m_s);
-        let square_m_s = self.speed_m_s * cos + crosswise_m_s.max(0.0) * (1.0 - cos * cos).sqrt();
-        if square_m_s == 0.0 {
-            return 1.0;
+    /// The current under a deck has speed before any water spills. Its head counts only as far as that gives the deck no
+    /// deeper water than stands above it, or the flow would jump as the level passed the deck.
+    fn most_energy_m(&self, span: &Span) -> f64 {
+        self.level_m + 0.5 * (self.level_m - span.deck_m).max(0.0)
+    }
+
+    /// The same water as it goes under a bridge, where the head of its whole speed counts.
+    fn under(self, span: &Span, head_m: f32) -> Self {
+        let speed_m_s = (2.0 * GRAVITY * f64::from(head_m)).sqrt();
+        let energy_m = (self.level_m + f64::from(head_m)).min(self.most_energy_m(span));
+        Self { speed_m_s, square_m_s: speed_m_s, energy_m, ..self }
+    }
+
+    /// Its discharge under pressure, and over the deck and the road.
+    fn bridged(
+        &self,
+        span: &Span,
+        crests: impl Iterator<Item = (f64, f64)>,
+        strips_m: impl ExactSizeIterator<Item = f64> + Clone,
+    ) -> Law {
+        let mut under = Orifice::default();
+        for strip_m in strips_m.clone() {
+            let Orifice { drowned_m, free_m2_s } = span.orifice(self, strip_m, 1.0 / strips_m.len() as f64);
+            under = Orifice { drowned_m: under.drowned_m + drowned_m, free_m2_s: under.free_m2_s + free_m2_s };
         }
-        let kept = most * whole2 / (whole2 + TURNING * 2.0 * GRAVITY * (self.level_m - self.tail_m).max(0.0));
-        self.square_m_s += kept * (whole2.sqrt() - self.square_m_s);
-        1.0 + kept * (self.speed_m_s / (square_m_s * cos) - 1.0)
+        self.law(on_strips(crests, strips_m), under)
     }
 
     /// The discharge over some lengths of crest, each with its height. The depth on a crest is critical, or that of the
     /// tailwater if this drowns it. The head over a drowned crest pays for its velocity and for the change of discharge.
     /// The opening `under` them has the same head.
-    fn discharge_m2_s(&self, parts: impl Iterator<Item = (f64, f64)>, under: Orifice) -> f64 {
+    fn law(&self, parts: impl Iterator<Item = (f64, f64)>, under: Orifice) -> Law {
         let (mut free_m2_s, mut drowned_m, mut critical_m2_s) = (0.0, under.drowned_m, under.free_m2_s);
         for (share, crest_m) in parts.filter(|(_, crest_m)| self.level_m - crest_m > f64::from(FILM_M)) {
             let (depth_m, tail_m) = (2.0 / 3.0 * (self.energy_m - crest_m), self.tail_m - crest_m);
@@ -323,13 +369,13 @@ impl Approach {
             }
         }
         if drowned_m == 0.0 {
-            return free_m2_s;
+            return Law { free_m2_s, drowned_m2_s: 0.0, critical_m2_s: f64::INFINITY };
         }
         // The speed v on the drowned parts solves v²/2g + (free + drowned·v − last) / yield = energy − tail.
         let energy_m = self.square_energy_m();
         let head_m = (energy_m - self.tail_m + (self.last_m2_s - free_m2_s) / self.yield_m_s).max(0.0);
         let half_s = 0.5 * drowned_m / self.yield_m_s;
         let speed_m_s = head_m / (half_s + (half_s * half_s + head_m / (2.0 * GRAVITY)).sqrt());
-        (free_m2_s + drowned_m * speed_m_s).min(critical_m2_s)
+        Law { free_m2_s, drowned_m2_s: drowned_m * speed_m_s, critical_m2_s }
     }
 }

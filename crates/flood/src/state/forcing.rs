@@ -99,7 +99,7 @@ fn weirs(scenario: &Scenario, end: f64, mut hash: u64) -> u64 {
         hash = steps.iter().fold(hash, |hash, step| step.fold(hash));
     }
     let bridges = scenario.bridges.iter().map(|it| {
-        let parts = it.shares.iter().map(|share| share.part).filter(|&part| part != 1.0);
+        let parts = it.shares.iter().map(|share| share.part).filter(|&part| part != 1.0).chain(it.opening.width_m);
         parts.fold(text(&(&it.place, it.soffit_m, it.deck_m, it.form_loss)), |hash, part| part.fold(hash))
     });
     bridges.fold(hash, |hash, bridge| bridge.fold(hash))
@@ -122,7 +122,7 @@ mod tests {
             faces,
             shares: vec![],
             place,
-            opening: None,
+            opening: Default::default(),
             soffit_m: 1.0,
             deck_m: 2.0,
             form_loss: 0.0,

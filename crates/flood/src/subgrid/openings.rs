@@ -10,11 +10,11 @@ use super::band::Band;
 use crate::ground::OUTSIDE;
 use crate::kernel::{U, V};
 
-/// The area of a bridge's opening over that of its faces' strips. It is 1 unless the pixels give that area.
+/// The area of a bridge's opening over that of the faces that have it.
 pub fn scale(scenario: &Scenario, bridge: &Bridge) -> Result<f64> {
-    let Some((subgrid, opening)) = scenario.subgrid.as_ref().zip(bridge.opening.as_ref()) else { return Ok(1.0) };
+    let Some((subgrid, m2)) = scenario.subgrid.as_ref().zip(bridge.opening.m2) else { return Ok(bridge.opening.scale) };
     let (pixels, mut strips_m2) = (scenario.mapped_terrain(0.0), 0.0);
-    for face in &opening.faces {
+    for face in bridge.opening.places.iter().map(|&place| &bridge.faces[place]) {
         let cells = Window { row: face.row, col: face.col, rows: 1, cols: 1 }.grown(1);
         let band = Band::read(scenario, (&pixels, subgrid.side), cells, |_| None)?;
         let own = cells.cells() / 2;
@@ -25,5 +25,5 @@ pub fn scale(scenario: &Scenario, bridge: &Bridge) -> Result<f64> {
             strips[..subgrid.side].iter().map(|[height, _]| (bridge.soffit_m - f64::from(bed + height)).max(0.0));
         strips_m2 += open_m.sum::<f64>() * face.length_m / subgrid.side as f64;
     }
-    Ok(if strips_m2 > 0.0 { opening.m2 / strips_m2 } else { 1.0 })
+    Ok(if strips_m2 > 0.0 { m2 / strips_m2 } else { 1.0 })
 }

@@ -12,7 +12,16 @@ const WIDTH_M: f64 = 60.0;
 
 pub fn bridge(faces: Vec<Face>, [soffit_m, deck_m]: [f64; 2], form_loss: f64) -> Bridge {
     let (shares, place) = (vec![Share::WHOLE; faces.len()], faces.clone());
-    Bridge { name: format!("under {deck_m}"), faces, shares, place, opening: None, soffit_m, deck_m, form_loss }
+    Bridge {
+        name: format!("under {deck_m}"),
+        faces,
+        shares,
+        place,
+        opening: Default::default(),
+        soffit_m,
+        deck_m,
+        form_loss,
+    }
 }
 
 /// A flat, smooth channel 600 m long, with a bridge half-way whose far end is `skew_m` further along.
@@ -82,7 +91,7 @@ fn a_free_opening_is_a_sluice_and_the_deck_adds_a_weir() {
     for turned in each_way() {
         for deck_m in [20.0, 2.5] {
             let [_, energy_m, _] = steady_m(&channel(turned, (2.5, 1.2), [0.5, deck_m], 0.0, 0.0), 2.5);
-            let under_m2_s = 0.6 * 0.5 * (2.0 * GRAVITY * (energy_m - 0.25)).sqrt();
+            let under_m2_s = 0.5 * 0.5 * (2.0 * GRAVITY * (energy_m - 0.25)).sqrt();
             assert_within(under_m2_s + 1.705 * (energy_m - deck_m).max(0.0).powf(1.5), 2.5, 0.02);
         }
     }

@@ -40,6 +40,12 @@ impl Face {
         [0, 1].map(|axis| 0.5 * (before[axis] + after[axis] + 1) as f64)
     }
 
+    /// The step in columns and rows that its line takes along it.
+    pub(super) fn onward(&self) -> [isize; 2] {
+        let step = if self.is_rightward { 1 } else { -1 };
+        if self.is_south { [step, 0] } else { [0, -step] }
+    }
+
     /// The column and the row of the cell before it, and of the cell after it. They tell it from every other face.
     pub fn between(&self) -> [[isize; 2]; 2] {
         [[self.col, self.row], [self.col + isize::from(!self.is_south), self.row + isize::from(self.is_south)]]

@@ -1,5 +1,6 @@
 //! Sections and weirs: lines that are laid on the faces between cells.
 
+mod abutments;
 mod banks;
 mod clipping;
 mod compartments;
@@ -13,7 +14,6 @@ mod notches;
 mod openings;
 pub(super) mod plane;
 mod spans;
-mod walls;
 mod weirs;
 
 use std::fmt;

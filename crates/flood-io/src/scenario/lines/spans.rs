@@ -6,7 +6,6 @@ use std::ops::Range;
 use super::faces::Face;
 use super::joints::{self, MEET};
 use super::plane::{Point, ahead, crossing, distance, foot, nearest};
-use super::walls;
 use crate::Result;
 use crate::scenario::Scenario;
 use crate::scenario::document::{Document, Keys, title};
@@ -60,12 +59,7 @@ impl Scenario {
     }
 
     /// The faces of a bridge that comes after those with some ends, or else the rest of a sentence that refuses it.
-    pub(in crate::scenario) fn span(
-        &self,
-        drawn: &[Point],
-        soffit_m: f64,
-        earlier: &[Point],
-    ) -> Result<Result<Span, String>> {
+    pub(in crate::scenario) fn span(&self, drawn: &[Point], earlier: &[Point]) -> Result<Result<Span, String>> {
         let (mut line, mut abutments) = (drawn.to_vec(), [Abutment::Loose; 2]);
         for end in (0..2).filter(|_| drawn.first() != drawn.last()) {
             match self.abut(&mut line, end, earlier)? {
@@ -76,9 +70,6 @@ impl Scenario {
         let length: f64 = drawn.array_windows().map(|&[from, to]| distance(from, to)).sum();
         let mut span = self.between_abutments(&line, abutments)?;
         self.cover_gaps(&mut span, length);
-        if self.subgrid.is_none() {
-            walls::reach(&self.terrain, (drawn, soffit_m), &mut span)?;
-        }
         Ok(Ok(span))
     }
 
