@@ -118,8 +118,13 @@ impl Scene {
 
     /// A test steers its program by files that come and go. A resume counts that as a change, unless they are outputs.
     pub fn with_brakes(&self, line: &str) -> String {
-        let brakes = ["brake", "broken", "gate", "model.d/brake", "signs"];
-        let brakes = brakes.map(|it| format!("--output {}", self.path(it).display())).join(" ");
+        // A script has its brake in the folder that it changes to.
+        let scripts = line.split(' ').filter_map(|word| fs::read_to_string(self.path(word.strip_prefix("./")?)).ok());
+        let of_scripts =
+            scripts.filter_map(|text| Some(format!("{}/brake", text.split_once("cd '")?.1.split_once('\'')?.0)));
+        let brakes =
+            ["brake", "broken", "gate", "model.d/brake", "signs"].map(String::from).into_iter().chain(of_scripts);
+        let brakes = Vec::from_iter(brakes.map(|it| format!("--output {}", self.path(&it).display()))).join(" ");
         let is_built_in = line.split(' ').any(|word| word == "tasks" || word == "flood");
         match line.split_once(' ') {
             Some((verb @ "run", rest)) if rest.contains("--resume") => format!("{verb} {brakes} {rest}"),
