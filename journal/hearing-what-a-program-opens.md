@@ -17,6 +17,10 @@
 **The host listens, and the supervisor only installs the filter.** All nodes of a machine then share one "first meeting", and each file is hashed once. A log that each supervisor appends to would need a rule for a full disk.
 The price is that a paused host pauses its nodes' calls. The supervisor keeps a copy of the listener. Otherwise calls would fail between the host's death and the node's, and a kernel could send a peer what came of that.
 
+That price broke a fault test, which pauses two of three voters' agents and wants their nodes to finish. It is a regression, and is listed as one. A cache of answers in the supervisor would not do, since a node's last steps
+meet new paths. The cure is to take the notes in the supervisor, and to merge them at each seal. The test's old set-up stays twice: unwatched, and watched as the known issue. The promise that a watched run
+outlasts its voters is tested on machines that don't vote.
+
 **Notes are stored before a seal,** and not before the record names the save. A search of the disks can adopt a save that no record has named.
 
 **What the program writes is listed at once.** Otherwise a file that it had found absent and made after its last save would refuse the resume after a kill. That list is not synced, since its loss only refuses.
