@@ -222,9 +222,11 @@ def test_results_of_0_6_1_are_verified_with_their_own_hash(scene, monkeypatch):
 
 
 def test_unlike_arguments_have_unlike_hashes():
-    class Metres(float):
-        def __new__(cls, value, _unit):
-            return super().__new__(cls, value)
+    class Length(float):
+        def __new__(cls, value, unit):
+            length = super().__new__(cls, value)
+            length.unit = unit
+            return length
 
     @ll.kernel
     def step(h: ll.Update, given):
@@ -238,7 +240,8 @@ def test_unlike_arguments_have_unlike_hashes():
         return ll.load().report["list_hash"]
 
     numbers = [*range(7), 0.0, -0.0, 1.0, 2.0, True, False, np.float64(2), np.float32(2), np.int64(2), np.uint8(2)]
-    others = [None, "", b"", (), [], (1,), (2.0,), (np.int64(1),), ((),), Metres(2, "m")]
+    others = [None, "", b"", (), [], (1,), (2.0,), (np.int64(1),), ((),)]
+    others += [Length(2, "m"), Length(2, "ft"), Length(2, lambda: "beyond pickle")]
     assert len({hash_with(given) for given in numbers + others}) == len(numbers + others)
     for number in (3, 2.5):
         assert hash_with(ll.each(np.array([number]))) == hash_with(ll.each([number])) == hash_with(number)

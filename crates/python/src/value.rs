@@ -110,8 +110,12 @@ impl Value {
         let any_number = number.or_else(|| narrow_float(object));
         match ((edition() > Edition::UP_TO_0_5).then(|| Copied::of(object)).flatten(), number) {
             (Some((copied, hash, code)), _) => Ok(Self { hash, number: any_number, kept: Kept::Copied(copied), code }),
-            // A class that is derived from a number's may be beyond pickle.
-            (None, Some(number)) => itself(object.get_type().qualname()?.to_str()?.fold(number.hash())),
+            // A class that is derived from a number's may be beyond pickle. Its attributes count if they are not.
+            (None, Some(number)) => {
+                let state = object.call_method0("__getstate__").and_then(|state| Self::pickled(&state, None));
+                let hash = state.map_or(0, |state| state.hash).fold(number.hash());
+                itself(object.get_type().qualname()?.to_str()?.fold(hash))
+            }
             (None, None) => Self::pickled(object, any_number),
         }
     }
