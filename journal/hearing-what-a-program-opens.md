@@ -70,3 +70,11 @@ I had not expected the last to matter, and then most tests of resuming failed. T
 
 Still unseen are the network, the system's own files, the interpreter that a `#!` line names, the time of a file whose bytes count, and a new file under a name that the program has renamed away unread.
 A cluster compares only what the resumed program meets again, and its records of 0.6.1 have only the files that that release saw.
+
+## What a tester found
+
+About 60 small programs were tried, most of them through a kill and a resume. All of a `--state` folder had been left out as an output, although users may keep their data there.
+A changed file in it gave 397 for 200 or 400, with exit code 0. Now only Ledgerline's own subfolder is left out, as under `--out`.
+
+Two of the misses above gave that wrong total too: a name that is only counted in the working folder, and an input that is renamed before it is read.
+A folder on `PYTHONPATH` that holds only packages counts by all its names, so a new log there stops a resume. These and the alarm are among [the known issues](../README.md#known-issues).

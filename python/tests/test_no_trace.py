@@ -8,7 +8,7 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE, Scene
+from conftest import COMMAND, PATIENCE, Scene, open_bug
 from test_program_order import both_ways, kernel, program
 
 WORK = "import mmap, socket, sqlite3, subprocess, threading\nwork = np.zeros(1)\n"
@@ -205,3 +205,58 @@ def test_a_line_that_learns_nothing_of_it_is_fine(scene, rest):
 def test_a_failure_of_the_audits_second_run_says_so(scene):
     script = program(scene, kernel("os.mkdir('member')"), "step(y[0])")
     assert "failed when the audit ran it a second time" in scene.fail("--sequential", script)
+
+
+@open_bug
+def test_known_issue_the_audit_runs_every_nodes_first_call_twice(scene):
+    # A member takes far longer than the audit's head start, so its share pays for no second run.
+    member = kernel("time.sleep(0.05)\nopen('calls', 'a').write('.')\nh[:] = 1", parameters="h: ll.Fill")
+    scene.run("--nodes", 3, program(scene, member, "y = flow.array('z', 3, tile=1)\nstep.map(y)"))
+    assert Path("calls").stat().st_size <= 3 + 1, "known issue"
+
+
+needs_namespaces = pytest.mark.skipif(not has_namespaces(), reason="it needs mount namespaces")
+CACHED_TOOL = """
+@functools.cache
+def tool(number):
+    os.system(f"echo {number} >far/answer")
+    return float(open("far/answer").read())
+"""
+
+
+@pytest.fixture
+def far(scene, tmp_path_factory, monkeypatch):
+    """A link to a folder that is in neither the working folder nor `TMPDIR`."""
+    Path("far").symlink_to(tmp_path_factory.mktemp("far"))
+    monkeypatch.setenv("TMPDIR", str(scene.folder))
+
+
+@open_bug
+@needs_namespaces
+@pytest.mark.usefixtures("far")
+def test_known_issue_a_cache_is_blamed_for_a_child_that_could_not_write_in_a_trial(scene):
+    script = program(scene, CACHED_TOOL + kernel("h += tool(h[0] % 3 + 1)"), STEPS)
+    words = COMMAND, "run", "--sequential", "--out", "out", script
+    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
+    assert "has remembered" not in done.stderr, "known issue"
+    done.check_returncode()
+
+
+@open_bug
+@needs_namespaces
+@pytest.mark.usefixtures("far")
+def test_known_issue_verify_writes_through_a_link_that_leaves_the_working_folder(scene):
+    script = program(scene, "open('far/log', 'a').write('.')")
+    scene.run("--sequential", script)
+    scene.command("verify", "out", script)
+    assert Path("far/log").read_text() == ".", "known issue"
+
+
+@open_bug
+@needs_namespaces
+def test_known_issue_verify_fails_a_program_that_renames_an_old_folder(scene):
+    script = program(scene, "if os.path.isdir('frames'): os.rename('frames', 'earlier')\nos.mkdir('frames')")
+    scene.run("--sequential", script)
+    done = subprocess.run([COMMAND, "verify", "out", script], capture_output=True, text=True, timeout=PATIENCE)
+    assert "cross-device" not in done.stderr, "known issue"
+    done.check_returncode()

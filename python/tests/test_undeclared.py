@@ -53,12 +53,12 @@ def work(scene, monkeypatch):
     monkeypatch.setenv("RAIN_RATE", "1")
 
 
-def kill_after_a_save(meanwhile):
+def kill_after_a_save(meanwhile, state=None):
     def saves():
-        asked = subprocess.run([COMMAND, "status", "--json", "--state", "out"], capture_output=True)
+        asked = subprocess.run([COMMAND, "status", "--json", "--state", state or "out"], capture_output=True)
         return json.loads(asked.stdout)["tasks_saved"] if asked.returncode == 0 else 0
 
-    with subprocess.Popen([COMMAND, *RUN, "model.py"]) as run:
+    with subprocess.Popen([COMMAND, *RUN, *(["--state", state] if state else []), "model.py"]) as run:
         try:
             # The first may be an earlier try's.
             seen, deadline = {0}, time.monotonic() + PATIENCE
@@ -311,5 +311,45 @@ with ll.Flow() as flow:
 """
 
 
+def test_a_file_counts_that_lies_in_the_folder_of_the_saves(scene):
+    scene.script(SCRIPT.format(prelude="Path('../data/rate').read_text()"))
+    kill_after_a_save(lambda: None, state="../data")
+    Path("brake").rmdir()
+    resume = *RUN, "--state", "../data", "model.py"
+    Path("../data/rate").write_text("2")
+    assert "data/rate. Undo the change" in scene.command(*resume, code=2)
+    Path("../data/rate").write_text("1")
+    assert "going on" in scene.command(*resume)
+
+
 def test_no_signal_makes_a_watched_call_fail(scene):
     scene.run("--nodes", 1, scene.script(UNDER_A_TIMER))
+
+
+# Once the signal has arrived, the other thread ends the read, so that nothing hangs.
+BREAKS_OFF_A_READ = """
+import ctypes, os, signal, threading, time
+from pathlib import Path
+(source, sink), (arrivals, wakeup) = os.pipe(), os.pipe()
+os.set_blocking(wakeup, False)
+signal.set_wakeup_fd(wakeup)
+signal.signal(signal.SIGALRM, lambda *_: None)
+def interrupt():
+    while Path("/proc/self/syscall").read_text().split()[1:2] != [hex(source)]:
+        time.sleep(0.01)
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGALRM)
+    os.read(arrivals, 1), os.write(sink, b"x")
+thread = threading.Thread(target=interrupt)
+thread.start()
+count = ctypes.CDLL(None).read(source, ctypes.create_string_buffer(1), 1)
+thread.join()
+with ll.Flow() as flow:
+    flow.report("count", count)
+"""
+
+
+@open_bug
+def test_known_issue_an_alarm_breaks_off_no_read_of_a_watched_program(scene):
+    script = scene.script(BREAKS_OFF_A_READ)
+    assert scene.run("--nodes", 1, "--unwatched", script, out="unwatched").report["count"] == -1
+    assert scene.run("--nodes", 1, script).report["count"] == -1, "known issue"

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE, started
+from conftest import COMMAND, PATIENCE, open_bug, started
 from test_requirements import until
 from test_undeclared import RUN, SCRIPT, killed, work
 
@@ -105,6 +105,38 @@ def test_a_mapped_file_counts_that_has_grown_during_the_run(scene):
         scene, "import mmap\nwith open('rain', 'r+b') as file: mmap.mmap(file.fileno(), 0).close()", meanwhile=append
     )
     assert is_refused_for(scene, "rain")
+
+
+def resumed():
+    return subprocess.run([COMMAND, *RUN, "model.py"], capture_output=True, text=True, timeout=PATIENCE)
+
+
+@open_bug
+def test_known_issue_a_resume_misses_a_new_file_in_the_working_folder_that_is_only_counted(scene):
+    Path("a.flag").touch()
+    killed(scene, "import glob\nlen(glob.glob('*.flag'))")
+    Path("b.flag").touch()
+    assert "b.flag" in resumed().stderr, "known issue"
+
+
+@open_bug
+def test_known_issue_a_resume_misses_a_new_input_that_the_program_moves_into_place(scene):
+    Path("incoming").write_text("1")
+    killed(scene, "if os.path.exists('incoming'): os.replace('incoming', 'rate')\nPath('rate').read_text()")
+    Path("incoming").write_text("2")
+    assert resumed().returncode, "known issue"
+
+
+@open_bug
+def test_known_issue_a_new_log_in_a_folder_on_pythons_path_stops_a_resume(scene, monkeypatch):
+    Path("../data/hydrology").mkdir()
+    Path("../data/hydrology/__init__.py").touch()
+    monkeypatch.setenv("PYTHONPATH", str(Path("../data").resolve()))
+    killed(scene, "import hydrology")
+    Path("../data/slurm-2.out").touch()
+    done = resumed()
+    assert "slurm-2.out" not in done.stderr, "known issue"
+    done.check_returncode()
 
 
 MAKES_WHAT_IS_ABSENT = """

@@ -73,6 +73,9 @@ pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Res
 fn watch(args: &Args, state: &State, job: &Job, saves: &Saves) -> Result<Watch> {
     let out = resolved(&args.out);
     let ours = [REPORT_FILE, TILES_FILE, EARLIER_FOLDER, PARTIAL_FOLDER].map(|name| out.join(name));
+    // The user may keep other things in these, and the program may read those.
+    let shared = [Some(out), args.state.as_deref().map(resolved)];
+    let written = job.outputs.iter().filter(|it| !shared.iter().flatten().any(|folder| folder == *it)).cloned();
     let declared = args.declared.output.iter().map(|path| resolved(path));
     let around = Surroundings {
         working_folder: env::current_dir()?,
@@ -84,7 +87,7 @@ fn watch(args: &Args, state: &State, job: &Job, saves: &Saves) -> Result<Watch> 
             .map(|path| resolved(path))
             .chain([state.dir().into()])
             .collect(),
-        outputs: job.outputs.iter().filter(|it| **it != out).cloned().chain(declared).chain(ours).collect(),
+        outputs: written.chain(declared).chain(ours).collect(),
         counts_packages: true,
     };
     let variables = BTreeMap::from_iter(env::vars_os().chain(Exec::of(&job.command()).env));
