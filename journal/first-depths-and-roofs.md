@@ -37,12 +37,18 @@ blocks of 0.3 m are often under water.
 
 With no water beside a building, its depths are over the bare ground. So the film of rain on an earlier run's roofs is dropped.
 
+**Fast water defeats it.** A model that tested this began from a run's own `depth.tif`, with blocks of 0.3 m under a supercritical sheet. Such water keeps its depth over a block and not its level,
+so the depths look as if they were over bare ground. On a slope of 0.5% nothing was lost. On 3% and 8%, some rows lost the block's height, which was 0.5% and 3.5% of the water. A margin in the comparison would only move the error to
+other programs' maps. It is a known issue, and `continue_from` has no such doubt.
+
 A design surface in the terrain's list of tiles is not treated so. A graded fill fades to nothing at its edge, where the evidence would have to be, and two surveys of one
 place differ by noise all over. The files can't say which the depths came with, so the manual says that it is the whole terrain.
 
 ## Roofs
 
 Each law of infiltration has numbers that mean a sealed surface, and cells under footprints get those. The kernel is unchanged.
+Rain on 1,024 houses in 160,000 cells took 2.0 to 2.5 CPU seconds with infiltration, and 2.8 to 3.0 without, in three turns of a development build on a loaded machine.
+Filling a roof of 700 m took 0.1 to 0.3 s, and 3 s in blocks of 32 cells, since each window reads all of it.
 
 | option for the roof's shape | outcome |
 | --- | --- |
@@ -52,6 +58,18 @@ Each law of infiltration has numbers that mean a sealed surface, and cells under
 
 No node holds the whole grid, and in coarse cells a town's blocks may all touch. So a window is read with a margin, and filled twice: as if the margin's rim were a wall, and as if
 it were open. Where the two agree the level is certain, and else the margin doubles. The level is one cell's height, so it has the same bits in any window.
+
+### States of earlier releases
+
+Filling the hollows changed the ground under kept water. A model that tested this made nine states with 0.6.1, under each law of infiltration, in members and in sub-grid cells. All were refused.
+
+| option | outcome |
+| --- | --- |
+| fill the hollows, and leave their water on top | Not built. Every roof would shed its pond at once, and a sub-grid state can't change its ground |
+| fill them, and count that water as soaked away | Not built. It loses water that the user had |
+| **a flood keeps the roofs that it began with** | No water moves. The state says which it has, and the summary has a note |
+
+The roofs' soil is sealed from the state's end on, like any other change of soil.
 
 ## A fine patch
 

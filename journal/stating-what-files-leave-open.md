@@ -9,6 +9,8 @@ Keys that take polygons dropped lines and points. Footprints from CAD are often 
 Now the parsers keep every feature, and one place judges them. A closed line is a polygon. Anything else on the terrain is refused unless `skip` names its kind. Refusing all lines was simpler,
 but refuses ordinary drawings. Advice by `ogr2ogr -where` was considered, but its test of a geometry's type differs by driver. A closed line within another shape is refused, since as a courtyard it is a hole, and as a tower it is none.
 
+A model that tested this found two faults. A fence or a drawing's frame around polygons became one building, 5,776 m² for a house of 100, so that is refused too. And a GeoPackage with only a layer of lines was refused for having no polygons.
+
 ## Rain with no dry rows
 
 A gauge that lists only its wet periods had a hole, and the refusal said to give `max_gap_s`. The last rate then held through the hole, and 24 mm became 72. Totals kept their amount, but were spread over the
@@ -22,6 +24,9 @@ dry hours, and frames with no bounds did the same as tables. Short showers made 
 
 `max_gap_s` no longer lets a rate of rain hold. A dated record with no dry row at all, whose times are all on one step, is asked about a long gap even if it is irregular. Up to three missing rows still pass, as a logger's do.
 A test pastes each printed line, and checks the water.
+
+That still let 22 mm become 147 in elapsed times, and 27 become 51 where each gap was short. Now elapsed times are asked too, if the gap has the shortest step on both sides. A designed storm has its short steps in the middle, so it passes.
+Short gaps are asked about once they lack over three rows in all, and over one for each ten that are there.
 
 ## Designed flows
 

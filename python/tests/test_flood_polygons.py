@@ -1,12 +1,14 @@
 """Floods with a domain, buildings and land cover from polygons: on many nodes, in members, and continued."""
 
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, solve, write_grid
+from conftest import ROOT
+from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
 from test_flood_breaches import assert_same
 from test_flood_studies import CONTINUES, KEEPS, notes
 
@@ -90,3 +92,43 @@ def test_roofs_lose_no_rain_and_hold_none(soil):
     lost = [json.loads((folder / "volume.json").read_text())["infiltration_m3"] for folder in (bare, built)]
     assert lost[1] == pytest.approx(0.75 * lost[0], rel=0.01)
     assert cells(built / "depth.tif")[3:8, :5].max() < 0.03
+
+
+@pytest.mark.parametrize(("kept", "cell"), [("plain", ""), ("subgrid", ", cell_m = 20, subgrid = true")])
+def test_a_state_of_0_6_1_goes_on_with_the_water_in_its_roofs_hollows(kept, cell):
+    """That release ran these keys for 300 s, and left a pond of 1 m on the roof."""
+    write_grid(10, 10, 10, lambda x, y: 20 - (np.hypot(x - 25, y - 45) < 11))
+    write_polygons("houses.gpkg", [box(0, 20, 50)])
+    keys = f"""terrain = {{ files = "dem.asc"{cell} }}
+        edges = "closed"
+        maps = ["max_depth"]
+        buildings = {{ file = "houses.gpkg", height_m = 5 }}
+        inflow = [{{ x = 25, y = 45, m3_s = [[0, 8], [200, 0]] }}]
+        {KEEPS}"""
+    shutil.copytree(ROOT / "crates/flood/tests/fixtures/kept-roofs" / kept, "first")
+    second, third = solve("second", 310, keys + CONTINUES), solve("third", 320, keys + 'continue_from = "second"')
+    for run in (second, third):
+        assert json.loads((run / "volume.json").read_text())["stored_m3"] == pytest.approx(800, rel=1e-4)
+        assert cells(run / "state/end/depth.tif") == pytest.approx(cells("first/state/end/depth.tif"), abs=0.02)
+        assert sum("roofs keep the ground's hollows" in note for note in notes(run)) == 1
+    assert cells("first/state/end/depth.tif").max() > 0.99
+
+
+def test_a_state_in_finer_cells_is_continued_with_the_size_that_its_refusal_gives():
+    write_grid(4, 4, 5, lambda x, y: 21, "pad.asc")
+    keys = 'terrain = { files = ["dem.asc", "pad.asc"] }\nrain_mm_h = 100\n'
+    solve("first", 10, KEEPS + keys.replace(" }", ", cell_m = 5 }"))
+    size = attempt("second", 20, CONTINUES + keys).stderr.split("`")[-2]
+    solve("second", 20, CONTINUES + keys.replace(" }", f", {size} }}"))
+
+
+@known_issue
+def test_known_issue_a_first_depth_loses_fast_water_over_a_low_building():
+    write_grid(24, 60, 2, lambda x, y: 40 - 0.08 * x)
+    write_polygons("houses.gpkg", [box(40, 16, 12), box(80, 10, 16)])
+    keys = f"""{CLOSED}manning = 0.03
+        buildings = {{ file = "houses.gpkg", height_m = 0.3 }}
+        inflow = [{{ line = [[1, 1], [1, 47]], m3_s = 120 }}]
+        boundary = [{{ edge = "east", kind = "free", slope = 0.08 }}]\n"""
+    first, second = solve("first", 60, keys), solve("second", 0.001, keys + 'initial_depth = "first/depth.tif"')
+    assert cells(second / "depth.tif") == pytest.approx(cells(first / "depth.tif"), abs=0.05)

@@ -31,6 +31,9 @@ struct Index {
     /// Whether its terrain was sub-grid.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     subgrid: bool,
+    /// Whether the hollows of its roofs, if it had any, were filled. Up to release 0.6.1 they were not.
+    #[serde(default)]
+    roofs_drain: bool,
     /// The other files of the folder.
     files: Vec<String>,
 }
@@ -92,6 +95,7 @@ impl KeptState {
             initial,
             initial_fills: scenario.initial_fills,
             subgrid: scenario.subgrid.is_some(),
+            roofs_drain: !scenario.has_hollow_roofs,
             files,
         });
         (Self::result_name(INDEX), json.expect("numbers and names can be written"))
@@ -115,6 +119,11 @@ impl KeptState {
     /// Whether that run's terrain was sub-grid.
     pub fn is_subgrid(&self) -> bool {
         self.index.subgrid
+    }
+
+    /// Whether its water may stand in hollows of roofs.
+    pub(super) fn may_have_hollow_roofs(&self) -> bool {
+        !self.index.roofs_drain
     }
 
     /// When that run ended.
@@ -165,8 +174,12 @@ impl KeptState {
 
     fn map_at(&self, path: &Path, terrain: &Raster) -> Result<Raster> {
         let map = Raster::open(path)?;
-        if (crate::Grid { unit_m: terrain.grid().unit_m, ..*map.grid() }) != *terrain.grid() {
-            return Err(self.error("it has another grid than the terrain's. Continue on the first run's terrain"));
+        let grid = crate::Grid { unit_m: terrain.grid().unit_m, ..*map.grid() };
+        if grid != *terrain.grid() {
+            let what = "it has another grid than the terrain's. Continue on the first run's terrain";
+            let [kept_m, own_m] = [&grid, terrain.grid()].map(|grid| grid.cell_m() as f32);
+            let size = if kept_m == own_m { String::new() } else { format!(", with `cell_m = {kept_m}`") };
+            return Err(self.error(format_args!("{what}{size}")));
         }
         Ok(map)
     }

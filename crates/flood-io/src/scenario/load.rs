@@ -60,11 +60,11 @@ impl Scenario {
             scenario.terrain = inputs.domain(domain, scenario.terrain)?;
         }
         let roofs = keys.buildings.as_ref().map(|at| inputs.buildings(at, &scenario.terrain)).transpose()?;
-        if let Some(roofs) = &roofs {
-            scenario.terrain = roofs.on(&scenario.terrain);
-        }
         scenario.continue_from =
             keys.continue_from.as_ref().map(|folder| inputs.in_one_set(|it| it.kept_state(folder))).transpose()?;
+        if let Some(roofs) = &roofs {
+            roofs.build(&mut scenario, &mut inputs.notes);
+        }
         scenario.keep_state = keys.keep_state;
         scenario.exact_maps = keys.exact_maps;
         inputs.read_sloping_weirs(&mut keys.weir, scenario.terrain.grid())?;

@@ -134,6 +134,8 @@ pub struct Scenario {
     requirements: Vec<Requirement>,
     checks: Arc<[Check]>,
     sides: sides::Sides,
+    /// Whether its roofs keep their hollows, as in the state that it continues.
+    has_hollow_roofs: bool,
     /// Each breach that has begun in a kept state and that an earlier release cut otherwise, with the place of its weir.
     former_breaches: Vec<(Cutter, usize, Breach)>,
 }
@@ -290,6 +292,7 @@ impl Scenario {
             initial_fills: None,
             continue_from: None,
             unless_already_cut: None,
+            has_hollow_roofs: false,
             keep_state: false,
             exact_maps: None,
             inflows: Vec::new(),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use super::{Scenario, Soil, SoilLaw};
+use super::{KeptState, Scenario, Soil, SoilLaw};
 use crate::vector::Polygons;
 use crate::{Error, Field, Raster, Window};
 
@@ -12,6 +12,9 @@ use crate::{Error, Field, Raster, Window};
 const FIRST_REACH: usize = 16;
 /// None is longer than both so many cells and so many metres.
 const REACH_MAX: (usize, f64) = (512, 1000.0);
+/// What the summary says of roofs that keep their hollows.
+const HOLLOW_NOTE: &str = "an earlier release began this flood, so its roofs keep the ground's hollows, and any water in \
+                           those. In a run from time 0 all rain runs off them";
 
 /// The cells under footprints.
 #[derive(Clone)]
@@ -29,8 +32,29 @@ impl Roofs {
         is_built
     }
 
-    /// The ground with these roofs on it. Each hollow of a roof is filled to the level at which it would spill off.
-    pub fn on(&self, ground: &Raster) -> Raster {
+    /// Puts them on a scenario's terrain. A flood keeps the roofs that it began with, since its water lies on those.
+    pub fn build(&self, scenario: &mut Scenario, notes: &mut Vec<String>) {
+        scenario.has_hollow_roofs = scenario.continue_from.as_ref().is_some_and(KeptState::may_have_hollow_roofs);
+        if scenario.has_hollow_roofs {
+            notes.push(HOLLOW_NOTE.to_owned());
+            scenario.terrain = self.hollow_on(&scenario.terrain);
+        } else {
+            scenario.terrain = self.on(&scenario.terrain);
+        }
+    }
+
+    /// The ground, raised under these roofs.
+    fn hollow_on(&self, ground: &Raster) -> Raster {
+        let roofs = self.clone();
+        ground.clone().then(move |window, heights| {
+            let built = heights.iter_mut().zip(roofs.cover(window)).filter(|(_, is_built)| *is_built);
+            built.for_each(|(height, _)| *height += roofs.height_m);
+            Ok(())
+        })
+    }
+
+    /// The same, with each hollow of a roof filled to the level at which it would spill off.
+    fn on(&self, ground: &Raster) -> Raster {
         let roofs = self.clone();
         ground.derived(move |ground, window| {
             if !roofs.cover(window).contains(&true) {

@@ -6,6 +6,8 @@ use super::{Fault, Point, Run};
 const NEAR: usize = 10;
 /// Three missing rows make a step of four.
 const STEPS_MAX: f64 = 4.5;
+/// A logger drops at most so many rows for each that it writes.
+const DROPPED_MAX: f64 = 0.1;
 /// No record says more of the time between two dates that are further apart.
 const DATED_STEP_MAX_S: f64 = 32.0 * 86_400.0;
 /// Loggers run late, and spreadsheets round.
@@ -241,18 +243,25 @@ impl Record {
             may_pause && !self.is_rain && !steps.array_windows::<3>().any(|steps| steps.iter().all(is_flat));
         // Some rain gauges list only their wet periods, however few of those follow each other.
         let is_in_step = |[a, b]: &[Point; 2]| ((b.time_s - a.time_s) / shortest_s).fract() == 0.0;
-        let lists_only_rain = self.is_rain
-            && self.is_dated
-            && !self.is_typed
-            && steps.iter().all(is_in_step)
-            && steps.iter().filter(|[a, b]| b.time_s - a.time_s == shortest_s).count() >= 2
-            && points.iter().all(|it| it.value > 0.0);
+        let lists_only_rain =
+            self.is_rain && !self.is_typed && steps.iter().all(is_in_step) && points.iter().all(|it| it.value > 0.0);
+        let periods = |[a, b]: &[Point; 2]| (b.time_s - a.time_s) / shortest_s;
+        // A forecast's steps grow, and stay so. Those of a designed storm may begin long too, and a record's somewhat.
+        let showers = match Vec::from_iter((0..steps.len()).filter(|&at| periods(&steps[at]) == 1.0))[..] {
+            [first, .., last] if lists_only_rain => first..last,
+            _ => 0..0,
+        };
+        // A logger drops a row now and then. So many are the dry periods of such a gauge.
+        let missing: f64 = steps[showers.clone()].iter().map(|step| periods(step) - 1.0).sum();
+        let is_sparse = missing > STEPS_MAX - 1.0 && missing > DROPPED_MAX * points.len() as f64;
         (0..steps.len()).filter_map(move |at| {
             let [from, to] = steps[at];
             let step_s = to.time_s - from.time_s;
+            let is_between_showers = showers.contains(&at) || (self.is_dated && at < showers.start);
+            let steps_max = if is_sparse && showers.contains(&at) { 1.0 } else { STEPS_MAX };
             if to.time_s <= run.from_s
                 || from.time_s >= run.duration_s
-                || step_s <= self.vouched_s(&from).max(STEPS_MAX * shortest_s)
+                || step_s <= self.vouched_s(&from).max(steps_max * shortest_s)
             {
                 return None;
             }
@@ -273,9 +282,6 @@ impl Record {
             let pace_s = |side, side_s: f64| if is_pace(side) { side_s } else { 0.0 };
             let (usual_s, near) = (pace_s(before, early_s).max(pace_s(after, late_s)), before.len() + after.len());
             let is_regular = near >= if self.is_dated { 5 } else { 9 } && 10 * (early + late) >= 7 * near;
-            // A forecast's steps grow, and stay so.
-            let is_between_showers =
-                lists_only_rain && steps[at..].iter().any(|[a, b]| b.time_s - a.time_s == shortest_s);
             match is_regular && !is_a_lone_end && step_s > STEPS_MAX * usual_s {
                 true => Some((steps[at], usual_s)),
                 false => is_between_showers.then_some((steps[at], shortest_s)),

@@ -39,8 +39,16 @@ impl Layer {
             || self.shapes.iter().filter(|shape| shape.kind == Kind::Outline && meet(self.bounds(shape), extent));
         for value in std::collections::BTreeSet::from_iter(outlines().map(|shape| shape.value)) {
             let alike = self.shapes.iter().filter(|shape| value.is_none() || shape.value == value);
-            let own = outlines().filter(|shape| shape.value == value).map(|shape| self.rings(shape)[0]);
-            if let Some([x, y]) = rings::first_within(own, &Vec::from_iter(alike.map(|shape| self.rings(shape)))) {
+            let own = Vec::from_iter(outlines().filter(|shape| shape.value == value).map(|shape| self.rings(shape)));
+            let all = Vec::from_iter(alike.clone().map(|shape| self.rings(shape)));
+            let polygons = alike.filter(|shape| shape.kind == Kind::Polygon).map(|shape| self.rings(shape)[0]);
+            if let Some([x, y]) = rings::first_within(polygons, &own) {
+                return Err(format!(
+                    "a closed line runs around the polygon at x = {x:.1}, y = {y:.1}, and may be a fence or a drawing's \
+                     frame. Make a polygon of it. To leave all lines out, add skip = [\"lines\"] beside the file's name"
+                ));
+            }
+            if let Some([x, y]) = rings::first_within(own.iter().map(|rings| rings[0]), &all) {
                 return Err(format!(
                     "the closed line around x = {x:.1}, y = {y:.1} lies within another shape, and may be a hole in it. \
                      Make it one in a GIS, or delete it"

@@ -116,11 +116,12 @@ fn choose(database: &Connection, request: &Request) -> Result<Entry, Fault> {
     };
     let mut entries: Vec<Entry> = database.prepare(LAYERS)?.query_map([], entry)?.collect::<Result<_, _>>()?;
     let all = listed(entries.iter().map(|entry| &entry.table));
-    entries.retain(|Entry { table, kind, .. }| match &request.layer {
-        Some(name) => name.eq_ignore_ascii_case(table),
-        None => {
-            !kind.ends_with("POINT") && (request.wants_lines || !kind.ends_with("STRING") && !kind.ends_with("CURVE"))
-        }
+    let may_be_areas = |entry: &Entry| !["POINT", "STRING", "CURVE"].iter().any(|kind| entry.kind.ends_with(kind));
+    // Closed lines are polygons too, so a layer of lines will do where there is no other.
+    let takes_lines = request.wants_lines || !entries.iter().any(may_be_areas);
+    entries.retain(|entry| match &request.layer {
+        Some(name) => name.eq_ignore_ascii_case(&entry.table),
+        None => may_be_areas(entry) || (takes_lines && !entry.kind.ends_with("POINT")),
     });
     let what = match (&entries[..], &request.layer) {
         ([_], _) => return Ok(entries.swap_remove(0)),

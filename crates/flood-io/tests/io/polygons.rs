@@ -370,7 +370,8 @@ fn closed_lines_are_polygons_in_every_format_and_key() {
     folder.run(&format!(
         "ogr2ogr -a_srs {UTM} mixed.gpkg mixed.json; ogr2ogr -s_srs {UTM} -t_srs EPSG:4326 lines.shp lines.json"
     ));
-    for file in ["mixed.json", "mixed.gpkg", "lines.shp"] {
+    folder.run(&format!("ogr2ogr -a_srs {UTM} -nlt MULTILINESTRING lines.gpkg lines.json"));
+    for file in ["mixed.json", "mixed.gpkg", "lines.shp", "lines.gpkg"] {
         assert_eq!(built_m2(&folder, &format!("file = '{file}'")).unwrap(), 32_500, "{file}");
         let domain = open(&folder, &format!("domain = '{file}'")).unwrap().terrain;
         assert_eq!(whole(&Field::Raster(domain)).iter().flatten().count(), 325, "{file}");
@@ -383,6 +384,16 @@ fn closed_lines_are_polygons_in_every_format_and_key() {
     let folder = folder.with("yard.json", with(&yard)).with("twice.json", with(&hall));
     assert_refused(built_m2(&folder, "file = 'yard.json'"), "around x = 500200.0, y = 5500200.0 lies within another");
     assert_eq!(built_m2(&folder, "file = 'twice.json'").unwrap(), 40_000);
+}
+
+#[test]
+fn a_fence_around_a_house_is_not_taken_for_a_building() {
+    let (house, fence) = (square(CORNER, [150.0, 150.0, 250.0, 250.0]), square(CORNER, [100.0, 100.0, 300.0, 300.0]));
+    let plot = collection(&[("Polygon", json!([house]), json!({})), ("LineString", fence, json!({}))]);
+    let (folder, skip) = (site(UTM, CORNER).with("plot.json", plot), r#"skip = ["lines"]"#);
+    assert_refused(built_m2(&folder, "file = 'plot.json'"), skip);
+    assert_refused(open(&folder, "domain = 'plot.json'"), "around the polygon at x = 500200.0, y = 5500200.0");
+    assert_eq!(built_m2(&folder, &format!("file = 'plot.json', {skip}")).unwrap(), 10_000);
 }
 
 #[test]

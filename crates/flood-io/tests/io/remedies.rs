@@ -69,6 +69,23 @@ fn rain_that_lists_only_its_wet_minutes_keeps_its_amount_and_its_rate() {
 }
 
 #[test]
+fn showers_are_asked_about_in_elapsed_times_and_with_short_gaps() {
+    let elapsed =
+        |wet: &[u32]| wet.iter().fold("time_min,rain (mm/h)\n".to_owned(), |csv, at| csv + &format!("{at},60\n"));
+    let short_gaps = Vec::from_iter((0..60).filter(|minute| minute % 5 < 2 || *minute > 55));
+    for wet in [vec![0, 1, 2, 3, 56, 57, 58, 59], short_gaps] {
+        let in_dates = (format!("{START}{RAIN}"), dated("rain (mm/h)", wet.iter().map(|&minute| (minute, 60.0))));
+        for (key, csv) in [in_dates, (RAIN.to_owned(), elapsed(&wet))] {
+            assert_near(&mm_and_peak(&follow(&key, &csv, &["60"])), &[wet.len() as f64, 60.0], 1e-9, &csv);
+        }
+    }
+    // A logger that drops some rows, and a designed storm whose steps are short at its peak.
+    for rows in [Vec::from_iter((0..60).filter(|minute| minute % 15 != 7)), vec![0, 20, 28, 29, 30, 31, 40]] {
+        assert_near(&mm_and_peak(&read(RAIN, elapsed(&rows), "").unwrap()), &[60.0; 2], 1e-9, "it holds");
+    }
+}
+
+#[test]
 fn every_other_printed_line_gives_the_files_own_values() {
     let (flow, right) = (format!("{START}{FLOW}"), [0.0, 1.0, 3600.0, 2.0]);
     for (key, csv, answers) in [
