@@ -111,3 +111,22 @@ So the lesser law holds. It passes up to 37% less than the manuals' switch would
 A long, low barrel can run full and draw more. That is a `[[culvert]]`.
 
 The test keeps both of its cases and its 5%. That of 1.2 m now expects the sluice, and a new one of 5.5 m expects the orifice.
+
+### A second judgement
+
+This is by a model that did not write the change. **The old case of 1.2 m was unphysical for this bridge, and the new test is as strict.**
+
+I could open the start of HEC-RAS's "High Flow Computations", and a vendor's copy of its text on pressure flow. That gives the sluice, from FHWA's "Hydraulics of Bridge Waterways", where only the upstream side
+touches the water, and the orifice where the opening "is flowing completely full". I could not open the equations there, nor in FHWA's or the Texas manual. So 0.5 and 0.8 rest on the earlier check.
+
+- The orifice needs a full opening, and a tailwater over the soffit is only a sign of one. Here the sign fails. At 1.2 m the tailwater has a Froude number of 1.46.
+- Even a full opening would not do. Its 6 m/s, 1 m deep, has a conjugate depth of 2.25 m, so it sweeps a tailwater of 1.2 m away. That holds whatever the jet's contraction is.
+- The old two cases together asked that a higher tailwater lower the water upstream. The solver's energy there never falls: it is 7.74, 7.74, 7.75, 7.78, 7.81, 7.92 and 8.41 m, at tailwaters of 0.5, 1.2, 2, 3.6, 4.5, 5 and 5.5 m.
+- The tolerance, the flow and the first case are the same. The case of 1.2 m is kept, and the orifice is now tested where it rules.
+
+Two limits remain. The case of 1.2 m now checks our choice, and not a manual: HEC-RAS's switch would put the water upstream about 3.7 m lower. And from 3.6 to 5 m the opening is drowned, so the published law is the orifice,
+with 6.5 to 7.9 m of energy. Ours is up to 1.3 m higher, which passes up to 17% less at one head. No test covers that band. The error is on the high side upstream.
+
+## Piers beside walls, in sub-grid cells
+
+The same model found that such a flood's depths differed by 4 mm between sizes of blocks. The piers read a face's added inertia, which the loop for walls stored only for plain cells. So they got that of whichever patch came before.

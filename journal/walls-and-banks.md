@@ -67,6 +67,17 @@ The last row is partly a compensation: it gives back what the mixing costs. The 
 The error goes as the lesser of a cell's rise and the depth, over g·n²·Δx. So a bank now counts only where that is over 15, for a depth of up to 2 m. I chose those two numbers knowing that they leave Malpasset's canyon out. Under them, a river is up to about 8% too deep.
 Gentle hills in cells of 15 m still passed for banks, and moved a shower's peak, so the floor must also be within 25 m.
 
+## Bends
+
+A model that did not write the rule ran a channel of ten cells between walls through three quarters of a circle. These are the percentages by which it is too deep near its head, where its depth has not quite settled:
+
+| radius, in cells | 20 | 40 | 80 | 160 |
+| --- | --- | --- | --- | --- |
+| concrete, at a Froude number of 0.67: 0.6.1 and now | 28, 22 | now 21 | 48, 22 | 58, 11 |
+| n = 0.035, at 0.58: likewise | | 18, 8 | 19, 7 | |
+
+So **a bend is a known issue**, and not only a tight one. The likely cause is that a straight line fits only a short piece of an arc. A fitted arc is untried, and so are smaller cells.
+
 ## Sub-grid cells
 
 They were 61% too deep between walls, though their strips have nearly the right areas. The same rule on the pixels, in a second C++ copy, at 2 and 4 pixels:

@@ -122,6 +122,20 @@ def test_piers_take_their_velocity_heads_at_any_angle(turn, skew):
     )
 
 
+def test_piers_beside_slanting_walls_have_the_same_bits_in_any_blocks_of_subgrid_cells():
+    x, y = (it - 80 for it in centres(80, 80, 2))
+    along, aside = 0.92 * x + 0.39 * y, 0.92 * y - 0.39 * x
+    keys = {
+        "manning": 0.02,
+        "initial_level_m": 12,
+        "inflow": [{"x": 25, "y": 57, "m3_s": 40}],
+        "bridge": [{"line": [[80, 60], [80, 100]], "soffit_m": 14, "deck_m": 14.5, "form_loss": 0.5}],
+    }
+    ground = np.where((abs(along) < 70) & (abs(aside) < 11), 10.0, 15.0)
+    small, whole = (on_array(ground, 2, 60, 2, solver={"block": it}, **keys).maps["depth"] for it in (16, 64))
+    assert np.array_equal(small, whole)
+
+
 def test_piers_that_all_but_shut_a_skewed_bridge_leave_its_flow_steady():
     m2_s, up_m, down_m = in_a_channel(17, 40, soffit_m=19, form_loss=100)
     assert up_m - down_m == pytest.approx(100 * head_m(m2_s / up_m), rel=0.3)

@@ -235,3 +235,20 @@ def test_a_gully_behind_a_ridge_and_a_river_of_nodata_drain_on_high_ground():
     ridge = 21 + 0.05 * abs(y - 150) + np.minimum(0.1 * x, 4 - 0.05 * (x - 40))
     for ground in ridge, np.where((abs(y - 150) < 10) & (x < 25), np.nan, ridge):
         assert np.nanmax(on_array(ground, 5, 3600, edges="free", rain_mm_h=100).maps["max_depth"][:, :8]) < 0.05
+
+
+@known_issue
+def test_known_issue_a_smooth_channel_is_too_deep_in_a_bend():
+    """It is ten cells wide, and goes half way round a circle of eight widths. Manning's depth is 1 m."""
+    x, y = centres(92, 180, 1)
+    radius_m, along_m = np.hypot(x - 90.2, y), 80 * np.arctan2(y, x - 90.2)
+    flood = on_array(
+        20 - 0.001 * along_m + 3 * (abs(radius_m - 80) > 5),
+        1,
+        700,
+        manning=0.015,
+        inflow=[{"line": [[166, 2], [174, 2]], "m3_s": [[0, 0], [60, 10 * 0.001**0.5 / 0.015]]}],
+        level=[{"line": [[2, 0], [18, 0]], "level_m": 21 - 0.08 * np.pi}],
+        gauge=[{"name": "bend", "x": 151.5, "y": 51.5}],
+    )
+    assert flood.readings["gauges"]["bend"][-1] == pytest.approx(1, rel=0.05)

@@ -88,8 +88,8 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
                 layers[V].n2.set(simd, part, n2.nth(V));
             } else {
                 stage!(simd, layers, part, reaching: width);
-                stage!(simd, layers, part, pushed: lightness);
             }
+            stage!(simd, layers, part, pushed: lightness);
         });
     }
 }
