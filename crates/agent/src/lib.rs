@@ -132,6 +132,8 @@ pub struct Agent {
     witness: Witness,
     group: watch::Sender<Option<Group<Registry>>>,
     leader: watch::Sender<Option<Arc<Leader>>>,
+    /// Why it was elected and could not lead, until there is a leader again.
+    cant_lead: watch::Sender<Option<String>>,
     revoked: Revocations,
     notice: Notice,
 }
@@ -177,6 +179,7 @@ pub async fn run(
         witness: Witness::open(Some(dir.join(folder::CONFIRMED))),
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
+        cant_lead: watch::Sender::new(None),
         revoked: Revocations::default(),
         notice: Notice::default(),
         config: Config { dir, ..config },
@@ -227,7 +230,8 @@ impl Agent {
 
     /// Why this machine's member of the registry takes no part for now.
     fn waits(&self) -> Option<String> {
-        self.group.borrow().as_ref()?.status().borrow().waits.clone()
+        let waits = self.group.borrow().as_ref().and_then(|group| group.status().borrow().waits.clone());
+        waits.or_else(|| self.cant_lead.borrow().clone())
     }
 
     async fn serve(self: Arc<Self>, service: Service, link: Link) -> io::Result<()> {
@@ -378,7 +382,9 @@ impl Agent {
                 return Err(io::Error::other(why));
             }
             let (policy, anchor, dialer) = (self.config.policy, self.config.anchor.clone(), self.dialer.clone());
-            if let Some(leader) = Leader::take_over(group.clone(), &self.profile, policy, anchor, dialer).await? {
+            let taken = Leader::take_over(group.clone(), &self.profile, policy, anchor, dialer).await;
+            self.cant_lead.send_replace(taken.as_ref().err().map(io::Error::to_string));
+            if let Some(leader) = taken? {
                 self.leader.send_replace(Some(leader.clone()));
                 let led = tokio::select! {
                     led = leader.lead() => led,

@@ -60,6 +60,7 @@ pub async fn keep(agent: &Arc<Agent>, runs: &Arc<Runs>) -> Result<()> {
             }
             Ok((Verdict::Welcome { cluster }, link)) => {
                 remember(agent, |memory| memory.cluster = Some(cluster));
+                agent.cant_lead.send_replace(None);
                 log(format_args!("in session with the leader at {leader}"));
                 let ended = converse(agent, runs, link).await;
                 runs.disconnect();

@@ -102,7 +102,7 @@ pub struct Policy {
     /// A folder or s3://BUCKET/PREFIX outside the cluster, made by `cluster anchor`. With it, voters that are put back
     /// from backups lose no work unnoticed
     #[arg(long, value_name = "PLACE")]
-    anchor: Option<Place>,
+    pub anchor: Option<Place>,
 }
 
 impl Policy {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ledgerline_api::options::{Size, random};
+use ledgerline_api::store::Anchor;
 use ledgerline_host::Machine;
 use ledgerline_wire::Reserved;
 use ledgerline_wire::credentials::{Credentials, Role};
@@ -75,6 +76,10 @@ struct StandIn {
 pub async fn run(args: Args) -> Result<()> {
     let mut stop = Stop::new()?;
     ledgerline_host::raise_descriptor_limit()?;
+    if let Some(place) = &args.policy.anchor {
+        // The agents would wait for it.
+        Anchor::read(place).await.map_err(|error| bad_input(error.to_string()))?;
+    }
     fs::create_dir_all(&args.dir).with_context(|| args.dir.display().to_string())?;
     let dir = args.dir.canonicalize()?;
     let lock = File::open(&dir)?;

@@ -62,6 +62,11 @@ fn nothing_is_confirmed_while_the_anchor_is_away_and_it_does_not_grow() {
 }
 
 #[test]
+fn cluster_up_refuses_an_anchor_that_has_not_been_made() {
+    Scene::new().ledgerline("cluster up --dir demo --machines 2 --anchor absent").says(2, &["cluster anchor"]);
+}
+
+#[test]
 fn a_voter_that_lacks_the_anchors_mount_does_not_lead() {
     let scene = Scene::new();
     let mut cluster = anchored(&scene, 3);
@@ -72,6 +77,8 @@ fn a_voter_that_lacks_the_anchors_mount_does_not_lead() {
         cluster.restart(machine);
     }
     wait_for("one to be elected", || cluster.logged().contains("unmounted can't be read").then_some(()));
+    let says_why = || cluster.ask("admin", "ps --patience 2").output.contains("unmounted can't be read");
+    wait_for("a command to say why", || says_why().then_some(()));
     cluster.restart(2);
     cluster.ask("admin", "credentials revoke ben").says(0, &[]);
     assert_eq!(cluster.leader(), 2);
