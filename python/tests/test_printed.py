@@ -1,11 +1,12 @@
 """Each line that a kernel prints is shown once, in every language, whatever is saved, redone or audited."""
 
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 import test_c_on_nodes
-from conftest import COMMAND, PATIENCE, compile_with
+from conftest import COMMAND, PATIENCE, compile_with, open_bug
 
 # Twenty tasks print the same line, as the walk does after each. Ten are saved, and node 0 dies after five more.
 STEP = f"""
@@ -122,6 +123,46 @@ def test_no_line_of_a_pure_kernels_child_process_is_lost(scene):
     """Nobody knows which task printed one, so those of the tasks that are redone come again. They are five at most."""
     lines = lines_of(script(scene, "os.system('echo overtopped')", pure=True), audit="0")
     assert set(lines) == {"overtopped"} and 40 <= len(lines) <= 45 and Path("killed").exists()
+
+
+def wrapped(scene, line):
+    """A shell's line, in which MODEL is a script whose kernel prints the number of each step."""
+    model = script(scene, "h += 1; print('step', int(h[0]), flush=True)")
+    Path("wrapper").write_text(f"#!/bin/sh\n{line.replace('MODEL', f'{sys.executable} {model}')}\n")
+    Path("wrapper").chmod(0o755)
+    return "./wrapper"
+
+
+EVERY_STEP = {f"step {step}" for step in range(1, 21)}
+
+
+@open_bug
+def test_known_issue_sort_behind_timeout_shows_its_lines(scene):
+    """`timeout` holds the pipe open, so `sort` never sees its end."""
+    Path("killed").touch()
+    assert set(lines_of(wrapped(scene, "MODEL | sort"), audit="0")) >= EVERY_STEP
+    assert set(lines_of(wrapped(scene, "timeout 900 MODEL | sort"), audit="0")) >= EVERY_STEP, "known issue"
+
+
+@open_bug
+def test_known_issue_a_filter_that_is_killed_with_its_node_loses_no_line(scene):
+    """The first filter passes nothing on, like a `sort` whose machine dies. Ten lines are those of saved tasks."""
+    line = "MODEL | if test -e killed; then cat; else cat >/dev/null; fi"
+    lines = set(lines_of(wrapped(scene, line), audit="0"))
+    assert "step 20" in lines and Path("killed").exists()
+    assert lines >= EVERY_STEP, "known issue"
+
+
+@open_bug
+def test_known_issue_a_line_that_differs_after_a_restart_is_shown_however_long_the_log(scene):
+    def starts(texts):
+        Path("killed").unlink(missing_ok=True)
+        before = f"print(*range({texts}), sep='\\n')\nos.system('test -e killed && echo again || echo first')\n"
+        lines = lines_of(scene.script(PYTHON.replace("PURE", "False").replace("PRINT", f"pass\n{before}")))
+        return [line for line in lines if line in ("first", "again")]
+
+    assert starts(10) == ["first", "again"]
+    assert starts(70_000) == ["first", "again"], "known issue"
 
 
 def test_a_kernel_that_reads_what_a_library_prints_gets_it_in_an_audit_too(scene):

@@ -302,6 +302,19 @@ fn results_outlast_a_job_that_is_killed_as_soon_as_a_wait_has_ended() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
+#[should_panic(expected = "known issue")]
+fn known_issue_results_outlast_a_job_that_is_killed_as_soon_as_ps_shows_them_complete() {
+    let scene = Scene::new();
+    let submit = format!("./ledgerline submit --nodes 2 {}", scene.tasks(&List::ring(2, 4096, 5)));
+    let end = format!("touch seen\n{}\nkill -KILL $PPID", signal("KILL", TASKS));
+    let ended = sbatch(&scene, "--nodes=2 --mem=1G", &format!("kill -STOP $PPID\n{submit}\n{UNTIL_COMPLETE}\n{end}"));
+    assert!(scene.path("seen").exists(), "{}", ended.output);
+    let is_kept = [".ledgerline-1-spare/1", "ledgerline-1-results/1"].iter().any(|it| scene.path(it).exists());
+    assert!(is_kept, "known issue: they are only in the scratch folders");
+}
+
+#[test]
+#[ignore = "needs root and Slurm"]
 fn a_run_with_a_store_goes_on_in_the_next_job_however_the_first_ends() {
     for end in ["scancel $SLURM_JOB_ID; sleep 999", "exit"] {
         let (first, second, list) = (Scene::new(), Scene::new(), List::ring(3, 4096, 300));
