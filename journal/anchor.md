@@ -28,7 +28,16 @@ for machines that are down. It need not stop, since nothing that was confirmed i
 ## Costs
 
 With no anchor, nothing. With one, a command that changes something takes two listings, a write and a delete, and others take nothing unless the registry has moved on. The anchor is one more thing
-that must be up, which is why it is not the default. It was tested with folders only. Buckets go through the same library calls as a run's store.
+that must be up, which is why it is not the default.
+
+## What a trial found
+
+Three agents had their anchor in a folder, and then in a SeaweedFS bucket. It went away while three users submitted, and the leader was killed meanwhile. None of the 27 and 21 submissions was lost or doubled.
+Restored voters stopped with either. Three things were wrong, all in what the admin is told:
+
+- With no leader and no anchor, commands asked whether most voters were up. An agent that could not take over now gives its reason.
+- `cluster up --anchor` with a folder that was never marked said nothing for as long as we waited, 45 s. It now reads the anchor first.
+- A server that hangs is only noticed after 60 s, so `ps --patience 14` took 70 s. That is open.
 
 ## What stays
 

@@ -15,5 +15,6 @@ The file's hash still has the last word, so the sums are only advice. They are n
 **What stays of the search.** The one over BLAKE3's tree, for a file of any size, is gone. The small one remains for packing lists, which have no sums, for a file of up to 1 MiB that lacks them, and for a sector that is damaged in both copies. It tries ten places.
 
 **Cost.** A file that 0.6 stored gets its sums at its first daily reading, which begins ten minutes after the agent starts. Until then, and in `salvage` of 0.6's disks, only blank sectors are mended in a file over 1 MiB, where 0.6.1 also mended a few flipped bits.
+Making the sums as the agent starts would only shorten that wait. Sums need a sound copy, so they don't help two that are damaged already, or `salvage`.
 
 **Tests.** `copies_with_many_damaged_places_mend_each_other`, `a_copy_without_sums_gets_them_from_its_scrub_and_they_go_with_it`, and those in `mend.rs`.
