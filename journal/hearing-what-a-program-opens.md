@@ -38,6 +38,9 @@ after the listener has taken the call. So the listener adds `SA_RESTART` to each
 
 At first the endings counted beside the script too. A script that reads `rain.txt` by name was then refused for a new `notes.txt`. Imports list by absolute paths, so there only a relative listing now brings in the endings.
 
+**Renames.** A rename first counted as a removal and a write, so both names were the program's own. A model testing this showed that `mv incoming rate` then takes a new input unseen. A name that the program has moved
+someone else's file away from must now stay free.
+
 **Variables.** No call shows which are read, so all count but for exact names. A prefix had let `SGE_TASK_ID` through. `PATH` differs between many logins, so it counts by the programs that it leads to.
 
 **Saves from before 0.7.0** are refused until `--unwatched`. Their notes lack just the files and variables of the bugs above, so converting them would keep those bugs.
@@ -68,7 +71,7 @@ Each pair makes the same calls, so both are refused, and `--output` settles it.
 
 I had not expected the last to matter, and then most tests of resuming failed. They hold their programs back by a folder, which no earlier watch had counted. They now name it as an output.
 
-Still unseen are the network, the system's own files, the interpreter that a `#!` line names, the time of a file whose bytes count, and a new file under a name that the program has renamed away unread.
+Still unseen are the network, the system's own files, the interpreter that a `#!` line names, and the time of a file whose bytes count.
 A cluster compares only what the resumed program meets again, and its records of 0.6.1 have only the files that that release saw.
 
 ## What a tester found

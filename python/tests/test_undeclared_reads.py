@@ -119,12 +119,14 @@ def test_known_issue_a_resume_misses_a_new_file_in_the_working_folder_that_is_on
     assert "b.flag" in resumed().stderr, "known issue"
 
 
-@open_bug
-def test_known_issue_a_resume_misses_a_new_input_that_the_program_moves_into_place(scene):
+def test_a_resume_sees_a_new_input_that_the_program_would_move_into_place(scene):
     Path("incoming").write_text("1")
     killed(scene, "if os.path.exists('incoming'): os.replace('incoming', 'rate')\nPath('rate').read_text()")
     Path("incoming").write_text("2")
-    assert resumed().returncode, "known issue"
+    done = resumed()
+    assert done.returncode and "incoming" in done.stderr
+    Path("incoming").unlink()
+    resumed().check_returncode()
 
 
 @open_bug

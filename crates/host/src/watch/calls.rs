@@ -27,6 +27,8 @@ pub(super) enum Act {
     Update,
     Write,
     Remove,
+    /// It gives the file another name, under which its bytes may be read.
+    MoveAway,
     /// It opens a folder by a relative path, as Python's imports never do.
     Search,
     List,
@@ -261,7 +263,7 @@ impl Call<'_> {
                 return Ok(from.into_iter().chain([used(self.path(to)?, Act::Find, true, false)]).collect());
             }
             Meaning::Renames(from, to) => {
-                let from = used(self.path(from)?, Act::Remove, false, false);
+                let from = used(self.path(from)?, Act::MoveAway, false, false);
                 return Ok(vec![from, used(self.path(to)?, Act::Write, true, false)]);
             }
             Meaning::Lists => used(self.folder(args[0] as i32)?, Act::List, false, true),

@@ -225,7 +225,11 @@ impl Watcher {
             }
             (Some(Note::Input(_) | Note::Mixed), _) => return,
             _ if is_written => Note::Own(None),
-            _ if act == Act::Remove && found.is_some() => Note::Removed,
+            (Some(Note::MovedAway), _) => return,
+            (None | Some(Note::Present | Note::Measured(_)), Some(_)) if act == Act::MoveAway && !in_own_folder() => {
+                Note::MovedAway
+            }
+            _ if matches!(act, Act::Remove | Act::MoveAway) && found.is_some() => Note::Removed,
             (Some(Note::Own(_) | Note::Removed), Some(file)) if is_opened => {
                 Note::Own((act == Act::Read).then(|| Bytes::of(file)))
             }

@@ -62,11 +62,13 @@ pub(super) enum Note {
     /// The program has made or written it. If it has since read it, it must stay as it was then, or go.
     Own(Option<Bytes>),
     Removed,
+    /// The program has renamed a file that it had not made. It would take a new one too, so the name must stay free.
+    MovedAway,
 }
 
 impl Note {
     pub fn is_own(&self) -> bool {
-        matches!(self, Self::Own(_) | Self::Removed)
+        matches!(self, Self::Own(_) | Self::Removed | Self::MovedAway)
     }
 
     pub fn is_input(&self) -> bool {
@@ -75,8 +77,8 @@ impl Note {
 
     fn holds(&mut self, path: &Path) -> bool {
         match (self, fs::symlink_metadata(path).ok()) {
-            (Self::Own(None) | Self::Removed, _) | (Self::Absent | Self::Own(_), None) => true,
-            (Self::Absent | Self::Mixed, _) | (_, None) => false,
+            (Self::Own(None) | Self::Removed, _) | (Self::Absent | Self::Own(_) | Self::MovedAway, None) => true,
+            (Self::Absent | Self::Mixed | Self::MovedAway, _) | (_, None) => false,
             (Self::Present, Some(_)) => true,
             (Self::Measured(then), Some(now)) => *then == date(&now),
             (Self::Link(target), Some(_)) => fs::read_link(path).is_ok_and(|now| now == *target),
@@ -93,7 +95,7 @@ impl Note {
             Self::Link(target) => FileVersion::Contents(hash_of(target)),
             Self::Input(bytes) => bytes.hash.map_or_else(|| dated(&bytes.date), FileVersion::Contents),
             Self::Mixed => FileVersion::Unknown,
-            Self::Own(_) | Self::Removed => FileVersion::Any,
+            Self::Own(_) | Self::Removed | Self::MovedAway => FileVersion::Any,
         }
     }
 }
