@@ -79,5 +79,5 @@ A cluster compares only what the resumed program meets again, and its records of
 About 60 small programs were tried, most of them through a kill and a resume. All of a `--state` folder had been left out as an output, although users may keep their data there.
 A changed file in it gave 397 for 200 or 400, with exit code 0. Now only Ledgerline's own subfolder is left out, as under `--out`.
 
-Two of the misses above gave that wrong total too: a name that is only counted in the working folder, and an input that is renamed before it is read.
+Two of the misses above gave that wrong total too: a name that is only counted in the working folder, and an input that is renamed before it is read. The second has been fixed since.
 A folder on `PYTHONPATH` that holds only packages counts by all its names, so a new log there stops a resume. These and the alarm are among [the known issues](../README.md#known-issues).
