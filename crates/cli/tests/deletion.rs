@@ -168,6 +168,7 @@ fn the_earlier_results_go_aside_though_the_disk_has_no_room_for_the_failed_repor
     fs::write(disk.path("disk/filler"), vec![1; 8 * MIB as usize]).unwrap_err();
     run("bad-task error").says(1, &["could not write the report"]);
     assert!(!disk.path("disk/out/tiles.bin").exists());
+    // The small disk is a mount in the working folder, which an overlay would hide.
     disk.ledgerline("verify --in-place disk/out/ledgerline-previous ./program random 7").says(0, &[]);
 }
 

@@ -111,11 +111,14 @@ fn an_unwatched_run_computes_on_even_under_the_agents_that_are_paused() {
 fn known_issue_a_watched_run_computes_on_under_agents_that_are_paused() {
     let scene = Scene::new();
     let cluster = StandIn::founded(&scene, 3, "--cores 2");
-    let (_, before) = start(&scene, &cluster, "--nodes 3");
-    silence_most_voters(&scene, &cluster);
+    let (list, before) = start(&scene, &cluster, "--nodes 3");
+    let silent = silence_most_voters(&scene, &cluster);
     let (began, has_ended) = (Instant::now(), || before.nodes.iter().all(has_part));
     wait_for("its end, or a standstill", || (has_ended() || began.elapsed().as_secs() > 20).then_some(()));
-    assert!(has_ended(), "known issue: its nodes wait for their agents");
+    let has_gone_on = has_ended();
+    silent.iter().for_each(|&agent| signal(agent, libc::SIGCONT));
+    cluster.ask("ana", "wait 1 --out out").right(&list);
+    assert!(has_gone_on, "known issue: its nodes wait for their agents");
 }
 
 /// Starts a run with an input, and returns once it has unsaved work.
