@@ -68,3 +68,18 @@ was no candidate, and its vote went to a machine that had connected earlier. Now
 a unit test covers the rule, and the race itself was not forced. I first suspected an early election, but openraft's lease rules that out.
 
 With both changes, 16 copies of the first test at once all passed. At one failure in 11 that alone would prove little.
+
+## A backup that waits is no broken link
+
+With 0.7.0 the same test failed in 7 of 10 runs, up to six at once, with "its node can't be reached". A backup's thread read a request, wrote it, and only then read the next. That `write` can wait 30 s
+for the journal, as above. The sender's window then stays shut, and Linux ends a connection after `TCP_USER_TIMEOUT`, 20 s here, even if the other kernel answers every probe. In the two runs that I traced, the error came 19 and 28 s
+after the copy's first burst. That code had not changed since 0.6.1, which I did not run under the same load.
+
+My wrong guess was the new watch on files, since three unwatched runs all passed. I kept it off the node's own folder, and at least five of six still failed. Its threads were never seen waiting for a disk.
+
+| option | outcome |
+| --- | --- |
+| A longer time-out for saves | Any limit is a guess, and a link that is really cut is noticed that much later |
+| A larger receive buffer | The system caps it far below the sender's window of 4 MiB |
+| A thread for each write | It would start one for every 256 KiB |
+| **One thread for the disk in each session** | Chosen. After a second of waiting, the other reads ahead. The sender's window bounds that |

@@ -4,10 +4,11 @@
 mod send_file;
 mod stripes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use ledgerline_core::control::Peer;
@@ -29,6 +30,8 @@ const FRAME_LIMIT: usize = 1 << 30;
 const STRIPE_AFTER: usize = 4 << 20;
 /// Networks choose a flow's path by a hash. With this many, two paths are nearly always both in use.
 const STRIPES: u8 = 6;
+/// A write that takes this long is waiting for a slow disk.
+const READ_AHEAD_AFTER: Duration = Duration::from_secs(1);
 
 /// A message that may be followed by tiles' bytes.
 trait Message: Serialize + DeserializeOwned {
@@ -191,16 +194,41 @@ impl Connection {
         matches!(self.end, End::Dialled(dial) if dial.peer.node == node)
     }
 
+    /// The disk has a thread of its own, so that this one can go on reading while it waits.
     fn answer(&mut self, mut session: Session) -> io::Result<()> {
-        let process = self.process;
-        loop {
-            let request: Request = self.receive()?;
-            if let Some(save) = request.offered_save() {
-                process.tell(Input::Offered(self.channel, save));
-                let mut state = process.lock();
-                process.wake_sessions.wait_while(&mut state, |state| !state.channels.admitted.remove(&self.channel));
+        let (process, mut ahead) = (self.process, VecDeque::new());
+        std::thread::scope(|scope| {
+            let ((to_disk, requests), (from_disk, responses)) = (mpsc::channel(), mpsc::channel());
+            let handle = move |request| from_disk.send(process.disk.store.handle(&mut session, request)).ok();
+            let work = || _ = requests.into_iter().try_for_each(handle);
+            let disk = std::thread::Builder::new().name("save-disk".into());
+            disk.spawn_scoped(scope, move || crate::last_thread::as_own(|| process.guarded(work)))?;
+            loop {
+                let request: Request = ahead.pop_front().map_or_else(|| self.receive(), Ok)?;
+                if let Some(save) = request.offered_save() {
+                    process.tell(Input::Offered(self.channel, save));
+                    let mut state = process.lock();
+                    let is_admitted = |channels: &mut Channels| channels.admitted.remove(&self.channel);
+                    process.wake_sessions.wait_while(&mut state, |state| !is_admitted(&mut state.channels));
+                }
+                to_disk.send(request).map_err(|_| ErrorKind::BrokenPipe)?;
+                let response = self.await_disk(&responses, &mut ahead)?;
+                self.send(response)?;
             }
-            self.send(process.disk.store.handle(&mut session, request))?;
+        })
+    }
+
+    /// Meanwhile it takes in the peer's next requests, which the peer's window bounds. The peer's kernel would take bytes
+    /// that nobody reads for a broken link.
+    fn await_disk(&mut self, responses: &Receiver<Response>, ahead: &mut VecDeque<Request>) -> io::Result<Response> {
+        loop {
+            match responses.recv_timeout(READ_AHEAD_AFTER) {
+                Err(RecvTimeoutError::Timeout) => {}
+                response => return response.map_err(io::Error::other),
+            }
+            while self.stripes.has_next() {
+                ahead.push_back(self.receive()?);
+            }
         }
     }
 

@@ -66,6 +66,13 @@ impl Stripes {
         Ok(stream)
     }
 
+    /// Whether the next message has begun to arrive, or its stripe has ended.
+    pub fn has_next(&self) -> bool {
+        let fd = self.streams[self.receive_on].socket().as_raw_fd();
+        // SAFETY: the call reads and writes this one structure.
+        unsafe { libc::poll(&mut libc::pollfd { fd, events: libc::POLLIN, revents: 0 }, 1, 0) > 0 }
+    }
+
     /// Reads a message, and returns it with the stripe that has its payload. If the other end has added stripes,
     /// `joined` gives them.
     pub fn receive<M: DeserializeOwned>(
