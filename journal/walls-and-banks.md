@@ -120,3 +120,16 @@ These are CPU seconds of a development build on one core of a loaded machine. Me
 
 So a town of turned houses takes about 40% longer. Over half of that is more steps, since the Courant check counts a wide face's whole flow. A cap on that flow where it doesn't run along the wall might win those back, and is untried.
 Malpasset's change is at the mark under the dam, which was 7.8 m too high and is 7.9. The surge there runs near the terrain's closed outline, which counts as a wall.
+
+## What 0.7.0's fixes cost together
+
+These are release builds of c6fac59d and of all the fixes, on 32 idle cores with no option set, three runs each in turn. The first three floods are generated ones of over 130,000 steps. Nothing was profiled, so the walls' own share is not known.
+
+| flood | wall seconds, before | after | CPU seconds, before | after |
+| --- | --- | --- | --- | --- |
+| a town | 35.0, 33.0, 34.3 | 42.0, 44.7, 45.1 | 1,061, 999, 1,042 | 1,269, 1,334, 1,343 |
+| a lowland | 27.8, 29.3, 26.4 | 29.2, 30.4, 31.1 | 807, 835, 770 | 848, 874, 896 |
+| an ensemble | 13.8, 13.6, 12.5 | 12.6, 12.8, 14.7 | 335, 344, 326 | 330, 331, 371 |
+| Merewether | 1.81, 1.79, 1.72 | 2.61, 2.63, 2.78 | 44, 43, 42 | 59, 60, 63 |
+
+The town has the same steps and 6% more updates, so each update costs more. Merewether has 18% more steps, and redoes 816 in place of 64. The release build went from 226 to 412 s, measured once.
