@@ -25,7 +25,7 @@ Neither the node nor the coordinator got a new rule.
 A cluster that seems lost may only be cut off, and so may a cluster's last leader. A lock would need a time-out, and so clocks. The first design had a generation for each
 cluster, with numbered manifests inside. On paper that failed twice: an old leader's late delete could remove a file that the new one had just written again under the same name,
 and so could a delete that had timed out. Making *every upload* a generation removed both cases and one of the two counters. The three rules that remain are in
-[the crate's documentation](../crates/outside/src/lib.rs).
+[the crate's documentation](../crates/stores/src/lib.rs).
 
 Files are cut into objects of 32 MiB. A multipart upload on a machine that is reclaimed would leave parts that no listing shows.
 

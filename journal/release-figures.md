@@ -408,7 +408,7 @@ The flood's ratio is as uncertain as its time.
 The peaks above are over all disks. Two saves in two copies come to four times a save: 2,200 MiB for the flood. Saves differ in size,
 and the peak follows the two largest in a row. One in a flood's last moments can be half as large again, and those of
 `basin` and `transpose` hold up to 32 MiB a node of overwritten versions that readers have yet to pass.
-[Storage](../crates/store/README.md#deleting) has the rule and its exceptions.
+[Storage](../crates/saves/README.md#deleting) has the rule and its exceptions.
 
 ## Performance from Python
 

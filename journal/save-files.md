@@ -7,7 +7,7 @@ hold disk use at two saves, and let go of pinned tiles quickly, because tasks th
 
 ## Options
 
-`cargo bench -p ledgerline-store --bench writes` has all three ways of writing. These are medians of 7 saves of 80 MiB,
+`cargo bench -p ledgerline-saves --bench writes` has all three ways of writing. These are medians of 7 saves of 80 MiB,
 in milliseconds, on ext4 in a shared virtual machine.
 
 | way | 1 writer: pinned | durable | CPU | 8 writers: pinned | durable | CPU |

@@ -3,7 +3,7 @@
 
 use ledgerline_core::control::{Launch, Order, Report};
 use ledgerline_fuzz::framed;
-use ledgerline_store::{Request, Response};
+use ledgerline_saves::{Request, Response};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     framed::<Launch>(bytes);

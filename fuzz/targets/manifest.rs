@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_core::engine::Content;
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{Buffer, Digest, Name, Rules, SaveId};
-use ledgerline_store::{Caller, Fs, Item, MemFs, Store};
+use ledgerline_saves::{Caller, Fs, Item, MemFs, Store};
 
 const DIGEST_BYTES: usize = 16;
 /// The magic word and the version.

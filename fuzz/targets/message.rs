@@ -9,7 +9,7 @@ mod node_io {
     pub mod packing;
 }
 
-#[path = "../../crates/store/src/packing/group.rs"]
+#[path = "../../crates/saves/src/packing/group.rs"]
 mod group;
 
 /// To the codec a loan is 16 bytes.

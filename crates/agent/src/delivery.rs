@@ -4,7 +4,7 @@ use std::io;
 
 use ledgerline_api::delivery::{Error, MOST_BYTES, PENDING_EVERY, Recipe, Reply, Request, SENDING};
 use ledgerline_api::holders::{Failed, Holders};
-use ledgerline_outside::Outlet;
+use ledgerline_stores::Outlet;
 use ledgerline_wire::link::{Link, within};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;

@@ -17,10 +17,10 @@ use ledgerline_core::{NodeId, Rules, SaveId};
 use ledgerline_files::{about, create_durably, remove_tree, sync, sync_parent};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_host::node_dir;
-use ledgerline_outside::{Error, File, Generation, Outside, Place};
 use ledgerline_registry::session::Answer;
 use ledgerline_registry::store::{Errand, Part};
-use ledgerline_store::{Caller, Copying, Exchange, RealFs, Session, Step, Store};
+use ledgerline_saves::{Caller, Copying, Exchange, RealFs, Session, Step, Store};
+use ledgerline_stores::{Error, File, Generation, Outside, Place};
 
 use super::parts;
 

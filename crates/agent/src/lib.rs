@@ -100,7 +100,7 @@ pub struct Config {
     /// the folders which have had one.
     pub found: Option<PathBuf>,
     /// A place outside the cluster that knows how far the registry has got.
-    pub anchor: Option<ledgerline_outside::Place>,
+    pub anchor: Option<ledgerline_stores::Place>,
     /// Whether the admin has made sure that this disk was not put back from an image.
     pub trust_disk: bool,
     /// The set of machines that may fail together with this one, such as its rack.

@@ -24,7 +24,7 @@ use ledgerline_host::{Command, Event, Exec, HostedNodes, Machine, Ports, Prepari
 use ledgerline_registry::Spec;
 use ledgerline_registry::session::{Answer, Ask, Keep, Listing, Opening, Presence, Sources, Up};
 use ledgerline_registry::store::Errand;
-use ledgerline_store::{RealFs, saves_on};
+use ledgerline_saves::{RealFs, saves_on};
 use ledgerline_wire::node::Switchboard;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;

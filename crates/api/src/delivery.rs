@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_blobs::Blob;
-use ledgerline_outside::Place;
-pub use ledgerline_outside::{Error, Mark, Step};
 use ledgerline_results::Piece;
+use ledgerline_stores::Place;
+pub use ledgerline_stores::{Error, Mark, Step};
 use ledgerline_wire::link::{Dialer, Service, within};
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,8 @@
-//! A run's [store outside the cluster](ledgerline_outside), as a client asks for it and sees it.
+//! A run's [store outside the cluster](ledgerline_stores), as a client asks for it and sees it.
 
 use std::time::Duration;
 
-pub use ledgerline_outside::{Anchor, Identity, Place, S3Inputs, Start};
+pub use ledgerline_stores::{Anchor, Identity, Place, S3Inputs, Start};
 use serde::{Deserialize, Serialize};
 
 /// What `submit --store` asks for.

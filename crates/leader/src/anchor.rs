@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use ledgerline_outside::{Anchor, Place, Point};
 use ledgerline_registry::{Change, Edit};
+use ledgerline_stores::{Anchor, Place, Point};
 use ledgerline_wire::confirmation::Confirmation;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -59,7 +59,7 @@ impl Progress {
 
 impl Leader {
     /// Compares the registry with the anchor, and brings that up to date. A leader that lacks confirmed work steps down.
-    pub(super) async fn meet_anchor(&self) -> ledgerline_outside::Result<()> {
+    pub(super) async fn meet_anchor(&self) -> ledgerline_stores::Result<()> {
         let Some(anchoring) = &self.anchoring else { return Ok(()) };
         let (anchor, points) = Anchor::read(&anchoring.place).await?;
         let mut held = Vec::from_iter(points.into_iter().map(Progress::of));

@@ -14,7 +14,7 @@ use std::time::Duration;
 use ledgerline_core::control::Peer;
 use ledgerline_core::{Incarnation, NodeId};
 use ledgerline_node::{ChannelId, Conversation, Input};
-use ledgerline_store::{Exchange, FileChunk, Piece, Request, Response, Session, Step, chunk_len};
+use ledgerline_saves::{Exchange, FileChunk, Piece, Request, Response, Session, Step, chunk_len};
 use ledgerline_wire::frame;
 use ledgerline_wire::node::{self as wire, Hello, Identity, Purpose, Stream};
 use send_file::send_file;

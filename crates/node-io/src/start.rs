@@ -10,7 +10,7 @@ use std::time::Instant;
 use ledgerline_core::control::{CONTROL_FD, CRASH_FILE, Cores, LISTENER_FD, Launch, NODE_ENV, Report, SAVES_FOLDER};
 use ledgerline_core::walk::Walk;
 use ledgerline_node::{Config, Disk, Gauges, Node};
-use ledgerline_store::{RealFs, Spill, Store};
+use ledgerline_saves::{RealFs, Spill, Store};
 use ledgerline_wire::frame;
 use parking_lot::{Condvar, Mutex};
 

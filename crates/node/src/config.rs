@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use ledgerline_core::control::{Launch, Report};
 use ledgerline_core::{Rules, engine};
-use ledgerline_store::Caller;
+use ledgerline_saves::Caller;
 
 /// How many unfinished tasks the walk may be ahead by.
 ///

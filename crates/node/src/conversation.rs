@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_store::{
+use ledgerline_saves::{
     Borrowing, Copying, Exchange, Fetching, Gathering, Response, RestoreError, Restoring, Step, Store, StoreError,
 };
 

@@ -7,7 +7,7 @@ use ledgerline_core::control::Start;
 use ledgerline_core::engine::{self, Pin};
 use ledgerline_core::manifest::{Entry, Manifest};
 use ledgerline_core::{Buffer, SaveId};
-use ledgerline_store::{Item, Spill, Spilled, Store, StoreError, Writing};
+use ledgerline_saves::{Item, Spill, Spilled, Store, StoreError, Writing};
 
 use crate::Engine;
 

@@ -42,4 +42,4 @@ pub use program::Turn;
 pub use status::Gauges;
 pub use walker::{Diverged, Findings, Wait, Walker};
 
-type Engine<K> = ledgerline_core::Engine<K, std::sync::Arc<ledgerline_store::Spilled>>;
+type Engine<K> = ledgerline_core::Engine<K, std::sync::Arc<ledgerline_saves::Spilled>>;

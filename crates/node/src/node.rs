@@ -9,7 +9,7 @@ use ledgerline_core::engine::{self, Ticket, Work};
 use ledgerline_core::job::Outputs;
 use ledgerline_core::manifest::Cut;
 use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
-use ledgerline_store::{Caller, Store};
+use ledgerline_saves::{Caller, Store};
 
 use crate::hold::Hold;
 use crate::links::Links;
@@ -229,7 +229,7 @@ impl<K: Named> Node<K> {
     }
 
     #[cold]
-    fn serve_engine(&mut self, action: engine::Action<K, Arc<ledgerline_store::Spilled>>) {
+    fn serve_engine(&mut self, action: engine::Action<K, Arc<ledgerline_saves::Spilled>>) {
         match action {
             engine::Action::Spill(pin, buffer) => self.out.push(Action::Disk(DiskJob::Spill(pin, buffer))),
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),

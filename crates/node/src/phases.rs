@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use ledgerline_core::control::{Report, Role, Start};
 use ledgerline_core::manifest::{Cut, Manifest};
-use ledgerline_store::RestoreError;
+use ledgerline_saves::RestoreError;
 
 use crate::reshard::Resharding;
 use crate::roll_call::RollCall;

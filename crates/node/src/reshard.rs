@@ -14,7 +14,7 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::{DiskFailure, Obstacle, Report, RunLayout};
 use ledgerline_core::manifest::{Manifest, NewPart, Reshard, ReshardError};
 use ledgerline_core::walk::Walk;
-use ledgerline_store::{BorrowedLog, Borrowing, StoreError};
+use ledgerline_saves::{BorrowedLog, Borrowing, StoreError};
 
 use crate::phases::Phase;
 use crate::{ChannelId, Conversation, Findings, Named, Node, Wait};

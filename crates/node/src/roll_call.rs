@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_core::TileId;
 use ledgerline_core::control::Report;
 use ledgerline_core::manifest::Manifest;
-use ledgerline_store::{BorrowedLog, Borrowing};
+use ledgerline_saves::{BorrowedLog, Borrowing};
 
 use crate::phases::Phase;
 use crate::{Action, Conversation, Findings, Named, Node, Timer, Wait};

@@ -21,7 +21,7 @@ use ledgerline_core::control::Peer;
 use ledgerline_core::engine::Pin;
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_store::{Item, Store, StoreError, Writing};
+use ledgerline_saves::{Item, Store, StoreError, Writing};
 pub(crate) use price::{PriceMeter, Reading};
 
 use crate::outbox::Outbox;

@@ -13,7 +13,7 @@ use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_host::once::Piece;
-use ledgerline_outside::{Generation, Place};
+use ledgerline_stores::{Generation, Place};
 use ledgerline_wire::confirmation::Confirmation;
 use ledgerline_wire::frame;
 use ledgerline_wire::link::Link;
@@ -214,7 +214,7 @@ pub enum Ask {
     /// Do this for one generation of a run's store.
     Store(RunId, Place, Generation, Errand),
     /// Look for the leader's probe in a store. Answered by [`Answer::Torn`] if it is not there.
-    SeeProbe(Place, ledgerline_outside::Probe),
+    SeeProbe(Place, ledgerline_stores::Probe),
     /// Exchange large packets with the agents at these addresses.
     Probe(Vec<SocketAddr>),
 }

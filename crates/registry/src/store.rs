@@ -1,4 +1,4 @@
-//! What the registry keeps of a run's [store outside the cluster](ledgerline_outside), and what machines do for it.
+//! What the registry keeps of a run's [store outside the cluster](ledgerline_stores), and what machines do for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::Record;
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_outside::{Claim, Error, File, Generation, Place};
+use ledgerline_stores::{Claim, Error, File, Generation, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::{Run, session};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_coordinator::{self as coordinator, Action, Instance, LatestReports, Process};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Report};
-use ledgerline_store::{MemFs, saves_on};
+use ledgerline_saves::{MemFs, saves_on};
 
 use crate::conditions::SILENCE;
 use crate::dice::Micros;

@@ -8,7 +8,7 @@ use ledgerline_core::control::Counters;
 use ledgerline_core::engine::log_read;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Digest, Name, NodeId, Position, Rules, SaveId, TileId};
-use ledgerline_store::{Caller, MemFs, Store};
+use ledgerline_saves::{Caller, MemFs, Store};
 
 use crate::agent::Folder;
 use crate::conditions::AMPLE;

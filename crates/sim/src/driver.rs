@@ -22,7 +22,7 @@ use ledgerline_core::engine::{self, Pin};
 use ledgerline_core::manifest::Manifest;
 use ledgerline_core::{Buffer, Incarnation, Name, NodeId};
 use ledgerline_node::{self as node, Action, ChannelId, Config, Disk, DiskDone, DiskJob, Gauges, Node, Timer};
-use ledgerline_store::{Caller, MemFs, Spill, Store};
+use ledgerline_saves::{Caller, MemFs, Spill, Store};
 use links::Links;
 pub use program::Script;
 use program::Thread;

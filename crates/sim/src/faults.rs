@@ -6,7 +6,7 @@ use ledgerline_coordinator as coordinator;
 use ledgerline_coordinator::Coordinator;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::RunLayout;
-use ledgerline_store::MemFs;
+use ledgerline_saves::MemFs;
 
 use crate::agent::Folder;
 use crate::conditions::{self, SILENCE};

@@ -3,7 +3,7 @@
 
 use ledgerline_core::control::Peer;
 use ledgerline_core::engine::Message;
-use ledgerline_store::{Caller, Request, Response};
+use ledgerline_saves::{Caller, Request, Response};
 
 use crate::conditions::SILENCE;
 use crate::dice::{MS, Micros};

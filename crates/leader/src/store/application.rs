@@ -9,10 +9,10 @@ use ledgerline_api::options::RunOptions;
 use ledgerline_api::store::Storing;
 use ledgerline_api::{Reply, RunId};
 use ledgerline_coordinator::Record;
-use ledgerline_outside::{Admission, Applicant, Claim, Error, Outside, Place, Result, Start};
 use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_registry::store::RunStore;
 use ledgerline_registry::{ADMIN, Registry, Run};
+use ledgerline_stores::{Admission, Applicant, Claim, Error, Outside, Place, Result, Start};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::sleep;
 

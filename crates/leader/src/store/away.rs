@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::RunId;
-use ledgerline_outside::{Error, S3Inputs};
 use ledgerline_registry::{Edit, Log, Run, Stage};
+use ledgerline_stores::{Error, S3Inputs};
 use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 

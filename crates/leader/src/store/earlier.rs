@@ -3,7 +3,7 @@
 use ledgerline_coordinator::View;
 use ledgerline_core::Edition;
 use ledgerline_core::edition::Changed;
-use ledgerline_outside::Claim;
+use ledgerline_stores::Claim;
 
 /// Returns what their user must be told. Results that must be checked first get an error too, and so exit with 1.
 ///

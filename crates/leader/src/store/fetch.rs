@@ -13,11 +13,11 @@ use ledgerline_api::options::random;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{MachineId, Outcome, Process, Record, State, View};
 use ledgerline_core::NodeId;
-use ledgerline_outside::{Error, Generation, Manifest, Outside, Place, Result};
 use ledgerline_queue::Allotment;
 use ledgerline_registry::session::{Claim, Down, Keep};
 use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Spec};
+use ledgerline_stores::{Error, Generation, Manifest, Outside, Place, Result};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use ledgerline_blobs::Blob;
-use ledgerline_outside::{Error, Outside, Place, Result};
 use ledgerline_results::Report;
+use ledgerline_stores::{Error, Outside, Place, Result};
 
 use super::{Contents, Work, earlier, in_turns};
 

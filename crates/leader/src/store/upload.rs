@@ -9,10 +9,10 @@ use ledgerline_api::RunId;
 use ledgerline_blobs::Blob;
 use ledgerline_coordinator::Record;
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_outside::{Error, File, Outside, Replaces, Result, Upload};
 use ledgerline_registry::session::Answer;
 use ledgerline_registry::store::{Errand, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Ending, Run};
+use ledgerline_stores::{Error, File, Outside, Replaces, Result, Upload};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Contents, Errands, LOOK_EVERY, Load, Work, in_turns};

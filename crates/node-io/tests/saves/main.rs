@@ -12,7 +12,7 @@ use agent::{AMPLE, BACKUP, EPOCH, Node, OWNER, PATIENCE, id, silent_backup, tile
 use ledgerline_core::control::{Order, Report};
 use ledgerline_core::manifest::{Ack, Cut, Manifest};
 use ledgerline_core::{Rules, SaveId};
-use ledgerline_store::{Caller, RealFs, Store, StoreError};
+use ledgerline_saves::{Caller, RealFs, Store, StoreError};
 
 fn saves(node: &Node) -> PathBuf {
     node.dir.path().join("saves")

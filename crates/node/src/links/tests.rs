@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_core::control::{Order, Peer, Role, RunLayout, Start, Status};
 use ledgerline_core::engine::{self, Message};
 use ledgerline_core::{NodeId, Rules};
-use ledgerline_store::{Caller, MemFs, Store};
+use ledgerline_saves::{Caller, MemFs, Store};
 
 use super::{LinkAction, LinkEvent};
 use crate::{Config, Input, Named, Node, Timer};

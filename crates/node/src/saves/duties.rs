@@ -7,12 +7,12 @@ use std::time::Duration;
 use ledgerline_core::control::{Report, Start};
 use ledgerline_core::manifest::{Ack, Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_store::{Caller, RestoreError, StoreError};
+use ledgerline_saves::{Caller, RestoreError, StoreError};
 
 /// How often a copy of the committed save may fail before the coordinator is told. A backup's restart takes a few tries.
 const QUIET_FAILURES: u32 = 3;
 
-/// One run of a [`ledgerline_store::Copying`].
+/// One run of a [`ledgerline_saves::Copying`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyJob {
     /// Tells it from other jobs.
@@ -40,7 +40,7 @@ pub(crate) enum Duty {
     Copy(CopyJob),
     /// Stop this job. Its outcome no longer matters.
     Cancel(CopyJob),
-    /// The own disk is damaged: run a [`ledgerline_store::Restoring`] of this save from these holders, and ignore its outcome.
+    /// The own disk is damaged: run a [`ledgerline_saves::Restoring`] of this save from these holders, and ignore its outcome.
     Repair(SaveId, Vec<NodeId>),
     /// Tell the coordinator.
     Report(Report),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_core::control::{Report, Role, RunLayout, Start};
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
-use ledgerline_store::{Caller, RestoreError, StoreError};
+use ledgerline_saves::{Caller, RestoreError, StoreError};
 
 use super::duties::{CopyJob, Duties, Duty};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_core::SaveId;
 use ledgerline_core::control::{Order, Report, Start};
 use ledgerline_node::{Action, ChannelId, DiskJob, Outcome};
-use ledgerline_store::RestoreError;
+use ledgerline_saves::RestoreError;
 
 use super::Driver;
 use crate::dice::{MS, Micros, SECOND};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_core::engine::{Message, Pin, Route};
 use ledgerline_core::{Buffer, Incarnation, NodeId, Rule};
 use ledgerline_node::{Dial, LinkAction, LinkEvent};
-use ledgerline_store::Caller;
+use ledgerline_saves::Caller;
 
 use super::{Driver, Input};
 use crate::dice::Micros;

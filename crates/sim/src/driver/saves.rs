@@ -6,7 +6,7 @@ use ledgerline_core::SaveId;
 use ledgerline_core::control::Peer;
 use ledgerline_core::{Incarnation, NodeId, Rule};
 use ledgerline_node::{self as node, ChannelId, Conversation, Outcome};
-use ledgerline_store::{Caller, Exchange, Request, Response, RestoreError, Session, Step};
+use ledgerline_saves::{Caller, Exchange, Request, Response, RestoreError, Session, Step};
 
 use super::conduct::Obligation;
 use super::{Driver, Input};

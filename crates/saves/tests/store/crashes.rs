@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_core::Digest;
-use ledgerline_store::*;
+use ledgerline_saves::*;
 use proptest::prelude::*;
 
 use crate::pair::*;

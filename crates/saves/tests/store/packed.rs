@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_core::engine::Content;
 use ledgerline_core::{Buffer, Digest};
-use ledgerline_store::*;
+use ledgerline_saves::*;
 
 use crate::pair::*;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_core::engine::Content;
 use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Name, NodeId, Rules, SaveId};
-use ledgerline_store::*;
+use ledgerline_saves::*;
 
 pub const EPOCH: u64 = 77;
 pub const OWNER: NodeId = 0;

@@ -1,6 +1,6 @@
 //! Times three ways to write a save, to show why the store overwrites one file through the page cache.
 //!
-//! `cargo bench -p ledgerline-store --bench writes -- [WRITERS]` runs that many writers at once, 1 by default, in the
+//! `cargo bench -p ledgerline-saves --bench writes -- [WRITERS]` runs that many writers at once, 1 by default, in the
 //! temporary folder. "Pinned" is how long tasks would wait for their tiles.
 
 use std::fs::{self, File};

@@ -1,7 +1,7 @@
 //! What disks store, send, refuse and delete.
 
 use ledgerline_core::{Name, Rule, Rules, SaveId};
-use ledgerline_store::*;
+use ledgerline_saves::*;
 
 use crate::pair::*;
 

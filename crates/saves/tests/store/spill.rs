@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use ledgerline_core::Buffer;
-use ledgerline_store::{RealFs, Spill};
+use ledgerline_saves::{RealFs, Spill};
 use tempfile::TempDir;
 
 use crate::pair::tile;
