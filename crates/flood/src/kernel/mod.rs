@@ -54,7 +54,6 @@ use std::array::from_fn;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use fearless_simd::dispatch;
 use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Field, SoilLaw};
@@ -83,6 +82,7 @@ use pumps::Pumping;
 use records::{Line, Lines};
 pub use schedule::CYCLE;
 pub use vector::SIDE;
+use vector::with_vectors;
 use walls::Walls;
 use wavefront::Wavefront;
 
@@ -295,7 +295,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         let hooks = Hooks::new(model, &work, &constants, (&tiles, &mut traces), &pumps);
         let (water, records) = (std::mem::take(&mut tiles.water), std::mem::take(&mut tiles.records));
         let (task, bands) = ((model, &work, &constants), Bands::new(block, constants.lines, water, records));
-        let count = dispatch!(model.level, simd => Wavefront::new(simd, task, (bands, &mut tiles), hooks).run());
+        let count = with_vectors!(model.level, simd => Wavefront::new(simd, task, (bands, &mut tiles), hooks).run());
         (tiles.water, tiles.records) = (water, records);
         count.report(block, work.steps.len(), tiles.tally);
     } else {

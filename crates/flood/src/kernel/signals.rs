@@ -1,10 +1,11 @@
 //! The kernel's [signal](super::pace::signal), for those who look for the cell that limits the time step.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Fallback, Level, dispatch};
+use fearless_simd::{Fallback, Level};
 
 use super::lanes::Lanes;
 use super::pace::{signal, wave_speed};
+use super::vector::with_vectors;
 
 /// That of one cell.
 pub fn of_cell(speed_m_s: f32, depth_m: f32) -> f32 {
@@ -14,7 +15,7 @@ pub fn of_cell(speed_m_s: f32, depth_m: f32) -> f32 {
 
 /// Those of a row of a water tile, given its lines. A cell's speed is the sum of those through its east and south faces.
 pub fn of_row(level: Level, lines: [&[f32]; 3], signals: &mut [f32]) {
-    dispatch!(level, simd => fill(simd, lines, signals));
+    with_vectors!(level, simd => fill(simd, lines, signals));
 }
 
 #[inline(always)]

@@ -16,7 +16,7 @@ pub const CELLS: usize = SIDE * SIDE;
 /// calls on vectors must be inlined.
 macro_rules! apart {
     ($simd:expr, $work:expr) => {
-        $crate::kernel::vector::call(
+        $crate::kernel::vector::Apart::call(
             $simd,
             #[inline(always)]
             || $work,
@@ -25,11 +25,36 @@ macro_rules! apart {
 }
 pub(super) use apart;
 
-/// See [`apart`].
-#[inline(never)]
-pub fn call<S: Simd, R>(simd: S, work: impl FnOnce() -> R) -> R {
-    simd.vectorize(work)
+/// See [`apart`]. The compiler groups methods by their type, so it builds each kind of vector's loops on a core of its own.
+pub trait Apart: Simd {
+    /// Does the work.
+    #[inline(never)]
+    fn call<R>(self, work: impl FnOnce() -> R) -> R {
+        self.vectorize(work)
+    }
 }
+
+impl<S: Simd> Apart for S {}
+
+/// Runs some code with the vectors of a [`Level`](fearless_simd::Level). Each kind is another copy of the kernel to compile,
+/// so an x86 processor from before AVX2 gets the portable one.
+macro_rules! with_vectors {
+    ($level:expr, $simd:ident => $work:expr) => {
+        match $level {
+            #[cfg(target_arch = "x86_64")]
+            fearless_simd::Level::Avx512($simd) => $crate::kernel::vector::apart!($simd, $work),
+            #[cfg(target_arch = "x86_64")]
+            fearless_simd::Level::Avx2($simd) => $crate::kernel::vector::apart!($simd, $work),
+            #[cfg(target_arch = "aarch64")]
+            fearless_simd::Level::Neon($simd) => $crate::kernel::vector::apart!($simd, $work),
+            _ => {
+                let $simd = fearless_simd::Fallback::new();
+                $crate::kernel::vector::apart!($simd, $work)
+            }
+        }
+    };
+}
+pub(super) use with_vectors;
 
 /// Runs some code for each part of a patch. Where there are one or two, the compiler knows which it is.
 macro_rules! for_parts {
