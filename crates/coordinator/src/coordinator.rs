@@ -39,8 +39,8 @@ use crate::values::Comparisons;
 use crate::vouching::Vouching;
 use crate::walks::Walks;
 use crate::{
-    Action, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, State, Time, View, reach,
-    unconfirmed, view,
+    Action, Ailment, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, State, Time, View,
+    reach, unconfirmed, view,
 };
 
 /// One run's state machine. See the [crate's documentation](crate).
@@ -306,6 +306,11 @@ impl Coordinator {
         &self.run.record
     }
 
+    /// The machines that it has found sick.
+    pub fn sick_machines(&self) -> impl Iterator<Item = (MachineId, Ailment)> {
+        self.run.hosts.sick()
+    }
+
     /// Whether the run is over, even if its outcome has yet to be polled.
     pub fn has_ended(&self) -> bool {
         self.run.outcome().is_some() || self.run.blame.is_some()
@@ -405,6 +410,12 @@ impl Coordinator {
                 self.relocation.look_again();
                 self.crowding.look_again();
             }
+            Change::Sickened => {
+                self.crowding.take_stock(&self.run, self.saves.seconds());
+                self.balance.machine_gone();
+                self.relocation.look_again();
+                self.run.clock.wake_at(now);
+            }
             Change::Shifted(position) => {
                 self.understudies.dismiss(&mut self.run);
                 self.run.walks.forget_after(position);
@@ -488,14 +499,7 @@ impl Coordinator {
             Some((layout, Way::Reshard)) if saves_first => run.halt = Some(Halt::Reshard(layout)),
             Some((shares, Way::Shift)) => self.shifts.want(shares),
             Some((layout, Way::Reshard)) => self.search.change_layout(run, layout),
-            None => {
-                if let Some(machine) = self.lossy.poll(run, self.balance.is_busy()) {
-                    self.crowding.take_stock(run, save);
-                    run.hosts.evacuate(machine, run.now());
-                    self.balance.machine_gone();
-                    self.relocation.look_again();
-                }
-            }
+            None => self.lossy.poll(run, self.balance.is_busy()),
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_core::NodeId;
 
-use crate::{Machine, MachineId, Place, Time};
+use crate::{Ailment, Machine, MachineId, Place, Time};
 
 /// How long a machine that gave trouble is the last choice for nodes.
 const AVOIDED_FOR: Duration = Duration::from_secs(600);
@@ -35,6 +35,8 @@ pub(crate) struct Host {
     pub evacuating: bool,
     /// Whether [it can't reach](crate::reach) the run's machines.
     pub is_cut_off: bool,
+    /// What is wrong with it, if it has been found [sick](crate::sick).
+    pub ailment: Option<Ailment>,
     avoided_until: Time,
     /// When it is tried again, if the run's copies need it.
     pub retry_at: Time,
@@ -164,6 +166,15 @@ impl Hosts {
         // Each try costs the work since the last save, so the pauses must grow until the run can end in one.
         host.retry_at = now + FIRST_RETRY * (1 << host.retries.min(20));
         host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
+    }
+
+    pub fn diagnose(&mut self, machine: MachineId, ailment: Ailment) {
+        self.entry(machine).ailment = Some(ailment);
+    }
+
+    /// The machines that have been found sick.
+    pub fn sick(&self) -> impl Iterator<Item = (MachineId, Ailment)> {
+        self.iter().filter_map(|(id, host)| Some((id, host.ailment?)))
     }
 
     pub fn set_cut_off(&mut self, machine: MachineId, is_cut_off: bool) {

@@ -6,7 +6,7 @@ use ledgerline_core::NodeId;
 
 use crate::clock::doubled;
 use crate::run::Run;
-use crate::{MachineId, Time};
+use crate::{Ailment, MachineId, Time};
 
 /// For how many times `Config::patience` a run with no commit since a restart is taken to be recovering.
 const RECOVERY_PATIENCES: u32 = 6;
@@ -43,9 +43,17 @@ impl LossyLinks {
         self.restarted_at = None;
     }
 
-    /// Returns a machine to empty, once two checks in a row have found it at fault. Loss does no harm to a run that
+    /// Has a machine emptied, once two checks in a row have found it at fault. Loss does no harm to a run that
     /// `is_busy`.
-    pub fn poll(&mut self, run: &mut Run, is_busy: bool) -> Option<MachineId> {
+    pub fn poll(&mut self, run: &mut Run, is_busy: bool) {
+        if let Some(machine) = self.culprit(run, is_busy)
+            && run.leave_sick(machine, Ailment::Link, "it loses packets")
+        {
+            (self.suspect, self.given_up) = (None, self.given_up + 1);
+        }
+    }
+
+    fn culprit(&mut self, run: &mut Run, is_busy: bool) -> Option<MachineId> {
         if !run.config.may_rebalance() || self.senders.is_empty() || !run.nodes.all_running() {
             return None;
         }
@@ -58,14 +66,7 @@ impl LossyLinks {
         // During a replay the others are idle in any case, and bursts of catching up lose packets on good links.
         let recovers = self.restarted_at.is_some_and(|at| run.now() < at + run.config.patience * RECOVERY_PATIENCES);
         let blamed = self.blame(run).filter(|_| !is_busy && !recovers);
-        let machine = std::mem::replace(&mut self.suspect, blamed).filter(|&before| Some(before) == blamed)?;
-        let others = run.hosts.iter().filter(|&(other, host)| other != machine && host.accepts_nodes(run.now()));
-        if others.count() < run.machines_needed() {
-            return None;
-        }
-        run.log(format!("moving all nodes off {}, whose link loses packets", run.hosts.name_of(machine)));
-        (self.suspect, self.given_up) = (None, self.given_up + 1);
-        Some(machine)
+        std::mem::replace(&mut self.suspect, blamed).filter(|&before| Some(before) == blamed)
     }
 
     /// The machine that is an end of nearly all lossy links. Loss all over the network blames none,

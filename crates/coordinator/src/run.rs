@@ -47,6 +47,8 @@ pub(crate) enum Change {
     },
     /// A node has been assigned to another machine.
     Moved,
+    /// The nodes are to leave a sick machine.
+    Sickened,
     /// A probe has said which machines are cut off.
     Probed,
     /// A node is about to be spawned on this machine.

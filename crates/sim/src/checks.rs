@@ -24,7 +24,7 @@ const SHIFTS: [(&str, &str); 5] = [
     ("by the machines' speeds", "shares changed for a slow machine"),
     ("equally fast again", "shares made equal again"),
     ("is spread over all machines", "lost machines' work spread"),
-    ("whose link loses packets", "machines emptied for a lossy link"),
+    ("it loses packets", "machines emptied for a lossy link"),
 ];
 
 /// How long a run that has its machines may go without the copies that a fault took.

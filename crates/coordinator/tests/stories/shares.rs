@@ -150,6 +150,7 @@ fn a_machine_with_a_lossy_link_is_emptied_but_loss_everywhere_moves_nobody() {
         stage.wait(30);
         assert_eq!(machines(&stage).contains(&"m2".into()), !emptied);
         assert_eq!(stage.incarnations().iter().sum::<u32>(), if emptied { 2 } else { 0 });
+        assert!(stage.run.sick_machines().eq(emptied.then_some((2, Ailment::Link))));
     }
 }
 
