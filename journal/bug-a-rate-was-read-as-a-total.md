@@ -4,7 +4,7 @@
 
 **Cause.** The unit went through the reader of rasters' labels, which lets other words follow a length, as in `m NAP`. A rate that it didn't know was therefore a length.
 
-**Fix.** [units.rs](../crates/flood-io/src/raster/gridded/units.rs) reads the whole text, as a scenario's unit or as a product of powers, or refuses it. `mm 3h-1` is refused, as UDUNITS and its writer differ by nine times, and so are months.
+**Fix.** [units.rs](../crates/flood-rasters/src/raster/gridded/units.rs) reads the whole text, as a scenario's unit or as a product of powers, or refuses it. `mm 3h-1` is refused, as UDUNITS and its writer differ by nine times, and so are months.
 UDUNITS itself was not linked: it is a C library with a database of its own, and reads `mm/5min` as a length times a time.
 
 **Numbers.** Of 110 spellings drawn from 240, 105 were read or refused as by cf-units. The other five, such as `kg m-2 h`, are no rain to UDUNITS, and are rates here, as in a table's heading.

@@ -4,7 +4,7 @@
 
 | cause | fix |
 | --- | --- |
-| `proj-core` ranks a withdrawn shift like any other. Its first for CH1903, number 1508, moves a point by 18,095 m | [shift.rs](../crates/flood-io/src/raster/crs/shift.rs) ranks them itself, and takes none over 3 km |
+| `proj-core` ranks a withdrawn shift like any other. Its first for CH1903, number 1508, moves a point by 18,095 m | [shift.rs](../crates/flood-rasters/src/raster/crs/shift.rs) ranks them itself, and takes none over 3 km |
 | A mapping in degrees, or by attributes, kept no datum | It keeps the one that its text, code or `horizontal_datum_name` gives |
 | `towgs84` was dropped from PROJ's text, both kinds of WKT, CF's attributes and GeoTIFF's keys | It comes first, as in PROJ |
 | DB_REF, PD/83 and RD/83 have a shift only to ETRS89. The registry lacks EPSG:27200 and 31300 | ETRS89 serves too, and then the shift in PROJ's parameters |

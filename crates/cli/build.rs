@@ -5,7 +5,16 @@ use std::path::Path;
 use std::{fs, io};
 
 /// All that decides a flood's list and its tiles' bytes.
-const SOURCES: [&str; 5] = ["../flood/src", "../flood-io/src", "../ledgerline/src", "../core/src", "../../Cargo.lock"];
+const SOURCES: [&str; 8] = [
+    "../flood/src",
+    "../flood-files/src",
+    "../flood-io/src",
+    "../flood-rasters/src",
+    "../flood-series/src",
+    "../ledgerline/src",
+    "../core/src",
+    "../../Cargo.lock",
+];
 
 fn main() -> io::Result<()> {
     let mut hasher = DefaultHasher::new();

@@ -1,33 +1,19 @@
-//! The flood solver's way in and out: scenario files, rasters read by windows, and the result files.
+//! The flood solver's way in and out: scenario files and result files, with the series and rasters that they name.
 //!
 //! Nothing here knows the numerical scheme, and nothing here ever holds a whole grid. All values that leave this
 //! crate are in metres and seconds.
 
-mod basin;
-mod datums;
-mod error;
-mod extract;
-mod files;
-mod gather;
-mod grid;
 mod kept_checksums;
-mod markers;
-mod memory;
 mod output;
-mod raster;
 mod scenario;
-mod series;
-mod table;
-mod text;
-mod units;
-mod vector;
-mod words;
 
-pub use error::{Error, Result};
-pub use files::read as read_input;
-pub use gather::{FIRST_GROUP, Job, gather};
-pub use grid::{Cell, Edge, Grid, Window};
-pub use memory::MemoryFile;
+pub use ledgerline_flood_files::files::read as read_input;
+pub use ledgerline_flood_files::{Cell, Edge, Error, FIRST_GROUP, Grid, Job, MemoryFile, Result, Window, gather};
+use ledgerline_flood_files::{datums, extract, files, text, units};
+pub use ledgerline_flood_rasters::all_cells;
+use ledgerline_flood_rasters::{raster, vector};
+pub use ledgerline_flood_series::{Series, Times};
+use ledgerline_flood_series::{markers, table};
 pub use output::{
     ByEdge, Convert, Glance, Map, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Volume, snapshot_file,
     write_maps,
@@ -38,4 +24,3 @@ pub use scenario::{
     LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Reduction, Region, Scenario, Section,
     Settings, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir,
 };
-pub use series::{Series, Times};

@@ -44,7 +44,7 @@ impl MemoryRaster {
             Cells::F32(array) => (Values::F32(array.as_slice()?), array.shape()),
             Cells::F64(array) => (Values::F64(array.as_slice()?), array.shape()),
         };
-        Ok(Self(io::MemoryFile::raster(values, [shape[0], shape[1]], transform, crs)))
+        Ok(Self(values.to_file([shape[0], shape[1]], transform, crs)))
     }
 
     #[getter]
@@ -73,7 +73,7 @@ pub fn solve_flood(py: Python, scenario: String, threads: Option<usize>) -> PyRe
         let mut results = ledgerline_flood::solve_privately(scenario, threads, stop)?;
         let files = results.files.extract_if(.., |name, _| name.ends_with(".tif"));
         let files = files.take_while(|_| !stop.load(Ordering::Relaxed));
-        let maps = files.map(|(name, bytes)| Ok((name, io::MemoryFile::new(bytes).cells()?)));
+        let maps = files.map(|(name, bytes)| Ok((name, io::all_cells(io::MemoryFile::new(bytes).path())?)));
         Ok((maps.collect::<io::Result<Vec<_>>>()?, results))
     })?;
     let files = results.files.into_pyobject(py)?;

@@ -10,7 +10,7 @@ use ledgerline::Arg;
 use ledgerline_files::in_parallel;
 
 use super::Inputs;
-use crate::{Error, Grid, Job, Result, gather};
+use crate::{Error, Job, Result, gather};
 
 /// How many files one task opens.
 const FILES_PER_TASK: usize = 32;
@@ -52,18 +52,5 @@ impl Inputs<'_> {
                 Err(error)
             }
         }
-    }
-}
-
-impl Grid {
-    /// All but its unit, as a header's numbers.
-    pub(super) fn to_numbers(self) -> [f64; 6] {
-        [self.rows as f64, self.cols as f64, self.west, self.north, self.cell_width, self.cell_height]
-    }
-
-    pub(super) fn from_numbers(numbers: &[f64], unit_m: f64) -> Grid {
-        let [rows, cols, west, north, cell_width, cell_height] =
-            *numbers.first_chunk().expect("a grid has six numbers");
-        Grid { rows: rows as usize, cols: cols as usize, west, north, cell_width, cell_height, unit_m }
     }
 }

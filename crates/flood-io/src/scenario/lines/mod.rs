@@ -5,17 +5,16 @@ mod banks;
 mod clipping;
 mod compartments;
 mod drowned;
-mod faces;
 mod gaps;
 mod heights;
 mod joints;
 mod levees;
 mod notches;
 mod openings;
-pub(super) mod plane;
 mod spans;
 mod weirs;
 
+pub(super) use ledgerline_flood_files::{faces, plane};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -238,5 +237,12 @@ impl Scenario {
     fn require(&mut self, error: Error, is_met: impl Fn(&mut Survey) -> Result<bool> + Send + Sync + 'static) {
         let terrain = self.subgrid.as_ref().map_or(&self.terrain, |subgrid| &subgrid.pixels).clone();
         self.requirements.push(Requirement { is_met: Arc::new(move || is_met(&mut Survey::new(&terrain))), error });
+    }
+}
+
+impl crate::Subgrid {
+    /// The faces between pixels of a line that is in cells.
+    fn pixel_passes(&self, line: &[Point]) -> Vec<faces::Pass> {
+        self.pixels.grid().passes(&Vec::from_iter(line.iter().map(|point| point.map(|at| at * self.side as f64))))
     }
 }

@@ -1,0 +1,97 @@
+//! A caller's array as a raster file in memory. The format never reaches a disk, so it has no version.
+//!
+//! It has [`MAGIC`], the length of a [`Head`] as four bytes, that head in postcard, and then the cells, row by row.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::crs::Crs;
+use super::format::{Format, Header, Reader};
+use super::notes::Notes;
+use crate::files::Bytes;
+use crate::{Error, MemoryFile, Result, Window};
+
+pub(super) const MAGIC: &[u8] = b"\0ARR";
+
+/// An array's values, row by row. NaN is nodata.
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "they are the types")]
+pub enum Values<'a> {
+    U8(&'a [u8]),
+    F32(&'a [f32]),
+    F64(&'a [f64]),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    shape: [usize; 2],
+    transform: [f64; 6],
+    crs: String,
+    cell_bytes: usize,
+    has_gaps: bool,
+}
+
+impl Values<'_> {
+    /// A raster with a copy of these, in rows and columns of this `shape`. `transform` has GDAL's six numbers, and
+    /// `crs` is well-known text, `EPSG:` and a code, or empty.
+    pub fn to_file(self, shape: [usize; 2], transform: [f64; 6], crs: &str) -> MemoryFile {
+        let (cells, cell_bytes, has_gaps) = match self {
+            Values::U8(all) => (all, 1, false),
+            Values::F32(all) => (bytemuck::cast_slice(all), 4, all.iter().any(|it| it.is_nan())),
+            Values::F64(all) => (bytemuck::cast_slice(all), 8, all.iter().any(|it| it.is_nan())),
+        };
+        let head = Head { shape, transform, crs: crs.into(), cell_bytes, has_gaps };
+        let head = postcard::to_stdvec(&head).expect("these types always serialise");
+        MemoryFile::new([MAGIC, &(head.len() as u32).to_ne_bytes(), &head, cells].concat())
+    }
+}
+
+struct Array {
+    path: PathBuf,
+    file: Bytes,
+    cells_from: usize,
+    head: Head,
+}
+
+pub(super) fn open(path: &Path, file: Bytes) -> Result<(Header, Box<dyn Reader>)> {
+    let range = |offset, len| file.range(offset, len).map_err(|error| Error::unreadable(path, error));
+    let length = bytemuck::pod_read_unaligned::<u32>(&range(4, 4)?) as usize;
+    let head: Head = postcard::from_bytes(&range(8, length)?).map_err(|error| Error::in_file(path, error))?;
+    let header = Header {
+        format: Format::Array,
+        rows: head.shape[0],
+        cols: head.shape[1],
+        transform: Some(head.transform),
+        has_control_points: false,
+        has_mask: false,
+        crs: Crs::from_text(&head.crs).map_err(|what| Error::in_file(path, what))?,
+        notes: Notes { nodata: head.has_gaps.then_some(f64::NAN), ..Notes::default() },
+    };
+    Ok((header, Box::new(Array { path: path.into(), file, cells_from: 8 + length, head })))
+}
+
+impl Reader for Array {
+    fn read(&self, window: Window) -> Result<Vec<f64>> {
+        let Head { shape: [_, cols], cell_bytes, .. } = self.head;
+        let (mut values, mut line) = (Vec::with_capacity(window.cells()), vec![0; window.cols * cell_bytes]);
+        for row in window.row_range() {
+            let offset = self.cells_from + (row as usize * cols + window.col as usize) * cell_bytes;
+            self.file.read_exact_at(&mut line, offset as u64).map_err(|error| Error::unreadable(&self.path, error))?;
+            match cell_bytes {
+                1 => values.extend(line.iter().map(|&byte| f64::from(byte))),
+                4 => values.extend(line.as_chunks().0.iter().map(|&bytes| f64::from(f32::from_ne_bytes(bytes)))),
+                _ => values.extend(line.as_chunks().0.iter().map(|&bytes| f64::from_ne_bytes(bytes))),
+            }
+        }
+        Ok(values)
+    }
+
+    fn is_in_rows(&self) -> bool {
+        false
+    }
+
+    fn has_bytes(&self) -> bool {
+        self.head.cell_bytes == 1
+    }
+}
