@@ -11,6 +11,7 @@ pub use ledgerline_node_io::{VariableLog, WaitWrapper};
 use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
 use crate::kernel::Kernel;
+use crate::private::Crew;
 use crate::{Error, Result, Screen};
 
 /// A tile's declaration, less its name and recipe.
@@ -112,6 +113,16 @@ pub(crate) trait Backend: Send {
     /// Where the tasks of [`Flow::export_now`](crate::Flow::export_now) write, if they write at all. It is asked once.
     fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
         Ok(None)
+    }
+
+    /// The threads that share the tasks of the flows which this one's kernels run. It is asked once.
+    fn crew(&mut self) -> Arc<Crew> {
+        Crew::without_helpers(0.0)
+    }
+
+    /// Like [`Backend::read`], for a [choice](crate::Flow::choose).
+    fn read_choice(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+        self.read(walk, tile)
     }
 
     /// Ends the list, and returns once this process has run all its tasks.

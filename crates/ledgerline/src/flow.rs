@@ -1,5 +1,6 @@
 //! The list that a program writes.
 
+pub(crate) mod choices;
 pub(crate) mod compared;
 pub(crate) mod early;
 mod foreign;
@@ -36,13 +37,15 @@ pub struct Flow {
     pub(crate) scratch: scratch::Scratch,
     pub(crate) changes: crate::grid::Changes,
     pub(crate) totals: Totals,
+    /// The backend's, once it has been asked.
+    pub(crate) crew: Option<std::sync::Arc<crate::private::Crew>>,
     pub(crate) node: NodeId,
     /// Whether the backend has no use for other nodes' tiles.
     pub(crate) skips_tiles: bool,
     nodes: usize,
     hashes_each_task: bool,
     accesses: Vec<Access>,
-    error: Option<Error>,
+    pub(crate) error: Option<Error>,
 }
 
 impl Flow {
@@ -78,6 +81,7 @@ impl Flow {
             scratch: Default::default(),
             changes: Default::default(),
             totals: Totals::default(),
+            crew: None,
             node,
             skips_tiles: false,
             nodes: nodes.into(),
@@ -115,7 +119,7 @@ impl Flow {
         finished.inspect_err(|error| self.backend.fail(&self.walk, error))
     }
 
-    /// How many nodes the run has. Use it for placement only: the list must not depend on it.
+    /// How many nodes the run has. Use it for placement, or in a [choice](Flow::choose): the list must not depend on it otherwise.
     pub fn nodes(&self) -> usize {
         self.nodes
     }

@@ -59,6 +59,7 @@ pub use bytemuck::{Pod, Zeroable};
 pub use due_flow::leave_on_purpose;
 pub use error::{Error, Result, bad_input};
 pub use flow::Flow;
+pub use flow::choices::Proposal;
 pub use flow::scratch::ScratchTiles;
 pub use kernel::{DEFAULT_AUDIT, Outcome};
 pub use label::{BlockLabel, Label};
@@ -70,7 +71,7 @@ pub use only_flow::{before_sudden_exit, forget_flows, unfinished_flow};
 pub use placement::Placement;
 pub use reduce::Reduction;
 pub use screen::Screen;
-pub use sequential::{AUDIT_ENV, DEFAULT_OUT, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
+pub use sequential::{AUDIT_ENV, CHOICES_ENV, DEFAULT_OUT, DRY_ENV, DUMP_ENV, ELAPSED_ENV, OUT_ENV};
 pub use shares::Shares;
 pub use tiling::{Block, Tiling};
 

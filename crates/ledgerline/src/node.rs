@@ -15,6 +15,7 @@ use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
 use crate::kernel::Kernel;
 use crate::outbox::Outbox;
+use crate::private::Crew;
 use crate::{Error, Flow, Result, Screen};
 
 /// Joins the run whose agent started this process, if one did.
@@ -147,6 +148,13 @@ impl Backend for OnNode {
 
     fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
         Ok(Some(self.outbox.insert(Outbox::open(self.courier)).clone()))
+    }
+
+    fn crew(&mut self) -> Arc<Crew> {
+        let crew =
+            Crew::new(self.program.launch().settings.audit, Arc::default(), ledgerline_node_io::call_idle_workers);
+        self.program.give_spare_work(crew.clone());
+        crew
     }
 
     fn end(&mut self, walk: &Walk) -> Result<()> {

@@ -11,7 +11,7 @@ pub use ledgerline_core::edition::{Changed, Edition};
 pub use ledgerline_core::job::View;
 pub use ledgerline_core::names::MAX_TILE_BYTES;
 pub use ledgerline_core::stamp::{GOLDEN, scramble};
-use ledgerline_core::walk::{Step, WalkError};
+use ledgerline_core::walk::{Step, Walk, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
 pub use ledgerline_node_io::kernel::waive_audit;
 pub use ledgerline_node_io::{OwnChild, printing};
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 pub use crate::arg::fold_bytes;
 pub use crate::array::RawArray;
+use crate::backend::Backend;
 pub use crate::backend::{Shape, VariableLog, WaitWrapper};
 pub use crate::edition::{allow, edition};
 pub use crate::error::exit_code;
@@ -116,9 +117,17 @@ impl Flow {
 
     /// Returns a tile's current bytes, on every node. It stops the walk until they are computed.
     pub fn read_raw(&mut self, tile: TileId) -> Result<Vec<u8>> {
+        self.read_by(tile, |backend, walk| backend.read(walk, tile))
+    }
+
+    pub(crate) fn read_by(
+        &mut self,
+        tile: TileId,
+        read: impl FnOnce(&mut dyn Backend, &mut Walk) -> Result<Vec<u8>>,
+    ) -> Result<Vec<u8>> {
         self.check()?;
         self.scratch.check(tile)?;
-        let value = self.backend.read(&mut self.walk, tile).map_err(|error| misuse(error, || "a read".into()))?;
+        let value = read(&mut *self.backend, &mut self.walk).map_err(|error| misuse(error, || "a read".into()))?;
         if self.walk.at_stop() {
             let tasks = self.walk.tasks();
             self.stop(&|| format!("the read of tile {tile} after task {tasks}"))?;

@@ -21,6 +21,7 @@ use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
 use crate::kernel::{DEFAULT_AUDIT, Kernel, Runner};
 use crate::only_flow::Mark;
+use crate::private::Crew;
 use crate::spool::Spool;
 use crate::stamps::Stamps;
 use crate::{Error, Result};
@@ -32,6 +33,8 @@ pub const DUMP_ENV: &str = "LEDGERLINE_DUMP";
 /// Names the results of an earlier run. A sequential run then takes the values of `flow.read` from there, runs no
 /// kernel, and writes only versions and stamps.
 pub const DRY_ENV: &str = "LEDGERLINE_DRY";
+/// Names the results of an earlier run, whose [choices](crate::Flow::choose) a sequential run then makes too.
+pub const CHOICES_ENV: &str = "LEDGERLINE_CHOICES";
 /// The share of a sequential run's kernel time to spend on the audit.
 pub const AUDIT_ENV: &str = "LEDGERLINE_AUDIT";
 /// The seconds that the command spent before it started a sequential run, which count in its total time.
@@ -54,6 +57,9 @@ pub(crate) struct Sequential {
     values: Values,
     /// The log of reads, with which `verify` retraces the walk.
     reads: Option<Spool>,
+    /// See [`CHOICES_ENV`].
+    choices: Option<PathBuf>,
+    audit: f64,
     /// The walk needs somewhere to put what an engine would be told.
     unused: Batch<()>,
     opened: Instant,
@@ -80,6 +86,8 @@ impl Sequential {
             names: Vec::new(),
             values: Values::Computed { tiles: Vec::new(), runner: Runner::new(DEFAULT_AUDIT) },
             reads: None,
+            choices: None,
+            audit: DEFAULT_AUDIT,
             unused: Batch::default(),
             opened: Instant::now(),
             first_task: None,
@@ -107,7 +115,8 @@ impl Sequential {
         let opened = elapsed.and_then(|elapsed| Instant::now().checked_sub(elapsed)).unwrap_or_else(Instant::now);
         // An earlier run's results there must not pass for this one's, however this one ends.
         let out = out.or_else(|| Path::new(DEFAULT_OUT).is_dir().then(|| DEFAULT_OUT.into()));
-        Self { out, keep_files: true, dump, values, opened, mark: Mark::open(), ..Self::new(None) }
+        let choices = env::var_os(CHOICES_ENV).map(PathBuf::from);
+        Self { out, keep_files: true, dump, values, choices, audit, opened, mark: Mark::open(), ..Self::new(None) }
     }
 
     /// The walk that it needs.
@@ -141,6 +150,24 @@ impl Sequential {
         let create = || PartWriter::create(&folder.staging().join(PART), 0, Some(folder.staging())).map(Arc::new);
         let part = self.part.take().map_or_else(create, Ok)?;
         Ok(Some(Staged { folder, part: self.part.insert(part).clone() }))
+    }
+
+    /// Reads a tile, or else takes the value that the run in the folder `earlier` read here.
+    fn read_as_in(&mut self, earlier: Option<PathBuf>, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+        let place = walk.read(tile, &mut self.unused)?;
+        self.unused.clear();
+        let mut value = match &mut self.values {
+            Values::Computed { tiles, .. } => value(tiles, walk, tile).clone(),
+            Values::Dry { earlier, .. } => return logged(earlier, place),
+        };
+        if let Some(earlier) = earlier {
+            value = Buffer::copy_of(&logged(&earlier, place)?, value.stamp()).into();
+        }
+        let mut record = Vec::new();
+        log_read(&mut record, &value);
+        let log = self.reads.get_or_insert_with(|| Spool::new(self.folder.as_deref().map(Folder::staging)));
+        log.append(&record).context("can't keep the log of reads")?;
+        Ok(value.bytes().to_vec())
     }
 
     fn close_mark(&mut self) {
@@ -186,6 +213,17 @@ fn run(runner: &mut Runner, kernel: &Kernel, job: Job) -> Result<Outputs> {
 
 fn value<'a>(tiles: &'a mut [Option<Arc<Buffer>>], walk: &Walk, tile: TileId) -> &'a Arc<Buffer> {
     tiles[tile as usize].get_or_insert_with(|| Arc::new(Buffer::zeros(walk.bytes(tile), stamp::first(tile))))
+}
+
+/// The value at a place in the log of reads of the run in a folder.
+fn logged(folder: &Path, place: std::ops::Range<usize>) -> Result<Vec<u8>> {
+    let (log, mut value) = (folder.join(READS_FILE), vec![0; place.len()]);
+    match File::open(&log).and_then(|file| file.read_exact_at(&mut value, place.start as u64)) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            bail!("the program reads more values than the run that is being checked")
+        }
+        read => read.map(|()| value).with_context(|| format!("can't read {}", log.display())),
+    }
 }
 
 /// The buffer for an access to a tile that has the value `old`, and whose size is now `bytes`.
@@ -250,26 +288,15 @@ impl Backend for Sequential {
     }
 
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
-        let place = walk.read(tile, &mut self.unused)?;
-        self.unused.clear();
-        match &mut self.values {
-            Values::Computed { tiles, .. } => {
-                let (value, mut record) = (value(tiles, walk, tile), Vec::new());
-                log_read(&mut record, value);
-                let log = self.reads.get_or_insert_with(|| Spool::new(self.folder.as_deref().map(Folder::staging)));
-                log.append(&record).context("can't keep the log of reads")?;
-                Ok(value.bytes().to_vec())
-            }
-            Values::Dry { earlier, .. } => {
-                let (log, mut value) = (earlier.join(READS_FILE), vec![0; place.len()]);
-                match File::open(&log).and_then(|file| file.read_exact_at(&mut value, place.start as u64)) {
-                    Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                        bail!("the program reads more values than the run that is being checked")
-                    }
-                    read => read.map(|()| value).with_context(|| format!("can't read {}", log.display())),
-                }
-            }
-        }
+        self.read_as_in(None, walk, tile)
+    }
+
+    fn read_choice(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+        self.read_as_in(self.choices.clone(), walk, tile)
+    }
+
+    fn crew(&mut self) -> Arc<Crew> {
+        Crew::without_helpers(self.audit)
     }
 
     fn disk(&self) -> Option<&Path> {

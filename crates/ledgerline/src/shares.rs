@@ -56,6 +56,11 @@ impl Flow {
         Shares::of(&self.walk.layout().shares())
     }
 
+    /// The node on which a task that writes this tile would now run. Use it for placement only.
+    pub fn home<T: bytemuck::Pod>(&self, tile: crate::Tile<T>) -> usize {
+        if tile.id() < self.walk.tiles() { self.walk.home(tile.id()).into() } else { 0 }
+    }
+
     /// Like [`Flow::place`], to the node that [`Shares::group`] gave the group.
     pub fn place_by_shares(&mut self, group: Group) {
         self.walk.place(group);

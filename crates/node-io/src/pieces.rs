@@ -62,6 +62,11 @@ pub(crate) fn enlist(process: &'static Process, worker: u32) {
     NODE.set(Some((process, worker as usize)));
 }
 
+/// The node that this thread is a worker of, and its number there.
+pub(crate) fn this_worker() -> Option<(&'static Process, usize)> {
+    NODE.get()
+}
+
 /// The pieces that no worker has begun.
 #[derive(Default)]
 pub(crate) struct Pieces {

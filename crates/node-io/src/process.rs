@@ -53,6 +53,7 @@ pub struct Process {
     /// Whether there is work, for a polling worker to look at without the lock.
     pub has_work: AtomicBool,
     pub pieces: Pieces,
+    pub spare: OnceLock<std::sync::Arc<dyn crate::SpareWork>>,
     /// Whether the walker has been told to go on, for it to look at in the same way.
     pub walker_woken: AtomicBool,
     pub deliver: OnceLock<Deliver>,
@@ -161,7 +162,7 @@ impl Process {
         while let Some(action) = state.node.poll() {
             self.carry_out(state, action);
         }
-        let has_work = state.node.engine().has_work() || self.pieces.any();
+        let has_work = state.node.engine().has_work() || self.pieces.any() || self.spare_work().is_some();
         if self.has_work.load(Relaxed) != has_work {
             self.has_work.store(has_work, Relaxed);
         }

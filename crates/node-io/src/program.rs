@@ -168,6 +168,11 @@ impl Program {
         self.hand_over(found, None);
     }
 
+    /// Has the workers do this whenever they have no task. Only the first call counts.
+    pub fn give_spare_work(&self, work: Arc<dyn crate::SpareWork>) {
+        _ = self.process.spare.set(work);
+    }
+
     /// Offers the program's values for comparison with the other nodes'.
     pub fn compare(&mut self, values: Values) {
         self.process.update(|state| state.node.compare(values));

@@ -99,6 +99,7 @@ impl Process {
             gauges,
             found: Mutex::default(),
             pieces: Pieces::new(node.workers()),
+            spare: Default::default(),
             wake_workers: (0..node.workers()).map(|_| Condvar::new()).collect(),
             state: Mutex::new(State::new(node)),
             wake_walker: Condvar::new(),

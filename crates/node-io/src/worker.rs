@@ -14,7 +14,7 @@ use crate::kernel::{Failure, Kernel, Runner};
 use crate::pace::PaceMeter;
 use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
 use crate::pump::GATHER;
-use crate::{crash, pieces, trace};
+use crate::{crash, pieces, spare, trace};
 
 const LEAST_STACK: u64 = 64 << 20;
 const MOST_STACK: u64 = 1 << 30;
@@ -100,10 +100,16 @@ impl Process {
                 state.take_in(&mut found);
             }
             if let Some(piece) = self.pieces.take() {
-                state = self.help(state, &mut hand, piece);
+                (state, _) = self.help(state, &mut hand, "piece", || piece.run());
                 continue;
             }
             let Some(work) = state.node.next_work() else {
+                if let Some(spare) = self.spare_work() {
+                    let took;
+                    (state, took) = self.help(state, &mut hand, "spare work", || spare.do_some());
+                    state.node.note_kernel_time(took);
+                    continue;
+                }
                 self.dispatch(&mut state);
                 let can_help = usize::from(self.launch.cores != Cores::Shared);
                 self.pieces.bid(worker as usize, 0);
@@ -185,7 +191,7 @@ impl Process {
             state.polling_workers -= usize::from(poll);
         }
         // A worker that another has beaten to a task will poll again.
-        if !work_came && !state.node.engine().has_work() && !self.pieces.any() {
+        if !work_came && !state.node.engine().has_work() && !self.pieces.any() && self.spare_work().is_none() {
             if poll && state.polling_workers == 0 {
                 self.pump.end_lease();
             }
@@ -238,8 +244,14 @@ impl Process {
         }
     }
 
-    /// Sends what is due, and runs a piece of another worker's task.
-    fn help(&'static self, mut state: Locked, hand: &mut Hand, piece: pieces::Piece) -> Locked {
+    /// Sends what is due, and does a part of another worker's task. Says how long that took.
+    fn help(
+        &'static self,
+        mut state: Locked,
+        hand: &mut Hand,
+        name: &'static str,
+        part: impl FnOnce(),
+    ) -> (Locked, Duration) {
         self.dispatch(&mut state);
         let to_send = state.node.has_link_actions();
         drop(state);
@@ -247,13 +259,13 @@ impl Process {
             self.flush();
         }
         let began = Instant::now();
-        piece.run();
+        part();
         let took = began.elapsed();
         hand.note(took);
         if let Some(trace) = &self.trace {
-            trace.task("piece", 0, hand.row, took);
+            trace.task(name, 0, hand.row, took);
         }
-        self.lock()
+        (self.lock(), took)
     }
 
     /// Sends what is due, does work that has started, and tells the node. Says how long the work took.
@@ -299,7 +311,8 @@ impl Process {
         if let Some(pace) = pace {
             state.node.note_pace(pace);
         }
-        state.node.finish(ticket, outputs, if is_kernel { took } else { Duration::ZERO });
+        let busy = took.saturating_sub(spare::take_time_waited());
+        state.node.finish(ticket, outputs, if is_kernel { busy } else { Duration::ZERO });
         (state, took)
     }
 

@@ -130,6 +130,11 @@ impl<K: Named> Node<K> {
         self.engine.finish(ticket, outputs);
     }
 
+    /// Adds time that a worker has spent on a part of another's task.
+    pub fn note_kernel_time(&mut self, time: Duration) {
+        self.reporting.kernel_time += time;
+    }
+
     /// Adds a sample of how fast kernels run.
     pub fn note_pace(&mut self, sample: Pace) {
         self.reporting.pace.nanos += sample.nanos;

@@ -184,7 +184,7 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
 
 fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let (dir, mut findings) = (&args.dir, Findings::default());
-    let command = reference_command(job, found.report.edition(), reference, (!args.recompute).then_some(dir))?;
+    let command = reference_command(job, found.report.edition(), reference, dir, args.recompute)?;
     let outputs = job.inputs.iter().filter(|path| inputs::is_listed_as_output(&found.report, path)).chain(&args.output);
     if args.in_place || job.built_in.is_some() {
         job.run_alone(&command, UPSHOT)?;
@@ -216,15 +216,13 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     Ok(findings)
 }
 
-/// What runs the job alone, with the hashes of an `edition`. With `dry`, it runs no kernel, and takes the values that it
-/// reads from that folder.
-fn reference_command(job: &Job, edition: Edition, out: &Path, dry: Option<&PathBuf>) -> Result<Command> {
+/// What runs the job alone, with the hashes of an `edition`. It makes the choices of the run in `dir`. Unless it is to
+/// `recompute`, it runs no kernel, and takes all the values that it reads from there.
+fn reference_command(job: &Job, edition: Edition, out: &Path, dir: &Path, recompute: bool) -> Result<Command> {
     let mut command = job.command();
     command.env(ledgerline::OUT_ENV, out).env(ledgerline::AUDIT_ENV, "0");
     command.env_remove(ledgerline::DUMP_ENV).env_remove(ledgerline::DRY_ENV).env(EDITION_ENV, edition.0.to_string());
-    if let Some(dir) = dry {
-        command.env(ledgerline::DRY_ENV, std::path::absolute(dir)?);
-    }
+    command.env(if recompute { ledgerline::CHOICES_ENV } else { ledgerline::DRY_ENV }, std::path::absolute(dir)?);
     Ok(command)
 }
 

@@ -168,8 +168,7 @@ impl Flow {
         group: Group,
         write: impl Fn(&dyn EarlyParts, &[u8]) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
-        let parts = self.early.parts.take().map_or_else(|| self.backend.early_parts(), Ok)?;
-        let parts = self.early.parts.insert(parts).clone();
+        let parts = self.early_parts()?;
         let receipt = Access { tile: self.receipt(group)?, mode: Mode::Update };
         let accesses = Vec::from_iter(input.map(|tile| Access { tile, mode: Mode::Read }).into_iter().chain([receipt]));
         let position = self.walk.position() + 1;
@@ -184,6 +183,11 @@ impl Flow {
                 _ => Ok(()),
             })
         })
+    }
+
+    pub(crate) fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
+        let parts = self.early.parts.take().map_or_else(|| self.backend.early_parts(), Ok)?;
+        Ok(self.early.parts.insert(parts).clone())
     }
 
     fn receipt(&mut self, group: Group) -> Result<TileId> {

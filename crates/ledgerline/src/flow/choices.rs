@@ -1,0 +1,43 @@
+//! The one way in which a list may depend on the machines: through a value that is recorded with the run.
+//!
+//! A task writes the value that its node proposes, and all nodes read that. So it is in the log of reads, from which a
+//! restart, a resume on other nodes and `verify` take it. The tile is then discarded, and leaves no trace in the results.
+
+use crate::{Flow, Result, ScratchTiles, Tile};
+
+/// A choice whose task is in the list.
+#[must_use]
+pub struct Proposal(Tile<u64>, ScratchTiles);
+
+impl Flow {
+    /// Returns `proposal`, unless the run has already passed this call: then it returns what it did the first time.
+    ///
+    /// The proposal may depend on [`Flow::nodes`], [`Flow::workers`] and [`Flow::memory`], and the list on the result.
+    /// Propose the decision, and not the figures behind it, so that runs which decide alike have the same list. It
+    /// costs a task and a read.
+    ///
+    /// ```
+    /// # let flow = &mut ledgerline::Flow::sequential(None);
+    /// let parts = flow.choose("parts", 2 * flow.nodes() as u64).unwrap();
+    /// # assert_eq!(parts, 2);
+    /// ```
+    pub fn choose(&mut self, name: &'static str, proposal: u64) -> Result<u64> {
+        let proposal = self.propose(name, proposal);
+        self.chosen(proposal)
+    }
+
+    /// The first half of [`Flow::choose`], for a program that can't wait for the task.
+    pub fn propose(&mut self, name: &'static str, proposal: u64) -> Proposal {
+        let mut tiles = ScratchTiles::default();
+        let tile = self.adding_to(&mut tiles, |flow| flow.tile(name, 1, 0));
+        self.task(name, tile.fill(), move |value: &mut [u64]| value[0] = proposal);
+        Proposal(tile, tiles)
+    }
+
+    /// Its second half.
+    pub fn chosen(&mut self, Proposal(tile, tiles): Proposal) -> Result<u64> {
+        let value = self.read_by(tile.id(), |backend, walk| backend.read_choice(walk, tile.id()))?;
+        self.discard(tiles);
+        Ok(bytemuck::pod_read_unaligned(&value))
+    }
+}
