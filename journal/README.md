@@ -41,6 +41,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [how-a-script-ends](how-a-script-ends.md) | ending a script as if its functions returned |
 | [undeclared-state](undeclared-state.md) | what no check can catch in a kernel or a wrapper, and so is the user's promise |
 | [confined-trials](confined-trials.md) | running a Python check in a fork that can change nothing, and why the audit stays outside |
+| [what-the-audit-may-cost](what-the-audit-may-cost.md) | the head start for first calls, so that no long member runs twice |
 | [one-script-in-every-way](one-script-in-every-way.md) | reads after the block, threads above it, daemons, a cell's layer, pinned packages and dask |
 
 ## Saves and recovery

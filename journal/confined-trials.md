@@ -64,7 +64,7 @@ The audit's second run also repeats a kernel's effects. It differs from a trial:
 So [the manual says that a kernel may run twice](../docs/command.md#what-a-program-promises), and an error in the second run says so.
 What it leaves in a variable [no longer reaches the script](one-script-in-every-way.md#a-list-that-kernels-fill-was-read-after-the-block).
 
-The first call of each kernel is still audited however long it is, which doubles an ensemble with one member to a node. To skip it would leave such a run with no check at all. `--audit 0` does that.
+The first call of each kernel was still audited however long it was. [That has a bound now](what-the-audit-may-cost.md).
 
 ## What went
 

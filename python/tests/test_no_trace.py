@@ -207,12 +207,17 @@ def test_a_failure_of_the_audits_second_run_says_so(scene):
     assert "failed when the audit ran it a second time" in scene.fail("--sequential", script)
 
 
-@open_bug
-def test_known_issue_the_audit_runs_every_nodes_first_call_twice(scene):
-    # A member takes far longer than the audit's head start, so its share pays for no second run.
-    member = kernel("time.sleep(0.05)\nopen('calls', 'a').write('.')\nh[:] = 1", parameters="h: ll.Fill")
-    scene.run("--nodes", 3, program(scene, member, "y = flow.array('z', 3, tile=1)\nstep.map(y)"))
-    assert Path("calls").stat().st_size <= 3 + 1, "known issue"
+def test_the_audit_runs_no_long_member_twice(scene):
+    # A member takes longer than the audit's head start, and its share pays for no second run.
+    member = kernel("time.sleep(0.6)\nopen('calls', 'a').write('.')\nh[:] = 1", parameters="h: ll.Fill")
+    scene.run("--nodes", 3, program(scene, member, "y = flow.array('z', 6, tile=1)\nstep.map(y)"))
+    assert Path("calls").stat().st_size == 6
+
+
+def test_the_audit_checks_the_second_call_of_a_kernel_that_began_slowly(scene):
+    body = "if not os.path.exists('compiled'):\n    os.mkdir('compiled'), time.sleep(0.6)\nh[:] = time.time_ns() % 10**6"
+    script = program(scene, kernel(body, parameters="h: ll.Fill"), "y = flow.array('z', 2, tile=1)\nstep.map(y)")
+    assert "task 1 (step) is not deterministic" in scene.fail("--sequential", script)
 
 
 needs_namespaces = pytest.mark.skipif(not has_namespaces(), reason="it needs mount namespaces")

@@ -159,6 +159,10 @@ const FIRST_CREDIT: Duration = Duration::from_micros(100);
 /// from a shared generator shows that only after many calls.
 const FIRST_FOREIGN_CREDIT: Duration = Duration::from_millis(2);
 
+/// What a thread may spend, unearned, on rerunning the first calls of all such kernels together. So an ensemble whose
+/// members take longer runs each once. `journal/what-the-audit-may-cost.md` has the reasons.
+const FIRST_CALLS_CREDIT: Duration = Duration::from_millis(500);
+
 /// A rerun also allocates, copies and compares the outputs: about this many nanoseconds a byte.
 const AUDIT_NANOS_PER_BYTE: f64 = 0.3;
 
@@ -176,6 +180,8 @@ struct Timing {
     unpaid: f64,
     /// The clock's second when it was last paid, once it has been audited.
     paid_in: Option<u64>,
+    /// Whether its only call so far was too long for the audit. That one may have compiled it, or imported a library.
+    began_slowly: bool,
 }
 
 impl Timing {
@@ -207,13 +213,15 @@ pub fn waive_audit() {
 /// Runs kernels on the thread that made it.
 pub struct Runner {
     audit: f64,
+    /// What is left of [`FIRST_CALLS_CREDIT`].
+    for_first_calls: Duration,
     timings: HashMap<(&'static str, usize), Timing>,
 }
 
 impl Runner {
     /// A runner that spends this share of the kernels' time on audits.
     pub fn new(audit: f64) -> Self {
-        Self { audit, timings: HashMap::default() }
+        Self { audit, for_first_calls: FIRST_CALLS_CREDIT, timings: HashMap::default() }
     }
 
     /// About how long `kernel` takes, if this thread has run it.
@@ -226,13 +234,13 @@ impl Runner {
         let affordable = |timing: &Timing| {
             timing.credit >= timing.recent.as_secs_f64() + job.output_bytes() as f64 * AUDIT_NANOS_PER_BYTE * 1e-9
         };
-        let is_due = || self.timings.get(&kernel.key()).map_or(kernel.foreign.is_some(), affordable);
+        let is_due = || self.is_first_call(kernel) || self.timings.get(&kernel.key()).is_some_and(affordable);
         self.audit >= 1.0 || (self.audit > 0.0 && is_due())
     }
 
-    /// Whether this is the first call of a kernel in another language, which is audited whatever that costs.
+    /// Whether this is the first call of a kernel in another language, or the second after a slow one.
     pub fn is_first_call(&self, kernel: &Kernel) -> bool {
-        kernel.foreign.is_some() && !self.timings.contains_key(&kernel.key())
+        kernel.foreign.is_some() && self.timings.get(&kernel.key()).is_none_or(|timing| timing.began_slowly)
     }
 
     /// Runs a job, twice if an audit is `due` and the first run shows that it is affordable, and says how long it took.
@@ -257,11 +265,13 @@ impl Runner {
                 }),
             }
         };
+        let (is_first_call, mut is_too_long) = (due && self.is_first_call(kernel), false);
         let affordable = || {
             // A task may take far longer than its kernel's earlier ones, on which the audit was decided.
             let credit = self.timings.get(&kernel.key()).map_or(0.0, |timing| timing.credit);
-            audited = self.audit >= 1.0 || self.is_first_call(kernel) || began.elapsed().as_secs_f64() <= 2.0 * credit;
-            audited &= !IS_WAIVED.get();
+            let unearned = if is_first_call { self.for_first_calls.max(FIRST_FOREIGN_CREDIT) } else { Duration::ZERO };
+            is_too_long = self.audit < 1.0 && began.elapsed().as_secs_f64() > unearned.as_secs_f64().max(2.0 * credit);
+            audited = !is_too_long && !IS_WAIVED.get();
             audited
         };
         let run = || if due { job.audit(function, affordable) } else { job.run(function).map(Some) };
@@ -285,13 +295,15 @@ impl Runner {
             Err(panic) => return Err(Failure::Panic(format!("{} panicked{when}: {}", what(), panic_message(&*panic)))),
         };
         let took = began.elapsed();
-        if audited && self.is_first_call(kernel) {
+        if audited && is_first_call {
+            self.for_first_calls = self.for_first_calls.saturating_sub(took / 2);
             let (recent, credit) = (took / 2, FIRST_FOREIGN_CREDIT.as_secs_f64());
             self.timings.insert(kernel.key(), Timing { recent, credit, ..Timing::default() });
             return Ok((outputs, took));
         }
         let first = || Timing { credit: FIRST_CREDIT.as_secs_f64(), ..Timing::default() };
         let timing = self.timings.entry(kernel.key()).or_insert_with(first);
+        timing.began_slowly = is_first_call && is_too_long && !timing.began_slowly;
         if due && !audited {
             // Without this charge a kernel whose copies cost more than foreseen would be copied at every task.
             timing.credit = 0.0;
