@@ -24,6 +24,7 @@ from ._native import Array, Cell, Each, Error, Grid, Kernel, Placement, Tile, Ti
 from ._results import Results, load
 
 _process.settle_threads()
+_process.tell_searches_from_imports()
 
 __all__ = [
     "Array",

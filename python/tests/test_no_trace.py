@@ -215,9 +215,11 @@ def test_the_audit_runs_no_long_member_twice(scene):
 
 
 def test_the_audit_checks_the_second_call_of_a_kernel_that_began_slowly(scene):
-    body = "if not os.path.exists('compiled'):\n    os.mkdir('compiled'), time.sleep(0.6)\nh[:] = time.time_ns() % 10**6"
+    body = (
+        "if not os.path.exists('compiled'):\n    os.mkdir('compiled'), time.sleep(0.6)\nh[:] = time.time_ns() % 10**6"
+    )
     script = program(scene, kernel(body, parameters="h: ll.Fill"), "y = flow.array('z', 2, tile=1)\nstep.map(y)")
-    assert "task 1 (step) is not deterministic" in scene.fail("--sequential", script)
+    assert "task 2 (step) is not deterministic" in scene.fail("--sequential", script)
 
 
 needs_namespaces = pytest.mark.skipif(not has_namespaces(), reason="it needs mount namespaces")

@@ -183,13 +183,13 @@ def test_a_resume_on_a_cluster_sees_an_undeclared_file(scene, monkeypatch, throu
     assert (ll.load("out")["total"] == 3000) == is_undone
 
 
-def test_a_new_file_counts_beside_the_script_if_it_has_listed_that_kind(scene):
+def test_a_new_file_counts_beside_the_script_if_it_has_listed_that_folder(scene):
     for name in "a.csv", "a.txt":
         Path(name).write_text("1")
     killed(scene, "rates = [file.read_text() for file in Path().glob('*.csv')]")
     for name in "b.csv", "b.txt", "plot.py":
         Path(name).write_text("1")
-    assert "was read: b.csv. " in scene.command(*RUN, "model.py", code=2)
+    assert "was read: b.csv, b.txt, plot.py. " in scene.command(*RUN, "model.py", code=2)
 
 
 def test_a_folder_that_only_another_process_has_listed_may_get_new_files(scene):
@@ -348,8 +348,40 @@ with ll.Flow() as flow:
 """
 
 
-@open_bug
-def test_known_issue_an_alarm_breaks_off_no_read_of_a_watched_program(scene):
-    script = scene.script(BREAKS_OFF_A_READ)
-    assert scene.run("--nodes", 1, "--unwatched", script, out="unwatched").report["count"] == -1
-    assert scene.run("--nodes", 1, script).report["count"] == -1, "known issue"
+@pytest.mark.parametrize("name", ["SIGALRM", "SIGUSR1", "SIGRTMIN"])
+def test_a_signal_breaks_off_a_read_of_a_watched_program(scene, name):
+    assert scene.run("--nodes", 1, scene.script(BREAKS_OFF_A_READ.replace("SIGALRM", name))).report["count"] == -1
+
+
+WAITS_WITH_A_LIMIT = """
+import os, signal, subprocess, threading
+def late(*_):
+    raise TimeoutError
+def is_broken_off(wait):
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+        wait()
+    except TimeoutError:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        return True
+signal.signal(signal.SIGALRM, late)
+os.mkfifo("pipe")
+with subprocess.Popen(["sleep", "900"]) as child:
+    assert "TracerPid:\\t0" in subprocess.check_output(["cat", "/proc/self/status"], text=True)
+    assert is_broken_off(child.wait) and is_broken_off(lambda: open("pipe"))
+    if not (fork := os.fork()):
+        os._exit(7 if is_broken_off(lambda: os.read(os.pipe()[0], 1)) else 1)
+    assert os.waitstatus_to_exitcode(os.waitpid(fork, 0)[1]) == 7
+    child.kill()
+if not (fork := os.fork()):
+    os.kill(os.getpid(), signal.SIGSTOP), os._exit(0)
+assert os.WIFSTOPPED(os.waitpid(fork, os.WUNTRACED)[1])
+os.kill(fork, signal.SIGCONT)
+assert os.waitpid(fork, 0)[1] == 0
+with ll.Flow() as flow:
+    flow.export(flow.tile("first", 1))
+"""
+
+
+def test_an_alarm_limits_every_wait_and_leaves_children_as_they_were(scene):
+    scene.run("--nodes", 1, scene.script(WAITS_WITH_A_LIMIT))

@@ -111,10 +111,32 @@ def resumed():
     return subprocess.run([COMMAND, *RUN, "model.py"], capture_output=True, text=True, timeout=PATIENCE)
 
 
+@pytest.mark.parametrize(
+    "names", ["glob.glob('*.flag')", "Path(__file__).parent.glob('*.flag')", "os.listdir(os.getcwd())"]
+)
+def test_a_resume_sees_a_new_file_in_the_working_folder_that_is_only_counted(scene, names):
+    Path("rain.csv").touch()
+    killed(scene, f"import glob\nPath('rain.csv').read_text()\nlen(list({names}))")
+    Path("b.flag").touch()
+    assert is_refused_for(scene, "b.flag")
+    Path("b.flag").unlink()
+    for log in "slurm-2.out", "try-7.txt":
+        Path(log).touch()
+    with Path("try-8.txt").open("w") as log:
+        subprocess.run([COMMAND, *RUN, "model.py"], stdout=log, timeout=PATIENCE, check=True)
+
+
+def test_a_new_file_beside_the_script_stops_no_resume_if_only_imports_have_looked_there(scene):
+    killed(
+        scene, "import importlib.metadata\nimportlib.metadata.entry_points()\nimportlib.invalidate_caches()\nimport csv"
+    )
+    Path("notes.txt").touch()
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
 @open_bug
-def test_known_issue_a_resume_misses_a_new_file_in_the_working_folder_that_is_only_counted(scene):
-    Path("a.flag").touch()
-    killed(scene, "import glob\nlen(glob.glob('*.flag'))")
+def test_known_issue_a_resume_takes_a_listing_for_an_imports(scene):
+    killed(scene, "here = os.getcwd()\nos.path.isdir(here) and len(os.listdir(here))")
     Path("b.flag").touch()
     assert "b.flag" in resumed().stderr, "known issue"
 
@@ -129,16 +151,16 @@ def test_a_resume_sees_a_new_input_that_the_program_would_move_into_place(scene)
     resumed().check_returncode()
 
 
-@open_bug
-def test_known_issue_a_new_log_in_a_folder_on_pythons_path_stops_a_resume(scene, monkeypatch):
+@pytest.mark.parametrize("by_variable", [True, False])
+def test_a_new_file_in_a_folder_on_pythons_path_stops_no_resume(scene, monkeypatch, by_variable):
     Path("../data/hydrology").mkdir()
     Path("../data/hydrology/__init__.py").touch()
-    monkeypatch.setenv("PYTHONPATH", str(Path("../data").resolve()))
-    killed(scene, "import hydrology")
-    Path("../data/slurm-2.out").touch()
-    done = resumed()
-    assert "slurm-2.out" not in done.stderr, "known issue"
-    done.check_returncode()
+    if by_variable:
+        monkeypatch.setenv("PYTHONPATH", str(Path("../data").resolve()))
+    killed(scene, "import sys\nsys.path.append(os.path.abspath('../data'))\n" * (not by_variable) + "import hydrology")
+    for name in "slurm-2.out", "notes.txt":
+        Path("../data", name).touch()
+    resumed().check_returncode()
 
 
 MAKES_WHAT_IS_ABSENT = """

@@ -223,23 +223,27 @@ fn a_faraway_old_output_that_settings_name_may_be_replaced() {
 #[test]
 fn a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder() {
     resumed(["", "cat wet/*", "", "echo 2 >wet/more"]).1.says(2, &["was read: wet/more. "]);
-    went_on(resumed(["", "cat wet/r*; echo $$ >wet/$$.out", "", "echo 2 >wet/notes.txt; echo 2 >dry/more"]).1);
+    went_on(resumed(["", "cat wet/r*; echo $$ >wet/$$.txt", "", "echo 2 >wet/job.log; echo 2 >dry/more"]).1);
+    resumed(["", "cat wet/r*; echo wet/*.txt", "", "echo 2 >wet/notes.txt"]).1.says(2, &["was read: wet/notes.txt. "]);
 }
 
 #[test]
 fn a_resume_sees_a_new_file_that_a_wrappers_pattern_would_find_in_the_working_folder() {
     let (before, prelude) = ("echo 1 | tee rain-a.csv a.nml a.tmp", "cat rain*.csv a.nml; rm -f *.tmp # Not *.nml");
     resumed([before, prelude, "", "echo 2 >rain-b.csv"]).1.says(2, &["was read: rain-b.csv. "]);
-    went_on(resumed([before, prelude, "", "echo 2 | tee b.tmp slurm-2.out notes.txt"]).1);
+    went_on(resumed([before, prelude, "", "echo 2 | tee .notes.swp slurm-2.out job.log"]).1);
+    resumed([before, prelude, "", "echo 2 >b.tmp"]).1.says(2, &["was read: b.tmp. "]);
 }
 
 #[test]
 fn a_resume_sees_the_first_file_of_its_kind_and_a_name_that_is_only_listed() {
     resumed(["", "ls wet", "", "echo 2 >wet/more.txt"]).1.says(2, &["was read: wet/more.txt. "]);
-    let (scene, ended) = resumed(["", "cat *.csv || true", "", "echo 2 >first.csv"]);
-    ended.says(1, &["listed its folder: first.csv. "]);
-    scene.start(OPTIONS, "./model").wait().says(1, &["--output first.csv"]);
-    shell(&scene, "rm first.csv");
+    resumed(["", "cat *.csv || true", "", "echo 2 >first.csv"]).1.says(2, &["was read: first.csv. "]);
+    // This passes for a log until it is opened.
+    let (scene, ended) = resumed(["", "cat *.out || true", "", "echo 2 >first.out"]);
+    ended.says(1, &["listed its folder: first.out. "]);
+    scene.start(OPTIONS, "./model").wait().says(1, &["--output first.out"]);
+    shell(&scene, "rm first.out");
     went_on(scene.start(OPTIONS, "./model").wait());
 }
 

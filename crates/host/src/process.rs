@@ -139,7 +139,14 @@ pub(super) fn die_with_parent(command: &mut std::process::Command) {
 
 /// Whether a signal has stopped this process.
 pub(super) fn is_stopped(pid: u32) -> bool {
-    state_and_parent(pid).is_some_and(|(state, _)| state == 'T')
+    // Its supervisor may be its tracer. Another one is a debugger.
+    state_and_parent(pid).is_some_and(|(state, parent)| state == 'T' || state == 't' && tracer_of(pid) == Some(parent))
+}
+
+/// The id of a thread's tracer, or 0.
+pub(super) fn tracer_of(thread: u32) -> Option<u32> {
+    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
+    String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix("TracerPid:")?.trim().parse().ok())
 }
 
 fn state_and_parent(pid: u32) -> Option<(char, u32)> {
@@ -149,7 +156,7 @@ fn state_and_parent(pid: u32) -> Option<(char, u32)> {
     fields.next()?.parse().ok().zip(fields.next()?.parse().ok())
 }
 
-/// The children of a process that has one thread. Only a kernel with `CONFIG_PROC_CHILDREN` lists them.
+/// The children of a process, for its first thread if no other starts any. Only a kernel with `CONFIG_PROC_CHILDREN` lists them.
 pub(super) fn children() -> Vec<Pid> {
     let listed = std::fs::read_to_string("/proc/thread-self/children");
     let pids = listed.map_or_else(|_| search_children(), |it| it.split_whitespace().flat_map(str::parse).collect());

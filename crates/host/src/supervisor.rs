@@ -20,12 +20,13 @@ use ledgerline_wire::{descriptors, frame};
 use nix::sys::signal::{SigSet, Signal as Awaited};
 use rustix::io::Errno;
 use rustix::net::RecvFlags;
-use rustix::process::{DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
+use rustix::process::{DumpableBehavior, Pid, Signal, WaitOptions};
 use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 
 use super::process::{children, die_with_parent};
 use super::strays::Mark;
+use super::watch::{self, Tracer};
 use super::{Exec, Machine, Overlays};
 
 /// The name under which the command's own executable is a supervisor.
@@ -163,16 +164,11 @@ pub fn supervise() -> io::Result<u8> {
     let watch = node.as_mut().and_then(|node| node.watch.take());
     let Request { host, exec, mark } = frame::read(&mut &socket, REQUEST_BYTES)?;
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
-    let (kept, keeper) = UnixStream::pair()?;
-    let hearers = watch.map(|host| [host, keeper.into()]);
-    let is_heard = hearers.is_some();
-    let started = exec
-        .overlays
-        .iter()
-        .try_for_each(Overlays::put_in_place)
-        .and_then(|()| start(exec.command(), mark, sockets.into_iter().flatten(), hearers));
-    // With no listener left, the program's calls would fail between its host's death and its own.
-    let _listener = is_heard.then(|| descriptors::receive(kept));
+    let mut tracer = Tracer::default();
+    let started = exec.overlays.iter().try_for_each(Overlays::put_in_place).and_then(|()| {
+        let be_heard = watch.map(|host| watch::listen(host, &mut tracer)).transpose()?;
+        start(exec.command(), mark, sockets.into_iter().flatten(), be_heard)
+    });
     let started = started.and_then(|pid| Ok((pid, Tripwire::for_group(pid)?)));
     let reply: Reply = started.as_ref().map(|(pid, _)| *pid).map_err(|error| (error.raw_os_error(), error.to_string()));
     // If the write fails the host is dead, and the loop below notices that.
@@ -181,9 +177,9 @@ pub fn supervise() -> io::Result<u8> {
         return Ok(1);
     };
 
-    let (is_node, mut has_notice, mut has_had_orphans) = (_lock.is_some(), false, false);
+    let (is_node, mut has_notice, mut has_had_orphans, mut is_killed) = (_lock.is_some(), false, false, false);
     let status = loop {
-        match rustix::process::wait(WaitOptions::NOHANG)? {
+        match tracer.wait(is_killed)? {
             Some((pid, status)) if pid == program => break status,
             Some(_) => {
                 has_had_orphans = true;
@@ -199,10 +195,10 @@ pub fn supervise() -> io::Result<u8> {
             let _ = rustix::process::kill_process(program, Signal::POWER);
         } else if !matches!(signal, Awaited::SIGCHLD | Awaited::SIGCONT) {
             let _ = rustix::process::kill_process(program, Signal::KILL);
-            rustix::process::waitid(WaitId::Pid(program), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+            is_killed = true;
         }
     };
-    drop(group);
+    drop((group, tracer));
     let status = ExitStatus::from_raw(if has_notice { Signal::TERM.as_raw() } else { status.as_raw() });
     kill_descendants(|| drop((&socket).write_all(&status.into_raw().to_ne_bytes())));
     let _ = (&socket).write_all(&[0]);
@@ -213,18 +209,15 @@ fn start(
     mut command: Command,
     mark: Mark,
     sockets: impl Iterator<Item = (OwnedFd, i32)>,
-    hearers: Option<[OwnedFd; 2]>,
+    be_heard: Option<impl Fn() -> io::Result<()> + Send + Sync + 'static>,
 ) -> io::Result<u32> {
     let mappings = sockets.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd });
     die_with_parent(&mut command);
-    // SAFETY: this process has one thread, so the closure may allocate.
+    // SAFETY: no other thread of this process holds a lock, so the closure may allocate.
     unsafe {
         command.pre_exec(move || {
             mark.put_on();
-            if let Some(hearers) = &hearers {
-                let listener = crate::watch::install()?;
-                hearers.iter().try_for_each(|to| descriptors::send(to, &[listener.as_fd()]))?;
-            }
+            be_heard.iter().try_for_each(|install| install())?;
             Ok(SigSet::empty().thread_set_mask()?)
         })
     };

@@ -60,8 +60,11 @@ async fn of_two_drains_at_once_that_would_leave_one_machine_only_one_is_accepted
     }
 }
 
-/// Pauses the agents of the two voters that don't lead, among the first three machines, and lets the run go on.
-fn silence_most_voters(scene: &Scene, cluster: &StandIn) -> [u32; 2] {
+#[test]
+fn with_most_voters_silent_a_run_computes_on_and_is_completed_only_when_they_are_back() {
+    let scene = Scene::new();
+    let cluster = StandIn::founded(&scene, 3, "--cores 2");
+    let (list, before) = start(&scene, &cluster, "--nodes 3");
     let silent = [1, 2].map(|further| cluster.machines[(cluster.leader() + further) % 3].pid);
     silent.iter().for_each(|&agent| signal(agent, libc::SIGSTOP));
     // An agent's threads go on answering until the one that takes the signal gets a core.
@@ -70,55 +73,12 @@ fn silence_most_voters(scene: &Scene, cluster: &StandIn) -> [u32; 2] {
     wait_for("the agents to stop", || silent.iter().all(is_stopped).then_some(()));
     cluster.ask("ana", "ps 1 --patience 1").says(1, &[]);
     scene.release();
-    silent
-}
-
-fn has_part(node: &Node) -> bool {
-    node.dir.as_ref().unwrap().join("part").exists()
-}
-
-fn computes_on_with_most_voters_silent(scene: &Scene, cluster: &StandIn, options: &str) {
-    let (list, before) = start(scene, cluster, options);
-    let silent = silence_most_voters(scene, cluster);
+    let has_part = |node: &Node| node.dir.as_ref().unwrap().join("part").exists();
     wait_for("every node's results", || before.nodes.iter().all(has_part).then_some(()));
     cluster.ask("ana", "wait 1 --patience 1").says(1, &[]);
     assert!(before.nodes.iter().all(has_part), "a completed run's folders are deleted");
     silent.iter().for_each(|&agent| signal(agent, libc::SIGCONT));
     cluster.ask("ana", "wait 1 --out out").right(&list);
-}
-
-#[test]
-fn with_most_voters_silent_a_run_computes_on_and_is_completed_only_when_they_are_back() {
-    let scene = Scene::new();
-    let mut cluster = StandIn::founding(&scene, 5, "");
-    for number in 0..5 {
-        let options: &[_] = if number < 3 { &["--cores=0"] } else { &["--cores=2", "--no-vote"] };
-        cluster.machines[number].command.extend(options.iter().map(ToString::to_string));
-        cluster.restart(number);
-    }
-    cluster.until_whole(3);
-    computes_on_with_most_voters_silent(&scene, &cluster, "--nodes 3");
-}
-
-#[test]
-fn an_unwatched_run_computes_on_even_under_the_agents_that_are_paused() {
-    let scene = Scene::new();
-    computes_on_with_most_voters_silent(&scene, &StandIn::founded(&scene, 3, "--cores 2"), "--nodes 3 --unwatched");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_watched_run_computes_on_under_agents_that_are_paused() {
-    let scene = Scene::new();
-    let cluster = StandIn::founded(&scene, 3, "--cores 2");
-    let (list, before) = start(&scene, &cluster, "--nodes 3");
-    let silent = silence_most_voters(&scene, &cluster);
-    let (began, has_ended) = (Instant::now(), || before.nodes.iter().all(has_part));
-    wait_for("its end, or a standstill", || (has_ended() || began.elapsed().as_secs() > 20).then_some(()));
-    let has_gone_on = has_ended();
-    silent.iter().for_each(|&agent| signal(agent, libc::SIGCONT));
-    cluster.ask("ana", "wait 1 --out out").right(&list);
-    assert!(has_gone_on, "known issue: its nodes wait for their agents");
 }
 
 /// Starts a run with an input, and returns once it has unsaved work.

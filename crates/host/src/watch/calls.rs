@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{fs, mem};
 
@@ -13,9 +14,12 @@ use nix::errno::Errno;
 use nix::libc::{self, c_long, seccomp_notif, sock_filter};
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
 use rustix::event::{PollFd, PollFlags, poll};
+use serde::{Deserialize, Serialize};
+
+use super::signals::{Remedy, Requests};
 
 /// What a call does to a file that is there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Act {
     /// It learns that the file is there.
     Find,
@@ -29,8 +33,8 @@ pub(super) enum Act {
     Remove,
     /// It gives the file another name, under which its bytes may be read.
     MoveAway,
-    /// It opens a folder by a relative path, as Python's imports never do.
-    Search,
+    /// It opens a folder by its whole path, as Python's imports do.
+    Enter,
     List,
 }
 
@@ -158,7 +162,7 @@ fn filter() -> Vec<sock_filter> {
 }
 
 /// Puts the filter on this thread and all that it starts, for good. Returns the listener.
-pub(crate) fn install() -> io::Result<OwnedFd> {
+pub(super) fn install() -> io::Result<OwnedFd> {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     let linux = Vec::from_iter(release.split(['.', '-']).take(2).flat_map(str::parse::<u32>));
     // An older one can't let a call go on, or never says that the last process has ended.
@@ -183,7 +187,7 @@ pub(crate) fn install() -> io::Result<OwnedFd> {
 }
 
 /// Gives `hear` each use before it happens, or what the program has done to go unheard, until the last process has ended.
-pub(super) fn listen(listener: &OwnedFd, mut hear: impl FnMut(Result<Use, &'static str>)) {
+pub(super) fn listen(listener: &OwnedFd, tracer: &Requests, mut hear: impl FnMut(Result<Use, &'static str>)) {
     const SYNC_WAKE_UP: u64 = 1;
     // SAFETY: this request takes a number. From Linux 6.6 it keeps both sides on one core.
     unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP) };
@@ -195,21 +199,42 @@ pub(super) fn listen(listener: &OwnedFd, mut hear: impl FnMut(Result<Use, &'stat
             return;
         }
         // SAFETY: it holds only numbers.
-        let mut call = Call { listener, told: unsafe { mem::zeroed() } };
+        let mut told: seccomp_notif = unsafe { mem::zeroed() };
         // SAFETY: the request fills a structure of this type. It fails if the caller has been interrupted or killed.
-        if unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call.told) } != 0 {
+        if unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut told) } != 0 {
             continue;
         }
-        match call.uses() {
+        // SAFETY: the request reads one number.
+        let waits = || unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &told.id) == 0 };
+        let call = Call { thread: told.pid, args: told.data.args };
+        let meaning = meaning_of(told.data.nr).filter(|_| told.data.arch == NATIVE.0);
+        if matches!(meaning, Some(Meaning::SetsHandler)) {
+            _ = call.make_handler_harmless(tracer, waits);
+        }
+        match call.uses(meaning.unwrap_or(Meaning::Evades("ran 32-bit code"))) {
             Ok(uses) => uses.into_iter().map(Ok).for_each(&mut hear),
-            Err(Unheard::Evaded(how)) if call.waits() => hear(Err(how)),
+            Err(Unheard::Evaded(how)) if waits() => hear(Err(how)),
             Err(_) => {}
         }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-        let answer = libc::seccomp_notif_resp { id: call.told.id, val: 0, error: 0, flags };
+        let answer = libc::seccomp_notif_resp { id: told.id, val: 0, error: 0, flags };
         // SAFETY: the request reads a structure of this type.
         unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
     }
+}
+
+/// Whether the listener is all that this call can have waited for. To open a pipe waits for its other end too.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn waits_only_to_be_heard(thread: u32, number: i32, args: [u64; 6]) -> bool {
+    let is_pipe = |path: PathBuf| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo());
+    meaning_of(number).is_some_and(|meaning| match meaning {
+        Meaning::Opens(place, _) | Meaning::OpensBy(place, _) => !Call { thread, args }.path(place).is_ok_and(is_pipe),
+        _ => true,
+    })
+}
+
+fn meaning_of(number: i32) -> Option<Meaning> {
+    calls().find(|(known, _)| *known == c_long::from(number)).map(|(_, meaning)| *meaning)
 }
 
 enum Unheard {
@@ -227,21 +252,20 @@ impl From<io::Error> for Unheard {
     }
 }
 
-struct Call<'a> {
-    listener: &'a OwnedFd,
-    told: seccomp_notif,
+struct Call {
+    thread: u32,
+    args: [u64; 6],
 }
 
-impl Call<'_> {
-    fn uses(&self) -> Result<Vec<Use>, Unheard> {
-        let libc::seccomp_data { nr, arch, args, .. } = self.told.data;
-        let known = calls().find(|(number, _)| *number == c_long::from(nr) && arch == NATIVE.0);
-        let used = |path, act, makes, follows| Use { thread: self.told.pid, path, act, makes, follows };
+impl Call {
+    fn uses(&self, meaning: Meaning) -> Result<Vec<Use>, Unheard> {
+        let args = self.args;
+        let used = |path, act, makes, follows| Use { thread: self.thread, path, act, makes, follows };
         let opened = |place: Place, flags: i32| -> Result<_, Unheard> {
             let has = |all| flags & all == all;
             let is_new = has(libc::O_CREAT | libc::O_EXCL);
             let act = match flags & libc::O_ACCMODE {
-                _ if has(libc::O_DIRECTORY) && self.number(args[place.1])? as u8 != b'/' => Act::Search,
+                _ if has(libc::O_DIRECTORY) && self.number(args[place.1])? as u8 == b'/' => Act::Enter,
                 _ if is_new || has(libc::O_PATH) || has(libc::O_DIRECTORY) => Act::Find,
                 mode if mode == libc::O_WRONLY || has(libc::O_TRUNC) => Act::Write,
                 libc::O_RDONLY => Act::Read,
@@ -249,7 +273,7 @@ impl Call<'_> {
             };
             Ok(used(self.path(place)?, act, has(libc::O_CREAT), !is_new && !has(libc::O_NOFOLLOW)))
         };
-        Ok(vec![match known.map_or(Meaning::Evades("ran 32-bit code"), |(_, meaning)| *meaning) {
+        Ok(vec![match meaning {
             Meaning::Looks(act, place) => used(self.path(place)?, act, act == Act::Write, true),
             Meaning::LooksAtName(act, place) => used(self.path(place)?, act, false, false),
             Meaning::LooksBy(act, place, flags) => {
@@ -267,41 +291,31 @@ impl Call<'_> {
                 return Ok(vec![from, used(self.path(to)?, Act::Write, true, false)]);
             }
             Meaning::Lists => used(self.folder(args[0] as i32)?, Act::List, false, true),
-            Meaning::SetsHandler => {
-                _ = self.restart_after(args[0] as i32, args[1]);
-                return Ok(Vec::new());
-            }
+            Meaning::SetsHandler => return Ok(Vec::new()),
             Meaning::Mounts if args[3] & (libc::MS_BIND | libc::MS_MOVE) == 0 => return Ok(Vec::new()),
             Meaning::Mounts => return Err(Unheard::Evaded(OWN_MOUNTS)),
             Meaning::Evades(how) => return Err(Unheard::Evaded(how)),
         }])
     }
 
-    /// A signal interrupts a call that waits for the listener. Nobody expects that of `stat`, and `exists` would say no.
-    /// So a handler gets `SA_RESTART`, unless its signal asks the process to end.
-    fn restart_after(&self, signal: i32, action: u64) -> io::Result<()> {
-        if action == 0 || [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM].contains(&signal) {
+    /// Sees to it that the handler which this call sets fails no call that waits for the listener.
+    fn make_handler_harmless(&self, tracer: &Requests, waits: impl Fn() -> bool) -> io::Result<()> {
+        let (remedy, action) = (Remedy::for_signal(self.args[0] as i32), self.args[1]);
+        if action == 0 || matches!(remedy, Remedy::None) {
             return Ok(());
         }
         let (handler, flags) = (self.number(action)? as usize, self.number(action + 8)?);
-        if handler > libc::SIG_IGN && self.waits() {
+        let interrupts = handler > libc::SIG_IGN && flags & libc::SA_RESTART as u64 == 0;
+        if interrupts && waits() && !(matches!(remedy, Remedy::Trace) && tracer.trace(self.thread)) {
             let flags = (flags | libc::SA_RESTART as u64).to_ne_bytes();
-            process_vm_writev(
-                self.process(),
-                &[IoSlice::new(&flags)],
-                &[RemoteIoVec { base: action as usize + 8, len: 8 }],
-            )?;
+            let there = RemoteIoVec { base: action as usize + 8, len: 8 };
+            process_vm_writev(self.process(), &[IoSlice::new(&flags)], &[there])?;
         }
         Ok(())
     }
 
-    fn waits(&self) -> bool {
-        // SAFETY: the request reads one number.
-        unsafe { libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &self.told.id) == 0 }
-    }
-
     fn process(&self) -> nix::unistd::Pid {
-        nix::unistd::Pid::from_raw(self.told.pid as i32)
+        nix::unistd::Pid::from_raw(self.thread as i32)
     }
 
     /// Reads the caller's memory, as far as it is mapped.
@@ -319,13 +333,13 @@ impl Call<'_> {
 
     fn folder(&self, descriptor: i32) -> io::Result<PathBuf> {
         fs::read_link(match descriptor {
-            libc::AT_FDCWD => format!("/proc/{}/cwd", self.told.pid),
-            _ => format!("/proc/{}/fd/{descriptor}", self.told.pid),
+            libc::AT_FDCWD => format!("/proc/{}/cwd", self.thread),
+            _ => format!("/proc/{}/fd/{descriptor}", self.thread),
         })
     }
 
     fn path(&self, (folder, path): Place) -> Result<PathBuf, Unheard> {
-        let (args, mut bytes) = (self.told.data.args, [0; libc::PATH_MAX as usize]);
+        let (args, mut bytes) = (self.args, [0; libc::PATH_MAX as usize]);
         let bytes = self.read(args[path], &mut bytes)?;
         let length = memchr::memchr(0, bytes).filter(|length| *length > 0).ok_or(Unheard::Void)?;
         let path = Path::new(OsStr::from_bytes(&bytes[..length]));

@@ -3,29 +3,34 @@
 
 mod calls;
 mod notes;
+mod sightings;
+mod signals;
 mod surroundings;
 
 use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsString;
-use std::fs::{self, File, Metadata};
-use std::io::{self, Write};
-use std::os::fd::OwnedFd;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
 use ledgerline_core::control::FileRead;
-use ledgerline_files::{about, follow_links, hash_file, if_present};
-use ledgerline_wire::descriptors;
-use parking_lot::{Mutex, RwLock};
+use ledgerline_files::{about, if_present};
+use ledgerline_wire::{descriptors, frame};
+use nix::sys::signal::{SigSet, Signal};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
 
-pub(crate) use self::calls::install;
-use self::calls::{Act, Use};
+use self::calls::{Act, install};
 pub use self::notes::Changes;
 use self::notes::{Bytes, Note, Notes};
+use self::sightings::{Found, Log, Sighting, Witness};
+pub(crate) use self::signals::Tracer;
 pub use self::surroundings::Surroundings;
-use crate::{disk, is_python};
+use crate::disk;
 
 /// A submitted run whose environment has this is not watched.
 pub const UNWATCHED_ENV: &str = "LEDGERLINE_UNWATCHED";
@@ -40,6 +45,31 @@ pub fn check_system() -> io::Result<()> {
     std::thread::Builder::new().spawn(|| install().map(drop))?.join().expect("it does not panic")
 }
 
+/// Begins a supervisor's listening, for the `host` at the other end of [`Watch::socket`]. The program's process must call
+/// what this returns before its `exec`. The thread that listens is by then in one system call, and holds no lock.
+pub(crate) fn listen(
+    host: OwnedFd,
+    tracer: &mut Tracer,
+) -> io::Result<impl Fn() -> io::Result<()> + Send + Sync + use<>> {
+    let (host, (ours, programs)) = (UnixStream::from(host), UnixStream::pair()?);
+    let log = descriptors::receive(&host)?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
+    let mut witness = Witness::new(frame::read(&mut &host, usize::MAX)?, log.into(), host.try_clone()?);
+    let (requests, started) = (tracer.requests(), Arc::new(Barrier::new(2)));
+    let has_started = started.clone();
+    std::thread::Builder::new().name("watch".into()).spawn(move || {
+        // A limit on the size of files holds for the log too.
+        _ = SigSet::from(Signal::SIGXFSZ).thread_block();
+        has_started.wait();
+        let listener = descriptors::receive(ours).unwrap_or_default().pop();
+        listener.inspect(|listener| calls::listen(listener, &requests, |heard| witness.hear(heard)));
+    })?;
+    started.wait();
+    Ok(move || {
+        let listener = install()?;
+        [&host, &programs].into_iter().try_for_each(|to| descriptors::send(to, &[listener.as_fd()]))
+    })
+}
+
 /// The notes of one run's nodes on this machine.
 #[derive(Clone)]
 pub struct Watch(Arc<Watcher>);
@@ -50,15 +80,13 @@ struct Watcher {
     listens: bool,
     /// The file of the notes, unless a coordinator keeps them.
     store: Option<PathBuf>,
-    /// The working folder, the temporary one and those above them. They are there, wherever the run goes on.
-    given: HashSet<PathBuf>,
-    /// Held by each listener while a note may lack its hash.
-    hearing: RwLock<()>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
+    /// What the supervisors have seen, once a node has started.
+    log: Option<Log>,
     notes: Notes,
     is_stored: bool,
     /// Lists the files that have become the program's own since the notes were stored. What it has read since is in no
@@ -97,7 +125,12 @@ impl Watch {
             *note = if note.is_input() { note.clone() } else { Note::Own(None) };
         }
         let (mut changes, mut strangers) = (notes.move_to(&around, variables), HashSet::new());
-        for (path, is_sought) in notes.strangers(&around) {
+        let logs = Vec::from_iter([1, 2].iter().flat_map(|it| fs::read_link(format!("/proc/self/fd/{it}"))));
+        let logs = Vec::from_iter(logs.into_iter().filter(|log| log.is_file()));
+        for log in &logs {
+            notes.files.entry(log.into()).or_insert(Note::Own(None));
+        }
+        for (path, is_sought) in notes.strangers(&around, &logs) {
             _ = if is_sought { changes.files.insert(path) } else { strangers.insert(path) };
         }
         changes.files = changes.files.iter().map(|path| shown(path, &around).into()).collect();
@@ -106,27 +139,23 @@ impl Watch {
     }
 
     fn new(around: Surroundings, listens: bool, store: Option<PathBuf>, state: State) -> Self {
-        let temporary = ledgerline_files::resolved(&std::env::temp_dir());
-        let given = around.working_folder.ancestors().chain(temporary.ancestors()).map(Into::into).collect();
-        Self(Arc::new(Watcher { around, listens, store, given, hearing: RwLock::new(()), state: state.into() }))
+        Self(Arc::new(Watcher { around, listens, store, state: state.into() }))
     }
 
-    /// Begins to listen to one node. Its supervisor must send the [listener](install) over the socket that this returns.
+    /// Begins to take one node's sightings. Its supervisor must [`listen`] with the socket that this returns.
     pub(crate) fn socket(&self) -> io::Result<Option<OwnedFd>> {
         if !self.0.listens {
             return Ok(None);
         }
         let ((ours, theirs), watcher) = (UnixStream::pair()?, self.0.clone());
-        std::thread::Builder::new().name("watch".into()).spawn(move || {
-            let listener = descriptors::receive(ours).unwrap_or_default().pop();
-            listener.inspect(|listener| calls::listen(listener, |heard| watcher.hear(heard)));
-        })?;
+        std::thread::Builder::new().name("watch".into()).spawn(move || watcher.serve(ours))?;
         Ok(Some(theirs.into()))
     }
 
     /// Makes the notes durable, or returns them for a coordinator. Nothing may outlive a node before that. It blocks.
     pub(crate) fn settle(&self) -> io::Result<Vec<FileRead>> {
-        let (_whole, mut state) = (self.0.hearing.write(), self.0.state.lock());
+        let mut state = self.0.state.lock();
+        self.0.catch_up(&mut state)?;
         if let Some(path) = &state.opened_stranger {
             let path = shown(path, &self.0.around).display();
             return Err(io::Error::other(format!(
@@ -153,67 +182,57 @@ fn shown<'a>(path: &'a Path, around: &Surroundings) -> &'a Path {
 }
 
 impl Watcher {
-    fn hear(&self, heard: Result<Use, &'static str>) {
-        let _hearing = self.hearing.read();
-        let Use { thread, path, act, makes, follows } = match heard {
-            Ok(used) => used,
-            Err(how) => {
-                let mut state = self.state.lock();
-                return state.is_stored &= state.notes.doubt.replace(how.into()).is_some();
-            }
-        };
-        if let Some(name) = path.file_name().filter(|_| act == Act::Run) {
-            let mut state = self.state.lock();
-            state.is_stored &= !state.notes.commands.insert(name.into());
+    fn serve(&self, mut supervisor: UnixStream) -> io::Result<()> {
+        match &mut self.state.lock().log {
+            Some(log) => descriptors::send(&supervisor, &[log.file.as_fd()])?,
+            none => descriptors::send(&supervisor, &[none.insert(Log::new()?).file.as_fd()])?,
         }
-        let target_of = |step: &Path| {
-            if step == Path::new("/proc/self") || step == Path::new("/proc/thread-self") {
-                return Some(thread.to_string().into());
-            }
-            fs::read_link(step).ok().inspect(|_| self.note(step, Act::Find, false))
-        };
-        let path = match path.parent().zip(path.file_name()).filter(|_| !follows) {
-            Some((folder, name)) => follow_links(folder, target_of).join(name),
-            None => follow_links(&path, target_of),
-        };
-        // Python reads a module's compiled form in place of a source that it has measured.
-        let is_read = act == Act::Run || act == Act::Measure && is_python(&path);
-        if act == Act::Search && self.around.has_modules(&path) {
-            let mut state = self.state.lock();
-            state.is_stored &= !state.notes.searched.insert(path.clone().into());
+        frame::write(&mut supervisor, &self.around)?;
+        let listener = descriptors::receive(&supervisor)?;
+        while supervisor.read_exact(&mut [0]).is_ok() {
+            _ = self.catch_up(&mut self.state.lock());
+            _ = supervisor.write_all(&[0]);
+            _ = self.catch_up(&mut self.state.lock());
         }
-        // A descriptor's link may lead to a file that has no name.
-        if !path.as_os_str().as_bytes().ends_with(b" (deleted)") {
-            self.note(&path, if is_read { Act::Read } else { act }, makes);
+        // With no listener left, the program's calls would fail between its supervisor's death and its own.
+        for listener in &listener {
+            while poll(&mut [PollFd::new(listener, PollFlags::empty())], None).is_err() {}
         }
+        Ok(())
+    }
+
+    fn catch_up(&self, state: &mut State) -> io::Result<()> {
+        for sighting in state.log.as_mut().map(Log::take).transpose()?.into_iter().flatten() {
+            let notes = &mut state.notes;
+            let is_news = match sighting {
+                Sighting::Path { path, act, makes, found } => {
+                    self.note(state, path.as_ref(), act, makes, found);
+                    continue;
+                }
+                Sighting::Listing { folder, names, is_search } => {
+                    let is_first = !notes.listings.contains_key(&folder);
+                    notes.listings.entry(folder.clone()).or_insert(names);
+                    is_search && notes.searched.insert(folder) || is_first
+                }
+                Sighting::Command(name) => notes.commands.insert(name),
+                Sighting::Evasion(how) => notes.doubt.replace(how).is_none(),
+            };
+            state.is_stored &= !is_news;
+        }
+        Ok(())
     }
 
     /// The first use of a path decides what it is to the run.
-    fn note(&self, path: &Path, act: Act, makes: bool) {
-        if self.around.leaves_out(path) || act != Act::List && self.given.contains(path) {
-            return;
-        }
-        let found = fs::symlink_metadata(path).ok();
-        if let Some(folder) = path.parent().filter(|it| found.is_none() && it.symlink_metadata().is_err()) {
-            return self.note(folder, Act::Find, false);
-        }
-        let mut state = self.state.lock();
-        if act == Act::List && !state.notes.listings.contains_key(path.as_os_str()) {
-            state.notes.listings.insert(path.into(), notes::names_in(path));
-            state.is_stored = false;
-        }
-        if self.given.contains(path) {
-            return;
-        }
+    fn note(&self, state: &mut State, path: &Path, act: Act, makes: bool, found: Option<Found>) {
         let old = state.notes.files.get(path.as_os_str()).cloned();
         let in_own_folder = || {
             let mut folders = path.ancestors().skip(1);
             folders.any(|it| state.notes.files.get(it.as_os_str()).is_some_and(Note::is_own))
         };
-        let file = found.as_ref().filter(|it| it.is_file());
+        let file = if let Some(Found::File(bytes)) = &found { Some(bytes) } else { None };
         let is_opened = file.is_some() && matches!(act, Act::Read | Act::Update);
         let is_written = if found.is_some() { act == Act::Write } else { makes };
-        let new = match (&old, file) {
+        let mut new = match (&old, file) {
             (Some(Note::Input(bytes) | Note::Own(Some(bytes))), Some(file))
                 if act == Act::Read && bytes.is_untouched(file) =>
             {
@@ -231,15 +250,16 @@ impl Watcher {
             }
             _ if matches!(act, Act::Remove | Act::MoveAway) && found.is_some() => Note::Removed,
             (Some(Note::Own(_) | Note::Removed), Some(file)) if is_opened => {
-                Note::Own((act == Act::Read).then(|| Bytes::of(file)))
+                Note::Own((act == Act::Read).then_some(*file))
             }
-            (None, Some(file)) if in_own_folder() => Note::Own((act == Act::Read).then(|| Bytes::of(file))),
-            (None | Some(Note::Present | Note::Measured(_)), Some(file)) if is_opened => Note::Input(Bytes::of(file)),
-            (None | Some(Note::Present), Some(file)) if act == Act::Measure => Note::Measured(notes::date(file)),
+            (None, Some(file)) if in_own_folder() => Note::Own((act == Act::Read).then_some(*file)),
+            (None | Some(Note::Present | Note::Measured(_)), Some(file)) if is_opened => Note::Input(*file),
+            (None | Some(Note::Present), Some(file)) if act == Act::Measure => Note::Measured(file.date),
             (Some(_), _) => return,
             (None, _) if found.is_none() => Note::Absent,
             (None, _) if in_own_folder() => Note::Own(None),
-            (None, _) => fs::read_link(path).map_or(Note::Present, |target| Note::Link(target.into())),
+            (None, _) if let Some(Found::Link(target)) = &found => Note::Link(target.clone()),
+            (None, _) => Note::Present,
         };
         if old.as_ref() == Some(&new) {
             return;
@@ -249,18 +269,16 @@ impl Watcher {
             state.opened_stranger = state.opened_stranger.take().or(stranger.map(Into::into));
         }
         if new.is_own() && !matches!(old, Some(Note::Own(None) | Note::Removed)) {
-            self.list_as_written(&mut state, path);
+            self.list_as_written(state, path);
         }
-        let is_unhashed = matches!(new, Note::Input(Bytes { hash: None, .. }) | Note::Own(Some(_)));
+        if let Note::Input(bytes @ Bytes { hash: None, .. }) | Note::Own(Some(bytes)) = &mut new
+            && bytes.date.0 <= HASHED_FILE_BYTES.min(HASHED_BYTES - state.hashed_bytes)
+        {
+            state.hashed_bytes += bytes.date.0;
+            bytes.hash = bytes.hash_at(path);
+        }
         state.notes.files.insert(path.into(), new);
         state.is_stored = false;
-        if let Some(file) =
-            file.filter(|it| is_unhashed && it.len() <= HASHED_FILE_BYTES.min(HASHED_BYTES - state.hashed_bytes))
-        {
-            state.hashed_bytes += file.len();
-            drop(state);
-            self.add_hash(path, file);
-        }
     }
 
     /// If this is lost, a resume takes the program's writing for another's, and is refused.
@@ -268,15 +286,5 @@ impl Watcher {
         let open = || File::options().append(true).create(true).open(list_of_written(self.store.as_ref()?)).ok();
         state.written = state.written.take().or_else(open);
         _ = state.written.as_ref().map(|mut list| list.write_all(&[path.as_os_str().as_bytes(), &[0]].concat()));
-    }
-
-    fn add_hash(&self, path: &Path, file: &Metadata) {
-        let (hash, after) = (hash_file(path).ok(), fs::symlink_metadata(path));
-        let mut state = self.state.lock();
-        if let Some(Note::Input(bytes) | Note::Own(Some(bytes))) = state.notes.files.get_mut(path.as_os_str())
-            && after.is_ok_and(|after| bytes.is_untouched(file) && bytes.is_untouched(&after))
-        {
-            bytes.hash = hash;
-        }
     }
 }

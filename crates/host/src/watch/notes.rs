@@ -14,36 +14,41 @@ use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
 
+const LOG_ENDINGS: [&str; 3] = ["log", "out", "err"];
+
 type Hash = [u8; 32];
 /// A file's length and time of modification.
 type Date = (u64, i64, i64);
 
-pub(super) fn date(file: &Metadata) -> Date {
-    (file.len(), file.mtime(), file.mtime_nsec())
-}
-
 /// A file's bytes. Without a hash, its times stand for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Bytes {
-    date: Date,
+    pub date: Date,
     changed: (i64, i64),
     pub hash: Option<Hash>,
 }
 
 impl Bytes {
     pub fn of(file: &Metadata) -> Self {
-        Self { date: date(file), changed: (file.ctime(), file.ctime_nsec()), hash: None }
+        let date = (file.len(), file.mtime(), file.mtime_nsec());
+        Self { date, changed: (file.ctime(), file.ctime_nsec()), hash: None }
     }
 
-    pub fn is_untouched(&self, file: &Metadata) -> bool {
-        Self { hash: None, ..*self } == Self::of(file)
+    pub fn is_untouched(&self, now: &Self) -> bool {
+        (self.date, self.changed) == (now.date, now.changed)
     }
 
-    /// Whether `path` still has them. If so, it takes the file's new times.
-    pub fn hold(&mut self, path: &Path, file: &Metadata) -> bool {
-        let has_hash = |hash| file.is_file() && file.len() == self.date.0 && hash_file(path).ok() == Some(hash);
-        let holds = self.hash.map_or(self.is_untouched(file), has_hash);
-        holds.then(|| *self = Self { hash: self.hash, ..Self::of(file) }).is_some()
+    /// Their hash, unless `path` has been touched since.
+    pub fn hash_at(&self, path: &Path) -> Option<Hash> {
+        let is_there = || fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && self.is_untouched(&Self::of(&it)));
+        is_there().then(|| hash_file(path).ok())?.filter(|_| is_there())
+    }
+
+    /// Whether `path` has them in its state `now`. If so, they take its new times.
+    pub fn hold(&mut self, path: &Path, now: &Self) -> bool {
+        let has_hash = |hash| now.date.0 == self.date.0 && now.hash_at(path) == Some(hash);
+        let holds = self.hash.map_or(self.is_untouched(now), has_hash);
+        holds.then(|| *self = Self { hash: self.hash, ..*now }).is_some()
     }
 }
 
@@ -76,11 +81,11 @@ impl Note {
     }
 
     fn holds(&mut self, path: &Path) -> bool {
-        match (self, fs::symlink_metadata(path).ok()) {
+        match (self, fs::symlink_metadata(path).ok().as_ref().map(Bytes::of)) {
             (Self::Own(None) | Self::Removed, _) | (Self::Absent | Self::Own(_) | Self::MovedAway, None) => true,
             (Self::Absent | Self::Mixed | Self::MovedAway, _) | (_, None) => false,
             (Self::Present, Some(_)) => true,
-            (Self::Measured(then), Some(now)) => *then == date(&now),
+            (Self::Measured(then), Some(now)) => *then == now.date,
             (Self::Link(target), Some(_)) => fs::read_link(path).is_ok_and(|now| now == *target),
             (Self::Input(bytes) | Self::Own(Some(bytes)), Some(now)) => bytes.hold(path, &now),
         }
@@ -117,7 +122,7 @@ pub(super) struct Notes {
     pub files: BTreeMap<OsString, Note>,
     /// The names in each folder when it was first listed.
     pub listings: BTreeMap<OsString, BTreeSet<OsString>>,
-    /// The folders with modules that more than imports have listed.
+    /// The folders that more than imports have listed.
     pub searched: BTreeSet<OsString>,
     /// The hashes of their values.
     variables: BTreeMap<OsString, Hash>,
@@ -187,29 +192,40 @@ impl Notes {
         changes
     }
 
-    /// The paths that have come into listed folders or left them, each with whether it is of a kind that the program looks for.
+    /// The paths that have come into listed folders or left them, each with whether the program may have looked for it.
     ///
-    /// No call tells of a pattern. So that is any name, unless the program has opened files there. Then it is their endings.
-    pub fn strangers(&self, around: &Surroundings) -> Vec<(PathBuf, bool)> {
+    /// No call tells of a pattern. So that is any name but a log's, unless only imports have listed the folder. `logs` are
+    /// the files that this command prints to.
+    pub fn strangers(&self, around: &Surroundings, logs: &[PathBuf]) -> Vec<(PathBuf, bool)> {
+        let python_path = env::var_os("PYTHONPATH").unwrap_or_default();
+        let python_path = Vec::from_iter(env::split_paths(&python_path).map(|it| resolved(&it)));
+        let is_input = |path: &Path| self.files.get(path.as_os_str()).is_some_and(Note::is_input);
+        let is_read = |path: PathBuf| is_input(&path) || around.inputs.contains(&path);
+        // Other tries of a job, and the other jobs of an array, have other numbers.
+        let unnumbered =
+            |path: &Path| Vec::from_iter(path.as_os_str().as_bytes().iter().copied().filter(|it| !it.is_ascii_digit()));
+        let logs = Vec::from_iter(logs.iter().map(|log| unnumbered(log)));
         let mut strangers = Vec::new();
         for (folder, then) in self.listings.iter().map(|(folder, then)| (Path::new(folder), then)) {
-            let note = |name: &OsString| self.files.get(folder.join(name).as_os_str());
+            let is_own = |name: &OsString| self.files.get(folder.join(name).as_os_str()).is_some_and(Note::is_own);
             let now = names_in(folder);
-            let opened = then.union(&now).filter(|name| note(name).is_some_and(Note::is_input));
+            let opened = then.union(&now).filter(|name| is_input(&folder.join(name)));
             let endings = BTreeSet::from_iter(opened.map(|name| Path::new(name).extension()));
-            for name in then.symmetric_difference(&now).filter(|name| !note(name).is_some_and(Note::is_own)) {
+            let is_imported = |name: &OsString| {
+                let is_module = Path::new(name).extension().is_some_and(|it| it == "py" || it == "so");
+                is_read(if is_module { folder.join(name) } else { folder.join(name).join("__init__.py") })
+            };
+            let has_modules =
+                around.has_modules(folder) || python_path.iter().any(|it| it == folder) || then.iter().any(is_imported);
+            let is_searched = !has_modules || self.searched.contains(folder.as_os_str());
+            for name in then.symmetric_difference(&now).filter(|name| !is_own(name)) {
                 let (path, ending) = (folder.join(name), Path::new(name).extension());
-                let is_sought = match around.has_modules(folder) {
-                    false if endings.is_empty() => true,
-                    true if !self.searched.contains(folder.as_os_str()) => false,
-                    // An import looks at the module that it finds.
-                    _ => {
-                        path.is_file()
-                            && endings.contains(&ending)
-                            && !ending.is_some_and(|it| it == "py" || it == "so")
-                    }
-                };
-                strangers.extend((!around.leaves_out(&path)).then_some((path, is_sought)));
+                let is_like_a_log = (has_modules || !endings.is_empty())
+                    && (name.as_bytes().starts_with(b".")
+                        || ending.is_some_and(|it| LOG_ENDINGS.iter().any(|log| it == *log)));
+                let is_log = (is_like_a_log || logs.contains(&unnumbered(&path)))
+                    && !(ending.is_some() && endings.contains(&ending));
+                strangers.extend((!around.leaves_out(&path)).then_some((path, is_searched && !is_log)));
             }
         }
         strangers

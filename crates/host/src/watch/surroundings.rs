@@ -1,8 +1,11 @@
 //! Which files a resume is not held to.
 
 use std::collections::HashSet;
+use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
 
 /// The system's own programs, and what describes a machine. A job may go on elsewhere, or after an update.
 const SYSTEMS_OWN: [&str; 29] = [
@@ -38,6 +41,8 @@ const SYSTEMS_OWN: [&str; 29] = [
 ];
 
 /// Where a program runs. All paths are absolute, and without links.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Sent", into = "Sent")]
 pub struct Surroundings {
     /// The command's.
     pub working_folder: PathBuf,
@@ -49,6 +54,24 @@ pub struct Surroundings {
     pub outputs: HashSet<PathBuf>,
     /// Whether the files of Python's installed packages count. A cluster compares only their versions.
     pub counts_packages: bool,
+}
+
+/// Serde takes only paths in UTF-8.
+type Sent = ([OsString; 2], [Vec<OsString>; 2], bool);
+
+impl From<Surroundings> for Sent {
+    fn from(it: Surroundings) -> Self {
+        let sets = [it.inputs, it.outputs].map(|paths| paths.into_iter().map(Into::into).collect());
+        ([it.working_folder, it.program].map(Into::into), sets, it.counts_packages)
+    }
+}
+
+impl From<Sent> for Surroundings {
+    fn from((paths, sets, counts_packages): Sent) -> Self {
+        let [working_folder, program] = paths.map(Into::into);
+        let [inputs, outputs] = sets.map(|paths| paths.into_iter().map(Into::into).collect());
+        Self { working_folder, program, inputs, outputs, counts_packages }
+    }
 }
 
 impl Surroundings {
