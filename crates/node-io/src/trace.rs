@@ -1,5 +1,7 @@
 //! This node's share of `trace.json`: its tasks and the versions that it receives, as Chrome trace events.
 
+mod totals;
+
 use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -7,6 +9,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use ledgerline_core::{Name, NodeId};
 use parking_lot::Mutex;
 use serde_json::Value;
+
+use self::totals::Totals;
 
 /// A run records about this many events, shared equally among its nodes. Perfetto struggles with more.
 const EVENTS_A_RUN: usize = 2_000_000;
@@ -24,7 +28,7 @@ pub const PROGRAM: u32 = 9_999;
 
 pub struct Trace {
     /// Each with the time at which it ended.
-    events: Mutex<Vec<(Instant, What)>>,
+    events: Mutex<(Vec<(Instant, What)>, Totals)>,
     limit: usize,
 }
 
@@ -43,15 +47,20 @@ impl Trace {
     }
 
     fn record(&self, what: What) {
-        let mut events = self.events.lock();
+        let (events, totals) = &mut *self.events.lock();
+        let now = Instant::now();
+        match what {
+            What::Task { kernel, took, .. } => totals.task(kernel, now - took, now),
+            What::Arrival { name, .. } => totals.arrival(name.tile, now),
+        }
         if events.len() < self.limit {
-            events.push((Instant::now(), what));
+            events.push((now, what));
         }
     }
 
     /// The events as items of a JSON array, each after a comma. Times are the machine's wall clock.
     pub fn to_json(&self, node: NodeId) -> String {
-        let events = self.events.lock();
+        let (events, totals) = &mut *self.events.lock();
         let (now, clock) = (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
         let micros = |time: Duration| format!("{}.{:03}", time.as_micros(), time.subsec_nanos() % 1000);
         let mut json = String::new();
@@ -64,6 +73,8 @@ impl Trace {
             label("process", if events.len() == self.limit { "only the first events of node" } else { "node" }),
         );
         add(ARRIVALS, label("thread", "arrivals"));
+        let totals = totals.finish(|moment| clock.saturating_sub(now - moment));
+        add(ARRIVALS, format!(r#""ph":"i","name":"totals","ts":{},"args":{totals}"#, micros(clock)));
         // A task's number is its outputs' version, so it also binds the arrow from the task to their arrivals. First
         // values have no number of their own, and Perfetto reports a binding without an arrow as lost data.
         let arrow = |end: &str, number: u64| match number {
