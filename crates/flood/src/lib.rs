@@ -71,6 +71,8 @@ const FILM_M: f32 = 1e-3;
 const MOST_DEPTH_M: f64 = 12_000.0;
 /// So does water faster than a fall from any mountain makes it.
 const MOST_SPEED_M_S: f64 = 300.0;
+/// With fewer, a private run's threads would mostly wait.
+const FEWEST_CELLS_A_THREAD: usize = 8192;
 
 /// Solves the scenario in a file.
 pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
@@ -93,8 +95,8 @@ pub fn solve_privately(mut scenario: Scenario, threads: usize, stop: &Arc<Atomic
     }
     scenario.check_kept_states()?;
     scenario.check()?;
-    let blocks = Settings::of(&scenario, 1)?.layout.blocks().len() * scenario.members.len().max(1);
-    private::run(threads.min(blocks), stop, |flow| {
+    let cells = scenario.terrain.grid().rows * scenario.terrain.grid().cols * scenario.members.len().max(1);
+    private::run(threads.min(cells.div_ceil(FEWEST_CELLS_A_THREAD)), stop, |flow| {
         scenario.check_in(flow)?;
         solve(flow, Model::new(scenario)?.with_level(level_from_env()?))
     })

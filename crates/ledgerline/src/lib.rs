@@ -65,7 +65,7 @@ pub use kernel::{DEFAULT_AUDIT, Outcome};
 pub use label::{BlockLabel, Label};
 pub use ledgerline_core::walk::Group;
 use ledgerline_node_io::kernel;
-pub use ledgerline_node_io::{can_get_help, in_pieces, side_by_side};
+pub use ledgerline_node_io::{Advance, Recurring, can_get_help, in_lockstep, in_pieces, side_by_side};
 #[doc(hidden)]
 pub use only_flow::{before_sudden_exit, forget_flows, unfinished_flow};
 pub use placement::Placement;

@@ -17,6 +17,7 @@ use anyhow::Context;
 use ledgerline_core::job::Writer;
 use ledgerline_core::walk::{Batch, Step, Walk};
 use ledgerline_core::{Access, Mode, TileId};
+use ledgerline_node_io::Team;
 use ledgerline_results::PartWriter;
 pub use ledgerline_results::Unpacked;
 
@@ -51,14 +52,19 @@ pub fn run(threads: usize, stop: &Arc<AtomicBool>, program: impl FnOnce(&mut Flo
         let board = board.clone();
         Board::new(Crew::new(0.0, stop.clone(), move || board.upgrade().iter().for_each(|it| it.wake_one())), false)
     });
+    let sleepers = Arc::downgrade(&board);
+    let team = Team::new(threads as u32, move || sleepers.upgrade().iter().for_each(|it| it.wake_all()));
     std::thread::scope(|scope| {
         // It does with fewer threads if the system has no more.
-        let helpers = (1..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, || board.help()));
+        let help = || team.join(|| board.help());
+        let helpers = (1..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, help));
         let (ahead, board) = (helpers.count() * AHEAD, board.clone());
         let backend = Private { list: List::on(board, ahead), part };
         let mut flow = Flow::with(Walk::new(0, 1, None), 0, 1, Box::new(backend));
-        let outcome = program(&mut flow);
-        flow.close(outcome)
+        team.join(|| {
+            let outcome = program(&mut flow);
+            flow.close(outcome)
+        })
     })?;
     drop(board);
     Ok(Unpacked::of_part(&path)?)

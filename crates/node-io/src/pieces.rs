@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::printing::Voice;
 use crate::process::Process;
+use crate::team::Mates;
 use crate::worker::LONGEST_POLL;
 
 thread_local! {
@@ -28,23 +29,17 @@ thread_local! {
 /// It shortens a task that many others wait for. A task's outputs must not depend on how many pieces it is cut into, if
 /// that number depends on the workers.
 pub fn in_pieces<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
-    match NODE.get() {
-        Some((process, _)) => process.pieces.share(count, work, || process.call_workers()),
+    match Mates::of_this_thread() {
+        Some(mates) => mates.pieces().share(count, work, || mates.call()),
         None => (0..count).map(work).collect(),
     }
 }
 
 /// Returns the results of both closures. Inside a kernel, another worker of its node may run the second meanwhile.
 pub fn side_by_side<A, B: Send>(here: impl FnOnce() -> A, anywhere: impl FnOnce() -> B + Send) -> (A, B) {
-    let Some((process, _)) = NODE.get() else { return (here(), anywhere()) };
-    let (anywhere, mut first) = (Mutex::new(Some(anywhere)), None);
-    let second = |_| anywhere.lock().take().map(|work| work());
-    let meanwhile = || {
-        process.call_workers();
-        first = Some(here());
-    };
-    let second = process.pieces.share(1, second, meanwhile).pop().flatten();
-    first.zip(second).expect("both have run")
+    let (anywhere, second, mut first) = (Mutex::new(Some(anywhere)), Mutex::new(None), None);
+    meanwhile(1, |_| *second.lock() = anywhere.lock().take().map(|work| work()), || first = Some(here()));
+    first.zip(second.into_inner()).expect("both have run")
 }
 
 /// Whether this kernel should do some of its `work_left` [side by side](side_by_side) with another worker.
@@ -55,6 +50,24 @@ pub fn side_by_side<A, B: Send>(here: impl FnOnce() -> A, anywhere: impl FnOnce(
 /// A long kernel may ask again and again, in any unit that all of them use. It asks with 0 once it has no more to share.
 pub fn can_get_help(work_left: u64) -> bool {
     NODE.get().is_some_and(|(process, worker)| process.pieces.bid(worker, work_left))
+}
+
+/// Does `here`, while other workers may run so many pieces. It then runs those that none has begun.
+pub(crate) fn meanwhile(count: usize, piece: impl Fn(usize) + Sync, here: impl FnOnce()) {
+    let Some(mates) = Mates::of_this_thread() else {
+        here();
+        return (0..count).for_each(piece);
+    };
+    mates.pieces().share(count, piece, || {
+        mates.call();
+        here();
+    });
+}
+
+/// Adds to the work that this node's kernels have told of. Returns its workers and that sum, if each worker has a core.
+pub(crate) fn tell(work: u64) -> Option<(usize, u64)> {
+    let mates = Mates::of_this_thread().filter(Mates::have_cores)?;
+    Some((mates.pieces().bids.len(), mates.pieces().told.fetch_add(work, Relaxed) + work))
 }
 
 /// From now on, this thread's kernels offer their pieces to the node's other workers.
@@ -77,6 +90,12 @@ pub(crate) struct Pieces {
     pub idle_workers: AtomicUsize,
     /// For each worker, the work that its kernel last said it could share.
     bids: Vec<Bid>,
+    /// See [`tell`].
+    told: AtomicU64,
+    /// How many of the workers that count as polling are running a piece.
+    pub helping_pollers: AtomicUsize,
+    /// How many workers sleep. It changes only under the node's lock.
+    pub sleepers: AtomicUsize,
 }
 
 /// Each has a cache line of its own.

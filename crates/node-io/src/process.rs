@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -144,11 +144,18 @@ impl Process {
         result
     }
 
-    /// Calls idle workers to the pieces that a kernel has offered. If the state is locked, its holder wakes the sleepers.
+    /// Calls idle workers to spare work. If the state is locked, its holder wakes the sleepers.
     pub fn call_workers(&'static self) {
         match self.state.try_lock() {
             Some(mut state) => self.dispatch(&mut state),
             None => self.has_work.store(true, Relaxed),
+        }
+    }
+
+    /// Calls them to the pieces that a kernel has offered. Those that poll see them by themselves.
+    pub fn call_to_pieces(&'static self) {
+        if self.pieces.sleepers.load(SeqCst) > 0 {
+            self.dispatch(&mut self.lock());
         }
     }
 
@@ -162,11 +169,14 @@ impl Process {
         while let Some(action) = state.node.poll() {
             self.carry_out(state, action);
         }
-        let has_work = state.node.engine().has_work() || self.pieces.any() || self.spare_work().is_some();
+        let has_work = state.node.engine().has_work() || self.spare_work().is_some();
         if self.has_work.load(Relaxed) != has_work {
-            self.has_work.store(has_work, Relaxed);
+            self.has_work.store(has_work, SeqCst);
         }
-        if has_work && !state.sleeping_workers.is_empty() && state.polling_workers == 0 {
+        if (has_work || self.pieces.any())
+            && !state.sleeping_workers.is_empty()
+            && state.polling_workers <= self.pieces.helping_pollers.load(SeqCst)
+        {
             if state.awake_workers >= state.useful_workers() {
                 // The pump's thread will see if the tasks have turned long.
                 self.pump.remind();

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::Cores;
-
 use crate::pieces::this_worker;
 use crate::process::Process;
+use crate::team::Mates;
 use crate::worker::LONGEST_POLL;
 
 /// Work that any worker may do, and that none has to.
@@ -33,9 +32,9 @@ pub fn call_idle_workers() {
 /// If it is still not over then, `sleep` is called once.
 pub fn stand_by(is_over: impl Fn() -> bool, sleep: impl FnOnce()) {
     let (began, mut helped) = (Instant::now(), Duration::ZERO);
-    if let Some((process, worker)) = this_worker().filter(|(process, _)| process.launch.cores != Cores::Shared) {
-        let pieces = &process.pieces;
-        pieces.bid(worker, 0);
+    if let Some(mates) = Mates::of_this_thread().filter(Mates::have_cores) {
+        let pieces = mates.pieces();
+        crate::can_get_help(0);
         pieces.idle_workers.fetch_add(1, Relaxed);
         while !is_over() && began.elapsed() < LONGEST_POLL + helped {
             if let Some(piece) = pieces.take() {

@@ -1,6 +1,6 @@
 //! The threads that run kernels: the workers, and the program's own.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use ledgerline_core::control::{Cores, Pace, Report};
@@ -186,7 +186,12 @@ impl Process {
             }
             // One worker takes the flag down and goes for the lock. If there is more work, it raises the flag again.
             let is_called = || self.has_work.load(Relaxed) && self.has_work.swap(false, Relaxed);
-            work_came = poll && self.poll(is_called, hand, away_for);
+            while poll && !work_came && self.poll(|| self.pieces.any() || self.has_work.load(Relaxed), hand, away_for) {
+                match self.pieces.take() {
+                    Some(piece) => self.help_while_polling(hand, piece),
+                    None => work_came = is_called(),
+                }
+            }
             state = self.lock();
             state.polling_workers -= usize::from(poll);
         }
@@ -232,7 +237,9 @@ impl Process {
     fn sleep(&self, state: &mut Locked, worker: u32) {
         state.awake_workers -= 1;
         state.sleeping_workers.push(worker);
+        self.pieces.sleepers.fetch_add(1, SeqCst);
         self.wake_workers[worker as usize].wait(state);
+        self.pieces.sleepers.fetch_sub(1, SeqCst);
     }
 
     /// Whether the pump's thread can run beside the kernels.
@@ -258,14 +265,35 @@ impl Process {
         if to_send {
             self.flush();
         }
+        let took = self.run_part(hand, name, part);
+        (self.lock(), took)
+    }
+
+    /// Runs one without the lock, for which dozens of workers would queue before and after a short piece.
+    fn help_while_polling(&'static self, hand: &mut Hand, piece: pieces::Piece) {
+        let pieces::Pieces { idle_workers, helping_pollers, sleepers, .. } = &self.pieces;
+        idle_workers.fetch_sub(1, Relaxed);
+        helping_pollers.fetch_add(1, SeqCst);
+        // Work may have been left to this worker for which a sleeper would have been woken.
+        if sleepers.load(SeqCst) > 0 && (self.has_work.load(SeqCst) || self.pieces.any()) {
+            self.dispatch(&mut self.lock());
+        }
+        self.run_part(hand, "piece", || piece.run());
+        helping_pollers.fetch_sub(1, SeqCst);
+        idle_workers.fetch_add(1, Relaxed);
+    }
+
+    fn run_part(&self, hand: &mut Hand, name: &'static str, part: impl FnOnce()) -> Duration {
         let began = Instant::now();
         part();
         let took = began.elapsed();
         hand.note(took);
+        // However short a piece is, all the workers are wanted for the next.
+        hand.longest = hand.longest.max(2 * SHORTEST_POLL / POLL_FOR_TASKS);
         if let Some(trace) = &self.trace {
             trace.task(name, 0, hand.row, took);
         }
-        (self.lock(), took)
+        took
     }
 
     /// Sends what is due, does work that has started, and tells the node. Says how long the work took.

@@ -1,6 +1,6 @@
-//! A block's water and records, by rows of patches, in a form that two workers can divide between them.
+//! A block's water and records, by rows of patches, in a form that workers can divide among them.
 
-use std::borrow::Cow;
+use std::marker::PhantomData;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
@@ -11,71 +11,78 @@ use super::{HALO, LAYERS, is_dry, sheet};
 use crate::ground;
 use crate::tally::Tally;
 
-/// Some of a block's own rows of patches, to change, and the water of those around them, to read. A *band* is all the values
-/// of one such row.
+/// Some of a block's own rows of patches, to change, and the water of those around them, to read.
 pub struct Bands<'a> {
-    /// The rows that can be read.
+    /// The rows that can be loaded. The row before them can be read too.
     pub all: Range<usize>,
     /// Those that can be changed.
     pub own: Range<usize>,
-    above: Cow<'a, [f32]>,
-    water: &'a mut [f32],
-    below: Cow<'a, [f32]>,
-    records: &'a mut [f32],
-    /// The length of a band of water, and of one of records.
+    /// The start of the tile's water, and that of the records of the first of those rows.
+    starts: (*mut f32, *mut f32),
+    /// The length of a row's water, and of its records.
     lens: (usize, usize),
+    tiles: PhantomData<&'a mut [f32]>,
 }
+
+// SAFETY: it stands for slices of floats, and `Bands::cut` says when another thread may use the same.
+unsafe impl Send for Bands<'_> {}
 
 impl<'a> Bands<'a> {
     /// Those of a whole block.
     pub fn new(block: &Block, lines: Lines, water: &'a mut [f32], records: &'a mut [f32]) -> Self {
         let (rows, lens) = (ground::own_rows(block), (SIDE * block.pitch(), SIDE * lines.pitch(block)));
         let (all, own) = (0..sheet::patches(block).0, rows.start / SIDE..rows.end.div_ceil(SIDE));
-        let (above, rest) = water.split_at_mut(own.start * lens.0);
-        let (water, below) = rest.split_at_mut(own.len() * lens.0);
-        Self { all, own, above: Cow::Borrowed(above), water, below: Cow::Borrowed(below), records, lens }
+        assert!(own.end <= all.end && water.len() >= all.len() * lens.0 && records.len() >= own.len() * lens.1);
+        Self { all, own, starts: (water.as_mut_ptr(), records.as_mut_ptr()), lens, tiles: PhantomData }
     }
 
     /// A row's water. It is empty if that can't be read.
     #[inline(always)]
     pub fn water(&self, row: usize) -> &[f32] {
-        let (values, first) = match row {
-            _ if self.own.contains(&row) => (&*self.water, self.own.start),
-            _ if !self.all.contains(&row) => return &[],
-            _ if row < self.own.start => (&*self.above, self.all.start),
-            _ => (&*self.below, self.own.end),
-        };
-        &values[(row - first) * self.lens.0..][..self.lens.0]
+        if row >= self.all.end || row + 1 < self.all.start {
+            return &[];
+        }
+        // SAFETY: the row is in the tile. If it is another's, that doesn't change it while this one reads it.
+        unsafe { std::slice::from_raw_parts(self.starts.0.add(row * self.lens.0), self.lens.0) }
     }
 
     /// A row's records. They are empty unless it is one of its own.
     #[inline(always)]
     pub fn records(&self, row: usize) -> &[f32] {
-        if self.own.contains(&row) { &self.records[(row - self.own.start) * self.lens.1..][..self.lens.1] } else { &[] }
+        if !self.own.contains(&row) {
+            return &[];
+        }
+        // SAFETY: the row is in the tile, and no other uses its records.
+        unsafe { std::slice::from_raw_parts(self.starts.1.add((row - self.own.start) * self.lens.1), self.lens.1) }
     }
 
     /// The water and the records of one of its own rows.
     #[inline(always)]
     pub fn both_mut(&mut self, row: usize) -> [&mut [f32]; 2] {
-        let (place, (water, records)) = (row - self.own.start, self.lens);
-        [&mut self.water[place * water..][..water], &mut self.records[place * records..][..records]]
+        assert!(self.own.contains(&row));
+        let places = [(self.starts.0, row, self.lens.0), (self.starts.1, row - self.own.start, self.lens.1)];
+        // SAFETY: the row is in the tiles, and any other has done with reading it.
+        places.map(|(start, place, len)| unsafe { std::slice::from_raw_parts_mut(start.add(place * len), len) })
     }
 
-    /// Gives up its rows from `cut` on. Each side gets a copy of the other's nearest rows, which must not have changed yet.
-    pub fn split_off(&mut self, cut: usize) -> Self {
-        let halo = self.own.start - self.all.start;
-        let near = [cut - halo..cut, cut..self.all.end.min(cut + halo)];
-        let [above, below] = near.clone().map(|rows| Vec::from_iter(rows.map(|row| self.water(row))).concat());
-        let kept = cut - self.own.start;
-        Self {
-            all: near[0].start..std::mem::replace(&mut self.all.end, near[1].end),
-            own: cut..std::mem::replace(&mut self.own.end, cut),
-            above: above.into(),
-            water: self.water.split_off_mut(kept * self.lens.0..).expect("the cut is in its own rows"),
-            below: std::mem::replace(&mut self.below, below.into()),
-            records: self.records.split_off_mut(kept * self.lens.1..).expect("the cut is in its own rows"),
-            lens: self.lens,
-        }
+    /// Divides its own rows at some `cuts`, which are in order. Each part can read two rows of the one before it, and one of the next.
+    ///
+    /// # Safety
+    /// No part may change a row while another reads it.
+    pub unsafe fn cut(self, cuts: &[usize]) -> Vec<Self> {
+        let ends = [&[self.own.start], cuts, &[self.own.end]].concat();
+        assert!(ends.is_sorted_by(|start, end| start < end));
+        let part = |ends: &[usize]| Self {
+            all: if ends[0] == self.own.start { self.all.start } else { ends[0] - 1 }..if ends[1] == self.own.end {
+                self.all.end
+            } else {
+                ends[1] + 1
+            },
+            own: ends[0]..ends[1],
+            starts: (self.starts.0, self.starts.1.wrapping_add((ends[0] - self.own.start) * self.lens.1)),
+            ..self
+        };
+        ends.windows(2).map(part).collect()
     }
 }
 

@@ -142,7 +142,7 @@ impl Sites {
 
 /// What the links of a node need to know of it.
 #[derive(Clone, Copy, Default)]
-struct Head {
+pub(super) struct Head {
     level_m: f64,
     depth_m: f64,
     floor_m: f64,
@@ -215,7 +215,7 @@ impl<'a> Barrels<'a> {
     /// Reads the water at a row's mouths and nodes, and then finds a step's flows in the links of the row above.
     #[inline(never)]
     pub fn step(&mut self, step: usize, row: usize, sheet: &Sheet, tables: &Tables<'_>) {
-        let (sites, time_s) = (&self.work.boundary.culverts, self.work.batch.start_s + (step as f64 + 0.5) * self.dt_s);
+        let (sites, time_s) = (&self.work.boundary.culverts, self.middle_s(step));
         for mouths in sites.mouths.row(row).chunk_by(|one, next| one.col == next.col) {
             let [bed_m, depth_m] = [Field::Bed, Field::Depth].map(|field| sheet.get(field, row, mouths[0].col).into());
             self.share(
@@ -228,6 +228,37 @@ impl<'a> Barrels<'a> {
         }
         sites.nodes.row(row).iter().for_each(|site| self.read(site));
         sites.links.row(row - 1).iter().for_each(|(site, _)| self.drive(site, time_s));
+    }
+
+    /// What the links of the row above need to know of a row, if another worker has those.
+    pub(super) fn heads(&self, row: usize) -> impl Iterator<Item = Head> {
+        let sites = &self.work.boundary.culverts;
+        sites.mouths.row(row).iter().chain(sites.nodes.row(row)).map(|site| self.heads[site.slot])
+    }
+
+    /// Takes that in.
+    pub(super) fn hear_heads(&mut self, row: usize, heads: &[Head]) {
+        let sites = &self.work.boundary.culverts;
+        let sites = sites.mouths.row(row).iter().chain(sites.nodes.row(row));
+        sites.zip(heads).for_each(|(site, head)| self.heads[site.slot] = *head);
+    }
+
+    /// Finds a step's flows in the links of a row, given the heads on both sides, and adds those to a list.
+    pub(super) fn drive_links(&mut self, step: usize, row: usize, links: &mut Vec<Part>) {
+        for (site, _) in self.work.boundary.culverts.links.row(row) {
+            self.drive(site, self.middle_s(step));
+            links.push(self.parts[site.slot]);
+        }
+    }
+
+    /// Takes those in.
+    pub(super) fn hear_links(&mut self, row: usize, links: &[Part]) {
+        let sites = self.work.boundary.culverts.links.row(row);
+        sites.iter().zip(links).for_each(|((site, _), link)| self.parts[site.slot] = *link);
+    }
+
+    fn middle_s(&self, step: usize) -> f64 {
+        self.work.batch.start_s + (step as f64 + 0.5) * self.dt_s
     }
 
     /// Writes the block's own parts.

@@ -6,8 +6,10 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use ledgerline_flood_io::Edge;
+
 use super::cols::Cols;
-use super::culverts::Barrels;
+use super::culverts::{Barrels, Head, Part};
 use super::drifts::Drift;
 use super::faces::{Stage, Staged};
 use super::gauges::Traces;
@@ -21,7 +23,6 @@ use super::weirs::{Crest, Passing};
 use super::{Constants, Tiles, U, V, Work, drifts, momentum, sections, strips};
 use crate::boundary::{Boundary, ByRow};
 use crate::subgrid::tables::Tables;
-use crate::tally::Moved;
 use crate::{GRAVITY, Model, passed};
 
 /// One task's hooks. Their `row` is one of patches, and their `step` is the number of the task's steps that have ended.
@@ -32,15 +33,9 @@ pub struct Hooks<'a, 'w> {
     tables: Tables<'a>,
     /// For each row, whether it has anything.
     is_hooked: Vec<bool>,
-    /// The rows whose water it counts. If the task is [shared](super::sharing), another worker counts that of the others.
-    counted: Range<usize>,
-    /// What it finds in those is added to these, and dropped.
-    uncounted: (Moved, Vec<passed::Depths>, Vec<i64>),
     sources: Sources<'a>,
     barrels: Option<Barrels<'a>>,
     pumps: Pumping<'a>,
-    /// As they were before the task.
-    pub first_pumps: &'a Pumping<'a>,
     /// [`Boundary::fed`], and the pumps' busy ends.
     fed: Cow<'a, ByRow<(usize, bool)>>,
     traces: &'a mut Traces<'w>,
@@ -50,19 +45,31 @@ pub struct Hooks<'a, 'w> {
     pub poured: Vec<f32>,
 }
 
+/// What the hooks on one side of a [seam](super::seams) tell those on the other.
+#[derive(Default)]
+pub struct Across {
+    /// The column, velocity and flux of the open faces on the seam whose cells are south of it.
+    opens: Vec<(usize, [f32; 2])>,
+    /// Of the culverts just south of it.
+    heads: Vec<Head>,
+    /// Of those just north of it.
+    links: Vec<Part>,
+}
+
 /// The tile's rows in a row of patches.
 fn lines(row: usize) -> Range<usize> {
     row * SIDE..(row + 1) * SIDE
 }
 
 impl<'a, 'w> Hooks<'a, 'w> {
-    /// Prepares them.
+    /// Prepares those of some `rows`.
     pub fn new<'t: 'a>(
         model: &'a Model,
         work: &'a Work<'a>,
         constants: &'a Constants,
         (tiles, traces): (&Tiles<'t>, &'a mut Traces<'w>),
-        pumps: &'a Pumping<'a>,
+        pumps: &Pumping<'a>,
+        rows: Range<usize>,
     ) -> Self {
         let Boundary { fed, gauges, sections, weirs, openings, culverts, .. } = work.boundary;
         let mut fed = Cow::Borrowed(fed);
@@ -70,14 +77,15 @@ impl<'a, 'w> Hooks<'a, 'w> {
             let pumped = pumps.busy().map(|(row, col)| (row, (col, false)));
             fed = Cow::Owned(fed.all().map(|(row, cell)| (row, *cell)).chain(pumped).collect());
         }
-        let is_hooked = (0..sheet::patches(&work.block).0).map(lines).map(|rows| {
+        let is_hooked = (0..rows.end).map(|row| if rows.contains(&row) { lines(row) } else { 0..0 }).map(|rows| {
             // The north faces of a source are those of the row above.
-            fed.any_in(&(rows.start..rows.end + 1))
-                || gauges.any_in(&rows)
-                || work.due.is_any() && sections.any_in(&rows)
-                || weirs.any_in(&rows)
-                || openings.any_in(&rows)
-                || culverts.any_in(&rows)
+            !rows.is_empty()
+                && (fed.any_in(&(rows.start..rows.end + 1))
+                    || gauges.any_in(&rows)
+                    || work.due.is_any() && sections.any_in(&rows)
+                    || weirs.any_in(&rows)
+                    || openings.any_in(&rows)
+                    || culverts.any_in(&rows))
         });
         Self {
             model,
@@ -85,32 +93,14 @@ impl<'a, 'w> Hooks<'a, 'w> {
             constants,
             tables: tiles.ground.tables,
             is_hooked: is_hooked.collect(),
-            counted: 0..usize::MAX,
-            uncounted: Default::default(),
             sources: Sources::new(model, work),
             barrels: Barrels::new(model, work, &tiles.culverts),
             pumps: pumps.clone(),
-            first_pumps: pumps,
             fed,
             traces,
             opens: vec![Open::default(); openings.len()],
             poured: Vec::new(),
         }
-    }
-
-    /// Leaves the rows from `cut` on to other hooks. Returns those that it would have counted, and the gauges' traces.
-    pub fn split_off(&mut self, cut: usize) -> (Range<usize>, Traces<'w>) {
-        (cut..std::mem::replace(&mut self.counted.end, cut), self.traces.clone())
-    }
-
-    /// The same, for such rows.
-    pub fn counting(self, counted: Range<usize>) -> Self {
-        Self { counted, ..self }
-    }
-
-    /// Takes those traces back.
-    pub fn take_back(&mut self, cut: usize, traces: Traces<'w>) {
-        self.traces.take_from(cut * SIDE, traces);
     }
 
     /// Whether a row needs any.
@@ -154,13 +144,6 @@ impl<'a, 'w> Hooks<'a, 'w> {
             return;
         }
         let (ended, readings) = (steps.start + step - 1, discharges.as_deref_mut().unwrap_or_default());
-        let (moved, passed, readings) = if self.counted.contains(&row) {
-            (&mut **moved, &mut **passed, readings)
-        } else {
-            self.uncounted.1.resize(passed.len(), Default::default());
-            self.uncounted.2.resize(readings.len(), 0);
-            (&mut self.uncounted.0, &mut self.uncounted.1[..], &mut self.uncounted.2[..])
-        };
         if boundary.inflows.any_in(&lines(row))
             || boundary.culverts.has_mouths_in(&lines(row))
             || self.pumps.is_busy_in(&lines(row))
@@ -211,8 +194,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
     /// Before a row's flows are replaced, adds what they moved in the step that has just ended to the sections.
     pub fn meter(&mut self, row: usize, step: usize, sheet: &Sheet, tiles: &mut Tiles<'_>) {
         let Work { boundary, steps, .. } = self.work;
-        let counts = self.counted.contains(&row) && boundary.sections.any_in(&lines(row));
-        if let Some(readings) = tiles.discharges.as_mut().filter(|_| counts) {
+        if let Some(readings) = tiles.discharges.as_mut().filter(|_| boundary.sections.any_in(&lines(row))) {
             sections::add(self.model, self.work, steps.start + step - 1, lines(row), sheet, readings);
         }
     }
@@ -328,12 +310,47 @@ impl<'a, 'w> Hooks<'a, 'w> {
         }
     }
 
+    /// Says what the row above a seam needs of the `row` after it, once that has a step's depths.
+    pub fn put_northward(&self, row: usize, sheet: &Sheet, across: &mut Across) {
+        let line = row * SIDE;
+        let opens = self.work.boundary.openings.row(line).iter();
+        let opens = opens.filter(|it| it.facing == Edge::North && sheet.loaded[row - 1].has(it.col / SIDE));
+        let flows = |col| [Field::South, Field::SouthFlux].map(|field| sheet.get(field, line - 1, col));
+        across.opens.clear();
+        across.opens.extend(opens.map(|opening| (opening.col, flows(opening.col))));
+        across.heads.clear();
+        across.heads.extend(self.barrels.iter().flat_map(|barrels| barrels.heads(line)));
+    }
+
+    /// Takes that in.
+    pub fn take_northward(&mut self, row: usize, sheet: &mut Sheet, across: &Across) {
+        for &(col, [velocity, flux]) in &across.opens {
+            sheet.set(Field::South, row * SIDE - 1, col, velocity);
+            sheet.set(Field::SouthFlux, row * SIDE - 1, col, flux);
+        }
+        self.barrels.iter_mut().for_each(|barrels| barrels.hear_heads(row * SIDE, &across.heads));
+    }
+
+    /// Once the row above that seam has the step's depths too, finds the flows of the culverts that cross it.
+    pub fn put_southward(&mut self, (row, step): (usize, usize), across: &mut Across) {
+        across.links.clear();
+        if let Some(barrels) = &mut self.barrels {
+            barrels.drive_links(self.work.steps.start + step, row * SIDE - 1, &mut across.links);
+        }
+    }
+
+    /// Takes those in, and the depths that the sheet has just been given.
+    pub fn take_southward(&mut self, row: usize, sheet: &Sheet, across: &Across) {
+        self.barrels.iter_mut().for_each(|barrels| barrels.hear_links(row * SIDE - 1, &across.links));
+        self.look_north(row, sheet);
+    }
+
     /// Hands in what the task has counted.
     pub fn finish(&self, tiles: &mut Tiles<'_>) {
         self.barrels.iter().for_each(|barrels| barrels.finish(&mut tiles.culverts));
         self.pumps.finish(&mut tiles.pumps);
-        for ((line, opening), open) in self.work.boundary.openings.all().zip(&self.opens) {
-            if let Some(place) = opening.passed.filter(|_| self.counted.contains(&(line / SIDE))) {
+        for (opening, open) in self.work.boundary.openings.items().iter().zip(&self.opens) {
+            if let Some(place) = opening.passed {
                 let left_m = open.left_m(self.work.steps.len());
                 tiles.moved.outflow_m3[opening.side as usize] += left_m * self.model.cell_m2();
                 passed::count(&mut tiles.passed[place], left_m);

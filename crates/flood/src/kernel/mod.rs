@@ -12,7 +12,8 @@
 //! | those that walls and banks at a slant add | `walls` |
 //! | those lanes, and how they lie in a patch | `lanes`, `vector` |
 //! | the patches, and which are due | `bands`, `sheet`, `copy`, `coming`, `schedule`, `cols` |
-//! | the loops over them, and their order | `depths`, `faces`, `wavefront`, `sharing` |
+//! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
+//! | several workers on one task | `sharing`, `seams` |
 //! | what the maps and the summary need | `records`, `times`, `signals` |
 //! | single cells and faces that need more | `hooks`, which calls the rest |
 
@@ -36,6 +37,7 @@ mod pace;
 pub mod pumps;
 pub mod records;
 mod schedule;
+mod seams;
 pub mod sections;
 pub mod sharing;
 mod sheet;
@@ -73,7 +75,6 @@ use culverts::Barrels;
 use drifts::Drift;
 pub use effort::locate;
 use gauges::Traces;
-use hooks::Hooks;
 use mass::Fading;
 pub use mass::SPEED_DEPTH_M;
 use momentum::{Kick, Wait};
@@ -84,7 +85,6 @@ pub use schedule::CYCLE;
 pub use vector::SIDE;
 use vector::with_vectors;
 use walls::Walls;
-use wavefront::Wavefront;
 
 /// The water tile's layer of velocities through east faces, positive eastward.
 pub const U: usize = 0;
@@ -292,10 +292,10 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let pumps = Pumping::new(model, &work, &tiles);
     if rains || pumps.busy().next().is_some() || !is_at_rest(model, &work, &tiles) {
         let constants = Constants::new(model, &work, &tiles);
-        let hooks = Hooks::new(model, &work, &constants, (&tiles, &mut traces), &pumps);
         let (water, records) = (std::mem::take(&mut tiles.water), std::mem::take(&mut tiles.records));
         let (task, bands) = ((model, &work, &constants), Bands::new(block, constants.lines, water, records));
-        let count = with_vectors!(model.level, simd => Wavefront::new(simd, task, (bands, &mut tiles), hooks).run());
+        let count =
+            with_vectors!(model.level, simd => sharing::run(simd, task, (bands, &mut tiles), (&mut traces, &pumps)));
         (tiles.water, tiles.records) = (water, records);
         count.report(block, work.steps.len(), tiles.tally);
     } else {

@@ -10,6 +10,8 @@
 //! next phase. News then spreads by one patch in a phase, which is no faster than the water's own one cell in a step. So
 //! judging needs no wider halo, and the bits don't depend on the blocks.
 
+use std::ops::Range;
+
 use fearless_simd::prelude::*;
 
 use super::cols::{Cols, MOST};
@@ -27,6 +29,8 @@ const ASLEEP: u8 = u8::MAX;
 pub struct Schedule {
     steps: usize,
     slowest: u8,
+    /// The row that the first of these is.
+    first: usize,
     rows: Vec<Row>,
 }
 
@@ -53,16 +57,16 @@ pub struct Waits<'a> {
 
 impl Schedule {
     /// For some rows of patches that are all asleep, and a cycle of some steps.
-    pub fn new(down: usize, steps: usize, slowest: u8) -> Self {
+    pub fn new(rows: Range<usize>, steps: usize, slowest: u8) -> Self {
         let asleep = Row { levels: [[ASLEEP; _]; _], ranks: [ASLEEP; _], last_due: [0; _] };
-        Self { steps, slowest, rows: vec![asleep; down] }
+        Self { steps, slowest, first: rows.start, rows: vec![asleep; rows.len()] }
     }
 
     /// Takes in the bits of the greatest [haste](super::pace::Pace::haste) in each patch of a row, at the cycle's start.
     #[inline(always)]
     pub fn start(&mut self, row: usize, hastes: &[u32; MOST]) {
         let ([above, here, below], slowest) =
-            (self.rows[row - 1..].first_chunk_mut().expect("it has neighbours"), self.slowest);
+            (self.rows[row - self.first - 1..].first_chunk_mut().expect("it has neighbours"), self.slowest);
         let mut asked = [ASLEEP; MOST + 2];
         for col in 0..MOST {
             let rank = here.ranks[col].min(if hastes[col] == 0 { ASLEEP } else { rank(hastes[col], slowest) });
@@ -79,7 +83,7 @@ impl Schedule {
     #[inline(always)]
     pub fn hear(&mut self, (row, col): (usize, usize), step: usize, haste: u32) {
         let rank = rank(haste, self.slowest);
-        let [above, here, below] = &mut self.rows[row - 1..row + 2] else { unreachable!() };
+        let [above, here, below] = &mut self.rows[row - self.first - 1..][..3] else { unreachable!() };
         quicken(&mut here.ranks[col], rank);
         quicken(&mut here.levels[step / PHASE][col], rank.saturating_sub(1));
         let (phase, asked) = (step / PHASE + usize::from(step > 0), rank.min(self.slowest));
@@ -94,10 +98,20 @@ impl Schedule {
         self.hear((row, col), 0, f32::INFINITY.to_bits());
     }
 
+    /// The levels that a row has been asked to have in a phase.
+    pub fn asked(&self, row: usize, phase: usize) -> &[u8; MOST] {
+        &self.rows[row - self.first].levels[phase]
+    }
+
+    /// Asks it for them.
+    pub fn ask(&mut self, row: usize, phase: usize, asked: &[u8; MOST]) {
+        self.rows[row - self.first].levels[phase].iter_mut().zip(asked).for_each(|(level, &to)| quicken(level, to));
+    }
+
     /// Takes a row to a step, and finds the patches that are due there.
     #[inline(always)]
     pub fn due<S: Simd>(&mut self, simd: S, row: usize, step: usize) -> Cols {
-        let (before, levels) = self.rows[row].levels.split_at_mut(step / PHASE);
+        let (before, levels) = self.rows[row - self.first].levels.split_at_mut(step / PHASE);
         let (before, slowest) = (before.last().filter(|_| step.is_multiple_of(PHASE)), (step | CYCLE).trailing_zeros());
         let mut due = 0;
         for vector in 0..MOST / S::u8s::LEN {
@@ -115,7 +129,7 @@ impl Schedule {
     /// The waits of those patches.
     #[inline(always)]
     pub fn waits(&mut self, row: usize, step: usize) -> Waits<'_> {
-        let Row { levels, ranks, last_due } = &mut self.rows[row];
+        let Row { levels, ranks, last_due } = &mut self.rows[row - self.first];
         Waits { levels: &levels[step / PHASE], ranks, last_due, step, steps_left: self.steps - step }
     }
 }

@@ -1,18 +1,28 @@
-//! Giving the lower rows of a running task to a worker that has nothing to do.
+//! Sharing a task among the workers of its node.
 //!
-//! Every sweep waits for its slowest tasks. So while a task has rows that it has not begun, it asks whether a worker of its
-//! node is idle. Both sides of a cut compute a halo, as two blocks would, and the tiles end with the same bytes wherever
-//! the cuts were. See journal/flood-shared-rows.md.
+//! Every sweep waits for its slowest task. So one that has more than a worker's share of its node's work is cut into *bands*
+//! of rows that cost about the same. They take each step together, and have no halos between them: they pass notes across
+//! their [seams](super::seams). The tiles end with the same bytes wherever the cuts were.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::Zeroable;
+use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
+use ledgerline::{Advance, Recurring};
 
+use super::bands::Bands;
 use super::culverts::Part;
-use super::{CYCLE, SIDE, Tiles, sheet};
+use super::effort::Count;
+use super::gauges::Traces;
+use super::hooks::Hooks;
+use super::pumps::Pumping;
+use super::seams::Seam;
+use super::vector::apart;
+use super::wavefront::{Place, Wavefront};
+use super::{Constants, SIDE, Tiles, Work, sheet};
 use crate::Model;
 use crate::ground::Ground;
 use crate::parts::{PartTiles, Parts};
@@ -20,58 +30,130 @@ use crate::passed::Depths;
 use crate::pumps::End;
 use crate::tally::{Moved, Tally};
 
-/// A halo costs about as much as this many rows of patches.
-const HALO_ROWS: u32 = 3;
-/// Starting on another core costs about as much as this many updates of a patch.
-const START: u32 = 200;
+/// A band's first row must not be its last.
+const FEWEST_ROWS: usize = 2;
+/// A band of fewer updates than this would spend too much on its seams and its start.
+const FEWEST_UPDATES: u64 = 300;
 
-/// What each row of patches cost in a block's last task in this process, in updates of a patch. It changes no result.
-pub struct RowCosts(Box<[AtomicU32]>);
-
-/// Where a task could be cut.
-pub struct Cut {
-    /// The first row to give away.
-    pub row: usize,
-    /// The work that the task has left without a cut.
-    pub left: u32,
+/// What a block's last task in this process cost. It changes no result.
+pub struct RowCosts {
+    /// For each row of patches, in updates of a patch. The block's first and last row count their halos.
+    rows: Box<[AtomicU32]>,
+    task: Recurring,
 }
 
 impl RowCosts {
     /// For a block that has had no task.
     pub fn new(block: &Block) -> Self {
-        Self((0..sheet::patches(block).0).map(|_| AtomicU32::new(0)).collect())
+        Self { rows: (0..sheet::patches(block).0).map(|_| AtomicU32::new(0)).collect(), task: Recurring::default() }
     }
 
     /// Notes one.
     #[inline(always)]
     pub fn set(&self, row: usize, cost: u32) {
-        self.0[row].store(cost, Relaxed);
+        self.rows[row].store(cost, Relaxed);
     }
 
-    fn of(&self, row: usize) -> u32 {
-        self.0[row].load(Relaxed)
-    }
-
-    /// The cut that ends a task soonest, given its `own` rows and the first row that it has not begun. There is none unless
-    /// it saves a third of the work that it adds.
-    pub fn best_cut(&self, own: Range<usize>, front: usize) -> Option<Cut> {
-        let first = front.clamp(own.start, own.end);
-        let unfinished = |row: usize| self.of(row) * (row + CYCLE).saturating_sub(front) as u32 / CYCLE as u32;
-        let begun = (own.start..first).map(unfinished).sum::<u32>();
-        let mut upper = if front <= own.start { HALO_ROWS * self.of(own.start) } else { begun };
-        let left = upper + (first..own.end).map(|row| self.of(row)).sum::<u32>() + HALO_ROWS * self.of(own.end - 1);
-        let cuts = (first + 1..own.end).map(|row| {
-            upper += self.of(row - 1);
-            let added = [HALO_ROWS * self.of(row), HALO_ROWS * self.of(row - 1) + START];
-            ((upper + added[0]).max(left - upper + added[1]), added[0] + added[1], row)
-        });
-        let (longer, added, row) = cuts.min()?;
-        (longer + added / 3 <= left).then_some(Cut { row, left })
+    /// The rows at which to cut the next task, given the block's own.
+    fn cuts(&self, own: Range<usize>) -> Vec<usize> {
+        let costs = || self.rows[own.clone()].iter().map(|cost| u64::from(cost.load(Relaxed)));
+        let work = costs().sum();
+        let bands = (self.task.workers(work).round() as u64).min(work / FEWEST_UPDATES) as usize;
+        if bands < 2 { Vec::new() } else { even_cuts(&Vec::from_iter(costs()), bands, own.start) }
     }
 }
 
-/// The [`Tiles`] of the worker that takes over the rows below a cut. Its sums start from zero.
-pub(super) struct Lower<'a> {
+/// Cuts rows of some `costs` into at most so many bands, of which the dearest costs about as little as it can. The rows count from `first`.
+fn even_cuts(costs: &[u64], bands: usize, first: usize) -> Vec<usize> {
+    let fill = |most: u64| {
+        let (mut cuts, mut start, mut sum) = (Vec::with_capacity(2 * bands), 0, 0);
+        for (row, cost) in costs.iter().enumerate() {
+            if sum + cost > most && row - start >= FEWEST_ROWS && costs.len() - row >= FEWEST_ROWS {
+                cuts.push(first + row);
+                (start, sum) = (row, 0);
+            }
+            sum += cost;
+        }
+        cuts
+    };
+    let dearest = costs.windows(FEWEST_ROWS).map(|rows| rows.iter().sum()).max().unwrap_or(0);
+    let mut low = costs.iter().sum::<u64>().div_ceil(bands as u64);
+    let mut high = low + dearest;
+    while high - low > low / 64 {
+        let middle = low.midpoint(high);
+        (low, high) = if fill(middle).len() < bands { (low, middle) } else { (middle + 1, high) };
+    }
+    fill(high)
+}
+
+/// Cuts for tests, which differ from task to task.
+fn arbitrary_cuts(own: Range<usize>, work: &Work<'_>) -> Vec<usize> {
+    let mut seed = work.batch.time_s(work.steps.start).to_bits() ^ work.block.index as u64;
+    let next = |row: &usize| {
+        seed = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(1);
+        Some(row + FEWEST_ROWS + (seed >> 61) as usize)
+    };
+    std::iter::successors(Some(own.start), next).skip(1).take_while(|row| row + FEWEST_ROWS <= own.end).collect()
+}
+
+/// Takes a task's steps. The `tiles` have given their water and records to the `bands`.
+pub(super) fn run<'a, 'w, S: Simd>(
+    simd: S,
+    task: (&'a Model, &'a Work<'a>, &'a Constants),
+    (bands, tiles): (Bands<'a>, &mut Tiles<'_>),
+    (traces, pumps): (&mut Traces<'w>, &Pumping<'_>),
+) -> Count {
+    let ((model, work, constants), own) = (task, bands.own.clone());
+    let cuts =
+        if model.cuts_every_task { arbitrary_cuts(own.clone(), work) } else { work.boundary.row_costs.cuts(own) };
+    if cuts.is_empty() {
+        let hooks = Hooks::new(model, work, constants, (tiles, traces), pumps, bands.all.clone());
+        return apart!(simd, Wavefront::new(simd, task, (bands, tiles), hooks, Place::default()).run());
+    }
+    let seams = Vec::from_iter(cuts.iter().map(|_| Seam::default()));
+    // SAFETY: a band stores its first row once it has the last step's note from the north, and the row before its last
+    // once it has the first from the south. It stores its last row once it has the last note from the south. See `Place`.
+    let bands = unsafe { bands.cut(&cuts) };
+    let firsts = Vec::from_iter(bands.iter().map(|band| band.own.start));
+    let mut sums = Vec::from_iter(bands.iter().map(|_| (Sums::new(tiles), traces.clone())));
+    let mut views = Vec::from_iter(sums.iter_mut().map(|(sums, traces)| (sums.tiles(), traces)));
+    let mut all = Vec::from_iter(bands.into_iter().zip(&mut views).enumerate().map(|(place, (bands, view))| {
+        let place = Place::between(place.checked_sub(1).map(|above| &seams[above]), seams.get(place));
+        Band { parts: Some((bands, view, place)), front: None, count: Count::default() }
+    }));
+    ledgerline::in_lockstep(&mut all, |Band { parts, front, count }| {
+        // Its memory is then that of the worker which computes it.
+        if let Some((bands, (tiles, traces), place)) = parts.take() {
+            let hooks = Hooks::new(model, work, constants, (tiles, traces), pumps, bands.all.clone());
+            *front = Some(apart!(simd, Box::new(Wavefront::new(simd, task, (bands, tiles), hooks, place))));
+        }
+        let advance = front.as_mut().expect("it is not done").go_on();
+        if let Some(mut front) = front.take_if(|_| advance == Advance::Done) {
+            *count = apart!(simd, front.finish());
+        }
+        advance
+    });
+    let mut count = Count::default();
+    all.into_iter().for_each(|band| count.merge(&band.count));
+    drop(views);
+    for ((sums, own), first) in sums.into_iter().zip(firsts) {
+        traces.take_from(first * SIDE, own);
+        sums.hand_in(model, (&work.block, first), tiles);
+    }
+    count
+}
+
+/// One band: first its parts, then the wavefront that they make, and at last what that has counted.
+#[repr(align(128))]
+struct Band<P, W> {
+    parts: Option<P>,
+    front: Option<Box<W>>,
+    count: Count,
+}
+
+/// The [`Tiles`] of one band. Its sums start from zero.
+#[repr(align(128))]
+struct Sums<'a> {
     inputs: (Ground<'a>, Option<&'a [f32]>, &'a [f64], &'a [super::Drift]),
     discharges: Option<Vec<i64>>,
     culverts: (PartTiles<'a, Part>, Vec<Part>),
@@ -81,9 +163,9 @@ pub(super) struct Lower<'a> {
     moved: Moved,
 }
 
-impl<'a> Lower<'a> {
+impl<'a> Sums<'a> {
     /// From those of the task.
-    pub fn new(tiles: &Tiles<'a>) -> Self {
+    fn new(tiles: &Tiles<'a>) -> Self {
         Self {
             inputs: (tiles.ground, tiles.rain, tiles.gains, tiles.drifts),
             discharges: tiles.discharges.as_ref().map(|all| vec![0; all.len()]),
@@ -96,7 +178,7 @@ impl<'a> Lower<'a> {
     }
 
     /// Views them. The water and the records are in its [bands](super::bands).
-    pub fn tiles(&mut self) -> Tiles<'_> {
+    fn tiles(&mut self) -> Tiles<'_> {
         let (ground, rain, gains, drifts) = self.inputs;
         Tiles {
             ground,
@@ -116,7 +198,7 @@ impl<'a> Lower<'a> {
     }
 
     /// Adds its sums to the task's tiles, and gives them its parts of culverts and pumps from the row of the `cut` on.
-    pub fn hand_in(self, model: &Model, (block, cut): (&Block, usize), tiles: &mut Tiles<'_>) {
+    fn hand_in(self, model: &Model, (block, cut): (&Block, usize), tiles: &mut Tiles<'_>) {
         tiles.moved.merge(&self.moved);
         tiles.passed.as_flattened_mut().iter_mut().zip(self.passed.as_flattened()).for_each(|(sum, more)| *sum += more);
         if let Some((sums, more)) = tiles.discharges.as_deref_mut().zip(self.discharges) {
@@ -139,15 +221,11 @@ fn copy_parts<T: Copy>(parts: &Parts<T>, (block, first_row): (&Block, usize), fr
 mod tests {
     use super::*;
 
-    fn cut(costs: &[u32], front: usize) -> Option<usize> {
-        let costs = RowCosts(costs.iter().map(|&cost| cost.into()).collect());
-        costs.best_cut(0..costs.0.len(), front).map(|cut| cut.row)
-    }
-
     #[test]
-    fn a_cut_halves_the_work_that_is_left_unless_that_is_too_little() {
-        assert_eq!([0, 20, 38].map(|front| cut(&[500; 40], front)), [Some(20), Some(28), None]);
-        assert_eq!(cut(&[[0; 20], [500; 20], [0; 20]].concat(), 0), Some(30));
-        assert_eq!([cut(&[2; 40], 0), cut(&[0, 0, 500, 0, 0, 0], 0)], [None; 2]);
+    fn bands_cost_about_the_same_and_have_two_rows_or_more() {
+        assert_eq!(even_cuts(&[500; 40], 4, 6), [16, 26, 36]);
+        assert_eq!(even_cuts(&[[0; 20], [500; 20], [0; 20]].concat(), 2, 0), [30]);
+        assert_eq!(even_cuts(&[1, 1, 1, 900, 900, 900, 900, 1, 1], 8, 0), [3, 5, 7]);
+        assert_eq!(even_cuts(&[500; 3], 4, 0), [0; 0]);
     }
 }

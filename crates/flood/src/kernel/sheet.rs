@@ -3,7 +3,7 @@
 //! A block's tiles are in rows, as maps and rims want them. A task copies the patches that it needs into a ring of rows of
 //! patches, where all that a step needs of one patch lies together. The ring is small enough to stay in the CPU's caches.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ops::{Index, IndexMut};
 
 use bytemuck::{Pod, Zeroable};
@@ -15,8 +15,10 @@ use super::schedule::CYCLE;
 use super::vector::{Cells, SIDE};
 use crate::ground;
 
-/// The rows of patches in the ring: one for each step of a cycle, and those that are being loaded and stored.
-const RING: usize = CYCLE + 5;
+/// The rows of patches in a wavefront's ring: one for each step of a cycle, and those that are being loaded and stored.
+pub const RING: usize = CYCLE + 5;
+/// A worker that has no help has several bands' sheets at once. It keeps the memory of this many patches.
+const MOST_SPARE: usize = 1 << 15;
 
 /// What every cell has.
 #[derive(Clone, Copy)]
@@ -134,6 +136,8 @@ index_by!(Extras, Extra);
 pub struct Sheet {
     patches: Vec<Patch>,
     extras: Vec<Extras>,
+    /// Where each row starts in them, from the one before the tile's first.
+    starts: Vec<usize>,
     /// For each row, the patches that have been copied in. The others hold nonsense, and their water is at rest.
     pub loaded: Vec<Cols>,
     /// The patches of a row.
@@ -151,7 +155,7 @@ pub struct Rows<'a> {
 }
 
 thread_local! {
-    static SPARE: Cell<(Vec<Patch>, Vec<Extras>)> = Cell::default();
+    static SPARE: RefCell<Vec<(Vec<Patch>, Vec<Extras>)>> = RefCell::default();
 }
 
 /// The rows and columns of patches in a block's tile.
@@ -166,24 +170,36 @@ pub fn place(row: usize, col: usize) -> usize {
 }
 
 impl Sheet {
-    /// An empty one for a block.
-    pub fn new(block: &Block) -> Self {
-        let ((down, across), (mut patches, mut extras)) = (patches(block), SPARE.take());
-        patches.resize(patches.len().max(RING * across), Patch::zeroed());
+    /// An empty one for a block, whose ring has so many rows.
+    pub fn new(block: &Block, ring: usize) -> Self {
+        let (down, across) = patches(block);
+        let (mut patches, mut extras) = SPARE.with_borrow_mut(|spare| {
+            // The last is the likeliest to be in the cache.
+            let fits = spare.iter().rposition(|(patches, _)| patches.len() >= ring * across);
+            fits.map(|place| spare.remove(place)).or_else(|| spare.pop()).unwrap_or_default()
+        });
+        patches.resize(patches.len().max(ring * across), Patch::zeroed());
         extras.resize(patches.len(), Extras::zeroed());
-        Self { patches, extras, loaded: vec![Cols::default(); down], across }
+        let starts = (0..ring * across).step_by(across).cycle().take(down + 2).collect();
+        Self { patches, extras, starts, loaded: vec![Cols::default(); down], across }
     }
 
     /// Leaves its memory to its thread's next sheet.
     pub fn release(&mut self) {
-        SPARE.set((std::mem::take(&mut self.patches), std::mem::take(&mut self.extras)));
+        let memory = (std::mem::take(&mut self.patches), std::mem::take(&mut self.extras));
+        SPARE.with_borrow_mut(|spare| {
+            while spare.iter().map(|(patches, _)| patches.len()).sum::<usize>() > MOST_SPARE {
+                spare.remove(0);
+            }
+            spare.push(memory);
+        });
     }
 
     /// A row of patches.
     #[inline(always)]
     pub fn rows(&mut self, row: usize) -> Rows<'_> {
-        let slots = |row: usize| row % RING * self.across..row % RING * self.across + self.across;
-        let (above, here, below) = (slots(row + RING - 1), slots(row), slots(row + 1));
+        let starts: [usize; 3] = *self.starts[row..].first_chunk().expect("it is in the tile");
+        let [above, here, below] = starts.map(|start| start..start + self.across);
         let [extras, extras_below] = self.extras.get_disjoint_mut([here.clone(), below.clone()]).expect("rows differ");
         let [above, here, below] = self.patches.get_disjoint_mut([above, here, below]).expect("rows differ");
         Rows { above, here, below, extras, extras_below }
@@ -192,7 +208,7 @@ impl Sheet {
     /// The place in the ring of a cell's patch. Its row and column are the tile's.
     #[inline(always)]
     fn slot(&self, row: usize, col: usize) -> usize {
-        row / SIDE % RING * self.across + col / SIDE
+        self.starts[row / SIDE + 1] + col / SIDE
     }
 
     /// One cell's value, or 0 if its patch is not loaded.

@@ -3,6 +3,10 @@
 //! All the steps move down the block together, each one row behind the last, and update the water in place. So a row is
 //! fetched from memory once for the whole task, however large the block is. Within a step, the depths catch up, and the
 //! faces of the row above then get the flows that they will keep until they are next due.
+//!
+//! A band of a [shared](super::sharing) task does the same things in [another order](lockstep).
+
+mod lockstep;
 
 use std::ops::Range;
 
@@ -17,18 +21,16 @@ use super::effort::Count;
 use super::faces::{self, Due, Faces};
 use super::hooks::Hooks;
 use super::schedule::{PHASE, Schedule};
-use super::sharing::Lower;
 use super::sheet::{self, Sheet};
 use super::vector::{SIDE, apart};
 use super::{Constants, Tiles, Work, storage};
 use crate::{Model, ground};
+pub use lockstep::Place;
 
 /// A step of a row costs as much as this many patches, beside its own.
 const COST_OF_A_ROW: u32 = 3;
-/// A task looks for a worker to share its rows with each time that it has begun so many.
-const ROWS_AN_OFFER: usize = 3;
 
-/// One task on its way down the block, or down a part of it. Rows and columns are those of patches.
+/// One task on its way down the block, or down a band of it. Rows and columns are those of patches.
 pub struct Wavefront<'a, 't, 'w, S: Simd> {
     simd: S,
     work: &'a Work<'a>,
@@ -45,10 +47,7 @@ pub struct Wavefront<'a, 't, 'w, S: Simd> {
     faces: Faces<'a>,
     /// The columns that are the block's own.
     own_cols: Range<usize>,
-    /// The next row to start.
-    front: usize,
-    /// Whether it may yet give rows to another worker.
-    may_share: bool,
+    place: Place<'a>,
     /// What each row has cost so far.
     costs: Vec<u32>,
     /// For each row, the patches that may change by themselves, or have been due.
@@ -79,9 +78,10 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         (model, work, constants): (&'a Model, &'a Work<'a>, &'a Constants),
         (bands, tiles): (Bands<'a>, &'a mut Tiles<'t>),
         hooks: Hooks<'a, 'w>,
+        place: Place<'a>,
     ) -> Self {
         let (block, (down, across)) = (&work.block, sheet::patches(&work.block));
-        let (tables, front) = (tiles.ground.tables, bands.all.start);
+        let (tables, is_whole) = (tiles.ground.tables, place.north.is_none() && place.south.is_none());
         let step = |step| Step {
             time_s: work.batch.time_s(step),
             due: Default::default(),
@@ -93,16 +93,14 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             constants,
             model,
             hooks,
+            sheet: Sheet::new(block, if is_whole { sheet::RING } else { bands.all.len() + 2 }),
+            schedule: Schedule::new(bands.all.clone(), work.steps.len(), constants.pace.slowest),
             bands,
             tiles,
-            sheet: Sheet::new(block),
-            schedule: Schedule::new(down, work.steps.len(), constants.pace.slowest),
             depths: Depths::new(simd, constants, tables, work.walls),
             faces: Faces::new(constants, tables, work.walls),
             own_cols: block.halo / SIDE..ground::own_cols(block).end.div_ceil(SIDE),
-            front,
-            // A short task stores rows that a cut's halo would need.
-            may_share: work.steps.len() > PHASE,
+            place,
             costs: vec![0; down],
             awake: vec![Cols::default(); down],
             stirring: Cols::default(),
@@ -113,37 +111,37 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         }
     }
 
-    /// Takes the steps.
+    /// Takes the steps of a whole block.
     pub fn run(&mut self) -> Count {
-        if let Some(cut) = self.go_down() {
-            return self.share(cut);
-        }
+        self.go_down();
+        self.finish()
+    }
+
+    /// Hands in what it has counted.
+    pub fn finish(&mut self) -> Count {
         self.sheet.release();
         self.hooks.finish(self.tiles);
+        let (Range { start, end }, costs) = (self.bands.own.clone(), &mut self.costs);
+        if self.place.north.is_none() {
+            costs[start] += costs[..start].iter().sum::<u32>();
+        }
+        if self.place.south.is_none() {
+            costs[end - 1] += costs[end..].iter().sum::<u32>();
+        }
+        (start..end).for_each(|row| self.work.boundary.row_costs.set(row, costs[row]));
         self.effort.signal_m_s = self.depths.fastest.signal_m_s(self.model.cell_m() / self.work.batch.dt_s());
         std::mem::take(&mut self.effort)
     }
 
-    /// Goes on to its last row, unless it finds one from which another worker is to take over.
-    fn go_down(&mut self) -> Option<usize> {
-        let (simd, steps) = (self.simd, self.steps.len());
-        let phases = steps.div_ceil(PHASE);
-        let needed = Vec::from_iter((0..steps).map(|step| self.around(phases - step / PHASE)));
-        // The first step's patches hear from their neighbours.
-        let judged = self.around(phases + 1);
+    fn go_down(&mut self) {
+        let (simd, steps, judged) = (self.simd, self.steps.len(), self.judged());
+        let needed = Vec::from_iter((0..steps).map(|step| self.needed(step)));
         apart!(simd, {
-            for (taken, front) in (self.front..self.bands.own.end + steps + 2).enumerate() {
-                self.front = front;
-                if self.may_share
-                    && taken.is_multiple_of(ROWS_AN_OFFER)
-                    && let Some(cut) = self.cut()
-                {
-                    return Some(cut);
-                }
+            for front in 0..self.bands.own.end + steps + 3 {
                 self.start(front, &judged);
                 // The next row is likely to need the same columns as the last.
                 let loaded = (front + 2, self.sheet.loaded.get(front + 1).copied().unwrap_or_default());
-                let stored = front.saturating_sub(steps);
+                let stored = front.saturating_sub(steps + 1);
                 let stored = (stored, self.changed(stored));
                 self.coming.expect((self.work, self.constants.lines), (&self.bands, self.tiles), loaded, stored);
                 for (step, (rows, cols)) in needed.iter().enumerate().take(front) {
@@ -152,12 +150,12 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                         self.step(step, row, (row < rows.end).then_some(*cols), row > rows.start);
                     }
                 }
-                if let Some(row) = front.checked_sub(steps + 1) {
+                // The next row's last step may open a face of this one.
+                if let Some(row) = front.checked_sub(steps + 2) {
                     self.end(row);
                 }
             }
-            None
-        })
+        });
     }
 
     /// Whether a step may have anything to do at a row. A patch is due only beside one that has been judged, and so is loaded.
@@ -169,42 +167,35 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             || self.hooks.any_in(row - 1)
     }
 
-    /// The first of the rows to give away now, if any.
-    #[inline(never)]
-    fn cut(&mut self) -> Option<usize> {
-        let own = self.bands.own.clone();
-        if self.model.cuts_every_task {
-            let row = own.start + own.len().div_ceil(3);
-            return ((1..=ROWS_AN_OFFER + own.len() % 8).contains(&row.saturating_sub(self.front)) && row < own.end)
-                .then_some(row);
-        }
-        let cut = self.work.boundary.row_costs.best_cut(own, self.front);
-        self.may_share = cut.is_some();
-        let has_help = ledgerline::can_get_help(cut.as_ref().map_or(0, |cut| cut.left.into()));
-        cut.filter(|_| has_help).map(|cut| cut.row)
+    /// The rows and columns that a step computes.
+    fn needed(&self, step: usize) -> (Range<usize>, Cols) {
+        self.around(self.steps.len().div_ceil(PHASE) - step / PHASE)
     }
 
-    /// Takes the steps of the rows before `cut`, while another worker takes those of the rest.
-    fn share(&mut self, cut: usize) -> Count {
-        let Self { simd, model, work, constants, .. } = *self;
-        let (bands, (counted, mut traces)) = (self.bands.split_off(cut), self.hooks.split_off(cut));
-        let (mut lower, pumps) = (Lower::new(self.tiles), self.hooks.first_pumps);
-        let run_lower = || {
-            let tiles = &mut lower.tiles();
-            let hooks = Hooks::new(model, work, constants, (tiles, &mut traces), pumps).counting(counted);
-            Wavefront::new(simd, (model, work, constants), (bands, tiles), hooks).run()
-        };
-        let (mut count, below) = ledgerline::side_by_side(|| self.run(), run_lower);
-        count.merge(&below);
-        self.hooks.take_back(cut, traces);
-        lower.hand_in(model, (&work.block, cut), self.tiles);
-        count
+    /// Those that are judged at the start. The first step's patches hear from their neighbours.
+    fn judged(&self) -> (Range<usize>, Cols) {
+        self.around(self.steps.len().div_ceil(PHASE) + 1)
     }
 
-    /// The block's own rows and columns, with some rings of patches around them. The tile's outermost are only read.
+    /// The columns that may get first fluxes. Patches that are judged need those through their west faces too.
+    fn resumable(&self) -> Cols {
+        let (_, cols) = self.judged();
+        Cols(cols.0 | cols.0 >> 1)
+    }
+
+    /// Its own rows and columns, with some rings of patches in the halo. The tile's outermost are only read.
     fn around(&self, rings: usize) -> (Range<usize>, Cols) {
         let grown = |own: &Range<usize>, len: usize| (own.start - rings).max(1)..(own.end + rings).min(len - 1);
-        (grown(&self.bands.own, self.awake.len()), Cols::within(grown(&self.own_cols, self.sheet.across)))
+        let (own, rows) = (&self.bands.own, grown(&self.bands.own, self.awake.len()));
+        let start = if self.place.north.is_some() { own.start } else { rows.start };
+        let end = if self.place.south.is_some() { own.end } else { rows.end };
+        (start..end, Cols::within(grown(&self.own_cols, self.sheet.across)))
+    }
+
+    /// Finds the patches of a row that may change by themselves.
+    #[inline(always)]
+    fn scan(&self, row: usize) -> Cols {
+        copy::scan(self.simd, self.constants, (self.work, self.tiles), (row, self.bands.water(row)))
     }
 
     /// Loads the patches of a row that are awake and gives them their fluxes. It judges those within some `rows` and `cols`.
@@ -215,7 +206,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             return;
         }
         // A patch's velocities also change the depths to its east and south.
-        let stirring = copy::scan(self.simd, self.constants, (self.work, self.tiles), (row, self.bands.water(row)));
+        let stirring = self.scan(row);
         let (is_hooked, above) = (self.hooks.any_in(row), std::mem::replace(&mut self.stirring, stirring));
         let fed = if is_hooked { self.hooks.fed(row) } else { Cols::default() };
         self.awake[row] = stirring | stirring.eastward() | above | fed;
@@ -239,17 +230,23 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
     /// Loads those that are missing of some patches in a row, and of their eight neighbours.
     #[inline(always)]
     fn load_around(&mut self, row: usize, cols: Cols) {
-        for row in row.saturating_sub(1).max(self.bands.all.start)..row + 2 {
-            let missing = cols.widened() - self.sheet.loaded[row];
-            if missing.are_some() {
-                self.sheet.loaded[row] |= missing;
-                let into = (self.sheet.rows(row), &mut self.effort);
-                let from = (&self.work.block, &*self.tiles, self.bands.water(row));
-                copy::load_patches(self.simd, self.constants, from, into, (row, missing));
-                self.costs[row] += missing.number() as u32;
-                if self.tiles.ground.tables.are_some() {
-                    storage::start(self.simd, &self.tiles.ground.tables, self.sheet.rows(row), (row, missing));
-                }
+        for row in row.saturating_sub(1).max(self.bands.all.start)..self.bands.all.end.min(row + 2) {
+            self.load(row, cols.widened());
+        }
+    }
+
+    /// Loads those that are missing of some patches in a row.
+    #[inline(always)]
+    fn load(&mut self, row: usize, cols: Cols) {
+        let missing = cols - self.sheet.loaded[row];
+        if missing.are_some() {
+            self.sheet.loaded[row] |= missing;
+            let into = (self.sheet.rows(row), &mut self.effort);
+            let from = (&self.work.block, &*self.tiles, self.bands.water(row));
+            copy::load_patches(self.simd, self.constants, from, into, (row, missing));
+            self.costs[row] += missing.number() as u32;
+            if self.tiles.ground.tables.are_some() {
+                storage::start(self.simd, &self.tiles.ground.tables, self.sheet.rows(row), (row, missing));
             }
         }
     }
@@ -318,9 +315,24 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             self.costs[row] += due.number() as u32 + COST_OF_A_ROW;
             self.effort.add(row, due & Cols::within(own));
         }
-        if is_hooked && (due | above).are_some() {
+        // The first row after a seam has to wait for the flows of the row above.
+        if is_hooked && !self.follows_a_seam(row) {
+            self.open(step, row, [due, above]);
+        }
+    }
+
+    /// Finds the flows through a row's open faces, given the patches that were `due` in it and in the row `above`.
+    #[inline(always)]
+    fn open(&mut self, step: usize, row: usize, [due, above]: [Cols; 2]) {
+        if self.hooks.any_in(row) && (due | above).are_some() {
+            let waits = self.schedule.waits(row, step);
             self.hooks.open((row, step), &mut self.sheet, [due, above], |col| waits.of(col));
         }
+    }
+
+    #[inline(always)]
+    fn follows_a_seam(&self, row: usize) -> bool {
+        row == self.bands.own.start && self.place.north.is_some()
     }
 
     /// Brings a row's own patches up to the task's end, and stores them.
@@ -329,13 +341,15 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         let (Work { block, batch, steps, .. }, own) = (self.work, self.own_in(row));
         let (step, time_s) = (steps.len(), batch.time_s(steps.end));
         // A section's face may be the north one of the block's first row.
-        if (self.bands.own.start..=self.bands.own.end).contains(&row) && self.hooks.any_in(row - 1) {
+        if (self.bands.own.start..=self.bands.own.end).contains(&row)
+            && self.hooks.any_in(row - 1)
+            && !self.follows_a_seam(row)
+        {
             self.hooks.meter(row - 1, step, &self.sheet, self.tiles);
         }
         if own.is_empty() {
             return;
         }
-        self.work.boundary.row_costs.set(row, self.costs[row]);
         let (is_hooked, cols) = (self.hooks.any_in(row), self.changed(row));
         if is_hooked {
             self.hooks.pour(row, step, &mut self.sheet, self.tiles);

@@ -53,7 +53,6 @@ struct State {
     ready: BTreeSet<u64>,
     failures: BTreeMap<u64, Failure>,
     added: u64,
-    is_over: bool,
 }
 
 impl State {
@@ -92,6 +91,7 @@ pub(super) struct Board {
     /// Whether any work is ready, and how much has ended, to look at without the lock.
     has_ready: AtomicBool,
     ended: AtomicU64,
+    is_over: AtomicBool,
     /// Its own helpers wait for the first, and the program's thread for the second.
     is_ready: Condvar,
     has_finished: Condvar,
@@ -107,22 +107,28 @@ thread_local! {
 
 impl Board {
     pub fn new(crew: Arc<Crew>, is_nested: bool) -> Self {
-        let (state, has_ready, ended, is_ready, has_finished) = Default::default();
-        Self { state, has_ready, ended, is_ready, has_finished, crew, is_nested }
+        let (state, has_ready, ended, is_over, is_ready, has_finished) = Default::default();
+        Self { state, has_ready, ended, is_over, is_ready, has_finished, crew, is_nested }
     }
 
     /// Works until the board is closed.
     pub fn help(&self) {
         let mut state = self.state.lock();
-        while !state.is_over {
+        while !self.is_over.load(Relaxed) {
             if self.run_one(&mut state) {
                 continue;
             }
-            if self.crew.any() {
-                MutexGuard::unlocked(&mut state, || self.crew.do_some());
-            } else {
-                self.is_ready.wait(&mut state);
-            }
+            let is_called = || self.has_ready() || self.crew.any() || self.is_over.load(Relaxed);
+            let sleep = || {
+                let mut state = self.state.lock();
+                if state.ready.is_empty() && !is_called() {
+                    self.is_ready.wait(&mut state);
+                }
+            };
+            MutexGuard::unlocked(&mut state, || match self.crew.any() {
+                true => self.crew.do_some(),
+                false => stand_by(is_called, sleep),
+            });
         }
     }
 
@@ -131,8 +137,15 @@ impl Board {
         _ = self.is_ready.notify_one() || self.has_finished.notify_one();
     }
 
+    /// Wakes them all.
+    pub fn wake_all(&self) {
+        self.is_ready.notify_all();
+        self.has_finished.notify_all();
+    }
+
     pub fn close(&self) {
-        self.state.lock().is_over = true;
+        let _state = self.state.lock();
+        self.is_over.store(true, Relaxed);
         self.is_ready.notify_all();
     }
 
