@@ -48,7 +48,10 @@ fn main() -> ExitCode {
                 ledgerline_tasks::compile(list.as_ref(), compiled.as_ref())?;
                 braked(flow, compiled.as_ref(), free.parse()?, PathBuf::from(folder).leak())?;
             }
-            ["braked-flood", scenario] => braked_flood(flow, scenario.as_ref())?,
+            ["braked-flood", scenario] => braked_flood(flow, scenario.as_ref(), |model| model)?,
+            ["braked-legs", scenario] => {
+                braked_flood(flow, scenario.as_ref(), |model| model.with_legs_of(Duration::from_millis(4)))?
+            }
             ["random" | "late", seed] => random(flow, seed.parse()?, None)?,
             ["paced", seed] => random(flow, seed.parse()?, Some(Duration::from_millis(8)))?,
             ["by-node-count", seed] => {
@@ -114,8 +117,8 @@ fn braked(flow: &mut Flow, list: &Path, free: u64, folder: &'static Path) -> Res
 }
 
 /// A flood that goes at full speed, but not beyond four fifths of its duration while `brake` exists.
-fn braked_flood(flow: &mut Flow, scenario: &Path) -> Result<()> {
-    let model = Model::new(Scenario::open_in(flow, scenario)?)?;
+fn braked_flood(flow: &mut Flow, scenario: &Path, change: fn(Model) -> Model) -> Result<()> {
+    let model = change(Model::new(Scenario::open_in(flow, scenario)?)?);
     ledgerline_flood::solve_watched(flow, model, |share| {
         while share > 0.8 && Path::new("brake").exists() {
             sleep(Duration::from_millis(20));

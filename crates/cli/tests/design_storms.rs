@@ -80,6 +80,56 @@ fn a_loss_in_mid_wave_and_a_resume_on_other_nodes_change_no_file() {
     }
 }
 
+/// The checksums of the flood's own files.
+fn flood_files(ended: &Ended) -> Value {
+    let mut files = files(ended);
+    assert!(files["reads.bin"].take().is_object());
+    files
+}
+
+#[test]
+fn members_go_on_from_between_their_legs_after_a_loss_and_on_more_nodes_with_a_wider_wave() {
+    let scene = Scene::new();
+    let storms = String::from_iter((0..50).map(|at| format!("n.n{at}.rain_mm_h = {}\n", 20 + at % 7 * 40)));
+    let keys = "terrain = { seed = 1, rows = 60, cols = 80, cell_m = 20 }\nduration_s = 600\nsnapshots_s = [200]";
+    fs::write(scene.path("s.toml"), format!("{keys}\nmaps = ['max_depth']\n[matrix]\n{storms}")).unwrap();
+    let (job, options) = ("./program braked-legs s.toml", "--save-every 0.1 --workers");
+    let reference = scene.run("--sequential", job).complete();
+    fs::create_dir(scene.path("brake")).unwrap();
+    let mut run = scene.start(&format!("{options} 1 --nodes 2"), job);
+    let before = run.until_saved(150);
+    run.destroy(&[&before.nodes[1]]);
+    run.until_recovered(1);
+    signal(run.pid(), libc::SIGINT);
+    run.wait().failed(1, &["SIGINT"]);
+    scene.release();
+    let ended = scene.start(&format!("{options} 2 --nodes 3"), job).wait();
+    assert_eq!(flood_files(&ended.says(0, &["going on from the saves"]).complete()), flood_files(&reference));
+    scene.ledgerline(&format!("verify out {job}")).says(0, &["verified"]);
+
+    // A sequential run would choose a narrower wave than these nodes do.
+    _ = fs::remove_dir_all(scene.path("state"));
+    let wide = scene.run("--nodes 3 --workers 2", job).complete();
+    assert_ne!(wide.report["list_hash"], reference.report["list_hash"]);
+    assert_eq!(flood_files(&wide), flood_files(&reference));
+    scene.ledgerline(&format!("verify --recompute out {job}")).says(0, &["verified"]);
+}
+
+#[test]
+fn members_that_are_too_large_for_a_node_are_spread_and_leave_the_same_files() {
+    let scene = Scene::new();
+    let keys = "terrain = { seed = 1, rows = 400, cols = 400, cell_m = 20 }\nduration_s = 200\nedges = 'closed'\nsolver.block = 64";
+    let members = "kind.storm.rain_mm_h = 90\nkind.brook.inflow = [{ x = 10, y = 4000, m3_s = 50 }]";
+    fs::write(scene.path("s.toml"), format!("{keys}\n[matrix]\n{members}\n[reduce]\nkind = 'max'")).unwrap();
+    let reference = scene.run("--sequential", "flood s.toml").complete();
+    let spread = scene.run("--nodes 2 --workers 1 --memory 32M", "flood s.toml").complete();
+    let has =
+        |ended: &Ended, tile: &str| ended.values().iter().any(|[name, ..]| name.as_str().unwrap().starts_with(tile));
+    assert!(has(&spread, "storm/ground") && !has(&spread, "brook/ground") && !has(&reference, "storm/ground"));
+    assert_eq!(flood_files(&spread), flood_files(&reference));
+    scene.ledgerline("verify --recompute out flood s.toml").says(0, &["verified"]);
+}
+
 #[test]
 fn finished_members_can_be_fetched_at_once_and_outlast_their_cluster_in_a_store() {
     let scene = Scene::new();

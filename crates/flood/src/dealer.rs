@@ -5,7 +5,6 @@ use ledgerline::{Flow, Group};
 use ledgerline_flood_io::Placement;
 
 use crate::Model;
-use crate::line::Stretch;
 use crate::survey::Survey;
 
 /// What a dry block costs, as a share of a wet one.
@@ -15,15 +14,11 @@ const BATCHES_A_CUT: usize = 16;
 /// Sending a block's tiles to another machine takes as long as this many steps of a wet block, and so does receiving them.
 /// journal/four-billion-cells.md has the measurement.
 const STEPS_A_MOVE: f64 = 40.0;
-/// A member with no more blocks than this gains nothing from a patch on every node.
-const SMALL_MEMBER_BLOCKS: usize = 256;
 
 /// Places blocks. Only the nodes that it chooses depend on how many there are: the list does not.
 pub struct Dealer {
     layout: Layout,
     placement: Placement,
-    /// Its part of an ensemble's line, if it is in that.
-    stretch: Option<Stretch>,
     /// The cells that each block computes in a step, or 0 while it is asleep.
     costs: Vec<f64>,
     /// The cells that each block computes in a step if it is all wet.
@@ -42,17 +37,10 @@ impl Dealer {
     /// A dealer for the model's placement.
     pub fn new(model: &Model) -> Self {
         let (layout, placement) = (model.settings.layout, model.settings.placement);
-        let is_even = model.settings.rains || layout.blocks().len() <= SMALL_MEMBER_BLOCKS;
-        let (member, blocks) = (model.membership.as_ref(), layout.blocks().len());
-        let stretch = member.filter(|_| is_even && placement == Placement::Compact).map(|it| Stretch::new(it, blocks));
+        let blocks = layout.blocks().len();
         let cells = layout.blocks().map(|Block { rows, halo, stride, .. }| ((rows + halo) * stride) as f64).collect();
         let (costs, work) = (vec![0.0; blocks], vec![0.0; blocks]);
-        Self { layout, placement, stretch, costs, cells, work, forgone: 0.0, wait: 0, has_news: false }
-    }
-
-    /// Its part of an ensemble's line, with its blocks' costs.
-    pub fn stretch(&mut self) -> Option<(&mut Stretch, &[f64])> {
-        Some((self.stretch.as_mut()?, &self.costs))
+        Self { layout, placement, costs, cells, work, forgone: 0.0, wait: 0, has_news: false }
     }
 
     /// Notes that a block has to be awake, and computes at least this share of its cells.
@@ -83,14 +71,14 @@ impl Dealer {
         if self.wait > 0 && !has_news {
             return Vec::new();
         }
-        if let (1.., Placement::Compact, None) = (self.wait, self.placement, &self.stretch)
+        if let (1.., Placement::Compact) = (self.wait, self.placement)
             && let Some(waking) = water.adjoin(flow, &self.costs)
         {
             return waking;
         }
         self.wait = BATCHES_A_CUT;
         let work = std::mem::replace(&mut self.work, vec![0.0; self.costs.len()]);
-        if let (false, Placement::Compact, None) = (has_news, self.placement, &self.stretch) {
+        if let (false, Placement::Compact) = (has_news, self.placement) {
             // A storm may pass before a move has paid. So blocks stay until staying has cost as much as moving would.
             let prospect = water.prospect(flow, &self.costs, &work);
             self.forgone = (self.forgone + prospect.saved).max(0.0);
@@ -100,10 +88,9 @@ impl Dealer {
         }
         self.forgone = 0.0;
         let waking = self.layout.blocks().filter(|block| self.costs[block.index] > 0.0 && water.tile(block).is_none());
-        match (self.placement, &mut self.stretch) {
-            (Placement::Compact, None) => water.extend(flow, &self.costs),
-            (Placement::Compact, Some(stretch)) => stretch.admit(&flow.shares(), &self.costs, waking),
-            (Placement::Scattered, _) => waking.map(|block| (block, Group::from(block.index as u64))).collect(),
+        match self.placement {
+            Placement::Compact => water.extend(flow, &self.costs),
+            Placement::Scattered => waking.map(|block| (block, Group::from(block.index as u64))).collect(),
         }
     }
 

@@ -34,17 +34,24 @@ impl Model {
     pub fn effort(&self) -> Effort {
         if !self.members.is_empty() {
             let each = Vec::from_iter(self.each_member().flatten().map(|member| member.effort()));
-            let of_a_wave = |figure: fn(&Effort) -> u64| {
+            let sum = |figure: fn(&Effort) -> u64| each.iter().map(figure).fold(0, u64::saturating_add);
+            let at_once = self.scenario.members_at_once.unwrap_or(usize::MAX).min(each.len());
+            let of_most = |count: usize, figure: fn(&Effort) -> u64| {
                 let mut figures = Vec::from_iter(each.iter().map(figure));
                 figures.sort_unstable();
-                figures.into_iter().rev().take(self.wave_width).fold(0, u64::saturating_add)
+                figures.into_iter().rev().take(count).fold(0, u64::saturating_add)
             };
             return Effort {
-                cores: of_a_wave(|one| one.cores.into()).try_into().unwrap_or(u32::MAX),
-                core_seconds: each.iter().map(|one| one.core_seconds).fold(0, u64::saturating_add),
-                memory: of_a_wave(|one| one.memory),
+                cores: of_most(at_once, |one| one.cores.into()).try_into().unwrap_or(u32::MAX),
+                core_seconds: sum(|one| one.core_seconds),
+                memory: of_most(crate::ensemble::least_width(self), |one| one.memory).saturating_mul(2),
             };
         }
+        self.own_effort()
+    }
+
+    /// The same without its members. An ensemble's own scenario is that of the first.
+    pub(crate) fn own_effort(&self) -> Effort {
         let Self { scenario, settings, .. } = self;
         let blocks = self.expected_wet_blocks();
         let cells = blocks * self.cells_a_block();
@@ -57,6 +64,11 @@ impl Model {
             core_seconds: seconds as u64,
             memory: (cells * (BYTES_A_CELL + pixels * BYTES_A_PIXEL)) as u64,
         }
+    }
+
+    /// The cells of the blocks that its water will probably come to.
+    pub(crate) fn expected_wet_cells(&self) -> f64 {
+        self.expected_wet_blocks() * self.cells_a_block()
     }
 
     fn cells_a_block(&self) -> f64 {

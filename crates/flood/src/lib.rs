@@ -16,7 +16,6 @@ mod ground;
 mod inlets;
 mod kernel;
 mod limits;
-mod line;
 mod maps;
 mod nearby;
 mod once;
@@ -38,7 +37,6 @@ mod tree;
 mod watch;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -121,7 +119,7 @@ pub fn solve(flow: &mut Flow, model: Model) -> Result<()> {
 /// Like [`solve`], and gives `watch` the share of the duration that is known to be solved, after each batch of steps.
 pub fn solve_watched(flow: &mut Flow, model: Model, mut watch: impl FnMut(f64)) -> Result<()> {
     if !model.members.is_empty() {
-        return ensemble::solve(flow, &model, watch);
+        return ensemble::solve(flow, model, watch);
     }
     let (mut shown, period) = (watch::Watch::new(&model), watch::Period::of(&model));
     let opening = solve::settle(flow, model, solve::find_edges).and_then(|model| Opening::new(flow, model))?;
@@ -150,10 +148,8 @@ pub struct Model {
     gauge_times_s: Vec<f64>,
     /// The floods to solve in its place, if it is an ensemble.
     members: Vec<io::Member>,
-    /// How many of them are solved at once.
-    wave_width: usize,
-    /// Its part in an ensemble, if it has one.
-    membership: Option<Membership>,
+    /// Its name as a member of an ensemble, if it is one.
+    name: Option<String>,
     /// Where it starts, unless that is time 0.
     resumed: Option<Resumed>,
     /// What a kept state has to know of it.
@@ -171,14 +167,8 @@ pub struct Model {
     boundaries: Vec<OnceLock<Box<Boundary>>>,
     /// See [`Model::with_every_task_cut`].
     cuts_every_task: bool,
-}
-
-/// Which member of an ensemble a model is.
-struct Membership {
-    name: String,
-    place: usize,
-    /// Where it starts in their [line].
-    span: Range<f64>,
+    /// See [`Model::with_legs_of`].
+    leg_ns: Option<f64>,
 }
 
 impl Model {
@@ -189,7 +179,7 @@ impl Model {
 
     /// The same for one of so many `floods` that are solved at once.
     fn among(mut scenario: Scenario, floods: usize) -> Result<Self> {
-        let (wave_width, members) = (ensemble::wave_width(&scenario), std::mem::take(&mut scenario.members));
+        let members = std::mem::take(&mut scenario.members);
         // These may come from files beside the scenario's own.
         let inflows = scenario.inflows.iter().map(|inflow| &inflow.m3_s);
         let series = inflows.chain(scenario.levels.iter().map(|level| &level.level_m));
@@ -217,8 +207,7 @@ impl Model {
         let model = Self {
             opening_scales: opening_scales.collect::<Result<_>>()?,
             members,
-            wave_width,
-            membership: None,
+            name: None,
             resumed,
             past: Default::default(),
             gauge_times_s: scenario.gauge_times_s(),
@@ -228,6 +217,7 @@ impl Model {
             nearby: Nearby::of(&scenario, settings.layout),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
             cuts_every_task: false,
+            leg_ns: None,
             level: Level::new(),
             scenario,
             settings,
@@ -237,23 +227,18 @@ impl Model {
         Ok(model)
     }
 
-    /// The model of the member at a place, whose blocks start in a `span` of [the line](line). Only those of a wave are kept.
-    fn member(&self, place: usize, span: Range<f64>) -> Result<Model> {
+    /// The model of the member at a place.
+    fn member(&self, place: usize) -> Result<Model> {
         let io::Member { name, scenario, .. } = self.members[place].clone();
-        let own = Model::among(scenario, self.wave_width).map_err(ensemble::named(&name))?;
-        let membership = Some(Membership { name, place, span });
+        let floods = self.scenario.members_at_once.unwrap_or(usize::MAX).min(self.members.len());
+        let own = Model::among(scenario, floods).map_err(ensemble::named(&name))?;
         let fingerprint = self.fingerprint.fold(own.fingerprint);
-        Ok(Model { membership, fingerprint, level: self.level, cuts_every_task: self.cuts_every_task, ..own })
+        Ok(Model { name: Some(name), fingerprint, level: self.level, cuts_every_task: self.cuts_every_task, ..own })
     }
 
     /// The model of each member in turn, to look at.
     fn each_member(&self) -> impl Iterator<Item = Result<Model>> {
-        (0..self.members.len()).map(|place| self.member(place, 0.0..1.0))
-    }
-
-    /// Its place as a member.
-    fn place(&self) -> usize {
-        self.membership.as_ref().map_or(0, |member| member.place)
+        (0..self.members.len()).map(|place| self.member(place))
     }
 
     /// Uses these vector instructions in place of the CPU's widest. The results have the same bits.
@@ -266,18 +251,24 @@ impl Model {
         Self { cuts_every_task: true, ..self }
     }
 
+    /// Gives an ensemble's members legs of this much work, and has each leg begin from its member's saved state, as it
+    /// does after a move. The results have the same bits.
+    pub fn with_legs_of(self, work: std::time::Duration) -> Self {
+        Self { leg_ns: Some(work.as_nanos() as f64), ..self }
+    }
+
     fn boundary(&self, block: &Block, ground: Ground<'_>) -> &Boundary {
         self.boundaries[block.index].get_or_init(|| Box::new(Boundary::of(self, block, ground)))
     }
 
     /// Its name as a member.
     fn name(&self) -> &str {
-        self.membership.as_ref().map_or("", |member| &member.name)
+        self.name.as_deref().unwrap_or("")
     }
 
     /// What one of its files or tiles is called in the whole run.
     fn own(&self, name: &str) -> String {
-        self.membership.as_ref().map_or_else(|| name.to_owned(), |member| format!("{}/{name}", member.name))
+        self.name.as_ref().map_or_else(|| name.to_owned(), |member| format!("{member}/{name}"))
     }
 
     fn start_s(&self) -> f64 {

@@ -20,7 +20,7 @@ use crate::tally::Sum;
 use crate::{Model, once, passed, readings};
 
 /// What `report.json` says of one flood, or of several together.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub struct Figures {
     /// The steps that were kept.
     pub steps: usize,

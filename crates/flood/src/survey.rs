@@ -9,7 +9,6 @@ use ledgerline::{Flow, Result, Tile};
 use ledgerline_flood_io::Window;
 
 use crate::Model;
-use crate::settings::MOST_READ_BYTES;
 use crate::tally::Tally;
 use crate::tree::{Children, Tree};
 
@@ -40,7 +39,6 @@ impl Survey {
 pub struct Pending {
     time_s: f64,
     tile: Tile<u64>,
-    words: usize,
 }
 
 impl Pending {
@@ -52,52 +50,6 @@ impl Pending {
     fn survey(&self, words: &mut [u64]) -> Survey {
         let (tally, near) = split(words);
         Survey { time_s: self.time_s, tally: *tally, near: bytemuck::cast_slice(near).to_vec() }
-    }
-}
-
-/// The surveys of several floods, packed into few tiles, since every read costs all nodes a round trip.
-#[derive(Default)]
-pub struct Bundle {
-    /// Each tile with its length. They are used again, and the last may be spare.
-    tiles: Vec<(Tile<u64>, usize)>,
-    /// What each tile in use holds.
-    packs: Vec<Vec<Pending>>,
-}
-
-impl Bundle {
-    /// Adds the tasks that pack these surveys, in place of those that it held.
-    pub fn pack(&mut self, flow: &mut Flow, surveys: impl IntoIterator<Item = Pending>) {
-        let mut room = 0;
-        self.packs.clear();
-        for survey in surveys {
-            if survey.words > room {
-                self.packs.push(Vec::new());
-                room = MOST_READ_BYTES / size_of::<u64>();
-            }
-            room -= survey.words;
-            self.packs.last_mut().expect("one has room").push(survey);
-        }
-        for (index, pack) in self.packs.iter().enumerate() {
-            let words = pack.iter().map(|survey| survey.words).sum();
-            if self.tiles.get(index).is_none_or(|&(_, length)| length < words) {
-                let tile = flow.tile(&format!("surveys {index}"), words, 0);
-                self.tiles.splice(index..self.tiles.len().min(index + 1), [(tile, words)]);
-            }
-            let inputs = Vec::from_iter(pack.iter().map(|survey| survey.tile.read()));
-            flow.task("pack surveys", (inputs, self.tiles[index].0.write()), |(inputs, words)| {
-                words.iter_mut().zip(inputs.into_iter().flatten()).for_each(|(to, from)| *to = *from);
-            });
-        }
-    }
-
-    /// Waits for its surveys, which come in the order in which they were given.
-    pub fn read(&self, flow: &mut Flow) -> Result<Vec<Survey>> {
-        let mut surveys = Vec::new();
-        for (pack, &(tile, _)) in self.packs.iter().zip(&self.tiles) {
-            let mut rest = &mut flow.read(tile)?[..];
-            surveys.extend(pack.iter().map(|it| it.survey(rest.split_off_mut(..it.words).expect("it was packed"))));
-        }
-        Ok(surveys)
     }
 }
 
@@ -154,7 +106,7 @@ impl Surveyor {
             merge(Some(&model), children, words);
         });
         self.surveys += 1;
-        Pending { time_s, tile, words: tile.len() }
+        Pending { time_s, tile }
     }
 }
 

@@ -1,153 +1,137 @@
-//! One member's way through the rounds, from its first tile to its last file.
-//!
-//! Whatever takes long is added in one round and waited for in the next, so that the other members keep the nodes busy.
+//! One member's way from its first tile to its last file. It is the same in a leg's flow as in the run's own.
 
-use std::mem::take;
 use std::sync::Arc;
 
-use ledgerline::{Flow, Result, ScratchTiles};
-use ledgerline_flood_io::{Map, PendingMaps, Planes, Raster};
+use ledgerline::{Flow, Result, ScratchTiles, Tile};
+use ledgerline_flood_io::{Map, MapKind, Statistic, write_maps};
 
-use super::sites::Sites;
-use crate::clock::Verdict;
-use crate::line::Stretch;
-use crate::solve::{Figures, Opening, Solve};
-use crate::survey::{Pending, Survey};
+use super::sheet::{Cut, Sheet};
+use crate::edges::Edges;
+use crate::solve::{self, Figures, Opening, Solve};
+use crate::survey::Survey;
+use crate::watch::{Glances, Period, Progress};
 use crate::{Model, maps};
 
-/// A member of the wave.
+/// Work is counted in nanoseconds of a usual core, from the cells that were computed and the tasks that were listed.
+/// Only the members' balance depends on how right these are. journal/legs.md has the fit.
+const UPDATE_NS: u64 = 20;
+const TASK_NS: u64 = 5_000;
+const BLOCK_CELL_NS: u64 = 4;
+/// A member looks at its gauges and its map no more often than once in this much work.
+const WORK_A_GLANCE: u64 = 100_000_000;
+
+/// How the maps that outlast their member are cut.
+pub struct Cuts {
+    /// The greatest depths, for the envelope, unless no member keeps those.
+    pub depths: Option<Cut>,
+    /// Those that `[reduce]` joins.
+    pub reduced: Cut,
+}
+
+impl Cuts {
+    pub fn new(all: &Model) -> Self {
+        let medians = all.scenario.reductions.iter().filter(|it| it.statistic == Statistic::Median);
+        let (grid, count) = (all.last_terrain().grid().window(), medians.map(|it| it.count).max().unwrap_or(1));
+        let has_envelope = all.members.iter().any(|member| member.scenario.maps.contains(&MapKind::MaxDepth));
+        let kinds = if all.scenario.reductions.is_empty() { Vec::new() } else { MapKind::reduced(&all.members) };
+        Self {
+            depths: has_envelope.then(|| Cut::new(grid, &[MapKind::MaxDepth], 1)),
+            reduced: Cut::new(grid, &kinds, count),
+        }
+    }
+
+    /// In the order of [`Ended::sheets`].
+    pub fn each(&self) -> [Option<&Cut>; 2] {
+        [self.depths.as_ref(), Some(&self.reduced).filter(|cut| !cut.kinds().is_empty())]
+    }
+}
+
+/// A member that is being solved.
 pub struct Member {
-    /// Its place among all members.
-    pub place: usize,
-    tiles: ScratchTiles,
-    stage: Stage,
+    solve: Solve,
+    progress: Progress,
+    /// Where the list and the count of updates stood when the work was last counted.
+    position: u64,
+    updates: u64,
+    glances: Glances,
+    /// Its last glance, and the work by then.
+    sights: Tile<u64>,
+    glanced_at: u64,
 }
 
-#[derive(Default)]
-enum Stage {
-    /// Its ground is being read. The survey is there until a round has taken it.
-    Opening(Box<Opening>, Option<Pending>),
-    Solving(Box<Solve>),
-    /// Its last water is being measured.
-    Measuring(Box<Solve>),
-    #[default]
-    Over,
-}
-
-/// What came of a survey.
-pub enum Step {
-    Sound(Arc<Model>),
-    /// The batch will be redone, so the member's next survey is void.
-    Broken,
-    Ended(Box<Ended>),
-}
-
-/// A member that has been solved. Its tiles last until its output is exported.
+/// A member that has been solved, and whose own files have left.
 pub struct Ended {
-    pub model: Arc<Model>,
     pub figures: Figures,
-    pub maps: Vec<Map>,
-    /// The greatest depths, whether or not a map has them.
-    pub depths: Planes,
-    pub output: Output,
-}
-
-/// Maps that are being compressed, and the tiles that nothing else needs.
-pub struct Output(PendingMaps, ScratchTiles);
-
-impl Output {
-    pub fn begin(flow: &mut Flow, terrain: &Raster, maps: &[Map], mut tiles: ScratchTiles) -> Self {
-        Self(flow.adding_to(&mut tiles, |flow| PendingMaps::begin(flow, terrain, maps)), tiles)
-    }
-
-    /// Waits for the maps, and has them and the tiles leave the nodes.
-    pub fn export(self, flow: &mut Flow) -> Result<()> {
-        let Self(maps, mut tiles) = self;
-        apart(flow, &mut tiles, |flow| maps.export(flow)).map(|()| flow.discard(tiles))
-    }
+    /// One for each of the [`Cuts`].
+    pub sheets: [Sheet; 2],
 }
 
 /// Adds the tiles that `work` declares to `tiles`, and exports its files at once, so that none of them need stay.
-fn apart<V>(flow: &mut Flow, tiles: &mut ScratchTiles, work: impl FnOnce(&mut Flow) -> V) -> V {
+pub fn apart<V>(flow: &mut Flow, tiles: &mut ScratchTiles, work: impl FnOnce(&mut Flow) -> V) -> V {
     flow.adding_to(tiles, |flow| flow.export_now(work))
 }
 
 impl Member {
-    /// Adds the tasks that read its ground and put its first water in.
-    pub fn new(flow: &mut Flow, model: Model, sites: &mut Sites) -> Result<Self> {
-        let (place, mut tiles) = (model.place(), ScratchTiles::default());
-        let opening = apart(flow, &mut tiles, |flow| sites.settle(flow, model).and_then(|it| Opening::new(flow, it)))?;
-        let first = Some(opening.first);
-        Ok(Self { place, tiles, stage: Stage::Opening(opening.into(), first) })
-    }
-
-    /// Adds its tasks of one round, and returns their survey. It sits a round out if it has to see its newest survey first.
-    pub fn add_tasks(&mut self, flow: &mut Flow) -> Result<Option<Pending>> {
-        let Self { tiles, stage, .. } = self;
-        apart(flow, tiles, |flow| {
-            let survey;
-            (survey, *stage) = match take(stage) {
-                Stage::Opening(opening, first) => (first, Stage::Opening(opening, None)),
-                Stage::Solving(mut solve) if solve.due().is_none() => match solve.add_batch(flow)? {
-                    None => (Some(solve.basin.measure(flow)), Stage::Measuring(solve)),
-                    survey => (survey, Stage::Solving(solve)),
-                },
-                waiting => (None, waiting),
-            };
-            Ok(survey)
-        })
-    }
-
-    /// Acts on its oldest survey.
-    pub fn take(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Step> {
-        let (solve, verdict) = match take(&mut self.stage) {
-            Stage::Opening(opening, _) => {
-                (apart(flow, &mut self.tiles, |flow| opening.start(flow, survey))?.into(), Verdict::Sound)
-            }
-            Stage::Solving(mut solve) => {
-                let verdict = apart(flow, &mut self.tiles, |flow| solve.judge(flow, survey))?;
-                (solve, verdict)
-            }
-            Stage::Measuring(solve) => return self.finish(flow, *solve, survey).map(|ended| Step::Ended(ended.into())),
-            Stage::Over => unreachable!("it has no survey"),
-        };
-        let step = if verdict == Verdict::Sound { Step::Sound(Arc::clone(&solve.model)) } else { Step::Broken };
-        self.stage = Stage::Solving(solve);
-        Ok(step)
-    }
-
-    fn finish(&mut self, flow: &mut Flow, solve: Solve, last: &Survey) -> Result<Ended> {
-        let model = Arc::clone(&solve.model);
-        let (depths, (figures, maps)) = apart(flow, &mut self.tiles, |flow| {
-            let depths = maps::greatest_depths(flow, &model, &solve.basin);
-            solve.finish(flow, last).map(|results| (depths, results))
+    /// Reads its ground and puts its first water in. This and the other calls add what they declare to `tiles`.
+    pub fn start(
+        flow: &mut Flow,
+        tiles: &mut ScratchTiles,
+        model: Model,
+        sights: Tile<u64>,
+        find_edges: impl FnOnce(&mut Flow, &Model) -> Result<Arc<Edges>>,
+    ) -> Result<Self> {
+        let (position, glances) = (flow.position(), Glances::new(&model));
+        let (solve, first) = apart(flow, tiles, |flow| -> Result<_> {
+            let opening = solve::settle(flow, model, find_edges).and_then(|model| Opening::new(flow, model))?;
+            let first = opening.first.read(flow)?;
+            Ok((opening.start(flow, &first)?, first))
         })?;
-        // A breach makes a notch in its own member's terrain.
-        let output = Output::begin(flow, &model.last_terrain(), &maps, take(&mut self.tiles));
-        Ok(Ended { model, figures, maps, depths, output })
+        let (progress, updates) = (Progress::of(&first, 0), first.tally.cell_updates);
+        Ok(Self { solve, progress, position, updates, glances, sights, glanced_at: 0 })
     }
 
-    /// Discards the tiles of a member that has failed.
-    pub fn give_up(&mut self, flow: &mut Flow) {
-        flow.discard(take(&mut self.tiles));
+    /// As of its newest sound survey.
+    pub fn progress(&self) -> Progress {
+        self.progress
     }
 
-    /// Its flood, once that has begun.
-    pub fn solve(&self) -> Option<&Solve> {
-        if let Stage::Solving(solve) | Stage::Measuring(solve) = &self.stage { Some(solve) } else { None }
-    }
-
-    /// Its flood, if its next survey is its last.
-    pub fn ending(&self) -> Option<&Solve> {
-        if let Stage::Measuring(solve) = &self.stage { Some(solve) } else { None }
-    }
-
-    /// Its part of the line and its blocks' costs, while it has steps to take.
-    pub fn stretch(&mut self) -> Option<(&mut Stretch, &[f64])> {
-        match &mut self.stage {
-            Stage::Opening(opening, _) => opening.basin.dealer.stretch(),
-            Stage::Solving(solve) if solve.time_s() < solve.model.scenario.duration_s => solve.basin.dealer.stretch(),
-            _ => None,
+    /// Adds a batch of steps, unless it has ended.
+    pub fn advance(&mut self, flow: &mut Flow, tiles: &mut ScratchTiles) -> Result<bool> {
+        let Self { solve, progress, updates, .. } = self;
+        let note = |_: &mut Flow, survey: &Survey| {
+            let before = std::mem::replace(updates, survey.tally.cell_updates);
+            *progress = Progress::of(survey, progress.work + UPDATE_NS * updates.saturating_sub(before));
+        };
+        let Some(time_s) = apart(flow, tiles, |flow| solve.advance(flow, note))? else { return Ok(false) };
+        let (rows, cols) = solve.model.settings.layout.block;
+        let tasks = flow.position() - std::mem::replace(&mut self.position, flow.position());
+        progress.work += tasks * (TASK_NS + BLOCK_CELL_NS * (rows * cols) as u64);
+        if progress.work >= self.glanced_at + WORK_A_GLANCE && self.glances.is_due(Period::of(&solve.model), time_s) {
+            self.glanced_at = progress.work;
+            flow.adding_to(tiles, |flow| self.glances.keep(flow, &solve.basin, time_s, self.sights));
         }
+        Ok(true)
+    }
+
+    /// Writes its results, and copies those that the ensemble needs.
+    pub fn finish(self, flow: &mut Flow, tiles: &mut ScratchTiles, cuts: &Cuts) -> Result<Ended> {
+        let Self { solve, mut glances, sights, .. } = self;
+        let model = Arc::clone(&solve.model);
+        // A breach makes a notch in its own member's terrain.
+        let terrain = model.last_terrain();
+        let (figures, maps, depths) = apart(flow, tiles, |flow| -> Result<_> {
+            glances.keep(flow, &solve.basin, solve.time_s(), sights);
+            let last = solve.basin.measure(flow).read(flow)?;
+            let depths = cuts.depths.as_ref().map(|_| maps::greatest_depths(flow, &model, &solve.basin));
+            let (figures, maps) = solve.finish(flow, &last)?;
+            write_maps(flow, &terrain, &maps)?;
+            Ok((figures, maps, depths.map(|planes| Map::in_metres(String::new(), planes, model.scenario.duration_s))))
+        })?;
+        let files = cuts.reduced.kinds().iter().map(|kind| model.own(&format!("{}.tif", kind.name())));
+        let reduced = files.map(|file| maps.iter().find(|map| map.file == file).expect("every member has it"));
+        let ([of_depths, of_reduced], reduced) = (cuts.each(), Vec::from_iter(reduced));
+        let sheets = [(of_depths, Vec::from_iter(&depths)), (of_reduced, reduced)]
+            .map(|(cut, maps)| cut.map(|cut| cut.copy(flow, &terrain, &maps)).unwrap_or_default());
+        Ok(Ended { figures, sheets })
     }
 }

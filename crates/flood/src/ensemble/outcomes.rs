@@ -37,10 +37,6 @@ impl<'a> Outcomes<'a> {
         flow.show("members failed", format_args!("{}: {}", self.failed.len(), names.join(", ")));
     }
 
-    pub fn count(&self) -> usize {
-        self.notes.len() + self.failed.len()
-    }
-
     pub fn count_solved(&self) -> usize {
         self.notes.len()
     }

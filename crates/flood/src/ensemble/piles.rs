@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline::Flow;
-use ledgerline_flood_io::{Map, MapKind, Reduction, Rounding, Statistic};
+use ledgerline::{Flow, Result, ScratchTiles};
+use ledgerline_flood_io::{Map, MapKind, PendingMaps, Raster, Reduction, Rounding, Statistic};
 
-use super::member::Output;
+use super::member::apart;
 use super::sheet::{Cut, Sheet, Sums};
 use crate::Model;
 
 /// What the groups that have begun and not ended have so far.
 pub struct Piles<'a> {
     all: &'a Model,
-    kinds: Vec<MapKind>,
-    cut: Cut,
+    cut: &'a Cut,
     /// By their lines of `[reduce]` and their places there, each with the number of sheets that have come or failed.
     open: BTreeMap<(usize, usize), (Pile, usize)>,
 }
@@ -27,28 +26,36 @@ enum Pile {
     Spoilt,
 }
 
+/// Maps that are being compressed, and the tiles that nothing else needs.
+pub struct Output(PendingMaps, ScratchTiles);
+
+impl Output {
+    fn begin(flow: &mut Flow, terrain: &Raster, maps: &[Map], mut tiles: ScratchTiles) -> Self {
+        Self(flow.adding_to(&mut tiles, |flow| PendingMaps::begin(flow, terrain, maps)), tiles)
+    }
+
+    /// Waits for the maps, and has them and the tiles leave the nodes.
+    pub fn export(self, flow: &mut Flow) -> Result<()> {
+        let Self(maps, mut tiles) = self;
+        apart(flow, &mut tiles, |flow| maps.export(flow)).map(|()| flow.discard(tiles))
+    }
+}
+
 impl<'a> Piles<'a> {
-    pub fn new(all: &'a Model) -> Self {
-        let medians = all.scenario.reductions.iter().filter(|it| it.statistic == Statistic::Median);
-        let (kinds, count) = (MapKind::reduced(&all.members), medians.map(|it| it.count).max().unwrap_or(1));
-        Self { all, cut: Cut::new(all.last_terrain().grid().window(), &kinds, count), kinds, open: BTreeMap::new() }
+    pub fn new(all: &'a Model, cut: &'a Cut) -> Self {
+        Self { all, cut, open: BTreeMap::new() }
     }
 
     /// Whether the last group's greatest depths go in the results' own folder, as they do if no axis is left.
     pub fn write_joint_depths(&self) -> bool {
         let last = self.all.scenario.reductions.last();
-        last.is_some_and(|last| last.folders[0].is_empty()) && self.kinds.contains(&MapKind::MaxDepth)
+        last.is_some_and(|last| last.folders[0].is_empty()) && self.cut.kinds().contains(&MapKind::MaxDepth)
     }
 
     /// Takes in the maps of the member at a place, or else its failure. Returns the maps of the groups that this ends.
-    pub fn add(&mut self, flow: &mut Flow, mut place: usize, member: Option<(&Model, &[Map])>) -> Vec<Output> {
-        let (Self { all, kinds, cut, open }, mut outputs) = (self, Vec::new());
+    pub fn add(&mut self, flow: &mut Flow, mut place: usize, mut sheet: Option<Sheet>) -> Vec<Output> {
+        let (Self { all, cut, open }, mut outputs) = (self, Vec::new());
         let (reductions, rounding) = (&all.scenario.reductions, Rounding::of_all(&all.members));
-        let mut sheet = member.filter(|_| !reductions.is_empty()).map(|(model, maps)| {
-            let files = kinds.iter().map(|kind| model.own(&format!("{}.tif", kind.name())));
-            let maps = files.map(|file| maps.iter().find(|map| map.file == file).expect("every member has it"));
-            cut.copy(flow, &model.last_terrain(), &Vec::from_iter(maps))
-        });
         for (line, Reduction { statistic, count, folders }) in reductions.iter().enumerate() {
             place /= count;
             let (pile, come) = open.remove(&(line, place)).unwrap_or_else(|| (Pile::new(*statistic), 0));

@@ -1,4 +1,4 @@
-//! The maps that `[reduce]` joins, cut into pieces that are the same for all members, and the tasks that join them.
+//! The maps that outlast their members, cut into pieces that are the same for all members, and the tasks that join them.
 //!
 //! A dry cell has no level. Here it has minus infinity, which is lower than any level and leaves no mean. No result
 //! depends on the order in which sheets come.
@@ -20,7 +20,7 @@ const ONE: f64 = (1_u128 << 72) as f64;
 pub type Corner = (usize, usize);
 
 /// The square pieces that have any of these cells.
-pub fn corners(cells: Window, side: usize) -> impl Iterator<Item = Corner> {
+fn corners(cells: Window, side: usize) -> impl Iterator<Item = Corner> {
     let firsts =
         move |cells: std::ops::Range<isize>| (cells.start as usize / side * side..cells.end as usize).step_by(side);
     firsts(cells.row_range()).flat_map(move |row| firsts(cells.col_range()).map(move |col| (row, col)))
@@ -33,6 +33,12 @@ pub struct Sheet {
     /// When its longest member ends.
     end_s: f64,
     pub tiles: ScratchTiles,
+}
+
+impl Sheet {
+    pub fn pieces(&self) -> impl Iterator<Item = (Corner, Tile<f32>)> {
+        self.pieces.iter().map(|(&corner, &tile)| (corner, tile))
+    }
 }
 
 /// The sums of some sheets, each piece with the number of sheets that had it.
@@ -63,7 +69,13 @@ impl Cut {
         Self { grid, side: SIDES.into_iter().find(fits).unwrap_or(SIDES[SIDES.len() - 1]), kinds: kinds.into() }
     }
 
-    fn cells(&self, (row, col): Corner) -> Window {
+    /// The maps that a sheet has.
+    pub fn kinds(&self) -> &[MapKind] {
+        &self.kinds
+    }
+
+    /// Those of a piece.
+    pub fn cells(&self, (row, col): Corner) -> Window {
         Window::new(row, col, self.side, self.side).overlap(self.grid).expect("a piece is on the grid")
     }
 
@@ -113,6 +125,27 @@ impl Cut {
                 }
                 Ok(())
             });
+        }
+        sheet
+    }
+
+    /// The sheet whose pieces lie one after another in a tile. They begin at `start`, which moves past them.
+    pub fn unpack(
+        &self,
+        flow: &mut Flow,
+        (from, start): (Tile<u8>, &mut usize),
+        corners: &[Corner],
+        end_s: f64,
+    ) -> Sheet {
+        let mut sheet = Sheet { end_s, ..Sheet::default() };
+        for &corner in corners {
+            let piece = flow.adding_to(&mut sheet.tiles, |flow| self.tile::<f32>(flow, "sheet", corner, from));
+            sheet.pieces.insert(corner, piece);
+            flow.task_with("unpack maps", *start, (from.read(), piece.fill()), |start, (from, piece)| {
+                let bytes = bytemuck::cast_slice_mut::<_, u8>(piece);
+                bytes.copy_from_slice(&from[start..][..bytes.len()]);
+            });
+            *start += piece.len() * size_of::<f32>();
         }
         sheet
     }

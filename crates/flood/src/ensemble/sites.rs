@@ -3,51 +3,65 @@
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use ledgerline::{Flow, Result};
+use ledgerline::private::{Nest, Nested};
+use ledgerline::{Arg, Flow, Result, bad_input};
+use parking_lot::Mutex;
 
-use super::named;
+use super::{Common, least_width, named};
 use crate::basin::Basin;
-use crate::edges::Edges;
+use crate::edges::{Edges, Refusal};
 use crate::{Model, solve};
 
-pub struct Sites<'a> {
-    all: &'a Model,
-    /// The edges of the sites that were wanted last, the newest first. There are no more of them than a wave has members.
-    known: VecDeque<(u64, Arc<Edges>)>,
+/// A process keeps the edges of so many sites.
+const SITES_KEPT: usize = 64;
+/// A task checks so many members.
+const CHECKS_A_TASK: usize = 8;
+
+/// The edges of the sites that this process wanted last, the newest first.
+#[derive(Default)]
+pub struct Sites(Mutex<VecDeque<(u64, Arc<Found>)>>);
+
+type Found = Mutex<Option<Arc<Edges>>>;
+
+impl Sites {
+    /// The edges of a model of this site. It adds no task, so a leg's list is the same whether or not they were known.
+    pub fn edges(&self, site: u64, model: &Model) -> Result<Arc<Edges>> {
+        let found = {
+            let mut known = self.0.lock();
+            let entry = known.iter().position(|(it, _)| *it == site).and_then(|at| known.remove(at));
+            known.truncate(SITES_KEPT - 1);
+            known.push_front(entry.unwrap_or((site, Arc::default())));
+            Arc::clone(&known[0].1)
+        };
+        let mut found = found.lock();
+        let find =
+            || Edges::of(&model.scenario).map_err(|error| error.downcast::<Refusal>().map_or_else(|it| it, bad_input));
+        let edges = found.take().map_or_else(|| find().map(Arc::new), Ok)?;
+        Ok(Arc::clone(found.insert(edges)))
+    }
 }
 
-impl<'a> Sites<'a> {
-    pub fn new(all: &'a Model) -> Self {
-        Self { all, known: VecDeque::new() }
-    }
-
-    /// Refuses now what would else be refused only when a member's turn comes.
-    pub fn check_later_members(&mut self, flow: &mut Flow) -> Result<()> {
-        let (all, mut seen) = (self.all, HashSet::new());
-        for (place, member) in all.members.iter().enumerate() {
-            let (is_new, continues) = (seen.insert(member.site), member.scenario.continue_from.is_some());
-            if place < all.wave_width || !(is_new || continues) {
-                continue;
-            }
-            let check = |flow: &mut Flow| {
-                let model = self.settle(flow, all.member(place, 0.0..1.0)?)?;
-                // Each block holds the state to its ground as it takes its water from there.
-                if continues { Basin::new(flow, &model)?.survey(flow).read(flow).map(drop) } else { Ok(()) }
-            };
-            flow.with_scratch_tiles(check).map_err(named(&member.name))?;
+/// Adds tasks that refuse now what would else be refused only when a member's turn comes.
+pub fn check_later_members(flow: &mut Flow, common: &Arc<Common>) {
+    let (members, mut seen) = (&common.all.members, HashSet::new());
+    let is_due = |&place: &usize| seen.insert(members[place].site) || members[place].scenario.continue_from.is_some();
+    let first = least_width(&common.all);
+    let places = Vec::from_iter((0..members.len()).filter(is_due).filter(|&place| place >= first));
+    flow.with_scratch_tiles(|flow| {
+        for (number, places) in (0_u64..).zip(places.chunks(CHECKS_A_TASK)) {
+            let (done, common, places) = (flow.tile::<u8>("checked", 1, number), Arc::clone(common), places.to_vec());
+            let (key, nest) = (places.iter().fold(0, |hash, place| place.fold(hash)), flow.nest(false));
+            flow.task_with("check members", key, done.update(), move |_, _| {
+                places.iter().try_for_each(|&at| check(&common, &nest, at).map_err(named(&common.all.members[at].name)))
+            });
         }
-        Ok(())
-    }
+    });
+}
 
-    /// Does [`solve::settle`] for a member.
-    pub fn settle(&mut self, flow: &mut Flow, model: Model) -> Result<Arc<Model>> {
-        let site = self.all.members[model.place()].site;
-        solve::settle(flow, model, |flow, model| {
-            let found = self.known.iter().position(|(known, _)| *known == site).and_then(|at| self.known.remove(at));
-            let edges = found.map_or_else(|| solve::find_edges(flow, model), |(_, edges)| Ok(edges))?;
-            self.known.push_front((site, Arc::clone(&edges)));
-            self.known.truncate(self.all.wave_width);
-            Ok(edges)
-        })
-    }
+fn check(Common { all, sites, .. }: &Common, nest: &Nest, place: usize) -> Result<()> {
+    Nested::open(nest, &[])?.run(nest, |flow| {
+        let model = solve::settle(flow, all.member(place)?, |_, model| sites.edges(all.members[place].site, model))?;
+        // Each block holds the state to its ground as it takes its water from there.
+        if model.resumed.is_some() { Basin::new(flow, &model)?.survey(flow).read(flow).map(drop) } else { Ok(()) }
+    })
 }

@@ -32,8 +32,8 @@ pub fn check(flow: &mut Flow, model: &Arc<Model>, peaks: &Planes) {
         flow.task("find dams", (reads, done.write()), move |(tiles, _)| {
             let mut depths = vec![0.0; window.cells()];
             near.iter().zip(tiles).for_each(|(plane, tile)| copy(plane, tile, window, &mut depths));
-            refuse_dams(&model, side, (own, window), &depths).map_err(|error| match &model.membership {
-                Some(member) => ensemble::named(&member.name)(error),
+            refuse_dams(&model, side, (own, window), &depths).map_err(|error| match &model.name {
+                Some(name) => ensemble::named(name)(error),
                 None => error,
             })
         });

@@ -12,7 +12,7 @@ fn report(run: &Run) -> Value {
 }
 
 /// The checksums of the flood's own files.
-fn files(run: &Run) -> serde_json::Map<String, Value> {
+pub fn files(run: &Run) -> serde_json::Map<String, Value> {
     let mut files = report(run)["checksums"].as_object().unwrap().clone();
     files.retain(|name, _| !["reads.bin", "tiles.jsonl"].contains(&&**name));
     files
@@ -80,12 +80,10 @@ fn the_files_are_the_same_in_waves_of_any_width() {
 }
 
 #[test]
-fn members_of_a_wide_wave_have_larger_blocks_and_the_files_of_their_own_runs() {
+fn members_of_a_wide_wave_have_the_files_of_their_own_runs() {
     let keys = format!("{BASE}duration_s = 100\nrain_mm_h = 200\ninfiltration_mm_h = 7\n");
     let (alone, all) = (run(&keys).unwrap(), run(&format!("{keys}[matrix]\nn = {:?}", Vec::from_iter(0..32))).unwrap());
     assert!(files(&alone).keys().all(|file| all.bytes(&format!("31/{file}")) == alone.bytes(file)));
-    let blocks = |run: &Run, name: &str| String::from_utf8(run.bytes("tiles.jsonl")).unwrap().matches(name).count();
-    assert!((1..blocks(&alone, "\"ground")).contains(&blocks(&all, "\"31/ground")));
 }
 
 #[test]

@@ -77,6 +77,25 @@ fn a_member_that_redoes_steps_or_waits_for_a_snapshot_keeps_its_bits() {
 }
 
 #[test]
+fn members_that_are_saved_and_opened_again_after_every_leg_leave_the_same_files() {
+    let members = "[[member]]\nname = 'river'\nsnapshots_s = [100, 450]\nkeep_state = true\nsolver.block = 32\n\
+                   [[member]]\nname = 'storm'\nrain_mm_h = [[0, 300], [100, 0]]\nduration_s = 300\n";
+    let (text, folder) = (format!("{BASE}{INFLOW}duration_s = 600\n{members}"), tempfile::tempdir().unwrap());
+    std::fs::write(folder.path().join("s.toml"), text).unwrap();
+    let [usual, short] = [1000, 4].map(|leg_ms| {
+        let (run, scenario) =
+            (Run(tempfile::tempdir().unwrap()), Scenario::open(&folder.path().join("s.toml")).unwrap());
+        let mut flow = Flow::sequential(Some(run.0.path()));
+        let outcome =
+            solve(&mut flow, Model::new(scenario).unwrap().with_legs_of(std::time::Duration::from_millis(leg_ms)));
+        flow.close(outcome).map(|()| run).unwrap()
+    });
+    assert!(short.number("report.json", "tasks") > usual.number("report.json", "tasks") + 40.0);
+    let [short, usual] = [short, usual].map(|run| design_storms::files(&run));
+    assert_eq!(Vec::from_iter(usual.keys().filter(|&name| short.get(name) != usual.get(name))), [""; 0]);
+}
+
+#[test]
 fn a_bad_member_is_refused_by_name() {
     for (keys, words) in [
         ("name = '../up'", r#"`name` "../up" is unfit"#),

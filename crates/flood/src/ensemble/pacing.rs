@@ -1,0 +1,162 @@
+//! How long each leg is. It follows from the statuses and the width alone, so all nodes agree, however many they are.
+//!
+//! Every member gets at least a usual leg, so light ones end soon and heavy ones show early. A member that would still be
+//! running after all the others gets longer legs, in proportion to the work that it seems to have left.
+//! Work is in nanoseconds of one core.
+
+use super::leg::Status;
+use super::rounds::LATE;
+use crate::watch::Period;
+
+/// A save waits for the legs that have begun, and a loss or a move for a few more.
+const USUAL_LEG: f64 = 250e6;
+/// The longest leg, in usual ones.
+const LONGEST: f64 = 8.0;
+/// Each leg ends by copying its member's state, which takes a twentieth of this.
+const LEAST_WORK_A_BYTE: f64 = 4.0;
+/// Beside many short members a leg is at most as long as so many of those, or it would hold their rounds up.
+const MEMBERS_A_LEG: f64 = 4.0;
+/// Moving a state takes about this long for each byte.
+const MOVE_A_BYTE: f64 = 8.0;
+/// What a move gains is counted for at most so many rounds.
+const ROUNDS_FORESEEN: f64 = 4.0;
+
+/// How one member has got on.
+pub struct Course {
+    period: Period,
+    /// The work up to which its legs are in the list, and how many those are.
+    target: u64,
+    listed: usize,
+    /// How many have been heard of, with its work, its share of the period and its state's size after the last.
+    heard: usize,
+    work: u64,
+    share: f64,
+    bytes: u64,
+    /// The work that the whole period would take, at its latest pace.
+    pace: f64,
+}
+
+impl Course {
+    /// That of a member whose state may take so many bytes.
+    pub fn new(period: Period, bytes: u64) -> Self {
+        Self { period, target: 0, listed: 0, heard: 0, work: 0, share: 0.0, bytes, pace: 0.0 }
+    }
+
+    /// Notes one more leg, and returns its target.
+    pub fn extend(&mut self, work: u64) -> u64 {
+        (self.target, self.listed) = (self.target.max(self.work) + work, self.listed + 1);
+        self.target
+    }
+
+    /// The work that it has done.
+    pub fn done(&self) -> f64 {
+        self.work as f64
+    }
+
+    /// The work that it seems to have left after its last leg in the list, once it has been heard of.
+    pub fn left(&self) -> Option<f64> {
+        (self.heard > 0)
+            .then(|| ((1.0 - self.share) * self.pace - self.target.saturating_sub(self.work) as f64).max(0.0))
+    }
+
+    /// What moving it would have to gain in each round, given the size of its tile and the length of its legs.
+    pub fn move_cost(&self, room: u64, leg: u64) -> f64 {
+        // A state that is not in its tile would be computed again.
+        let left = self.left().filter(|_| self.bytes <= room).unwrap_or(0.0);
+        MOVE_A_BYTE * room as f64 / (left / leg as f64).min(ROUNDS_FORESEEN)
+    }
+}
+
+/// The legs of one round.
+pub struct Plan {
+    usual: f64,
+    /// The part of its work left that a heavy member gets.
+    part: f64,
+}
+
+/// A leg's length, and how much of that it will probably need.
+#[derive(Clone, Copy)]
+pub struct Length {
+    pub work: u64,
+    pub expected: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mean {
+    sum: f64,
+    count: f64,
+}
+
+impl Mean {
+    fn add(&mut self, value: f64) {
+        (self.sum, self.count) = (self.sum + value, self.count + 1.0);
+    }
+
+    fn value(self) -> Option<f64> {
+        (self.count > 0.0).then(|| self.sum / self.count)
+    }
+}
+
+/// What the members so far say of those that have not been heard of.
+#[derive(Default)]
+pub struct Pacer {
+    /// The length of all legs, if it is given.
+    given: Option<f64>,
+    /// The work done in all, and by how many members.
+    members: Mean,
+    /// The work of a member's first legs, which are listed before any is heard of.
+    first_legs: [Mean; LATE + 1],
+}
+
+impl Pacer {
+    pub fn new(given: Option<f64>) -> Self {
+        Self { given, ..Self::default() }
+    }
+
+    /// Takes in a member's next status, and returns the work of that leg.
+    pub fn hear(&mut self, course: &mut Course, status: &Status) -> f64 {
+        let (work, share) = (status.progress.work, course.period.share(status.progress.time_s));
+        let done = work.saturating_sub(course.work) as f64;
+        if share > course.share {
+            course.pace = done / (share - course.share);
+        }
+        self.members.sum += done;
+        self.members.count += f64::from(course.heard == 0);
+        let last = if status.summary_bytes > 0 { LATE } else { course.heard };
+        for (leg, mean) in self.first_legs.iter_mut().enumerate().take(last + 1).skip(course.heard) {
+            mean.add(if leg == course.heard { done } else { 0.0 });
+        }
+        (course.heard, course.work, course.share, course.bytes) = (course.heard + 1, work, share, status.bytes);
+        done
+    }
+
+    /// Plans a round for the members that are running. So many are `waiting`.
+    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course>, waiting: usize, width: usize) -> Plan {
+        let mean = self.members.value().unwrap_or(USUAL_LEG);
+        let (mut all, mut most, mut least) = (waiting as f64 * mean, 0.0_f64, 0.0_f64);
+        for course in running {
+            let left = course.left().unwrap_or(0.0);
+            (all, most, least) = (all + left, most.max(left), least.max(LEAST_WORK_A_BYTE * course.bytes as f64));
+        }
+        let usual = USUAL_LEG.min(MEMBERS_A_LEG * mean).max(least);
+        // A short member holds its place for several rounds, and works in only one.
+        let round = width as f64 * (mean / (LATE + 1) as f64).min(2.0 * usual);
+        Plan { usual, part: (round / all).min(LONGEST * usual / most).min(1.0 / (LATE + 1) as f64) }
+    }
+
+    /// A member's next leg.
+    pub fn leg(&self, plan: &Plan, course: &Course) -> Length {
+        let least = plan.usual.max(LEAST_WORK_A_BYTE * course.bytes as f64);
+        let work = self.given.unwrap_or(least.max(plan.part * course.left().unwrap_or(0.0)));
+        let unheard = || self.first_legs[course.listed.min(LATE)].value().unwrap_or(work);
+        Length {
+            work: work as u64,
+            expected: course.left().map_or_else(unheard, |left| left.max(work / 4.0)).min(work),
+        }
+    }
+
+    /// The work that a newcomer's first leg will probably do.
+    pub fn first_leg(&self, plan: &Plan) -> f64 {
+        self.first_legs[0].value().unwrap_or(plan.usual).max(1.0)
+    }
+}

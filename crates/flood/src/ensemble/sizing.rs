@@ -1,0 +1,149 @@
+//! How many members run at once, and which are spread. That depends on the machines, so it is a
+//! [choice](Flow::choose) that is recorded with the run. A small ensemble gets the same one on any machines.
+
+use ledgerline::{Flow, Proposal, Result};
+
+use super::pacing::Course;
+use crate::Model;
+
+/// Any machine takes so many members at once, if they have no more than so many cells together.
+const LEAST_MEMBERS: usize = 32;
+const LEAST_CELLS: usize = 1 << 22;
+/// Each core adds so many members, or else cells. Those take about 400 MB.
+const MEMBERS_A_CORE: usize = 16;
+const CELLS_A_CORE: usize = 1 << 21;
+/// A member takes up to this many times its state: the tile, the live flow with its ground, and a save's copy.
+const STATES_A_MEMBER: u64 = 4;
+/// No leg's state is larger.
+const MOST_BYTES: u64 = 1 << 29;
+/// Room for a summary, and for the small tiles of a small flood.
+const LEAST_BYTES: u64 = 1 << 14;
+/// A flood that is spread gains from one more core for each so many cells.
+const CELLS_A_SPREAD_CORE: f64 = 50_000.0;
+/// Members are spread only if they then seem to take this part of the time, or less.
+const WORTHWHILE: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Sizes {
+    /// The most members in a wave.
+    pub width: usize,
+    /// A member whose state is larger is spread. It is a power of two.
+    pub most_bytes: u64,
+    /// Whether all that have not ended are.
+    pub spreads_all: bool,
+}
+
+/// What a member has left to do.
+pub struct Prospect {
+    cells: f64,
+    done: f64,
+    left: f64,
+}
+
+impl Prospect {
+    pub fn of(model: &Model, course: Option<&Course>) -> Self {
+        let left = course.and_then(Course::left).unwrap_or_else(|| model.effort().core_seconds as f64 * 1e9);
+        Self { cells: model.expected_wet_cells(), done: course.map_or(0.0, Course::done), left }
+    }
+}
+
+/// The size of a member's first tile for its state.
+pub fn state_bytes(model: &Model) -> u64 {
+    LEAST_BYTES + model.own_effort().memory
+}
+
+fn cells(all: &Model) -> usize {
+    all.last_terrain().grid().window().cells()
+}
+
+/// How many members run at once on the smallest machine.
+pub fn least_width(all: &Model) -> usize {
+    let usual = (LEAST_CELLS / cells(all)).clamp(1, LEAST_MEMBERS);
+    all.scenario.members_at_once.unwrap_or(usual).min(all.members.len())
+}
+
+/// With more members left than this, spreading can't pay.
+pub fn most_spread(flow: &Flow) -> usize {
+    flow.nodes().isqrt() + 1
+}
+
+impl Sizes {
+    /// Those for this run's machines. `left` has all members that have not ended, if they are few.
+    pub fn best(flow: &Flow, all: &Model, left: &[Prospect]) -> Self {
+        Self::for_machines((flow.nodes(), flow.workers() as usize, flow.memory()), all, left)
+    }
+
+    fn for_machines((nodes, workers, memory): (usize, usize, u64), all: &Model, left: &[Prospect]) -> Self {
+        let cores = nodes * workers;
+        let wanted = (cores * CELLS_A_CORE / cells(all)).clamp(2 * nodes, cores * MEMBERS_A_CORE).max(least_width(all));
+        // A few that were left over for the end would leave most cores idle.
+        let wanted = if 2 * all.members.len() <= 3 * wanted { all.members.len() } else { wanted };
+        let fitting = usize::try_from(memory / STATES_A_MEMBER / state_bytes(all)).unwrap_or(usize::MAX);
+        let width = all.scenario.members_at_once.unwrap_or(wanted.min(fitting.max(1).saturating_mul(nodes)));
+        // On n nodes a flood is about the root of n times as fast as on one. Spread members start again, and take turns.
+        let useful_nodes = |it: &Prospect| (it.cells / CELLS_A_SPREAD_CORE / workers as f64).clamp(1.0, nodes as f64);
+        let spread: f64 = left.iter().map(|it| (it.done + it.left) / useful_nodes(it).sqrt()).sum();
+        Self {
+            width: width.min(all.members.len()),
+            most_bytes: 1 << (memory / STATES_A_MEMBER).clamp(1, MOST_BYTES).ilog2(),
+            spreads_all: spread < WORTHWHILE * left.iter().map(|it| it.left).fold(0.0, f64::max),
+        }
+    }
+
+    pub fn propose(self, flow: &mut Flow) -> Proposal {
+        flow.propose(
+            "sizes",
+            (self.width as u64) << 8 | u64::from(self.most_bytes.ilog2()) << 1 | u64::from(self.spreads_all),
+        )
+    }
+
+    pub fn chosen(flow: &mut Flow, proposal: Proposal) -> Result<Self> {
+        let word = flow.chosen(proposal)?;
+        Ok(Self { width: (word >> 8) as usize, most_bytes: 1 << (word >> 1 & 63), spreads_all: word & 1 == 1 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_flood_io::{Field, Grid, Initial, Member, Rain, Raster, Scenario};
+
+    use super::*;
+
+    fn ensemble(side: usize, count: usize) -> Model {
+        let mut all = Scenario::new(Raster::from_fn(Grid::new(side, side, 1.0), |_| 0.0), 1.0);
+        all.initial = Initial::Depth(all.terrain.clone());
+        all.members = vec![Member { name: String::new(), scenario: all.clone(), site: 0 }; count];
+        Model::new(all).unwrap()
+    }
+
+    #[test]
+    fn the_width_follows_the_cores_and_the_memory_but_a_small_ensemble_is_sized_alike_everywhere() {
+        let machines = [(1, 1, u64::MAX), (2, 4, 16 << 30), (64, 8, 32 << 30), (2, 4, 1 << 30)];
+        let widths = |all: Model| machines.map(|machines| Sizes::for_machines(machines, &all, &[]).width);
+        assert_eq!(widths(ensemble(300, 20)), [20; 4]);
+        assert_eq!(widths(ensemble(100, 9000)), [32, 128, 9000, 128]);
+        assert_eq!(widths(ensemble(2048, 400)), [2, 4, 256, 2]);
+    }
+
+    #[test]
+    fn members_under_rain_have_larger_blocks_than_a_flood_of_its_own() {
+        let mut all = ensemble(300, 32);
+        let alone = &mut all.members[0].scenario;
+        alone.rain = vec![Rain { from_s: 0.0, m_s: Field::Uniform(1e-5) }];
+        let blocks = |model: Result<Model>| model.unwrap().settings.layout.blocks().len();
+        assert!(blocks(Model::new(alone.clone())) > blocks(all.member(0)));
+    }
+
+    #[test]
+    fn the_last_members_are_spread_if_they_are_large_and_have_far_to_go() {
+        let all = ensemble(100, 2);
+        let spreads = |nodes, left: &[(f64, f64, f64)]| {
+            let left = Vec::from_iter(left.iter().map(|&(cells, done, left)| Prospect { cells, done, left }));
+            Sizes::for_machines((nodes, 8, 32 << 30), &all, &left).spreads_all
+        };
+        assert!(spreads(16, &[(7e6, 1.0, 1.0)]) && spreads(16, &[(7e6, 0.0, 1.0), (7e6, 0.0, 1.0)]));
+        assert!(
+            !spreads(1, &[(7e6, 0.0, 1.0)]) && !spreads(16, &[(3e5, 0.0, 1.0)]) && !spreads(16, &[(7e6, 3.0, 1.0)])
+        );
+    }
+}
