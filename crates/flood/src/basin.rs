@@ -165,9 +165,12 @@ impl Basin {
     /// Adds the tasks that take every block through a batch of steps.
     pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
         self.change_rain(flow, batch.spell(&self.model.scenario));
-        self.gains.find(flow, &self.model, &self.water);
-        self.drifts.find(flow, (&self.model, batch), &mut self.water, |block| awake(&self.companions, block).ground);
         for steps in batch.parts(kernel::CYCLE) {
+            if steps.start.is_multiple_of(self.model.settings.steps_per_batch) {
+                let ground = |block: &Block| awake(&self.companions, block).ground;
+                self.gains.find(flow, &self.model, &self.water);
+                self.drifts.find(flow, (&self.model, batch.from(steps.start)), &mut self.water, ground);
+            }
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
                 let tiles = awake(&self.companions, block);

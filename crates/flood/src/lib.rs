@@ -16,6 +16,7 @@ mod ground;
 mod inlets;
 mod kernel;
 mod limits;
+mod lookout;
 mod maps;
 mod nearby;
 mod once;

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use ledgerline_flood_io::Window;
 
+use crate::clock::LONG_BATCH;
 use crate::dealer::Dealer;
 use crate::kernel::CYCLE;
 use crate::{Model, survey};
@@ -32,7 +33,7 @@ impl Reach {
         }
         let (Model { scenario, chains, pumps, .. }, layout) = (model, model.settings.layout);
         // A pump that is running delivers at once. The first water through any other takes more than a cycle.
-        let most = 2 + 2 * model.settings.steps_per_batch / CYCLE;
+        let most = 2 + 2 * LONG_BATCH / CYCLE;
         let mut left = VecDeque::from_iter(near.filter(|&index| self.leaps[index] < most).map(|index| (index, most)));
         while let Some((index, leaps)) = left.pop_front() {
             let (block, before) = (layout.nth(index), self.leaps[index]);
@@ -50,7 +51,7 @@ impl Reach {
                 let outruns_the_ground =
                     outlet.row.abs_diff(pump.intake.row).max(outlet.col.abs_diff(pump.intake.col)) > CYCLE;
                 if leaps == most || outruns_the_ground {
-                    left.extend(survey::blocks_near(model, Window::around([outlet])).map(|index| (index, leaps - 1)));
+                    left.extend(survey::blocks_far(model, Window::around([outlet])).map(|index| (index, leaps - 1)));
                 }
             }
         }

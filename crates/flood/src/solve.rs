@@ -12,6 +12,7 @@ use crate::culverts::chains::Chains;
 use crate::edges::{self, Edges, Refusal};
 use crate::ground::drowned;
 use crate::limits::Limits;
+use crate::lookout::Lookout;
 use crate::pumps::Pumps;
 use crate::recorder::Recorder;
 use crate::state::{Keeper, past};
@@ -64,12 +65,13 @@ pub struct Solve {
     /// Its tiles.
     pub basin: Basin,
     clock: Clock,
-    /// Those that have not been judged.
-    surveys: VecDeque<Pending>,
+    /// Those that have not been judged, each with how many blocks were awake.
+    surveys: VecDeque<(Pending, usize)>,
     /// How many of them may wait until the next batch has been added.
     late: usize,
     /// Whether the newest batch's end is to become the restart point.
     is_restart_point: bool,
+    lookout: Lookout,
     recorder: Recorder,
     keeper: Keeper,
     limits: Limits,
@@ -106,22 +108,24 @@ impl Opening {
 
     /// Goes on from the first survey.
     pub fn start(self, flow: &mut Flow, first: &Survey) -> Result<Solve> {
-        let Self { model, mut basin, recorder, .. } = self;
-        basin.follow(flow, first);
-        drowned::settle(flow, &model, &basin, model.start_s())?;
-        let (clock, mut keeper) = (Clock::new(&model, first), Keeper::new(&model));
-        keeper.record(flow, &basin, &clock)?;
-        Ok(Solve {
-            model,
-            basin,
-            clock,
+        let Self { model, basin, recorder, .. } = self;
+        let mut solve = Solve {
+            clock: Clock::new(&model, first),
             surveys: VecDeque::new(),
             late: 0,
             is_restart_point: false,
-            recorder,
-            keeper,
+            lookout: Lookout::new(&model),
+            keeper: Keeper::new(&model),
             limits: Limits::default(),
-        })
+            model,
+            basin,
+            recorder,
+        };
+        solve.follow(flow, first);
+        drowned::settle(flow, &solve.model, &solve.basin, solve.model.start_s())?;
+        solve.clock.find_stops();
+        solve.keeper.record(flow, &solve.basin, &solve.clock)?;
+        Ok(solve)
     }
 }
 
@@ -152,7 +156,7 @@ impl Solve {
         let Some(batch) = clock.plan() else { return Ok(None) };
         basin.advance(flow, batch);
         let survey = basin.survey(flow);
-        surveys.push_back(survey);
+        surveys.push_back((survey, basin.water.blocks_after(0).len()));
         // Each survey is read one batch late, so the nodes have work to do while it makes its way to them. But a map
         // or a restart point is made only of water that is known to be sound.
         let is_final = recorder.is_due(batch.end_s) || keeper.is_due(clock) || batch.end_s == model.scenario.duration_s;
@@ -163,13 +167,17 @@ impl Solve {
 
     /// The next survey that must be judged before another batch is added.
     pub fn due(&self) -> Option<Pending> {
-        self.surveys.front().copied().filter(|_| self.surveys.len() > self.late)
+        self.surveys.front().map(|&(survey, _)| survey).filter(|_| self.surveys.len() > self.late)
     }
 
     /// Acts on the survey that is due. If its batch is broken, any later survey is dropped.
     pub fn judge(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Verdict> {
-        let Self { basin, clock, surveys, .. } = self;
-        surveys.pop_front();
+        let Self { basin, clock, surveys, lookout, .. } = self;
+        let (_, awake) = surveys.pop_front().expect("one is due");
+        if lookout.has_missed(survey, |block| basin.water.place(block).is_none_or(|place| place >= awake)) {
+            self.repeat_with_more_blocks(flow, survey);
+            return Ok(Verdict::Broken);
+        }
         if clock.judge(survey)? == Verdict::Broken {
             surveys.clear();
             basin.restore(flow);
@@ -180,8 +188,29 @@ impl Solve {
             return Ok(Verdict::Broken);
         }
         self.limits.take(&self.model, survey, clock.figures().steps);
-        basin.follow(flow, survey);
+        self.follow(flow, survey);
         self.close_batch(flow).map(|()| Verdict::Sound)
+    }
+
+    /// Wakes the blocks that water can reach before the next survey has had its effect.
+    fn follow(&mut self, flow: &mut Flow, survey: &Survey) {
+        let wider = self.lookout.follow(survey, self.clock.figures().steps, self.clock.looks_far());
+        self.basin.follow(flow, &wider);
+    }
+
+    /// Takes the same steps since the restart point again, since a survey has found water beside a sleeping block.
+    fn repeat_with_more_blocks(&mut self, flow: &mut Flow, survey: &Survey) {
+        let Self { model, basin, clock, surveys, lookout, .. } = self;
+        lookout.take_no_chances(model);
+        // Its rectangles hold those of all earlier surveys.
+        basin.follow(flow, &lookout.follow(survey, clock.figures().steps, true));
+        basin.restore(flow);
+        clock.since_restart_point().iter().for_each(|&sound| basin.advance(flow, sound));
+        surveys.clear();
+        for batch in clock.repeat() {
+            basin.advance(flow, batch);
+            surveys.push_back((basin.survey(flow), basin.water.blocks_after(0).len()));
+        }
     }
 
     /// Records the newest batch, once no survey is due.

@@ -9,29 +9,52 @@ use ledgerline::{Flow, Result, Tile};
 use ledgerline_flood_io::Window;
 
 use crate::Model;
+use crate::clock::LONG_BATCH;
+use crate::kernel::SIDE;
 use crate::tally::Tally;
 use crate::tree::{Children, Tree};
 
-const LOAD_STEPS: f64 = 254.0;
+/// Water can cross this many cells in two long batches.
+const FURTHEST: usize = 2 * LONG_BATCH;
+/// The mark of a block that has water, or lies beside some. It is one less for each patch between them, down to 1.
+const WET: u8 = 1 + (FURTHEST / SIDE) as u8;
+const LOAD_STEPS: f64 = (u8::MAX - WET) as f64;
 const TALLY_WORDS: usize = size_of::<Tally>() / size_of::<u64>();
 
 /// The state of the whole flood at one time.
+#[derive(Clone)]
 pub struct Survey {
     /// That time.
     pub time_s: f64,
     /// All the blocks' figures, merged.
     pub tally: Tally,
-    /// For each block, 0 if water can't reach it within the next two batches, and otherwise 1 plus its load in
-    /// [`LOAD_STEPS`].
-    near: Vec<u8>,
+    /// For each block, [`WET`] plus its load in [`LOAD_STEPS`], or less if it has had no water.
+    marks: Vec<u8>,
+    /// The least mark of a block that water can reach within two usual batches.
+    near: u8,
 }
 
 impl Survey {
-    /// The blocks that water can reach within the next two batches, each with the share of it that is being computed.
+    /// The blocks that water can reach within two usual batches, each with the share of it that is being computed.
     pub fn near(&self) -> impl Iterator<Item = (usize, f64)> {
-        let load = |(block, mark): (usize, &u8)| Some((block, f64::from(mark.checked_sub(1)?) / LOAD_STEPS));
-        self.near.iter().enumerate().filter_map(load)
+        let near = self.marks.iter().enumerate().filter(|&(_, &mark)| mark >= self.near);
+        near.map(|(block, mark)| (block, f64::from(mark.saturating_sub(WET)) / LOAD_STEPS))
     }
+
+    /// The cells between a block and the nearest water so far, in whole patches, unless two long batches can't cross them.
+    pub fn gap(&self, block: usize) -> Option<usize> {
+        Some(self.marks[block]).filter(|&mark| mark > 0).map(|mark| usize::from(WET.saturating_sub(mark)) * SIDE)
+    }
+
+    /// Counts a block among those that are [near](Self::near).
+    pub fn bring_near(&mut self, block: usize) {
+        self.marks[block] = self.marks[block].max(self.near);
+    }
+}
+
+/// The mark of a block that is so many cells from water, which are at most [`FURTHEST`].
+fn mark(gap: usize) -> u8 {
+    WET - (gap / SIDE) as u8
 }
 
 /// A survey whose tasks are in the list.
@@ -39,6 +62,8 @@ impl Survey {
 pub struct Pending {
     time_s: f64,
     tile: Tile<u64>,
+    /// As in [`Survey`].
+    near: u8,
 }
 
 impl Pending {
@@ -48,8 +73,8 @@ impl Pending {
     }
 
     fn survey(&self, words: &mut [u64]) -> Survey {
-        let (tally, near) = split(words);
-        Survey { time_s: self.time_s, tally: *tally, near: bytemuck::cast_slice(near).to_vec() }
+        let (tally, marks) = split(words);
+        Survey { time_s: self.time_s, tally: *tally, marks: bytemuck::cast_slice(marks).to_vec(), near: self.near }
     }
 }
 
@@ -57,6 +82,11 @@ impl Pending {
 /// most one cell in a step.
 pub fn blocks_near(model: &Model, wet: Window) -> impl Iterator<Item = usize> + use<> {
     blocks_over(model.settings.layout, wet.grown(2 * model.settings.steps_per_batch + 1))
+}
+
+/// The same if batches are long.
+pub fn blocks_far(model: &Model, wet: Window) -> impl Iterator<Item = usize> + use<> {
+    blocks_over(model.settings.layout, wet.grown(FURTHEST + 1))
 }
 
 /// The blocks that have any of a window's cells.
@@ -71,11 +101,11 @@ pub fn blocks_over(layout: Layout, window: Window) -> impl Iterator<Item = usize
     })
 }
 
-/// A block that has water: the row, column, rows and columns of its [wet rectangle](Tally::wet), and its byte of
-/// [`Survey::near`]. A list of them ends at the first whose byte is 0.
+/// A block that has had water: the row, column, rows and columns of [its rectangle](Tally::reached), and its byte of
+/// [`Survey::marks`]. A list of them ends at the first whose byte is 0.
 type Spot = [u32; 5];
 
-/// The tiles of the surveys. Each begins with a tally. In the root the bytes of [`Survey::near`] follow, and in the others a list
+/// The tiles of the surveys. Each begins with a tally. In the root the bytes of [`Survey::marks`] follow, and in the others a list
 /// of [`Spot`]s.
 pub struct Surveyor {
     name: &'static str,
@@ -106,7 +136,7 @@ impl Surveyor {
             merge(Some(&model), children, words);
         });
         self.surveys += 1;
-        Pending { time_s, tile }
+        Pending { time_s, tile, near: mark(2 * self.model.settings.steps_per_batch) }
     }
 }
 
@@ -121,7 +151,7 @@ fn split(words: &mut [u64]) -> (&mut Tally, &mut [u64]) {
 }
 
 fn spot(tally: &Tally) -> Option<Spot> {
-    let (wet, mark) = (tally.wet()?, 1 + (tally.load * LOAD_STEPS) as u8);
+    let (wet, mark) = (tally.reached()?, WET + (tally.load * LOAD_STEPS) as u8);
     Some([wet.row as u32, wet.col as u32, wet.rows as u32, wet.cols as u32, mark.into()])
 }
 
@@ -141,11 +171,17 @@ fn merge(root_of: Option<&Model>, (blocks, subtrees): Children<Tally>, words: &m
         let list = bytemuck::cast_slice_mut(rest).as_chunks_mut().0;
         return spots.enumerate().for_each(|(place, spot)| list[place] = spot);
     };
-    let near: &mut [u8] = bytemuck::cast_slice_mut(rest);
+    let (marks, layout): (&mut [u8], _) = (bytemuck::cast_slice_mut(rest), model.settings.layout);
     for spot in spots {
-        let [row, col, rows, cols, mark] = spot.map(|number| number as usize);
-        blocks_near(model, Window::new(row, col, rows, cols)).for_each(|block| near[block] = near[block].max(1));
-        near[model.settings.layout.holding(row, col).index] = mark as u8;
+        let [row, col, rows, cols, own] = spot.map(|number| number as usize);
+        for block in blocks_far(model, Window::new(row, col, rows, cols)).map(|index| layout.nth(index)) {
+            let gap = |(a, a_len): (usize, usize), (b, b_len)| {
+                a.saturating_sub(b + b_len).max(usize::saturating_sub(b, a + a_len))
+            };
+            let gap = gap((row, rows), (block.row, block.rows)).max(gap((col, cols), (block.col, block.cols)));
+            marks[block.index] = marks[block.index].max(mark(gap));
+        }
+        marks[layout.holding(row, col).index] = own as u8;
     }
 }
 
@@ -162,21 +198,21 @@ mod tests {
         let (model, flow) = (Arc::new(Model::new(scenario).unwrap()), &mut Flow::sequential(None));
         let (layout, mut surveyor, mut tallies) = (model.settings.layout, Surveyor::new("survey", &model), Vec::new());
         let blocks = layout.blocks().len();
-        let mut near = vec![0; blocks.next_multiple_of(8)];
+        let mut near = std::collections::BTreeMap::new();
         for awake in [1, 16, 17, 256, 257, 300, 4097, blocks] {
             // Blocks wake all over the grid, and few of them have water.
             for place in tallies.len()..awake {
                 let (block, mut tally) = (layout.nth(place * 1013 % blocks), <Tally as bytemuck::Zeroable>::zeroed());
                 tally.cell_updates = 1;
                 if place % 37 < 2 {
-                    (tally.wet, tally.load) = ([block.row as i64 + 30, block.col as i64, 2, 3], 0.5);
-                    blocks_near(&model, tally.wet().unwrap()).for_each(|block| near[block] = near[block].max(1));
-                    near[block.index] = 128;
+                    (tally.wet, tally.load) = ([block.row as i64 + 28, block.col as i64, 4, 8], 0.5);
+                    blocks_near(&model, tally.wet().unwrap()).for_each(|block| _ = near.entry(block).or_insert(0.0));
+                    near.insert(block.index, 0.5);
                 }
                 tallies.push(flow.tile_with("tally", 1, 0, move |tile: &mut [Tally]| tile[0] = tally));
             }
             let survey = surveyor.gather(flow, &tallies, 0.0).read(flow).unwrap();
-            assert!(survey.near == near && survey.tally.cell_updates == awake as u64, "with {awake} blocks");
+            assert!(survey.near().eq(near.clone()) && survey.tally.cell_updates == awake as u64, "with {awake} blocks");
         }
         for level in &surveyor.tree.levels {
             let bytes: usize = level.iter().map(|tile| 8 * (tile.len() - TALLY_WORDS)).sum();

@@ -39,6 +39,8 @@ pub struct Tally {
     pub cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
+    /// The same for all that it has had in earlier tasks.
+    was_wet: [i64; 4],
     /// What a block's last task cost, as a share of the most that it could have cost.
     pub load: f64,
     /// The first sign of instability.
@@ -130,6 +132,21 @@ impl Fault {
     }
 }
 
+/// A rectangle like [`Tally::wet`], unless it is empty.
+fn window([row, col, rows, cols]: [i64; 4]) -> Option<Window> {
+    (rows > 0).then_some(Window { row: row as isize, col: col as isize, rows: rows as usize, cols: cols as usize })
+}
+
+/// The least that holds two of them.
+fn around(one: [i64; 4], other: [i64; 4]) -> [i64; 4] {
+    if one[2] == 0 || other[2] == 0 {
+        return if one[2] == 0 { other } else { one };
+    }
+    let [row, col] = [0, 1].map(|axis| one[axis].min(other[axis]));
+    let [south, east] = [0, 1].map(|axis| (one[axis] + one[axis + 2]).max(other[axis] + other[axis + 2]));
+    [row, col, south - row, east - col]
+}
+
 impl Tally {
     /// Takes in another's figures, except for its wet rectangle and load.
     pub fn merge(&mut self, other: &Tally) {
@@ -156,18 +173,12 @@ impl Tally {
 
     /// Widens its [wet rectangle](Self::wet) to hold another.
     pub fn note_wet(&mut self, wet: [i64; 4]) {
-        if self.wet().is_none() {
-            self.wet = wet;
-        }
-        for axis in 0..2 {
-            let end = (self.wet[axis] + self.wet[axis + 2]).max(wet[axis] + wet[axis + 2]);
-            self.wet[axis] = self.wet[axis].min(wet[axis]);
-            self.wet[axis + 2] = end - self.wet[axis];
-        }
+        self.wet = around(self.wet, wet);
     }
 
-    /// Adds the water that a task has moved to the ledger.
+    /// Adds the water that a task has moved to the ledger, and remembers where it was.
     pub fn book(&mut self, moved: &Moved) {
+        self.was_wet = around(self.was_wet, self.wet);
         self.inflow_m3 += moved.inflow_m3;
         self.outflow_m3.iter_mut().zip(moved.outflow_m3).for_each(|(m3, more)| *m3 += more);
         self.pumped_out_m3 += moved.pumped_out_m3;
@@ -190,8 +201,12 @@ impl Tally {
 
     /// The rectangle that holds a block's water, if it has any.
     pub fn wet(&self) -> Option<Window> {
-        let [row, col, rows, cols] = self.wet;
-        (rows > 0).then_some(Window { row: row as isize, col: col as isize, rows: rows as usize, cols: cols as usize })
+        window(self.wet)
+    }
+
+    /// The rectangle that holds all the water that a block has had.
+    pub fn reached(&self) -> Option<Window> {
+        window(around(self.was_wet, self.wet))
     }
 
     /// The volumes that add up from the start.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
+use super::calm::Calm;
 use super::outlook::{Outlook, Sight, Storm};
 
 /// What a clock needs to go on from a time up to which all batches are sound.
@@ -17,14 +18,32 @@ pub struct Memory {
     pub(super) unseen: Option<Sight>,
     /// As of the last batch that was planned.
     pub(super) storm: Storm,
+    pub(super) calm: Calm,
 }
 
 impl Memory {
     /// Has plans go by the newest sound batch.
     pub(super) fn learn(&mut self, cell_m: f64) {
         if let Some(sight) = self.unseen.take() {
+            let (steps, before_m_s) = (sight.steps, self.outlook.lately_m_s());
             self.outlook.learn(sight, cell_m);
+            self.calm.learn(steps, self.outlook.lately_m_s() / before_m_s);
         }
+    }
+}
+
+/// A [`Memory`] as schemes 3 to 9 kept it.
+#[derive(Deserialize)]
+pub struct MemoryOfScheme9 {
+    now_s: f64,
+    outlook: Outlook,
+    unseen: Option<Sight>,
+    storm: Storm,
+}
+
+impl From<MemoryOfScheme9> for Memory {
+    fn from(MemoryOfScheme9 { now_s, outlook, unseen, storm }: MemoryOfScheme9) -> Self {
+        Self { now_s, outlook, unseen, storm, calm: Calm::default() }
     }
 }
 
@@ -49,7 +68,7 @@ impl From<MemoryOfScheme2> for Memory {
             now_s,
             outlook: Outlook::after(Sight::of_signal(seen_s, 0, seen_m_s), growth_m_s2, remembered_m_s),
             unseen: unseen.map(|(batch, m_s)| Sight::of_signal(batch.start_s..batch.end_s, batch.steps, m_s)),
-            storm: Storm::default(),
+            ..Self::default()
         }
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! Steps come in batches that share one Δt. A batch is planned while the one before it is still being computed, so
 //! the newest survey of the water is a whole batch old, and Δt allows for what the flow can have become since. Batches
-//! are short while that is hard to tell. If one passes the Courant limit all the same, the run goes back to its restart
+//! are short while that is hard to tell, and [long](calm) while it is easy. If one passes the Courant limit all the same, the run goes back to its restart
 //! point, repeats the sound batches, and goes on with shorter steps.
 //!
 //! A plan depends neither on how early a survey was read, nor on the restart point, nor on a stop that is more than two
 //! batches away. So runs of different lengths take the same steps until one nears its end.
 
+mod calm;
 mod memory;
 mod outlook;
 mod restarts;
@@ -24,7 +25,9 @@ use crate::Model;
 use crate::solve::{Figures, Unstable};
 use crate::survey::Survey;
 use crate::tally::Fault;
-pub use memory::{Memory, MemoryOfScheme2};
+use calm::Calm;
+pub use calm::LONG_BATCH;
+pub use memory::{Memory, MemoryOfScheme2, MemoryOfScheme9};
 use outlook::{LEAST_SIGNAL_M_S, Outlook, Sight, Storm};
 use restarts::{Progress, Restarts};
 
@@ -35,6 +38,12 @@ const MOST_SIGNAL_M_S: f64 = 2000.0;
 const AFTER_BREAKING: Range<f64> = 1.2..1.5;
 /// A whole batch is this many of the shortest, which is one task of the usual length or more.
 const SHORT_BATCHES: usize = 4;
+/// A batch is longer than usual only if its steps are at least this share of the usual one's.
+const LEAST_OF_A_STEP: f64 = 0.98;
+/// Heavier rain takes longer than this to quicken a calm flow: a cloudburst brings under a film's depth meanwhile.
+const RAIN_GATHERS_S: f64 = 15.0;
+/// A sound batch with this Courant number is a near miss, and as good a warning as a broken one.
+const NEAR_MISS: f64 = 0.98;
 /// The steps of this many batches before a stop are made equal, so that none of them is very short.
 const BATCHES_EVENED: usize = 2;
 /// A face hardly moves in the step after it opens. If the rain has eased by then, the soil may take its water first. So
@@ -61,6 +70,11 @@ impl Batch {
     /// When a step starts, which is exactly when the one before it ends.
     pub fn time_s(&self, step: usize) -> f64 {
         if step == self.steps { self.end_s } else { self.start_s + step as f64 * self.dt_s() }
+    }
+
+    /// What is left of it when a step starts.
+    pub fn from(&self, step: usize) -> Self {
+        Self { start_s: self.time_s(step), end_s: self.end_s, steps: self.steps - step }
     }
 
     /// Its steps in runs of at most `most`.
@@ -173,9 +187,14 @@ impl Clock {
 
     /// Whether the next batch might differ from that of a longer run.
     pub fn may_feel_the_end(&self) -> bool {
-        let Model { scenario, settings, .. } = &*self.model;
         let longest_s = self.for_signal(LEAST_SIGNAL_M_S);
-        scenario.duration_s - self.memory.now_s <= (BATCHES_EVENED * settings.steps_per_batch + 1) as f64 * longest_s
+        self.model.scenario.duration_s - self.memory.now_s
+            <= (BATCHES_EVENED * self.next_steps() + 1) as f64 * longest_s
+    }
+
+    /// Whether either of the two batches after the newest sound one may be long.
+    pub fn looks_far(&self) -> bool {
+        self.memory.calm.is_enough()
     }
 
     /// The next batch, or `None` at the end.
@@ -186,7 +205,8 @@ impl Clock {
             self.memory.learn(self.model.cell_m());
         }
         self.memory.storm = self.memory.storm.at(&self.model.scenario, now_s);
-        let most = self.most_steps();
+        let may_be_long = self.memory.calm.plan();
+        let most = self.most_steps(may_be_long);
         let (left_s, dt_s) = (stop_s - now_s, self.longest_step(most, stop_s));
         // A flow that needs the shortest step is about to fail. One step shows where, before the nonsense spreads.
         let most =
@@ -213,6 +233,7 @@ impl Clock {
         if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
             let Range { start, end } = AFTER_BREAKING;
             self.memory.outlook.remember(signal_m_s.clamp(start * limit_m_s, end * limit_m_s));
+            self.memory.calm = Calm::default();
             self.steps_redone += self.progress().at_stake;
             self.unjudged.clear();
             (self.memory.now_s, self.memory.storm) = (batch.start_s, storm);
@@ -226,6 +247,9 @@ impl Clock {
         self.sound.push(batch);
         self.steps += batch.steps;
         self.courant = self.courant.max(signal_m_s / limit_m_s);
+        if signal_m_s > NEAR_MISS * limit_m_s {
+            self.restarts.alarm(self.progress());
+        }
         self.memory.unseen = Some(Sight::new(batch, &survey.tally));
         Ok(Verdict::Sound)
     }
@@ -235,10 +259,16 @@ impl Clock {
         &self.sound
     }
 
+    /// Notes that all batches since the restart point are taken again, and returns those that have not been judged.
+    pub fn repeat(&mut self) -> Vec<Batch> {
+        self.steps_redone += self.progress().at_stake;
+        self.unjudged.iter().map(|&(batch, _)| batch).collect()
+    }
+
     /// Whether the restart point should move up to the clock's time, once all the batches have been found sound.
     pub fn wants_restart_point(&mut self) -> bool {
         let (Memory { outlook, storm, .. }, progress) = (&self.memory, self.progress());
-        let next_s = self.ahead(self.model.settings.steps_per_batch);
+        let next_s = self.ahead(self.next_steps());
         if outlook.may_leap(&self.model, *storm, next_s.clone()) || self.restarts.has_shock(next_s) {
             self.restarts.alarm(progress);
         }
@@ -278,12 +308,28 @@ impl Clock {
         *now_s..now_s + steps as f64 * self.for_signal(outlook.lately_m_s())
     }
 
+    /// The most steps that the next batch can have.
+    fn next_steps(&self) -> usize {
+        if self.memory.calm.has_given_notice() { LONG_BATCH } else { self.model.settings.steps_per_batch }
+    }
+
     /// The steps of the next batch, unless it reaches a stop.
-    fn most_steps(&self) -> usize {
+    fn most_steps(&self, may_be_long: bool) -> usize {
         let (whole, mut steps) = (self.model.settings.steps_per_batch, self.model.settings.steps_per_batch);
-        let Memory { outlook, storm, .. } = &self.memory;
-        while steps > whole / SHORT_BATCHES && outlook.is_too_long(&self.model, *storm, self.ahead(steps)) {
+        let is_too_long = |steps| {
+            let (Memory { outlook, storm, .. }, period_s) = (&self.memory, self.ahead(steps));
+            let is_brief = may_be_long && period_s.end - period_s.start <= RAIN_GATHERS_S;
+            outlook.is_too_long(&self.model, if is_brief { Storm::default() } else { *storm }, period_s)
+        };
+        while steps > whole / SHORT_BATCHES && is_too_long(steps) {
             steps /= 2;
+        }
+        if steps == whole && may_be_long {
+            let step_s = |steps| self.longest_step(steps, f64::INFINITY);
+            let least_s = LEAST_OF_A_STEP * step_s(whole);
+            while steps < LONG_BATCH && !is_too_long(2 * steps) && step_s(2 * steps) >= least_s {
+                steps *= 2;
+            }
         }
         steps
     }

@@ -63,7 +63,8 @@ const SURGE: f64 = 1.25;
 pub struct Sight {
     /// When the batch was.
     pub during_s: Range<f64>,
-    steps: usize,
+    /// How many steps it had.
+    pub steps: usize,
     signal_m_s: f64,
     /// The greatest depth at its end.
     deepest_m: f64,

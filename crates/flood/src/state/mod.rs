@@ -25,7 +25,7 @@ use bytemuck::{Pod, Zeroable};
 use ledgerline_flood_io::{Readings, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Memory, MemoryOfScheme2};
+use crate::clock::Memory;
 use crate::kernel::records::Line;
 use crate::kernel::{DEPTH, U, V, soil};
 use crate::tally::Sum;
@@ -77,10 +77,11 @@ struct Summary<Clock = Memory> {
     tables: Vec<(String, Readings)>,
 }
 
-impl From<Summary<MemoryOfScheme2>> for Summary {
-    fn from(old: Summary<MemoryOfScheme2>) -> Self {
-        let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables } = old;
-        Self { fingerprint, arrival_depth_m, forcing, clocks: clocks.map(Memory::from), transit, tables }
+impl<Old: Into<Memory>> Summary<Old> {
+    /// With the clocks of an earlier scheme as this one keeps them.
+    fn renewed(self) -> Summary {
+        let Summary { fingerprint, arrival_depth_m, forcing, clocks, transit, tables } = self;
+        Summary { fingerprint, arrival_depth_m, forcing, clocks: clocks.map(Old::into), transit, tables }
     }
 }
 

@@ -11,7 +11,7 @@ use super::passed::{self, Totals};
 use super::pumps::{self, KeptPumps};
 use super::regraded::Regraded;
 use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima, record_map, recut};
-use crate::clock::{Memory, MemoryOfScheme2};
+use crate::clock::{Memory, MemoryOfScheme2, MemoryOfScheme9};
 use crate::kernel::DEPTH;
 use crate::kernel::records::{Line, Lines};
 use crate::subgrid::deepest;
@@ -69,8 +69,9 @@ impl Resumed {
         let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
         let summary = match scheme {
             // The earlier schemes' water and records are kept as this one keeps them.
-            3..=SCHEME => postcard::from_bytes(bytes),
-            2 => postcard::from_bytes::<Summary<MemoryOfScheme2>>(bytes).map(Summary::from),
+            10..=SCHEME => postcard::from_bytes(bytes),
+            3..10 => postcard::from_bytes::<Summary<MemoryOfScheme9>>(bytes).map(Summary::renewed),
+            2 => postcard::from_bytes::<Summary<MemoryOfScheme2>>(bytes).map(Summary::renewed),
             _ => {
                 let fix = "Run it again, or give its depth.tif as `initial_depth`";
                 return Err(state.error(format_args!("another version of the solver kept it. {fix}")).into());

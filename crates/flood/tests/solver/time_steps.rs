@@ -124,6 +124,40 @@ fn going_back_to_a_copy_gives_the_bits_of_going_back_to_the_start() {
     assert_eq!(arrivals(&copied), arrivals(&anew));
 }
 
+#[test]
+fn a_calm_flood_is_surveyed_seldom_and_leaves_far_blocks_asleep() {
+    let turned = Turned::each(600, 8, 10.0)[0];
+    let mut scenario = turned.scenario(20_000.0, 0.03, |x, _| if x < 500.0 { 0.0 } else { 5.0 });
+    scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 500.0 { 2.0 + x / 5000.0 } else { 0.0 }));
+    (scenario.edges, scenario.solver.block) = (Edges::Closed, Some(64));
+    let run = Run::of(&scenario);
+    // Two blocks are awake. Each takes a task for 16 steps, and a long batch one more for its survey.
+    let cycles = run.number("report.json", "steps") / 16.0;
+    assert!(run.number("report.json", "tasks") < 2.5 * cycles, "{} in {cycles}", run.number("report.json", "tasks"));
+    assert_eq!(share_redone(&run), 0.0);
+}
+
+#[test]
+fn a_front_that_comes_to_a_sleeping_block_in_a_long_batch_changes_no_bit() {
+    // A deep pond keeps the signal calm, while an inflow sets off down a chute.
+    let turned = Turned::each(640, 4, 5.0)[0];
+    let mut repeats = 0;
+    for start_s in [600.0, 608.0, 616.0, 624.0] {
+        let mut scenario = turned.scenario(720.0, 0.01, |x, _| if x < 40.0 { 1.0 } else { 1300.0 - 0.2 * x });
+        scenario.initial = Initial::Depth(turned.raster(|x, _| if x < 40.0 { 25.0 } else { 0.0 }));
+        scenario.inflows = vec![turned.across(272.0, &[(start_s, 0.0), (start_s, 30.0)])];
+        open_only(&mut scenario, turned.end);
+        let [cut, whole] = [24, 640].map(|block| {
+            scenario.solver.block = Some(block);
+            Run::of(&scenario)
+        });
+        assert!(MAPS.iter().all(|map| cut.bytes(map) == whole.bytes(map)), "from {start_s} s");
+        assert_eq!(cut.bytes("volume.json"), whole.bytes("volume.json"));
+        repeats += usize::from(share_redone(&cut) > share_redone(&whole));
+    }
+    assert!(repeats > 0);
+}
+
 fn generated(seed: u64, cell_m: f64, manning: f64, rain: &[Rain]) -> Scenario {
     let mut scenario = Scenario::new(Raster::basin(seed, 192, 192, cell_m), 300.0 * cell_m);
     (scenario.manning, scenario.rain) = (Field::Uniform(manning), rain.to_vec());
