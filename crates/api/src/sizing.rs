@@ -32,6 +32,9 @@ pub struct JobSize {
     /// Whether it deals its work evenly to any number of nodes, and sends little more between smaller ones.
     #[serde(default)]
     pub divisible: bool,
+    /// About how many times it waits for messages if it is on several machines, or 0 if that is not known.
+    #[serde(default)]
+    pub rounds: u64,
 }
 
 /// How a run is divided.
@@ -52,7 +55,8 @@ impl Shape {
 
 impl JobSize {
     /// For a program that can't say.
-    pub const UNKNOWN: Self = Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false, divisible: false };
+    pub const UNKNOWN: Self =
+        Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false, divisible: false, rounds: 0 };
 
     /// The cores that it asks for: its `share` if it can use them, and more only if its tiles need the memory.
     pub fn wants(self, share: u32, memory_per_core: u64) -> u32 {

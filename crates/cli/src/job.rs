@@ -73,8 +73,8 @@ impl Job {
                 let effort = List::open(list)?.effort()?;
                 JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
             }
-            _ if let Some((_, Effort { cores, core_seconds, memory })) = self.flood => {
-                JobSize { cores, core_seconds, memory, divisible: true, ..unknown }
+            _ if let Some((_, Effort { cores, core_seconds, memory, rounds })) = self.flood => {
+                JobSize { cores, core_seconds, memory, rounds, divisible: true, ..unknown }
             }
             _ => unknown,
         })

@@ -4,9 +4,12 @@
 use ledgerline_flood_io::Initial;
 
 use crate::Model;
+use crate::kernel::CYCLE;
 
-/// A core needs one block to work on while another waits for its rims.
-const BLOCKS_A_CORE: f64 = 2.0;
+/// A node's workers share the rows of its blocks. With fewer cells than these each, they mostly wait for one another.
+const CELLS_A_CORE: f64 = 8192.0;
+/// A member of an ensemble is on one node, which has no more workers than these.
+const CORES_A_MEMBER: u32 = 16;
 /// Of one core. Rain is about twice as fast as this, and a river half as fast.
 const UPDATES_A_SECOND: f64 = 3e8;
 /// The depth at which inflows are taken to spread.
@@ -27,6 +30,8 @@ pub struct Effort {
     pub core_seconds: u64,
     /// About how many bytes its tiles take.
     pub memory: u64,
+    /// About how many times its blocks exchange their rims. It is 0 for an ensemble, whose members wait for no other.
+    pub rounds: u64,
 }
 
 impl Model {
@@ -42,7 +47,8 @@ impl Model {
                 figures.into_iter().rev().take(count).fold(0, u64::saturating_add)
             };
             return Effort {
-                cores: of_most(at_once, |one| one.cores.into()).try_into().unwrap_or(u32::MAX),
+                rounds: 0,
+                cores: of_most(at_once, |one| one.cores.min(CORES_A_MEMBER).into()).try_into().unwrap_or(u32::MAX),
                 core_seconds: sum(|one| one.core_seconds),
                 memory: of_most(crate::ensemble::least_width(self), |one| one.memory).saturating_mul(2),
             };
@@ -56,10 +62,12 @@ impl Model {
         let blocks = self.expected_wet_blocks();
         let cells = blocks * self.cells_a_block();
         let dt_s = settings.max_dt_s.min(settings.alpha * self.cell_m() / USUAL_SIGNAL_M_S);
-        let seconds = (cells * scenario.duration_s / dt_s / UPDATES_A_SECOND).ceil().max(1.0);
+        let steps = (scenario.duration_s - self.start_s()) / dt_s;
+        let seconds = (cells * steps / UPDATES_A_SECOND).ceil().max(1.0);
         let pixels = scenario.subgrid.as_ref().map_or(0, |subgrid| subgrid.side * subgrid.side) as f64;
-        let cores = (blocks / BLOCKS_A_CORE).ceil().min(seconds);
+        let cores = (cells / CELLS_A_CORE).ceil().min(seconds);
         Effort {
+            rounds: (steps / CYCLE as f64).ceil() as u64,
             cores: cores as u32,
             core_seconds: seconds as u64,
             memory: (cells * (BYTES_A_CELL + pixels * BYTES_A_PIXEL)) as u64,

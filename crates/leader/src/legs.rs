@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_api::RunId;
 use ledgerline_api::options::LONGEST;
 use ledgerline_coordinator::{Record, State, View};
-use ledgerline_queue::{Demand, Leeway, Pace, Why};
+use ledgerline_queue::{Demand, Leeway, Pace, Reading, Why};
 use ledgerline_registry::Registry;
 use tokio::time::Instant;
 
@@ -29,6 +29,8 @@ pub struct Leg {
     was_resized: bool,
     /// When it first got beyond those tasks, and how far through its work that was.
     began: Option<(Instant, f64)>,
+    /// The newest, while it is at work.
+    reading: Option<Reading>,
     is_stopping: bool,
     /// Since when a run of higher priority has waited for it to stop.
     pressed_since: Option<Instant>,
@@ -37,13 +39,32 @@ pub struct Leg {
 impl Leg {
     pub fn new(record: Option<&Record>, was_resized: bool) -> Self {
         let saved = record.map_or(0, Record::floor);
-        Self { launched: Instant::now(), saved, was_resized, began: None, is_stopping: false, pressed_since: None }
+        Self {
+            launched: Instant::now(),
+            saved,
+            was_resized,
+            began: None,
+            reading: None,
+            is_stopping: false,
+            pressed_since: None,
+        }
     }
 
     pub fn note(&mut self, view: &View) {
         if self.began.is_none() && view.state == State::Running && view.tasks_done > self.saved {
             self.began = view.fraction().map(|fraction| (Instant::now(), fraction));
         }
+        let busy = Duration::from_micros(view.counters.busy_micros);
+        let done =
+            view.fraction().filter(|_| self.began.is_some() && view.state == State::Running && view.error.is_none());
+        // A view may be older than it seems, unless its figures have just changed.
+        let unchanged = self.reading.filter(|reading| reading.busy == busy);
+        self.reading = done.map(|done| unchanged.unwrap_or(Reading { at: self.launched.elapsed(), busy, done }));
+    }
+
+    /// How far it had got when that last changed, if it is at work.
+    pub fn reading(&self) -> Option<Reading> {
+        self.reading.filter(|_| !self.is_stopping)
     }
 
     /// For how long a run of higher priority has waited for this one to stop, without a break.
@@ -91,6 +112,7 @@ impl Live {
         active.tell(Input::GiveWay(match why {
             Why::Priority(other) => format!("saving, to give way to run {other}, which has a higher priority"),
             Why::Share(other) => format!("saving, to leave run {other} its share of the cores"),
+            Why::Waste => "saving, to go on with fewer cores, since it mostly waits for messages".into(),
             Why::Growth => "saving, to go on with more cores".into(),
         }));
     }

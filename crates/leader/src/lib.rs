@@ -12,6 +12,7 @@ mod drain;
 mod early;
 mod files;
 mod gate;
+mod gauges;
 mod legs;
 mod losses;
 mod machines;
@@ -45,7 +46,7 @@ use std::time::Duration;
 use ledgerline_api::options::random;
 use ledgerline_api::{Line, Load, RunId};
 use ledgerline_coordinator::MachineId;
-use ledgerline_queue::{Intent, Room};
+use ledgerline_queue::{Gauge, Intent, Room};
 use ledgerline_raft::{Group, Machine};
 use ledgerline_registry::{Change, Edit, Log, Profile, Registry, machine_id};
 use ledgerline_stores::Place;
@@ -137,6 +138,7 @@ struct Live {
     store_turns: HashMap<String, Arc<tokio::sync::Mutex<()>>>,
     /// What the queue's last decision has set cores aside for.
     intent: Intent,
+    gauges: HashMap<RunId, Gauge>,
     /// The machine of another cluster that called last, and when.
     stranger: Option<(String, Instant)>,
     load: Load,

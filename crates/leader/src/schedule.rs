@@ -200,6 +200,7 @@ impl Leader {
             let snapshot = self.with(|live, registry| {
                 self.tend_repairs(live, registry);
                 live.undo_resizes(registry);
+                live.read_gauges(registry);
                 live.hurry_slow_savers(registry);
                 // The first machines to dial a new leader would get all the runs.
                 let now = self.began.elapsed();

@@ -29,6 +29,8 @@ pub struct Session {
     pub id: MachineId,
     pub profile: Profile,
     pub place: Place,
+    /// The shortest that its link had taken when it began.
+    pub round_trip: Duration,
     pub notice: OnceLock<Notice>,
     pub ended: CancellationToken,
     /// The runs whose packing lists the machine may have, or has been asked to keep.
@@ -85,8 +87,21 @@ impl Leader {
         let (notice, packing_lists, runs, sent, asks, unanswered) = Default::default();
         let (place, profile) = (hello.profile.place(), hello.profile);
         let (id, ended) = (place.machine, self.over.child_token());
-        let session =
-            Arc::new(Session { id, profile, place, notice, ended, packing_lists, runs, down, sent, asks, unanswered });
+        let round_trip = link.round_trip();
+        let session = Arc::new(Session {
+            id,
+            profile,
+            place,
+            round_trip,
+            notice,
+            ended,
+            packing_lists,
+            runs,
+            down,
+            sent,
+            asks,
+            unanswered,
+        });
         let (from, to) = tokio::io::split(link);
         let mut told = None;
         let news = || self.group.confirmation().filter(|it| it.renew(&mut told)).map(Down::Confirmed);

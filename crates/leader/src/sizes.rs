@@ -14,6 +14,7 @@ use ledgerline_registry::{Registry, Run, Spec};
 
 use super::drain::note_on_drained;
 use super::files::machines_with_cores;
+use super::gauges::Gauges;
 use super::runner::machines_needed;
 use super::{Live, schedule};
 
@@ -30,6 +31,7 @@ pub struct Machines {
     /// See [`note_on_drained`].
     drained: String,
     memory_per_core: u64,
+    gauges: Gauges,
     /// How many machines with cores are up, and the most that any save needs.
     with_cores: u32,
     most_needed: u32,
@@ -53,6 +55,7 @@ impl Live {
         let with_cores = up.values().filter(|size| size.cores > 0).count() as u32;
         let most_needed = machines_needed(registry, u8::MAX.into(), false).into();
         Machines {
+            gauges: self.gauges(if up.is_empty() { &enrolled } else { &up }),
             up,
             enrolled,
             drained: note_on_drained(registry),
@@ -91,10 +94,11 @@ impl Machines {
 
     /// Only floods and task lists change size unasked. They alone tell their work, and a user's program may depend on
     /// its node count in ways that nothing would notice.
-    fn open(&self, options: &RunOptions) -> Option<Open> {
+    fn open(&self, run: RunId, options: &RunOptions) -> Option<Open> {
         let RunOptions { fit_to, workers, memory, save_every, .. } = *options;
         let is_elastic = fit_to?.core_seconds > 0 && save_every != SaveEvery::Never;
-        Some(Open { job: fit_to?, workers, memory, memory_per_core: self.memory_per_core, is_elastic })
+        let scaling = self.gauges.scaling(run, fit_to?);
+        Some(Open { job: fit_to?, workers, memory, memory_per_core: self.memory_per_core, is_elastic, scaling })
     }
 
     /// Another node count takes a new save. With too few machines for that, a run can go on only with its last save's.
@@ -115,7 +119,7 @@ impl Machines {
     /// What a run asks of the queue.
     pub fn demand(&self, registry: &Registry, id: RunId, run: &Run) -> Demand {
         // A size that will never change must not be chosen while some machines have yet to answer.
-        let open = self.open(&run.spec.options).filter(|it| it.is_elastic || run.kept.is_none() && self.is_settled);
+        let open = self.open(id, &run.spec.options).filter(|it| it.is_elastic || run.kept.is_none() && self.is_settled);
         let demand = schedule::demand(id, run);
         let open = open.filter(|_| self.count_to_keep(&demand).is_none());
         let memory_at_home = run.last_view.as_ref().map_or(0, |view| memory_at_home(view, run.spec.node_size()));
@@ -136,7 +140,7 @@ impl Machines {
 
     /// Another size for a run that no longer fits the machines, as far as the cluster chose its size.
     pub fn refit(&self, demand: &Demand, Spec { options, .. }: &Spec) -> Option<(RunOptions, Settings)> {
-        let Some(open) = self.open(options) else {
+        let Some(open) = self.open(demand.run, options) else {
             let size = (options.memory.is_none() && !demand.fits(&self.enrolled))
                 .then(|| self.shaped(options.clone(), demand.shape()));
             return size.filter(|size| resized(demand.clone(), size).fits(&self.enrolled));
@@ -157,7 +161,7 @@ impl Machines {
     /// count of its save, with fewer workers if that makes it fit.
     pub fn refit_unasked(&self, demand: &Demand, spec: &Spec) -> Option<(RunOptions, Settings)> {
         let size = self.refit(demand, spec)?;
-        match (self.open(&spec.options), demand.saved_nodes) {
+        match (self.open(demand.run, &spec.options), demand.saved_nodes) {
             (Some(open), Some(nodes)) if !open.is_elastic && nodes != size.0.nodes => {
                 Some(self.with_count(demand, &spec.options, open, nodes))
                     .filter(|size| resized(demand.clone(), size).fits(&self.up))

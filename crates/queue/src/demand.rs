@@ -8,6 +8,8 @@ use ledgerline_api::options::{Priority, Size};
 use ledgerline_api::sizing::{JobSize, Shape, usable};
 use ledgerline_coordinator::MachineId;
 
+use crate::Scaling;
+
 /// How many of a run's nodes each machine gets.
 pub type Allotment = BTreeMap<MachineId, u32>;
 /// What each machine has.
@@ -53,6 +55,8 @@ pub struct Open {
     pub memory_per_core: u64,
     /// Whether it can take another size once it has started.
     pub is_elastic: bool,
+    /// How its speed follows its cores, unless it is taken to do so in step.
+    pub scaling: Option<Scaling>,
 }
 
 impl Demand {
@@ -168,8 +172,16 @@ impl Demand {
     /// The run with about this many `cores`, or with as many as `room` has for it. `None` if its size is not open, or
     /// if there is no room for even one node.
     pub fn fitted(&self, room: &Room, cores: u64) -> Option<Self> {
-        let Open { job, workers, .. } = self.open?;
+        let Open { job, workers, scaling, .. } = self.open?;
         let machines = Vec::from_iter(room.values().copied().filter(|size| size.cores > 0));
+        // One node needs no core for messages, and may have any number of workers.
+        if scaling.is_some_and(|it| (1..=it.machine).contains(&cores)) && workers.is_none() && self.fewest_nodes() == 1
+        {
+            let alone = self.shaped(Shape { nodes: 1, workers: cores as u32 });
+            if alone.fits(room) {
+                return Some(alone);
+            }
+        }
         let job = JobSize { cores: cores.try_into().unwrap_or(u32::MAX), memory: 0, ..job };
         let mut fitted = self.shaped(job.fit(&machines, job.cores, self.fewest_nodes() as u8, workers));
         // Memory may leave room for fewer nodes than the cores do.
@@ -196,6 +208,7 @@ impl Demand {
 impl Open {
     /// The cores that it asks for, if it has this share.
     pub fn wants(&self, share: u64) -> u64 {
+        let share = self.scaling.map_or(share, |scaling| scaling.useful(share.min(self.job.cores.into())));
         self.job.wants(share.try_into().unwrap_or(u32::MAX), self.memory_per_core).max(1).into()
     }
 }

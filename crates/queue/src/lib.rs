@@ -10,6 +10,7 @@ mod ledger;
 mod order;
 mod resizing;
 mod round;
+mod scaling;
 mod shares;
 mod turns;
 mod waits;
@@ -25,6 +26,7 @@ pub use self::forecast::Pace;
 use self::ledger::Ledger;
 use self::order::Level;
 use self::round::Round;
+pub use self::scaling::{Gauge, Reading, Scaling};
 use self::turns::Turns;
 pub use self::waits::{Intent, Waits};
 
@@ -89,6 +91,8 @@ pub enum Why {
     Share(RunId),
     /// It can have more cores.
     Growth,
+    /// It would be faster, or hardly slower, with far fewer.
+    Waste,
 }
 
 /// What the queue remembers between decisions. Losing it, as a new leader does, only puts some of them off.

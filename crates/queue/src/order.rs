@@ -19,9 +19,9 @@ use ledgerline_api::RunId;
 use ledgerline_api::options::Priority;
 
 use crate::forecast::{Forecast, Prospect};
-use crate::resizing::Offer;
+use crate::resizing::{Change, Offer};
 use crate::round::Round;
-use crate::{Allotment, Demand, Why};
+use crate::{Allotment, Demand};
 
 /// The head reserves once runs with this many times the cluster's cores have overtaken it. Reserving leaves cores
 /// idle, so this trades their use against a wide run's wait.
@@ -44,7 +44,7 @@ pub(crate) struct Level {
     awaited: Option<RunId>,
     /// The runs for which others have been stopped, and those that have been stopped only to change size. They go first.
     promised: Vec<RunId>,
-    /// For each run that could grow: when that was last seen, and how much time it has lost by not growing. It grows once
+    /// For each run that could have a better size: when that was last seen, and how much time it has lost without. It changes once
     /// that is as much as the change costs, so that cores which are idle only for a moment don't tempt it.
     forgone: HashMap<RunId, (Duration, Duration)>,
 }
@@ -82,7 +82,7 @@ impl Level {
         let reserved = self.reserved_for().and_then(|run| round.still_waiting().into_iter().find(|it| it.run == run));
         reserved.map(|demand| self.consider(demand, &mut round));
         self.serve_in_turn(&mut round);
-        self.grow(&mut round);
+        self.resize(&mut round);
         self.head = self.head.take().or_else(|| {
             let demand = round.still_waiting().into_iter().min_by_key(|demand| round.standing(&demand.owner))?.clone();
             Some(Head { demand, since: round.situation.now, overtaken_by_cores: 0 })
@@ -120,23 +120,27 @@ impl Level {
         }
     }
 
-    /// Gives runs under way the cores that no waiting run has taken, the narrowest run first.
-    fn grow(&mut self, round: &mut Round) {
+    /// Gives runs under way the cores that no waiting run has taken, the narrowest run first, and takes back those that they waste.
+    fn resize(&mut self, round: &mut Round) {
         let (before, now) = (take(&mut self.forgone), round.situation.now);
-        let mut runs = Vec::from_iter(round.running().filter(|_| self.reservation.is_none()));
+        let mut runs = Vec::from_iter(round.running());
         runs.sort_by_key(|run| (run.demand.cores(), run.demand.run));
         for run in runs {
             let id = run.demand.run;
-            let Some((offer, cost)) = (!round.ledger.is_stopping(id)).then(|| round.growth(run)).flatten() else {
+            let change = || round.thrift(run).or_else(|| self.reservation.is_none().then(|| round.growth(run))?);
+            let Some(Change { why, offer, cost, loss }) = (!round.ledger.is_stopping(id)).then(change).flatten() else {
                 continue;
             };
             let (seen, lost) = before.get(&id).copied().unwrap_or((now, Duration::ZERO));
-            let lost = lost + (now - seen).mul_f64(offer.demand.cores() as f64 / run.demand.cores() as f64 - 1.0);
+            let lost = lost + (now - seen).mul_f64(loss);
             self.forgone.insert(id, (now, lost));
             if lost >= cost {
-                round.ledger.stop(run, Why::Growth);
+                round.ledger.stop(run, why);
                 round.discount(&run.demand);
-                self.accept(offer, round);
+                match offer.or_else(|| round.comeback(run)) {
+                    Some(offer) => self.accept(offer, round),
+                    None => self.promised.push(id),
+                }
             }
         }
     }

@@ -17,6 +17,8 @@ pub(crate) const GROWTH: f64 = 1.25;
 const CALM: u32 = 4;
 /// A run is resized only if it saves itself or another this many times the cost, since no run speeds up in step with its cores.
 const PAYBACK: u32 = 2;
+/// A run that would be no faster with fewer cores gives them back only if it has this many times the cost left.
+const GENEROUS: u32 = 20;
 /// A run whose size is open waits at most this long for more cores than are free.
 const LONGEST_HESITATION: Duration = Duration::from_secs(2);
 
@@ -52,6 +54,25 @@ fn resizable(run: &Running) -> Option<(Duration, Pace)> {
     (pace.ran >= cost && pace.left > cost * PAYBACK).then_some((cost, pace))
 }
 
+/// How many times as fast a run would be with so many cores.
+fn gain(run: &Running, cores: u64) -> f64 {
+    match run.demand.open.and_then(|open| open.scaling) {
+        Some(scaling) => scaling.speed(cores) / scaling.speed_if(run.allotment.len() > 1, run.demand.cores()),
+        None => cores as f64 / run.demand.cores() as f64,
+    }
+}
+
+/// Another size for a run under way.
+pub(crate) struct Change<'a> {
+    pub why: Why,
+    /// The room for it, unless the run's own will do.
+    pub offer: Option<Offer<'a>>,
+    /// It is made once doing without it has lost as much time as it costs.
+    pub cost: Duration,
+    /// The share of the time that counts as lost.
+    pub loss: f64,
+}
+
 /// Whether a run has so little left that even twice its cores would not pay. It then has no claim to more than it holds.
 pub(crate) fn is_nearly_done(run: &Running) -> bool {
     matches!((run.leeway, run.pace), (Leeway::Resizes(cost), Some(pace)) if pace.left / 2 <= cost * PAYBACK)
@@ -84,11 +105,33 @@ impl<'a> Round<'_, 'a> {
         }
     }
 
-    /// A larger size for a run under way, if that would pay, and what the change would cost.
-    pub fn growth(&self, run: &'a Running) -> Option<(Offer<'a>, Duration)> {
+    /// A smaller size for a run that mostly waits: one machine if that is faster, or else half of its cores or fewer.
+    pub fn thrift(&self, run: &'a Running) -> Option<Change<'a>> {
+        let ((cost, pace), open) = (resizable(run)?, run.demand.open?);
+        open.scaling.filter(|it| it.is_measured && run.allotment.len() > 1)?;
+        let smaller = run.demand.fitted(&self.situation.capacity, open.wants(run.demand.cores()))?;
+        let gain = gain(run, smaller.cores());
+        let loss = if smaller.nodes == 1 && gain > 1.0 && pace.left.mul_f64(1.0 - 1.0 / gain) > cost * PAYBACK {
+            gain - 1.0
+        } else if 2 * smaller.cores() <= run.demand.cores() && pace.left > cost * GENEROUS {
+            1.0 / f64::from(CALM)
+        } else {
+            return None;
+        };
+        // With more on offer it would only grow again.
+        (self.share_of(&run.demand) <= run.demand.cores()).then_some(Change {
+            why: Why::Waste,
+            offer: None,
+            cost,
+            loss,
+        })
+    }
+
+    /// A larger size for a run under way, if that would pay.
+    pub fn growth(&self, run: &'a Running) -> Option<Change<'a>> {
         let ((cost, pace), now) = (resizable(run)?, run.demand.cores() as f64);
-        let pays =
-            |cores: u64| cores as f64 >= now * GROWTH && pace.left.mul_f64(1.0 - now / cores as f64) > cost * PAYBACK;
+        let saved = |cores: u64| pace.left.mul_f64((1.0 - 1.0 / gain(run, cores)).max(0.0));
+        let pays = |cores: u64| cores as f64 >= now * GROWTH && saved(cores) > cost * PAYBACK;
         let whole = pays(self.share_of(&run.demand)).then(|| self.at_its_share(&run.demand))??;
         let mut donors = self.donors(&whole, true);
         // Otherwise two runs could take a few cores from each other for ever.
@@ -97,7 +140,8 @@ impl<'a> Round<'_, 'a> {
         });
         let most = run.demand.cores() + self.ledger.coming_cores + donors.iter().map(|it| it.gives).sum::<u64>();
         pays(most).then_some(())?;
-        self.claim(&whole, Some(run), donors).filter(|offer| pays(offer.demand.cores())).map(|offer| (offer, cost))
+        let offer = self.claim(&whole, Some(run), donors).filter(|offer| pays(offer.demand.cores()))?;
+        Some(Change { why: Why::Growth, cost, loss: gain(run, offer.demand.cores()) - 1.0, offer: Some(offer) })
     }
 
     /// The room to hold for a run that is stopping, and is to go on at once.

@@ -8,6 +8,7 @@ use super::order::PATIENCE;
 use super::*;
 
 mod changes;
+mod scaling;
 mod world;
 
 /// A run that arrives at one tick, and takes some ticks once started.

@@ -85,6 +85,18 @@ impl Link {
         &self.peer
     }
 
+    /// The shortest time that a packet has taken to be answered, or none if the system doesn't say.
+    pub fn round_trip(&self) -> Duration {
+        /// In Linux's `struct tcp_info`, the 32-bit word of `tcpi_min_rtt`, which is all ones until there is one.
+        const SHORTEST: usize = 37;
+        let mut info = [0_u32; SHORTEST + 1];
+        let (socket, mut length) =
+            (std::os::fd::AsRawFd::as_raw_fd(self.socket()), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: the kernel writes at most `length` bytes, which `info` has.
+        unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut length) };
+        Duration::from_micros(if info[SHORTEST] == u32::MAX { 0 } else { info[SHORTEST].into() })
+    }
+
     /// The socket, for its addresses.
     pub fn socket(&self) -> &TcpStream {
         self.stream.get_ref().0.get_ref()

@@ -1,4 +1,4 @@
-//! A pretend cluster whose runs speed up in step with their cores, and take a while to stop and to start.
+//! A pretend cluster whose runs speed up in step with their cores unless they wait for messages, and take a while to stop and to start.
 
 use ledgerline_api::options::Size;
 use ledgerline_api::sizing::JobSize;
@@ -11,6 +11,7 @@ pub const TICK: f64 = 0.25;
 pub const SAVE: f64 = 0.5;
 const START: f64 = 0.75;
 const COST: Duration = Duration::from_secs(3);
+const ROUND_TRIP: Duration = Duration::from_millis(3);
 
 #[derive(Clone)]
 pub struct Job {
@@ -18,6 +19,11 @@ pub struct Job {
     pub arrives: f64,
     /// The core-seconds that are left.
     pub work: f64,
+    /// How long it waits for each core-second of its work, while it is on several machines.
+    pub waits: f64,
+    /// Its time in kernels.
+    busy: f64,
+    gauge: Gauge,
     /// When it has started, and with how many cores.
     pub starts: Vec<(f64, u64)>,
     pub stops: Vec<(f64, Why)>,
@@ -37,14 +43,16 @@ impl Job {
     pub fn fixed(owner: &str, nodes: u32, seconds: f64) -> Self {
         let node_size = Size { cores: 1, memory: 1 };
         let demand = Demand { owner: owner.into(), nodes, node_size, spread: 2, ..Demand::default() };
-        Self { demand, arrives: 0.0, work: seconds * f64::from(nodes), starts: vec![], stops: vec![], ended: None }
+        let (waits, busy, gauge, starts, stops, ended) = Default::default();
+        Self { demand, arrives: 0.0, work: seconds * f64::from(nodes), waits, busy, gauge, starts, stops, ended }
     }
 
     /// One that can use up to this many cores.
     pub fn elastic(owner: &str, cores: u32, work: f64) -> Self {
         let job = JobSize { cores, core_seconds: work as u64, ..JobSize::UNKNOWN };
         let mut this = Self { work, ..Self::fixed(owner, 2, 0.0) };
-        this.demand.open = Some(Open { job, workers: None, memory: None, memory_per_core: 1, is_elastic: true });
+        this.demand.open =
+            Some(Open { job, workers: None, memory: None, memory_per_core: 1, is_elastic: true, scaling: None });
         this
     }
 
@@ -52,6 +60,14 @@ impl Job {
     pub fn flood(owner: &str, cores: u32, work: f64) -> Self {
         let mut this = Self::elastic(owner, cores, work);
         this.demand.open.iter_mut().for_each(|open| open.job.divisible = true);
+        this
+    }
+
+    /// A flood of so many rounds, each with this much work and with these waits. Its estimate has `guess` times the work.
+    pub fn in_rounds(rounds: u64, [work_ms, waits_ms]: [f64; 2], guess: f64) -> Self {
+        let work = rounds as f64 * work_ms / 1e3;
+        let mut this = Self { work, waits: waits_ms / work_ms, ..Self::flood("ana", 1000, guess * work) };
+        this.demand.open.iter_mut().for_each(|open| open.job.rounds = rounds);
         this
     }
 
@@ -134,12 +150,20 @@ impl World {
         self.situation.waiting.extend(arrivals.map(|job| job.demand.clone()));
         self.situation.waiting.sort_by_key(|demand| demand.run);
         self.situation.now = Duration::from_secs_f64(now);
+        let Situation { capacity, running, waiting, .. } = &mut self.situation;
+        let machine = capacity.values().map(|size| size.cores).max().unwrap_or(1);
+        for Demand { run, open, .. } in running.iter_mut().map(|run| &mut run.demand).chain(waiting) {
+            open.iter_mut()
+                .for_each(|it| it.scaling = self.jobs[*run as usize].gauge.scaling(it.job, ROUND_TRIP, machine));
+        }
         let Decision { starts, stops, intent } = self.queue.decide(self.situation.clone());
         for (id, why) in stops {
             let run = self.situation.running.iter_mut().find(|run| run.demand.run == id).unwrap();
             match (why, std::mem::replace(&mut run.leeway, Leeway::Stopping)) {
                 (Why::Priority(_), Leeway::Stops | Leeway::Resizes(_)) => {}
-                (Why::Share(_) | Why::Growth, Leeway::Resizes(_)) => assert!(run.demand.elastic().is_some()),
+                (Why::Share(_) | Why::Growth | Why::Waste, Leeway::Resizes(_)) => {
+                    assert!(run.demand.elastic().is_some())
+                }
                 other => panic!("run {id} was stopped: {other:?}"),
             }
             self.jobs[id as usize].stops.push((now, why));
@@ -167,6 +191,7 @@ impl World {
         running.retain_mut(|run| {
             let job = &mut self.jobs[run.demand.run as usize];
             if run.leeway == Leeway::Stopping {
+                job.gauge.pause();
                 let has_stopped = now >= job.stops.last().unwrap().0 + SAVE;
                 waiting.extend(has_stopped.then(|| Demand { home: run.allotment.clone(), ..run.demand.clone() }));
                 return !has_stopped;
@@ -174,7 +199,11 @@ impl World {
             let ran = now - job.starts.last().unwrap().0 - START;
             let cores = run.demand.cores().min(run.demand.open.map_or(u64::MAX, |open| open.job.cores.into())) as f64;
             if ran > 0.0 {
-                job.work -= cores * TICK;
+                let cores = if run.allotment.len() > 1 { cores / (1.0 + cores * job.waits) } else { cores };
+                (job.work, job.busy) = (job.work - cores * TICK, job.busy + cores * TICK);
+                let [at, busy] = [now, job.busy].map(Duration::from_secs_f64);
+                let reading = Reading { at, busy, done: job.busy / (job.busy + job.work) };
+                job.gauge.note(reading, run.demand.cores(), run.allotment.len());
                 let [ran, left] = [ran, job.work.max(0.0) / cores].map(Duration::from_secs_f64);
                 run.pace = Some(Pace { ran, left });
                 run.leeway = if run.demand.never_saves { Leeway::None } else { Leeway::Resizes(COST) };
