@@ -11,6 +11,7 @@ import math
 import re
 import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from harness import RELEASE, Status, figure, header, row
@@ -84,16 +85,24 @@ def main() -> None:
     parser.add_argument("options", nargs="*", help="for submit, after --")
     given = parser.parse_intermixed_args()
     submitted, timer = time.time(), Timer(given.command)
-    timer.call("submit", "--trace", *given.options, "--out", given.out, "flood", given.scenario)
+    earlier = {run["run"] for run in timer.ask("ps")}
+    homes: dict[int, str] = {}
+    with ThreadPoolExecutor() as pool:
+        words = "submit", "--trace", *given.options, "--out", given.out, "flood", given.scenario
+        submit = pool.submit(timer.call, *words)
+        # A run that has ended no longer lists its nodes.
+        while not wait([submit], timeout=1).done:
+            for run in {run["run"] for run in timer.ask("ps")} - earlier:
+                homes |= {it["node"]: it["machine"] for it in timer.ask("ps", str(run))["nodes"] if it["machine"]}
+        submit.result()
     timer.end("fetched")
     timer.call("verify", given.out, "flood", given.scenario)
     timer.end("verified")
 
-    run = timer.ask("ps", str(max(run["run"] for run in timer.ask("ps"))))
-    cores = {machine["name"]: machine["cores"] for machine in timer.ask("cluster", "status")["machines"]}
+    cores = {machine["name"]: machine["size"]["cores"] for machine in timer.ask("cluster", "status")["machines"]}
     machines = defaultdict(list)
     for node, totals in read_totals(given.out).items():
-        machines[run["nodes"][node]["machine"]].append(totals)
+        machines[homes[node]].append(totals)
     print_phases(machines, submitted)
     print_uses(machines, cores, kinds_of_tiles(given.out))
     report = json.loads((given.out / "report.json").read_text())
