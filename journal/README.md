@@ -18,6 +18,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [waiting](waiting.md) | what a flood's step waits for on separate machines, and the default nodes and workers |
 | [loans](loans.md) | passing large tiles between nodes of one machine without a copy |
 | [trips](trips.md) | what a flood on twelve machines waits for, and what each cure gained |
+| [where-the-time-goes](where-the-time-goes.md) | the phases, tails and waits of long floods on up to 64 machines, beside their limits |
 | [idle-workers](idle-workers.md) | why a large flood's workers idle |
 | [packed-rims](packed-rims.md) | sending a tile as its difference from what its last versions predict |
 | [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |

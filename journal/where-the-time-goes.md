@@ -7,3 +7,58 @@ One machine of 32 cores can stand in for eight small ones, and no more. These ne
 1. What does c6fac59d take on one machine of 8 cores for `town`, `lowland` and `outlook` at scale 16? The goals are ratios to that.
 2. On sixteen such machines, and on 64 for the city of 105 million cells, what do the workers wait for, and how far is that from the limit?
 3. After the redesign of rounds and ensembles, what is left?
+
+## The method
+
+The machines have 8 virtual cores (four with two threads each, AMD with AVX2), and a round trip of 2 ms. Their traffic passes tunnels that cost about 10 processor seconds for each GB. They differ in speed by up to 30%, and a few lose a sixth of their time to other tenants.
+
+A trace keeps only its first 2 million events, which is under a twentieth of the large city's. So each node now sums up the whole run too: the time in each kernel, and each time in which none of its workers ran any, by the last tile that arrived in it.
+[bench/phases.py](../bench/phases.py) prints the tables from that. The time in the system, on disks and on the wire is from each machine's `/proc`. Processor time says little, since idle workers spin.
+
+**The limit** is the greater of two figures. One is the useful cell updates at 7.4 cycles each, which is what their arithmetic needs, on 2.5 GHz and all cores. The other is one trip of 1 ms for each round of 16 steps.
+Neither is reached by any code that we know, so the table also has the time that today's kernels would take if no core ever waited.
+
+## One machine
+
+Seconds for `run`, on four machines at the same time:
+
+| flood, at scale 16 | c6fac59d | median | with walls and banks (3fe62971) |
+| --- | --- | --- | --- |
+| `town`: 4 million cells, 133,700 steps | 308, 334, 354, 360 | 344 | 371, 406, 458, 483 |
+| `lowland`: 553,900 steps | 221, 224, 232, 255 | 228 | |
+| `outlook`: 24 members | 309, 320, 336, 382 | 328 | |
+
+## Before the redesign
+
+These are single runs of 3fe62971, with no option but `--trace`.
+
+| | `town`, scale 400 | `town`, scale 16 | `lowland`, scale 16 |
+| --- | --- | --- | --- |
+| machines offered, and taken | 64, 58 | 16, 5 | 16, 8 |
+| **seconds from submit to the end** | **803**, verified | **219** | **157** |
+| steps, and billions of updates | 238,927, 2,481 | 133,679, 65 | 553,885, 38 |
+| the limit by arithmetic, on all machines | 14 | 1.5 | 0.9 |
+| the limit by trips | 15 | 8 | 35 |
+| today's kernels on all machines, with no wait | 327 | 38 | 24 |
+| *when half, 90% and all of the machines had* | | | |
+| begun their first task | 20.0, 20.1, 20.2 | 0.3, 0.3, 0.3 | 0.3, 0.4, 0.4 |
+| loaded the ground, and begun to step | 33.7, 33.7, 33.8 | 1.3, 1.3, 1.3 | 0.4, 0.5, 0.5 |
+| ended their last step | 791.1, 791.2, 791.3 | 216.7, 216.8, 216.8 | 155.4, 155.4, 155.4 |
+| packed their last map | 794.8, 794.8, 794.9 | 216.9, 216.9, 216.9 | 155.5, 155.6, 155.6 |
+| *the share of the taken cores' time* | | | |
+| in steps | 46% | 56% | 30% |
+| a whole machine waits for rims | 18% | 11% | 24% |
+| a whole machine waits for the survey | 15% | 11% | 9% |
+| it waits for anything else | 1% | 0% | 3% |
+| some of its workers have no task, beside one that has | 17% | 22% | 33% |
+| in the system and the tunnels, which overlaps those | 5% | 7% | not measured |
+| a disk is busy | 1% | 3% | not measured |
+| GB of tiles sent, before packing | 1,337 | 32 | 79 |
+
+**There is no tail between machines,** since all take each round together. The tail is inside each round, and shows as waiting. In the large city, machines were in kernels for 35 to 59% of the time, and each round waited for the one that had the storm or the lake.
+Seven were given smaller shares for being slow. Four of those had lost 3 to 15% of their time to other tenants.
+
+**Machines mostly waited, and their kernels were slow too.** With no wait at all, the large city would still miss its 200 s. An update took 170 cycles there, so both have to change.
+
+**The large city takes 239,000 steps, and not the 134,000 that its lake needs.** At that scale the quarry has a cliff of 28 m, and a film that falls off it has 15 m/s. I first took that for a fault of the new walls.
+A crop of the cliff took 21,490 steps with c6fac59d and 21,212 with the walls, so it is not.
