@@ -3,6 +3,7 @@
 //! It keeps a session with the registry's leader and does as that says. It may also be a member of the registry, and
 //! while that member leads, so does this agent.
 
+mod checkup;
 mod copies;
 mod delivery;
 mod dock;
@@ -136,6 +137,8 @@ pub struct Agent {
     cant_lead: watch::Sender<Option<String>>,
     revoked: Revocations,
     notice: Notice,
+    /// The watchdog has waited long for a sync.
+    slow_sync: tokio::sync::Notify,
 }
 
 /// Runs an agent until its machine leaves the cluster, or has handed its work on after `notice` and has `leave` to go.
@@ -179,6 +182,7 @@ pub async fn run(
         witness: Witness::open(Some(dir.join(folder::CONFIRMED))),
         group: watch::Sender::new(None),
         leader: watch::Sender::new(None),
+        slow_sync: Default::default(),
         cant_lead: watch::Sender::new(None),
         revoked: Revocations::default(),
         notice: Notice::default(),
@@ -304,7 +308,7 @@ impl Agent {
             let trouble = tokio::select! {
                 result = uplink::keep(self, runs) => break result?,
                 never = self.keep_member() => never,
-                trouble = watchdog::until_trouble(dir, silence) => trouble?,
+                trouble = watchdog::until_trouble(dir, silence, || self.slow_sync.notify_waiters()) => trouble?,
             };
             // The log may be on that disk.
             let line = format!("the disk of {} {trouble}: this machine stays out until it answers", dir.display());

@@ -397,6 +397,8 @@ impl Runs {
                     .await
             }
             Ask::Probe(agents) => Ok(Answer::Reached(crate::probe::reach(&self.agent.dialer, &agents).await)),
+            Ask::TimeProcessor => Ok(crate::checkup::processor().await),
+            Ask::TimeDisk => crate::checkup::disk(self.agent.config.dir.clone()).await,
             Ask::Survey(blob) => parts::survey(store, blob).await,
             Ask::KeepReceipt(run, receipt) => parts::keep_receipt(&self.dir(run), receipt).await,
             Ask::KeepPackingList(run, list) => packing::keep(self.logs(run), list).await,

@@ -161,6 +161,12 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
             }
         }
     };
+    let complain = async {
+        loop {
+            agent.slow_sync.notified().await;
+            let _ = up.send(Up::SlowSync);
+        }
+    };
     let mut told = 1;
     let news = || Some(starvation::stretch()).filter(|&now| std::mem::replace(&mut told, now) != now).map(Up::Starved);
     tokio::select! {
@@ -170,6 +176,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
         never = agent.notice.tell(&up) => never,
         never = list => never,
         never = measure => never,
+        never = complain => never,
     }
 }
 

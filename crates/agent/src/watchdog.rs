@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::STORE;
 
@@ -22,6 +22,9 @@ const LIMIT_IN_SILENCES: u32 = 10;
 const SHORTEST_LIMIT: Duration = Duration::from_secs(20);
 /// A device that writes less than this within the limit is as good as hung.
 const PROGRESS_BYTES: u64 = 256 << 10;
+/// A probe that takes this long is slow, unless the device has written this much meanwhile.
+const SLOW_SYNC: Duration = Duration::from_millis(200);
+const BUSY_BYTES_A_SECOND: f64 = 20e6;
 
 /// What is wrong with a disk.
 pub enum Trouble {
@@ -69,13 +72,13 @@ fn emptied(dir: &Path) -> io::Error {
     io::Error::other(format!("{} has been emptied or replaced under its agent: start the agent again", dir.display()))
 }
 
-/// Writes and syncs a file in `dir` after each `silence`, until that hangs or fails.
+/// Writes and syncs a file in `dir` after each `silence`, until that hangs or fails. It calls `is_slow` after one that was.
 ///
 /// On a slow disk any step that changes the file can wait for minutes behind a save: even a `write` waits for the file
 /// system's journal. That is no hang, for as long as the device goes on writing.
 ///
 /// It fails if the file vanishes. Other files may be gone too, and only a restart checks them all.
-pub async fn until_trouble(dir: &Path, silence: Duration) -> io::Result<Trouble> {
+pub async fn until_trouble(dir: &Path, silence: Duration, is_slow: impl Fn()) -> io::Result<Trouble> {
     // The time is counted in steps, so that a pause of this whole process is not taken for the disk's.
     let step = (silence * LIMIT_IN_SILENCES).max(SHORTEST_LIMIT) / LIMIT_IN_SILENCES;
     let folder = dir.to_owned();
@@ -86,6 +89,7 @@ pub async fn until_trouble(dir: &Path, silence: Duration) -> io::Result<Trouble>
         let (opens, is_open) = watch::channel(false);
         let mut probe = spawn_blocking(move || write(&path, !exists, &opens));
         let (mut before, mut idle_steps) = (written(), 0);
+        let (began, at_first) = (Instant::now(), before);
         while idle_steps < LIMIT_IN_SILENCES {
             let Ok(outcome) = timeout(step, &mut probe).await else {
                 // Opening a file that exists writes nothing, so a delay there is a hang, even on a busy device.
@@ -97,6 +101,12 @@ pub async fn until_trouble(dir: &Path, silence: Duration) -> io::Result<Trouble>
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(emptied(dir)),
                 Err(error) if is_failure(&error) => return Ok(Trouble::Fails(error)),
                 outcome => exists |= outcome.is_ok(),
+            }
+            let took = began.elapsed();
+            if took > SLOW_SYNC
+                && (written().saturating_sub(at_first) as f64) < took.as_secs_f64() * BUSY_BYTES_A_SECOND
+            {
+                is_slow();
             }
             sleep(silence).await;
             continue 'probing;
@@ -159,7 +169,7 @@ mod tests {
         };
         tokio::select! {
             () = save => {}
-            trouble = until_trouble(dir.path(), Duration::from_secs(1)) => {
+            trouble = until_trouble(dir.path(), Duration::from_secs(1), || ()) => {
                 assert!(matches!(trouble.unwrap(), Trouble::Hangs(_)));
                 panic!("known issue: the disk is taken to hang");
             }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
-use ledgerline_coordinator::{Outcome, View};
+use ledgerline_coordinator::{Ailment, Outcome, View};
 use ledgerline_core::NodeId;
 use ledgerline_results::Provenance;
 use serde::{Deserialize, Serialize};
@@ -226,6 +226,9 @@ pub struct MachineView {
     pub no_vote: bool,
     /// Whether its agent has been told to stop, and is handing its work on.
     pub on_notice: bool,
+    /// What is wrong with it, if it has been found sick. It then gets work last.
+    #[serde(default)]
+    pub sick: Option<Ailment>,
     /// What is wanted of it.
     pub standing: Standing,
     /// Whether its agent is connected to the leader.

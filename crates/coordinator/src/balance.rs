@@ -5,6 +5,7 @@
 //! alone would act where nothing is to be gained. New shares must also [pay](crate::payback) for their change.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ledgerline_core::NodeId;
 use ledgerline_core::control::RunLayout;
@@ -17,14 +18,24 @@ use crate::saves::Saves;
 use crate::text::some_of;
 use crate::{MachineId, Time};
 
-/// An imbalance must show in this many windows in a row. Together they last `Config::patience` at least.
-const WINDOWS: u32 = 5;
-/// Among hundreds of machines, some fast one is busy all through any short window, which hides the slow ones. So a window
-/// is as long as one usual window for so many machines, up to a limit, and counts as that many.
-const MACHINES_A_WINDOW: usize = 32;
-const MOST_WINDOWS_AS_ONE: usize = 16;
-/// A window lasts until this many tasks have ended for each worker, since time in kernels is counted at their ends.
+/// Speeds and loads are looked at this many times in `Config::patience`. An imbalance is believed once it has shown for
+/// that long.
+const WINDOWS: u32 = 10;
+/// Sooner will do for a shift, if the kernels compute: once it has shown in this many windows, and has cost the run this
+/// part of `Config::patience`.
+const FEWEST_WINDOWS: u32 = 3;
+const COSTLY: f64 = 0.1;
+/// Kernels compute if they have a core for this part of their time. Otherwise they wait, or all machines are starved, and
+/// speeds say less.
+const COMPUTES: f64 = 0.75;
+/// A window of other kernels lasts until this many have ended for each worker.
 const TASKS_A_WINDOW: u64 = 4;
+/// A reshard can't be taken back cheaply, so the imbalance must have shown for this many times as long as it has not.
+const STEADY: u32 = 4;
+/// Among many machines some fast one is the busiest in any window, and another in the next. So one in this many is left out.
+const MACHINES_A_PEAK: usize = 10;
+/// After this many times the evidence that a change needs, with none made, it needs half as much.
+const CALM: u32 = 12;
 /// New shares must promise to save this part of the run's time.
 const LEAST_GAIN: f64 = 0.06;
 /// The loads promise about twice what new shares then gain.
@@ -56,8 +67,7 @@ struct Usage {
     share: f64,
     /// The part of the time that workers were in kernels.
     load: f64,
-    work: f64,
-    nanos: f64,
+    pace: Pace,
 }
 
 /// New shares for each machine's nodes, and the part of the run's time that they would save.
@@ -66,11 +76,14 @@ struct Proposal {
     gain: f64,
 }
 
-/// An imbalance that has shown in every window since `since`.
+/// An imbalance that has shown for most of the time since it was first seen.
 struct Streak {
-    since: Time,
+    /// From the end of its first window, in the middle of which it may have begun.
     samples: Samples,
+    /// In how many windows it has shown, for how long in all, and for how long it has not.
     windows: u32,
+    shown: Duration,
+    hidden: Duration,
 }
 
 #[derive(Default)]
@@ -78,13 +91,13 @@ pub(crate) struct Balance {
     latest: Samples,
     /// When the present window began, and the samples then.
     window: Option<(Time, Samples)>,
-    /// How many usual windows one lasts, as of the last count of the machines.
-    windows_as_one: u32,
+    looked_at: Time,
     streak: Option<Streak>,
     /// The layout to change to as soon as a save has committed.
     decided: Option<RunLayout>,
     /// How often it has changed the shares. Each change doubles the evidence that the next one needs.
     changes: u32,
+    changed_at: Time,
     /// The part of the run's time that workers were in kernels, in the last window.
     load: Option<f64>,
 }
@@ -123,8 +136,9 @@ impl Balance {
         self.load.is_some_and(|load| load > BUSY)
     }
 
-    /// Returns shares to change to at once, and how. Before a reshard it mostly asks for a fresh save instead.
-    pub fn poll(&mut self, run: &mut Run, saves: &mut Saves) -> Option<(RunLayout, Way)> {
+    /// Returns shares to change to at once, and how. Before a reshard it mostly asks for a fresh save instead. Unless it
+    /// `may_change` them, it only measures.
+    pub fn poll(&mut self, run: &mut Run, saves: &mut Saves, may_change: bool) -> Option<(RunLayout, Way)> {
         let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
         // Until the walks have come to the last shift, the loads are those of other shares.
         let shifted_at = run.layout().shifts().next_back().unwrap_or(0);
@@ -137,29 +151,19 @@ impl Balance {
         if !run.config.may_rebalance() || !computing || run.is_rearranging() || self.decided.is_some() {
             return None;
         }
-        let now = run.now();
-        let (began, _) = self.window.get_or_insert_with(|| (now, self.latest.clone()));
-        // Statuses keep coming while tasks end, so no timer is needed.
-        let (began, usual) = (*began, run.config.patience / WINDOWS);
-        if now < began + usual * self.windows_as_one.max(1) {
-            return None;
+        let (now, patience) = (run.now(), run.config.patience);
+        let (shows, computes) = self.end_window(run)?;
+        if self.changes > 0 && now >= self.changed_at + doubled(patience, self.changes) * CALM {
+            (self.changes, self.changed_at) = (self.changes - 1, now);
         }
-        let machines = run.hosts.iter().filter(|(_, host)| !host.nodes.is_empty()).count();
-        self.windows_as_one = (machines / MACHINES_A_WINDOW).clamp(1, MOST_WINDOWS_AS_ONE) as u32;
-        if now < began + usual * self.windows_as_one || !self.has_enough_tasks(run) {
-            return None;
-        }
-        let (began, samples) = self.window.replace((now, self.latest.clone())).expect("it was just set");
-        let usage = self.usage(run, &samples);
-        self.load = Some(usage.values().map(|machine| machine.load).sum::<f64>() / f64::from(run.layout().nodes()));
-        if propose(&usage).gain < LEAST_GAIN {
-            self.streak = None;
-            return None;
-        }
-        let mut streak = self.streak.take().unwrap_or(Streak { since: began, samples, windows: 0 });
-        streak.windows += self.windows_as_one;
-        let (lasted, proposal) = (now - streak.since, propose(&self.usage(run, &streak.samples)));
-        let is_lasting = streak.windows >= WINDOWS && lasted >= doubled(run.config.patience, self.changes);
+        let streak = self.streak.as_ref().filter(|streak| shows && may_change && streak.windows >= FEWEST_WINDOWS)?;
+        let (lasted, proposal) = (streak.shown, propose(&self.usage(run, &streak.samples)));
+        let is_lasting = lasted >= doubled(patience, self.changes);
+        let is_costly = computes && lasted.mul_f64(proposal.gain.max(0.0) / COSTLY) >= doubled(patience, self.changes);
+        let is_believed = |way| match way {
+            Way::Shift => is_lasting || is_costly,
+            Way::Reshard => is_lasting && lasted >= streak.hidden * STEADY,
+        };
         // What runs during a save is lost at a reshard's restart, so a fresh one is worth less than it seems.
         let unsaved = saves.unsaved_for(now);
         let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
@@ -171,10 +175,8 @@ impl Balance {
         let choice = choose(saves.seconds()).filter(|&(way, _)| way == Way::Reshard).or_else(|| choose(fresh_save));
         // The imbalance may pass, so it must first have cost a part of what the change will.
         let is_due = |&(_, cost): &(Way, f64)| proposal.gain * lasted.as_secs_f64() >= cost / 3.0;
-        let Some((way, _)) = choice.filter(|_| is_lasting && proposal.gain >= LEAST_GAIN).filter(is_due) else {
-            self.streak = Some(streak);
-            return None;
-        };
+        let (way, _) = choice.filter(|&(way, _)| is_believed(way) && proposal.gain >= LEAST_GAIN).filter(is_due)?;
+        (self.streak, self.changed_at) = (None, now);
         announce(run, &proposal);
         if way == Way::Reshard && at_risk > fresh_save {
             self.change_to(layout, saves);
@@ -182,6 +184,40 @@ impl Balance {
         }
         self.changes += 1;
         Some((layout, way))
+    }
+
+    /// If a window is over, adds it to the streak. Says whether it shows an imbalance, and whether its kernels compute.
+    fn end_window(&mut self, run: &Run) -> Option<(bool, bool)> {
+        let now = run.now();
+        self.window.get_or_insert_with(|| (now, self.latest.clone()));
+        // Statuses keep coming while kernels run, so no timer is needed.
+        let (began, samples) =
+            self.window.as_ref().filter(|_| now >= self.looked_at + run.config.patience / WINDOWS)?;
+        if now < *began + run.config.patience / WINDOWS {
+            return None;
+        }
+        let (lasted, usage) = (now - *began, self.usage(run, samples));
+        let measured = || usage.values().filter(|machine| machine.pace.nanos > 0);
+        let computes = usual(measured().map(|machine| Some(machine.pace.part_given()))) >= COMPUTES;
+        self.looked_at = now;
+        // Agents of a large cluster hold statuses back, and a machine of which nothing has been heard has not been idle.
+        if !(computes && measured().count() * 4 > usage.len() * 3 || self.has_enough_tasks(run)) {
+            return None;
+        }
+        self.window = Some((now, self.latest.clone()));
+        self.load = Some(usage.values().map(|machine| machine.load).sum::<f64>() / f64::from(run.layout().nodes()));
+        let shows = propose(&usage).gain >= LEAST_GAIN;
+        match (&mut self.streak, shows) {
+            (None, false) => {}
+            (None, true) => {
+                self.streak =
+                    Some(Streak { samples: self.latest.clone(), windows: 1, shown: lasted, hidden: Duration::ZERO })
+            }
+            (Some(streak), true) => (streak.windows, streak.shown) = (streak.windows + 1, streak.shown + lasted),
+            (Some(streak), false) => streak.hidden += lasted,
+        }
+        self.streak.take_if(|streak| streak.hidden > streak.shown);
+        Some((shows, computes))
     }
 
     fn has_enough_tasks(&self, run: &Run) -> bool {
@@ -206,8 +242,7 @@ impl Balance {
             {
                 let capacity = (new.at - old.at).as_secs_f64() * 1e6 * f64::from(run.config.workers);
                 usage.load += new.busy_micros.saturating_sub(old.busy_micros) as f64 / capacity;
-                usage.work += new.pace.work.saturating_sub(old.pace.work) as f64;
-                usage.nanos += new.pace.nanos.saturating_sub(old.pace.nanos) as f64;
+                usage.pace += new.pace.since(old.pace);
             }
         }
         machines
@@ -232,7 +267,7 @@ fn announce(run: &mut Run, proposal: &Proposal) {
 }
 
 /// The upper median, which among two machines is the better one.
-fn usual(values: impl Iterator<Item = Option<f64>>) -> f64 {
+pub(crate) fn usual(values: impl Iterator<Item = Option<f64>>) -> f64 {
     let mut values: Vec<f64> = values.flatten().collect();
     values.sort_by(f64::total_cmp);
     values.get(values.len() / 2).copied().unwrap_or(1.0)
@@ -241,15 +276,17 @@ fn usual(values: impl Iterator<Item = Option<f64>>) -> f64 {
 /// The shares that would even out the load, as far as the machines' speeds explain the differences.
 fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
     let ratio = |above: f64, below: f64| (above > 0.0 && below > 0.0).then_some(above / below);
-    let speed = |usage: &Usage| ratio(usage.work, usage.nanos);
+    let speed = |usage: &Usage| usage.pace.speed();
     let capacity = |usage: &Usage| ratio(usage.share, usage.load);
     let (usual_speed, usual_capacity) = (usual(machines.values().map(speed)), usual(machines.values().map(capacity)));
     let is_idle = usual(machines.values().map(|usage| Some(usage.load / usage.nodes))) < BUSY;
     let due = |usage: &Usage| {
         // Kernels can suffer more than the speed shows, from a smaller cache or narrower vectors.
-        let limit = speed(usage).map_or(1.0, |speed| (speed / usual_speed).powi(2));
+        let speed = speed(usage).map_or(1.0, |speed| speed / usual_speed);
         let even = capacity(usage).map_or(1.0, |capacity| capacity / usual_capacity);
-        match even.clamp(limit.min(1.0), limit.max(1.0)) {
+        // A slow machine may have light work just now.
+        let most = if speed < SLOW { speed } else { speed.powi(2).max(1.0) };
+        match even.clamp(speed.powi(2).min(1.0), most) {
             share @ ..SLOW => (share * SLACK).max(LEAST_SHARE),
             // Cores that mostly wait run faster than they will under load, and some machines' much more so.
             _ if is_idle => 1.0,
@@ -261,10 +298,16 @@ fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
     let shares: BTreeMap<MachineId, f64> = machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect();
     let old_total: f64 = machines.values().map(|usage| usage.share).sum();
     let new_total: f64 = machines.iter().map(|(machine, usage)| shares[machine] * usage.nodes).sum();
-    let (mut old_peak, mut new_peak) = (0.0_f64, 0.0_f64);
-    for (machine, usage) in machines {
-        old_peak = old_peak.max(usage.load / usage.nodes);
-        new_peak = new_peak.max(usage.load / usage.share * shares[machine] * old_total / new_total);
-    }
+    // Of the machines whose shares hardly shrink, the few busiest are left out.
+    let is_relieved = |machine: &MachineId| shares[machine] * machines[machine].nodes < machines[machine].share * SLOW;
+    let peak = |load: &dyn Fn(&MachineId, &Usage) -> f64| {
+        let loads =
+            |relieved| machines.iter().filter(move |it| is_relieved(it.0) == relieved).map(|it| load(it.0, it.1));
+        let mut others = Vec::from_iter(loads(false));
+        others.sort_by(|a, b| b.total_cmp(a));
+        loads(true).chain(others.get(others.len() / MACHINES_A_PEAK).copied()).fold(0.0, f64::max)
+    };
+    let old_peak = peak(&|_, usage| usage.load / usage.nodes);
+    let new_peak = peak(&|machine, usage| usage.load / usage.share * shares[machine] * old_total / new_total);
     Proposal { shares, gain: old_peak - new_peak }
 }

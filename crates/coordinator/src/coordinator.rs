@@ -31,6 +31,8 @@ use crate::relocation::{self, Relocation};
 use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
 use crate::shifts::Shifts;
+use crate::sick;
+use crate::slowness::Slowness;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
 use crate::timing::{Age, Timer};
@@ -60,6 +62,7 @@ pub struct Coordinator {
     lacking_inputs: LackingInputs,
     partition: Partition,
     balance: Balance,
+    slowness: Slowness,
     crowding: Crowding,
     lossy: LossyLinks,
     deadlock: Deadlock,
@@ -97,6 +100,7 @@ impl Coordinator {
             lacking_inputs: LackingInputs::default(),
             partition: Partition::default(),
             balance: Balance::default(),
+            slowness: Slowness::default(),
             crowding: Crowding::default(),
             lossy: LossyLinks::default(),
             deadlock: Deadlock::default(),
@@ -161,6 +165,7 @@ impl Coordinator {
             Event::MachineLate(machine) => run.hosts.late.extend(run.hosts.is_connected(machine).then_some(machine)),
             Event::MachineHeard(machine) => self.understudies.machine_heard(run, machine),
             Event::MachineLost(machine) => self.machine_lost(machine),
+            Event::MachineSick(machine, ailment) => sick::hear(run, machine, ailment),
             Event::MachineDraining(machine) => self.drain(machine, self.saves.patience(&self.run)),
             // The other half is for a move without that save.
             Event::MachineOnNotice(machine, left) => self.drain(machine, left / 2),
@@ -238,6 +243,7 @@ impl Coordinator {
             },
         ];
         let compute: &[fn(&mut Self)] = &[
+            |this| sick::review(&mut this.run),
             |this| reach::poll(&mut this.run),
             |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
@@ -246,6 +252,8 @@ impl Coordinator {
                 true => this.deadlock.disturb(),
                 false => this.deadlock.poll(&mut this.run),
             },
+            |this| this.slowness.poll(&mut this.run, &mut this.saves),
+            |this| sick::leave(&mut this.run),
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
             |this| {
@@ -400,6 +408,7 @@ impl Coordinator {
                 self.saves.interrupt();
                 self.partition.forget(node);
                 self.balance.node_restarted(node);
+                self.slowness.node_restarted(node);
                 if self.shifts.node_restarted() {
                     self.crowding.look_again();
                 }
@@ -412,7 +421,12 @@ impl Coordinator {
             }
             Change::Sickened => {
                 self.crowding.take_stock(&self.run, self.saves.seconds());
+                self.crowding.work_is_lost();
                 self.balance.machine_gone();
+                self.relocation.look_again();
+                self.run.clock.wake_at(now);
+            }
+            Change::Reviewed => {
                 self.relocation.look_again();
                 self.run.clock.wake_at(now);
             }
@@ -495,7 +509,8 @@ impl Coordinator {
         let for_crowding = self.crowding.poll(run, save);
         // After a loss the others wait for a replay in any case, so a reshard may as well redo that work.
         let saves_first = for_crowding.is_some() && !self.crowding.follows_loss() && run.can_save_last();
-        match for_crowding.or_else(|| self.balance.poll(run, &mut self.saves)) {
+        let may_change = !self.slowness.is_deciding(run);
+        match for_crowding.or_else(|| self.balance.poll(run, &mut self.saves, may_change)) {
             Some((layout, Way::Reshard)) if saves_first => run.halt = Some(Halt::Reshard(layout)),
             Some((shares, Way::Shift)) => self.shifts.want(shares),
             Some((layout, Way::Reshard)) => self.search.change_layout(run, layout),
@@ -723,6 +738,7 @@ impl Coordinator {
                 self.search.node_broken(run, node);
                 self.lacking_inputs.cut_off(run, instance, why);
             }
+            Report::CheckedUp(round, pace) => self.slowness.checked(run, node, round, pace),
             Report::Note(line) => run.log(line),
             Report::Unchecked => run.leavers.unchecked(instance),
             Report::Terminated if run.nodes[node].may_have_run() && run.is_in_layout(node) => {
@@ -815,6 +831,7 @@ impl Coordinator {
         self.partition.note(node, !status.unreachable.is_empty(), run.now());
         self.lossy.note(node, !status.lossy.is_empty());
         self.balance.note(node, &status, run.now());
+        self.slowness.note(run, node, &status);
         self.saves.advanced(node, status.prefix);
         run.set_status(node, status);
     }

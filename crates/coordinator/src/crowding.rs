@@ -47,6 +47,11 @@ impl Crowding {
         }
     }
 
+    /// Nodes are about to move with no last save.
+    pub fn work_is_lost(&mut self) {
+        self.follows_loss = true;
+    }
+
     pub fn look_again(&mut self) {
         self.moved = true;
     }

@@ -37,6 +37,8 @@ pub(crate) struct Host {
     pub is_cut_off: bool,
     /// What is wrong with it, if it has been found [sick](crate::sick).
     pub ailment: Option<Ailment>,
+    /// Whether it is sick, and the copies can do without it.
+    pub is_shunned: bool,
     avoided_until: Time,
     /// When it is tried again, if the run's copies need it.
     pub retry_at: Time,
@@ -48,6 +50,11 @@ pub(crate) struct Host {
 impl Host {
     /// Whether it is a good place for a node.
     pub fn accepts_nodes(&self, now: Time) -> bool {
+        self.would_accept_nodes(now) && !self.is_shunned
+    }
+
+    /// The same, but for any sickness.
+    pub fn would_accept_nodes(&self, now: Time) -> bool {
         self.connected && !self.is_closed() && !self.is_avoided(now)
     }
 
@@ -90,6 +97,8 @@ pub(crate) struct Hosts {
     unheard: BTreeSet<MachineId>,
     /// The connected machines that have missed a heartbeat.
     pub late: BTreeSet<MachineId>,
+    /// The sick machines, and when each is taken to be well again.
+    sick_until: BTreeMap<MachineId, Time>,
     changes: u64,
 }
 
@@ -168,13 +177,35 @@ impl Hosts {
         host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
     }
 
-    pub fn diagnose(&mut self, machine: MachineId, ailment: Ailment) {
-        self.entry(machine).ailment = Some(ailment);
+    /// Says what is wrong with a machine and until when, or that it is well.
+    pub fn diagnose(&mut self, machine: MachineId, sickness: Option<(Ailment, Time)>) {
+        self.entry(machine).ailment = sickness.map(|(ailment, _)| ailment);
+        if let Some((_, until)) = sickness {
+            self.sick_until.insert(machine, until);
+        } else {
+            self.sick_until.remove(&machine);
+            self.shun(machine, false);
+        }
     }
 
-    /// The machines that have been found sick.
+    /// Says whether that is a change. Nodes don't leave a machine that is no longer shunned.
+    pub fn shun(&mut self, machine: MachineId, is_shunned: bool) -> bool {
+        let host = self.entry(machine);
+        host.evacuating &= is_shunned || !host.is_shunned;
+        std::mem::replace(&mut host.is_shunned, is_shunned) != is_shunned
+    }
+
+    pub fn set_evacuating(&mut self, machine: MachineId) {
+        self.entry(machine).evacuating = true;
+    }
+
+    pub fn sick_until(&self) -> &BTreeMap<MachineId, Time> {
+        &self.sick_until
+    }
+
+    /// The machines that are known to be sick.
     pub fn sick(&self) -> impl Iterator<Item = (MachineId, Ailment)> {
-        self.iter().filter_map(|(id, host)| Some((id, host.ailment?)))
+        self.sick_until.keys().filter_map(|&id| Some((id, self[id].ailment?)))
     }
 
     pub fn set_cut_off(&mut self, machine: MachineId, is_cut_off: bool) {
@@ -190,11 +221,6 @@ impl Hosts {
     pub fn retry(&mut self, machine: MachineId) {
         let host = self.entry(machine);
         (host.avoided_until, host.retries) = (Time::ZERO, host.retries + 1);
-    }
-
-    pub fn evacuate(&mut self, machine: MachineId, now: Time) {
-        self.avoid(machine, now);
-        self.entry(machine).evacuating = true;
     }
 
     pub fn connect(&mut self, machine: &Machine, repairs: bool) -> Arrival {

@@ -9,7 +9,7 @@ use ledgerline_core::control::{Order, Peer, Report};
 use ledgerline_core::{Edition, Incarnation, NodeId, SaveId};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use crate::{Ailment, Record};
 
 /// A reading of the driver's monotonic clock, from any origin.
 pub type Time = Duration;
@@ -101,6 +101,8 @@ pub enum Event {
     MachineHeard(MachineId),
     /// A machine has been silent for too long, or has left. Its nodes restart elsewhere.
     MachineLost(MachineId),
+    /// What the cluster knows to be wrong with a machine, or that it is well again. A sick one is the last choice for nodes.
+    MachineSick(MachineId, Option<Ailment>),
     /// A machine is to be emptied. It is free once [`View::machines`](crate::View::machines) no longer lists it.
     MachineDraining(MachineId),
     /// The same, for a machine that will be gone after this long in any case.
@@ -197,6 +199,8 @@ pub enum Action {
         /// The first start of node 0 that is not in doubt.
         sound_from: Instance,
     },
+    /// The run has found this machine sick. The driver may remember that for other runs.
+    Sick(MachineId, Ailment),
     /// A line for the run's log.
     Log(String),
     /// The run is over: kill its processes. Nothing follows.

@@ -206,7 +206,7 @@ impl Relocation {
         let mut leaving = Vec::new();
         if in_use.len() < run.machines_needed() {
             let vacant = run.hosts.connected().filter(|(id, _)| may_move && !in_use.contains(id));
-            let vacant = vacant.filter(|(_, host)| !host.is_closed() && !host.is_cut_off);
+            let vacant = vacant.filter(|(_, host)| !host.is_closed() && !host.is_cut_off && !host.is_shunned);
             let next_retry = vacant.clone().map(|(id, host)| (host.retry_at, id)).min();
             if vacant.map(|(_, host)| host).any(|host| host.accepts_nodes(run.now())) {
                 leaving = half_of_fullest(run);

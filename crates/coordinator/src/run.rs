@@ -49,6 +49,8 @@ pub(crate) enum Change {
     Moved,
     /// The nodes are to leave a sick machine.
     Sickened,
+    /// A machine is shunned for its sickness, or no longer is.
+    Reviewed,
     /// A probe has said which machines are cut off.
     Probed,
     /// A node is about to be spawned on this machine.

@@ -6,6 +6,7 @@
 
 mod early;
 mod layout;
+mod pace;
 pub mod printing;
 mod readout;
 mod values;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::early::{EARLY_FOLDER, early_part};
 pub use self::layout::RunLayout;
 pub(crate) use self::layout::Spillover;
+pub use self::pace::{CHECKUP_TIME, Pace};
 pub use self::readout::{Readout, SmallMap};
 pub use self::values::{Values, Variable};
 use crate::manifest::Ack;
@@ -218,6 +220,8 @@ pub enum Order {
     /// These processes redo the work of nodes that are late, and replace nobody until [`Order::Peers`] names them. Any earlier
     /// understudies are dismissed.
     Understudies(Vec<(NodeId, Incarnation)>),
+    /// Run the fixed loop for [`CHECKUP_TIME`], and answer with [`Report::CheckedUp`] and this number.
+    CheckUp(u64),
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.
@@ -265,15 +269,6 @@ pub struct Counters {
     pub peak_memory_bytes: u64,
     /// Time in kernels, over all workers.
     pub busy_micros: u64,
-}
-
-/// How fast a node's workers run, whatever its kernels do. Both numbers only grow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pace {
-    /// The time in the kernels that were sampled.
-    pub nanos: u64,
-    /// How many thousandths of a fixed loop the processor could have run in the part of that time which it gave them.
-    pub work: u64,
 }
 
 /// A node's state. It is reported a few times a second while it changes, and not at all while it doesn't.
@@ -447,6 +442,8 @@ pub enum Report {
     Note(String),
     /// From the node's host, before anything outlives the node: the undeclared files that the program has used there.
     Read(Vec<FileRead>),
+    /// The answer to [`Order::CheckUp`].
+    CheckedUp(u64, Pace),
 }
 
 /// A file that a program has used without declaring it.

@@ -1,6 +1,6 @@
 //! What every driver of a coordinator does alike, on one machine or many.
 
-use ledgerline_coordinator::{Action, Instance, MachineId, Outcome, Record, State, View};
+use ledgerline_coordinator::{Action, Ailment, Instance, MachineId, Outcome, Record, State, View};
 use ledgerline_core::SaveId;
 use ledgerline_core::control::{Counters, WalkEnd};
 use ledgerline_results::{Report, Status};
@@ -23,6 +23,8 @@ pub enum Step {
     Probe(u64, MachineId, Vec<MachineId>),
     /// See [`Action::Withdraw`].
     Withdraw(Option<SaveId>, Instance),
+    /// See [`Action::Sick`].
+    Sick(MachineId, Ailment),
     /// Add a line to the run's log.
     Log(String),
     /// The run is over.
@@ -44,6 +46,7 @@ impl From<Action> for Step {
             Action::Collect(parts) => Step::Collect(parts),
             Action::Probe { machine, targets, round } => Step::Probe(round, machine, targets),
             Action::Withdraw { since, sound_from } => Step::Withdraw(since, sound_from),
+            Action::Sick(machine, ailment) => Step::Sick(machine, ailment),
             Action::Log(line) => Step::Log(line),
             Action::End(outcome) => Step::End(outcome),
         }

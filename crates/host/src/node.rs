@@ -344,7 +344,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Saved(_) | Report::Copied { .. } | Report::SaveFailed { .. } => false,
         Report::Remains(_) | Report::Up(_) | Report::Restored | Report::Missing { .. } | Report::Found => false,
         Report::Ready | Report::Status(_) | Report::Readout(_) | Report::Names(_) | Report::Gone { .. } => false,
-        Report::Marks(_) | Report::Walked(_) | Report::Values(_) => false,
+        Report::Marks(_) | Report::Walked(_) | Report::Values(_) | Report::CheckedUp(..) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::Tiles(_) | Report::RestoredTiles(..) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
         Report::Spoilt(_) | Report::Unchecked | Report::Terminated => false,

@@ -245,7 +245,7 @@ impl Live {
     /// Some machines that are up and hold `blob`.
     pub fn sources(&self, blob: Blob) -> Vec<SocketAddr> {
         let mut sources: Vec<_> = self.files.holders(blob).filter_map(|id| self.session(id)).collect();
-        sources.sort_by_key(|session| rank(blob, session.id));
+        sources.sort_by_key(|session| (self.sick.machines.contains_key(&session.id), rank(blob, session.id)));
         sources.iter().take(TRIES).map(|session| session.profile.address).collect()
     }
 
@@ -282,7 +282,7 @@ impl Live {
         self.sessions().filter(move |it| registry.is_active(it.id) && (are_few || !it.is_on_notice()))
     }
 
-    /// The best machines to hold a file: first those that do or did, or that `hints` names, and last those with no room. The
+    /// The best machines to hold a file: first those that do or did, or that `hints` names, and last those that are sick or have no room. The
     /// zones take turns. An input goes by its bundle, and takes no hints. No store has it, so its first machine can't be
     /// reclaimed, if there is such a machine.
     pub fn homes_for(&self, registry: &Registry, blob: Blob, copies: usize, hints: &[SocketAddr]) -> Vec<Arc<Session>> {
@@ -292,7 +292,9 @@ impl Live {
         let holds = |id| self.files.holders.get(&blob).is_some_and(|holders| holders.contains(&id));
         let damaged = self.with_damaged(blob);
         let is_named = |it: &Session| holds(it.id) || damaged.contains(&it.id) || hints.contains(&it.profile.address);
-        let is_last_resort = |it: &Session| (it.is_on_notice(), !is_named(it) && self.room_on(it.id) < blob.bytes);
+        let shunned = self.shunned(registry, copies);
+        let is_unfit = |id| self.room_on(id) < blob.bytes || shunned.contains(&id);
+        let is_last_resort = |it: &Session| (it.is_on_notice(), !is_named(it) && is_unfit(it.id));
         let mut homes: Vec<_> = self.keepers(registry, copies).collect();
         homes.sort_by_cached_key(|it| (is_last_resort(it), !holds(it.id), !is_named(it), rank(it.id)));
         let lasting = homes.iter().position(|it| !it.profile.no_vote && is_last_resort(it) == (false, false));

@@ -28,6 +28,7 @@ mod resume;
 mod runner;
 mod schedule;
 mod sessions;
+mod sick;
 mod sizes;
 mod store;
 mod submit;
@@ -130,6 +131,7 @@ struct Live {
     /// What the runs take of each machine. It is a cache, cleared on every change.
     used: OnceCell<Room>,
     files: Files,
+    sick: sick::Sick,
     repairs: Repairs,
     proofs: HashMap<RunId, Proof>,
     spared: Spared,
@@ -182,6 +184,7 @@ impl Leader {
         if leader.over.run_until_cancelled(begin).await.transpose()?.is_none() {
             return Ok(None);
         }
+        leader.review_sick();
         leader.launch_started();
         log(format_args!("leading the registry, with fencing token {fencing_token}"));
         Ok(Some(leader))
@@ -200,7 +203,7 @@ impl Leader {
             Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");

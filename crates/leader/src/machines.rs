@@ -339,6 +339,7 @@ impl Leader {
                     zone: machine.profile.zone.clone(),
                     no_vote: machine.profile.no_vote,
                     on_notice,
+                    sick: live.sick.machines.get(&id).copied(),
                     standing: machine.standing,
                     up: live.session(id).is_some(),
                     awaited: live.members.get(&id).is_some_and(|it| !it.has_been_heard() && !it.is_lost()),

@@ -11,7 +11,7 @@ use futures_util::{FutureExt, StreamExt};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{
-    self as coordinator, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
+    self as coordinator, Ailment, Cause, Coordinator, Event, Instance, MachineId, Outcome, Record, View,
 };
 use ledgerline_core::control::{Order, Report};
 use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
@@ -64,6 +64,7 @@ pub enum Input {
     Heard(MachineId),
     Lost(MachineId),
     Draining(MachineId),
+    Sick(MachineId, Option<Ailment>),
     /// The machine goes at this time, or earlier if the run has left it.
     Notice(MachineId, Instant),
     Events(MachineId, Vec<ledgerline_host::Event>),
@@ -313,6 +314,7 @@ impl Runner {
                 self.measure_room();
                 self.handle(Event::MachineLost(machine));
             }
+            Input::Sick(machine, ailment) => self.handle(Event::MachineSick(machine, ailment)),
             Input::Draining(machine) => self.handle(Event::MachineDraining(machine)),
             Input::Notice(machine, ends) => self.handle(Event::MachineOnNotice(machine, ends - Instant::now())),
             Input::Events(machine, events) => {
@@ -476,6 +478,7 @@ impl Runner {
                     self.printed.withdraw(since, sound_from, &mut self.log);
                     self.commit_log();
                 }
+                Step::Sick(machine, ailment) => self.leader.diagnose(machine, ailment),
                 Step::Log(text) => self.note(text),
                 Step::End(outcome) => return Some(outcome),
             }

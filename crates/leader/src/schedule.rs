@@ -277,6 +277,15 @@ impl Leader {
         record: Option<&Record>,
     ) {
         let active = runner::launch(self, registry, id, allotment, record);
+        // The queue gives a run a sick machine only if it must. But a run that has left one doesn't go back.
+        let has_left = |id| {
+            record.is_some_and(|it| !it.is_moving() && (0..it.processes()).all(|node| it.machine(node) != Some(id)))
+        };
+        for (&id, &ailment) in
+            live.sick.machines.iter().filter(|&(&id, _)| !allotment.contains_key(&id) || has_left(id))
+        {
+            active.tell(runner::Input::Sick(id, Some(ailment)));
+        }
         for session in live.sessions() {
             // A run with no record may have folders too, if the registry is an old one.
             if session.may_have(id) {

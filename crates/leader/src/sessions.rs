@@ -182,6 +182,7 @@ impl Leader {
                     }
                     Up::Notice(left) => live.hear_notice(session, left),
                     Up::Starved(stretch) => _ = live.members.entry(session.id).and_modify(|it| it.stretch = stretch),
+                    Up::SlowSync => self.suspect_disk(live, session.id),
                     Up::Room(disk) => live.files.measured(session.id, disk),
                     Up::Fetched(blob) => live.files.confirmed(session.id, blob),
                     Up::StoreAway(run, url, why) => self.await_input(live, run, url, why),

@@ -6,14 +6,14 @@ use bytesize::ByteSize;
 use ledgerline_api::RunId;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::{Shape, memory_per_core};
-use ledgerline_coordinator::{SaveEvery, View};
+use ledgerline_coordinator::{MachineId, SaveEvery, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::{Demand, Open, Room};
-use ledgerline_registry::{Registry, Run, Spec};
+use ledgerline_registry::{Registry, Run, Spec, Stage};
 
 use super::drain::note_on_drained;
-use super::files::machines_with_cores;
+use super::files::{COPIES, machines_with_cores};
 use super::gauges::Gauges;
 use super::runner::machines_needed;
 use super::{Live, schedule};
@@ -54,7 +54,7 @@ impl Live {
         let up = self.capacity(registry);
         let with_cores = up.values().filter(|size| size.cores > 0).count() as u32;
         let most_needed = machines_needed(registry, u8::MAX.into(), false).into();
-        Machines {
+        let machines = Machines {
             gauges: self.gauges(if up.is_empty() { &enrolled } else { &up }),
             up,
             enrolled,
@@ -63,7 +63,8 @@ impl Live {
             with_cores,
             most_needed,
             is_settled: self.is_settled(),
-        }
+        };
+        machines.without(&self.shunned(registry, COPIES), registry)
     }
 
     /// How many modelers would have a run under way, if one of `owner`'s started.
@@ -73,6 +74,21 @@ impl Live {
 }
 
 impl Machines {
+    /// Leaves sick machines out, unless a waiting run of a fixed size can start only with them.
+    fn without(self, sick: &[MachineId], registry: &Registry) -> Self {
+        if sick.is_empty() {
+            return self;
+        }
+        let mut healthy = self.up.clone();
+        healthy.retain(|id, _| !sick.contains(id));
+        let needs_them = |(&id, run): (&RunId, &Run)| {
+            let demand = self.demand(registry, id, run);
+            demand.open.is_none() && !demand.fits(&healthy) && demand.fits(&self.up)
+        };
+        let is_needed = registry.runs.iter().filter(|(_, run)| matches!(run.stage, Stage::Queued)).any(needs_them);
+        if is_needed { self } else { Self { up: healthy, ..self } }
+    }
+
     /// The options with a node count, and the nodes' settings. The queue settles them again when the run starts.
     pub fn settle(&self, options: RunOptions, owners: u32) -> (RunOptions, Settings) {
         let room = if self.up.is_empty() || !self.is_settled { &self.enrolled } else { &self.up };

@@ -303,6 +303,8 @@ impl Launcher {
                     }
                     // A terminal takes nothing back, and the line that follows says so.
                     Step::Withdraw(..) => {}
+                    // No other run will use its machines.
+                    Step::Sick(..) => {}
                     Step::Log(line) => self.log(line),
                     Step::End(outcome) => return Err(Ended(outcome)),
                 }

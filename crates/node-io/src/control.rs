@@ -122,6 +122,10 @@ impl Process {
                 self.tell(Input::Order(order));
             }
             while let Some(timer) = self.agent.expired_timer() {
+                if timer == Timer::Status {
+                    let part = self.open_kernels.measure();
+                    self.lock().node.note_open_kernels(part);
+                }
                 self.tell(Input::Timer(timer));
             }
         }

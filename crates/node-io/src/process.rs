@@ -12,6 +12,7 @@ use ledgerline_node::{Action, Config, Disk, Findings, Gauges, Input, Node};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::kernel::{FloatingPoint, Kernel, panic_message};
+use crate::pace::OpenKernels;
 use crate::pieces::Pieces;
 use crate::program::Deliver;
 use crate::{WaitWrapper, control, courier, disk, pump, saves, trace};
@@ -53,6 +54,7 @@ pub struct Process {
     /// Whether there is work, for a polling worker to look at without the lock.
     pub has_work: AtomicBool,
     pub pieces: Pieces,
+    pub open_kernels: OpenKernels,
     pub spare: OnceLock<std::sync::Arc<dyn crate::SpareWork>>,
     /// Whether the walker has been told to go on, for it to look at in the same way.
     pub walker_woken: AtomicBool,
@@ -211,6 +213,9 @@ impl Process {
                 self.wake_sessions.notify_all();
             }
             Action::HangUp(channel) => state.channels.hang_up(channel),
+            Action::CheckUp(round) => self.spawn("checkup", SMALL_STACK, move || {
+                self.agent.report(Report::CheckedUp(round, ledgerline_wire::processor::check_up()));
+            }),
         }
     }
 

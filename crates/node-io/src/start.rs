@@ -98,6 +98,7 @@ impl Process {
             pump: pump::Pump::new(arena, launch.settings.memory / LENT_ONE_IN)?,
             gauges,
             found: Mutex::default(),
+            open_kernels: Default::default(),
             pieces: Pieces::new(node.workers()),
             spare: Default::default(),
             wake_workers: (0..node.workers()).map(|_| Condvar::new()).collect(),

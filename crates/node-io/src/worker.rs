@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use ledgerline_core::control::{Cores, Pace, Report};
+use ledgerline_core::control::{Cores, Report};
 use ledgerline_core::engine::Work;
 use ledgerline_core::job::{Job, Outputs};
 use ledgerline_core::{Buffer, Name};
@@ -11,7 +11,7 @@ use ledgerline_node::{Input, Turn};
 
 use crate::crowding::{Crowding, change_core};
 use crate::kernel::{Failure, Kernel, Runner};
-use crate::pace::PaceMeter;
+use crate::pace::{PaceMeter, Sample};
 use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
 use crate::pump::GATHER;
 use crate::{crash, pieces, spare, trace};
@@ -64,7 +64,7 @@ impl Hand {
             runner: Runner::new(process.launch.settings.audit),
             task_time: Duration::ZERO,
             longest: Duration::ZERO,
-            meter: PaceMeter::default(),
+            meter: PaceMeter::new(&process.open_kernels),
             crowding: Crowding::default(),
         }
     }
@@ -336,10 +336,11 @@ impl Process {
         if audit_bytes > 0 {
             state.node.return_memory(audit_bytes);
         }
-        if let Some(pace) = pace {
+        let mut busy = took.saturating_sub(spare::take_time_waited());
+        if let Some(Sample { pace, counted }) = pace {
             state.node.note_pace(pace);
+            busy = busy.saturating_sub(counted);
         }
-        let busy = took.saturating_sub(spare::take_time_waited());
         state.node.finish(ticket, outputs, if is_kernel { busy } else { Duration::ZERO });
         (state, took)
     }
@@ -353,7 +354,7 @@ impl Process {
             Err(Failure::Final(error)) => self.kernel_failed(Report::Failed { error, bad_input: false }),
             Err(Failure::BadInput(error)) => self.kernel_failed(Report::Failed { error, bad_input: true }),
         };
-        let (outputs, took, pace) = hand.meter.measure(hand.task_time, run);
+        let (outputs, took, pace) = hand.meter.measure(hand.task_time.max(hand.longest / 64), run);
         if let Some(trace) = &self.trace {
             trace.task(kernel.name, task, hand.row, took);
         }
@@ -375,7 +376,7 @@ impl Process {
 }
 
 /// The outputs of some work, how long it took, and a sample of the pace if one was due.
-type Timed = (Outputs, Duration, Option<Pace>);
+type Timed = (Outputs, Duration, Option<Sample>);
 
 fn timed(work: impl FnOnce() -> Outputs) -> Timed {
     let began = Instant::now();

@@ -48,6 +48,8 @@ pub enum Action {
     Admit(ChannelId),
     /// Break this channel's connection, if it has one.
     HangUp(ChannelId),
+    /// Carry out this [`Order::CheckUp`] on a thread of its own, and send its answer to the agent.
+    CheckUp(u64),
 }
 
 /// What a node wants to be reminded of. Timers are never cancelled, and one that no longer matters is ignored.

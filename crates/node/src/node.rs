@@ -137,8 +137,13 @@ impl<K: Named> Node<K> {
 
     /// Adds a sample of how fast kernels run.
     pub fn note_pace(&mut self, sample: Pace) {
-        self.reporting.pace.nanos += sample.nanos;
-        self.reporting.pace.work += sample.work;
+        self.reporting.pace += sample;
+    }
+
+    /// Adds a part of kernels that are still running. Leave its time out when they [finish](Node::finish).
+    pub fn note_open_kernels(&mut self, part: Pace) {
+        self.reporting.pace += part;
+        self.reporting.kernel_time += Duration::from_nanos(part.nanos);
     }
 
     /// Sets `bytes` of the memory bound aside for an audit, if they are free.
@@ -213,6 +218,7 @@ impl<K: Named> Node<K> {
             Order::Kept(..) | Order::Seal(_) => {}
             Order::Vouch(round) => self.out.report(Report::Vouched(round)),
             Order::Probe(number) => self.answer_probe(number),
+            Order::CheckUp(round) => self.out.push(Action::CheckUp(round)),
             Order::Hold => self.hold(),
             Order::Release(layout) => self.release(layout),
         }

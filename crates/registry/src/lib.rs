@@ -20,7 +20,7 @@ use std::time::SystemTime;
 use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::{Cause, MachineId, Outcome, Place, Record, State, View};
+use ledgerline_coordinator::{Ailment, Cause, MachineId, Outcome, Place, Record, State, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
 use ledgerline_queue::Allotment;
@@ -79,6 +79,9 @@ pub struct Registry {
     /// What the reclaimed machines offered that have been forgotten, and have had no other come in their place.
     #[serde(default)]
     pub forgotten_sizes: BTreeMap<MachineId, Size>,
+    /// The machines that have been found sick, and have not passed their trials since.
+    #[serde(default)]
+    pub sick: BTreeMap<MachineId, Ailment>,
 }
 
 /// The modelers whose credentials are no longer accepted.
@@ -211,6 +214,8 @@ pub enum Edit {
     MissedStarts(u64),
     /// Says which file the early part of this number is, if the run's record withholds it. It comes before [`Edit::EarlyPart`].
     WithheldPart(RunId, u64, Blob),
+    /// What is wrong with a machine, or that it is well again.
+    Sick(MachineId, Option<Ailment>),
 }
 
 impl Registry {
@@ -278,10 +283,14 @@ impl Registry {
                 self.machines.get(&id).filter(|machine| machine.profile.boot == boot)?;
                 let size = self.machines.remove(&id)?.profile.size;
                 self.forgotten_sizes.insert(id, size);
+                self.sick.remove(&id);
             }
             Edit::Stand(id, standing) => {
                 self.machines.get_mut(&id).filter(|machine| machine.standing != Standing::Left)?.standing = standing;
+                self.sick.retain(|&other, _| other != id || standing != Standing::Left);
             }
+            Edit::Sick(id, Some(ailment)) => self.sick.extend(self.is_active(id).then_some((id, ailment))),
+            Edit::Sick(id, None) => _ = self.sick.remove(&id),
             Edit::Submit(token, fingerprint, run) if self.submitted(&run.owner, &token).is_none() => {
                 self.last_run += 1;
                 self.tokens.insert((run.owner.clone(), token), (self.last_run, fingerprint));

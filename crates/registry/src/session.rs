@@ -11,6 +11,7 @@ use std::time::Duration;
 use ledgerline_api::RunId;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
+use ledgerline_core::control::Pace;
 use ledgerline_core::{NodeId, SaveId};
 use ledgerline_host::once::Piece;
 use ledgerline_stores::{Generation, Place};
@@ -124,6 +125,8 @@ pub enum Up {
     Notice(Duration),
     /// Its [stretch](ledgerline_wire::starvation::stretch), whenever that changes. It goes with the next batch or heartbeat.
     Starved(u32),
+    /// It has waited long for a sync, though its disk had little else to write.
+    SlowSync,
 }
 
 /// From the leader.
@@ -217,6 +220,10 @@ pub enum Ask {
     SeeProbe(Place, ledgerline_stores::Probe),
     /// Exchange large packets with the agents at these addresses.
     Probe(Vec<SocketAddr>),
+    /// Run the fixed loop for a moment.
+    TimeProcessor,
+    /// Write and sync a small file.
+    TimeDisk,
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.
@@ -251,6 +258,10 @@ pub enum Answer {
     Unreadable(String),
     /// Whether each agent of a probe has answered in time.
     Reached(Vec<bool>),
+    /// How fast the loop ran.
+    Pace(Pace),
+    /// How long the file took.
+    Took(Duration),
 }
 
 /// How long agents may hold reports back in a cluster of this many cores, if at all.

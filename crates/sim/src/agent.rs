@@ -46,6 +46,7 @@ pub struct Machine {
     /// Until when its kernels take `slowness` times as long.
     pub slow_until: Micros,
     pub slowness: f64,
+    pub was_very_slow: bool,
     /// Until when its link loses packets.
     pub lossy_until: Micros,
     pub draining: bool,

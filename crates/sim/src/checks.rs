@@ -19,12 +19,13 @@ use crate::program::{Program, Step, name_of};
 use crate::world::{Pid, World};
 
 /// The words with which the coordinator logs each way of shifting work, and the name under which that is counted.
-const SHIFTS: [(&str, &str); 5] = [
+const SHIFTS: [(&str, &str); 6] = [
     ("get their shares back", "shares given back"),
     ("by the machines' speeds", "shares changed for a slow machine"),
     ("equally fast again", "shares made equal again"),
     ("is spread over all machines", "lost machines' work spread"),
-    ("it loses packets", "machines emptied for a lossy link"),
+    (", which has a slow processor", "machines left for a slow processor"),
+    (", which has a poor link", "machines emptied for a lossy link"),
 ];
 
 /// How long a run that has its machines may go without the copies that a fault took.
@@ -39,6 +40,8 @@ pub struct History {
     pub tasks_started: u64,
     /// How many of the faults only made a machine late.
     pub false_alarms: u32,
+    /// How many only made one slow.
+    pub slowdowns: u32,
     /// Whether a node has been paused for a last save since the last commit.
     pub has_paused: bool,
     /// For each node, the last time at which a fault destroyed part of one of its folders, unless that has been mended.

@@ -53,6 +53,8 @@ pub enum Input {
     TakeIn,
     /// A kernel has had its time.
     Work(Running),
+    /// So has a checkup, which has this answer.
+    CheckedUp(Report),
     /// The disk gets round to a job, and then the node hears how that went.
     DiskJob(DiskJob),
     DiskDone(DiskDone<Kernel>),
@@ -210,6 +212,7 @@ impl Driver {
             Input::Walk => self.walk(world),
             Input::TakeIn => self.take_in(),
             Input::Work(running) => self.finish(world, running),
+            Input::CheckedUp(answer) => self.report(world, answer),
             Input::DiskJob(job) => self.use_disk(world, job),
             Input::DiskDone(done) => self.node.handle(node::Input::Disk(done)),
             Input::Converse(channel) => self.converse(world, channel),
@@ -281,6 +284,11 @@ impl Driver {
                 Action::Converse(channel, conversation) => self.begin_conversation(world, channel, conversation),
                 Action::Admit(session) => self.admit(world, session),
                 Action::HangUp(channel) => self.hang_up(world, channel),
+                Action::CheckUp(round) => {
+                    let pace = world.check_up(self.machine);
+                    let answer = Input::CheckedUp(Report::CheckedUp(round, pace));
+                    world.clock.after(pace.nanos / 1000, Event::Node(self.pid, answer));
+                }
             }
         }
     }

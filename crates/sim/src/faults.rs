@@ -431,8 +431,10 @@ impl World {
 
     fn slow_down(&mut self, target: Target) {
         let (until, slowness) = (self.much_later(), self.dice.pick(&[1.5, 3.0, 8.0]));
+        self.history.slowdowns += 1;
         let machine = &mut self.machines[target.machine];
         (machine.slow_until, machine.slowness) = (until, slowness);
+        machine.was_very_slow |= slowness > 2.0;
     }
 
     fn lose_packets(&mut self, target: Target) {

@@ -21,6 +21,7 @@ mod net;
 mod notices;
 mod program;
 mod registry;
+mod sickness;
 mod tally;
 mod world;
 

@@ -12,6 +12,7 @@ use crate::world::{Event, World};
 pub enum LeaderEvent {
     Elect,
     Poll,
+    Trial(MachineId),
     Persist(Box<Record>),
     Collect(Vec<(MachineId, Instance)>),
 }
@@ -28,6 +29,7 @@ pub struct Registry {
     collecting: Vec<(MachineId, Instance)>,
     /// Whether the leader has asked its admin to have destroyed machines leave the cluster.
     asks_admin: bool,
+    pub trials: coordinator::Trials,
 }
 
 impl World {
@@ -35,7 +37,7 @@ impl World {
         Time::from_micros(self.clock.now)
     }
 
-    fn schedule(&mut self, delay: Micros, event: LeaderEvent) {
+    pub fn schedule(&mut self, delay: Micros, event: LeaderEvent) {
         self.clock.after(delay, Event::Leader { term: self.registry.term, event });
     }
 
@@ -48,6 +50,7 @@ impl World {
         let mut leader = Coordinator::new(config, record, self.time());
         (0..self.machines.len()).for_each(|index| leader.name_machine(index as u64, &format!("m{index}")));
         self.registry.leader = Some(leader);
+        self.sickness.known.clone().into_keys().for_each(|machine| self.tell_of_sickness(machine));
         for machine in 0..self.machines.len() {
             let delay = self.dice.delay(20 * MS);
             if patient { self.connect(machine) } else { self.clock.after(delay, Event::Connect(machine)) }
@@ -152,6 +155,7 @@ impl World {
             LeaderEvent::Elect => self.elect(),
             LeaderEvent::Poll if self.registry.poll_at.is_some_and(|at| at <= self.clock.now) => self.poll(),
             LeaderEvent::Poll => {}
+            LeaderEvent::Trial(machine) => self.try_sick(machine),
             LeaderEvent::Persist(record) => {
                 self.check_record(&record);
                 self.registry.records.push(*record);
@@ -221,6 +225,7 @@ impl World {
             }
             Action::Probe { machine, targets, round } => self.probe(machine as usize, targets, round),
             Action::Withdraw { .. } => {}
+            Action::Sick(machine, ailment) => self.remember_sick(machine, ailment),
             Action::Keep(..) => unreachable!("no simulated program exports early"),
             Action::Collect(parts) => {
                 self.moment(Moment::Collect);

@@ -74,6 +74,7 @@ pub struct World {
     /// A process is absent once it is dead, and while it handles an input.
     pub nodes: Vec<Option<Box<Driver>>>,
     pub registry: Registry,
+    pub sickness: crate::sickness::Sickness,
     pub faults: VecDeque<Planned>,
     pub history: History,
     pub tally: Tally,
@@ -100,6 +101,7 @@ impl World {
             machines: (0..machines).map(|_| Machine::default()).collect(),
             nodes: Vec::new(),
             registry: Registry::default(),
+            sickness: Default::default(),
             history: History::default(),
             tally: Tally::default(),
             outcome: None,

@@ -67,6 +67,13 @@ pub fn text(cluster: &ClusterView, runs: &[RunView]) -> String {
     let machines = cluster.machines.iter().map(|machine| (vec![("machine", machine.name.clone())], machine));
     add(&mut registry, OF_A_MACHINE, &Vec::from_iter(machines));
 
+    let with_cause = |machine: &MachineView| {
+        let cause = serde_json::to_value(machine.sick?).ok()?.as_str()?.to_owned();
+        Some((vec![("machine", machine.name.clone()), ("cause", cause)], &()))
+    };
+    let sick = Vec::from_iter(cluster.machines.iter().filter_map(with_cause));
+    add(&mut registry, &[("machine_sick", "It has been found sick, and gets work last", |()| Some(1.0))], &sick);
+
     let counts = STATES.map(|state| runs.iter().filter(|run| run.state() == state).count());
     let states = STATES.iter().zip(&counts).map(|(&state, count)| (vec![("state", state.into())], count));
     add(&mut registry, &[("runs", "Runs in each state", |&count| Some(count as f64))], &Vec::from_iter(states));

@@ -38,9 +38,12 @@ const timeLeft = (run) => (run.seconds_left === null ? "" : `about ${duration(ru
 // A run is complete although a part of it, such as an ensemble's member, has failed.
 const runBadge = (run) => badge(run.state === "complete" && run.error ? "failed in part" : run.state);
 
-function machineBadge({ on_notice, up, awaited, standing, empty }) {
+const AILMENTS = { processor: "slow processor", disk: "slow disk", full_disk: "full disk", link: "poor link" };
+
+function machineBadge({ on_notice, up, awaited, standing, empty, sick }) {
   if (on_notice) return badge("leaving");
   if (!up) return badge(awaited ? "awaited" : "down");
+  if (sick && standing === "active") return Object.assign(badge("sick"), { textContent: AILMENTS[sick] });
   return badge(standing === "draining" && empty ? "drained" : standing);
 }
 
@@ -67,6 +70,7 @@ function showRuns({ runs, older_runs, now }, chosen) {
 
 function showCluster({ cluster: { machines, short_of_copies }, runs }) {
   const up = machines.filter((machine) => machine.up);
+  const sick = up.filter((machine) => machine.sick);
   const awaited = machines.filter((machine) => machine.awaited).length;
   const cores = (of) => number(up.reduce((sum, machine) => sum + of(machine).cores, 0));
   // A machine that takes no more work has no free core.
@@ -75,6 +79,7 @@ function showCluster({ cluster: { machines, short_of_copies }, runs }) {
   const facts = [
     `${number(up.length)} of ${count(machines.length, "machine")} up`,
     awaited && `${number(awaited)} awaited`,
+    sick.length && `${number(sick.length)} sick`,
     `${cores(({ used }) => used)} of ${cores(offered)} cores taken`,
     `${count(queued, "run")} queued`,
     short_of_copies && `${count(short_of_copies, "file")} ${awaited ? "may be short" : "short"} of a copy`,
@@ -90,7 +95,7 @@ function showCluster({ cluster: { machines, short_of_copies }, runs }) {
     `${bytes(machine.used.memory)} of ${bytes(machine.size.memory)}`,
     machine.disk_free !== null && bytes(machine.disk_free),
   ];
-  const downFirst = [...machines.filter((machine) => !machine.up), ...up];
+  const downFirst = [...machines.filter((machine) => !machine.up), ...sick, ...up.filter((it) => !it.sick)];
   const headings = ["machine", "address", "zone", "state", "registry", "cores", "memory", "free disk"];
   fill("machines", table(headings, downFirst.map(row)));
 }

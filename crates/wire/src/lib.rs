@@ -11,6 +11,7 @@ pub mod frame;
 #[cfg(feature = "agent")]
 pub mod link;
 pub mod node;
+pub mod processor;
 mod socket;
 #[cfg(feature = "agent")]
 pub mod starvation;

@@ -148,6 +148,7 @@ async fn stand(Target { machine: name, connect }: Target, standing: Standing, do
 fn state(machine: &MachineView) -> &'static str {
     match machine.standing {
         _ if machine.on_notice => "on notice",
+        Standing::Active if machine.up && machine.sick.is_some() => "sick",
         Standing::Active if machine.up => "up",
         Standing::Active if machine.awaited => "awaited",
         Standing::Active => "down",
@@ -176,6 +177,9 @@ fn describe(view: &ClusterView) -> String {
     let header = ["machine", "address", "release", "state", "registry", "cores", "memory", "free disk", "zone"];
     let columns = header.len() - usize::from(view.zones.is_empty());
     let mut text = table(&header[..columns], view.machines.iter().map(|it| row(it)[..columns].to_vec())) + "\n";
+    for (name, ailment) in view.machines.iter().filter_map(|machine| Some((&machine.name, machine.sick?))) {
+        let _ = writeln!(text, "{name} has a {ailment}, and gets work last");
+    }
     if view.any_zone_may_go {
         text += "any one zone may go\n";
     }

@@ -108,7 +108,7 @@ mod tests {
         let mut meter = PriceMeter::default();
         for &(ref order, [at, tasks, in_kernels, work]) in orders {
             let (at, kernel_time) = (Duration::from_secs(at), Duration::from_secs(in_kernels));
-            meter.note(order, Reading { at, tasks, kernel_time, pace: Pace { nanos: in_kernels, work } });
+            meter.note(order, Reading { at, tasks, kernel_time, pace: Pace { nanos: in_kernels, given: 0, work } });
         }
         meter.micros()
     }

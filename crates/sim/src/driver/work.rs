@@ -12,7 +12,6 @@ use ledgerline_core::walk::Lane;
 use ledgerline_node::Named;
 
 use super::{Driver, Input};
-use crate::dice::Micros;
 use crate::program::{self, Program};
 use crate::world::{Event, World};
 
@@ -57,8 +56,11 @@ impl Driver {
         world.history.tasks_started += u64::from(is_task);
         let usual = if is_task { world.conditions.kernel } else { world.conditions.disk };
         let needed = world.dice.delay(usual * self.slowdown);
-        let takes = (needed as f64 * world.slowness(self.machine)) as Micros;
-        let pace = Pace { nanos: takes * 1000, work: needed };
+        let pace = world.pace(self.machine, needed);
+        let takes = pace.nanos / 1000;
+        if is_task {
+            world.demand_progress(self.machine, takes);
+        }
         world.clock.after(takes, Event::Node(self.pid, Input::Work(Running(lane, work, pace))));
     }
 
