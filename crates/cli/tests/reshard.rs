@@ -4,12 +4,8 @@ mod support;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::thread::sleep;
-use std::time::Duration;
 
-use support::{List, Run, Scene, Status, Task, signal};
+use support::{List, Run, Scene, Status, Task, signal, throttled};
 
 /// Some programs read their pace from `brake`.
 const SAVING: &str = "--machines 3 --save-every 0.1 --output brake";
@@ -105,34 +101,21 @@ fn so_does_it_by_a_reshard_if_the_program_has_walked_to_its_end() {
     assert!(is_restarted_for_a_smaller_share(|scene, list| scene.braked(list, list.tasks())));
 }
 
-/// Holds one machine up until its share has changed. `job` gives the words that run the list.
+/// Holds one machine up until its share has changed. The copies need it, so the run can't leave it. `job` gives the words that run the list.
 fn is_restarted_for_a_smaller_share(job: fn(&Scene, &List) -> String) -> bool {
     let (scene, mut list) = (Scene::new(), List::default());
     let tiles = list.tiles(4096, 0..96);
     for turn in 0..96 * 150 {
         list.task(Task { work: 1_000_000, ..Task::update(tiles[turn % 96], &[tiles[(turn + 1) % 96]]) });
     }
-    let mut run = scene.start("--nodes 3 --workers 1 --machines 3", &job(&scene, &list));
-    let victim = run.until("the start", |now| now.state == "running").nodes[1].pid() as i32;
-    let rebalanced = AtomicBool::new(false);
-    std::thread::scope(|threads| {
-        threads.spawn(|| {
-            for (number, millis) in [(libc::SIGSTOP, 40), (libc::SIGCONT, 5)].into_iter().cycle() {
-                // SAFETY: `kill` touches no memory. It fails once the node has been restarted.
-                if unsafe { libc::kill(victim, number) } != 0 || number == libc::SIGCONT && rebalanced.load(Relaxed) {
-                    break;
-                }
-                sleep(Duration::from_millis(millis));
-            }
-        });
-        run.until("new shares", |now| now.nodes[1].share.is_some());
-        rebalanced.store(true, Relaxed);
-    });
+    let mut run = scene.start("--nodes 3 --workers 1 --machines 3 --copies 3", &job(&scene, &list));
+    let victim = run.until("the start", |now| now.state == "running").nodes[1].pid();
+    throttled(&[victim], || run.until("new shares", |now| now.nodes[1].share.is_some()));
     let shares = run.until("the next start", |now| now.state == "running" && now.nodes[1].share.is_some()).nodes;
     assert!(shares[1].share < Some(0.5) && shares[0].share > Some(0.5), "{shares:?}");
     let ended = run.wait().says(0, &["rebalancing", "machine-1"]).complete();
     let right = list.results(3);
     let right: Vec<_> = right.iter().map(|line| ["tile", "version", "stamp", "xxh3"].map(|key| &line[key])).collect();
     assert_eq!((ended.values(), ended.count("recoveries")), (right, 0));
-    shares[1].pid() as i32 != victim
+    shares[1].pid() != victim
 }

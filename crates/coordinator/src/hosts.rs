@@ -50,12 +50,7 @@ pub(crate) struct Host {
 impl Host {
     /// Whether it is a good place for a node.
     pub fn accepts_nodes(&self, now: Time) -> bool {
-        self.would_accept_nodes(now) && !self.is_shunned
-    }
-
-    /// The same, but for any sickness.
-    pub fn would_accept_nodes(&self, now: Time) -> bool {
-        self.connected && !self.is_closed() && !self.is_avoided(now)
+        self.connected && !self.is_closed() && !self.is_avoided(now) && !self.is_shunned
     }
 
     pub fn is_avoided(&self, now: Time) -> bool {

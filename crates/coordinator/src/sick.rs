@@ -109,9 +109,9 @@ pub(crate) fn review(run: &mut Run) {
         return;
     }
     let healthy = hosts.iter().filter(|(_, host)| host.ailment.is_none() && host.accepts_nodes(now));
-    let mut usable = Vec::from_iter(sick.iter().copied().filter(|&id| hosts[id].would_accept_nodes(now)));
+    let mut usable = Vec::from_iter(sick.iter().copied().filter(|&id| hosts[id].connected && !hosts[id].is_closed()));
     // Of two that would serve, one stays that has nodes, and is not being left.
-    usable.sort_by_key(|&id| (hosts[id].is_shunned, hosts[id].nodes.is_empty()));
+    usable.sort_by_key(|&id| (hosts[id].is_avoided(now), hosts[id].is_shunned, hosts[id].nodes.is_empty()));
     let usable = Vec::from_iter(usable.into_iter().map(|id| hosts.place(id)));
     let needed = needed_for_copies(run.machines_needed(), healthy.map(|(id, _)| hosts.place(id)), &usable);
     for machine in sick {

@@ -19,6 +19,7 @@ const BETWEEN_PASSES: Duration = Duration::from_millis(1700);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(3600);
 /// The part of a healthy machine's speed that it must reach.
 const WELL: f64 = 0.4;
+const ALIKE: f64 = 0.8;
 /// A disk that is done with its trial in this long is well, whatever others can do.
 const QUICK_WRITE: Duration = Duration::from_millis(100);
 
@@ -57,11 +58,11 @@ impl Trials {
         patient.due.is_none()
     }
 
-    /// Whether a processor passes with this checkup, beside those of healthy machines. They may be busy, so only their time
-    /// on a core counts.
+    /// Whether a processor passes with this checkup, beside those of healthy machines. They may be busy, so it is held
+    /// against their time on a core, unless it is about as fast as they are.
     pub fn processor_passes((own, healthy): (Pace, Vec<Pace>)) -> bool {
-        let speeds = healthy.into_iter().filter_map(|pace| Pace { nanos: pace.given, ..pace }.speed());
-        own.speed() >= speeds.min_by(f64::total_cmp).map(|speed| speed * WELL)
+        let enough = |pace: Pace| Some((Pace { nanos: pace.given, ..pace }.speed()? * WELL).min(pace.speed()? * ALIKE));
+        own.speed() >= healthy.into_iter().filter_map(enough).min_by(f64::total_cmp)
     }
 
     /// Whether a disk passes that took this long to write and sync a small file, beside healthy ones.

@@ -35,6 +35,7 @@ mod salvage;
 mod shared_inputs;
 mod shares;
 mod shown;
+mod sick;
 mod sizes;
 mod small_runs;
 mod stand_in;

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 pub use family::Family;
 pub use list::{List, Task};
-pub use run::{Ended, Node, Run, Status, is_alive, peak_resident_bytes, signal};
+pub use run::{Ended, Node, Run, Status, is_alive, peak_resident_bytes, signal, throttled};
 pub use scene::{COMMAND, Scene, example};
 pub use small_disks::SmallDisks;
 

@@ -4,6 +4,9 @@ use std::fs::{self, File};
 use std::io::{Read, Seek};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use serde::Deserialize;
 use serde_json::Value;
@@ -59,6 +62,25 @@ pub fn signal(pid: u32, signal: i32) {
 
 /// A zombie counts as dead: whether anyone reaps an orphan depends on the machine.
 /// A dead process's number may soon go to another process's thread, which `/proc` shows too.
+/// Lets these processes run for only a ninth of the time, until `meanwhile` has returned.
+pub fn throttled<T>(pids: &[u32], meanwhile: impl FnOnce() -> T) -> T {
+    let (going_on, is_over) = mpsc::channel::<()>();
+    // SAFETY: `kill` touches no memory. It fails once a process has ended, which is then left alone.
+    let reaches = |pid: u32, number| unsafe { libc::kill(pid as i32, number) } == 0;
+    let mut pids = pids.to_vec();
+    thread::scope(|threads| {
+        let _until_the_end = going_on;
+        threads.spawn(move || {
+            while is_over.recv_timeout(Duration::from_millis(5)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                pids.retain(|&pid| reaches(pid, libc::SIGSTOP));
+                thread::sleep(Duration::from_millis(40));
+                pids.retain(|&pid| reaches(pid, libc::SIGCONT));
+            }
+        });
+        meanwhile()
+    })
+}
+
 pub fn is_alive(pid: u32) -> bool {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
     status.contains(&format!("\nTgid:\t{pid}\n")) && !status.contains("\nState:\tZ") && !status.contains("\nState:\tX")

@@ -9,6 +9,7 @@ mod machines;
 mod notices;
 mod races;
 mod shares;
+mod sick;
 mod stage;
 mod stalls;
 mod times;

@@ -1,0 +1,203 @@
+//! Slow machines, and what they cost a run that computes in lockstep.
+
+use std::time::Duration;
+
+use ledgerline_coordinator::*;
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{Order, Pace, Report};
+
+use crate::stage::Stage;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// What a machine is like at one moment.
+#[derive(Clone, Copy)]
+struct Conduct {
+    /// The part of a core that it gives.
+    speed: f64,
+    /// The part of their time that its kernels don't sleep for.
+    awake: f64,
+    /// The work in a usual share there.
+    work: f64,
+}
+
+fn at(speed: f64) -> Conduct {
+    Conduct { speed, awake: 1.0, work: 1.0 }
+}
+
+struct Race {
+    stage: Stage,
+    /// The seconds of work done, on sound machines with equal shares.
+    done: f64,
+    /// How many of the stage's actions have been looked at.
+    seen: usize,
+    /// Each node reports at one tick in this many.
+    reports_every: u64,
+}
+
+impl Race {
+    fn new(nodes: NodeId, machines: u64, zones: &[u64]) -> Self {
+        let mut stage = Stage::in_zones(nodes, machines, zones, |config| config.machines = 2);
+        (0..machines).for_each(|machine| stage.happen(Event::Room(machine, 1)));
+        stage.save(1);
+        Self { stage, done: 0.0, seen: 0, reports_every: 1 }
+    }
+
+    /// Returns how many times as long that took as on sound machines. `conduct` takes a machine and the time.
+    fn go(&mut self, seconds: f64, conduct: impl Fn(MachineId, f64) -> Conduct) -> f64 {
+        let (began, before) = (self.stage.now, self.done);
+        for _ in 0..(seconds / TICK.as_secs_f64()).round() as u32 {
+            let time = (self.stage.now - began).as_secs_f64();
+            self.tick(|machine| conduct(machine, time));
+        }
+        seconds / (self.done - before)
+    }
+
+    fn tick(&mut self, conduct: impl Fn(MachineId) -> Conduct) {
+        let stage = &mut self.stage;
+        let shares = stage.layout().shares();
+        let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+        let conducts = Vec::from_iter((0..stage.config.nodes).map(|node| conduct(stage.nodes[&node].machine)));
+        let times = Vec::from_iter(conducts.iter().zip(&shares).map(|(it, share)| it.work * share / mean / it.speed));
+        let slowest = times.iter().copied().fold(0.0, f64::max);
+        stage.now += TICK;
+        self.done += TICK.as_secs_f64() / slowest;
+        let (position, ticks) = (100 + (self.done * 400.0) as u64, stage.now.div_duration_f64(TICK).round() as u64);
+        for (node, (it, time)) in (0..).zip(conducts.into_iter().zip(times)) {
+            let nanos = TICK.as_nanos() as f64 * time / slowest;
+            let (given, status) =
+                ((nanos * it.speed * it.awake) as u64, &mut stage.nodes.get_mut(&node).unwrap().status);
+            status.pace += Pace { nanos: nanos as u64, given, work: given };
+            status.counters.busy_micros += nanos as u64 / 1000;
+            (status.counters.tasks_done, status.counters.tasks_executed) = (position, position);
+            (status.walked, status.prefix, status.progress) = (position, position, Some(10_000));
+            if (ticks + u64::from(node)) % self.reports_every == 0 {
+                stage.set(node, |_| {});
+            }
+        }
+        // The checkups that were ordered a tick ago.
+        let seen = std::mem::replace(&mut self.seen, stage.actions.len());
+        for action in stage.actions[seen..].to_vec() {
+            if let Action::Order(machine, instance, Order::CheckUp(round)) = action {
+                let given = (1000.0 * conduct(machine).speed) as u64;
+                stage.note(instance.node, Report::CheckedUp(round, Pace { nanos: 1000, given, work: given }));
+            }
+        }
+        stage.settle();
+        if stage.view().nodes[0].saving {
+            stage.acknowledge(position);
+        }
+    }
+
+    fn uses(&self, machine: MachineId) -> bool {
+        self.stage.view().machines.contains(&machine)
+    }
+
+    fn found_sick(&self) -> Vec<MachineId> {
+        let sick = |action: &Action| {
+            if let &Action::Sick(machine, Ailment::Processor) = action { Some(machine) } else { None }
+        };
+        self.stage.actions.iter().filter_map(sick).collect()
+    }
+}
+
+fn only(slow: MachineId, speed: f64) -> impl Fn(MachineId, f64) -> Conduct {
+    move |machine, _| at(if machine == slow { speed } else { 1.0 })
+}
+
+#[test]
+fn a_very_slow_machine_is_left_within_seconds_and_gets_its_node_back_only_once_it_is_well() {
+    for (speed, reports_every) in [(0.2, 1), (0.05, 1), (0.05, 8)] {
+        let mut race = Race { reports_every, ..Race::new(5, 5, &[]) };
+        race.go(3.0, |_, _| at(1.0));
+        race.go(if reports_every == 1 { 2.0 } else { 3.0 }, only(2, speed));
+        assert!(!race.uses(2), "{speed}, {reports_every}");
+        assert!(race.go(30.0, only(2, speed)) < 1.27 && !race.uses(2));
+        assert_eq!((race.found_sick(), race.stage.incarnations()), (vec![2], vec![0, 0, 1, 0, 0]));
+        race.stage.happen(Event::MachineSick(2, None));
+        race.go(5.0, |_, _| at(1.0));
+        assert!(race.uses(2) && race.stage.layout().is_equal());
+    }
+}
+
+#[test]
+fn bursts_add_up_if_they_cost_more_than_the_machine_gives_and_hiccups_are_forgotten() {
+    for (on, off, is_left) in [(0.5, 0.5, true), (1.0, 1.0, true), (3.0, 3.0, true), (0.8, 9.0, false)] {
+        let mut race = Race::new(5, 5, &[]);
+        let cost =
+            race.go(40.0, |machine, time| only(2, if time % (on + off) >= off { 0.05 } else { 1.0 })(machine, time));
+        assert!(race.uses(2) != is_left && cost < 1.3, "{on} s in {}: {cost}", on + off);
+    }
+}
+
+#[test]
+fn nobody_is_called_sick_for_uneven_work_sleeping_kernels_unlike_machines_or_a_starved_host() {
+    let stories: [fn(MachineId, f64) -> Conduct; 5] = [
+        |machine, _| Conduct { work: if machine == 2 { 10.0 } else { 1.0 }, ..at(1.0) },
+        |machine, _| if machine == 2 { Conduct { awake: 0.01, work: 3.0, ..at(1.0) } } else { at(1.0) },
+        |machine, _| at(1.0 - machine as f64 / 8.0),
+        |_, time| at(if time % 4.0 < 2.0 { 1.0 } else { 0.05 }),
+        |machine, _| at(if machine == 0 { 1.0 } else { 0.1 }),
+    ];
+    for (number, story) in stories.into_iter().enumerate() {
+        let mut race = Race::new(5, 5, &[]);
+        race.go(60.0, story);
+        assert_eq!((race.found_sick(), race.stage.incarnations()), (vec![], vec![0; 5]), "{number}");
+        let checkups = race.stage.actions.iter().filter(|it| matches!(it, Action::Order(.., Order::CheckUp(_))));
+        assert!(checkups.count() <= 3 * 10 * if number == 3 { 5 } else { 1 }, "{number}");
+    }
+}
+
+#[test]
+fn a_sick_machine_that_is_its_zones_last_stays_for_the_copies_with_a_small_share() {
+    let mut race = Race::new(4, 4, &[1, 1, 1, 2]);
+    race.go(10.0, only(3, 0.1));
+    assert_eq!((race.found_sick(), race.stage.incarnations()), (vec![3], vec![0; 4]));
+    assert!(race.go(10.0, only(3, 0.1)) < 1.33);
+    race.stage.happen(Event::MachineUp(Machine { id: 4, name: "m4".into(), zone: Some(2), ..Machine::default() }));
+    race.go(10.0, only(3, 0.02));
+    assert_eq!(race.stage.view().machines, [0, 1, 2, 4]);
+}
+
+#[test]
+fn a_run_of_one_node_leaves_a_very_slow_machine_too() {
+    let mut race = Race::new(1, 3, &[]);
+    let machine = race.stage.nodes[&0].machine;
+    race.go(3.0, only(machine, 0.1));
+    assert!(!race.uses(machine));
+}
+
+#[test]
+fn a_lost_node_goes_to_a_machine_that_is_known_to_be_sick_only_for_the_sake_of_the_copies() {
+    let mut race = Race::new(3, 4, &[]);
+    let spare = (0..4).find(|&machine| !race.uses(machine)).unwrap();
+    race.stage.happen(Event::MachineSick(spare, Some(Ailment::Disk)));
+    for is_needed in [false, true] {
+        race.stage.happen(Event::MachineLost(race.stage.nodes[&0].machine));
+        race.stage.wait(5);
+        assert_eq!(race.uses(spare), is_needed);
+    }
+}
+
+#[test]
+fn a_machine_at_half_speed_is_relieved_within_two_seconds() {
+    let mut race = Race::new(5, 5, &[]);
+    race.go(2.1, only(2, 0.5));
+    assert!(race.go(20.0, only(2, 0.5)) < 1.14);
+    assert_eq!((race.stage.view().shifts, race.found_sick()), (1, vec![]));
+}
+
+/// Other machines have a third more work now and then, and agents hold statuses back, as they do in a large cluster.
+#[test]
+fn a_tenth_of_a_hundred_machines_at_half_speed_cost_little() {
+    let cost = |speed| {
+        let conduct = |machine: MachineId, time: f64| Conduct {
+            work: if (machine * 7 + time as u64).is_multiple_of(31) { 1.3 } else { 1.0 },
+            ..at(if machine % 10 == 3 { speed } else { 1.0 })
+        };
+        let mut race = Race { reports_every: 8, ..Race::new(100, 100, &[]) };
+        (race.go(40.0, conduct), race.stage.view().shifts)
+    };
+    let ((sound, no_shifts), (slowed, shifts)) = (cost(1.0), cost(0.5));
+    assert!(slowed / sound < 1.15 && (no_shifts, shifts) == (0, 1), "{slowed} / {sound}, {no_shifts}, {shifts}");
+}
