@@ -60,8 +60,6 @@ pub fn signal(pid: u32, signal: i32) {
     assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0, "process {pid} is gone");
 }
 
-/// A zombie counts as dead: whether anyone reaps an orphan depends on the machine.
-/// A dead process's number may soon go to another process's thread, which `/proc` shows too.
 /// Lets these processes run for only a ninth of the time, until `meanwhile` has returned.
 pub fn throttled<T>(pids: &[u32], meanwhile: impl FnOnce() -> T) -> T {
     let (going_on, is_over) = mpsc::channel::<()>();
@@ -81,6 +79,8 @@ pub fn throttled<T>(pids: &[u32], meanwhile: impl FnOnce() -> T) -> T {
     })
 }
 
+/// A zombie counts as dead: whether anyone reaps an orphan depends on the machine.
+/// A dead process's number may soon go to another process's thread, which `/proc` shows too.
 pub fn is_alive(pid: u32) -> bool {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
     status.contains(&format!("\nTgid:\t{pid}\n")) && !status.contains("\nState:\tZ") && !status.contains("\nState:\tX")
