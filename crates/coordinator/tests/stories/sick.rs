@@ -77,7 +77,7 @@ impl Race {
         }
         // The checkups that were ordered a tick ago.
         let seen = std::mem::replace(&mut self.seen, stage.actions.len());
-        for action in stage.actions[seen..].to_vec() {
+        for action in Vec::from(&stage.actions[seen..]) {
             if let Action::Order(machine, instance, Order::CheckUp(round)) = action {
                 let given = (1000.0 * conduct(machine).speed) as u64;
                 stage.note(instance.node, Report::CheckedUp(round, Pace { nanos: 1000, given, work: given }));
