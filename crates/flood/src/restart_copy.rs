@@ -26,6 +26,7 @@ pub fn pack(lines: Lines, block: &Block, water: &[f32], records: &[f32], copy: &
 pub fn unpack(lines: Lines, block: &Block, copy: &[f32], water: &mut [f32], records: &mut [f32], arrival_depth_m: f32) {
     let mut kept = copy.chunks_exact(block.cols);
     water.fill(0.0);
+    ground::own_rows(block).for_each(|row| lines.stir(block, records, row));
     water_lines(block).zip(&mut kept).for_each(|(line, kept)| water[line].copy_from_slice(kept));
     record_lines(lines, block).zip(kept).for_each(|(line, kept)| records[line].copy_from_slice(kept));
     for (row, col) in ground::own_rows(block).flat_map(|row| ground::own_cols(block).map(move |col| (row, col))) {

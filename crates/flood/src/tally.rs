@@ -79,7 +79,12 @@ impl Moved {
 pub struct Sum(i128);
 
 impl Sum {
-    const ONE: f64 = (1_u128 << 66) as f64;
+    /// Its units in 1.
+    pub const ONE: f64 = (1_u128 << 66) as f64;
+
+    pub fn of_units(units: i128) -> Self {
+        Self(units)
+    }
 
     pub fn value(self) -> f64 {
         self.0 as f64 / Self::ONE

@@ -6,10 +6,9 @@ use std::ops::Range;
 use ledgerline::grid::Block;
 
 use super::records::Lines;
+use super::sheet;
 use super::vector::SIDE;
-use super::{HALO, LAYERS, is_dry, sheet};
 use crate::ground;
-use crate::tally::Tally;
 
 /// Some of a block's own rows of patches, to change, and the water of those around them, to read.
 pub struct Bands<'a> {
@@ -83,56 +82,5 @@ impl<'a> Bands<'a> {
             ..self
         };
         ends.windows(2).map(part).collect()
-    }
-}
-
-/// Which of a block's own rows of patches are at rest, as its last task found. Those need not be searched again.
-pub struct Resting {
-    block: Block,
-    /// The rows that may not be.
-    stirred: Range<usize>,
-}
-
-impl Resting {
-    /// No row is.
-    pub fn none(block: &Block) -> Self {
-        Self { block: *block, stirred: 0..usize::MAX }
-    }
-
-    /// From the block's tally.
-    pub fn of(block: &Block, tally: &Tally) -> Self {
-        let in_tile = |row: isize| row as usize + block.halo - block.row;
-        let stirred = match tally.wet().and_then(|wet| wet.overlap(ground::own_window(block))) {
-            Some(wet) => in_tile(wet.row) / SIDE..in_tile(wet.row_range().end).div_ceil(SIDE),
-            // Its first water has yet to take a step.
-            None if tally.load > 0.0 => return Self::none(block),
-            None => 0..0,
-        };
-        Self { block: *block, stirred }
-    }
-
-    /// Whether a row is among them.
-    #[inline(always)]
-    pub fn has(&self, row: usize) -> bool {
-        ground::own_rows(&self.block).contains(&(row * SIDE)) && !self.stirred.contains(&row)
-    }
-
-    /// Whether a row's `water` has no depth and no velocity, but in cells that are at rest.
-    #[inline(always)]
-    pub fn is_dry(&self, row: usize, water: &[f32]) -> bool {
-        let (Block { stride, .. }, own) = (self.block, ground::own_cols(&self.block));
-        let mut rows = (0..SIDE).map(|row| &water[row * self.block.pitch()..][..LAYERS * stride]);
-        if !self.has(row) {
-            return rows.all(is_dry);
-        }
-        let mut bits = [0; HALO];
-        for lines in rows {
-            for layer in 0..LAYERS {
-                for halo in [&lines[layer * stride..][..HALO], &lines[layer * stride + own.end..][..HALO]] {
-                    bits.iter_mut().zip(halo).for_each(|(bits, value)| *bits |= value.to_bits());
-                }
-            }
-        }
-        bits == [0; HALO]
     }
 }

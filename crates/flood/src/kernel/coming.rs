@@ -10,9 +10,9 @@ use ledgerline::grid::prefetch;
 
 use super::bands::Bands;
 use super::cols::Cols;
-use super::records::{Line, Lines};
+use super::records::{self, Line};
 use super::vector::{CELLS, SIDE};
-use super::{Tiles, Work};
+use super::{Constants, Tiles, Work, resting, soil};
 
 /// What a task reads.
 #[derive(Clone, Copy)]
@@ -56,7 +56,7 @@ impl Coming {
     /// Goes on to the patches that are next to be `loaded` and `stored`, each given by their row and columns.
     pub fn expect(
         &mut self,
-        (Work { block, resting, .. }, lines): (&Work<'_>, Lines),
+        (Work { block, .. }, &Constants { lines, soil, .. }): (&Work<'_>, &Constants),
         (bands, tiles): (&Bands<'_>, &Tiles<'_>),
         loaded: (usize, Cols),
         stored: (usize, Cols),
@@ -83,7 +83,10 @@ impl Coming {
             && bands.all.contains(&row)
         {
             for array in [Array::Soil, Array::N2, Array::Bed].into_iter().filter(|_| cols.are_some()) {
-                for layer in (0..array.of(bands, tiles).len()).step_by(tiles.ground.bed.len()) {
+                for layer in (0..array.of(bands, tiles).len())
+                    .step_by(tiles.ground.bed.len())
+                    .take(soil.map_or(1, soil::parameters))
+                {
                     let first = layer / block.stride + row * SIDE;
                     want(array, first..first + SIDE, cols);
                 }
@@ -92,7 +95,9 @@ impl Coming {
             if tiles.rain.is_some() {
                 want(Array::Rain, row * SIDE..(row + 1) * SIDE, Cols::ALL);
             }
-            want(Array::Water(row), 0..SIDE * block.layers, if resting.has(row) { cols } else { Cols::ALL });
+            // The halo has only just been filled.
+            let restless = resting::own_cols(block) - records::resting(bands.records(row));
+            want(Array::Water(row), 0..SIDE * block.layers, restless | cols);
         }
         let all: usize = self.wanted.iter().map(|(_, lines)| lines.len()).sum();
         self.at_once = all.div_ceil(std::mem::take(&mut self.turns).max(1));

@@ -1,276 +1,246 @@
-//! Copying patches from a block's tiles into the [sheet](super::sheet), and back.
+//! Copying patches from a block's tiles into the [sheet](super::sheet), and back, a [slab](super::slabs) at a time.
 
 use fearless_simd::prelude::*;
 use ledgerline::grid::Block;
 
 use super::cols::Cols;
 use super::effort::Count;
-use super::lanes::Lanes;
+use super::lanes::Flags;
 use super::pace::Roughness;
 use super::records::Line::{Arrival, Carry, Depth, Hazard2, Speed2};
-use super::sheet::{Extra, Extras, Field, Rows};
-use super::soil::SOAKED;
-use super::vector::{Band, CELLS, Cells, Line, SIDE, apart, for_parts};
-use super::{Constants, DEPTH, LAYERS, Tiles, U, V, Work, is_dry, mass, times};
+use super::records::Lines;
+use super::sheet::{Extra, Field, Rows};
+use super::slabs::{Layer, Rowed, Slab};
+use super::soil::{self, SOAKED, Soaked, Soil};
+use super::vector::{Cells, SIDE, apart, for_parts};
+use super::{Constants, DEPTH, LAYERS, Tiles, U, V, mass, times};
 use crate::ground::OUTSIDE;
 use crate::tally::Moved;
 
-/// Finds the patches of a row that may change by themselves.
-pub fn scan<S: Simd>(
-    simd: S,
-    constants: &Constants,
-    (Work { block, resting, .. }, tiles): (&Work<'_>, &Tiles<'_>),
-    (row, water): (usize, &[f32]),
-) -> Cols {
-    apart!(simd, {
-        let (stride, pitch, still_m) = (block.stride, block.pitch(), constants.still_m);
-        let bed = &tiles.ground.bed[row * SIDE * stride..];
-        let (rain, rains_everywhere, mut awake) = (tiles.rain, constants.rains_everywhere, 0);
-        // Reading straight through is quicker, and much of a river's block is dry.
-        if !rains_everywhere
-            && resting.is_dry(row, water)
-            && rain.is_none_or(|rain| is_dry(&rain[row * SIDE * stride..][..SIDE * stride]))
-        {
-            return Cols::default();
-        }
-        for col in (0..stride / S::f32s::LEN).rev().map(|vector| vector * S::f32s::LEN) {
-            let mut lanes = S::mask32s::splat(simd, false);
-            for line in 0..SIDE {
-                let (at, cell) = (line * pitch + col, line * stride + col);
-                let is_inside = Lanes::load(simd, bed, cell).0[0].simd_lt(OUTSIDE);
-                if rains_everywhere {
-                    lanes |= is_inside;
-                    continue;
-                }
-                let mut stirs =
-                    Lanes::load(simd, water, at + U * stride).bits() | Lanes::load(simd, water, at + V * stride).bits();
-                if let Some(rain) = rain {
-                    stirs |= Lanes::load(simd, rain, row * SIDE * stride + cell).bits();
-                }
-                lanes |= is_inside
-                    & (stirs.simd_ne(0) | !Lanes::load(simd, water, at + DEPTH * stride).0[0].simd_le(still_m));
-            }
-            // The first of each patch's four bits stands for it, and the product brings those together.
-            let lanes = lanes.to_bitmask();
-            let patches = (((lanes | lanes >> 1 | lanes >> 2 | lanes >> 3) & 0x1111) * 0x1248) >> 12 & 0xf;
-            awake = awake << (S::f32s::LEN / SIDE) | u128::from(patches);
-        }
-        Cols(awake)
-    })
+/// What a row of patches has in the tiles that no step changes.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    /// Its block.
+    pub block: &'a Block,
+    /// Its beds.
+    pub bed: &'a [f32],
+    /// Its rates of rain, if those come from a raster.
+    pub rain: Option<&'a [f32]>,
+    /// Each of the rest is empty if it is uniform.
+    n2: &'a [f32],
+    soil: [&'a [f32]; 3],
 }
 
-/// Copies in some patches of a row, and notes how many of their cells are outside the terrain.
+impl<'a> Inputs<'a> {
+    /// Those of a row.
+    #[inline(always)]
+    pub fn of(block: &'a Block, tiles: &Tiles<'a>, row: usize) -> Self {
+        let (ground, first) = (tiles.ground, row * SIDE * block.stride);
+        let band = |values: &'a [f32], layer: usize| values.get(layer * ground.bed.len() + first..).unwrap_or_default();
+        Self {
+            block,
+            bed: band(ground.bed, 0),
+            rain: tiles.rain.map(|rain| band(rain, 0)),
+            n2: band(ground.n2, 0),
+            soil: [band(ground.soil, 0), band(ground.soil, 1), band(ground.soil, 2)],
+        }
+    }
+
+    /// The depth of a step's rain on a slab.
+    #[inline(always)]
+    pub fn rain<S: Simd>(&self, slab: Slab<S>, constants: &Constants) -> Rowed<S> {
+        match self.rain {
+            Some(rates) => slab.read(rates, Layer::ONLY) * constants.dt,
+            None => slab.all(constants.rain),
+        }
+    }
+
+    /// Its soil under that rain, unless the rate is uniform.
+    #[inline(always)]
+    pub fn soil<S: Simd>(
+        &self,
+        slab: Slab<S>,
+        constants: &Constants,
+        water: &[f32],
+        rain: Rowed<S>,
+    ) -> Option<Soil<S, SIDE>> {
+        let (law, mut parameters, mut soaked) = (constants.soil?, [slab.all(0.0); 3], slab.all(0.0));
+        for at in 0..parameters.len() {
+            if let Some(uniform) = constants.uniform_soil {
+                parameters[at] = slab.all(uniform[at]);
+            } else if at < soil::parameters(law) {
+                parameters[at] = slab.read(self.soil[at], Layer::ONLY);
+            }
+        }
+        if self.block.layers > LAYERS {
+            soaked = slab.read(water, Layer { place: SOAKED, of: self.block.layers });
+        }
+        Some(Soil { law, parameters, soaked, rain, dt: constants.dt })
+    }
+}
+
+/// Copies in the slabs of a row that have `missing` patches and no `loaded` ones, and notes how many cells of each patch are
+/// outside the terrain.
 pub fn load_patches<S: Simd>(
     simd: S,
     constants: &Constants,
     (block, tiles, water): (&Block, &Tiles<'_>, &[f32]),
     (Rows { here, extras, .. }, count): (Rows<'_>, &mut Count),
-    (row, cols): (usize, Cols),
+    (row, [missing, loaded]): (usize, [Cols; 2]),
 ) {
-    let (water, len) = (Band::of(water, 0, block.layers, block.stride), here.len());
-    let beds = Band::of(tiles.ground.bed, row, 1, block.stride);
+    let firsts = Slab::<S>::firsts(missing) - Slab::<S>::firsts(loaded);
+    if !firsts.are_some() {
+        return;
+    }
+    let (inputs, layer) = (Inputs::of(block, tiles, row), |place| Layer { place, of: block.layers });
     let clipped = apart!(simd, {
-        let (beds, depths, here) = (beds.layer(0, len), water.layer(DEPTH, len), &mut here[..len]);
-        let (zero, mut clipped) = (Lanes::splat(simd, 0.0), Cols::default());
-        for col in cols {
-            let (patch, mut since) = (&mut here[col], zero);
-            for_parts!(part, {
-                let (bed, depth) = (beds.get(simd, (col, part)), depths.get(simd, (col, part)));
-                let never = bed.under(OUTSIDE).select(zero, f32::INFINITY);
-                patch[Field::Depth].set(simd, part, depth);
-                patch[Field::Peak].set(simd, part, depth);
-                patch[Field::Bed].set(simd, part, bed);
-                patch[Field::Since].set(simd, part, never);
-                since = since.max(never);
-            });
-            if since.over(0.0).any() {
-                clipped.add(col);
+        let mut clipped = Cols::default();
+        for col in firsts {
+            let slab = Slab::new(simd, col, block.stride);
+            let (patches, extras, bed) = (slab.of(here), slab.of(extras), slab.read(inputs.bed, Layer::ONLY));
+            let (is_inside, depth) = (bed.under(OUTSIDE), slab.read(water, layer(DEPTH)));
+            // A face of the outline gets its velocity from its opening.
+            let east = is_inside.select(slab.read(water, layer(U)), 0.0);
+            let south = is_inside.select(slab.read(water, layer(V)), 0.0);
+            slab.set(patches, Field::East, east);
+            slab.set(patches, Field::South, south);
+            slab.set(patches, Field::Depth, depth);
+            slab.set(patches, Field::Bed, bed);
+            clipped |= slab.patches(!is_inside);
+            for patch in &mut *patches {
+                for_parts!(part, {
+                    let is_inside = patch[Field::Bed].get(simd, part).under(OUTSIDE);
+                    patch[Field::Since].set(simd, part, is_inside.select(0.0, f32::INFINITY));
+                });
+                patch[Field::Peak] = patch[Field::Depth];
+                use Field::{Carry, EastFlux, Gain, Hazard2, Lead, SouthFlux, Speed2};
+                for field in [EastFlux, SouthFlux, Gain, Lead, Carry, Speed2, Hazard2] {
+                    patch[field] = Cells([0.0; _]);
+                }
             }
-        }
-        let (east, south) = (water.layer(U, len), water.layer(V, len));
-        for col in cols {
-            let patch = &mut here[col];
-            for_parts!(part, {
-                patch[Field::East].set(simd, part, east.get(simd, (col, part)));
-                patch[Field::South].set(simd, part, south.get(simd, (col, part)));
-            });
-            use Field::{Carry, EastFlux, Gain, Hazard2, Lead, SouthFlux, Speed2};
-            for field in [EastFlux, SouthFlux, Gain, Lead, Carry, Speed2, Hazard2] {
-                patch[field] = Cells([0.0; _]);
+            let rain = inputs.rain(slab, constants);
+            if constants.has_rain_map {
+                slab.set(extras, Extra::Rain, rain);
+            }
+            if constants.has_n2_map {
+                slab.set(extras, Extra::N2, slab.read(inputs.n2, Layer::ONLY));
+                for extras in &mut *extras {
+                    for_parts!(part, {
+                        let roughness = Roughness::new(constants, extras[Extra::N2].get(simd, part));
+                        extras[Extra::PerStopped].set(simd, part, roughness.per_stopped);
+                        extras[Extra::MostChange].set(simd, part, roughness.most_change);
+                    });
+                }
+            }
+            if constants.soaks() {
+                let soil = inputs.soil(slab, constants, water, rain);
+                if let Some(Soil { law, parameters, soaked, .. }) = soil {
+                    for (at, extra) in [Extra::Soil0, Extra::Soil1, Extra::Soil2].into_iter().enumerate() {
+                        if constants.uniform_soil.is_none() && at < soil::parameters(law) {
+                            slab.set(extras, extra, parameters[at]);
+                        }
+                    }
+                    if block.layers > LAYERS {
+                        slab.set(extras, Extra::Soaked, soaked);
+                    }
+                }
+                extras.iter_mut().for_each(|extras| extras[Extra::Taken] = Cells([0.0; _]));
+                // A patch that only soaks is never judged, but its neighbours' faces go by its gain.
+                if constants.soaks_in_rows() && slab.patches(east.further(south).is_set()).number() < patches.len() {
+                    let gain = rain - soil::most(constants, soil, slab.all(1.0)).min((depth + rain).max(0.0));
+                    slab.set(patches, Field::Gain, is_inside.select(gain, 0.0));
+                }
+            }
+            if constants.lines.are_timed() {
+                patches.iter().zip(&mut *extras).for_each(|(patch, extras)| times::start(patch, extras));
+            }
+            if constants.has_levels {
+                extras.iter_mut().for_each(|extras| extras[Extra::Held] = Cells([0.0; _]));
             }
         }
         clipped
     });
     for col in clipped {
-        let (times, is_outside) = (here[col][Field::Since], |since: &f32| *since > 0.0);
-        // A face of the outline gets its velocity from its opening.
-        for field in [Field::East, Field::South] {
-            let velocities = here[col][field].0.iter_mut().zip(&times.0);
-            velocities.for_each(|(velocity, since)| *velocity = if is_outside(since) { 0.0 } else { *velocity });
-        }
-        count.note_outside(row, col, times.0.iter().filter(|since| is_outside(since)).count() as u32);
-    }
-    let mut copy = |extra, band, layer, factor| copy_extra(simd, (band, layer, factor), (extras, extra), cols);
-    let map = |values| Band::of(values, row, 1, block.stride);
-    if let Some(rain) = tiles.rain {
-        copy(Extra::Rain, map(rain), 0, constants.dt);
-    }
-    if constants.has_n2_map {
-        copy(Extra::N2, map(tiles.ground.n2), 0, 1.0);
-    }
-    let soil = tiles.ground.soil.chunks(tiles.ground.bed.len());
-    for (extra, values) in [Extra::Soil0, Extra::Soil1, Extra::Soil2].into_iter().zip(soil) {
-        copy(extra, map(values), 0, 1.0);
-    }
-    if block.layers > LAYERS {
-        copy(Extra::Soaked, water, SOAKED, 1.0);
-    }
-    if constants.has_n2_map {
-        apart!(simd, {
-            for col in cols {
-                for_parts!(part, {
-                    let roughness = Roughness::new(constants, extras[col][Extra::N2].get(simd, part));
-                    extras[col][Extra::PerStopped].set(simd, part, roughness.per_stopped);
-                    extras[col][Extra::MostChange].set(simd, part, roughness.most_change);
-                });
-            }
-        });
-    }
-    if constants.lines.are_timed() {
-        cols.for_each(|col| times::start(&here[col], &mut extras[col]));
-    }
-    for (extra, is_used) in [(Extra::Held, constants.has_levels), (Extra::Taken, constants.soaks())] {
-        if is_used {
-            cols.for_each(|col| extras[col][extra] = Cells([0.0; _]));
-        }
+        count.note_outside(row, col, here[col][Field::Since].0.iter().filter(|since| **since > 0.0).count() as u32);
     }
 }
 
-/// Gives some patches an extra, which is a band's layer times a factor.
-fn copy_extra<S: Simd>(simd: S, from: (Band<&[Line]>, usize, f32), to: (&mut [Extras], Extra), cols: Cols) {
-    apart!(simd, {
-        let ((band, layer, factor), (extras, extra)) = (from, to);
-        let values = band.layer(layer, extras.len());
-        for col in cols {
-            for_parts!(part, extras[col][extra].set(simd, part, values.get(simd, (col, part)) * factor));
-        }
-    });
+/// Gives some `cells` of a slab the water that rounding has kept from them, if they are over a `least_m` deep. Returns their
+/// new depths.
+///
+/// That makes drizzle on a deep lake add up. It happens between tasks and not at each step, so no block needs its
+/// neighbours' carries.
+#[inline(always)]
+pub fn repay<S: Simd>(
+    slab: Slab<S>,
+    (records, lines): (&mut [f32], Lines),
+    cells: Flags<S, SIDE>,
+    [depth, carried]: [Rowed<S>; 2],
+    least_m: f32,
+) -> Rowed<S> {
+    let (earlier, is_wet) = (slab.read(records, lines.layer(Carry)), depth.over(least_m));
+    let carry = earlier + carried;
+    let [depth, left] = mass::add(depth, is_wet.select(carry, 0.0));
+    slab.write(records, lines.layer(Carry), cells.select(is_wet.select(left, carry), earlier));
+    depth
 }
-
-/// Once a patch has ended its task, a field that it no longer needs holds its depths with their carries.
-const LAST_DEPTH: Field = Field::Gain;
-/// Another holds the greatest depths of those cells that the flood had not reached before the task.
-const FIRST_PEAK: Field = Field::Lead;
 
 /// Copies out some patches of a row that is the block's own, at the end of the task, which is at a time. Returns the bits of
 /// their greatest depth.
-///
-/// Wet cells get the water that rounding has kept from them, so that drizzle on a deep lake adds up. This happens between
-/// tasks and not at each step, so no block needs its neighbours' carries.
 pub fn store_patches<S: Simd>(
     simd: S,
     constants: &Constants,
     (block, [water, records], moved): (&Block, [&mut [f32]; 2], &mut Moved),
-    rows: &mut Rows<'_>,
+    Rows { here, extras, .. }: &mut Rows<'_>,
     (cols, time_s): (Cols, f32),
 ) -> u32 {
     apart!(simd, {
-        let (Rows { here, extras, .. }, zero, arrival_m) =
-            (rows.even(), Lanes::splat(simd, 0.0), constants.arrival_depth);
-        let mut water = Band::of_mut(water, 0, block.layers, block.stride);
-        let lines = constants.lines;
-        let mut kept = Band::of_mut(records, 0, lines.count.into(), block.stride);
+        let (lines, arrival_m) = (constants.lines, constants.arrival_depth);
+        let layer = |place| Layer { place, of: block.layers };
         // On sub-grid terrain a carry is a volume, which `storage::end` has dealt with.
         let repaid_m = if constants.has_tables { f32::INFINITY } else { 0.0 };
-        let (len, mut deepest) = (here.len(), zero);
-        let mut carries = kept.layer_mut(Carry as usize, len);
-        for col in cols {
-            let patch = &mut here[col];
-            for_parts!(part, {
-                let depth = patch[Field::Depth].get(simd, part);
-                let carry = carries.get(simd, (col, part)) + patch[Field::Carry].get(simd, part);
-                let is_wet = depth.over(repaid_m);
-                let [depth, left] = mass::add(depth, is_wet.select(carry, zero));
-                carries.set(simd, (col, part), is_wet.select(left, carry));
-                patch[LAST_DEPTH].set(simd, part, depth);
-                deepest = deepest.max(depth.abs());
-            });
-        }
-        for col in if lines.are_timed() { cols } else { Cols::default() } {
-            for_parts!(part, {
-                let (at, patch) = ((col, part), &here[col]);
-                let (first, last) = (water.get(simd, DEPTH, at), patch[LAST_DEPTH].get(simd, part));
-                let (before, peak) = (kept.get(simd, Depth as usize, at), patch[Field::Peak].get(simd, part));
-                let ended = times::Ended { first, last, before, peak };
-                times::store(simd, constants, (&mut kept, at), &extras[col], ended, time_s);
-            });
-        }
+        let (mut deepest, mut taken) = (Slab::new(simd, 0, 0).all(0.0), Soaked::default());
+        for col in Slab::<S>::firsts(cols) {
+            let slab = Slab::new(simd, col, block.stride);
+            let (patches, extras, cells) = (&*slab.of(here), &*slab.of(extras), slab.cells(cols));
+            let ended = [slab.get(patches, Field::Depth), slab.get(patches, Field::Carry)];
+            let (first, last) = (slab.read(water, layer(DEPTH)), repay(slab, (records, lines), cells, ended, repaid_m));
+            slab.write(water, layer(DEPTH), cells.select(last, first));
+            deepest = deepest.further(cells.select(last.abs(), 0.0));
 
-        let (mut peaks, mut reached) = (kept.layer_mut(Depth as usize, len), Cols::default());
-        for col in cols {
-            let (patch, mut arrivals) = (&mut here[col], zero);
-            for_parts!(part, {
-                let before = peaks.get(simd, (col, part));
-                let greatest = before.max(patch[Field::Peak].get(simd, part)).max(patch[LAST_DEPTH].get(simd, part));
-                peaks.set(simd, (col, part), greatest);
-                let first_peak = before.under(arrival_m).select(greatest, zero);
-                patch[FIRST_PEAK].set(simd, part, first_peak);
-                arrivals = arrivals.max(first_peak);
-            });
-            if arrivals.reaches(arrival_m).any() {
-                reached.add(col);
+            let (before, peak) = (slab.read(records, lines.layer(Depth)), slab.get(patches, Field::Peak));
+            let greatest = cells.select(before.max(peak).max(last), before);
+            slab.write(records, lines.layer(Depth), greatest);
+            if lines.are_timed() {
+                let ended = times::Ended { first, last, before, peak };
+                times::store(slab, constants, (records, cells), extras, ended, time_s);
             }
-        }
-        // Arrivals are rare, and their lines need not be fetched until one happens.
-        if let Some(line) = lines.place(Arrival) {
-            for col in reached {
-                for_parts!(part, {
-                    let (at, patch) = ((col, part), &here[col]);
-                    let is_noted = patch[Field::Peak].get(simd, part).reaches(arrival_m)
-                        & water.get(simd, DEPTH, at).under(arrival_m);
-                    let arrival_s = is_noted.select(extras[col][Extra::Arrival].get(simd, part), time_s);
-                    let arrives = patch[FIRST_PEAK].get(simd, part).reaches(arrival_m);
-                    kept.set(simd, line, at, arrives.select(arrival_s, kept.get(simd, line, at)));
-                });
+            // Arrivals are rare, and their lines need not be fetched until one happens.
+            let arrives = before.under(arrival_m) & greatest.reaches(arrival_m);
+            if arrives.any() && lines.place(Arrival).is_some() {
+                let is_noted = peak.reaches(arrival_m) & first.under(arrival_m);
+                let arrival_s = is_noted.select(slab.get(extras, Extra::Arrival), time_s);
+                slab.write_some(records, lines.layer(Arrival), arrives, arrival_s);
             }
-        }
-        for (line, field) in [(Speed2, Field::Speed2), (Hazard2, Field::Hazard2)] {
-            let Some(line) = lines.place(line) else { continue };
-            let (mut records, per_spread2) = (kept.layer_mut(line, len), constants.per_spread2);
-            for col in cols {
-                for_parts!(part, {
-                    let new = here[col][field].get(simd, part) * per_spread2;
-                    records.set(simd, (col, part), records.get(simd, (col, part)).max(new));
-                });
+            for (line, field) in [(Speed2, Field::Speed2), (Hazard2, Field::Hazard2)] {
+                if lines.place(line).is_some() {
+                    let (old, new) =
+                        (slab.read(records, lines.layer(line)), slab.get(patches, field) * constants.per_spread2);
+                    slab.write(records, lines.layer(line), cells.select(old.max(new), old));
+                }
             }
-        }
-        for (layer, field) in [(U, Field::East), (V, Field::South), (DEPTH, LAST_DEPTH)] {
-            let mut values = water.layer_mut(layer, len);
-            for col in cols {
-                values.put(col, &here[col][field]);
+            slab.write_some(water, layer(U), cells, slab.get(patches, Field::East));
+            slab.write_some(water, layer(V), cells, slab.get(patches, Field::South));
+            if block.layers > LAYERS {
+                slab.write_some(water, layer(SOAKED), cells, slab.get(extras, Extra::Soaked));
             }
-        }
-        if block.layers > LAYERS {
-            let mut values = water.layer_mut(SOAKED, len);
-            for col in cols {
-                values.put(col, &extras[col][Extra::Soaked]);
+            if constants.soaks() {
+                taken.add(cells.select(slab.get(extras, Extra::Taken), 0.0), constants.cell_m2);
             }
         }
         if constants.soaks() {
-            for col in cols {
-                moved.soaked_m3 += sum_of_patch(extras[col][Extra::Taken].0) * constants.cell_m2;
-            }
+            moved.soaked_m3 += taken.m3();
         }
-        deepest.bits().reduce_max()
+        deepest.greatest_bits()
     })
-}
-
-/// Sums by halves, in the same order at every width of vectors.
-#[inline(always)]
-fn sum_of_patch(cells: [f32; CELLS]) -> f64 {
-    let mut sums = [0.0; CELLS / 2];
-    for (at, sum) in sums.iter_mut().enumerate() {
-        *sum = f64::from(cells[at]) + f64::from(cells[at + CELLS / 2]);
-    }
-    ((sums[0] + sums[4]) + (sums[2] + sums[6])) + ((sums[1] + sums[5]) + (sums[3] + sums[7]))
 }

@@ -7,6 +7,9 @@ use super::vector::{CELLS, SIDE};
 use crate::tally::Tally;
 use crate::{GRAVITY, ground};
 
+/// So many patches that only soak cost as much as one that is stored.
+const SOAKED_FOR_ONE: usize = 8;
+
 /// What a task has done to its block's own cells.
 #[derive(Default)]
 pub struct Count {
@@ -38,14 +41,14 @@ impl Count {
         self.cells += (due.number() * CELLS) as u64 - outside.map(|&(_, cells)| u64::from(cells)).sum::<u64>();
     }
 
-    /// Notes that some patches of a row have been stored.
-    pub fn end_with(&mut self, block: &Block, row: usize, patches: Cols) {
-        let cols = patches.span();
+    /// Notes that some `patches` of a row have been stored, and that others have only soaked.
+    pub fn end_with(&mut self, block: &Block, row: usize, [patches, soaked]: [Cols; 2]) {
+        let cols = (patches | soaked).span();
         let last_col = (cols.end * SIDE).min(ground::own_cols(block).end) - 1;
         for row in [row * SIDE, ((row + 1) * SIDE).min(ground::own_rows(block).end) - 1] {
             self.include(row as u32, (cols.start * SIDE) as u32, last_col as u32);
         }
-        self.stored += patches.number();
+        self.stored += patches.number() + soaked.number() / SOAKED_FOR_ONE;
     }
 
     /// Notes that there is water in a row of the tile, from one column to another.

@@ -3,7 +3,7 @@
 //! They use only operations that IEEE 754 rounds exactly, and no sum runs across lanes. So every vector width and every CPU
 //! gives the same bits.
 
-use std::ops::{Add, BitAnd, BitOr, Div, Mul, Neg, Sub};
+use std::ops::{Add, BitAnd, BitOr, Div, Mul, Neg, Not, Sub};
 
 use fearless_simd::prelude::*;
 
@@ -13,7 +13,7 @@ pub struct Lanes<S: Simd, const N: usize = 1>(pub [S::f32s; N]);
 
 /// Whether something holds, for each of their lanes.
 #[derive(Clone, Copy)]
-pub struct Flags<S: Simd, const N: usize = 1>([S::mask32s; N]);
+pub struct Flags<S: Simd, const N: usize = 1>(pub [S::mask32s; N]);
 
 /// An array of `N` values, each found from its place. A closure here would not get the CPU's vector instructions.
 macro_rules! each {
@@ -187,6 +187,22 @@ impl<S: Simd, const N: usize> Lanes<S, N> {
         }))
     }
 
+    /// Whether any of its bits is set.
+    #[inline(always)]
+    pub fn is_set(self) -> Flags<S, N> {
+        Flags(each!(k, self.0[k].to_bits().simd_ne(0)))
+    }
+
+    /// The greatest bits of all its lanes.
+    #[inline(always)]
+    pub fn greatest_bits(self) -> u32 {
+        let mut greatest = self.0[0].to_bits();
+        for vector in self.0 {
+            greatest = greatest.max(vector.to_bits());
+        }
+        greatest.reduce_max()
+    }
+
     /// Whether it has a bit set.
     #[inline(always)]
     pub fn has_mark(self, bit: u32) -> Flags<S, N> {
@@ -247,6 +263,15 @@ impl<S: Simd, const N: usize> Flags<S, N> {
             any |= flags;
         }
         any.any_true()
+    }
+}
+
+impl<S: Simd, const N: usize> Not for Flags<S, N> {
+    type Output = Self;
+
+    #[inline(always)]
+    fn not(self) -> Self {
+        Self(each!(k, !self.0[k]))
     }
 }
 

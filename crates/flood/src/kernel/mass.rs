@@ -56,7 +56,7 @@ impl<S: Simd> Sides<S> {
 
 /// A depth after a change, and the part of that change which it has no bits for.
 #[inline(always)]
-pub fn add<S: Simd>(depth: Lanes<S>, change: Lanes<S>) -> [Lanes<S>; 2] {
+pub fn add<S: Simd, const N: usize>(depth: Lanes<S, N>, change: Lanes<S, N>) -> [Lanes<S, N>; 2] {
     let new = (depth + change).max(0.0);
     [new, change - (new - depth)]
 }

@@ -10,8 +10,8 @@
 //! | the formulas, as pure functions of lanes | `momentum`, `mass`, `soil`, `pace` |
 //! | those that sub-grid terrain adds | `storage`, `strips` |
 //! | those that walls and banks at a slant add | `walls` |
-//! | those lanes, and how they lie in a patch | `lanes`, `vector` |
-//! | the patches, and which are due | `bands`, `sheet`, `copy`, `coming`, `schedule`, `cols` |
+//! | those lanes, and how they lie in a patch | `lanes`, `vector`, `slabs` |
+//! | the patches, and which are due | `bands`, `sheet`, `copy`, `resting`, `coming`, `schedule`, `cols` |
 //! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
 //! | several workers on one task | `sharing`, `seams` |
 //! | what the maps and the summary need | `records`, `times`, `signals` |
@@ -36,12 +36,14 @@ mod openings;
 mod pace;
 pub mod pumps;
 pub mod records;
+mod resting;
 mod schedule;
 mod seams;
 pub mod sections;
 pub mod sharing;
 mod sheet;
 pub mod signals;
+mod slabs;
 pub mod soil;
 mod sources;
 pub mod storage;
@@ -70,7 +72,7 @@ use crate::passed::Depths;
 use crate::pumps::End;
 use crate::tally::{Fault, Moved, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
-use bands::{Bands, Resting};
+use bands::Bands;
 use culverts::Barrels;
 use drifts::Drift;
 pub use effort::locate;
@@ -195,6 +197,12 @@ impl Constants {
     fn soaks(&self) -> bool {
         self.soil.is_some() || self.soak > 0.0
     }
+
+    /// Whether a patch can [only soak](resting). A film must then be too thin to count as the flood's arrival.
+    #[inline(always)]
+    fn soaks_in_rows(&self) -> bool {
+        self.soaks() && !self.has_tables && self.arrival_depth > 2.0 * FILM_M
+    }
 }
 
 /// What a task is to do.
@@ -207,7 +215,6 @@ pub struct Work<'a> {
     steps: Range<usize>,
     /// The readings that fall within those.
     due: sections::Due,
-    resting: Resting,
     /// The rate of rain, unless it comes from rasters.
     uniform_rain_m_s: f64,
     /// As in [`Tiles`].
@@ -281,10 +288,8 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     }
     let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some();
     let due = sections::Due::of(model, batch, &steps);
-    // A breach may set water going that was at rest.
-    let resting = if matches!(bed, Cow::Owned(_)) { Resting::none(block) } else { Resting::of(block, tiles.tally) };
     let (gains, drifts) = (tiles.gains, tiles.drifts);
-    let work = Work { block: *block, boundary, walls, batch, steps, due, resting, uniform_rain_m_s, gains, drifts };
+    let work = Work { block: *block, boundary, walls, batch, steps, due, uniform_rain_m_s, gains, drifts };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, batch, work.steps.clone(), discharges);
@@ -318,12 +323,11 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
 /// Whether a task without rain or busy pumps would change nothing.
 fn is_at_rest(model: &Model, work: &Work<'_>, tiles: &Tiles<'_>) -> bool {
     let Work { block, boundary: Boundary { inflows, levels, culverts, .. }, .. } = work;
-    let mut bands = tiles.water.chunks_exact(SIDE * block.pitch()).enumerate();
     tiles.tally.wet().is_none()
         && inflows.is_empty()
         && levels.is_empty()
         && (culverts.is_empty() || culverts.are_dry(model, &tiles.culverts))
-        && bands.all(|(row, water)| work.resting.is_dry(row, water))
+        && resting::is_all(block, Lines::of(&model.scenario), tiles.water, tiles.records)
 }
 
 fn end_batch(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch) {
@@ -337,11 +341,6 @@ fn end_batch(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch) {
     if model.scenario.maxima_from_s == Some(batch.end_s) {
         stock::restart_records(model, block, tiles.ground, (tiles.water, batch.end_s), tiles.records, tiles.tally);
     }
-}
-
-#[inline(always)]
-fn is_dry(values: &[f32]) -> bool {
-    values.chunks(256).all(|values| values.iter().fold(0, |bits, value| bits | value.to_bits()) == 0)
 }
 
 /// The cell whose records are furthest past the limits. If speeds are not recorded, it goes by the last velocities.

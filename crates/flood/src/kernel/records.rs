@@ -1,12 +1,15 @@
 //! What a block keeps for its own cells alone: the records that the scenario's maps need, and the carry.
 //!
 //! The tile has the rows of the block's own patches, and the water tile's columns. Each row has one line for each record.
+//! A row of patches starts in the halo's columns, which have no records. There it keeps which of its patches are [`resting`].
 
 use std::ops::Range;
 
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{MapKind, Scenario};
 
+use super::cols::Cols;
+use super::slabs::Layer;
 use super::{DEPTH, SIDE};
 use crate::ground;
 
@@ -62,6 +65,18 @@ pub struct Lines {
     pub count: u8,
 }
 
+/// The patches that [rested](super::resting) in the last task, given the records of their row. A row with none has none.
+#[inline(always)]
+pub(super) fn resting(band: &[f32]) -> Cols {
+    Cols(band.first_chunk::<4>().map_or(0, |&bits| bytemuck::cast(bits)))
+}
+
+/// Notes them.
+#[inline(always)]
+pub(super) fn set_resting(band: &mut [f32], cols: Cols) {
+    band[..4].copy_from_slice(&bytemuck::cast::<_, [f32; 4]>(cols.0));
+}
+
 impl Lines {
     /// Those that a scenario needs.
     pub fn of(scenario: &Scenario) -> Self {
@@ -88,6 +103,17 @@ impl Lines {
     #[inline(always)]
     pub fn place(self, line: Line) -> Option<usize> {
         if line.map().is_none() { Some(line as usize) } else { self.places[line as usize].map(usize::from) }
+    }
+
+    /// A line that is known to be kept, as a layer.
+    #[inline(always)]
+    pub(super) fn layer(self, line: Line) -> Layer {
+        Layer { place: self.place(line).expect("the line is kept"), of: self.count.into() }
+    }
+
+    /// Has the next task search a row of cells, whose water has been changed between tasks.
+    pub fn stir(self, block: &Block, tile: &mut [f32], row: usize) {
+        set_resting(&mut tile[self.at(block, Line::Depth, row / SIDE * SIDE, 0)..], Cols::default());
     }
 
     /// The length of a row.

@@ -158,9 +158,9 @@ thread_local! {
     static SPARE: RefCell<Vec<(Vec<Patch>, Vec<Extras>)>> = RefCell::default();
 }
 
-/// The rows and columns of patches in a block's tile.
+/// The rows and columns of patches in a block's tile. The columns make up whole [slabs](super::slabs).
 pub fn patches(block: &Block) -> (usize, usize) {
-    (ground::window(block).rows / SIDE, (block.cols + 2 * block.halo) / SIDE)
+    (ground::window(block).rows / SIDE, block.stride / SIDE)
 }
 
 /// A cell's place in its patch, given its row and column in the tile.

@@ -37,7 +37,6 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
         batch,
         steps: 0..CYCLE,
         due: sections::Due::of(model, batch, &(0..CYCLE)),
-        resting: Resting::of(&block, tiles.tally),
         uniform_rain_m_s: 0.0,
         gains: &[],
         drifts: &[],
@@ -47,7 +46,13 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
     let (row, col) = (8, 8);
     for row in row - 1..=row {
         let into = (sheet.rows(row), &mut effort::Count::default());
-        copy::load_patches(simd, constants, (&block, tiles, &water), into, (row, Cols::within(col - 1..col + 1)));
+        copy::load_patches(
+            simd,
+            constants,
+            (&block, tiles, &water),
+            into,
+            (row, [Cols::within(col - 1..col + 1), Cols::default()]),
+        );
     }
     let due = if layer == U {
         sheet.set(Field::East, row * SIDE, col * SIDE - 1, -m_s);

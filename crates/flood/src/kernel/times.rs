@@ -5,10 +5,12 @@ use fearless_simd::Simd;
 use super::lanes::{Flags, Lanes};
 use super::records::Line;
 use super::sheet::{Extra, Extras, Field, Patch};
-use super::vector::{self, Band, Cells};
+use super::slabs::{Rowed, Slab};
+use super::vector::{Cells, SIDE};
 use super::{Constants, mass};
 
 /// Prepares a patch that has just been loaded.
+#[inline(always)]
 pub fn start(patch: &Patch, extras: &mut Extras) {
     extras[Extra::Noted] = patch[Field::Depth];
     extras[Extra::Flooded] = Cells([0.0; _]);
@@ -35,42 +37,43 @@ pub fn note<S: Simd>(
     }
 }
 
-/// A part's depths, when a task has ended.
+/// A slab's depths, when a task has ended.
 pub struct Ended<S: Simd> {
     /// At the task's start.
-    pub first: Lanes<S>,
+    pub first: Rowed<S>,
     /// At its end.
-    pub last: Lanes<S>,
+    pub last: Rowed<S>,
     /// The greatest before it.
-    pub before: Lanes<S>,
+    pub before: Rowed<S>,
     /// The greatest that it has noted.
-    pub peak: Lanes<S>,
+    pub peak: Rowed<S>,
 }
 
-/// Adds what a task that ends at a time has noted of a part, which is `at` a place, to the records that are `kept`.
+/// Adds what a task that ends at a time has noted of some `cells` of a slab to their row's `records`.
 #[inline(always)]
 pub fn store<S: Simd>(
-    simd: S,
+    slab: Slab<S>,
     constants: &Constants,
-    (kept, at): (&mut Band<&mut [vector::Line]>, (usize, usize)),
-    extras: &Extras,
+    (records, cells): (&mut [f32], Flags<S, SIDE>),
+    extras: &[Extras],
     Ended { first, last, before, peak }: Ended<S>,
     time_s: f32,
 ) {
-    let (_, part) = at;
-    if let Some(line) = constants.lines.place(Line::PeakTime) {
-        let peak_s = (peak.over(first) & peak.reaches(last)).select(extras[Extra::PeakTime].get(simd, part), time_s);
-        kept.set(simd, line, at, peak.max(last).over(before).select(peak_s, kept.get(simd, line, at)));
+    let lines = constants.lines;
+    if lines.place(Line::PeakTime).is_some() {
+        let peak_s = (peak.over(first) & peak.reaches(last)).select(slab.get(extras, Extra::PeakTime), time_s);
+        slab.write_some(records, lines.layer(Line::PeakTime), cells & peak.max(last).over(before), peak_s);
     }
-    if let Some(line) = constants.lines.place(Line::Flooded) {
-        let (earlier_s, own_s) = (kept.get(simd, line, at), extras[Extra::Flooded].get(simd, part));
-        let own_s = crosses(constants, extras[Extra::Noted].get(simd, part), last).select(-own_s + time_s, own_s);
-        kept.set(simd, line, at, crosses(constants, first, last).select(own_s - earlier_s, own_s + earlier_s).max(0.0));
+    if lines.place(Line::Flooded).is_some() {
+        let (earlier_s, own_s) = (slab.read(records, lines.layer(Line::Flooded)), slab.get(extras, Extra::Flooded));
+        let own_s = crosses(constants, slab.get(extras, Extra::Noted), last).select(-own_s + time_s, own_s);
+        let flooded_s = crosses(constants, first, last).select(own_s - earlier_s, own_s + earlier_s).max(0.0);
+        slab.write(records, lines.layer(Line::Flooded), cells.select(flooded_s, earlier_s));
     }
 }
 
 /// The cells that are flooded at just one of two depths.
 #[inline(always)]
-fn crosses<S: Simd>(constants: &Constants, old: Lanes<S>, new: Lanes<S>) -> Flags<S> {
+fn crosses<S: Simd, const N: usize>(constants: &Constants, old: Lanes<S, N>, new: Lanes<S, N>) -> Flags<S, N> {
     old.max(new).reaches(constants.arrival_depth) & old.min(new).under(constants.arrival_depth)
 }

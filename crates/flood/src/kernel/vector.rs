@@ -156,13 +156,13 @@ pub fn west<S: Simd>(own: Lanes<S>, next: Lanes<S>) -> Lanes<S> {
 }
 
 /// A row of patches in a tile. Each of its four rows of cells has a line for each of the tile's layers.
-pub struct Band<T> {
-    rows: [T; SIDE],
+pub struct Band<'a> {
+    rows: [&'a [Line]; SIDE],
     /// The patches from one layer to the next.
     stride: usize,
 }
 
-impl<'a> Band<&'a [Line]> {
+impl<'a> Band<'a> {
     /// That with a number, in a tile with some layers of `stride` cells.
     #[inline(always)]
     pub fn of(tile: &'a [f32], row: usize, layers: usize, stride: usize) -> Self {
@@ -170,75 +170,14 @@ impl<'a> Band<&'a [Line]> {
         let line = |line: usize| &lines[(row * SIDE + line) * pitch..][..pitch];
         Self { rows: [line(0), line(1), line(2), line(3)], stride: stride / SIDE }
     }
-}
-
-impl<'a> Band<&'a mut [Line]> {
-    /// The same, to change.
-    #[inline(always)]
-    pub fn of_mut(tile: &'a mut [f32], row: usize, layers: usize, stride: usize) -> Self {
-        let pitch = layers * stride / SIDE;
-        let (first, rest) = tile.as_chunks_mut().0[row * SIDE * pitch..].split_at_mut(pitch);
-        let (second, rest) = rest.split_at_mut(pitch);
-        let (third, rest) = rest.split_at_mut(pitch);
-        Self { rows: [first, second, third, &mut rest[..pitch]], stride: stride / SIDE }
-    }
-
-    /// One of its layers, for so many patches.
-    #[inline(always)]
-    pub fn layer_mut(&mut self, layer: usize, len: usize) -> Strip<&mut [Line]> {
-        let ([first, second, third, fourth], at) = (&mut self.rows, layer * self.stride);
-        Strip([&mut first[at..][..len], &mut second[at..][..len], &mut third[at..][..len], &mut fourth[at..][..len]])
-    }
-
-    /// Changes one layer of a part of the patch in a column.
-    #[inline(always)]
-    pub fn set<S: Simd>(&mut self, simd: S, layer: usize, at: (usize, usize), value: Lanes<S>) {
-        self.layer_mut(layer, at.0 + 1).set(simd, at, value);
-    }
-}
-
-impl<T: AsRef<[Line]>> Band<T> {
-    /// One of its layers, for so many patches.
-    #[inline(always)]
-    pub fn layer(&self, layer: usize, len: usize) -> Strip<&[Line]> {
-        let line = |line: usize| &self.rows[line].as_ref()[layer * self.stride..][..len];
-        Strip([line(0), line(1), line(2), line(3)])
-    }
 
     /// One layer of a part of the patch in a column.
     #[inline(always)]
-    pub fn get<S: Simd>(&self, simd: S, layer: usize, at: (usize, usize)) -> Lanes<S> {
-        self.layer(layer, at.0 + 1).get(simd, at)
-    }
-}
-
-/// One layer of a [`Band`]. A loop over one or two keeps their addresses in registers, and checks each column once.
-pub struct Strip<T>([T; SIDE]);
-
-impl Strip<&mut [Line]> {
-    /// Changes a part of the patch in a column.
-    #[inline(always)]
-    pub fn set<S: Simd>(&mut self, _: S, (col, part): (usize, usize), value: Lanes<S>) {
-        for (line, values) in value.0[0].as_slice().as_chunks().0.iter().enumerate() {
-            self.0[part * S::f32s::LEN / SIDE + line][col] = *values;
-        }
-    }
-
-    /// Changes all of that patch.
-    #[inline(always)]
-    pub fn put(&mut self, col: usize, cells: &Cells) {
-        self.0.iter_mut().zip(cells.0.as_chunks().0).for_each(|(row, line)| row[col] = *line);
-    }
-}
-
-impl<T: AsRef<[Line]>> Strip<T> {
-    /// A part of the patch in a column.
-    #[inline(always)]
-    pub fn get<S: Simd>(&self, simd: S, (col, part): (usize, usize)) -> Lanes<S> {
-        let rows = &self.0[part * S::f32s::LEN / SIDE..];
+    pub fn get<S: Simd>(&self, simd: S, layer: usize, (col, part): (usize, usize)) -> Lanes<S> {
+        let rows = &self.rows[part * S::f32s::LEN / SIDE..];
         macro_rules! line {
             ($line:expr) => {
-                f32x4::from_slice(simd, &rows[$line].as_ref()[col])
+                f32x4::from_slice(simd, &rows[$line][layer * self.stride + col])
             };
         }
         match S::f32s::LEN {

@@ -15,7 +15,7 @@ use fearless_simd::prelude::*;
 use super::bands::Bands;
 use super::cols::Cols;
 use super::coming::Coming;
-use super::copy;
+use super::copy::{self, Inputs};
 use super::depths::{Depths, Moment, then};
 use super::effort::Count;
 use super::faces::{self, Due, Faces};
@@ -23,7 +23,7 @@ use super::hooks::Hooks;
 use super::schedule::{PHASE, Schedule};
 use super::sheet::{self, Sheet};
 use super::vector::{SIDE, apart};
-use super::{Constants, Tiles, Work, storage};
+use super::{Constants, Tiles, Work, records, resting, storage};
 use crate::{Model, ground};
 pub use lockstep::Place;
 
@@ -52,6 +52,8 @@ pub struct Wavefront<'a, 't, 'w, S: Simd> {
     costs: Vec<u32>,
     /// For each row, the patches that may change by themselves, or have been due.
     awake: Vec<Cols>,
+    /// For each row, those that only soak.
+    soaking: Vec<Cols>,
     /// Those of the last row started that have water to flow, a velocity or rain.
     stirring: Cols,
     steps: Vec<Step>,
@@ -103,6 +105,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             place,
             costs: vec![0; down],
             awake: vec![Cols::default(); down],
+            soaking: vec![Cols::default(); down],
             stirring: Cols::default(),
             steps: work.steps.clone().map(step).collect(),
             spare: Vec::with_capacity(across),
@@ -143,7 +146,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 let loaded = (front + 2, self.sheet.loaded.get(front + 1).copied().unwrap_or_default());
                 let stored = front.saturating_sub(steps + 1);
                 let stored = (stored, self.changed(stored));
-                self.coming.expect((self.work, self.constants.lines), (&self.bands, self.tiles), loaded, stored);
+                self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), loaded, stored);
                 for (step, (rows, cols)) in needed.iter().enumerate().take(front) {
                     let row = front - 1 - step;
                     if (rows.start..=rows.end).contains(&row) && self.is_near_water(row) {
@@ -194,8 +197,9 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
 
     /// Finds the patches of a row that may change by themselves.
     #[inline(always)]
-    fn scan(&self, row: usize) -> Cols {
-        copy::scan(self.simd, self.constants, (self.work, self.tiles), (row, self.bands.water(row)))
+    fn scan(&self, row: usize) -> resting::Found {
+        let (inputs, bands) = (Inputs::of(&self.work.block, self.tiles, row), &self.bands);
+        resting::scan(self.simd, self.constants, (&inputs, self.steps.len()), [bands.water(row), bands.records(row)])
     }
 
     /// Loads the patches of a row that are awake and gives them their fluxes. It judges those within some `rows` and `cols`.
@@ -205,8 +209,9 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if !(rows.start - 1..rows.end).contains(&row) {
             return;
         }
+        let resting::Found { stirring, soaking } = self.scan(row);
+        self.soaking[row] = soaking;
         // A patch's velocities also change the depths to its east and south.
-        let stirring = self.scan(row);
         let (is_hooked, above) = (self.hooks.any_in(row), std::mem::replace(&mut self.stirring, stirring));
         let fed = if is_hooked { self.hooks.fed(row) } else { Cols::default() };
         self.awake[row] = stirring | stirring.eastward() | above | fed;
@@ -238,12 +243,12 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
     /// Loads those that are missing of some patches in a row.
     #[inline(always)]
     fn load(&mut self, row: usize, cols: Cols) {
-        let missing = cols - self.sheet.loaded[row];
+        let (loaded, missing) = (self.sheet.loaded[row], cols - self.sheet.loaded[row]);
         if missing.are_some() {
             self.sheet.loaded[row] |= missing;
             let into = (self.sheet.rows(row), &mut self.effort);
             let from = (&self.work.block, &*self.tiles, self.bands.water(row));
-            copy::load_patches(self.simd, self.constants, from, into, (row, missing));
+            copy::load_patches(self.simd, self.constants, from, into, (row, [missing, loaded]));
             self.costs[row] += missing.number() as u32;
             if self.tiles.ground.tables.are_some() {
                 storage::start(self.simd, &self.tiles.ground.tables, self.sheet.rows(row), (row, missing));
@@ -354,8 +359,18 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if is_hooked {
             self.hooks.pour(row, step, &mut self.sheet, self.tiles);
         }
+        let soaking = (self.soaking[row] & Cols::within(own.clone())) - cols;
+        records::set_resting(self.bands.both_mut(row)[1], Cols::within(own.clone()) - cols - soaking);
+        if (cols | soaking).are_some() {
+            self.effort.end_with(block, row, [cols, soaking]);
+        }
+        if soaking.are_some() {
+            let tiles =
+                (&Inputs::of(block, self.tiles, row), self.bands.both_mut(row), &mut self.tiles.moved.soaked_m3);
+            let deepest = resting::soak(self.simd, self.constants, tiles, (soaking, step, time_s));
+            self.effort.deepest = self.effort.deepest.max(deepest);
+        }
         if cols.are_some() {
-            self.effort.end_with(block, row, cols);
             let (rows, now) =
                 (&mut self.sheet.rows(row), Moment { row, step, time_s, poured: &self.hooks.poured, own });
             self.depths.catch_up::<{ then::END }>(rows, cols, &now, &mut self.schedule);

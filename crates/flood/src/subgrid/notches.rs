@@ -74,6 +74,7 @@ impl Notches {
             let [volume, _] = storage::of_cell(&before, row, col, *depth);
             *depth = storage::depth_of_cell(&after, row, col, volume);
             if ground::owns(block, row, col) {
+                lines.stir(block, records, row);
                 records[lines.at(block, Line::Carry, row, col)] +=
                     volume - storage::of_cell(&after, row, col, *depth)[0];
             }

@@ -105,7 +105,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
 
     /// Takes some rows through a stage.
     fn take_rows(&mut self, stage: Stage, rows: Range<usize>) {
-        let (lines, none) = (self.constants.lines, (usize::MAX, Cols::default()));
+        let none = (usize::MAX, Cols::default());
         apart!(
             self.simd,
             match stage {
@@ -113,7 +113,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
                     let judged = self.judged();
                     for row in rows {
                         let loaded = (row + 2, self.sheet.loaded[row]);
-                        self.coming.expect((self.work, lines), (&self.bands, self.tiles), loaded, none);
+                        self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), loaded, none);
                         self.start(row, &judged);
                     }
                 }
@@ -128,7 +128,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
                 Stage::End => {
                     for row in rows {
                         let stored = (row + 2, self.changed(row + 2));
-                        self.coming.expect((self.work, lines), (&self.bands, self.tiles), none, stored);
+                        self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), none, stored);
                         self.end(row);
                     }
                 }
@@ -154,7 +154,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
         match stage {
             Stage::Start => {
                 // It finds the ghost's first fluxes itself, and so need not wait.
-                self.stirring = self.scan(ghost - 1);
+                self.stirring = self.scan(ghost - 1).stirring;
                 self.take_rows(stage, ghost..first + 1);
                 due = self.awake[first] & self.resumable();
             }
