@@ -10,9 +10,6 @@ pub const MOST: usize = u128::BITS as usize;
 pub struct Cols(pub u128);
 
 impl Cols {
-    /// Every column.
-    pub const ALL: Self = Self(u128::MAX);
-
     /// All in a range.
     pub fn within(cols: Range<usize>) -> Self {
         let below = |col: usize| !u128::MAX.unbounded_shl(col as u32);

@@ -56,7 +56,7 @@ impl Coming {
     /// Goes on to the patches that are next to be `loaded` and `stored`, each given by their row and columns.
     pub fn expect(
         &mut self,
-        (Work { block, .. }, &Constants { lines, soil, .. }): (&Work<'_>, &Constants),
+        (Work { block, walls, .. }, &Constants { lines, soil, .. }): (&Work<'_>, &Constants),
         (bands, tiles): (&Bands<'_>, &Tiles<'_>),
         loaded: (usize, Cols),
         stored: (usize, Cols),
@@ -91,6 +91,7 @@ impl Coming {
                     want(array, first..first + SIDE, cols);
                 }
             }
+            walls.prefetch(row - 1, cols);
             // These are searched from side to side.
             if tiles.rain.is_some() {
                 want(Array::Rain, row * SIDE..(row + 1) * SIDE, Cols::ALL);

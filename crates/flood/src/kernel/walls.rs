@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use bytemuck::Zeroable;
 use fearless_simd::prelude::*;
-use ledgerline::grid::Block;
+use ledgerline::grid::{Block, prefetch};
 
-use super::cols::Cols;
+use super::cols::{Cols, MOST};
 use super::lanes::{Flags, Lanes};
 use super::momentum::{Inertia, Relief, Sill, Wait};
 use super::vector::{Cells, SIDE};
@@ -26,6 +26,12 @@ const DROWNED: f32 = 4.0;
 const NO_CREST: [f32; 2] = [0.7, 0.9];
 /// An area that is as good as none, and can be divided by.
 const LEAST_AREA_M: f32 = 1e-6;
+/// A gain that is as good as none, and still marks a face as one that reaches.
+const LEAST_CELLS: f32 = 1e-20;
+/// A wall counts as above the water up to this share of its height, which leaves room for rounding.
+const ABOVE: f32 = 0.999;
+/// Water is likely to top a wall that is lower than this.
+const LOW_M: f32 = 0.1;
 
 /// A face's layer, and its cell's row and column in the tile.
 pub type Face = (usize, usize, usize);
@@ -43,13 +49,23 @@ pub struct End {
     pub rise_m: f32,
 }
 
-/// Those of a patch.
-#[derive(Clone, Copy, Zeroable)]
+/// Those of a patch. Most walls are sheer and stand above the water, and then a step reads only this.
+#[derive(Clone)]
 pub struct Reaches {
-    /// For each layer, 1 for the faces that reach.
-    reach: [Cells; 2],
-    /// For two ends and each layer, the fields of an [`End`].
-    ends: [[[Cells; 4]; 2]; 2],
+    /// For each layer, the length that each face gains where its walls are sheer. It is 0 only if the face doesn't reach.
+    sheer: [Cells; 2],
+    /// The level up to which all of them are.
+    sheer_to_m: f32,
+    shapes: Box<Shapes>,
+}
+
+/// What they gain at any level.
+#[derive(Clone, Zeroable)]
+struct Shapes {
+    /// For two ends, and then for each layer, the `cells`, `per_m` and `rise_m` of an [`End`].
+    ends: [[[Cells; 2]; 3]; 2],
+    /// Likewise its `from_m`.
+    from_m: [[Cells; 2]; 2],
 }
 
 /// Those of a tile.
@@ -62,11 +78,13 @@ pub struct Walls {
 }
 
 /// Those of a row of patches.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Row {
     /// The patches whose own faces reach.
     cols: Cols,
     patches: Vec<Reaches>,
+    /// Each column's place among those. It is past their end if it has none.
+    places: [u8; MOST],
     /// Those that have a cell beside such a face.
     near: Cols,
 }
@@ -75,19 +93,29 @@ impl Walls {
     /// From the faces of a block that reach, with their ends. One that has more than two is a sub-grid face on a bank, whose
     /// strips are fine enough as they are.
     pub fn new(block: &Block, faces: BTreeMap<Face, Vec<End>>, steep_m: f32) -> Self {
-        let mut rows = vec![Row::default(); if faces.is_empty() { 0 } else { sheet::patches(block).0 + 2 }];
+        let none = Row { cols: Cols::default(), patches: Vec::new(), places: [u8::MAX; MOST], near: Cols::default() };
+        let mut rows = vec![none; if faces.is_empty() { 0 } else { sheet::patches(block).0 + 2 }];
         faces.keys().for_each(|(_, row, col)| rows[row / SIDE].cols.add(col / SIDE));
-        rows.iter_mut().for_each(|row| row.patches = vec![Reaches::zeroed(); row.cols.number()]);
+        let plain =
+            Reaches { sheer: Zeroable::zeroed(), sheer_to_m: f32::INFINITY, shapes: Box::new(Shapes::zeroed()) };
+        for Row { cols, patches, places, .. } in &mut rows {
+            *patches = vec![plain.clone(); cols.number()];
+            (*cols).zip(0..).for_each(|(col, place)| places[col] = place);
+        }
         for ((layer, row, col), ends) in faces {
             for (row, col) in [(row, col), if layer == U { (row, col + 1) } else { (row + 1, col) }] {
                 rows[row / SIDE].near.add(col / SIDE);
             }
-            let (Row { cols, patches, .. }, place) = (&mut rows[row / SIDE], sheet::place(row, col));
-            let patch = &mut patches[(*cols & Cols::within(0..col / SIDE)).number()];
-            patch.reach[layer].0[place] = 1.0;
-            for (slot, end) in patch.ends.iter_mut().zip(&ends).filter(|_| ends.len() <= 2) {
-                let values = [end.from_m, end.cells, end.per_m, end.rise_m];
-                slot[layer].iter_mut().zip(values).for_each(|(cells, value)| cells.0[place] = value);
+            let (Row { patches, places, .. }, place) = (&mut rows[row / SIDE], sheet::place(row, col));
+            let (patch, ends) =
+                (&mut patches[usize::from(places[col / SIDE])], if ends.len() <= 2 { &ends[..] } else { &[] });
+            let cells: f32 = ends.iter().map(|end| end.cells).sum();
+            patch.sheer[layer].0[place] = if cells == 0.0 { LEAST_CELLS } else { cells };
+            for (at, end) in ends.iter().enumerate() {
+                patch.sheer_to_m = patch.sheer_to_m.min(if end.per_m == 0.0 { ABOVE * end.rise_m } else { 0.0 });
+                let fields = patch.shapes.ends[at].iter_mut().chain([&mut patch.shapes.from_m[at]]);
+                let values = [end.cells, end.per_m, end.rise_m, end.from_m];
+                fields.zip(values).for_each(|(layers, value)| layers[layer].0[place] = value);
             }
         }
         Self { rows, steep_m }
@@ -114,8 +142,20 @@ impl Walls {
     /// What the patch in a row and column has.
     #[inline(always)]
     pub(super) fn at(&self, row: usize, col: usize) -> Option<&Reaches> {
-        let Row { cols, patches, .. } = self.rows.get(row).filter(|row| row.cols.has(col))?;
-        Some(&patches[(*cols & Cols::within(0..col)).number()])
+        let Row { patches, places, .. } = self.rows.get(row)?;
+        patches.get(usize::from(places[col % MOST]))
+    }
+
+    /// Asks the cache for those of some patches in a row.
+    #[inline(always)]
+    pub(super) fn prefetch(&self, row: usize, cols: Cols) {
+        for reaches in (cols & self.cols(row)).filter_map(|col| self.at(row, col)) {
+            [U, V].into_iter().for_each(|layer| prefetch(&reaches.sheer, layer));
+            if reaches.sheer_to_m < LOW_M {
+                let ends = reaches.shapes.ends.as_flattened().as_flattened();
+                (0..ends.len()).for_each(|at| prefetch(ends, at));
+            }
+        }
     }
 }
 
@@ -133,29 +173,40 @@ impl Reaches {
     /// Which of a layer of a part's faces reach.
     #[inline(always)]
     pub(super) fn reach<S: Simd>(&self, simd: S, part: usize, layer: usize) -> Flags<S> {
-        self.reach[layer].get(simd, part).over(0.0)
+        self.sheer[layer].get(simd, part).is_set()
     }
 
     /// Which of both layers do.
     #[inline(always)]
     pub(super) fn reach_both<S: Simd>(&self, simd: S, part: usize) -> Flags<S, 2> {
-        self.reach[U].get(simd, part).and(self.reach[V].get(simd, part)).over(0.0)
+        both(simd, part, &self.sheer).is_set()
     }
 
     /// The area that they gain under a level, over a cell's side.
     #[inline(always)]
     fn gained<S: Simd>(&self, simd: S, part: usize, level: Lanes<S, 2>) -> Lanes<S, 2> {
         let mut gained = level.all(0.0);
-        for end in &self.ends {
-            let mut fields = [level; 4];
-            for (field, (east, south)) in fields.iter_mut().zip(end[U].iter().zip(&end[V])) {
-                *field = east.get(simd, part).and(south.get(simd, part));
-            }
-            let [from_m, cells, per_m, rise_m] = fields;
-            let under = (level - from_m).max(0.0).min(rise_m);
+        for ([cells, per_m, rise_m], from_m) in self.shapes.ends.iter().zip(&self.shapes.from_m) {
+            let (cells, per_m) = (both(simd, part, cells), both(simd, part, per_m));
+            let under = (level - both(simd, part, from_m)).max(0.0).min(both(simd, part, rise_m));
             gained = under.mul_add((under * 0.5).mul_add(per_m, cells), gained);
         }
         gained
+    }
+
+    /// The same over that level, without sub-grid terrain. Both ways give the same widths at sheer walls, to the last bit.
+    #[inline(always)]
+    fn mean_gain<S: Simd>(&self, simd: S, part: usize, level: Lanes<S, 2>) -> Lanes<S, 2> {
+        if !level.over(self.sheer_to_m).any() {
+            return both(simd, part, &self.sheer);
+        }
+        let (mut gain, per_level) = (level.all(0.0), level.all(1.0) / level);
+        for [cells, per_m, rise_m] in &self.shapes.ends {
+            let rise_m = both(simd, part, rise_m);
+            let cells = (level.min(rise_m) * 0.5).mul_add(both(simd, part, per_m), both(simd, part, cells));
+            gain = (rise_m * per_level).min(1.0).mul_add(cells, gain);
+        }
+        gain
     }
 
     /// What they are among sub-grid cells. Their `width` is then a factor for their strips'.
@@ -179,15 +230,20 @@ impl Reaches {
     pub(super) fn at<S: Simd>(&self, simd: S, part: usize, sill: &Sill<S, 2>, steep_m: f32) -> Reaching<S> {
         let ([lower, higher], reach) = (sill.levels(), self.reach_both(simd, part));
         let level = higher.max(FILM_M);
-        let gained = self.gained(simd, part, level);
-        let per_level = level.all(1.0) / level;
-        let drowned = sill.step().abs().over(steep_m).select((lower * per_level * DROWNED).min(1.0), 1.0);
-        let width = gained.mul_add(per_level * drowned, 1.0).max(WIDTHS[0]).min(WIDTHS[1]);
+        let (cells, share) = (self.mean_gain(simd, part, level), lower / level);
+        let drowned = sill.step().abs().over(steep_m).select((share * DROWNED).min(1.0), 1.0);
+        let width = cells.mul_add(drowned, 1.0).max(WIDTHS[0]).min(WIDTHS[1]);
         // A thin face holds only the water over its sill. With that of its deeper cell, its friction would brake the stream.
         let volume = reach.select(((lower + higher) - sill.both()).mul_add(drowned, sill.both()) * width, sill.both());
         // A wide face has more inertia, so its waves need no shorter step. That changes no steady flow.
         Reaching { reach, width, inertia: Inertia { volume, lightness: (width.all(STIFFEST) / width).min(1.0) } }
     }
+}
+
+/// A part's values for both layers.
+#[inline(always)]
+fn both<S: Simd>(simd: S, part: usize, layers: &[Cells; 2]) -> Lanes<S, 2> {
+    layers[U].get(simd, part).and(layers[V].get(simd, part))
 }
 
 /// The depth that friction goes by at faces that reach, given the `depth` over their sill. A drowned step has the mean of its

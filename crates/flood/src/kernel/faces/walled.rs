@@ -104,15 +104,15 @@ pub fn rub<S: Simd, const HAS_TABLES: bool>(simd: S, constants: &Constants, rows
             let (faces, width) = (driven(simd, layers, part), staged!(simd, layers, part, width));
             let rubbed = walls::rubbed(&sill(simd, part, patch, [after, &below[col]]), faces.depth);
             let depth = (reaches.reach_both(simd, part) & faces.depth.over(0.0)).select(rubbed, faces.depth);
-            let deeper = depth.equals(faces.depth).select(1.0, depth / faces.depth);
             let speeds = [velocities(simd, patch, part), staged!(simd, layers, part, across)];
             let n2 = if HAS_TABLES {
                 staged!(simd, layers, part, n2)
             } else {
                 roughness(simd, constants, (col, part), [extras, extras_below]) * staged!(simd, layers, part, lightness)
             };
-            let rubbed = Driven { depth, most2: faces.most2 * (deeper * deeper), ..faces };
-            let mut friction = rubbed.rub(constants, speeds, n2 * kick.steps, wait);
+            // Critical flow still goes by the depth that flows.
+            let mut friction = Driven { depth, ..faces }.rub(constants, speeds, n2 * kick.steps, wait);
+            friction.fastest = faces.rub(constants, speeds, n2, wait).fastest;
             if !HAS_TABLES {
                 friction.fastest = friction.fastest.min(faces.keeping_film(wait) / width.max(1.0));
                 let whole = Driven { depth: faces.depth * width, ..faces };
