@@ -9,6 +9,7 @@ use ledgerline::grid::Block;
 use ledgerline_flood_io::{Cell, Edge};
 
 use crate::edges::{self, Face, Law, Owner};
+use crate::footprint::Footprint;
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::inlets::Inlet;
 use crate::kernel::sharing::RowCosts;
@@ -146,6 +147,8 @@ pub struct Boundary {
     pub row_costs: RowCosts,
     pub notches: Notches,
     pub walls: ground::walls::Found,
+    pub cut: ground::Cut,
+    pub footprint: Footprint,
 }
 
 impl Boundary {
@@ -186,6 +189,8 @@ impl Boundary {
             row_costs: RowCosts::new(block),
             notches: Notches::default(),
             walls: Default::default(),
+            cut: Default::default(),
+            footprint: Default::default(),
         }
     }
 

@@ -8,10 +8,12 @@ pub mod walls;
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use ledgerline::Result;
 use ledgerline::grid::Block;
 use ledgerline_flood_io::{Field, Pixels, Scenario, Window};
+use parking_lot::Mutex;
 
 use crate::subgrid::tables::{self, Form, Tables};
 
@@ -30,6 +32,26 @@ pub struct Ground<'a> {
     pub soil: &'a [f32],
     /// The tables of sub-grid terrain.
     pub tables: Tables<'a>,
+}
+
+/// The places in a window that breaches have cut, with their floors.
+type Floors = Vec<(usize, f64)>;
+
+/// A block's beds as breaches had cut them, when they were last needed.
+#[derive(Default)]
+pub struct Cut(Mutex<Option<(Floors, Arc<[f32]>)>>);
+
+impl Cut {
+    /// The [`Ground::bed_at`] a time, if a breach has begun to cut the tile.
+    pub fn at(&self, scenario: &Scenario, (block, ground): (&Block, Ground<'_>), time_s: f64) -> Option<Arc<[f32]>> {
+        let floors =
+            Some(Floors::from_iter(scenario.notch_floors(window(block), time_s))).filter(|it| !it.is_empty())?;
+        let mut last = self.0.lock();
+        if last.as_ref().is_none_or(|(known, _)| *known != floors) {
+            *last = Some((floors, ground.bed_at(scenario, block, time_s).into()));
+        }
+        last.as_ref().map(|(_, bed)| Arc::clone(bed))
+    }
 }
 
 /// The cells that a block's tiles cover, halo and padding included.

@@ -11,6 +11,7 @@ mod drifts;
 mod edges;
 mod effort;
 mod ensemble;
+mod footprint;
 mod gains;
 mod ground;
 mod inlets;

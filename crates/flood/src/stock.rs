@@ -2,7 +2,7 @@
 
 use ledgerline::Result;
 use ledgerline::grid::Block;
-use ledgerline_flood_io::Initial;
+use ledgerline_flood_io::{Field, Initial};
 
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::records::{Line, Lines};
@@ -135,12 +135,31 @@ pub fn load_rain(
     rain: &mut [f32],
     tally: &mut Tally,
 ) -> Result<()> {
-    let rates = model.scenario.rain[spell].m_s.read(ground::window(block))?;
-    for ((cell, rate), &bed) in rain.iter_mut().zip(rates).zip(ground.bed) {
-        *cell = if bed < OUTSIDE && rate > 0.0 { rate as f32 } else { 0.0 };
+    let (m_s, (rates, greatest)) = (&model.scenario.rain[spell].m_s, rain.split_at_mut(ground.bed.len()));
+    let rate = |m_s: f64| if m_s > 0.0 { m_s as f32 } else { 0.0 };
+    let is_filled = match m_s {
+        &Field::Uniform(m_s) => {
+            let beds = rates.iter_mut().zip(ground.bed);
+            beds.for_each(|(cell, &bed)| *cell = if bed < OUTSIDE { rate(m_s) } else { 0.0 });
+            true
+        }
+        Field::Raster(raster) => match raster.coarse() {
+            Some(coarse) => model.boundary(block, ground).footprint.fill(coarse, (block, ground.bed), rate, rates)?,
+            None => false,
+        },
+    };
+    if !is_filled {
+        for ((cell, m_s), &bed) in rates.iter_mut().zip(m_s.read(ground::window(block))?).zip(ground.bed) {
+            *cell = if bed < OUTSIDE { rate(m_s) } else { 0.0 };
+        }
     }
-    rain[ground.bed.len()] = f32::from_bits(rain[..ground.bed.len()].iter().map(|it| it.to_bits()).fold(0, u32::max));
-    tally.rain_a_tick_m3 = sum_own(model, block, |row, col| f64::from(rain[row * block.stride + col]) * TICK_S);
+    greatest[0] = f32::from_bits(rates.iter().map(|it| it.to_bits()).fold(0, u32::max));
+    tally.rain_a_tick_m3 = Sum::default();
+    for row in ground::own_rows(block).filter(|_| greatest[0] > 0.0) {
+        for run in rates[row * block.stride..][ground::own_cols(block)].chunk_by(|one, other| one == other) {
+            tally.rain_a_tick_m3 += Sum::from(f64::from(run[0]) * TICK_S * model.cell_m2()).times(run.len() as u64);
+        }
+    }
     Ok(())
 }
 

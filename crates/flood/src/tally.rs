@@ -90,7 +90,7 @@ impl Sum {
         self.0 as f64 / Self::ONE
     }
 
-    fn times(self, count: u64) -> Self {
+    pub fn times(self, count: u64) -> Self {
         Self(self.0.wrapping_mul(count.into()))
     }
 }

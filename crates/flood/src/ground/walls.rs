@@ -14,7 +14,7 @@ use ledgerline_flood_io::Window;
 use parking_lot::Mutex;
 
 use super::contours::{Beds, Line, MOST_FACES, Side, WAYS, Xy, around, moved};
-use super::{Ground, OUTSIDE, own_window};
+use super::{Floors, Ground, OUTSIDE, own_window};
 use crate::kernel::walls::{End, Face, WIDTHS, Walls};
 use crate::kernel::{U, V};
 use crate::subgrid::notches::Notches;
@@ -37,9 +37,6 @@ const WIDEST_BANK: (i32, f64) = (12, 25.0);
 const LEAST_FACES: [usize; 2] = [5, 16];
 /// A face that is within this share of a corner's rise from its top is on the wall, and not beside it.
 const ON_TOP: f32 = 0.125;
-
-/// The places in a window that breaches have cut, with their floors.
-type Floors = Vec<(usize, f64)>;
 
 /// The walls of a block that were last needed.
 #[derive(Default)]

@@ -55,7 +55,6 @@ mod wavefront;
 pub mod weirs;
 
 use std::array::from_fn;
-use std::borrow::Cow;
 use std::ops::Range;
 
 use ledgerline::Result;
@@ -258,20 +257,22 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     assert!(steps.start.is_multiple_of(CYCLE) && steps.len() <= CYCLE, "a task is one cycle of steps");
     let boundary = model.boundary(block, tiles.ground);
     let walls = &*boundary.walls.at(model, (block, tiles.ground), batch.end_s)?;
-    let bed = tiles.ground.bed_at(&model.scenario, block, batch.end_s);
-    if steps.start == 0 && matches!(bed, Cow::Owned(_)) {
+    let cut = boundary.cut.at(&model.scenario, (block, tiles.ground), batch.end_s);
+    let bed = cut.as_deref().unwrap_or(tiles.ground.bed);
+    let floors = |time_s| model.scenario.notch_floors(ground::window(block), time_s);
+    if steps.start == 0 && cut.is_some() && floors(batch.start_s).ne(floors(batch.end_s)) {
         let before = tiles.ground.bed_at(&model.scenario, block, batch.start_s);
         Lines::of(&model.scenario).keep_marks(
             block,
             tiles.records,
-            [&before, &bed],
+            [&before, bed],
             model.scenario.arrival_depth_m as f32,
         );
     }
     let times_s = [if steps.start == 0 { batch.start_s } else { batch.end_s }, batch.end_s];
     let stair = boundary.notches.step(&model.scenario, block, tiles.ground, times_s, (tiles.water, tiles.records))?;
     let tables = stair.as_ref().map_or(tiles.ground.tables, |stair| stair.tables(&model.scenario, block));
-    let mut tiles = Tiles { ground: Ground { tables, ..tiles.ground.with_bed(&bed) }, ..tiles };
+    let mut tiles = Tiles { ground: Ground { tables, ..tiles.ground.with_bed(bed) }, ..tiles };
     let uniform_m_s = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s) {
         Some(&Field::Uniform(m_s)) => Some(m_s),
         Some(Field::Raster(_)) => None,
