@@ -73,7 +73,8 @@ impl<T> ByRow<T> {
 
     /// All of them, each with its row.
     pub fn all(&self) -> impl Iterator<Item = (usize, &T)> {
-        (0..self.starts.len()).flat_map(|row| self.row(row).iter().map(move |item| (row, item)))
+        let first = self.starts.partition_point(|&start| start == 0).saturating_sub(1);
+        (first..self.starts.len()).flat_map(|row| self.row(row).iter().map(move |item| (row, item)))
     }
 }
 

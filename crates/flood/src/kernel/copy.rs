@@ -26,9 +26,10 @@ pub struct Inputs<'a> {
     pub bed: &'a [f32],
     /// Its rates of rain, if those come from a raster.
     pub rain: Option<&'a [f32]>,
-    /// Each of the rest is empty if it is uniform.
-    n2: &'a [f32],
-    soil: [&'a [f32]; 3],
+    /// Its n², which is empty if that is uniform.
+    pub n2: &'a [f32],
+    /// Likewise its soil's parameters.
+    pub soil: [&'a [f32]; 3],
 }
 
 impl<'a> Inputs<'a> {

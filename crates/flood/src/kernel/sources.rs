@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::sheet::{Field, Sheet};
 use super::{Work, openings, sections, storage, strips};
+use crate::boundary::Fed;
 use crate::ground;
 use crate::inlets::Spread;
 use crate::passed::{self, Depths};
@@ -27,6 +28,8 @@ pub struct Sources<'a> {
     work: &'a Work<'a>,
     /// Each fed cell's share of its inflow during the batch.
     shares: Vec<f64>,
+    /// The volume of each inflow that reaches the tile, in each of the task's steps.
+    inflows_m3: BTreeMap<usize, Vec<f64>>,
     /// The height of each level that reaches the tile, after each of the task's steps.
     levels_m: BTreeMap<usize, Vec<f64>>,
 }
@@ -35,7 +38,7 @@ impl<'a> Sources<'a> {
     /// Prepares them.
     pub fn new(model: &'a Model, work: &'a Work<'a>) -> Self {
         let (mut spreads, mut shares) = (BTreeMap::new(), vec![1.0; work.boundary.inflows.len()]);
-        let sources = work.boundary.inflows.all().map(|(_, source)| source).zip(&mut shares);
+        let sources = work.boundary.inflows.items().iter().zip(&mut shares);
         for (source, share) in sources.filter(|(source, _)| model.edges.inflows[source.inflow].len() > 1) {
             let spread = spreads.entry(source.inflow).or_insert_with(|| {
                 let m3_s = model.scenario.inflows[source.inflow].m3_s.max(work.batch.start_s, work.batch.end_s);
@@ -43,21 +46,25 @@ impl<'a> Sources<'a> {
             });
             *share = spread.share(&source.inlet);
         }
-        let mut levels_m = BTreeMap::new();
-        for (_, held) in work.boundary.levels.all() {
+        let (mut inflows_m3, mut levels_m) = (BTreeMap::new(), BTreeMap::new());
+        for &Fed { inflow, .. } in work.boundary.inflows.items() {
+            let during = |step| {
+                model.scenario.inflows[inflow].m3_s.integral(work.batch.time_s(step), work.batch.time_s(step + 1))
+            };
+            inflows_m3.entry(inflow).or_insert_with(|| work.steps.clone().map(during).collect());
+        }
+        for held in work.boundary.levels.items() {
             let after = |step| model.scenario.levels[held.level].level_m.at(work.batch.time_s(step + 1));
             levels_m.entry(held.level).or_insert_with(|| work.steps.clone().map(after).collect());
         }
-        Self { model, work, shares, levels_m }
+        Self { model, work, shares, inflows_m3, levels_m }
     }
 
     /// Adds a step's inflows to the depths that a row gains.
     pub fn pour(&self, step: usize, row: usize, added: &mut [f32], moved: &mut Moved) {
-        let Work { block, boundary, batch, .. } = self.work;
-        let (start_s, end_s) = (batch.time_s(step), batch.time_s(step + 1));
+        let Work { block, boundary, steps, .. } = self.work;
         for (source, share) in boundary.inflows.row(row).iter().zip(&self.shares[boundary.inflows.places(row)]) {
-            let all_m3 = self.model.scenario.inflows[source.inflow].m3_s.integral(start_s, end_s);
-            let m3 = all_m3 * share;
+            let m3 = self.inflows_m3[&source.inflow][step - steps.start] * share;
             added[source.col] += (m3 / self.model.cell_m2()) as f32;
             if ground::owns(block, row, source.col) {
                 moved.inflow_m3 += m3;

@@ -314,9 +314,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if due.are_some() {
             let hooks = (is_hooked && self.hooks.limits(row)).then_some(&self.hooks);
             let water = (&mut self.sheet, &mut waits);
-            self.faces.update(self.simd, water, (row, step, &listed[..due.number()]), hooks, || {
-                self.coming.take_turn(&self.bands, self.tiles)
-            });
+            self.faces
+                .update(self.simd, water, (row, step, &listed[..due.number()]), hooks, || self.coming.take_turn());
             self.costs[row] += due.number() as u32 + COST_OF_A_ROW;
             self.effort.add(row, due & Cols::within(own));
         }
