@@ -3,6 +3,7 @@
 //! What a corner of cells gets follows from the ground within [`MARGIN`] of it, and the time. So it is the same in every block,
 //! and is never sent or saved.
 
+mod known;
 mod pixels;
 
 use std::collections::{BTreeMap, HashSet};
@@ -70,9 +71,16 @@ impl Found {
             (ground.bed_at(scenario, block, time_s), Notches::default().at(scenario, block, ground, time_s)?);
         let tables = stair.as_ref().map_or(ground.tables, |stair| stair.tables(scenario, block));
         let ground = (block, Ground { tables, ..ground.with_bed(&bed) });
-        let faces =
-            if tables.are_some() { pixels::faces(model, ground, time_s)? } else { faces(model, ground, &floors)? };
-        let walls = Arc::new(Walls::new(block, faces, steep_m(model.cell_m())));
+        let steep_m = steep_m(model.cell_m());
+        let walls = if tables.are_some() {
+            let beds = pixels::read(model, ground, time_s)?;
+            known::or_find(model, ground, &beds, || Walls::new(block, pixels::faces(model, ground, &beds), steep_m))
+        } else if rises(&bed, block.stride, inside(model, block), steep_m).next().is_some() {
+            let beds = read(model, (block, &bed), &floors)?;
+            known::or_find(model, ground, &beds, || Walls::new(block, faces(model, ground, &beds), steep_m))
+        } else {
+            Arc::default()
+        };
         Ok(Arc::clone(&last.insert((floors, walls)).1))
     }
 }
@@ -133,15 +141,12 @@ fn corners<'a>(
 }
 
 /// Those of a tile without sub-grid terrain.
-fn faces(model: &Model, (block, ground): (&Block, Ground<'_>), floors: &Floors) -> Result<Faces> {
-    let (inside, steep_m, mut faces) = (inside(model, block), steep_m(model.cell_m()), Faces::new());
-    if rises(ground.bed, block.stride, inside, steep_m).next().is_some() {
-        let beds = read(model, (block, ground.bed), floors)?;
-        for (face, end) in corners(model, (block, ground), &beds).flat_map(|corner| corner.ends(&beds)) {
-            faces.entry(face).or_default().push(End { from_m: 0.0, ..end });
-        }
+fn faces(model: &Model, ground: (&Block, Ground<'_>), beds: &Beds) -> Faces {
+    let mut faces = Faces::new();
+    for (face, end) in corners(model, ground, beds).flat_map(|corner| corner.ends(beds)) {
+        faces.entry(face).or_default().push(End { from_m: 0.0, ..end });
     }
-    Ok(faces)
+    faces
 }
 
 /// A tile's beds, with the margin.

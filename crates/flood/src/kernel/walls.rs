@@ -121,6 +121,12 @@ impl Walls {
         Self { rows, steep_m }
     }
 
+    /// The memory that they take.
+    pub fn bytes(&self) -> usize {
+        let patches: usize = self.rows.iter().map(|row| row.patches.len()).sum();
+        size_of::<Self>() + size_of_val(&self.rows[..]) + patches * size_of::<(Reaches, Shapes)>()
+    }
+
     /// Whether there are any.
     #[inline(always)]
     pub fn are_some(&self) -> bool {

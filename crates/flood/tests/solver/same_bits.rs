@@ -215,3 +215,39 @@ fn skipping_dry_cells_changes_nothing_but_the_work() {
     assert!(updates[0] == updates[1] && updates[1] < 0.1 * all, "{updates:?} of {all}");
     assert!(skipping.number("report.json", "tasks") < 0.8 * computing.number("report.json", "tasks"));
 }
+
+/// Patches that only soak skip the sheet, unless a film counts as the flood's arrival.
+#[test]
+fn soaking_in_rows_gives_the_bits_of_the_sheet() {
+    let grid = Grid::new(60, 70, 10.0);
+    let varied = |most: f64| Field::Raster(Raster::from_fn(grid, move |cell| most * (0.8 + 0.2 * noise(cell))));
+    let soils = [
+        None,
+        Some((SoilLaw::Rate, [varied(1e-5), Field::Uniform(0.0), Field::Uniform(0.0)])),
+        Some((SoilLaw::Horton, [3e-5, 4e-6, 4e-3].map(Field::Uniform))),
+        Some((SoilLaw::GreenAmpt, [varied(2e-6), varied(0.1), Field::Uniform(0.3)])),
+        Some((SoilLaw::InitialContinuing, [varied(2e-3), varied(1e-5), Field::Uniform(0.0)])),
+        Some((SoilLaw::CurveNumber, [varied(95.0), Field::Uniform(0.0), Field::Uniform(0.0)])),
+    ];
+    for soil in soils {
+        let mut scenario = scenario(grid, 900.0, |cell| if cell.row + cell.col < 9 { f64::NAN } else { valley(cell) });
+        let shower = Raster::from_fn(grid, |cell| if cell.col < 25 { 2e-6 * cell.row as f64 } else { 2e-6 });
+        scenario.rain = vec![rain(0.0, 10.0), Rain { from_s: 150.0, m_s: Field::Raster(shower) }, rain(450.0, 0.0)];
+        scenario.infiltration_m_s = if soil.is_none() { 1e-5 } else { 0.0 };
+        scenario.soil = soil.map(|(law, parameters)| Soil { law, parameters });
+        (scenario.edges, scenario.solver.block) = (Edges::Free, Some(36));
+        scenario.maps.push(MapKind::TimeOfPeak);
+        let in_rows = Run::of(&scenario);
+        in_rows.assert_balanced();
+        assert!(in_rows.m3("infiltration") > 0.0 && in_rows.number("report.json", "cell_updates") > 0.0);
+        scenario.arrival_depth_m = 0.0015;
+        let in_sheet = Run::of(&scenario);
+        for file in ["depth.tif", "max_depth.tif", "max_speed.tif", "time_of_peak_s.tif", "volume.json"] {
+            assert!(
+                in_rows.bytes(file) == in_sheet.bytes(file),
+                "{file} differs: {:?}",
+                scenario.soil.map(|it| it.law)
+            );
+        }
+    }
+}

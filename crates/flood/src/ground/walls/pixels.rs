@@ -12,12 +12,16 @@ use crate::ground::{self, Ground};
 use crate::kernel::walls::{End, Face};
 use crate::kernel::{SIDE, U, V, strips};
 
-/// The faces of a tile that reach in the moments before a time: all those of the cells that have such a wall or bank.
-pub fn faces(model: &Model, (block, ground): (&Block, Ground<'_>), time_s: f64) -> Result<Faces> {
-    let (side, tile) = (ground.tables.side(), tile(block));
-    let window = tile.refined(side).grown(MARGIN);
+/// The beds of a tile's pixels in the moments before a time, with the margin.
+pub fn read(model: &Model, (block, ground): (&Block, Ground<'_>), time_s: f64) -> Result<Beds> {
+    let window = tile(block).refined(ground.tables.side()).grown(MARGIN);
     let values = model.scenario.mapped_terrain(time_s).read(window)?.into_iter().map(ground::bed).collect();
-    let beds = Beds { values, cols: window.cols, open: open(model, block, side) };
+    Ok(Beds { values, cols: window.cols, open: open(model, block, ground.tables.side()) })
+}
+
+/// The faces of a tile that reach: all those of the cells that have such a wall or bank.
+pub fn faces(model: &Model, (block, ground): (&Block, Ground<'_>), beds: &Beds) -> Faces {
+    let (side, tile) = (ground.tables.side(), tile(block));
     // No task depends on the others, and not all of them have tables.
     let is_used = |&(_, row, col): &Face| row + 1 < tile.rows / SIDE * SIDE && col + 1 < tile.cols;
     let bed_m = |(layer, row, col): Face| {
@@ -25,21 +29,21 @@ pub fn faces(model: &Model, (block, ground): (&Block, Ground<'_>), time_s: f64) 
         ground.bed[at].max(ground.bed[at + if layer == U { 1 } else { block.stride }])
     };
     let (mut faces, mut restored) = (Faces::new(), BTreeSet::new());
-    for corner in corners(model, (block, ground), &beds).filter(|corner| is_thick(&beds, corner, side)) {
+    for corner in corners(model, (block, ground), beds).filter(|corner| is_thick(beds, corner, side)) {
         for pixel in around(corner.at).into_iter().filter(|&pixel| corner.is_beside(beds.at(pixel))) {
             let [col, row] = pixel.map(|place| (place as usize - MARGIN) / side);
             let own = [(U, row, col), (V, row, col), (U, row, col.saturating_sub(1)), (V, row.saturating_sub(1), col)];
             for face in own.into_iter().filter(is_used) {
                 let ends = faces.entry(face).or_default();
                 if !restored.contains(&face)
-                    && let Some(end) = raised(&beds, ground, (face, bed_m(face)), &corner)
+                    && let Some(end) = raised(beds, ground, (face, bed_m(face)), &corner)
                 {
                     restored.insert(face);
                     ends.push(end);
                 }
             }
         }
-        for ((layer, row, col), end) in corner.ends(&beds) {
+        for ((layer, row, col), end) in corner.ends(beds) {
             let (face, share) = ((layer, row / side, col / side), 1.0 / side as f32);
             if (if layer == U { col } else { row } + 1).is_multiple_of(side) && is_used(&face) {
                 let from_m = end.from_m - bed_m(face);
@@ -52,7 +56,7 @@ pub fn faces(model: &Model, (block, ground): (&Block, Ground<'_>), time_s: f64) 
             }
         }
     }
-    Ok(faces)
+    faces
 }
 
 /// Whether no cell has both sides of a corner's wall. The strips have rules of their own for thinner ones.
