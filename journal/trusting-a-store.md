@@ -18,6 +18,26 @@ The claim itself would be a poor probe. A refused submission would leave it behi
 
 It can't tell two different shared folders apart, if each is mounted at that path on two machines or more. Uploads then fail and say why.
 
+## A later leader that lacks the mount
+
+It could not open the store, so nothing was stored until another leader came.
+
+| option | outcome |
+| --- | --- |
+| It steps down, as for an anchor | Not built. A sole voter has no successor, and two stores on different voters would pass the lead back and forth |
+| **It has another machine make its calls** | Chosen. All that is asked of a store is one enum of seven calls, which the anchor uses too |
+
+A store that a run has been granted holds its claim. So a leader that finds the folder absent or empty asks up to 16 machines, and works through the first that sees objects there. A submission is still refused, and names the mounts.
+
+## An anchor that hangs
+
+A call to it may take a minute to fail, and meanwhile the leader told clients that it was at work, which renews their patience. A limit of 5 s on the call would shut out a slow anchor for good.
+So the call goes on, and after 5 s clients are told that the anchor is silent. The wait is twice as long as its last answer took, if that is more.
+
+## Early exports
+
+A stored save's record said which exports no second walk had confirmed, but only by their numbers. The manifest now says which files those are, so the next cluster hides them too.
+
 ## A claim with no work
 
 It may be that of a run which has yet to save, so it keeps other commands out. The leader used to list its runs that had ended with nothing, and `rm` took a run off that list.
@@ -33,8 +53,6 @@ The plan was a store for each run's results, in place of the spare copies, the m
 | `wait --out` writes the results twice, and needs room for them in the job's folder too | It writes them once |
 | At a job's end they must still be assembled within the notice, [which was too short](bug-results-waited-for-a-jobs-end.md), or be salvaged without their provenance | They are whole results, and are renamed |
 | With no room there, the machines must still [leave them behind](bug-a-slurm-job-deleted-results-that-it-could-not-copy.md), so the marker stays. The notes stay too, since they say which runs to fetch and which failures to report | The same |
-| `ps` shows `complete` only once they are stored | `ps` shows it a few seconds and one copy earlier |
-
-The last row is what the choice costs. A script that needs its results to outlast a kill with no notice must `wait` for them, or give `--store`.
+| `ps` shows `complete` only once they are stored | `ps` must make the copy too, and takes that long |
 
 **Tests.** `a_folders_read_back_comes_from_its_disk`, `a_server_that_ignores_conditional_writes_is_refused`, `a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero` and `results_outlast_a_job_that_is_killed_as_soon_as_a_wait_has_ended`.

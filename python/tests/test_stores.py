@@ -56,8 +56,7 @@ with ll.Flow() as flow:
 """
 
 
-@open_bug
-def test_known_issue_an_unconfirmed_early_export_stays_hidden_in_another_cluster(scene, monkeypatch):
+def test_an_unconfirmed_early_export_stays_hidden_in_another_cluster(scene, monkeypatch):
     (marks := scene.folder / "marks").mkdir()
     script = scene.script(ODD_CALL.replace("MARKS", str(marks)))
     submit = "submit", "--nodes", 2, "--audit", 0, "--store", scene.folder / "store", "--resume", "--output", marks
@@ -72,7 +71,7 @@ def test_known_issue_an_unconfirmed_early_export_stays_hidden_in_another_cluster
         assert not [*Path("out").rglob("odd.npy")]
     with cluster(monkeypatch, "second"):
         assert "fetching the work of" in scene.command(*submit, "--out", "out", script, code=1)
-    assert not [*Path("out").rglob("odd.npy")], "known issue"
+    assert not [*Path("out").rglob("odd.npy")]
 
 
 def test_salvage_warns_of_results_of_the_pure_kernels_of_0_6_0(scene):

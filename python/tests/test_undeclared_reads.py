@@ -286,19 +286,21 @@ def test_a_cluster_resumes_on_the_users_word_if_it_could_not_keep_track(scene, s
 
 SEES_ITS_INPUTS = """
 from pathlib import Path
-seen = {str(it): it.stat().st_mtime_ns for it in [Path("rain"), *Path("rain").rglob("*"), *Path("gis").iterdir()]}
+paths = Path("rain"), *Path("rain").rglob("*"), *Path("gis").iterdir()
+seen = {str(it): (it.stat().st_mtime_ns, it.is_file() and it.stat().st_mode) for it in paths}
 with ll.Flow() as flow:
     flow.report("seen", {name: str(time) for name, time in sorted(seen.items())})
 """
 
 
 @pytest.mark.usefixtures("submit")
-def test_a_submitted_program_finds_its_inputs_with_their_times_and_companions(scene):
+def test_a_submitted_program_finds_its_inputs_with_their_times_modes_and_companions(scene):
     gis = "dem.tif", "dem.tfw", "dem.tif.aux.xml", "dikes.shp", "dikes.SHX", "dikes.dbf", "dikes.prj"
     for number, name in enumerate(["rain/b/1", "rain/a", *(f"gis/{name}" for name in gis)]):
         Path(name).parent.mkdir(parents=True, exist_ok=True)
         Path(name).write_text("1")
         os.utime(name, ns=(0, 10**18 + number))
+    Path("rain/a").chmod(0o750)
     words = "--nodes", 2, scene.script(SEES_ITS_INPUTS), "rain", "gis/dem.tif", "--dikes=gis/dikes.shp"
     scene.command("run", "--out", "here", *words)
     Path("gis/dem.png").write_text("no companion")

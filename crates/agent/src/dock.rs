@@ -56,6 +56,7 @@ impl Dock {
                 remove(self.berth(node)).await;
                 return part.map(Answer::Uploaded);
             }
+            Errand::Call(call) => return open.await?.call(call).await.map(Answer::Relayed),
             Errand::PutFile(blob) => open.await?.put_file(&files.path(blob), File { generation, blob }).await?,
             Errand::GetPart(node, part) => self.get_part(&open.await?, &part, self.new_berth(node).await?).await?,
             Errand::GetFile(file, claim) => {

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -97,6 +98,9 @@ pub struct Input {
     /// Its time of modification in nanoseconds since 1970, which a copy gets too. A built-in program needs none.
     #[serde(default)]
     pub modified: Option<i64>,
+    /// Likewise its permissions.
+    #[serde(default)]
+    pub mode: Option<u32>,
 }
 
 /// An argument of a package's program.
@@ -238,6 +242,9 @@ impl Package {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
                 file.modified.into_iter().try_for_each(|time| set_modified(&place, time))?;
+                // The agent's account must be able to read it, and nothing may be setuid.
+                let modes = file.mode.map(|mode| fs::Permissions::from_mode(mode & 0o777 | 0o400));
+                modes.into_iter().try_for_each(|mode| fs::set_permissions(&place, mode)).map_err(about(&place))?;
                 pins.push(Pin::copy(&place)?);
             }
         }

@@ -302,15 +302,14 @@ fn results_outlast_a_job_that_is_killed_as_soon_as_a_wait_has_ended() {
 
 #[test]
 #[ignore = "needs root and Slurm"]
-#[should_panic(expected = "known issue")]
-fn known_issue_results_outlast_a_job_that_is_killed_as_soon_as_ps_shows_them_complete() {
+fn results_outlast_a_job_that_is_killed_as_soon_as_ps_shows_them_complete() {
     let scene = Scene::new();
     let submit = format!("./ledgerline submit --nodes 2 {}", scene.tasks(&List::ring(2, 4096, 5)));
     let end = format!("touch seen\n{}\nkill -KILL $PPID", signal("KILL", TASKS));
     let ended = sbatch(&scene, "--nodes=2 --mem=1G", &format!("kill -STOP $PPID\n{submit}\n{UNTIL_COMPLETE}\n{end}"));
     assert!(scene.path("seen").exists(), "{}", ended.output);
     let is_kept = [".ledgerline-1-spare/1", "ledgerline-1-results/1"].iter().any(|it| scene.path(it).exists());
-    assert!(is_kept, "known issue: they are only in the scratch folders");
+    assert!(is_kept, "they are only in the scratch folders");
 }
 
 #[test]

@@ -10,12 +10,14 @@ use ledgerline_stores::{Anchor, Place, Point};
 use ledgerline_wire::confirmation::Confirmation;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Leader, log};
 
 /// How often the anchor is looked at with no cause.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// Clients are told of an anchor that is silent for this long, and for twice as long as its last answer took.
+const SILENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What a leader knows of its anchor.
@@ -23,13 +25,41 @@ pub(super) struct Anchoring {
     place: Place,
     /// The progress that the anchor is known to have.
     kept: Mutex<Option<Progress>>,
-    /// Why the last try failed, if it did.
+    /// Why the last try failed, or that one takes too long.
     trouble: watch::Sender<Option<String>>,
+    /// How long its last answers to a read and to a write took.
+    took: [Mutex<Duration>; 2],
 }
 
 impl Anchoring {
     pub fn new(place: Place) -> Self {
-        Self { place, kept: Mutex::default(), trouble: watch::Sender::default() }
+        Self { place, kept: Mutex::default(), trouble: watch::Sender::default(), took: Default::default() }
+    }
+
+    /// Awaits a `call` to its end, which may be a minute away. Clients don't wait for that.
+    async fn await_call<T>(
+        &self,
+        writes: bool,
+        call: impl Future<Output = ledgerline_stores::Result<T>>,
+    ) -> ledgerline_stores::Result<T> {
+        let (began, mut call, took) = (Instant::now(), std::pin::pin!(call), &self.took[usize::from(writes)]);
+        let patience = SILENCE.max(2 * *took.lock());
+        let answer = match timeout(patience, &mut call).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                if self.trouble.borrow().is_none() {
+                    self.report(format!("the anchor {} has not answered for {} s", self.place, patience.as_secs()));
+                }
+                call.await
+            }
+        };
+        answer.inspect(|_| *took.lock() = began.elapsed())
+    }
+
+    fn report(&self, trouble: String) {
+        if self.trouble.send_replace(Some(trouble.clone())).is_none() {
+            log(format_args!("nothing is confirmed, since {trouble}"));
+        }
     }
 }
 
@@ -61,7 +91,7 @@ impl Leader {
     /// Compares the registry with the anchor, and brings that up to date. A leader that lacks confirmed work steps down.
     pub(super) async fn meet_anchor(&self) -> ledgerline_stores::Result<()> {
         let Some(anchoring) = &self.anchoring else { return Ok(()) };
-        let (anchor, points) = Anchor::read(&anchoring.place).await?;
+        let (anchor, points) = anchoring.await_call(false, Anchor::read(&anchoring.place)).await?;
         let mut held = Vec::from_iter(points.into_iter().map(Progress::of));
         held.iter().for_each(|it| _ = self.group.witness(it.confirmed));
         self.confirm().await;
@@ -80,7 +110,8 @@ impl Leader {
             held.sort_by_key(|it| (it.confirmed.entry, it.starts));
             // A listing that is under way may miss the new point, and must then find the one before.
             held.pop();
-            anchor.add(own.point(), &Vec::from_iter(held.into_iter().map(Progress::point))).await?;
+            let outdated = Vec::from_iter(held.into_iter().map(Progress::point));
+            anchoring.await_call(true, anchor.add(own.point(), &outdated)).await?;
         }
         *anchoring.kept.lock() = Some(own);
         Ok(())
@@ -90,9 +121,7 @@ impl Leader {
     pub(super) async fn until_anchor_is_met(&self) {
         let Some(anchoring) = &self.anchoring else { return };
         while let Err(error) = self.meet_anchor().await {
-            if anchoring.trouble.send_replace(Some(error.to_string())).is_none() {
-                log(format_args!("nothing is confirmed, since {error}"));
-            }
+            anchoring.report(error.to_string());
             sleep(RETRY).await;
         }
         anchoring.trouble.send_replace(None);
@@ -122,7 +151,7 @@ impl Leader {
         let Some(anchoring) = &self.anchoring else { return };
         let mut trouble = anchoring.trouble.subscribe();
         loop {
-            drop(tokio::time::timeout(LOOK_EVERY, trouble.wait_for(Option::is_some)).await);
+            drop(timeout(LOOK_EVERY, trouble.wait_for(Option::is_some)).await);
             self.until_anchor_is_met().await;
         }
     }

@@ -6,11 +6,12 @@ mod application;
 mod away;
 mod earlier;
 mod fetch;
+mod relay;
 mod salvage;
 mod stops;
 mod upload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -48,6 +49,9 @@ struct Contents {
     /// The run's other early parts, which were lost before they could be stored. Others may have their bytes.
     #[serde(default)]
     lost_parts: BTreeSet<Blob>,
+    /// Those of both that the record [withholds](Record::withholds), by their numbers.
+    #[serde(default)]
+    withheld_parts: BTreeMap<u64, Blob>,
     work: Work,
 }
 

@@ -82,6 +82,7 @@ mod tests {
             blob: Blob { hash: [0; 32], bytes },
             shared: false,
             modified: None,
+            mode: None,
         };
         let package = Package {
             files: vec![file("/bin/ledgerline", bytes), file(list, 7)],

@@ -252,6 +252,8 @@ pub enum Answer {
     PackingLists(Vec<Vec<u8>>),
     /// The store has the part, as these files.
     Uploaded(Part),
+    /// What a store has said to an [`Errand::Call`].
+    Relayed(ledgerline_stores::Said),
     /// What was to be fetched from the store is missing or damaged there.
     Torn(String),
     /// The store answers, but does not give out what was to be fetched.

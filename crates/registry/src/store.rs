@@ -76,6 +76,8 @@ pub enum StoreEdit {
     Ousted,
     /// The store has an audit's finding.
     RuledOut,
+    /// These of the parts that are about to be [fetched](Self::Fetched) are [withheld](Run::withheld_parts).
+    Withheld(BTreeMap<u64, Blob>),
 }
 
 impl Run {
@@ -99,6 +101,7 @@ impl Run {
                 record.into_iter().for_each(|record| self.set_record(record));
             }
             StoreEdit::Fetched(..) => {}
+            StoreEdit::Withheld(parts) => self.withheld_parts.extend(parts),
             StoreEdit::MustFetch(must) => store.must_fetch = must,
             StoreEdit::MustProbe => (store.must_probe, store.must_fetch, store.software) = (true, false, None),
             StoreEdit::Probed(software) => {
@@ -141,4 +144,6 @@ pub enum Errand {
     Install(Vec<NodeId>, [u8; 32]),
     /// Empty the dock.
     Clear,
+    /// Make this call for a leader that lacks the store. Answered by [`session::Answer::Relayed`].
+    Call(ledgerline_stores::Call),
 }

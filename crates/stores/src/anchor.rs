@@ -2,10 +2,7 @@
 //!
 //! All that it knows is in the names of empty objects. So one listing reads it, and writers need no lock.
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
-
-use crate::objects::{SHORT, if_present, within};
+use crate::calls::Kind;
 use crate::{Error, Outside, Place, Result};
 
 /// The object that shows a place to be an anchor, and no folder that lacks its mount. It names the format.
@@ -27,9 +24,8 @@ impl Anchor {
     pub async fn read(place: &Place) -> Result<(Self, Vec<Point>)> {
         let read = async {
             let outside = Outside::open(place).await?;
-            let objects = outside.objects.clone();
-            let found = within(SHORT, async move { Ok(objects.list_with_delimiter(None).await?.objects) }).await?;
-            let names = || found.iter().map(|object| object.location.as_ref());
+            let found = outside.ask(Kind::List).await?.listed;
+            let names = || found.iter().map(|(name, _)| name.as_str());
             if names().all(|name| name != MARK) {
                 return Err(Error::Refused("it has no anchor's mark".into()));
             }
@@ -45,16 +41,13 @@ impl Anchor {
     pub async fn add(&self, point: Point, outdated: &[Point]) -> Result<()> {
         let failed = |error| Error::Failed(format!("the anchor {} can't be written: {error}", self.0.place));
         self.put(name_of(point)).await.map_err(failed)?;
-        let paths = Vec::from_iter(outdated.iter().map(|&point| Ok(name_of(point).into())));
-        let deleted = self.0.objects.delete_stream(stream::iter(paths).boxed());
         // What stays is tried again with the next point.
-        let _: Result<()> = within(SHORT, deleted.map(|it| if_present(it).map(drop)).try_collect()).await;
+        _ = self.0.ask(Kind::Delete(outdated.iter().copied().map(name_of).collect())).await;
         Ok(())
     }
 
     async fn put(&self, name: String) -> Result<()> {
-        let objects = self.0.objects.clone();
-        within(SHORT, async move { Ok(objects.put(&name.into(), Vec::new().into()).await.map(drop)?) }).await
+        self.0.ask(Kind::Put { name, bytes: Vec::new(), replaces: true }).await.map(drop)
     }
 }
 

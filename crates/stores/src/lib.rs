@@ -25,6 +25,7 @@
 //! An [`Outlet`] is something else: a place in a bucket for the finished files that people open. So is a cluster's [`Anchor`].
 
 mod anchor;
+mod calls;
 mod files;
 mod findings;
 mod format;
@@ -40,6 +41,7 @@ mod probe;
 mod tests;
 
 pub use anchor::{Anchor, Point};
+pub use calls::{Call, Caller, Said};
 pub use files::File;
 pub use format::{Claim, Identity, Manifest};
 pub use generations::{Replaces, Upload};

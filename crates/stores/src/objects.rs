@@ -1,23 +1,23 @@
-//! Reaching a store's objects, each time within a time limit.
+//! Opening a store, and reaching its objects.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use ledgerline_files::{about, create_durably, sync_parent, uncache, without_logins};
+use ledgerline_files::{about, create_durably, sync_parent, without_logins};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, PutMode, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::calls::{self, Call, Caller, Said};
 use crate::files::PIECE;
 use crate::format::READS;
 use crate::listing::{Listing, Name};
@@ -49,7 +49,7 @@ static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
 /// An open store. Clones share it.
 #[derive(Clone)]
 pub struct Outside {
-    pub(crate) objects: Arc<dyn ObjectStore>,
+    caller: Caller,
     pub(crate) place: Place,
 }
 
@@ -98,39 +98,48 @@ impl Outside {
                 }
                 Kind::Bucket { name, prefix } => Arc::new(PrefixStore::new(bucket(name, prefix, LONG)?, OWN_FOLDER)),
             };
-            Ok(Self { objects, place })
+            Ok(Self::through(calls::direct(objects, &place), place))
         };
         within(SHORT, blocking(open)).await
     }
 
+    /// The store that `caller` reaches.
+    pub fn through(caller: Caller, place: Place) -> Self {
+        Self { caller, place }
+    }
+
+    /// Makes a call, as for a machine that lacks the store.
+    pub async fn call(&self, call: Call) -> Result<Said> {
+        (self.caller)(call).await
+    }
+
+    pub(crate) async fn ask(&self, call: calls::Kind) -> Result<Said> {
+        self.call(Call(call)).await
+    }
+
+    /// Whether it has no object at all.
+    pub async fn is_empty(&self) -> Result<bool> {
+        Ok(self.list().await?.0.is_empty())
+    }
+
     pub(crate) async fn list(&self) -> Result<Listing> {
-        let objects = self.objects.clone();
-        let found = within(SHORT, async move { Ok(objects.list_with_delimiter(None).await?.objects) }).await?;
-        Ok(Listing(found.iter().filter_map(|it| Some((Name::parse(it.location.as_ref())?, it.size))).collect()))
+        let found = self.ask(calls::Kind::List).await?.listed;
+        Ok(Listing(found.iter().filter_map(|(name, bytes)| Some((Name::parse(name)?, *bytes))).collect()))
     }
 
     pub(crate) async fn has(&self, name: Name) -> Result<bool> {
-        let objects = self.objects.clone();
-        within(SHORT, async move { Ok(if_present(objects.head(&name.path()).await)?.is_some()) }).await
+        Ok(self.ask(calls::Kind::Has(name.path().into())).await?.is_so)
     }
 
     /// The object should have this many `bytes`.
     pub(crate) async fn get(&self, name: Name, bytes: u64) -> Result<Option<Vec<u8>>> {
-        let objects = self.objects.clone();
-        let get = async move { objects.get(&name.path()).await?.bytes().await.map(Vec::from) };
-        within(time_for(bytes), async { if_present(get.await) }).await
+        Ok(self.ask(calls::Kind::Get(name.path().into(), bytes)).await?.bytes)
     }
 
     /// Says whether it has written the object. With [`PutMode::Create`] it leaves one that exists.
     pub(crate) async fn put(&self, name: Name, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
-        let (objects, limit) = (self.objects.clone(), time_for(bytes.len() as u64));
-        let put = async move {
-            match objects.put_opts(&name.path(), bytes.into(), mode.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-                written => Ok(written.map(|_| true)?),
-            }
-        };
-        within(limit, put).await
+        let replaces = mode == PutMode::Overwrite;
+        Ok(self.ask(calls::Kind::Put { name: name.path().into(), bytes, replaces }).await?.is_so)
     }
 
     /// Writes an object, and fails unless the store then gives the same bytes back.
@@ -139,7 +148,7 @@ impl Outside {
         let (length, (sent, bytes)) = (bytes.len() as u64, hashed(bytes).await?);
         self.put(name, bytes, PutMode::Overwrite).await?;
         for _ in 0..READS {
-            self.uncache(name).await?;
+            self.ask(calls::Kind::Uncache(name.path().into())).await?;
             if hashed(self.get(name, length).await?.unwrap_or_default()).await?.0 == sent {
                 return Ok(());
             }
@@ -147,39 +156,12 @@ impl Outside {
         Err(Error::Failed(format!("it gives {} back with other bytes than were written", name.path())))
     }
 
-    /// Has the next read of a synced object in a folder go to the disk or the file server, and not to this machine's memory.
-    async fn uncache(&self, name: Name) -> Result<()> {
-        let Some(folder) = self.place.folder() else { return Ok(()) };
-        let path = folder.join(OWN_FOLDER).join(name.path().as_ref());
-        // The read says what is wrong with a file that can't be opened.
-        let forget = move || {
-            // An empty range means the whole file.
-            fs::File::open(path).iter().for_each(|file| uncache(file, 0..0));
-            Ok(())
-        };
-        within(SHORT, blocking(forget)).await
-    }
-
     pub(crate) async fn delete(&self, names: Vec<Name>) -> Result<()> {
-        let limit = SHORT + Duration::from_millis(100) * names.len() as u32;
-        let deleted = self.objects.delete_stream(stream::iter(names).map(|name| Ok(name.path())).boxed());
-        within(limit, deleted.map(|it| if_present(it).map(drop)).try_collect()).await
+        self.ask(calls::Kind::Delete(names.iter().map(|name| name.path().into()).collect())).await.map(drop)
     }
 
-    /// A machine that dies in the middle of a write to a folder leaves `NAME#1`, which no listing shows.
     pub(crate) async fn delete_drafts_before(&self, generation: Generation) -> Result<()> {
-        let Some(folder) = self.place.folder() else { return Ok(()) };
-        let is_old = move |path: &PathBuf| {
-            let name = path.file_name().and_then(|name| Name::parse(name.to_str()?.split_once('#')?.0));
-            name.is_some_and(|name| name.generation < generation)
-        };
-        let delete = move || {
-            let paths = fs::read_dir(folder.join(OWN_FOLDER))?.flatten().map(|entry| entry.path());
-            // What stays is tried again after the next upload.
-            paths.filter(is_old).for_each(|path| _ = fs::remove_file(path));
-            Ok(())
-        };
-        within(LONG, blocking(delete)).await
+        self.ask(calls::Kind::DeleteDraftsBefore(generation)).await.map(drop)
     }
 }
 

@@ -163,7 +163,7 @@ async fn race(seed: u64) -> u64 {
             wait_put_per_call: time(30),
             ..ThrottleConfig::default()
         };
-        Outside { objects: Arc::new(ThrottledStore::new(objects.clone(), config)), place: "s3://race".parse().unwrap() }
+        in_memory(ThrottledStore::new(objects.clone(), config))
     };
     let lead = async |claim: &Claim| {
         let (store, mut first) = (reach(), None);
@@ -286,10 +286,7 @@ async fn a_manifest_that_can_not_be_read_is_not_taken_for_absent() {
 async fn a_store_that_hangs_holds_up_no_other() {
     let Folder { dir, store, claim } = &Folder::new().await;
     let config = ThrottleConfig { wait_get_per_call: Duration::from_secs(9999), ..ThrottleConfig::default() };
-    let hung = Outside {
-        objects: Arc::new(ThrottledStore::new(InMemory::new(), config)),
-        place: "s3://hung".parse().unwrap(),
-    };
+    let hung = in_memory(ThrottledStore::new(InMemory::new(), config));
     let path = dir.path().join("file");
     fs::write(&path, "tiles").unwrap();
     let file = File { generation: store.begin(claim).await.unwrap().generation, blob: Blob::of_file(&path).unwrap() };
@@ -407,4 +404,9 @@ async fn a_probe_is_seen_only_in_its_own_store_and_leaves_nothing() {
     };
     own.store.with_probe(look).await.unwrap();
     assert!(own.store.list().await.unwrap().0 == before);
+}
+
+fn in_memory(objects: impl object_store::ObjectStore) -> Outside {
+    let place = "s3://memory".parse().unwrap();
+    Outside::through(calls::direct(Arc::new(objects), &place), place)
 }

@@ -98,7 +98,8 @@ impl Parcel {
         let (mut files, mut local, mut numbers) = (Vec::<Input>::new(), HashMap::new(), HashMap::new());
         for Stored { paths, blob, shared } in alone.chain(of_flood) {
             let modified = job.built_in.is_none().then(|| modified(&paths[0])).transpose()?;
-            let input = Input { path: place(&paths[0])?, blob, shared, modified };
+            let mode = modified.and_then(|_| paths[0].metadata().ok()).map(|file| file.mode() & 0o777);
+            let input = Input { path: place(&paths[0])?, blob, shared, modified, mode };
             local.insert(blob, paths);
             match numbers.entry(input.path.clone()) {
                 Entry::Vacant(number) => {
@@ -131,7 +132,7 @@ impl Parcel {
             written.map(|file| {
                 local.insert(file.contents.into(), vec![file.path.clone()]);
                 let path = Path::new(MADE_FILES).join(file.path.file_name().unwrap_or_default());
-                Input { path, blob: file.contents.into(), shared: false, modified: None }
+                Input { path, blob: file.contents.into(), shared: false, modified: None, mode: None }
             })
         });
 

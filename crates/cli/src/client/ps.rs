@@ -8,6 +8,7 @@ use ledgerline_api::{Reply, Request, RunId, RunView};
 use serde_json::Value;
 
 use super::run_view;
+use crate::cluster::slurm::spares;
 use crate::connect::{Connect, call, unexpected};
 use crate::status;
 use crate::text::{self, printable, printable_lines, say};
@@ -30,6 +31,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client()?;
     if let Some(id) = args.run {
         let run = run_view(&mut client, Request::Run(id)).await?;
+        spares::secure(&args.connect, &run).await;
         say(if args.json { run.to_json().to_string() } else { describe(run) })?;
         return Ok(());
     }
@@ -38,6 +40,9 @@ pub(super) async fn run(args: Args) -> Result<()> {
         other => return Err(unexpected(&other)),
     };
     runs.retain(|run| args.owner.as_ref().is_none_or(|owner| *owner == run.owner));
+    for run in &runs {
+        spares::secure(&args.connect, run).await;
+    }
     say(if args.json { Value::from_iter(runs.iter().map(RunView::to_json)).to_string() } else { table(&runs) })?;
     Ok(())
 }

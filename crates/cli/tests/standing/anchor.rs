@@ -1,10 +1,12 @@
 //! Clusters with an anchor, whose voters are put back when no machine or client knows better.
 
 use std::fs;
+use std::sync::RwLock;
 
 use crate::gone_back::{WAITS, back_up, restore, saved_since_the_backup, waits_for_its_saves};
+use crate::s3::S3;
 use crate::stand_in::StandIn;
-use crate::support::{List, Scene, wait_for};
+use crate::support::{List, Run, Scene, wait_for};
 
 const POINTS: &str = "anchor/ledgerline-store";
 
@@ -59,6 +61,33 @@ fn nothing_is_confirmed_while_the_anchor_is_away_and_it_does_not_grow() {
     fs::rename(scene.path("away"), scene.path("anchor")).unwrap();
     (0..5).for_each(|user| _ = cluster.ask("admin", &format!("credentials revoke user{user}")).says(0, &[]));
     assert_eq!(scene.names(POINTS).len(), 3, "its mark and the last two points");
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_command_says_in_time_that_the_anchors_server_hangs() {
+    static HANG: RwLock<()> = RwLock::new(());
+    let scene = Scene::new();
+    let s3 = S3::start(&scene);
+    let door = s3.door();
+    let variables = || door.env.split(' ').map(String::from);
+    let mut make = scene.command("cluster anchor s3://runs");
+    make.envs(
+        variables().map(|it| it.split_once('=').map(|(name, value)| (name.to_owned(), value.to_owned())).unwrap()),
+    );
+    Run::start(&scene, make).wait().says(0, &[]);
+    let mut cluster = StandIn::founding(&scene, 2, "--anchor s3://runs");
+    for machine in 0..2 {
+        cluster.machines[machine].command.splice(..0, ["env".to_owned()].into_iter().chain(variables()));
+        cluster.restart(machine);
+    }
+    cluster.ask("admin", "credentials revoke ana").says(0, &[]);
+    let hang = HANG.write().unwrap();
+    door.refuse(|_| HANG.read().ok().and(None));
+    // The call itself would fail only after 60 s. Until then the leader says every 2 s that it is at work.
+    cluster.ask("admin", "credentials revoke ben --patience 4").says(1, &["the anchor s3://runs has not answered for"]);
+    drop(hang);
+    cluster.ask("admin", "credentials revoke ben").says(0, &[]);
 }
 
 #[test]

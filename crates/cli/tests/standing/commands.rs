@@ -270,7 +270,8 @@ async fn the_agents_own_executable_is_not_asked_for() {
     let mut client = client(&scene, &cluster);
     let program = PathBuf::from(env!("CARGO_BIN_EXE_ledgerline"));
     fs::write(scene.path("input"), "data").unwrap();
-    let input = |path: PathBuf| Input { blob: Blob::of_file(&path).unwrap(), path, shared: false, modified: None };
+    let input =
+        |path: PathBuf| Input { blob: Blob::of_file(&path).unwrap(), path, shared: false, modified: None, mode: None };
     let files = Vec::from([program, scene.path("input")].map(input));
     let lacking = files[1].blob;
     let reply = client.call(&submission(files, "/a")).await;
@@ -284,7 +285,7 @@ async fn escaping_paths_and_bad_frames_are_refused_and_the_agent_goes_on() {
     let mut client = client(&scene, &cluster);
     let blob = Blob::of_file(&scene.path("cluster/env")).unwrap();
     for (path, folder) in [("/a/../../b", "/a"), ("../b", "/a"), ("b", "/a"), ("/", "/a"), ("/a/b", "/a/../..")] {
-        let files = vec![Input { path: PathBuf::from(path), blob, shared: false, modified: None }];
+        let files = vec![Input { path: PathBuf::from(path), blob, shared: false, modified: None, mode: None }];
         let refusal = client.call(&submission(files, folder)).await.unwrap_err();
         assert!(refusal.to_string().contains("a run's file") || refusal.to_string().contains("a folder"), "{refusal}");
     }
@@ -365,6 +366,7 @@ fn a_submission_of_30_000_files_with_ordinary_paths_fits_in_a_request() {
         blob: Blob { hash: [0; 32], bytes: 1 },
         shared: false,
         modified: None,
+        mode: None,
     };
     let request = submission((0..30_000).map(input).collect(), folder);
     assert!(matches!(&request, Request::Submit(it) if it.package.check().is_ok()));

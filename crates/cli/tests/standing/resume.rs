@@ -241,7 +241,7 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
     for path in ["old-command", "list.compiled"].map(|name| scene.path(name)) {
         let blob = Blob::of_file(&path).unwrap();
         ledgerline_blobs::put(client.dialer(), agent, &path, blob).await.unwrap();
-        files.push(Input { path, blob, shared: false, modified: None });
+        files.push(Input { path, blob, shared: false, modified: None, mode: None });
     }
     for name in ["tasks", "flood"] {
         let args = ["program", name, "--", "list.compiled"].map(|word| Arg::Text(word.into())).into();

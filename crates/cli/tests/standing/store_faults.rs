@@ -142,6 +142,30 @@ fn a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero() {
 }
 
 #[test]
+#[ignore = "needs mount namespaces"]
+fn a_new_leader_that_lacks_the_stores_mount_stores_through_another_machine() {
+    // A submission that was refused there has left an empty store behind.
+    for left in ["", "mkdir store/ledgerline-store && "] {
+        let lasting = Lasting::new();
+        let mut cluster = StandIn::founded(&lasting.scene, 3, "--cores 2 --voters 1");
+        lasting.start(&cluster, "--nodes 3 --store-every 9999");
+        cluster.kill(&[0]);
+        let hide = format!("mount -t tmpfs none store && {left}exec \"$@\"");
+        let hide = ["unshare", "--map-root-user", "--mount", "sh", "-c", &hide, "sh"];
+        cluster.machines[0].command.splice(..0, hide.map(String::from));
+        cluster.restart(0);
+        cluster.until_whole(1);
+        let stored = store_more(&cluster);
+        drop(cluster);
+
+        let scene = lasting.scene_for_cluster();
+        let cluster = self::cluster(&scene, 3, "");
+        cluster.json("ana", &lasting.submit("--resume --nodes 3"));
+        assert_eq!(until(&cluster, |run| number(run, "tasks_done") > 0)["tasks_resumed"], stored);
+    }
+}
+
+#[test]
 fn a_server_that_ignores_conditional_writes_is_refused() {
     let server = crate::s3::mock(|head| match head.split(' ').next() {
         Some("PUT") => (200, "ETag: 1\r\n\r\n".into()),

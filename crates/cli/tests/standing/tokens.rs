@@ -17,6 +17,7 @@ pub fn submission(scene: &Scene, files: &[&str]) -> Submission {
         blob: Blob::of_file(&scene.path(name)).unwrap(),
         shared: false,
         modified: None,
+        mode: None,
     };
     let (files, folder, (args, env, python, provenance)) =
         (files.iter().map(input).collect(), scene.path(""), Default::default());

@@ -76,7 +76,7 @@ impl Leader {
         loop {
             sleep(RETRY).await;
             let Ok(store) = self.look(id, |run| unproved_store(run).cloned()) else { return };
-            if !take_over(&store).await {
+            if !take_over_in(self.open_store(id, &store.place).await, &store).await {
                 return;
             }
         }
@@ -85,7 +85,12 @@ impl Leader {
 
 /// Has the earlier run stop writing, and records a `--fresh`. Says whether that is worth another try.
 pub async fn take_over(store: &RunStore) -> bool {
-    let taken = async { Outside::open(&store.place).await?.take_over(&store.claim).await };
+    take_over_in(Outside::open(&store.place).await, store).await
+}
+
+/// The same, for a leader that may not be the one that has granted the store.
+pub(super) async fn take_over_in(opened: Result<Outside>, store: &RunStore) -> bool {
+    let taken = async { opened?.take_over(&store.claim).await };
     !matches!(taken.await, Ok(()) | Err(Error::TakenOver | Error::RuledOut(_)))
 }
 

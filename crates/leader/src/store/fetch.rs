@@ -17,7 +17,7 @@ use ledgerline_queue::Allotment;
 use ledgerline_registry::session::{Claim, Down, Keep};
 use ledgerline_registry::store::{Errand, Part, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Edit, Ending, Log, Registry, Spec};
-use ledgerline_stores::{Error, Generation, Manifest, Outside, Place, Result};
+use ledgerline_stores::{Error, Generation, Manifest, Place, Result};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -206,8 +206,8 @@ impl Leader {
         let (leader, place) = (self.clone(), store.place.to_string());
         self.await_store(&mut live, id, (&place, &error), pause, move || {
             let may_be_back = has_own && (is_due() || !leader.live.lock().boots().is_subset(&boots));
-            let store = store.clone();
-            async move { may_be_back || matches!(manifests(&store).await, Ok(_) | Err(Error::RuledOut(_))) }
+            let (leader, store) = (leader.clone(), store.clone());
+            async move { may_be_back || matches!(leader.manifests(id, &store).await, Ok(_) | Err(Error::RuledOut(_))) }
         });
         Ok(None)
     }
@@ -222,9 +222,9 @@ impl Leader {
         machines: &[Arc<Session>],
     ) -> Result<Fetched> {
         let failing_since = self.live.lock().keeper(id).fetches.failing_since.take().unwrap_or_else(Instant::now);
-        super::take_over(store).await;
+        super::application::take_over_in(self.open_store(id, &store.place).await, store).await;
         let (place, mut unread) = (&store.place, None);
-        let mut manifests = match manifests(store).await {
+        let mut manifests = match self.manifests(id, store).await {
             Err(why @ Error::RuledOut(_)) => {
                 return Ok(Fetched::failure(format!("can't fetch from {place}: {why}"), own));
             }
@@ -279,7 +279,7 @@ impl Leader {
         }
         if manifests.is_empty() && own.is_none() && store.closed.is_none() {
             // The leader may have changed since the work was seen.
-            self.confirm_store(&Outside::open(place).await?, place).await?;
+            self.confirm_store(&self.open_store(id, place).await?, place).await?;
         }
         self.log_for(id, format!("{place} has nothing whole to go on from"));
         Ok(Fetched::NOTHING)
@@ -291,7 +291,7 @@ impl Leader {
         let Some((store, spec)) = open.ok().filter(|_| !lost.is_empty()) else { return Ok(false) };
         let machines =
             &self.machines_for(id, &Allotment::new()).ok_or(Error::Failed("no machine takes work".into()))?;
-        for manifest in &manifests(&store).await? {
+        for manifest in &self.manifests(id, &store).await? {
             let errands = Errands::new(id, &store.place, manifest.generation);
             let fetch = Fetch { leader: self, errands, spec: &spec, software: None, manifest, machines };
             let stored = lost.iter().filter(|&&part| manifest.files.iter().any(|file| file.blob == part));
@@ -322,10 +322,10 @@ impl Leader {
             choices.into_iter().find(|machines| !machines.is_empty())
         })
     }
-}
 
-async fn manifests(store: &RunStore) -> Result<Vec<Manifest>> {
-    Outside::open(&store.place).await?.manifests(&store.claim).await
+    async fn manifests(&self, id: RunId, store: &RunStore) -> Result<Vec<Manifest>> {
+        self.open_store(id, &store.place).await?.manifests(&store.claim).await
+    }
 }
 
 /// How a run ends whose store has results of other Python packages. For a save, its coordinator finds that.
@@ -342,7 +342,8 @@ fn refusal(own: &[String], stored: &[String], place: &Place) -> Box<Ending> {
 impl Fetch<'_> {
     async fn run(&self, own: Option<&Record>) -> Result<Fetched> {
         let &Manifest { generation, tasks, .. } = self.manifest;
-        let (Contents { early_parts, lost_parts, work }, options) = (Contents::of(self.manifest)?, &self.spec.options);
+        let (Contents { early_parts, lost_parts, withheld_parts, work }, options) =
+            (Contents::of(self.manifest)?, &self.spec.options);
         let (mut blobs, mut parts, mut record, mut ending) = (early_parts.clone(), Vec::new(), None, None);
         let mut warning = None;
         match work {
@@ -393,6 +394,9 @@ impl Fetch<'_> {
             Stored { generation, save: record.as_ref().and_then(|it| it.save()), tasks, at: SystemTime::now() };
         ending.iter_mut().for_each(|ending| ending.at = stored.at);
         warning.into_iter().for_each(|line| self.leader.log_for(self.errands.run, line));
+        if !withheld_parts.is_empty() {
+            self.leader.commit(Edit::Store(self.errands.run, StoreEdit::Withheld(withheld_parts))).await;
+        }
         Ok(Fetched { edit: StoreEdit::Fetched(stored, &early_parts | &lost_parts, record), ending, files })
     }
 

@@ -1,6 +1,6 @@
 //! One upload to a run's store. The machines write the files that they have, and the leader then writes the manifest.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -12,7 +12,7 @@ use ledgerline_core::{NodeId, SaveId};
 use ledgerline_registry::session::Answer;
 use ledgerline_registry::store::{Errand, RunStore, StoreEdit, Stored};
 use ledgerline_registry::{Ending, Run};
-use ledgerline_stores::{Error, File, Outside, Replaces, Result, Upload};
+use ledgerline_stores::{Error, File, Replaces, Result, Upload};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Contents, Errands, LOOK_EVERY, Load, Work, in_turns};
@@ -40,13 +40,14 @@ struct SetAside {
     record: Box<Record>,
     /// The exports of its tasks.
     early_parts: BTreeSet<Blob>,
+    withheld_parts: BTreeMap<u64, Blob>,
     /// By node.
     machines: Vec<Arc<Session>>,
 }
 
 impl Leader {
     pub(super) async fn upload(self: &Arc<Self>, id: RunId, store: &RunStore, load: Load) -> Result<StoreEdit> {
-        let outside = Outside::open(&store.place).await?;
+        let outside = self.open_store(id, &store.place).await?;
         let results = match load {
             Load::Save => None,
             Load::Results(ending, early_parts) => Some((ending, early_parts)),
@@ -90,9 +91,9 @@ impl Leader {
                 trace: spec.options.trace,
                 software: store.software.clone().unwrap_or_default(),
             };
-            contents = Contents { early_parts, lost_parts: BTreeSet::new(), work };
+            contents = Contents { early_parts, lost_parts: BTreeSet::new(), withheld_parts: BTreeMap::new(), work };
         } else {
-            let SetAside { record, early_parts, machines } = self.set_aside(errands).await?;
+            let SetAside { record, early_parts, withheld_parts, machines } = self.set_aside(errands).await?;
             let lost_parts = self.lost_among(id, &early_parts, &known)?;
             let early_parts = &early_parts - &lost_parts;
             let put_part = async |(node, machine): (NodeId, Arc<Session>)| match errands
@@ -108,7 +109,7 @@ impl Leader {
             let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
             (save, tasks, files) = (record.save(), record.floor(), early?);
             files.extend(parts.iter().flat_map(|part| part.values()));
-            contents = Contents { early_parts, lost_parts, work: Work::Save { record, parts } };
+            contents = Contents { early_parts, lost_parts, withheld_parts, work: Work::Save { record, parts } };
         }
         let contents = serde_json::to_value(contents).expect("the registry's types serialise");
         let replaces = match save.is_none() && files.iter().all(|file| file.generation == upload.generation) {
@@ -146,12 +147,17 @@ impl Leader {
     async fn set_aside(&self, errands: &Errands<'_>) -> Result<SetAside> {
         let latest = |run: &Run| {
             let record = run.record().filter(|record| record.has_sure_save())?;
-            Some((record.save()?, Box::new(record.clone()), &run.early_parts - &run.unsaved_parts))
+            Some((
+                record.save()?,
+                Box::new(record.clone()),
+                &run.early_parts - &run.unsaved_parts,
+                run.withheld_parts.clone(),
+            ))
         };
         let pin = self.live.lock().keeper(errands.run).pin.clone();
         loop {
             let pinned = pin.lock().await;
-            let (save, record, early_parts) = self.look(errands.run, latest)?;
+            let (save, record, early_parts, withheld_parts) = self.look(errands.run, latest)?;
             let nodes = 0..record.saved_layout().nodes();
             let unpin = async {
                 let _ = timeout(LONGEST_PIN, self.until_on_notice(errands.run)).await;
@@ -163,7 +169,7 @@ impl Leader {
                 never = unpin => never,
             };
             let error = match copied.into_iter().collect() {
-                Ok(machines) => return Ok(SetAside { record, early_parts, machines }),
+                Ok(machines) => return Ok(SetAside { record, early_parts, withheld_parts, machines }),
                 Err(error) => error,
             };
             self.clear_docks(errands).await;

@@ -1,6 +1,6 @@
 //! Copies of the results that the command leaves on the cluster, made while the job still has time for them.
 //!
-//! A client that waits for a run makes its copy before it says `complete`, and the launcher makes those of the others.
+//! A client that waits for a run or shows it makes its copy before it says `complete`, and the launcher makes those of the others.
 //!
 //! A copy is in `RUN.partial` until it is whole. It goes when the command fetches or removes its run. Those that are left
 //! when the cluster is wound up become the job's results.
@@ -80,7 +80,7 @@ async fn copy_next(connect: &Connect, runs: &[RunView], due: &mut BTreeMap<RunId
     due.insert(run.id, Instant::now() + RETRY);
 }
 
-/// Returns once a complete run's results would outlast a job that is killed, or it has warned that they won't.
+/// If the run is complete, this returns once its results would outlast a job that is killed, or it has warned that they won't.
 pub async fn secure(connect: &Connect, run: &RunView) {
     let Some(folder) = folder(connect).filter(|_| run.store.is_none()) else { return };
     while !unfetched::among(connect, std::slice::from_ref(run)).is_empty() {

@@ -1,0 +1,56 @@
+//! Reaching a run's store through another machine, if this leader lacks its mount.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ledgerline_api::RunId;
+use ledgerline_registry::session::Answer;
+use ledgerline_registry::store::Errand;
+use ledgerline_stores::{Error, Outside, Place, Result};
+use tokio::time::timeout;
+
+use super::Errands;
+use crate::Leader;
+use crate::sessions::Session;
+
+/// How many machines are asked whether they have the store, and for how long.
+const ASKED: usize = 16;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+impl Leader {
+    /// Opens a store that a run has been granted, and which so has a claim in it. Without the mount, a folder of that name is
+    /// absent or empty.
+    pub(super) async fn open_store(&self, id: RunId, place: &Place) -> Result<Outside> {
+        let own = Outside::open(place).await;
+        if place.folder().is_none() || has_objects(own.clone()).await.is_some() {
+            return own;
+        }
+        let mut others = Vec::from_iter(self.live.lock().sessions().filter(|it| it.id != self.id).cloned());
+        others.sort_by_key(|it| Reverse(it.may_have(id)));
+        let views = others.into_iter().take(ASKED).map(|machine| has_objects(Ok(through(machine, id, place))));
+        let mut views = FuturesUnordered::from_iter(views).filter_map(std::future::ready);
+        timeout(PATIENCE, views.next()).await.ok().flatten().map_or(own, Ok)
+    }
+}
+
+async fn has_objects(view: Result<Outside>) -> Option<Outside> {
+    let view = view.ok()?;
+    (view.is_empty().await == Ok(false)).then_some(view)
+}
+
+fn through(machine: Arc<Session>, id: RunId, place: &Place) -> Outside {
+    let own_place = place.clone();
+    let caller = move |call| {
+        let (machine, place) = (machine.clone(), own_place.clone());
+        Box::pin(async move {
+            match Errands::new(id, &place, 0).ask(&machine, Errand::Call(call)).await? {
+                Answer::Relayed(said) => Ok(said),
+                _ => Err(Error::Failed(format!("{} has passed on no answer", machine.profile.name))),
+            }
+        }) as _
+    };
+    Outside::through(Arc::new(caller), place.clone())
+}
