@@ -5,11 +5,24 @@
 **The problem.** A verified program writes its own files again. `verify` [put old ones back](bug-verify-put-back-another-runs-file.md), by their times, and so could overwrite another run's new file. Overlays covered only the output folders,
 so a rename into one failed, and the program was run again on the real folder.
 
-**The rule.** The overlay covers the whole working folder, and the folders of outputs elsewhere. Nothing is ever put back. Where no overlay can be had, the program is not run, unless the user gives `--in-place`.
+**The rule.** The program gets a mount namespace in which everything is read-only, and overlays take its changes. Nothing is ever put back. Where no overlay can be had, the program is not run, unless the user gives `--in-place`.
 Running in place by default would need no option, but would empty the run's own logs.
 
-The scratch folder is mounted back on top, so `TMPDIR` may lie inside. A folder with a mount in it gets no overlay, since that would hide the mount. Floods and task lists write nothing else, and need none.
-A program that renames a file from `TMPDIR` into its working folder fails, as it does wherever those are two file systems. What it writes to an undeclared faraway path is still written.
+At first only the working folder and the outputs had overlays, and all else was real. So a program still wrote to a faraway path, also through a link.
+
+| for the other folders | outcome |
+| --- | --- |
+| Read-only | Not built. A correct program with a faraway log or cache would fail |
+| An overlay on every mount, from the start | Not built. It would touch each hung or automatic mount of the machine. And a user's overlay can't copy up another's folder, so it must begin below the last of those, which only the path shows |
+| **An overlay when the program is heard to write to a folder, or to enter it** | Chosen. The supervisor has the watch's listener, and the call waits while it mounts. What it misses is read-only, so a mistake fails and never writes |
+
+Such an overlay begins as high up as it can, so that files can be renamed between neighbours. Mounts inside it are moved on top, and so is the scratch folder. Servers' sockets are bound there too, since nobody answers at an overlay's copy.
+A user may not cover a folder that holds one of the system's mounts. Its subfolders are covered, and a file directly in it can't be written.
+
+An overlay renames an old folder only with `redirect_dir`, which a user can't have. So the supervisor replaces such a folder by a copy just before the rename.
+A program that renames a file from one overlay into another fails, as it does between two file systems.
+
+Python's trials use the same view, from `crates/files`. They have no listener, since a process can have only one.
 
 ## Inputs in memory
 

@@ -14,19 +14,35 @@
 
 ## Choices
 
-**The host listens, and the supervisor only installs the filter.** All nodes of a machine then share one "first meeting", and each file is hashed once. A log that each supervisor appends to would need a rule for a full disk.
-The price is that a paused host pauses its nodes' calls. The supervisor keeps a copy of the listener. Otherwise calls would fail between the host's death and the node's, and a kernel could send a peer what came of that.
+**The supervisor listens, and the host keeps the notes.** At first the host listened, so that all nodes of a machine shared one "first meeting" and each file was hashed once. But a paused agent then paused its nodes,
+which broke the promise that a run computes on while most voters are silent.
 
-That price broke a fault test, which pauses two of three voters' agents and wants their nodes to finish. It is a regression, and is listed as one. A cache of answers in the supervisor would not do, since a node's last steps
-meet new paths. The cure is to take the notes in the supervisor, and to merge them at each seal. The test's old set-up stays twice: unwatched, and watched as the known issue. The promise that a watched run
-outlasts its voters is tested on machines that don't vote.
+| cure | outcome |
+| --- | --- |
+| Each supervisor takes notes, and they are merged at a seal | Not built. One node's output would be another's input, since the order between them is lost. And each node would hash each file |
+| Both hold the listener, and the supervisor steps in when the host is late | Not built. A call that the host has taken stays with it |
+| Sightings go over each node's socket | Not built. A full socket needs a backlog, and a seal must then wait for every supervisor's |
+| **All supervisors append to one file in memory** | Chosen. It has the calls' order, never blocks, and outlives a supervisor. A seal reads it to its end |
+
+The supervisor looks at the path, so a sighting is true of the moment before the call. The host hashes a little later, and only if the file is still untouched. A call that changes a file waits up to a second for the host,
+so that what was read is hashed, and the file is listed as written. A late host can only cause a refusal. It keeps a copy of the listener, or calls would fail between a supervisor's death and its node's.
 
 **Notes are stored before a seal,** and not before the record names the save. A search of the disks can adopt a save that no record has named.
 
 **What the program writes is listed at once.** Otherwise a file that it had found absent and made after its last save would refuse the resume after a kill. That list is not synced, since its loss only refuses.
 
 **Signals.** An earlier trial dropped seccomp because a timer made 1 `open` in 5,000 fail with `EINTR`. That is worse than it sounds, since `os.path.exists` then says no. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time
-after the listener has taken the call. So the listener adds `SA_RESTART` to each handler as it is set, except for the four signals that ask a process to end. An alarm then no longer breaks off a blocked `read`, which is the lesser harm.
+after the listener has taken the call. So the listener at first added `SA_RESTART` to each handler as it was set, except for the four signals that ask a process to end. An alarm then no longer broke off a blocked `read`, and programs hung.
+
+| way to have both | outcome |
+| --- | --- |
+| Leave alarms' handlers alone | `exists` says no again under a timer |
+| Keep `SA_RESTART`, hear `rt_sigreturn`, and turn a restart into `EINTR` in the signal's frame | Not built. The frame lacks the call's number, so a restart must be guessed from two registers, and a wrong guess fails a sound call |
+| `ptrace` in place of the listener | Not built. It shuts debuggers and leak checkers out of every program |
+| **Trace only a process that sets such a handler** | Chosen. At each signal the tracer sees the call's number, and restarts it if it has only waited for the listener |
+
+That holds for SIGALRM, SIGUSR1, SIGUSR2 and the real-time signals. SIGCHLD keeps its forced `SA_RESTART`: `dash`, `gdb` and `strace` all have such a handler, and a traced debugger could not trace its own child.
+The tracer is the supervisor's first thread, since a parent and a tracer in one process are told of the same stops.
 
 **Listings.** No call tells of a pattern, and Python lists the script's folder for every import. Holding every listed folder to its names would refuse each requeued job for its new log.
 
@@ -34,9 +50,14 @@ after the listener has taken the call. So the listener adds `SA_RESTART` to each
 | --- | --- |
 | counts if the resumed program opens it | names that are only counted, and folders that only the saved tasks list |
 | counts if the program opened files with its ending there | the first file of its kind |
-| **counts in either case, and always where the program opened nothing** | a name of a new kind that is never opened, in a folder where others were, or beside the script |
+| counts in either case, and always where the program opened nothing | a name of a new kind that is never opened, in a folder where others were, or beside the script. That gave a wrong total with exit code 0 |
+| **counts unless it is a log, or only imports have listed the folder** | a counted name that looks like a log, and a listing that looks like an import's |
 
-At first the endings counted beside the script too. A script that reads `rain.txt` by name was then refused for a new `notes.txt`. Imports list by absolute paths, so there only a relative listing now brings in the endings.
+The price is that a new `notes.txt` stops a resume, if the program has searched its folder for `*.csv`. The refusal names the option that lets it go on.
+To exempt only the command's own output would refuse a job that prints through `tee`, and an array's other jobs. So numbers in a log's name are ignored, and three endings count as logs too.
+
+An import asks for a folder's time, opens it by its whole path and lists it. `glob`, `os.listdir`, shells and C programs don't ask first. `Path.glob` does before Python 3.13, so the module adds a call there.
+`os.path.isdir` and then `os.listdir` makes exactly an import's calls, and is a known issue. To count each process's second listing would catch it, but `importlib.metadata` lists all of Python's path again, and so most scripts would be held to every name.
 
 **Renames.** A rename first counted as a removal and a write, so both names were the program's own. A model testing this showed that `mv incoming rate` then takes a new input unseen. A name that the program has moved
 someone else's file away from must now stay free.
@@ -59,6 +80,18 @@ One node, on 32 cores under a load of about 70, so wall times are noisy. Three a
 
 So a call costs about 50 µs of CPU on average, much as the hooks did. Floods and task lists get no filter.
 
+A script on one node that reads 100,000 files of one byte twice, and then writes as many, with release builds on two cores of its own. Three alternating runs each:
+
+| | `--unwatched` | the host listens | the supervisor listens |
+| --- | --- | --- | --- |
+| first read, µs a file | 8 to 9 | 37 to 40 | 41 to 53 |
+| second read | 9 | 30 to 32 | 37 to 45 |
+| write | 28 to 32 | 54 to 59 | 72 to 108 |
+| wall seconds | 5.0 to 5.5 | 13.1 to 14.0 | 16.9 to 20.9 |
+| CPU seconds | 5.1 to 5.5 | 13.1 to 13.9 | 17.4 to 21.2 |
+
+So the watch adds 3 to 4.5 s for 100,000 files that are read. Moving the listener cost about 10 µs a read, and 20 to 50 µs a write, which waits for a second process.
+
 ## What no call can tell
 
 Each pair makes the same calls, so both are refused, and `--output` settles it.
@@ -79,5 +112,5 @@ A cluster compares only what the resumed program meets again, and its records of
 About 60 small programs were tried, most of them through a kill and a resume. All of a `--state` folder had been left out as an output, although users may keep their data there.
 A changed file in it gave 397 for 200 or 400, with exit code 0. Now only Ledgerline's own subfolder is left out, as under `--out`.
 
-Two of the misses above gave that wrong total too: a name that is only counted in the working folder, and an input that is renamed before it is read. The second has been fixed since.
-A folder on `PYTHONPATH` that holds only packages counts by all its names, so a new log there stops a resume. These and the alarm are among [the known issues](../README.md#known-issues).
+Two of the misses above gave that wrong total too: a name that is only counted in the working folder, and an input that is renamed before it is read. Both have been fixed since.
+A folder on `PYTHONPATH` that held only packages counted by all its names, so a new log there stopped a resume. It now counts as a folder with modules.

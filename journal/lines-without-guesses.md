@@ -20,8 +20,11 @@ Behind a wrapper's pipe no frame can pass. There only the lines before the node'
 
 In `test_no_line_of_a_pure_kernels_child_process_is_lost`, 40 lines are due and up to five tasks are redone. It now shows up to 45.
 
-One more guess went: a restarted node's lines of tasks older than the last 65,536 counted as shown. They now come again. One stays. After 65,536 different texts the walk's lines are only counted,
-which trusts a walk that has repeated so many to repeat the next. Without it, each restart would show all of a long log again.
+One more guess went: a restarted node's lines of tasks older than the last 65,536 counted as shown. They now come again.
+
+After 65,536 different texts the walk's lines were only counted, so one that differed after a restart was dropped. To remember them all has no bound, and to forget them shows all of a long log again at each restart.
+Now they are known by blocks of 256, with one running hash for each. A restarted node's lines are held until it has got as far in the block as the first one. If the hashes differ, the whole block is shown again.
+So a million lines take 4,000 entries, and no line is lost. A line that is added or left out shifts all later blocks, and those come twice.
 
 ## A wrapper's filter
 
@@ -29,7 +32,19 @@ which trusts a walk that has repeated so many to repeat the next. Without it, ea
 But the node can see it: `/proc` names the readers of its pipe, and theirs. It closes its output, and waits for them before its last report.
 
 Waiting for the pipe to close would have cost every such run its full 10 s, since the shell holds it. So would waiting for `tee` in `timeout 1h ./model | tee log`, where `timeout` holds the input open.
-If another process writes to the pipe, it is therefore enough that the filters have read all and sleep. `sort` still loses its lines there, and when its node is killed. Only the filter has them.
+If another process writes to the pipe, it is therefore enough that the filters have read all and sleep.
+
+That lost `sort`'s lines behind `timeout`, and the last 4 KiB of any filter that buffers.
+
+| to end the filter's input | outcome |
+| --- | --- |
+| Stop the shell, and kill `timeout` | Not built. A container's starter holds the pipe in the same way, and the node would die with it |
+| End them in order when the run is complete | Not built. A cluster's log is closed by then |
+| **The supervisor has the waiting ancestor call `close`, by `ptrace`** | Chosen. That process then waits on, so the wrapper's later steps still don't run. If it can't be traced, all is as before |
+
+**A filter that is killed has no fix.** Saved tasks never print again, so their lines would have to be kept in the save and fed to the next filter. But the node can't know which lines the first one had passed on:
+`grep -v` that has dropped ten lines and `sort` that holds them have both read all, written nothing, and sleep. The test's filter, `cat >/dev/null`, is even both. Feeding all lines again would double the whole log behind `tee` at each restart, and in its file too.
+Holding saves back until the filter has ended would leave a run behind `sort` with none. So the manual says to filter the command's output.
 
 ## Withdrawn lines
 

@@ -9,7 +9,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 from ._native import apart
 
@@ -32,7 +32,9 @@ class Forks:
             self._longest_s = seconds
 
     def ask(self, check: Callable[[], _Answer]) -> _Answer | None:
-        """What it returns. There is no answer if it raises an exception, crashes, hangs or can't be confined."""
+        """What it returns. There is no answer if it raises an exception, crashes, hangs or can't be confined,
+        or if a process fails that it has started.
+        """
         seconds = _PATIENCE_S + _MOST_TASKS * self._longest_s if self._longest_s else _FIRST_PATIENCE_S
         draws = random.getstate()
 
@@ -42,7 +44,10 @@ class Forks:
             sys.dont_write_bytecode = True
             gc.freeze()
             _revive_executors()
-            return pickle.dumps(check())
+            failures = _note_failed_processes()
+            answer = check()
+            # A process may have failed only since it could not write here.
+            return pickle.dumps(None if failures else answer)
 
         if self._has_hung:
             return None
@@ -64,6 +69,28 @@ def _folders() -> list[str]:
     """Where kernels keep their own files."""
     temporary = tempfile.tempdir or os.environ.get("TMPDIR") or "/tmp"
     return sorted({os.path.realpath(folder) for folder in (".", temporary) if Path(folder).is_dir()})
+
+
+def _note_failed_processes() -> list[int]:
+    """A list that gets the status of each that `os.system` or `subprocess` runs from now on."""
+    failures: list[int] = []
+
+    def noting(function: Callable[..., Any]) -> Callable[..., Any]:
+        def call(*args: Any, **keywords: Any) -> Any:
+            if status := function(*args, **keywords):
+                failures.append(status)
+            return status
+
+        return call
+
+    system, noting_system = os.system, noting(os.system)
+    # Modules that have imported the function have it under their own names.
+    for names in [vars(it) for it in sys.modules.values() if type(it) is type(os)]:
+        if names.get("system") is system:
+            names["system"] = noting_system
+    if module := sys.modules.get("subprocess"):
+        module.Popen.wait, module.Popen.poll = noting(module.Popen.wait), noting(module.Popen.poll)
+    return failures
 
 
 def _revive_executors() -> None:

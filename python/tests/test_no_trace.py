@@ -1,6 +1,7 @@
 """A trial changes no file or variable, and still finds what tasks leave. The script gets nothing that they leave."""
 
 import os
+import socket
 import subprocess
 import sys
 import tempfile
@@ -8,7 +9,7 @@ import textwrap
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE, Scene, open_bug
+from conftest import COMMAND, PATIENCE, Scene
 from test_program_order import both_ways, kernel, program
 
 WORK = "import mmap, socket, sqlite3, subprocess, threading\nwork = np.zeros(1)\n"
@@ -238,32 +239,51 @@ def far(scene, tmp_path_factory, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(scene.folder))
 
 
-@open_bug
 @needs_namespaces
 @pytest.mark.usefixtures("far")
-def test_known_issue_a_cache_is_blamed_for_a_child_that_could_not_write_in_a_trial(scene):
-    script = program(scene, CACHED_TOOL + kernel("h += tool(h[0] % 3 + 1)"), STEPS)
-    words = COMMAND, "run", "--sequential", "--out", "out", script
-    done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE)
-    assert "has remembered" not in done.stderr, "known issue"
-    done.check_returncode()
+@pytest.mark.parametrize("call", ["system(", "subprocess.run(shell=True, args="])
+def test_no_cache_is_blamed_for_a_child_that_could_not_write_in_a_trial(scene, call):
+    tool = "import subprocess\nfrom os import system\n" + CACHED_TOOL.replace("os.system(", call)
+    scene.run("--sequential", program(scene, tool + kernel("h += tool(h[0] % 3 + 1)"), STEPS))
 
 
-@open_bug
+WRITES_ALL_OVER = """
+import shutil, socket
+from pathlib import Path
+for folder in map(Path, [".", "far", "far/deep", "mounted"]):
+    with open(folder / "log", "a") as log:
+        log.write(".")
+    if (folder / "frames").is_dir():
+        shutil.rmtree(folder / "earlier", ignore_errors=True)
+        (folder / "frames").rename(folder / "earlier")
+        assert (folder / "earlier/link").read_text() == "1"
+    os.system(f"cd {folder} && mkdir -p frames/a && printf 1 >frames/a/1 && ln -s a/1 frames/link") and exit(1)
+Path("far/draft").write_text(str(os.getpid()))
+os.replace("far/draft", "far/deep/summary")
+socket.socket(socket.AF_UNIX).connect("far/server")
+"""
+
+
 @needs_namespaces
 @pytest.mark.usefixtures("far")
-def test_known_issue_verify_writes_through_a_link_that_leaves_the_working_folder(scene):
-    script = program(scene, "open('far/log', 'a').write('.')")
-    scene.run("--sequential", script)
-    scene.command("verify", "out", script)
-    assert Path("far/log").read_text() == ".", "known issue"
+@pytest.mark.parametrize("as_a_user", [False, True])
+def test_verify_changes_nothing_wherever_a_program_writes(scene, tmp_path_factory, as_a_user):
+    def files():
+        paths = [path for top in (Path(), Path("far"), disk) for path in top.rglob("*")]
+        return {path: path.read_bytes() if path.is_file() else None for path in paths}
 
-
-@open_bug
-@needs_namespaces
-def test_known_issue_verify_fails_a_program_that_renames_an_old_folder(scene):
-    script = program(scene, "if os.path.isdir('frames'): os.rename('frames', 'earlier')\nos.mkdir('frames')")
-    scene.run("--sequential", script)
-    done = subprocess.run([COMMAND, "verify", "out", script], capture_output=True, text=True, timeout=PATIENCE)
-    assert "cross-device" not in done.stderr, "known issue"
-    done.check_returncode()
+    disk, words = tmp_path_factory.mktemp("disk"), [COMMAND, "verify", "out"]
+    Path("far/deep").mkdir()
+    Path("mounted").mkdir()
+    # A user can't cover a folder that holds a mount, so that one takes no changes.
+    script = program(scene, WRITES_ALL_OVER.replace('".", ', "") if as_a_user else WRITES_ALL_OVER)
+    line = f'mount --bind {disk} mounted && exec "$@"'
+    mount = "unshare", "-m" if os.geteuid() == 0 else "-rm", "sh", "-c", line, "sh"
+    user = ["unshare", "--map-user=1000", "--map-group=1000"] * as_a_user
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind(os.path.realpath("far/server"))
+        server.listen()
+        subprocess.run([*mount, COMMAND, "run", "--sequential", "--out", "out", script], timeout=PATIENCE, check=True)
+        before = files()
+        subprocess.run([*mount, *user, *words, script], timeout=PATIENCE, check=True)
+    assert files() == before and (disk / "log").read_text() == "."

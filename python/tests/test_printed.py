@@ -136,12 +136,14 @@ def wrapped(scene, line):
 EVERY_STEP = {f"step {step}" for step in range(1, 21)}
 
 
-@open_bug
-def test_known_issue_sort_behind_timeout_shows_its_lines(scene):
-    """`timeout` holds the pipe open, so `sort` never sees its end."""
+@pytest.mark.parametrize(
+    "line",
+    ["MODEL | sort", "timeout 900 MODEL | sort", "(timeout 900 MODEL 2>&1; echo on) | grep step | cat; touch after"],
+)
+def test_a_filter_ends_although_a_process_that_waits_for_the_program_holds_its_pipe(scene, line):
     Path("killed").touch()
-    assert set(lines_of(wrapped(scene, "MODEL | sort"), audit="0")) >= EVERY_STEP
-    assert set(lines_of(wrapped(scene, "timeout 900 MODEL | sort"), audit="0")) >= EVERY_STEP, "known issue"
+    assert sorted(it for it in lines_of(wrapped(scene, line), audit="0") if it != "overtopped") == sorted(EVERY_STEP)
+    assert not Path("after").exists()
 
 
 @open_bug
@@ -153,8 +155,7 @@ def test_known_issue_a_filter_that_is_killed_with_its_node_loses_no_line(scene):
     assert lines >= EVERY_STEP, "known issue"
 
 
-@open_bug
-def test_known_issue_a_line_that_differs_after_a_restart_is_shown_however_long_the_log(scene):
+def test_a_line_that_differs_after_a_restart_is_shown_however_long_the_log(scene):
     def starts(texts):
         Path("killed").unlink(missing_ok=True)
         before = f"print(*range({texts}), sep='\\n')\nos.system('test -e killed && echo again || echo first')\n"
@@ -162,7 +163,7 @@ def test_known_issue_a_line_that_differs_after_a_restart_is_shown_however_long_t
         return [line for line in lines if line in ("first", "again")]
 
     assert starts(10) == ["first", "again"]
-    assert starts(70_000) == ["first", "again"], "known issue"
+    assert starts(70_000) == ["first", "again"]
 
 
 def test_a_kernel_that_reads_what_a_library_prints_gets_it_in_an_audit_too(scene):

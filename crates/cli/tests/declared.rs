@@ -558,14 +558,14 @@ fn verify_leaves_every_file_as_the_run_wrote_it() {
 fn verify_puts_nothing_back_however_it_ends() {
     for end in [None, Some(libc::SIGTERM), Some(libc::SIGKILL)] {
         let gates = Scene::new();
-        let [gate, waits] = ["gate", "waits"].map(|name| gates.path(name));
-        let hold = format!("while test -d {}; do mkdir -p {}; sleep 0.1; done", gate.display(), waits.display());
+        let gate = gates.path("gate");
+        let hold = format!("while test -d {}; do echo it waits >&2; sleep 0.1; done", gate.display());
         let scene = quick(&format!("set -e; echo $$ >work/log; ln -f model work/model; {hold}"), &["work/others"]);
         scene.run("--sequential", "--output work ./model").complete();
         shell(&scene, "cp work/log before; touch -r work/log work/others");
         fs::create_dir(&gate).unwrap();
-        let verify = Run::start(&scene, scene.command("verify --output work out ./model"));
-        support::wait_for("the program", || waits.exists().then_some(()));
+        let mut verify = Run::start(&scene, scene.command("verify --output work out ./model"));
+        support::wait_for("the program", || verify.output().contains("it waits").then_some(()));
         shell(&scene, "echo 2 >work/others");
         match end {
             Some(end) => signal(verify.pid(), end),

@@ -13,6 +13,7 @@ mod pin;
 mod seen;
 mod tree;
 mod urls;
+mod view;
 mod writers;
 
 use std::fs::{self, DirBuilder, File, Permissions};
@@ -31,6 +32,7 @@ pub use passing::{SPARE, WITNESS_FOLDER, WITNESS_PREFIX};
 pub use pin::{CHANGED_INPUT_EXIT, Pin};
 pub use tree::Tree;
 pub use urls::{in_bucket, is_object, path_or_object, refuse_url, shown, without_logins};
+pub use view::PrivateView;
 
 /// Puts `path` in front of an error's message, and keeps its kind.
 pub fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

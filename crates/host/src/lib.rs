@@ -10,6 +10,7 @@ pub mod once;
 mod overlay;
 mod printout;
 mod process;
+mod ptrace;
 mod questions;
 mod reread;
 mod silence;
@@ -38,12 +39,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
 pub use exec::{Exec, command, command_under, is_python, settled_environment};
+pub use ledgerline_core::control::printing::SUPERVISOR;
 pub use mentions::{Code, set_variables};
 pub use overlay::Overlays;
 pub use process::{Machine, Ports, raise_descriptor_limit};
 pub use reread::{Reread, reread};
 pub use strays::end_strays;
-pub use supervisor::{SUPERVISOR, Supervised, supervise};
+pub use supervisor::{Supervised, supervise};
 
 /// What all of a run's nodes on this machine have in common.
 pub struct Setup {

@@ -15,6 +15,11 @@ pub const LINE_BYTES: usize = 64 << 10;
 /// How many different texts of the walk are told apart, and how many of the latest tasks' texts.
 pub(crate) const REMEMBERED: usize = 1 << 16;
 
+/// Further texts are known by blocks of this many lines.
+pub(crate) const BLOCK: u64 = 256;
+const IN_BLOCK: u64 = 1 << 63;
+const CHAIN_BITS: u32 = 48;
+
 /// What a line's text is known by. The registry stores these.
 pub fn fingerprint(line: &[u8]) -> u64 {
     u128::from_le_bytes(Digest::of(line).0) as u64
@@ -29,6 +34,20 @@ pub struct LineId {
     pub text: u64,
     /// How often that task has printed this text, this time included.
     pub count: u64,
+}
+
+impl LineId {
+    /// The identity of a block's line, from 1. `chain` is a hash of the block up to its end.
+    ///
+    /// A set keeps only the last one. So whether a line is a repeat shows once its process has got that far.
+    pub(crate) fn in_block(task: u64, block: u64, line: u64, chain: u64) -> Self {
+        Self { task, text: block, count: IN_BLOCK | line << CHAIN_BITS | chain >> (u64::BITS - CHAIN_BITS) }
+    }
+
+    /// Orders it among the lines of its text or block.
+    fn place(count: u64) -> u64 {
+        if count < IN_BLOCK { count } else { count >> CHAIN_BITS }
+    }
 }
 
 /// A line with its end, or a part of one.
@@ -66,9 +85,9 @@ impl Shown {
         self.of_walk.is_empty() && self.of_tasks.is_empty()
     }
 
-    fn contains(&self, id: LineId) -> bool {
+    fn count(&self, id: LineId) -> u64 {
         let count = if id.task == 0 { self.of_walk.get(&id.text) } else { self.of_tasks.get(&(id.task, id.text)) };
-        count.is_some_and(|&count| id.count <= count)
+        count.copied().unwrap_or(0)
     }
 
     /// Adds a line that `source` has printed.
@@ -93,7 +112,7 @@ impl Shown {
             0 => self.of_walk.entry(text).or_default(),
             _ => self.of_tasks.entry((task, text)).or_default(),
         };
-        *known = count.max(*known);
+        *known = std::cmp::max_by_key(*known, count, |it| LineId::place(*it));
         if self.of_tasks.len() > REMEMBERED {
             self.of_tasks.pop_first();
         }
@@ -106,17 +125,37 @@ pub struct Once {
     shown: Shown,
     /// The lines in which the latest process died, until another gets further.
     cut_off: Vec<(Instance, Piece)>,
+    /// The lines of blocks that may be repeats.
+    in_doubt: Vec<(Instance, Piece)>,
 }
 
 impl Once {
     /// Goes on after an earlier driver of the run.
     pub fn after(shown: Shown) -> Self {
-        Self { shown, cut_off: Vec::new() }
+        Self { shown, ..Self::default() }
     }
 
-    /// Whether `piece`, which `source` has printed, is to be shown now.
+    /// What is to be shown now that `source` has printed `piece`.
+    pub fn pass(&mut self, source: Instance, piece: Piece) -> Vec<Piece> {
+        let (id, known) = (piece.id, self.shown.count(piece.id));
+        if id.count < IN_BLOCK || piece.is_cut_off {
+            return Vec::from_iter(self.is_new(source, &piece).then_some(piece));
+        } else if LineId::place(id.count) < LineId::place(known) {
+            // A machine that redials sends its lines again.
+            self.in_doubt.retain(|(_, held)| held.id != id);
+            self.in_doubt.push((source, piece));
+            return Vec::new();
+        }
+        let is_before =
+            |(by, held): &mut (Instance, Piece)| *by == source && (held.id.task, held.id.text) == (id.task, id.text);
+        let before = Vec::from_iter(self.in_doubt.extract_if(.., is_before).map(|(_, held)| held));
+        if self.is_new(source, &piece) { before.into_iter().chain([piece]).collect() } else { Vec::new() }
+    }
+
+    /// The same for a piece alone.
     pub fn is_new(&mut self, source: Instance, piece: &Piece) -> bool {
-        if self.shown.contains(piece.id) {
+        let (count, known) = (piece.id.count, self.shown.count(piece.id));
+        if count == known || LineId::place(count) < LineId::place(known) {
             return false;
         }
         if !piece.is_cut_off {
@@ -129,9 +168,14 @@ impl Once {
         !piece.is_cut_off
     }
 
-    /// For a run that has stopped: the lines that nobody will finish, to be offered again.
-    pub fn unfinished(&mut self) -> Vec<(Instance, Piece)> {
-        self.cut_off.drain(..).map(|(source, piece)| (source, Piece { is_cut_off: false, ..piece })).collect()
+    /// For a run that is over: the lines to be offered again, since nothing has shown them to be repeats. If it has
+    /// `stopped` short, those that nobody will finish are among them.
+    pub fn rest(&mut self, stopped: bool) -> Vec<(Instance, Piece)> {
+        let unique = |(source, piece): (Instance, Piece)| {
+            (source, Piece { id: LineId { text: piece.id.text ^ piece.id.count, count: 1, ..piece.id }, ..piece })
+        };
+        let rest = self.in_doubt.drain(..).map(unique).chain(self.cut_off.drain(..).filter(|_| stopped));
+        rest.map(|(source, piece)| (source, Piece { is_cut_off: false, ..piece })).collect()
     }
 }
 
@@ -156,7 +200,7 @@ mod tests {
     fn shown(once: &mut Once, incarnation: u32, printed: &[&str]) -> String {
         let source = Instance { epoch: 1, node: 0, incarnation };
         let (mut lines, mut shown) = (Lines::of(source), vec![]);
-        let mut show = |piece: Piece| shown.extend(once.is_new(source, &piece).then_some(piece.text));
+        let mut show = |piece: Piece| shown.extend(once.pass(source, piece).into_iter().map(|it| it.text));
         lines.take(printed.concat().as_bytes(), &mut show);
         lines.finish(&mut show);
         String::from_utf8(shown.concat()).unwrap()
@@ -176,7 +220,7 @@ mod tests {
             for &(incarnation, line) in lines {
                 assert_eq!(shown(once, incarnation, &[line]).is_empty(), !line.ends_with('\n'));
             }
-            Vec::from_iter(once.unfinished().into_iter().flat_map(|(_, piece)| piece.text))
+            Vec::from_iter(once.rest(true).into_iter().flat_map(|(_, piece)| piece.text))
         };
         assert_eq!(last_line(&[(1, "day 1 ..."), (2, "day 1 ... done\n")]), b"");
         assert_eq!(last_line(&[(2, "day 1 ... done\n"), (1, "day 1 ...")]), b"");
@@ -243,9 +287,26 @@ mod tests {
         let lines = |count| String::from_iter((1..=count).map(|step| format!("step {step}\n{}", task(step, "x\n"))));
         let (mut once, first) = (Once::default(), lines(100_000));
         assert_eq!(shown(&mut once, 1, &[&first]).lines().count(), 200_000);
-        assert!(once.shown.of_walk.len() + once.shown.of_tasks.len() <= 2 * REMEMBERED + 1);
+        assert!(once.shown.of_walk.len() + once.shown.of_tasks.len() <= 2 * REMEMBERED + 100_000 / BLOCK as usize);
         let forgotten = "x\n".repeat(100_000 - REMEMBERED);
         assert!(shown(&mut Once::after(once.shown), 2, &[&lines(100_001)]) == forgotten + "step 100001\nx\n");
+    }
+
+    #[test]
+    fn late_in_a_long_log_a_line_that_differs_is_shown_with_no_more_than_its_block() {
+        let first = Vec::from_iter((0..REMEMBERED + 600).map(|step| format!("{step}\n")));
+        for (differs, ends) in [(0, 700), (255, 700), (300, 600), (599, 600), (520, 530)] {
+            let (mut once, mut second) = (Once::default(), first.clone());
+            shown(&mut once, 1, &[&first.concat()]);
+            second.extend((600..ends).map(|step| format!("new {step}\n")));
+            second.truncate(REMEMBERED + ends);
+            second[REMEMBERED + differs] = "other\n".into();
+            let mut again = shown(&mut once, 2, &[&second.concat()]).into_bytes();
+            once.rest(false).into_iter().for_each(|(by, piece)| again.extend(once.pass(by, piece).remove(0).text));
+            let is_due = |line: &usize| line / BLOCK as usize == differs / BLOCK as usize || *line >= 600;
+            let due = String::from_iter((0..ends).filter(is_due).map(|line| &*second[REMEMBERED + line]));
+            assert_eq!(String::from_utf8(again).unwrap(), due);
+        }
     }
 
     #[test]

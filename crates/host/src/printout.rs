@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::net::unix::pipe;
 
 use crate::log::NodeLog;
-use crate::once::{LINE_BYTES, LineId, Piece, REMEMBERED, fingerprint};
+use crate::once::{BLOCK, LINE_BYTES, LineId, Piece, REMEMBERED, fingerprint};
 
 /// How far the program may get ahead of a slow reader of its output, and how often it then looks again.
 const UNSHOWN_BYTES: usize = 16 << 20;
@@ -180,6 +180,9 @@ struct Voice {
     /// How often it has printed each text, and a hash of the first [`REMEMBERED`] texts.
     counts: HashMap<u64, u64>,
     all_texts: u64,
+    /// How many lines with other texts have followed, and a hash of those in the last block.
+    further: u64,
+    chain: u64,
     lines: u64,
 }
 
@@ -210,18 +213,20 @@ impl Voice {
         if line.len() == passed {
             return None;
         }
-        let mut text = self.own_text.unwrap_or_else(|| fingerprint(line.strip_suffix(b"\n").unwrap_or(&line)));
-        if !self.counts.contains_key(&text) {
-            if self.counts.len() < REMEMBERED {
-                self.all_texts ^= text;
-            } else {
-                // A start that has repeated so many texts will repeat the others too, so those are only counted.
-                text = self.all_texts;
-            }
-        }
-        let count = self.counts.entry(text).or_default();
-        (*count, self.lines) = (*count + 1, self.lines + 1);
+        let text = self.own_text.unwrap_or_else(|| fingerprint(line.strip_suffix(b"\n").unwrap_or(&line)));
+        let id = if self.counts.len() < REMEMBERED || self.counts.contains_key(&text) {
+            let count = self.counts.entry(text).or_default();
+            self.all_texts ^= if *count == 0 { text } else { 0 };
+            *count += 1;
+            LineId { task: self.task, text, count: *count }
+        } else {
+            let joined = |one: u64, other: u64| fingerprint([one, other].map(u64::to_le_bytes).as_flattened());
+            let (block, before) = (joined(self.all_texts, self.further / BLOCK), self.further % BLOCK);
+            (self.chain, self.further) = (joined(if before == 0 { 0 } else { self.chain }, text), self.further + 1);
+            LineId::in_block(self.task, block, before + 1, self.chain)
+        };
+        self.lines += 1;
         line.drain(..passed);
-        Some(Piece { id: LineId { task: self.task, text, count: *count }, text: line, is_cut_off: false })
+        Some(Piece { id, text: line, is_cut_off: false })
     }
 }

@@ -15,6 +15,7 @@ use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use command_fds::{CommandFdExt, FdMapping};
+use ledgerline_core::control::printing::{CLOSE_SIGNAL, SUPERVISOR};
 use ledgerline_core::control::{CONTROL_FD, LISTENER_FD};
 use ledgerline_wire::{descriptors, frame};
 use nix::sys::signal::{SigSet, Signal as Awaited};
@@ -26,11 +27,9 @@ use tokio::io::Interest;
 
 use super::process::{children, die_with_parent};
 use super::strays::Mark;
-use super::watch::{self, Tracer};
+use super::watch::{self, BeHeard, Tracer};
 use super::{Exec, Machine, Overlays};
 
-/// The name under which the command's own executable is a supervisor.
-pub const SUPERVISOR: &str = "node-supervisor";
 /// More than the kernel lets a command line and an environment have.
 const REQUEST_BYTES: usize = 64 << 20;
 /// The longest pause between two looks at descendants that are slow to die.
@@ -152,7 +151,7 @@ fn receive_descriptors(from: &UnixStream) -> io::Result<Option<Descriptors>> {
 /// code.
 pub fn supervise() -> io::Result<u8> {
     let awaited = [Awaited::SIGCHLD, Awaited::SIGCONT, Awaited::SIGTERM, Awaited::SIGINT, Awaited::SIGHUP];
-    let awaited = SigSet::from_iter(awaited);
+    let awaited = SigSet::from_iter(awaited.into_iter().chain([Awaited::try_from(CLOSE_SIGNAL)?]));
     awaited.thread_block()?;
     rustix::thread::set_name(&std::ffi::CString::new(SUPERVISOR)?)?;
     rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
@@ -165,8 +164,11 @@ pub fn supervise() -> io::Result<u8> {
     let Request { host, exec, mark } = frame::read(&mut &socket, REQUEST_BYTES)?;
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
     let mut tracer = Tracer::default();
-    let started = exec.overlays.iter().try_for_each(Overlays::put_in_place).and_then(|()| {
-        let be_heard = watch.map(|host| watch::listen(host, &mut tracer)).transpose()?;
+    let started = exec.overlays.as_ref().map(Overlays::put_in_place).transpose().and_then(|covers| {
+        let be_heard = match covers.filter(|_| watch::check_system().is_ok()) {
+            Some(covers) => Some(watch::listen(covers, None, &mut tracer)?),
+            None => watch.map(|host| watch::listen_for(host, &mut tracer)).transpose()?,
+        };
         start(exec.command(), mark, sockets.into_iter().flatten(), be_heard)
     });
     let started = started.and_then(|pid| Ok((pid, Tripwire::for_group(pid)?)));
@@ -188,7 +190,7 @@ pub fn supervise() -> io::Result<u8> {
             None => {}
         }
         let has_host = || rustix::process::getppid() == Pid::from_raw(host);
-        let signal = if has_host() { awaited.wait()? } else { Awaited::SIGHUP };
+        let signal = if has_host() { next_signal(&awaited)? } else { Awaited::SIGHUP };
         has_notice = is_node && (signal == Awaited::SIGTERM || has_notice && signal != Awaited::SIGHUP);
         // The node doesn't know of its daemons, which the notice may have killed.
         if has_notice && signal == Awaited::SIGTERM && !has_had_orphans && children().len() == 1 {
@@ -205,11 +207,28 @@ pub fn supervise() -> io::Result<u8> {
     Ok(end_like(status))
 }
 
+/// Waits for a signal. It serves a [`CLOSE_SIGNAL`] itself.
+fn next_signal(awaited: &SigSet) -> io::Result<Awaited> {
+    loop {
+        // SAFETY: all zeros are a valid `siginfo_t`, and the call fills it in. A signal that was queued has a value.
+        let (signal, is_queued, value) = unsafe {
+            let mut it: nix::libc::siginfo_t = std::mem::zeroed();
+            let signal = nix::libc::sigwaitinfo(awaited.as_ref(), &mut it);
+            (signal, it.si_code == nix::libc::SI_QUEUE, it.si_value().sival_ptr as u64)
+        };
+        match signal {
+            CLOSE_SIGNAL if is_queued => crate::ptrace::close_in((value >> 32) as u32, value as u32),
+            CLOSE_SIGNAL | -1 => {}
+            _ => return Ok(Awaited::try_from(signal)?),
+        }
+    }
+}
+
 fn start(
     mut command: Command,
     mark: Mark,
     sockets: impl Iterator<Item = (OwnedFd, i32)>,
-    be_heard: Option<impl Fn() -> io::Result<()> + Send + Sync + 'static>,
+    be_heard: Option<BeHeard>,
 ) -> io::Result<u32> {
     let mappings = sockets.map(|(parent_fd, child_fd)| FdMapping { parent_fd, child_fd });
     die_with_parent(&mut command);

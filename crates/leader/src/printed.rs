@@ -63,7 +63,7 @@ impl Printed {
         if !self.in_doubt.is_empty() && !self.is_undone(source) && !piece.is_cut_off {
             self.reinstate(&piece, log);
         }
-        if self.once.is_new(source, &piece) {
+        for piece in self.once.pass(source, piece) {
             self.pieces.push((source, piece.id));
             self.begun.extend(piece.text);
             if ends_line(&mut self.begun) {
@@ -74,7 +74,7 @@ impl Printed {
 
     /// The run is over. If it has `stopped` short, nobody will finish the lines in which its node died.
     pub fn finish(&mut self, stopped: bool, log: &mut Log) {
-        for (source, piece) in self.once.unfinished().into_iter().filter(|_| stopped) {
+        for (source, piece) in self.once.rest(stopped) {
             self.take(source, piece, log);
         }
         if !self.begun.is_empty() {

@@ -216,7 +216,7 @@ impl Launcher {
                 self.show(source, line);
             }
         }
-        for (source, piece) in self.once.unfinished().into_iter().filter(|_| outcome != Outcome::Complete) {
+        for (source, piece) in self.once.rest(outcome != Outcome::Complete) {
             self.show(source, piece);
         }
         self.early.settle().await;
@@ -354,7 +354,7 @@ impl Launcher {
     }
 
     fn show(&mut self, source: Instance, line: Piece) {
-        if self.once.is_new(source, &line) {
+        for line in self.once.pass(source, line) {
             (self.notify)(Notice::Output(Printed::new(line.text, self.unshown.clone())));
         }
     }

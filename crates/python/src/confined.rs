@@ -4,24 +4,21 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use ledgerline_files::PrivateView;
 use libc::c_long;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
-use nix::mount::{MsFlags, mount};
-use nix::sched::{CloneFlags, unshare};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::stat::{SFlag, fstat};
-use nix::unistd::{Whence, getegid, geteuid, lseek};
+use nix::unistd::{Whence, lseek};
 use seccompiler::SeccompCmpOp::MaskedEq;
 use seccompiler::{BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCondition, SeccompFilter, SeccompRule};
 
 /// An open file up to this size is copied. A larger one can only be read.
 const LARGEST_COPY: i64 = 16 << 20;
-/// Where the changes of files are kept. Every system has this folder, and no kernel needs it.
-const CHANGES: &str = "/proc/fs";
 
 /// `fchmodat2`, `setxattrat`, `removexattrat` and `file_setattr`, which have these numbers on every processor.
 const RECENT_CALLS: [c_long; 4] = [452, 463, 466, 469];
@@ -55,7 +52,7 @@ const OLDER_CHANGING_CALLS: &[c_long] = &[38];
 pub enum Changes<'a> {
     /// It ends the process.
     Fatal,
-    /// It works in these folders, which are sorted, but nobody else sees that. This takes a namespace.
+    /// It works in these folders, but nobody else sees that. This takes a namespace.
     PrivateIn(&'a [PathBuf]),
 }
 
@@ -72,7 +69,7 @@ pub fn confine(changes: Changes, kept: RawFd) -> Result<()> {
     filter(ABSENT_CALLS.map(|call| (call, Vec::new())).into(), SeccompAction::Errno(libc::ENOSYS as u32))?;
     match changes {
         Changes::Fatal => end_at_a_change(),
-        Changes::PrivateIn(folders) => overlay(folders),
+        Changes::PrivateIn(folders) => Ok(PrivateView::enter(folders, None).map(drop)?),
     }
 }
 
@@ -152,48 +149,4 @@ fn end_at_a_change() -> Result<()> {
 fn filter(rules: BTreeMap<c_long, Vec<SeccompRule>>, action: SeccompAction) -> Result<()> {
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, action, std::env::consts::ARCH.try_into()?)?;
     Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
-}
-
-/// The changes are kept in memory, and go with the process.
-fn overlay(folders: &[PathBuf]) -> Result<()> {
-    let (working_folder, mounts) = (std::env::current_dir()?, fs::read("/proc/self/mounts")?);
-    if unshare(CloneFlags::CLONE_NEWNS).is_err() {
-        let (user, group) = (geteuid(), getegid());
-        unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNS)?;
-        fs::write("/proc/self/setgroups", "deny")?;
-        fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
-        fs::write("/proc/self/gid_map", format!("{group} {group} 1"))?;
-    }
-    let only_read = libc::mount_attr {
-        attr_set: libc::MOUNT_ATTR_RDONLY,
-        attr_clr: 0,
-        propagation: libc::MS_PRIVATE,
-        userns_fd: 0,
-    };
-    // SAFETY: the call only reads the path and the attributes.
-    let outcome = unsafe {
-        libc::syscall(
-            libc::SYS_mount_setattr,
-            -1,
-            c"/".as_ptr(),
-            libc::AT_RECURSIVE,
-            &only_read,
-            size_of_val(&only_read),
-        )
-    };
-    ensure!(outcome == 0);
-    mount(Some("tmpfs"), CHANGES, Some("tmpfs"), MsFlags::empty(), Some("size=1g"))?;
-    let mounts = String::from_utf8_lossy(&mounts);
-    let points = Vec::from_iter(mounts.lines().filter_map(|line| Path::new(line.split(' ').nth(1)?).parent()));
-    // A folder inside another has an overlay of its own, since a user can't copy up what lies between them.
-    let opened = folders.iter().map(File::open).collect::<io::Result<Vec<_>>>()?;
-    for (number, (folder, lower)) in folders.iter().zip(opened).enumerate() {
-        ensure!(!points.iter().any(|point| point.starts_with(folder)), "it would hide a mount");
-        let [upper, work] = ["upper", "work"].map(|name| format!("{CHANGES}/{name}{number}"));
-        [&upper, &work].into_iter().try_for_each(fs::create_dir)?;
-        // A path could have a comma or a colon in it.
-        let options = format!("lowerdir=/proc/self/fd/{},upperdir={upper},workdir={work},userxattr", lower.as_raw_fd());
-        mount(Some("overlay"), folder, Some("overlay"), MsFlags::empty(), Some(&*options))?;
-    }
-    Ok(std::env::set_current_dir(working_folder)?)
 }

@@ -11,7 +11,7 @@ use ledgerline_host::{Exec, Overlays};
 
 use crate::job::{Job, failure_alone};
 
-/// Runs the program with a private view of the working folder and of its `outputs`. Only `scratch` is shared with it.
+/// Runs the program with a private view of all files, and expects it to write in the working folder and its `outputs`. Only `scratch` is shared with it.
 /// Says why not, if the system allows no such view.
 pub(super) fn run_aside<'a>(
     job: &Job,
@@ -25,7 +25,7 @@ pub(super) fn run_aside<'a>(
     folders.dedup_by(|next, kept| next.starts_with(kept));
     let (scratch, folders) = (resolved(scratch), folders.into_iter().map(Into::into).collect());
     let changes = scratch.join("changes");
-    let overlays = Overlays { folders, changes: changes.clone().into(), shared: scratch.into() };
+    let overlays = Overlays { folders, shared: scratch.into() };
     let ended = job.status_alone(Exec { overlays: Some(overlays), ..Exec::of(command) });
     remove_tree(&changes)?;
     match ended {

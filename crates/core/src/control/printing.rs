@@ -10,6 +10,11 @@ const HEADER_BYTES: usize = 64;
 
 /// The most text in one frame. Linux writes 4 KiB to a pipe in one piece.
 pub const FRAME_TEXT_BYTES: usize = 4096 - MARK.len() - HEADER_BYTES;
+/// The name of a node's supervisor. A node may queue it a [`CLOSE_SIGNAL`].
+pub const SUPERVISOR: &str = "node-supervisor";
+/// SIGURG, which other processes ignore. It asks that a process which waits for the node close a descriptor.
+/// Their numbers are its value's high and low 32 bits.
+pub const CLOSE_SIGNAL: i32 = 23;
 
 /// What a [`Frame`] says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

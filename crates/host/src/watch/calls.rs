@@ -10,6 +10,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{fs, mem};
 
+use ledgerline_files::follow_links;
 use nix::errno::Errno;
 use nix::libc::{self, c_long, seccomp_notif, sock_filter};
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
@@ -20,7 +21,7 @@ use super::signals::{Remedy, Requests};
 
 /// What a call does to a file that is there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Act {
+pub(crate) enum Act {
     /// It learns that the file is there.
     Find,
     /// It learns its length and time too.
@@ -40,7 +41,7 @@ pub(super) enum Act {
 
 /// One use of a path.
 #[derive(Debug)]
-pub(super) struct Use {
+pub(crate) struct Use {
     pub thread: u32,
     /// Absolute, with its links.
     pub path: PathBuf,
@@ -49,6 +50,23 @@ pub(super) struct Use {
     pub makes: bool,
     /// Whether it follows a link at the path's end.
     pub follows: bool,
+}
+
+impl Use {
+    /// Whether it may change the file.
+    pub fn changes(&self) -> bool {
+        self.makes || matches!(self.act, Act::Update | Act::Write | Act::Remove | Act::MoveAway)
+    }
+
+    /// The path without links. `target_of` reads one.
+    pub fn real_path(&self, mut target_of: impl FnMut(&Path) -> Option<PathBuf>) -> PathBuf {
+        let is_own = |step: &Path| step == Path::new("/proc/self") || step == Path::new("/proc/thread-self");
+        let target_of = |step: &Path| if is_own(step) { Some(self.thread.to_string().into()) } else { target_of(step) };
+        match self.path.parent().zip(self.path.file_name()).filter(|_| !self.follows) {
+            Some((folder, name)) => follow_links(folder, target_of).join(name),
+            None => follow_links(&self.path, target_of),
+        }
+    }
 }
 
 /// What a system call means. The numbers are those of its arguments.

@@ -24,7 +24,8 @@ use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
-use self::calls::{Act, install};
+use self::calls::install;
+pub(crate) use self::calls::{Act, Use};
 pub use self::notes::Changes;
 use self::notes::{Bytes, Note, Notes};
 use self::sightings::{Found, Log, Sighting, Witness};
@@ -45,29 +46,38 @@ pub fn check_system() -> io::Result<()> {
     std::thread::Builder::new().spawn(|| install().map(drop))?.join().expect("it does not panic")
 }
 
-/// Begins a supervisor's listening, for the `host` at the other end of [`Watch::socket`]. The program's process must call
-/// what this returns before its `exec`. The thread that listens is by then in one system call, and holds no lock.
-pub(crate) fn listen(
-    host: OwnedFd,
-    tracer: &mut Tracer,
-) -> io::Result<impl Fn() -> io::Result<()> + Send + Sync + use<>> {
-    let (host, (ours, programs)) = (UnixStream::from(host), UnixStream::pair()?);
+/// Puts the filter on the program's process, just before its `exec`.
+pub(crate) type BeHeard = Box<dyn Fn() -> io::Result<()> + Send + Sync>;
+
+/// Begins a supervisor's listening, for the `host` at the other end of [`Watch::socket`].
+pub(crate) fn listen_for(host: OwnedFd, tracer: &mut Tracer) -> io::Result<BeHeard> {
+    let host = UnixStream::from(host);
     let log = descriptors::receive(&host)?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
     let mut witness = Witness::new(frame::read(&mut &host, usize::MAX)?, log.into(), host.try_clone()?);
-    let (requests, started) = (tracer.requests(), Arc::new(Barrier::new(2)));
+    listen(move |heard| witness.hear(heard), Some(host), tracer)
+}
+
+/// Starts the thread that listens. When this returns, it holds no lock until the program has started. A `keeper` gets
+/// a copy of the listener.
+pub(crate) fn listen(
+    hear: impl FnMut(Result<Use, &'static str>) + Send + 'static,
+    keeper: Option<UnixStream>,
+    tracer: &mut Tracer,
+) -> io::Result<BeHeard> {
+    let ((ours, programs), requests, started) = (UnixStream::pair()?, tracer.requests(), Arc::new(Barrier::new(2)));
     let has_started = started.clone();
     std::thread::Builder::new().name("watch".into()).spawn(move || {
         // A limit on the size of files holds for the log too.
         _ = SigSet::from(Signal::SIGXFSZ).thread_block();
         has_started.wait();
         let listener = descriptors::receive(ours).unwrap_or_default().pop();
-        listener.inspect(|listener| calls::listen(listener, &requests, |heard| witness.hear(heard)));
+        listener.inspect(|listener| calls::listen(listener, &requests, hear));
     })?;
     started.wait();
-    Ok(move || {
+    Ok(Box::new(move || {
         let listener = install()?;
-        [&host, &programs].into_iter().try_for_each(|to| descriptors::send(to, &[listener.as_fd()]))
-    })
+        keeper.iter().chain([&programs]).try_for_each(|to| descriptors::send(to, &[listener.as_fd()]))
+    }))
 }
 
 /// The notes of one run's nodes on this machine.
@@ -142,7 +152,7 @@ impl Watch {
         Self(Arc::new(Watcher { around, listens, store, state: state.into() }))
     }
 
-    /// Begins to take one node's sightings. Its supervisor must [`listen`] with the socket that this returns.
+    /// Begins to take one node's sightings. Its supervisor must [listen](listen_for) with the socket that this returns.
     pub(crate) fn socket(&self) -> io::Result<Option<OwnedFd>> {
         if !self.0.listens {
             return Ok(None);

@@ -13,7 +13,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ledgerline_files::{follow_links, resolved};
+use ledgerline_files::resolved;
 use rustix::fs::{FallocateFlags, MemfdFlags, OFlags};
 use rustix::net::RecvFlags;
 use serde::{Deserialize, Serialize};
@@ -129,30 +129,21 @@ impl Witness {
 
     /// The call goes on when this returns.
     pub fn hear(&mut self, heard: Result<Use, &'static str>) {
-        let Use { thread, path, act, makes, follows } = match heard {
+        let used @ Use { thread, act, makes, .. } = match heard {
             Ok(used) => used,
             Err(how) => return self.tell(&Sighting::Evasion(how.into()), false),
         };
-        if let Some(name) = path.file_name().filter(|_| act == Act::Run) {
+        if let Some(name) = used.path.file_name().filter(|_| act == Act::Run) {
             self.tell(&Sighting::Command(name.into()), false);
         }
-        let target_of = |step: &Path| {
-            if step == Path::new("/proc/self") || step == Path::new("/proc/thread-self") {
-                return Some(thread.to_string().into());
-            }
-            fs::read_link(step).ok().inspect(|_| self.see(step, Act::Find, false))
-        };
-        let path = match path.parent().zip(path.file_name()).filter(|_| !follows) {
-            Some((folder, name)) => follow_links(folder, target_of).join(name),
-            None => follow_links(&path, target_of),
-        };
+        let path = used.real_path(|step| fs::read_link(step).ok().inspect(|_| self.see(step, Act::Find, false, false)));
         // A descriptor's link may lead to a file that has no name.
         if path.as_os_str().as_bytes().ends_with(b" (deleted)") {
             return;
         }
         // Python reads a module's compiled form in place of a source that it has measured.
         let is_read = act == Act::Run || act == Act::Measure && is_python(&path);
-        self.see(&path, if is_read { Act::Read } else { act }, makes);
+        self.see(&path, if is_read { Act::Read } else { act }, makes, used.changes());
         self.follow(thread, path, act);
     }
 
@@ -176,15 +167,14 @@ impl Witness {
         self.steps.extend(next.map(|next| (thread, next)));
     }
 
-    fn see(&mut self, path: &Path, act: Act, makes: bool) {
+    fn see(&mut self, path: &Path, act: Act, makes: bool, changes: bool) {
         if self.around.leaves_out(path) || self.given.contains(path) {
             return;
         }
         let found = Found::at(path);
         if let Some(folder) = path.parent().filter(|it| found.is_none() && it.symlink_metadata().is_err()) {
-            return self.see(folder, Act::Find, false);
+            return self.see(folder, Act::Find, false, false);
         }
-        let changes = makes || matches!(act, Act::Update | Act::Write | Act::Remove | Act::MoveAway);
         self.tell(&Sighting::Path { path: path.into(), act, makes, found }, changes);
     }
 

@@ -9,10 +9,11 @@ use std::sync::mpsc;
 use std::{fs, io, mem};
 
 use nix::errno::Errno;
-use nix::libc::{self, c_uint};
+use nix::libc;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
 
 use crate::process::{children, tracer_of};
+use crate::ptrace;
 
 /// What the handler of a signal needs, if it has no `SA_RESTART`.
 pub(super) enum Remedy {
@@ -88,12 +89,6 @@ impl Tracer {
     }
 }
 
-/// Says whether it worked. It fails if the thread has just been killed.
-fn ptrace(request: c_uint, thread: u32, data: usize) -> bool {
-    // SAFETY: the requests of this file take a number, or the address of a thread's registers.
-    unsafe { libc::syscall(libc::SYS_ptrace, request, thread, 0_usize, data) == 0 }
-}
-
 /// Begins to trace all threads of a process, and those that it starts. That fails under a debugger.
 fn seize_process(thread: u32) -> bool {
     const FOLLOWS: i32 = libc::PTRACE_O_TRACECLONE | libc::PTRACE_O_TRACEFORK | libc::PTRACE_O_TRACEEXEC;
@@ -106,7 +101,7 @@ fn seize_process(thread: u32) -> bool {
         let tasks = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();
         let threads = tasks.filter_map(|task| task.file_name().to_str()?.parse().ok());
         let new = threads.filter(|it| tried.insert(*it));
-        if new.filter(|it| ptrace(libc::PTRACE_SEIZE, *it, FOLLOWS as usize)).count() == 0 {
+        if new.filter(|it| ptrace::request(libc::PTRACE_SEIZE, *it, FOLLOWS as usize)).count() == 0 {
             return is_ours(thread);
         }
     }
@@ -118,11 +113,11 @@ fn go_on(thread: u32, status: i32) {
         (0, signal) => {
             #[cfg(target_arch = "x86_64")]
             restart_heard_call(thread);
-            ptrace(libc::PTRACE_CONT, thread, signal as usize)
+            ptrace::request(libc::PTRACE_CONT, thread, signal as usize)
         }
-        (libc::PTRACE_EVENT_EXEC, _) => ptrace(libc::PTRACE_DETACH, thread, 0),
-        (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => ptrace(libc::PTRACE_LISTEN, thread, 0),
-        _ => ptrace(libc::PTRACE_CONT, thread, 0),
+        (libc::PTRACE_EVENT_EXEC, _) => ptrace::request(libc::PTRACE_DETACH, thread, 0),
+        (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => ptrace::request(libc::PTRACE_LISTEN, thread, 0),
+        _ => ptrace::request(libc::PTRACE_CONT, thread, 0),
     };
 }
 
@@ -131,17 +126,13 @@ fn restart_heard_call(thread: u32) {
     /// The kernel's own results: restart if the handler has `SA_RESTART`, and restart in any case.
     const ERESTARTSYS: u64 = -512_i64 as u64;
     const ERESTARTNOINTR: u64 = -513_i64 as u64;
-    // SAFETY: it holds only numbers.
-    let mut it: libc::user_regs_struct = unsafe { mem::zeroed() };
-    if ptrace(libc::PTRACE_GETREGS, thread, &raw mut it as usize)
-        && it.rax == ERESTARTSYS
+    if let Some(it) = ptrace::registers(thread).filter(|it| it.rax == ERESTARTSYS)
         && super::calls::waits_only_to_be_heard(
             thread,
             it.orig_rax as i32,
             [it.rdi, it.rsi, it.rdx, it.r10, it.r8, it.r9],
         )
     {
-        it.rax = ERESTARTNOINTR;
-        ptrace(libc::PTRACE_SETREGS, thread, &raw const it as usize);
+        ptrace::set_registers(thread, &libc::user_regs_struct { rax: ERESTARTNOINTR, ..it });
     }
 }
