@@ -396,6 +396,9 @@ impl Runs {
                 parts::adopt(store, offer.ok_or_else(|| io::Error::other("its part is no longer here"))?, claim, wanted)
                     .await
             }
+            Ask::TimeLink(agents, bytes) => {
+                Ok(Answer::LinkTimed(crate::probe::time(&self.agent.dialer, &agents, bytes).await))
+            }
             Ask::Probe(agents) => Ok(Answer::Reached(crate::probe::reach(&self.agent.dialer, &agents).await)),
             Ask::TimeProcessor => Ok(crate::checkup::processor().await),
             Ask::TimeDisk => crate::checkup::disk(self.agent.config.dir.clone()).await,

@@ -32,6 +32,7 @@ use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
 use crate::shifts::Shifts;
 use crate::sick;
+use crate::slow_disks::SlowDisks;
 use crate::slowness::Slowness;
 use crate::stall::Stall;
 use crate::startup::{self, Startup};
@@ -58,6 +59,7 @@ pub struct Coordinator {
     failures: Failures,
     search: DiskSearch,
     saves: Saves,
+    slow_disks: SlowDisks,
     stall: Stall,
     lacking_inputs: LackingInputs,
     partition: Partition,
@@ -65,6 +67,7 @@ pub struct Coordinator {
     slowness: Slowness,
     crowding: Crowding,
     lossy: LossyLinks,
+    speeds: reach::Speeds,
     deadlock: Deadlock,
     shifts: Shifts,
     values: Comparisons,
@@ -96,6 +99,7 @@ impl Coordinator {
             failures: Failures::default(),
             search: DiskSearch::new(&mut run, inherited),
             saves: Saves::new(&mut run, inherited),
+            slow_disks: SlowDisks::default(),
             stall: Stall::default(),
             lacking_inputs: LackingInputs::default(),
             partition: Partition::default(),
@@ -103,6 +107,7 @@ impl Coordinator {
             slowness: Slowness::default(),
             crowding: Crowding::default(),
             lossy: LossyLinks::default(),
+            speeds: reach::Speeds::default(),
             deadlock: Deadlock::default(),
             shifts: Shifts::default(),
             values: Comparisons::default(),
@@ -180,6 +185,10 @@ impl Coordinator {
                 run.reach.hear(round, machine, reached);
                 run.clock.wake_at(now);
             }
+            Event::LinkTimed(round, machine, speed) => {
+                self.speeds.hear(round, machine, speed);
+                run.clock.wake_at(now);
+            }
             Event::Spawned(machine, process) => self.spawned(machine, process),
             Event::Exited { instance, signalled, how, crash } => {
                 match run.is_current(instance) {
@@ -253,6 +262,8 @@ impl Coordinator {
                 false => this.deadlock.poll(&mut this.run),
             },
             |this| this.slowness.poll(&mut this.run, &mut this.saves),
+            |this| this.slow_disks.poll(&mut this.run, &mut this.saves),
+            |this| this.speeds.poll(&mut this.run, &this.saves),
             |this| sick::leave(&mut this.run),
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
@@ -272,6 +283,7 @@ impl Coordinator {
             |this| this.saves.confirm(&mut this.run),
             |this| this.search.delete_leftovers(&mut this.run),
             |this| this.saves.watch_machines(&mut this.run),
+            |this| this.saves.watch_delay(&mut this.run),
             |this| {
                 if this.relocation.prepare_reshard(&mut this.run)
                     && !this.shifts.is_under_way()
@@ -400,7 +412,7 @@ impl Coordinator {
             Change::Restarted { node, loses_work, prefix } => {
                 if loses_work {
                     self.recovery.work_lost();
-                    self.saves.await_replay(&self.run, node, prefix);
+                    self.saves.await_replay(&mut self.run, node, prefix);
                 }
                 self.understudies.node_restarted(&mut self.run, node);
                 self.vouching.node_restarted(node);
@@ -413,6 +425,7 @@ impl Coordinator {
                     self.crowding.look_again();
                 }
                 self.lossy.node_restarted(node, now);
+                self.speeds.node_restarted();
                 self.deadlock.disturb();
             }
             Change::Moved | Change::Probed => {
@@ -451,6 +464,7 @@ impl Coordinator {
             Change::Started => self.search.epoch_used(),
             Change::NeedsBackups(node) => self.startup.needs_backups(node),
             Change::BackupsOrdered => self.saves.interrupt(),
+            Change::DiskSpared => self.recovery.check_backups(),
             Change::Introduced => self.partition.restart_clocks(now),
             Change::SaveAnnounced => {
                 self.search.save_announced();
@@ -466,6 +480,7 @@ impl Coordinator {
                 self.partition.save_committed();
                 self.lossy.save_committed();
                 self.crowding.save_committed();
+                self.slow_disks.save_committed(&mut self.run);
                 self.relocation.look_again();
                 if let Some(layout) = self.balance.save_committed().filter(|_| self.run.nodes.tally.computed == 0) {
                     self.search.change_layout(&mut self.run, layout);
@@ -571,6 +586,7 @@ impl Coordinator {
             self.saves.interrupt();
             self.deadlock.disturb();
             self.vouching.ask_again();
+            self.search.vigil.ask_again();
             self.collection.count_again();
         }
         for &node in machine.folders.iter().filter(|&&node| usize::from(node) < MAX_NODES) {
@@ -833,6 +849,7 @@ impl Coordinator {
         self.balance.note(node, &status, run.now());
         self.slowness.note(run, node, &status);
         self.saves.advanced(node, status.prefix);
+        self.slow_disks.note(run, node, &status.disk);
         run.set_status(node, status);
     }
 }

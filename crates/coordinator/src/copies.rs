@@ -76,9 +76,10 @@ impl Run {
         BTreeSet::from_iter(homes).len() >= self.machines_needed().min(homes.len())
     }
 
-    /// A node and its backups.
+    /// A node, or its stand-in, and its backups.
     pub fn disks_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        [node].into_iter().chain(self.assignment(node).backups.iter().copied())
+        let assignment = self.assignment(node);
+        [assignment.stand_in.unwrap_or(node)].into_iter().chain(assignment.backups.iter().copied())
     }
 
     /// Whether those of a node's disks that are within reach are far enough apart.
@@ -95,7 +96,10 @@ impl Run {
     /// The same, but for zones that the run has yet to reach. This is enough for the last save before a move, which is
     /// not called saved until its copies have got there.
     pub fn is_spread_where_it_is(&self) -> bool {
-        self.are_all_apart(self.spread_among(|host| self.keeps_copies(host)))
+        // A process beyond the keepers may hold the last save in a zone that the next would then lack.
+        let has_copies =
+            |host: &Host| self.keeps_copies(host) || !host.nodes.is_empty() && host.accepts_nodes(self.now());
+        self.are_all_apart(self.spread_among(has_copies))
     }
 
     /// Whether a save may be announced or commit, if it `is_last` or not.

@@ -113,7 +113,7 @@ impl Crowding {
         moves.iter().for_each(|&(node, _)| weights[usize::from(node)] = 1.0);
         let shares = RunLayout::weighted(&weights);
         let gain = load * (1.0 - total(run.layout()) / total(&shares));
-        if outlook.choose(run, &shares, gain, 0.0, outlook.start).is_none() {
+        if outlook.until_next_loss(run).choose(run, &shares, gain, 0.0, outlook.start + outlook.save * 2.0).is_none() {
             return false;
         }
         self.refilled.extend(moves.iter().map(|&(_, machine)| machine));

@@ -35,6 +35,8 @@ pub(crate) struct Host {
     pub evacuating: bool,
     /// Whether [it can't reach](crate::reach) the run's machines.
     pub is_cut_off: bool,
+    /// Whether saves [go round](crate::slow_disks) its disk.
+    pub is_disk_spared: bool,
     /// What is wrong with it, if it has been found [sick](crate::sick).
     pub ailment: Option<Ailment>,
     /// Whether it is sick, and the copies can do without it.
@@ -205,6 +207,10 @@ impl Hosts {
 
     pub fn set_cut_off(&mut self, machine: MachineId, is_cut_off: bool) {
         self.entry(machine).is_cut_off = is_cut_off;
+    }
+
+    pub fn set_disk_spared(&mut self, machine: MachineId, is_spared: bool) {
+        self.entry(machine).is_disk_spared = is_spared;
     }
 
     /// When a machine next stops being avoided.

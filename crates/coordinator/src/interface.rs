@@ -116,6 +116,8 @@ pub enum Event {
     Clock(crate::Reading),
     /// The answer to [`Action::Probe`]: its round, its machine, and the targets that this has reached.
     Probed(u64, MachineId, Vec<MachineId>),
+    /// The answer to [`Action::TimeLink`]: its round, its machine, and what that has measured, if anything.
+    LinkTimed(u64, MachineId, Option<crate::LinkSpeed>),
     /// The answer to [`Action::Spawn`]. It comes before the process's reports.
     Spawned(MachineId, Process),
     /// A process ended, could not be spawned, or was killed by its agent for a long silence.
@@ -189,6 +191,17 @@ pub enum Action {
         machine: MachineId,
         /// The others.
         targets: Vec<MachineId>,
+        /// Tells the answer from a late one.
+        round: u64,
+    },
+    /// Have a machine time its link, and answer [`Event::LinkTimed`] within [`PROBE_TIME`](crate::PROBE_TIME).
+    TimeLink {
+        /// Which.
+        machine: MachineId,
+        /// Those to exchange bytes with.
+        partners: Vec<MachineId>,
+        /// The most to exchange with each.
+        bytes: u64,
         /// Tells the answer from a late one.
         round: u64,
     },

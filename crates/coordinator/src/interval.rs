@@ -50,6 +50,8 @@ pub(crate) struct Situation {
     pub progress: Option<f64>,
     /// How long the whole run is expected to take.
     pub length: Duration,
+    /// The time from one loss to the next, if there have been several.
+    pub loss_every: Option<Duration>,
     /// The seconds that a lost node would need to redo a second of the run.
     pub replay_time: f64,
     /// Whether some node's memory is mostly versions kept for replay.
@@ -82,7 +84,7 @@ impl Situation {
             let soon = (duration + PAUSE.max(affordable / 2)).as_secs_f64();
             let ends_soon = self.progress.is_some_and(|done| age * (1.0 - done) < done * soon);
             let affordable = if ends_soon { LONGEST } else { affordable + self.stood_still };
-            affordable.clamp(SHORTEST, LONGEST).min(self.keeping_half_saved())
+            affordable.clamp(SHORTEST, LONGEST).min(self.keeping_half_saved()).min(self.among_losses())
         });
         // A small state with much traffic is far cheaper to save often than to keep filling fresh memory for.
         let often = (self.duration.unwrap_or_default() * IN_DURATIONS_REPLAY_HEAVY).max(SHORTEST_REPLAY_HEAVY);
@@ -98,6 +100,15 @@ impl Situation {
         let least = (price * IN_PRICES_FOR_REPLAY).min((length * price / self.replay_time).sqrt());
         let longest = Duration::try_from_secs_f64(allowed / self.replay_time).unwrap_or(Duration::MAX);
         longest.saturating_sub(duration).max(Duration::from_secs_f64(least))
+    }
+
+    /// Young's interval, at which saves cost as much as the replays that they shorten.
+    fn among_losses(&self) -> Duration {
+        let seconds =
+            |every: Duration| (2.0 * self.price.as_secs_f64() * every.as_secs_f64() / self.replay_time).sqrt();
+        let young = self.loss_every.and_then(|every| Some((every, Duration::try_from_secs_f64(seconds(every)).ok()?)));
+        // The price is measured roughly, and a run that saves too seldom between losses never gets anywhere.
+        young.map_or(Duration::MAX, |(every, interval)| interval.clamp(every / 20, every / 4))
     }
 
     /// The longest interval with which the next save commits before the work done has doubled, in time or in tasks.
@@ -209,6 +220,20 @@ mod tests {
         let tasks = Situation { saved_tasks: 150, unsaved_tasks: 1, unsaved_time: seconds(1), ..Situation::default() };
         let situation = Situation { duration, price, saved_time, length, replay_time: 0.78, ..tasks };
         assert_eq!(situation.by_default().as_secs(), 40);
+    }
+
+    #[test]
+    fn losses_that_follow_each_other_bring_saves_closer_even_near_the_end() {
+        let seconds = Duration::from_secs;
+        let interval = |loss_every: Option<u64>| {
+            let (duration, price, saved_time) = (Some(seconds(1)), seconds(1) / 2, seconds(80));
+            let (progress, loss_every) = (Some(0.99), loss_every.map(seconds));
+            let tasks = Situation { saved_tasks: 800, unsaved_tasks: 10, replay_time: 1.0, ..Situation::default() };
+            Situation { duration, price, saved_time, unsaved_time: seconds(1), progress, loss_every, ..tasks }
+                .by_default()
+                .as_secs()
+        };
+        assert_eq!([Some(8), Some(100), None].map(interval), [2, 10, 62]);
     }
 
     #[test]

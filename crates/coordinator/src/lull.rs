@@ -32,6 +32,10 @@ impl Lull {
         }
     }
 
+    pub fn lasts(&self, now: Time) -> bool {
+        !self.awaited.is_empty() && now < self.until
+    }
+
     pub fn is_over(&mut self, clock: &mut Clock) -> bool {
         if !self.awaited.is_empty() && clock.due(self.until) {
             self.awaited.clear();

@@ -47,7 +47,13 @@ impl Missing {
         let is_known = is_whole && roster.names_all_of(node);
         self.lacks_newest |= !is_known && answer.is_none();
         if let Some(answer) = answer.filter(|_| !is_known) {
-            self.tiles.extend_from_slice(&answer.tiles);
+            // A walk names all that the node has ever had. The save's own roster lacks only names, and knows where the others are.
+            let placed = if run.record.roster.save == run.record.save && roster.has_any_of(node) {
+                roster.names()
+            } else {
+                BTreeSet::new()
+            };
+            self.tiles.extend(answer.tiles.iter().filter(|name| !placed.contains(name.as_str())).cloned());
             self.tiles.extend_from_slice(&run.assignment(node).late_tiles);
             self.is_partial |= answer.is_partial;
         }

@@ -26,7 +26,7 @@ pub(crate) struct Outlook {
     /// How much of that has been walked, and so is beyond the reach of a shift.
     walked: f64,
     /// How long a save takes, and so about how long a node needs to send all its tiles.
-    save: f64,
+    pub save: f64,
     /// How long the program takes to start.
     pub start: f64,
 }
@@ -48,6 +48,11 @@ impl Outlook {
         let has_ended = run.walks.end().is_some() || started == 0;
         let walked = if has_ended { left } else { ran_for * ahead / started as f64 };
         Self { left, walked, save, start: run.start_took.max(run.config.patience / 5).as_secs_f64() }
+    }
+
+    /// The same, for a change that the next loss would undo.
+    pub fn until_next_loss(self, run: &Run) -> Self {
+        Self { left: run.losses.gap(run.now()).map_or(self.left, |gap| self.left.min(gap.as_secs_f64())), ..self }
     }
 
     /// The way to change to `shares`, with its cost, if that pays. They save the part `gain` of the time. A reshard

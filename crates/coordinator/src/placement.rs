@@ -31,6 +31,8 @@ pub(crate) fn blocks(nodes: NodeId, shares: &[(MachineId, u32)]) -> Vec<MachineI
 pub(crate) struct Home {
     pub place: Place,
     pub drains: bool,
+    /// Whether its disk is to be spared.
+    pub is_slow: bool,
 }
 
 /// The nodes of each machine. Any [`GROUP`] neighbours in the list are in different zones, if no zone is too large for that.
@@ -70,17 +72,18 @@ pub(crate) fn first_backups(homes: &[Home], copies: usize) -> Vec<Vec<NodeId>> {
 }
 
 /// What speaks against `backup` as the next of a node's `disks`, which begin with its own, gravest first.
-fn flaws(homes: &[Home], disks: &[NodeId], backup: NodeId) -> [bool; 3] {
+fn flaws(homes: &[Home], disks: &[NodeId], backup: NodeId) -> [bool; 4] {
     let home = |node: NodeId| homes[usize::from(node)];
     let (mut taken, place) = (disks.iter().map(|&disk| home(disk).place), home(backup).place);
     [
         taken.clone().any(|it| it == place),
         taken.any(|it| it.zone == place.zone),
         home(disks[0]).drains && home(backup).drains,
+        home(backup).is_slow,
     ]
 }
 
-/// New backups for the nodes whose copies could lie further apart, would all drain at once, or overload a disk. It keeps
+/// New backups for the nodes whose copies could lie further apart, would all drain at once, or overload or need a slow disk. It keeps
 /// those that still serve, and then prefers machines that already back each other up, which adds no fatal pair.
 pub(crate) fn repair(homes: &[Home], backups: &[&[NodeId]]) -> Vec<(NodeId, Vec<NodeId>)> {
     let machine = |node: NodeId| homes[usize::from(node)].place.machine;
@@ -122,19 +125,44 @@ pub(crate) fn repair(homes: &[Home], backups: &[&[NodeId]]) -> Vec<(NodeId, Vec<
     changes
 }
 
+/// For each node whose own disk is slow: another disk in its place, if one leaves the copies as far apart. It keeps the
+/// `earlier` ones that still serve.
+pub(crate) fn stand_ins(homes: &[Home], backups: &[Vec<NodeId>], earlier: &[Option<NodeId>]) -> Vec<Option<NodeId>> {
+    let mut wards = vec![0usize; homes.len()];
+    backups.iter().flatten().for_each(|&backup| wards[usize::from(backup)] += 1);
+    let choose = |node: NodeId| {
+        let (home, theirs) = (homes[usize::from(node)], &backups[usize::from(node)]);
+        (home.is_slow && !theirs.is_empty()).then_some(())?;
+        let own = flaws(homes, theirs, node);
+        let serves = |&other: &NodeId| {
+            let [same_machine, same_zone, _, is_slow] = flaws(homes, theirs, other);
+            !same_machine && same_zone <= own[1] && !is_slow && !homes[usize::from(other)].drains
+        };
+        let cost = |&other: &NodeId| (Some(other) != earlier[usize::from(node)], wards[usize::from(other)]);
+        (0..homes.len() as NodeId).filter(serves).min_by_key(cost).inspect(|&other| wards[usize::from(other)] += 1)
+    };
+    (0..homes.len() as NodeId).map(choose).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn even(nodes: NodeId, machines: u64) -> Vec<Home> {
         let machines = blocks(nodes, &(0..machines).map(|machine| (machine, 1)).collect::<Vec<_>>());
-        machines.into_iter().map(|machine| Home { place: Place::new(machine, None), drains: false }).collect()
+        machines
+            .into_iter()
+            .map(|machine| Home { place: Place::new(machine, None), drains: false, is_slow: false })
+            .collect()
     }
 
     /// One node on each machine, in zones of these sizes.
     fn in_zones(sizes: &[usize]) -> Vec<Home> {
         let zones = (0..).zip(sizes).flat_map(|(zone, &size)| vec![Some(zone); size]);
-        (0..).zip(zones).map(|(machine, zone)| Home { place: Place::new(machine, zone), drains: false }).collect()
+        (0..)
+            .zip(zones)
+            .map(|(machine, zone)| Home { place: Place::new(machine, zone), drains: false, is_slow: false })
+            .collect()
     }
 
     fn repaired(homes: &[Home], mut backups: Vec<Vec<NodeId>>) -> Vec<Vec<NodeId>> {
@@ -220,6 +248,26 @@ mod tests {
         homes[..3].iter_mut().for_each(|home| home.drains = true);
         let after = repaired(&homes, backups.clone());
         assert!(after.iter().all(|theirs| theirs[0] >= 3) && after[3..] == backups[3..]);
+    }
+
+    #[test]
+    fn copies_go_round_a_slow_disk_only_where_they_stay_as_far_apart() {
+        for sizes in (1..5).flat_map(|a| (1..4).flat_map(move |b| (0..3).map(move |c| [a, b, c]))) {
+            for (copies, slow) in [2, 3].into_iter().flat_map(|copies| (0..sizes[0] + 1).map(move |it| (copies, it))) {
+                let mut homes = in_zones(&sizes);
+                let backups = repaired(&homes, first_backups(&homes, copies));
+                homes[slow].is_slow = true;
+                let backups = repaired(&homes, backups);
+                assert_spread(&homes, &backups, copies);
+                let places = |disks: &[NodeId]| Vec::from_iter(disks.iter().map(|&it| homes[usize::from(it)].place));
+                let needed = crate::Spread::among(copies, homes.iter().map(|home| home.place));
+                let others = homes.iter().filter(|home| !home.is_slow).map(|home| home.place);
+                let stand_in = stand_ins(&homes, &backups, &vec![None; homes.len()])[slow];
+                assert_eq!(stand_in.is_some(), needed.is_met_by(others), "{homes:?}");
+                assert!(stand_in.is_none_or(|it| needed.is_met_by(places(&[&[it], &backups[slow][..]].concat()))));
+                assert!(stand_in.is_none() || !backups.concat().contains(&(slow as NodeId)));
+            }
+        }
     }
 
     #[test]

@@ -2,11 +2,15 @@
 //!
 //! The verdict is [`Host::is_cut_off`](crate::hosts::Host), which placement, moves and repairs all read.
 
+mod speeds;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::time::Duration;
 
 use ledgerline_core::NodeId;
+pub use speeds::LinkSpeed;
+pub(crate) use speeds::Speeds;
 
 use crate::clock::doubled;
 use crate::relocation::move_some;

@@ -132,9 +132,17 @@ pub(crate) struct Assignment {
     /// The incarnation of its last [understudy](crate::understudies), or 0.
     #[serde(default)]
     pub last_understudy: Incarnation,
+    /// The node whose disk takes the place of its own, which is [too slow](crate::slow_disks).
+    #[serde(default)]
+    pub stand_in: Option<NodeId>,
 }
 
 impl Assignment {
+    /// The other nodes that its saves go to.
+    pub fn copies_to(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.backups.iter().copied().chain(self.stand_in)
+    }
+
     /// No number is used twice, not even a dismissed understudy's.
     pub fn next_incarnation(&self) -> Incarnation {
         self.incarnation.max(self.last_understudy) + 1
@@ -274,6 +282,11 @@ impl Record {
     /// The nodes that back a node up.
     pub fn backups(&self, node: NodeId) -> &[NodeId] {
         self.nodes.get(usize::from(node)).map_or(&[], |assignment| &assignment.backups)
+    }
+
+    /// The node whose disk takes the place of this node's own, if that is too slow.
+    pub fn stand_in(&self, node: NodeId) -> Option<NodeId> {
+        self.nodes.get(usize::from(node))?.stand_in
     }
 
     /// The other nodes whose disks may hold a node's part of the save.

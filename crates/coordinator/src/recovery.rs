@@ -147,7 +147,11 @@ impl Recovery {
     /// Gives new backups to the nodes whose copies could lie further apart, if any node has moved or `in_any_case`.
     pub fn repair_backups(&mut self, run: &mut Run, in_any_case: bool) {
         self.moved |= in_any_case;
-        let home = |node| run.place_of(node).map(|place| Home { place, drains: run.hosts[place.machine].draining });
+        let home = |node| {
+            let place = run.place_of(node)?;
+            let host = &run.hosts[place.machine];
+            Some(Home { place, drains: host.draining, is_slow: host.is_disk_spared })
+        };
         let homes: Option<Vec<Home>> = run.nodes.ids().map(|node| home(node).filter(|_| self.moved)).collect();
         let Some(homes) = homes else { return };
         self.moved = false;
@@ -261,9 +265,14 @@ fn choose_backups(run: &mut Run, homes: &[Home], first: NodeId) {
     for (node, backups) in placement::repair(homes, &all.iter().map(Vec::as_slice).collect::<Vec<_>>()) {
         all[usize::from(node)] = backups;
     }
-    for (node, backups) in (0..).zip(all).skip(first.into()) {
-        if run.assignment(node).backups != backups {
-            run.assignment_mut(node).backups = backups;
+    let earlier = Vec::from_iter(run.record.nodes[..homes.len()].iter().map(|it| it.stand_in));
+    // A reshard writes to the own disk in any case, and a process beyond the keepers is about to end.
+    let may_stand_in = first == 0 && !run.is_rearranging();
+    let stand_ins = if may_stand_in { placement::stand_ins(homes, &all, &earlier) } else { vec![None; all.len()] };
+    for (node, (backups, stand_in)) in (0..).zip(all.into_iter().zip(stand_ins)).skip(first.into()) {
+        if (&run.assignment(node).backups, run.assignment(node).stand_in) != (&backups, stand_in) {
+            let assignment = run.assignment_mut(node);
+            (assignment.backups, assignment.stand_in) = (backups, stand_in);
             run.note(Change::NeedsBackups(node));
         }
     }

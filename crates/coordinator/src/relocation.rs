@@ -249,7 +249,8 @@ impl Relocation {
         if failure.disk == owner {
             self.damaged.insert(run.instance(owner));
         }
-        let is_owed = run.nodes[owner].short_of_copies && run.assignment(owner).backups.contains(&failure.disk);
+        let is_owed =
+            run.nodes[owner].short_of_copies && run.assignment(owner).copies_to().any(|it| it == failure.disk);
         if is_owed && run.nodes.all_running() && !run.all_computed() {
             let trouble = self.trouble.get_or_insert_with(|| Trouble::new(run, failure));
             trouble.note(run, owner, failure);
@@ -334,12 +335,12 @@ fn to_machines(moves: Vec<(NodeId, MachineId)>) -> Moves {
 pub(crate) fn move_some(run: &mut Run, moves: impl IntoIterator<Item = (NodeId, Destination)>) -> BTreeSet<NodeId> {
     let (mut moved, mut stay) = (BTreeSet::new(), BTreeSet::new());
     for (node, to) in moves {
-        let backups = &run.assignment(node).backups;
+        let backups = Vec::from_iter(run.assignment(node).copies_to());
         let is_safe =
             run.record.save.is_none() || !stay.contains(&node) && !backups.iter().any(|backup| moved.contains(backup));
         if is_safe && run.has_elsewhere(node) {
             moved.insert(node);
-            stay.extend(backups.iter().copied());
+            stay.extend(backups);
             run.restart(node, to);
         }
     }

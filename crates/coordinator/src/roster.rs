@@ -99,6 +99,14 @@ impl Tiles {
         self.of_nodes.get(&node).is_some_and(|tiles| tiles.iter().all(|tile| self.declared.contains_key(tile)))
     }
 
+    pub fn has_any_of(&self, node: NodeId) -> bool {
+        self.of_nodes.contains_key(&node)
+    }
+
+    pub fn names(&self) -> BTreeSet<&str> {
+        self.declared.values().map(|(_, name)| name.as_str()).collect()
+    }
+
     pub fn name(&self, tile: TileId) -> Option<String> {
         Some(self.declared.get(&tile)?.1.clone())
     }

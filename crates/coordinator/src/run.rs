@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::copies::Question;
 use crate::hosts::{Host, Hosts};
 use crate::leavers::Leavers;
+use crate::losses::Losses;
 use crate::missing::each_once;
 use crate::nodes::{Node, Nodes, Phase};
 use crate::outbox::Outbox;
@@ -67,6 +68,8 @@ pub(crate) enum Change {
     NeedsBackups(NodeId),
     /// A node has been told its backups.
     BackupsOrdered,
+    /// Saves are to go round a machine's disk, or no longer.
+    DiskSpared,
     /// Nodes have been told their peers' addresses.
     Introduced,
     SaveAnnounced,
@@ -97,6 +100,7 @@ pub(crate) struct Run {
     pub reach: Reach,
     pub nodes: Nodes,
     pub leavers: Leavers,
+    pub losses: Losses,
     /// The failure that it ends with, [unless an input is damaged](crate::blame).
     pub blame: Option<Outcome>,
     pub walks: Walks,
@@ -137,6 +141,7 @@ impl Run {
             reach: Reach::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
             leavers: Leavers::new(&record),
+            losses: Losses::default(),
             blame: None,
             walks: Walks::default(),
             readout: Default::default(),

@@ -11,13 +11,14 @@ use ledgerline_core::{NodeId, Position, Rule, SaveId};
 
 use crate::clock::doubled;
 use crate::commit_test::readers_behind;
+use crate::delay::{Cause, Delay};
 use crate::interval::Situation;
 use crate::lull::Lull;
 use crate::pause::Pause;
 use crate::run::{Change, Run};
 use crate::trouble::{Trouble, give_up_new_shares};
 use crate::walks::ADVICE;
-use crate::{Action, SaveEvery, Time};
+use crate::{Action, MachineId, SaveEvery, Time};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -32,6 +33,8 @@ const LEAP_BITS: u32 = 32;
 struct Round {
     number: u64,
     acks: BTreeMap<NodeId, Ack>,
+    /// When the last of those came, or else it was announced.
+    acked_at: Time,
     /// When it was last looked at, with how many acknowledgements it had and how many bytes the nodes had sent.
     looked_at: Time,
     progress: (usize, u64),
@@ -97,6 +100,7 @@ pub(crate) struct Saves {
     trouble: Option<Trouble>,
     /// Since when the run has had too few machines for a save.
     narrow_since: Option<Time>,
+    delay: Delay,
 }
 
 impl Saves {
@@ -124,6 +128,11 @@ impl Saves {
         (run.config.patience + so_far.unwrap_or_default().max(self.last_answered_in)) * 2
     }
 
+    /// Whether the run waits for a replay or a shift.
+    pub fn awaits_replay(&self, now: Time) -> bool {
+        self.lull.lasts(now)
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.round.is_some()
     }
@@ -133,9 +142,50 @@ impl Saves {
         now.saturating_sub(self.since)
     }
 
-    /// Why saves keep failing, if they do.
-    pub fn error(&self) -> Option<String> {
-        self.trouble.as_ref().map(|trouble| trouble.error.clone())
+    /// Why saves keep failing, or the next is long overdue.
+    pub fn error(&self, run: &Run) -> Option<String> {
+        self.trouble.as_ref().map(|trouble| trouble.error.clone()).or_else(|| self.delay.warning(run, self.cause(run)))
+    }
+
+    /// The nodes whose parts the save in progress lacks.
+    fn awaited<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = NodeId> + Clone {
+        (0..run.layout().nodes()).filter(|&node| self.waits_for(node))
+    }
+
+    /// If the save in progress has waited for its last parts far longer than for the others: by how much.
+    pub fn lag(&self, run: &Run) -> Option<Duration> {
+        let acked_at = self.round.as_ref()?.acked_at;
+        (run.now() - acked_at).checked_sub(acked_at - self.announced_at)
+    }
+
+    /// The same, if each of those parts is this machine's, or goes there.
+    pub fn held_up_by(&self, run: &Run, machine: MachineId) -> Option<Duration> {
+        let needs_it = |node| run.disks_of(node).chain([node]).any(|disk| run.machine_of(disk) == Some(machine));
+        self.lag(run).filter(|_| self.awaited(run).all(needs_it))
+    }
+
+    /// Whether some node has finished its part of a save that was announced at this time or later.
+    pub fn has_part_from(&self, time: Time) -> bool {
+        self.since >= time || self.announced_at >= time && self.round.as_ref().is_some_and(|it| !it.acks.is_empty())
+    }
+
+    fn cause(&self, run: &Run) -> Cause {
+        match &self.round {
+            _ if !run.nodes.all_running() => Cause::Restarts,
+            Some(_) => Cause::Parts(self.awaited(run).collect()),
+            None if !self.behind.is_empty() => Cause::Replay(self.behind.keys().copied().collect()),
+            None => Cause::Other,
+        }
+    }
+
+    /// Says in the log when a save is long overdue.
+    pub fn watch_delay(&mut self, run: &mut Run) {
+        if self.trouble.is_some() || self.narrow_since.is_some() || run.is_completing() {
+            return self.delay = Delay::default();
+        }
+        if self.delay.is_news(run, self.duration) {
+            self.error(run).into_iter().for_each(|warning| run.log(warning));
+        }
     }
 
     pub fn begin(&mut self, now: Time) {
@@ -158,9 +208,13 @@ impl Saves {
     }
 
     /// A node has lost its work up to `prefix`. It redoes that at least as fast as it did it, and saves wait for that. But if
-    /// losses follow each other, each replay would be longer than the last. So a save then comes as soon as all nodes run.
-    pub fn await_replay(&mut self, run: &Run, node: NodeId, prefix: Position) {
-        self.hurried |= take(&mut self.has_recovered) && run.config.save_every == SaveEvery::Auto;
+    /// the next loss came before that save, each replay would be longer than the last. So a save then comes as soon as all nodes run.
+    pub fn await_replay(&mut self, run: &mut Run, node: NodeId, prefix: Position) {
+        let now = run.now();
+        run.losses.note(now);
+        let needed = self.unsaved_work(run) + self.duration.unwrap_or_default() + run.config.patience / 2;
+        let is_pressed = run.losses.gap(now).is_some_and(|gap| gap < needed.max(run.config.patience));
+        self.hurried |= take(&mut self.has_recovered) && is_pressed && run.config.save_every == SaveEvery::Auto;
         self.has_lost_work = true;
         self.lull.extend([node], prefix, run.now(), self.unsaved_for(run.now()) + run.config.patience);
     }
@@ -221,9 +275,11 @@ impl Saves {
             return;
         }
         let may_wait = run.config.save_every == SaveEvery::Auto && !self.is_urgent(run);
+        // The share that is saved doesn't fall while the run stands still.
+        let stood_still = self.unsaved_for(run.now()).saturating_sub(self.unsaved_work(run));
         if !may_wait
             || self.lull.is_over(&mut run.clock)
-            || run.clock.due(self.since + self.situation(run, None).keeping_half_saved())
+            || run.clock.due(self.since + self.situation(run, None).keeping_half_saved() + stood_still)
         {
             self.unsettled |= run.pause_nodes();
             if self.settle(run) {
@@ -289,12 +345,18 @@ impl Saves {
         self.situation(run, progress).interval(run.config.save_every)
     }
 
+    /// How long the unsaved tasks would have taken with no loss.
+    fn unsaved_work(&self, run: &Run) -> Duration {
+        let tasks = run.nodes.tally.tasks_done.saturating_sub(run.record.tasks_in_save());
+        let work = run.record.times.seconds_a_task().map(|seconds| Duration::from_secs_f64(seconds * tasks as f64));
+        work.unwrap_or(self.unsaved_for(run.now()))
+    }
+
     fn situation(&self, run: &Run, progress: Option<f64>) -> Situation {
         let tally = &run.nodes.tally;
         let (saved_tasks, replays) = (run.record.tasks_in_save(), tally.replay_broken == 0);
         let (unsaved_time, unsaved_tasks) = (self.unsaved_for(run.now()), tally.tasks_done.saturating_sub(saved_tasks));
-        let pace = run.record.times.seconds_a_task().filter(|_| self.has_lost_work);
-        let worked = pace.map_or(unsaved_time, |seconds| Duration::from_secs_f64(seconds * unsaved_tasks as f64));
+        let worked = if self.has_lost_work { self.unsaved_work(run) } else { unsaved_time };
         Situation {
             duration: self.duration,
             price: tally.save_price(),
@@ -306,6 +368,7 @@ impl Saves {
             unsaved_tasks,
             progress,
             length: self.length,
+            loss_every: run.losses.gap(run.now()),
             replay_time: self.replay_time,
             replay_heavy: replays && tally.replay_heavy > 0,
             near_budget: replays && tally.near_budget > 0,
@@ -328,15 +391,16 @@ impl Saves {
         run.note(Change::SaveAnnounced);
         run.outbox.record_changed();
         run.broadcast(Order::Save(number));
-        self.round =
-            Some(Round { number, acks: BTreeMap::new(), looked_at: run.now(), progress: (0, bytes_sent(run)) });
+        let (acked_at, progress) = (run.now(), (0, bytes_sent(run)));
+        self.round = Some(Round { number, acks: BTreeMap::new(), acked_at, looked_at: run.now(), progress });
+        self.delay.announced(run.now());
         self.announced_at = run.now();
         run.clock.wake_at(run.now() + doubled(ROUND_LIMIT, self.overruns));
     }
 
-    /// Whether `disks` are the node's own and its backups'.
+    /// Whether `disks` are the node's own, or its stand-in's, and its backups'.
     fn is_written_to(run: &Run, node: NodeId, disks: &[NodeId]) -> bool {
-        disks.contains(&node) && run.assignment(node).backups.iter().all(|backup| disks.contains(backup))
+        run.disks_of(node).all(|disk| disks.contains(&disk))
     }
 
     pub fn saved(&mut self, run: &mut Run, ack: Ack) {
@@ -353,6 +417,7 @@ impl Saves {
             return self.interrupt();
         }
         round.acks.insert(ack.node, ack);
+        round.acked_at = run.now();
         if let Some(round) = self.round.take_if(|round| run.is_all(round.acks.len() as u64)) {
             self.conclude(run, &round);
         }
@@ -396,6 +461,7 @@ impl Saves {
         }
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;
+        self.delay.committed(run);
         (run.record.doubt, run.record.first_save_on) = (None, None);
         self.has_lost_work &= take(&mut self.hurried);
         self.has_recovered &= self.has_lost_work;

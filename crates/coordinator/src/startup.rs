@@ -65,7 +65,7 @@ impl Startup {
             }
         }
         let has_new_backup =
-            |&node: &NodeId| run.assignment(node).backups.iter().any(|backup| new.binary_search(backup).is_ok());
+            |&node: &NodeId| run.assignment(node).copies_to().any(|backup| new.binary_search(&backup).is_ok());
         self.need_backups.extend(run.nodes.ids().filter(has_new_backup));
         if repeat && run.record.nodes.iter().any(|node| node.last_understudy > node.incarnation) {
             run.broadcast(Order::Understudies(Vec::new()));
@@ -169,7 +169,8 @@ fn role(run: &Run, node: NodeId) -> Role {
 }
 
 fn order_backups(run: &mut Run, node: NodeId) {
-    let backups = run.assignment(node).backups.clone();
+    let backups = Vec::from_iter(run.assignment(node).copies_to());
+    let spares_own_disk = run.assignment(node).stand_in.is_some();
     let has_part = run.has_part(node);
     run.nodes.edit(node, |state| state.short_of_copies = has_part);
     if has_part {
@@ -186,6 +187,6 @@ fn order_backups(run: &mut Run, node: NodeId) {
     // Tickets are random, so that an answer to an earlier leader's order never matches.
     let ticket = run.draw();
     run.nodes.edit(node, |state| state.ticket = Some(ticket));
-    run.order(node, Order::Backups { backups, ticket });
+    run.order(node, Order::Backups { backups, spares_own_disk, ticket });
     run.note(Change::BackupsOrdered);
 }

@@ -194,7 +194,7 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
 
 fn state(run: &Run, saves: &Saves, stalled: Option<String>) -> (State, Option<String>) {
     let lack = run.lack_of_machines().filter(|_| run.nodes.all_running());
-    let trouble = lack.as_ref().map(|why| format!("no save is made: {why}")).or_else(|| saves.error());
+    let trouble = lack.as_ref().map(|why| format!("no save is made: {why}")).or_else(|| saves.error(run));
     match (run.outcome(), stalled) {
         (Some(Outcome::Complete), _) => (State::Complete, None),
         (Some(Outcome::Cancelled), _) => (State::Failed, Some("the run was cancelled".into())),
@@ -221,7 +221,7 @@ fn node_view(run: &Run, saves: &Saves, stall: &Stall, node: NodeId, waited_for_b
         machine: assignment.machine.map(|machine| run.hosts.name_of(machine)),
         dir: current.dir.clone(),
         address: current.process.as_ref().map(|process| process.address),
-        backups: assignment.backups.clone(),
+        backups: assignment.copies_to().collect(),
         incarnation: assignment.incarnation,
         state,
         counters: current.status.counters,

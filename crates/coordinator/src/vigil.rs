@@ -29,9 +29,16 @@ pub(crate) struct Vigil {
     asked: BTreeMap<Instance, Option<Vec<String>>>,
     /// The nodes whose parts are known to be missing.
     missing: Vec<NodeId>,
+    /// Whether an order to one of those may have been lost.
+    must_repeat: bool,
 }
 
 impl Vigil {
+    /// A machine has connected anew.
+    pub fn ask_again(&mut self) {
+        self.must_repeat = true;
+    }
+
     /// Waits, and in the end fails the run. Call it while all nodes are up and none is started.
     pub fn keep(&mut self, run: &mut Run, fragment: Option<Fragment>) {
         self.asked.retain(|&instance, _| run.is_current(instance));
@@ -60,7 +67,9 @@ impl Vigil {
     }
 
     fn ask_for_names(&mut self, run: &mut Run, fragment: &Fragment) {
-        let is_new = |node: &NodeId| !self.asked.contains_key(&run.instance(*node));
+        let repeats = std::mem::take(&mut self.must_repeat);
+        let is_new =
+            |&node: &NodeId| self.asked.get(&run.instance(node)).is_none_or(|answer| repeats && answer.is_none());
         let new = Vec::from_iter(fragment.missing.iter().copied().filter(is_new));
         if !new.is_empty() {
             startup::introduce(run, &[], true);

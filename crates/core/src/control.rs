@@ -13,6 +13,7 @@ mod values;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -185,6 +186,8 @@ pub enum Order {
     Backups {
         /// The nodes.
         backups: Vec<NodeId>,
+        /// Whether the node's own disk is too slow to hold them. One of the backups then stands in for it.
+        spares_own_disk: bool,
         /// Tells the answer to this order from a late answer to an earlier one.
         ticket: u64,
     },
@@ -271,6 +274,31 @@ pub struct Counters {
     pub busy_micros: u64,
 }
 
+/// What a node has given its disk to write for saves, its own and others', and how long it has waited for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUse {
+    /// The bytes since the commit before the last.
+    pub bytes: u64,
+    /// Those since the last commit.
+    pub fresh_bytes: u64,
+    /// The time since the commit before the last, as sampled.
+    pub waited_millis: u32,
+    /// For how long it has now been waiting without a break.
+    pub spell_millis: u32,
+}
+
+impl DiskUse {
+    /// See [`DiskUse::waited_millis`].
+    pub fn waited(&self) -> Duration {
+        Duration::from_millis(self.waited_millis.into())
+    }
+
+    /// See [`DiskUse::spell_millis`].
+    pub fn spell(&self) -> Duration {
+        Duration::from_millis(self.spell_millis.into())
+    }
+}
+
 /// A node's state. It is reported a few times a second while it changes, and not at all while it doesn't.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -307,6 +335,8 @@ pub struct Status {
     pub save_price_micros: Option<i64>,
     /// The number of the save that it is writing to its own disk or its backups'.
     pub writes_save: Option<u64>,
+    /// See [`DiskUse`].
+    pub disk: DiskUse,
     /// Bytes held for replay. Near the budget, a save is due.
     pub replay_bytes: u64,
     /// Whether it has dropped versions that a lost reader would need to replay from the committed save.

@@ -64,7 +64,7 @@ pub struct Manifest {
     pub save: SaveId,
     /// The owner.
     pub node: NodeId,
-    /// The nodes whose disks it is written to: the owner, then its backups.
+    /// The nodes whose disks it is written to: the owner, unless its disk is too slow, and then its backups.
     pub disks: Vec<NodeId>,
     /// The tasks.
     pub cut: Cut,
@@ -79,7 +79,7 @@ pub struct Ack {
     pub save: SaveId,
     /// The owner.
     pub node: NodeId,
-    /// The nodes whose disks it is written to: the owner, then its backups.
+    /// The nodes whose disks it is written to: the owner, unless its disk is too slow, and then its backups.
     pub disks: Vec<NodeId>,
     /// See [`Cut::layout`].
     pub layout: Option<RunLayout>,

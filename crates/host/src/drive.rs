@@ -21,6 +21,8 @@ pub enum Step {
     Collect(Vec<(MachineId, Instance)>),
     /// See [`Action::Probe`], whose round, machine and targets these are.
     Probe(u64, MachineId, Vec<MachineId>),
+    /// See [`Action::TimeLink`], whose round, machine, partners and bytes these are.
+    TimeLink(u64, MachineId, Vec<MachineId>, u64),
     /// See [`Action::Withdraw`].
     Withdraw(Option<SaveId>, Instance),
     /// See [`Action::Sick`].
@@ -45,6 +47,7 @@ impl From<Action> for Step {
             Action::Keep(machine, instance, part) => Step::Keep(machine, instance, part),
             Action::Collect(parts) => Step::Collect(parts),
             Action::Probe { machine, targets, round } => Step::Probe(round, machine, targets),
+            Action::TimeLink { machine, partners, bytes, round } => Step::TimeLink(round, machine, partners, bytes),
             Action::Withdraw { since, sound_from } => Step::Withdraw(since, sound_from),
             Action::Sick(machine, ailment) => Step::Sick(machine, ailment),
             Action::Log(line) => Step::Log(line),

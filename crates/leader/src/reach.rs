@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use ledgerline_blobs::Blob;
-use ledgerline_coordinator::MachineId;
+use ledgerline_coordinator::{LinkSpeed, MachineId};
 use ledgerline_registry::Profile;
 use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_wire::link::Service;
@@ -42,6 +42,21 @@ pub(super) fn probe(
     async move {
         let Some(Answer::Reached(reached)) = ask.await else { return Vec::new() };
         targets.into_iter().zip(reached).filter_map(|(id, is_reached)| is_reached.then_some(id)).collect()
+    }
+}
+
+/// How fast a machine's link is, by an exchange of up to `bytes` with each of the `partners`.
+pub(super) fn time_link(
+    sessions: &HashMap<MachineId, Arc<Session>>,
+    machine: MachineId,
+    partners: &[MachineId],
+    bytes: u64,
+) -> impl Future<Output = Option<LinkSpeed>> + use<> {
+    let addresses = partners.iter().filter_map(|id| Some(sessions.get(id)?.profile.address)).collect();
+    let session = sessions.get(&machine).cloned();
+    async move {
+        let Answer::LinkTimed(speed) = session?.ask(Ask::TimeLink(addresses, bytes)).await?.ok()? else { return None };
+        speed
     }
 }
 

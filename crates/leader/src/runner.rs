@@ -470,6 +470,10 @@ impl Runner {
                     let collect = self.collection.clone().collect(parts, self.early.given_up(), to_store);
                     self.collecting = Some(AbortOnDropHandle::new(tokio::spawn(collect)));
                 }
+                Step::TimeLink(round, machine, partners, bytes) => {
+                    let timing = super::reach::time_link(&self.sessions, machine, &partners, bytes);
+                    self.probes.push(timing.map(move |speed| Event::LinkTimed(round, machine, speed)).boxed());
+                }
                 Step::Probe(round, machine, targets) => {
                     let probe = super::reach::probe(&self.sessions, machine, targets);
                     self.probes.push(probe.map(move |reached| Event::Probed(round, machine, reached)).boxed());

@@ -298,6 +298,9 @@ impl Launcher {
                     Step::Keep(machine, instance, part) => self.early.keep(machine, instance, part),
                     Step::Collect(parts) => self.collect(&parts).await?,
                     // All of its machines are this one.
+                    Step::TimeLink(round, machine, ..) => {
+                        self.coordinator.handle(self.began.elapsed(), Event::LinkTimed(round, machine, None))
+                    }
                     Step::Probe(round, machine, targets) => {
                         self.coordinator.handle(self.began.elapsed(), Event::Probed(round, machine, targets))
                     }

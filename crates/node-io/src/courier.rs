@@ -22,6 +22,8 @@ pub struct Post {
     gate: OnceLock<Box<dyn Fn() + Send + Sync>>,
     part: Question,
     seal: Question,
+    /// Held at the gate, to which a save that is staged comes on another thread than one that is sealed.
+    turn: Mutex<()>,
 }
 
 impl Post {
@@ -68,6 +70,7 @@ impl Question {
 impl Process {
     /// Returns once the save with this number may be sealed. If an input has changed, the agent ends the run instead.
     pub fn pass_gate(&self, save: u64) {
+        let _turn = self.post.turn.lock();
         self.post.gate.get().into_iter().for_each(|gate| gate());
         await_own_signal();
         _ = self.post.seal.ask(self, save, Report::Sealing);

@@ -12,7 +12,7 @@ use crate::process::{Process, SMALL_STACK};
 
 /// A queue for each [`DiskLane`]. Most nodes never spill, and short runs never save, so each thread starts on first use.
 #[derive(Default)]
-pub struct Lanes([OnceLock<Sender<DiskJob>>; 3]);
+pub struct Lanes([OnceLock<Sender<DiskJob>>; 4]);
 
 impl Process {
     pub fn queue(&'static self, job: DiskJob) {
@@ -22,10 +22,11 @@ impl Process {
                 DiskLane::Spill => "spill",
                 DiskLane::Write => "save-write",
                 DiskLane::Sync => "save-sync",
+                DiskLane::Stage => "save-stage",
             };
             let (queue, jobs) = channel::<DiskJob>();
             let run = move |job: DiskJob| {
-                if let DiskJob::Seal(writing, true) = &job {
+                if let DiskJob::Seal(writing, true) | DiskJob::Stage { writing, wanted: true, .. } = &job {
                     self.pass_gate(writing.save().number);
                 }
                 self.tell(Input::Disk(self.run_disk_job(job)));

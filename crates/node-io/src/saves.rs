@@ -3,6 +3,7 @@
 
 mod send_file;
 mod stripes;
+mod yielding;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
@@ -21,6 +22,7 @@ use send_file::send_file;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripes::{Opening, Stripes};
+use yielding::Yielding;
 
 use crate::process::Process;
 
@@ -90,6 +92,7 @@ struct Connection {
     stripes: Stripes,
     /// The payload so far, in both directions.
     carried: usize,
+    yielding: Yielding,
 }
 
 enum End {
@@ -187,7 +190,7 @@ impl Process {
 
 impl Connection {
     fn new(process: &'static Process, channel: ChannelId, end: End, stream: Stream) -> Self {
-        Self { process, channel, end, stripes: Stripes::new(stream), carried: 0 }
+        Self { process, channel, end, stripes: Stripes::new(stream), carried: 0, yielding: Yielding::new() }
     }
 
     fn is_to(&self, node: NodeId) -> bool {
@@ -251,7 +254,8 @@ impl Connection {
     /// Opens the other stripes of a conversation that has turned out to be long, all at once.
     fn widen_if_due(&mut self) -> io::Result<()> {
         let (process, End::Dialled(dial)) = (self.process, &self.end) else { return Ok(()) };
-        if self.carried < STRIPE_AFTER || self.stripes.count() > 1 {
+        // More connections get no more through a link that is full.
+        if self.carried < STRIPE_AFTER || self.stripes.count() > 1 || self.yielding.has_limit() {
             return Ok(());
         }
         let more = std::thread::scope(|scope| {
@@ -271,8 +275,13 @@ impl Connection {
     fn send(&mut self, mut message: impl Message) -> io::Result<()> {
         let data = message.payload().map(|(_, data)| std::mem::take(data)).unwrap_or_default();
         let len = data.len();
+        // Only copies are sent from the end that has dialled. All nodes wait for a restore, so that never yields.
+        let yields = len > 0 && matches!(self.end, End::Dialled(_)) && self.stripes.is_encrypted();
+        if yields {
+            self.yielding.look(self.stripes.sockets());
+        }
         let stream = self.stripes.send(&message, len)?;
-        stream.write_all(&data)?;
+        if yields { self.yielding.write(stream, &data) } else { stream.write_all(&data) }?;
         self.process.gauges.add_backup_bytes(len as u64);
         self.carried += len;
         stream.flush()

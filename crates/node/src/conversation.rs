@@ -20,6 +20,8 @@ pub struct Conversation(Box<Kind>);
 
 enum Kind {
     Copy(CopyJob, Copying),
+    /// A copy to the own disk, of a save that was only staged there.
+    Keep(CopyJob),
     /// A restore begins by reading the own disk, so that is left to its first step.
     Unbegun {
         save: SaveId,
@@ -59,6 +61,10 @@ impl Conversation {
         Self(Box::new(Kind::Copy(job, Copying::new(job.save, job.to))))
     }
 
+    pub(crate) fn keep(job: CopyJob) -> Self {
+        Self(Box::new(Kind::Keep(job)))
+    }
+
     pub(crate) fn restore(save: SaveId, holders: Vec<NodeId>) -> Self {
         Self(Box::new(Kind::Unbegun { save, holders, is_repair: false }))
     }
@@ -82,7 +88,7 @@ impl Conversation {
     /// How long to wait for each answer. A copy waits for as long as the other disk takes, since the
     /// coordinator ends it by moving the node or by announcing the next save.
     pub fn time_limit(&self) -> Option<Duration> {
-        (!matches!(*self.0, Kind::Copy(..))).then_some(ANSWER_LIMIT)
+        (!matches!(*self.0, Kind::Copy(..) | Kind::Keep(_))).then_some(ANSWER_LIMIT)
     }
 }
 
@@ -92,6 +98,9 @@ impl Exchange for Conversation {
     fn poll(&mut self, store: &Store) -> Step<Outcome> {
         match &mut *self.0 {
             Kind::Copy(job, copying) => copying.poll(store).map(|outcome| Outcome::Copied(*job, outcome)),
+            Kind::Keep(job) => {
+                Step::Done(Outcome::Copied(*job, store.seal_staged(job.save).map_err(|error| (job.to, error))))
+            }
             Kind::Unbegun { save, holders, is_repair } => {
                 let restoring = Box::new(Restoring::new(store, *save, holders));
                 *self.0 = Kind::Restore { restoring, is_repair: *is_repair };
@@ -113,7 +122,7 @@ impl Exchange for Conversation {
     fn answer(&mut self, store: &Store, response: Option<Response>) {
         match &mut *self.0 {
             Kind::Copy(_, copying) => copying.answer(store, response),
-            Kind::Unbegun { .. } | Kind::ToGather(..) => {}
+            Kind::Keep(_) | Kind::Unbegun { .. } | Kind::ToGather(..) => {}
             Kind::Gather(_, gathering) => gathering.answer(store, response),
             Kind::Restore { restoring, .. } => restoring.answer(store, response),
             Kind::Borrow(borrowing) => borrowing.answer(store, response),
@@ -125,7 +134,7 @@ impl Exchange for Conversation {
 impl fmt::Debug for Conversation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &*self.0 {
-            Kind::Copy(job, _) => job.fmt(f),
+            Kind::Copy(job, _) | Kind::Keep(job) => job.fmt(f),
             Kind::Unbegun { .. } | Kind::Restore { .. } => f.write_str("Restore"),
             Kind::Borrow(_) => f.write_str("Borrow"),
             Kind::Fetch(_) => f.write_str("Fetch"),

@@ -28,6 +28,8 @@ pub enum DiskLane {
     Write,
     /// Seals and deletes saves, which waits for syncs.
     Sync,
+    /// Stages saves, which waits for no sync.
+    Stage,
 }
 
 /// Something to do with the disk.
@@ -57,6 +59,15 @@ pub enum DiskJob {
     },
     /// Make a save durable, if it is still wanted.
     Seal(Box<Writing>, bool),
+    /// Make a save ready to be copied, without a sync.
+    Stage {
+        /// The save.
+        writing: Box<Writing>,
+        /// If not, it only gives up its room.
+        wanted: bool,
+        /// Those that were staged before this one go.
+        committed: Option<SaveId>,
+    },
     /// Delete what came before this committed save.
     DeleteBefore(SaveId),
     /// Delete this epoch's saves that lie strictly between these numbers.
@@ -79,6 +90,8 @@ pub enum DiskDone<K> {
     Written(Box<Writing>, Vec<Pin>),
     /// See [`DiskJob::Seal`].
     Sealed(SaveId, Result<Arc<Manifest>, StoreError>),
+    /// See [`DiskJob::Stage`].
+    Staged(SaveId, Result<Arc<Manifest>, StoreError>),
     /// Any kind of deletion is done.
     Deleted,
 }
@@ -89,6 +102,7 @@ impl DiskJob {
         match self {
             Self::Spill(..) | Self::Unspill(..) | Self::Load { .. } => DiskLane::Spill,
             Self::Write { .. } => DiskLane::Write,
+            Self::Stage { .. } => DiskLane::Stage,
             Self::Seal(..) | Self::DeleteBefore(_) | Self::DeleteBetween(..) | Self::DeleteEarlierEpochs(_) => {
                 DiskLane::Sync
             }
@@ -146,6 +160,9 @@ impl DiskJob {
                 DiskDone::Written(writing, pins)
             }
             Self::Seal(writing, wanted) => DiskDone::Sealed(writing.save(), writing.seal(store, wanted)),
+            Self::Stage { writing, wanted, committed } => {
+                DiskDone::Staged(writing.save(), writing.stage(store, wanted, committed))
+            }
             Self::DeleteBefore(save) => {
                 store.committed(save);
                 DiskDone::Deleted

@@ -204,7 +204,9 @@ impl<K: Named> Node<K> {
                 self.is_paused = true;
                 self.engine.pause();
             }
-            Order::Backups { backups, ticket } => self.saves.duties.backups(backups, ticket),
+            Order::Backups { backups, spares_own_disk, ticket } => {
+                self.saves.duties.backups(backups, spares_own_disk, ticket)
+            }
             Order::Save(number) if matches!(self.phase, Phase::Resharding(_)) => self.reshard_as(number),
             Order::Save(number) => self.engine.cut(number),
             Order::Abandoned { after, before } => self.saves.abandoned(after, before),
@@ -272,6 +274,7 @@ impl<K: Named> Node<K> {
                 self.saves.written(writing, &mut self.out);
             }
             DiskDone::Sealed(save, outcome) => self.saves.sealed(save, outcome),
+            DiskDone::Staged(save, outcome) => self.saves.duties.written(save.number, outcome),
             DiskDone::Deleted => self.saves.deleted(),
         }
     }

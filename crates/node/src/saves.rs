@@ -3,6 +3,8 @@
 //! ```text
 //! the engine's cut -> wait for room -> write, step by step -> seal -> copy to each backup -> Report::Saved
 //! ```
+//!
+//! A node whose disk is too slow only *stages* its part in place of the seal, and has one more backup.
 
 mod channels;
 mod duties;
@@ -17,7 +19,7 @@ use std::time::Duration;
 use channels::Channels;
 pub use duties::CopyJob;
 use duties::{Duties, Duty};
-use ledgerline_core::control::Peer;
+use ledgerline_core::control::{DiskUse, Peer};
 use ledgerline_core::engine::Pin;
 use ledgerline_core::manifest::{Cut, Manifest};
 use ledgerline_core::{NodeId, SaveId};
@@ -78,6 +80,9 @@ pub(crate) struct Saves {
     room_waits_made: u64,
     copies: Vec<PendingCopy>,
     is_repairing: bool,
+    pub disk_use: DiskUse,
+    /// The bytes that the disk had been given and the time waited for it: at the commit before the last, at the last, and now.
+    disk_totals: [(u64, Duration); 3],
 }
 
 impl Saves {
@@ -96,6 +101,8 @@ impl Saves {
             room_waits_made: 0,
             copies: Vec::new(),
             is_repairing: false,
+            disk_use: DiskUse::default(),
+            disk_totals: Default::default(),
         }
     }
 
@@ -113,8 +120,23 @@ impl Saves {
     }
 
     pub fn committed(&mut self, save: SaveId) {
+        if self.duties.committed_save() != Some(save) {
+            let [_, last, (_, waited)] = self.disk_totals;
+            let now = (self.store.meter().written(), waited);
+            self.disk_totals = [last, now, now];
+        }
         self.duties.committed(save);
         self.delete(DiskJob::DeleteBefore(save));
+    }
+
+    /// Takes a sample, which stands for the `span` since the last.
+    pub fn look_at_disk(&mut self, span: Duration) {
+        let (meter, [before, last, (bytes, waited)]) = (self.store.meter(), &mut self.disk_totals);
+        let spell = if meter.is_busy() { self.disk_use.spell() + span } else { Duration::ZERO };
+        (*bytes, *waited) = (meter.written(), *waited + spell.min(span));
+        let [waited_millis, spell_millis] =
+            [*waited - before.1, spell].map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
+        self.disk_use = DiskUse { bytes: *bytes - before.0, fresh_bytes: *bytes - last.0, waited_millis, spell_millis };
     }
 
     pub fn abandoned(&mut self, after: u64, before: u64) {
@@ -143,6 +165,10 @@ impl Saves {
     pub fn written(&mut self, writing: Box<Writing>, out: &mut Outbox) {
         let Some(unwritten) = self.unwritten.as_mut().filter(|items| !items.is_empty()) else {
             self.unwritten = None;
+            if writing.spares_own_disk() {
+                let (wanted, committed) = (self.duties.is_writing(writing.save().number), self.duties.committed_save());
+                return out.push(Action::Disk(DiskJob::Stage { writing, wanted, committed }));
+            }
             return self.syncs.push_back(Sync::Seal(writing));
         };
         let mut bytes = 0;
@@ -187,7 +213,12 @@ impl Saves {
             && let Some((manifest, items)) = self.queued.pop_front()
         {
             self.unwritten = Some(items);
-            self.wait_for_room(manifest.node, manifest.save, Waiter::Own(Box::new(manifest)), out);
+            if manifest.disks.contains(&manifest.node) {
+                self.wait_for_room(manifest.node, manifest.save, Waiter::Own(Box::new(manifest)), out);
+            } else {
+                // Deletions may wait behind the very sync that this save goes round.
+                self.give_room(Waiter::Own(Box::new(manifest)), out);
+            }
         }
         if !self.is_syncing
             && let Some(sync) = self.syncs.pop_front()
@@ -230,8 +261,10 @@ impl Saves {
         self.copies.retain(|copy| copy.channel.is_none_or(|channel| self.channels.is_open(channel)));
         for copy in &mut self.copies {
             // A backup may be named before its address is known.
-            if copy.channel.is_none() && copy.is_due && self.channels.knows(copy.job.to) {
-                copy.channel = Some(self.channels.converse(Conversation::copy(copy.job), out));
+            let is_own = self.channels.is_me(copy.job.to);
+            if copy.channel.is_none() && copy.is_due && (is_own || self.channels.knows(copy.job.to)) {
+                let conversation = if is_own { Conversation::keep(copy.job) } else { Conversation::copy(copy.job) };
+                copy.channel = Some(self.channels.converse(conversation, out));
             }
         }
     }

@@ -84,6 +84,7 @@ impl<K: Named> Node<K> {
         if self.reporting.looks == 0 {
             self.report_readout();
         }
+        self.saves.look_at_disk(STATUS_EVERY);
         let status = self.status();
         let changed = status != self.reporting.last;
         if changed {
@@ -119,6 +120,7 @@ impl<K: Named> Node<K> {
         status.idle &= waits_for_peers && self.phase.computes();
         (status.probe, status.pace, status.save_price_micros) = (*probe, *pace, price.micros());
         (status.holds_at, status.writes_save) = (self.hold.at, self.saves.duties.in_hand());
+        status.disk = self.saves.disk_use;
         status.shifts = if self.phase.computes() { self.started().layout.shifts().len() as u32 } else { 0 };
         status.progress = gauges.progress.load(Relaxed).checked_sub(1);
         status.counters.backup_bytes = gauges.backup_bytes.load(Relaxed);

@@ -224,6 +224,8 @@ pub enum Ask {
     TimeProcessor,
     /// Write and sync a small file.
     TimeDisk,
+    /// Time your link, by exchanging up to so many bytes with each of the agents at these addresses.
+    TimeLink(Vec<SocketAddr>, u64),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.
@@ -264,6 +266,8 @@ pub enum Answer {
     Pace(Pace),
     /// How long the file took.
     Took(Duration),
+    /// How fast the link is, if that could be measured.
+    LinkTimed(Option<ledgerline_coordinator::LinkSpeed>),
 }
 
 /// How long agents may hold reports back in a cluster of this many cores, if at all.

@@ -45,7 +45,8 @@ impl Copying {
         let shelf = store.shelf(store.me.node);
         match &mut self.phase {
             Phase::Begin => {
-                let kept = self.kept.insert(shelf.get(self.save).ok_or(StoreError::Obsolete)?);
+                let kept = shelf.get(self.save).or_else(|| Some(shelf.staged(self.save)?.kept));
+                let kept = self.kept.insert(kept.ok_or(StoreError::Obsolete)?);
                 self.phase = Phase::Offered;
                 Ok(Some(Request::Offer(kept.manifest.clone())))
             }
@@ -71,8 +72,9 @@ impl Copying {
     /// Bytes that arrive damaged were most likely damaged here.
     fn blame(&self, store: &Store, error: StoreError) -> (NodeId, StoreError) {
         let (shelf, mut scratch) = (store.shelf(store.me.node), Vec::new());
-        let mut keys = self.kept.iter().flat_map(|kept| kept.blobs.keys());
-        let mine = error == StoreError::Damaged && keys.any(|key| shelf.verified(*key, &mut scratch).is_none());
+        let mut blobs = self.kept.iter().flat_map(|kept| &kept.blobs);
+        let mine = error == StoreError::Damaged
+            && blobs.any(|(key, blob)| shelf.verified(*key, &mut scratch).is_none() && !blob.verify(&mut scratch));
         error.on(if mine { store.me.node } else { self.to })
     }
 }

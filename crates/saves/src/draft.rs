@@ -12,7 +12,7 @@ use crate::exchange::Piece;
 use crate::heap::{Blob, CHUNK, Hasher};
 use crate::packing::{Check, Packing, TRAILER};
 use crate::record::stored_keys;
-use crate::shelf::{Blobs, Kept, Shelf};
+use crate::shelf::{Blobs, Kept, Shelf, Staged};
 use crate::writer::Writer;
 use crate::{Key, Spilled, StoreError};
 
@@ -228,15 +228,32 @@ impl Draft {
 
     /// Syncs the bytes, if they are all that `manifest` names.
     pub(crate) fn finish(self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
-        let (strict, keys) = (self.rules.on(Rule::DiskHoldsAll), stored_keys(&manifest));
+        self.check_whole(&manifest)?;
+        self.sync(manifest)
+    }
+
+    /// The same without the sync.
+    pub(crate) fn finish_unsynced(mut self, manifest: Arc<Manifest>) -> Result<Staged, StoreError> {
+        self.check_whole(&manifest)?;
+        self.flush()?;
+        let kept = Arc::new(Kept { manifest, blobs: self.blobs, fresh: self.written });
+        Ok(Staged { kept, failed_syncs: self.failed_syncs })
+    }
+
+    fn check_whole(&self, manifest: &Manifest) -> Result<(), StoreError> {
+        let (strict, keys) = (self.rules.on(Rule::DiskHoldsAll), stored_keys(manifest));
         let whole = self.blobs.len() == keys.len() && keys.iter().all(|key| self.blobs.contains_key(key));
-        if strict && !whole { Err(self.failure.unwrap_or(StoreError::Damaged)) } else { self.sync(manifest) }
+        if strict && !whole { Err(self.failure.clone().unwrap_or(StoreError::Damaged)) } else { Ok(()) }
+    }
+
+    fn flush(&mut self) -> Result<(), StoreError> {
+        self.failure.take().map_or(Ok(()), Err)?;
+        Ok(self.writer.flush()?)
     }
 
     /// Syncs the bytes, however few of those that `manifest` names they are.
     pub(crate) fn sync(mut self, manifest: Arc<Manifest>) -> Result<Kept, StoreError> {
-        self.failure.take().map_or(Ok(()), Err)?;
-        self.writer.flush()?;
+        self.flush()?;
         // Even with nothing written, the sync shows that the file that was read back is still there.
         if !self.blobs.is_empty() {
             self.shelf.sync_tiles(self.failed_syncs)?;

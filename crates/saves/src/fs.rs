@@ -1,6 +1,7 @@
 //! The little that the store needs of a file system: one flat folder.
 
 mod memory;
+mod metered;
 mod real;
 
 use std::fs::File;
@@ -8,6 +9,8 @@ use std::io;
 use std::sync::Arc;
 
 pub use memory::MemFs;
+pub(crate) use metered::Metered;
+pub use metered::{Meter, Waiting};
 pub use real::RealFs;
 
 /// A multiple of any usual disk's block size.

@@ -36,7 +36,7 @@ pub use draft::{Draft, Item};
 pub use error::{RestoreError, StoreError};
 pub use exchange::{Caller, Exchange, Piece, Request, Response, Step, chunk_len};
 pub use file_chunk::FileChunk;
-pub use fs::{Fs, MemFs, RealFs};
+pub use fs::{Fs, MemFs, Meter, RealFs, Waiting};
 pub use gathering::Gathering;
 pub use heap::Key;
 pub use record::saves_on;

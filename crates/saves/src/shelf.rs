@@ -18,6 +18,7 @@ use crate::{Fs, Key, StoreError};
 pub(crate) type Blobs = HashMap<Key, Arc<Blob>, FixedState>;
 
 /// A manifest on the disk, and the synced bytes that it keeps there.
+#[derive(Clone)]
 pub(crate) struct Kept {
     pub manifest: Arc<Manifest>,
     pub blobs: Blobs,
@@ -30,6 +31,14 @@ impl Kept {
     pub fn bytes(&self) -> u64 {
         self.blobs.values().map(|blob| u64::from(blob.stored())).sum()
     }
+}
+
+/// A save whose bytes have been written and not synced, and which has no manifest file. It can only be copied.
+#[derive(Clone)]
+pub(crate) struct Staged {
+    pub kept: Arc<Kept>,
+    /// The count before its first write.
+    pub failed_syncs: u64,
 }
 
 /// The manifest files. Its lock is held while they change.
@@ -45,6 +54,7 @@ pub(crate) struct Shelf {
     pub heap: Arc<Heap>,
     /// Newest first. This lock is never held during I/O, so a slow sync delays no reader.
     kept: Mutex<Vec<Arc<Kept>>>,
+    staged: Mutex<Vec<Staged>>,
     filing: Mutex<Filing>,
     /// Held from a sync until its failure is counted, because a second sync at the same time would not fail too.
     syncing: Mutex<()>,
@@ -57,6 +67,7 @@ impl Shelf {
             owner,
             heap: Heap::new(fs, record::tiles_name(owner)),
             kept: Mutex::default(),
+            staged: Mutex::default(),
             filing: Mutex::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),
@@ -104,6 +115,19 @@ impl Shelf {
         self.kept.lock().iter().find(|kept| kept.manifest.save == save).cloned()
     }
 
+    pub fn stage(&self, staged: Staged) {
+        self.staged.lock().push(staged);
+    }
+
+    pub fn staged(&self, save: SaveId) -> Option<Staged> {
+        self.staged.lock().iter().find(|staged| staged.kept.manifest.save == save).cloned()
+    }
+
+    pub fn unstage(&self, is_obsolete: impl Fn(SaveId) -> bool) {
+        let removed = Vec::from_iter(self.staged.lock().extract_if(.., |it| is_obsolete(it.kept.manifest.save)));
+        drop(removed);
+    }
+
     /// The distinct blobs for `key` that are not known to be damaged. There is rarely more than one.
     pub fn copies(&self, key: Key) -> Vec<Arc<Blob>> {
         let mut copies: Vec<_> = self.kept.lock().iter().filter_map(|kept| kept.blobs.get(&key)).cloned().collect();
@@ -122,7 +146,8 @@ impl Shelf {
     pub fn likeliest(&self, key: Key) -> Option<Arc<Blob>> {
         let mut copies = self.copies(key);
         let sound = if copies.len() > 1 { self.verified(key, &mut Vec::new()) } else { copies.pop() };
-        sound.or_else(|| self.kept.lock().iter().find_map(|kept| kept.blobs.get(&key).cloned()))
+        let staged = || self.staged.lock().iter().rev().find_map(|staged| staged.kept.blobs.get(&key).cloned());
+        sound.or_else(staged).or_else(|| self.kept.lock().iter().find_map(|kept| kept.blobs.get(&key).cloned()))
     }
 
     pub fn failed_syncs(&self) -> u64 {

@@ -8,9 +8,10 @@ use ledgerline_core::manifest::{Ack, Entry, Manifest};
 use ledgerline_core::{Buffer, Incarnation, NodeId, Rule, Rules, SaveId};
 use parking_lot::Mutex;
 
+use crate::fs::Metered;
 use crate::record::{self, stored_keys};
 use crate::shelf::{Kept, Shelf};
-use crate::{Caller, Draft, Fs, Key, StoreError};
+use crate::{Caller, Draft, Fs, Key, Meter, StoreError};
 
 /// What the coordinator has said about this epoch's saves.
 #[derive(Default)]
@@ -26,6 +27,7 @@ struct Verdicts {
 /// A node's own saves, and those of the nodes that it backs up. Threads may share it.
 pub struct Store {
     fs: Arc<dyn Fs>,
+    meter: Arc<Meter>,
     pub(crate) me: Caller,
     pub(crate) rules: Rules,
     shelves: Mutex<BTreeMap<NodeId, Arc<Shelf>>>,
@@ -47,9 +49,16 @@ impl Store {
             }
         }
         let (shelves, incarnations, verdicts, half_deleted) = Default::default();
-        let store = Self { fs, me, rules, shelves, incarnations, verdicts, half_deleted };
+        let meter = Arc::<Meter>::default();
+        let fs = Arc::new(Metered { fs, meter: meter.clone() });
+        let store = Self { fs, meter, me, rules, shelves, incarnations, verdicts, half_deleted };
         manifests.into_iter().try_for_each(|(owner, files)| store.shelf(owner).adopt(files))?;
         Ok(store)
+    }
+
+    /// How much the disk is used.
+    pub fn meter(&self) -> &Arc<Meter> {
+        &self.meter
     }
 
     /// The manifests on the disk, of every owner and epoch. Their bytes are checked only when they are used.
@@ -97,6 +106,30 @@ impl Store {
     /// Makes one of the node's own saves durable.
     pub fn seal(&self, draft: Draft, manifest: Arc<Manifest>) -> Result<(), StoreError> {
         self.seal_for(self.me, draft, manifest)
+    }
+
+    /// Lets one of the node's own saves be copied to other disks, without waiting for this one. The disk doesn't hold it:
+    /// no manifest is written, and it ends with the process. Such saves from before the `committed` one go.
+    pub fn stage(&self, draft: Draft, manifest: Arc<Manifest>, committed: Option<SaveId>) -> Result<(), StoreError> {
+        let shelf = draft.shelf.clone();
+        shelf.unstage(|save| committed.is_some_and(|it| it.epoch == save.epoch && save.number < it.number));
+        self.admit(self.me, manifest.save)?;
+        shelf.stage(draft.finish_unsynced(manifest)?);
+        Ok(())
+    }
+
+    /// Makes the node's own part of a save durable, if it has only been [staged](Self::stage).
+    pub fn seal_staged(&self, save: SaveId) -> Result<(), StoreError> {
+        let shelf = self.shelf(self.me.node);
+        if shelf.get(save).is_some() {
+            return Ok(());
+        }
+        // After a failed sync, only the other disks are sure to have the bytes.
+        let staged = shelf.staged(save).ok_or(StoreError::Damaged)?;
+        if !staged.kept.blobs.is_empty() {
+            shelf.sync_tiles(staged.failed_syncs).map_err(|_| StoreError::Damaged)?;
+        }
+        shelf.file(Kept::clone(&staged.kept), || self.admit(self.me, save))
     }
 
     /// From now on, refuses writes from older incarnations of `node`.
@@ -182,6 +215,7 @@ impl Store {
         update(&mut self.verdicts.lock());
         let committed = self.verdicts.lock().committed;
         let shelves = self.shelves();
+        shelves.iter().for_each(|shelf| shelf.unstage(|save| self.is_obsolete(save)));
         let mut removed = std::mem::take(&mut *self.half_deleted.lock());
         removed.extend(shelves.iter().flat_map(|shelf| shelf.remove(|save| self.is_obsolete(save))));
         // A manifest that came back after a power loss, with its room reused, could pass for the newest save. One

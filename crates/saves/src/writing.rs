@@ -35,6 +35,21 @@ impl Writing {
         }
     }
 
+    /// Whether its manifest names only other disks, so that it is to be staged and not sealed.
+    pub fn spares_own_disk(&self) -> bool {
+        !self.manifest.disks.contains(&self.manifest.node)
+    }
+
+    /// See [`Store::stage`].
+    pub fn stage(self, store: &Store, wanted: bool, committed: Option<SaveId>) -> Result<Arc<Manifest>, StoreError> {
+        let (draft, manifest) = (self.draft?, Arc::new(self.manifest));
+        if wanted {
+            store.stage(draft, manifest.clone(), committed).map(|()| manifest)
+        } else {
+            Err(StoreError::Obsolete)
+        }
+    }
+
     /// Makes the save durable.
     pub fn seal(self, store: &Store, wanted: bool) -> Result<Arc<Manifest>, StoreError> {
         let (draft, manifest) = (self.draft?, Arc::new(self.manifest));

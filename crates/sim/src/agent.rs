@@ -49,6 +49,7 @@ pub struct Machine {
     pub was_very_slow: bool,
     /// Until when its link loses packets.
     pub lossy_until: Micros,
+    pub strain: crate::strain::Strain,
     pub draining: bool,
     /// When it goes, if it is on notice, and when it came back from its last one.
     pub notice_ends: Option<Micros>,

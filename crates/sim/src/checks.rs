@@ -19,7 +19,12 @@ use crate::program::{Program, Step, name_of};
 use crate::world::{Pid, World};
 
 /// The words with which the coordinator logs each way of shifting work, and the name under which that is counted.
-const SHIFTS: [(&str, &str); 6] = [
+const SHIFTS: [(&str, &str); 11] = [
+    ("go round the disk", "disks spared"),
+    ("use the disk of", "disks tried again"),
+    ("which has a slow disk", "machines emptied for a slow disk"),
+    ("it carries", "links found slow"),
+    ("no save has been made for", "saves overdue"),
     ("get their shares back", "shares given back"),
     ("by the machines' speeds", "shares changed for a slow machine"),
     ("equally fast again", "shares made equal again"),
@@ -265,6 +270,11 @@ impl World {
         self.check_room(disk, owner);
     }
 
+    /// The same for a part that only other disks are to hold.
+    pub fn staged(&mut self, manifest: &Arc<Manifest>) {
+        self.history.manifests.insert((manifest.save.epoch, manifest.save.number, manifest.node), manifest.clone());
+    }
+
     /// Only a verdict that a fault holds up may leave a third save on a disk.
     pub fn check_room(&mut self, disk: &Store, owner: NodeId) {
         if self.history.faults == 0 && disk.acks().iter().filter(|ack| ack.node == owner).count() > 2 {
@@ -281,6 +291,7 @@ impl World {
         if self.history.faults == 0 && self.history.confirmed < committed {
             self.violation(format!("save {number} begins before the last one's {committed} tasks are called saved"));
         }
+        self.strains.saving_since.get_or_insert(self.clock.now);
         self.moment(Moment::Announce);
         // This is as good a time as any for the copies that a fault may later put back.
         let folders = self.machines.iter_mut().flat_map(|machine| machine.folders.values_mut());
@@ -303,6 +314,7 @@ impl World {
         if committed {
             let tasks = self.history.tasks_of(save);
             self.check_nothing_redone(tasks);
+            self.strains.saving_since = None;
             (self.history.last_committed, self.history.unseen_without_record) = (Some((save, tasks)), None);
             (self.history.destroyed_at_last_search, self.history.was_out_of_sight) = (false, false);
             self.check_roll_backs();
@@ -345,7 +357,9 @@ impl World {
                 return false;
             };
             let is_alive = node.pid.is_some_and(|pid| machine.child(node.node) == Some(pid as Pid));
-            machine.connected && is_alive && node.backups == record.backups(node.node)
+            machine.connected
+                && is_alive
+                && node.backups == [record.backups(node.node), record.stand_in(node.node).as_slice()].concat()
         };
         let is_confirmed = |&save: &SaveId| {
             let history = &self.history;
@@ -362,7 +376,7 @@ impl World {
             if is_explained && self.has_too_few_machines() || self.conditions.coordinator.save_every == SaveEvery::Never
             {
                 self.history.troubled_at = self.clock.now;
-            } else if self.clock.now > self.history.troubled_at + REPAIR_TIME {
+            } else if self.clock.now > self.history.troubled_at.max(self.strains.until) + REPAIR_TIME {
                 let disks = self.all_disks();
                 if !is_explained || self.history.manifests_of(save).all(|part| hold(&disks, part.node, save)) {
                     self.violation(format!("the lost copies of save {} are not made again", save.number));
@@ -389,7 +403,8 @@ impl World {
 
     fn note_copies(&mut self, record: &Record, save: SaveId) {
         for owner in 0..record.saved_layout().nodes() {
-            self.history.copies.insert((save.epoch, save.number, owner), [&[owner], record.backups(owner)].concat());
+            let disks = [&[record.stand_in(owner).unwrap_or(owner)], record.backups(owner)].concat();
+            self.history.copies.insert((save.epoch, save.number, owner), disks);
         }
     }
 
@@ -492,7 +507,11 @@ impl World {
             if holders.is_empty() && nodes > 1 {
                 return Err(format!("has no backup of node {owner}"));
             }
-            let machines = BTreeSet::from_iter(holders.iter().chain([&owner]).filter_map(|&disk| written_on(disk)));
+            let own = filed.disks.contains(&owner).then_some(owner);
+            holders.extend(if is_commit { own } else { record.stand_in(owner).or(Some(owner)) });
+            let spares_own_disk = is_commit && own.is_none();
+            self.tally.add("parts saved round their own disks", spares_own_disk.into());
+            let machines = BTreeSet::from_iter(holders.iter().filter_map(|&disk| written_on(disk)));
             if machines.len() < needed {
                 return Err(format!("of node {owner} is only on the machines {machines:?}"));
             }
@@ -500,7 +519,7 @@ impl World {
             if its_zones.len() < zones_needed {
                 return Err(format!("of node {owner} is only in the zones {its_zones:?}, of {zones:?}"));
             }
-            for &holder in holders.iter().chain([&owner]).filter(|&&holder| stayed(holder)) {
+            for &holder in holders.iter().filter(|&&holder| stayed(holder)) {
                 if disks[usize::from(holder)].as_ref().is_some_and(|disk| !hold([disk], owner, save)) {
                     return Err(format!("of node {owner} is not whole on the disk of node {holder}"));
                 }
@@ -528,6 +547,7 @@ impl World {
     /// The coordinator gets over a deadlock by rolling back, which must not hide one in the engine.
     /// And its last search for a missing save must find whatever the disks hold by then.
     pub fn check_log(&mut self, line: &str) {
+        self.check_blame(line);
         if let Some((_, shift)) = SHIFTS.iter().find(|(words, _)| line.contains(words)) {
             self.tally.note(shift);
         }
@@ -644,7 +664,9 @@ impl World {
         };
         let has_trace = |node| {
             let mut acks = disks.iter().flat_map(|disk| [disk.acks(), disk.remains()]).flatten();
+            // A file may be lost after a process has read it.
             acks.any(|ack| (ack.node, ack.save) == (node, save))
+                || self.nodes.iter().flatten().any(|process| process.has_read_manifest(node, save))
         };
         let is_misnamed = |&tile: &TileId| {
             let parts = || self.history.manifests_of(save);

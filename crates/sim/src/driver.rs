@@ -20,9 +20,9 @@ use ledgerline_coordinator::Instance;
 use ledgerline_core::control::{Order, Report, Role, Start};
 use ledgerline_core::engine::{self, Pin};
 use ledgerline_core::manifest::Manifest;
-use ledgerline_core::{Buffer, Incarnation, Name, NodeId};
+use ledgerline_core::{Buffer, Incarnation, Name, NodeId, SaveId};
 use ledgerline_node::{self as node, Action, ChannelId, Config, Disk, DiskDone, DiskJob, Gauges, Node, Timer};
-use ledgerline_saves::{Caller, MemFs, Spill, Store};
+use ledgerline_saves::{Caller, MemFs, Spill, Store, Waiting};
 use links::Links;
 pub use program::Script;
 use program::Thread;
@@ -56,8 +56,10 @@ pub enum Input {
     /// So has a checkup, which has this answer.
     CheckedUp(Report),
     /// The disk gets round to a job, and then the node hears how that went.
-    DiskJob(DiskJob),
+    DiskJob(DiskJob, Option<Waiting>),
     DiskDone(DiskDone<Kernel>),
+    /// A slow disk gets round to a session's request.
+    Request(ChannelId, Waiting),
     /// A conversation's thread starts.
     Converse(ChannelId),
     /// A conversation has waited as long as it may, if it has had no more than this many answers.
@@ -213,7 +215,8 @@ impl Driver {
             Input::TakeIn => self.take_in(),
             Input::Work(running) => self.finish(world, running),
             Input::CheckedUp(answer) => self.report(world, answer),
-            Input::DiskJob(job) => self.use_disk(world, job),
+            Input::DiskJob(job, _waiting) => self.use_disk(world, job),
+            Input::Request(session, _waiting) => self.admit(world, session),
             Input::DiskDone(done) => self.node.handle(node::Input::Disk(done)),
             Input::Converse(channel) => self.converse(world, channel),
             Input::TimeOut(channel, answers) => self.time_out(world, channel, answers),
@@ -280,7 +283,7 @@ impl Driver {
                     world.clock.after(after, Event::Node(self.pid, Input::Timer(timer)));
                 }
                 Action::WakeWalker => self.walk_later(world),
-                Action::Disk(job) => world.later(self.pid, world.conditions.disk, Input::DiskJob(job)),
+                Action::Disk(job) => self.queue(world, job),
                 Action::Converse(channel, conversation) => self.begin_conversation(world, channel, conversation),
                 Action::Admit(session) => self.admit(world, session),
                 Action::HangUp(channel) => self.hang_up(world, channel),
@@ -323,6 +326,14 @@ impl Driver {
         world.report(self.machine, self.pid, report);
     }
 
+    fn queue(&mut self, world: &mut World, job: DiskJob) {
+        let (writes, syncs) = (matches!(job, DiskJob::Write { .. }), matches!(job, DiskJob::Seal(_, true)));
+        let slow = if writes || syncs { world.disk_delay(self.machine, syncs) } else { 0 };
+        let (delay, waiting) = (world.dice.delay(world.conditions.disk), slow > 0 || syncs);
+        let input = Input::DiskJob(job, waiting.then(|| self.disk.store.meter().wait()));
+        world.clock.after(delay + slow, Event::Node(self.pid, input));
+    }
+
     fn use_disk(&mut self, world: &mut World, job: DiskJob) {
         self.spill_fs.set_full(world.machines[self.machine].full_until > world.clock.now);
         if matches!(job, DiskJob::Load { .. }) {
@@ -337,6 +348,7 @@ impl Driver {
                 world.tally.add("saves loaded at a later try", self.seen.has_failed_to_load.into());
             }
             DiskDone::Loaded(_, Err(_)) => self.seen.has_failed_to_load = true,
+            DiskDone::Staged(_, Ok(manifest)) => world.staged(manifest),
             // Even a seal that fails may have filed the manifest.
             DiskDone::Sealed(save, outcome) => {
                 world.filed(&self.disk.store, self.me.node, *save);
@@ -357,6 +369,10 @@ impl Driver {
         self.seen.buffers.retain(|buffer| buffer.strong_count() > 0);
         let held = self.seen.buffers.iter().filter_map(Weak::upgrade).map(|buffer| buffer.bytes().len() as u64).sum();
         world.check_bounds(held, &self.node.engine().counters(), self.seen.receive_bound);
+    }
+
+    pub fn has_read_manifest(&self, owner: NodeId, save: SaveId) -> bool {
+        self.disk.store.manifest(owner, save).is_some()
     }
 
     pub fn awaits_start(&self) -> bool {

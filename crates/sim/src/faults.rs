@@ -61,7 +61,7 @@ pub struct Target {
 
 type Fault = (&'static str, fn(&mut World, Target));
 
-const FAULTS: [Fault; 37] = [
+const FAULTS: [Fault; 40] = [
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
     ("fault: crash", World::crash),
@@ -89,6 +89,9 @@ const FAULTS: [Fault; 37] = [
     ("fault: one-way partition", |world, target| world.partition(target, false)),
     ("fault: slow machine", World::slow_down),
     ("fault: lossy link", World::lose_packets),
+    ("fault: slow disk", World::slow_one_disk),
+    ("fault: slow link", World::slow_one_link),
+    ("fault: all disks or links slow", World::slow_all_alike),
     ("fault: reset", World::reset_links),
     ("fault: leader change", |world, target| world.depose(target.until - world.clock.now)),
     ("fault: registry lost", World::lose_registry),
@@ -120,6 +123,8 @@ pub enum Focus {
     Zones,
     /// Machines that are late, and then answer or are lost. A quarter of the seeds have only false alarms, and must restart no node.
     Understudies,
+    /// Long runs with slow disks and links. Half of the seeds have just one such fault, and must get on in spite of it.
+    Strain,
 }
 
 impl Focus {
@@ -141,6 +146,7 @@ impl Focus {
             Focus::Understudies => {
                 ["machine late", "machine paused", "destroyed", "from the registry", "from all"].map(named).into()
             }
+            Focus::Strain => ["slow disk", "slow disk", "slow link", "links slow"].map(named).into(),
             Focus::Zones => ["for good", "without power", "without power", "notice", "moved"].map(named).into(),
         }
     }
@@ -163,6 +169,9 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
         }
         // The coordinator needs a quiet stretch to measure in.
         count = if matches!(focus, Focus::Speeds | Focus::Notices) { 2 + count } else { 4 + 2 * count };
+        if focus == Focus::Strain && dice.one_in(2) {
+            (kinds, count) = (focus.faults(), 1);
+        }
     }
     let length = (program.steps.len() as u64 + 10) * (6 + 2 * u64::from(program.nodes));
     let one = |_| {

@@ -22,6 +22,7 @@ mod notices;
 mod program;
 mod registry;
 mod sickness;
+mod strain;
 mod tally;
 mod world;
 

@@ -91,6 +91,12 @@ impl World {
     pub fn send(&mut self, conn: Conn, from: Pid, packet: Packet) {
         let is_resent = self.is_lossy(conn) && self.dice.one_in(3);
         let delay = self.dice.delay(self.conditions.network) + if is_resent { RESEND_AFTER } else { 0 };
+        let is_large = matches!(
+            packet,
+            Packet::Tiles(Message::Have(..)) | Packet::Request(Request::Put(..)) | Packet::Response(Response::Data(..))
+        );
+        let (here, there) = (self.net.homes[from], self.net.homes[self.net.other_end(conn, from)]);
+        let delay = delay + if is_large { self.link_delay(here, there) } else { 0 };
         let connection = &mut self.net.connections[conn];
         let end = usize::from(connection.ends[0] == from);
         if !connection.reset {

@@ -180,6 +180,7 @@ impl World {
         }
         actions.into_iter().for_each(|action| self.act(action));
         self.check_repairs();
+        self.check_progress();
     }
 
     /// The admin does as the leader asks, unless enough machines are gone to have held all copies of a part.
@@ -224,6 +225,7 @@ impl World {
                 (0..self.machines.len()).for_each(|machine| self.tell_agent(machine, action.clone()));
             }
             Action::Probe { machine, targets, round } => self.probe(machine as usize, targets, round),
+            Action::TimeLink { machine, partners, round, .. } => self.time_link(machine as usize, &partners, round),
             Action::Withdraw { .. } => {}
             Action::Sick(machine, ailment) => self.remember_sick(machine, ailment),
             Action::Keep(..) => unreachable!("no simulated program exports early"),

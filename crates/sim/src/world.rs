@@ -18,6 +18,7 @@ use crate::faults::{Cure, Focus, Planned};
 use crate::net::Net;
 use crate::program::Program;
 use crate::registry::Registry;
+use crate::strain::Strains;
 use crate::{Setup, Tally};
 
 /// A run that takes more steps than this is taken to hang.
@@ -77,6 +78,7 @@ pub struct World {
     pub sickness: crate::sickness::Sickness,
     pub faults: VecDeque<Planned>,
     pub history: History,
+    pub strains: Strains,
     pub tally: Tally,
     pub outcome: Option<Outcome>,
     failure: Option<String>,
@@ -86,7 +88,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, Setup { rules, focus, sweeps, trace }: Setup) -> Self {
         let mut dice = Dice::new(seed);
-        let is_long = focus == Some(Focus::Speeds) || dice.one_in(64);
+        let is_long = matches!(focus, Some(Focus::Speeds | Focus::Strain)) || dice.one_in(64);
         let nodes = if is_long { dice.pick(&[3, 4, 4, 5, 6]) } else { conditions::node_count(&mut dice) };
         let program = Program::new(dice.any(), nodes, is_long, sweeps);
         let conditions = Conditions::new(&mut dice, &program, rules, is_long);
@@ -103,6 +105,7 @@ impl World {
             registry: Registry::default(),
             sickness: Default::default(),
             history: History::default(),
+            strains: Strains::default(),
             tally: Tally::default(),
             outcome: None,
             failure: None,

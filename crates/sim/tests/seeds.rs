@@ -85,6 +85,19 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
 }
 
 #[test]
+fn long_seeds_get_on_beside_slow_disks_and_links() {
+    let paths = [
+        "disks spared",
+        "disks tried again",
+        "parts saved round their own disks",
+        "machines emptied for a slow disk",
+        "links found slow",
+        "saves overdue",
+    ];
+    pass_and_reach(1000, Some(Focus::Strain), &paths);
+}
+
+#[test]
 fn seeds_pass_while_walks_jump_through_sweeps() {
     for focus in [None, Some(Focus::Layouts), Some(Focus::Shifts)] {
         let (tally, failures) = simulate_all(0..1000, Setup { focus, sweeps: true, ..Setup::default() });

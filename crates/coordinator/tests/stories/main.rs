@@ -12,6 +12,7 @@ mod shares;
 mod sick;
 mod stage;
 mod stalls;
+mod strain;
 mod times;
 mod understudies;
 mod zones;

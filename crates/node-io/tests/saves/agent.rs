@@ -150,7 +150,7 @@ impl Node {
 
     pub fn back_up_to(&self, backup: Peer) {
         // In this order, a copy may have to wait for the address.
-        self.order(Order::Backups { backups: vec![backup.node], ticket: backup.node.into() });
+        self.order(Order::Backups { backups: vec![backup.node], spares_own_disk: false, ticket: backup.node.into() });
         self.order(Order::Peers(vec![backup]));
     }
 

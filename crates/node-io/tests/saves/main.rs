@@ -205,7 +205,7 @@ fn large_copies_into_scattered_and_unaligned_room_read_back_right() {
 #[test]
 fn a_tiles_file_that_is_cut_short_before_its_copy_is_blamed() {
     let (owner, backup) = (Node::owner(AMPLE), Node::backup(BACKUP));
-    owner.order(Order::Backups { backups: vec![BACKUP], ticket: 1 });
+    owner.order(Order::Backups { backups: vec![BACKUP], spares_own_disk: false, ticket: 1 });
     owner.save(1, &[tile(1, 3 << 20)]);
     while !fs::metadata(tiles_file(&owner)).is_ok_and(|file| file.len() == 3 << 20) {
         std::thread::sleep(Duration::from_millis(1));

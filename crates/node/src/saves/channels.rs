@@ -35,6 +35,10 @@ impl Channels {
         }
     }
 
+    pub fn is_me(&self, node: NodeId) -> bool {
+        node == self.me
+    }
+
     pub fn knows(&self, node: NodeId) -> bool {
         self.peers.contains_key(&node)
     }

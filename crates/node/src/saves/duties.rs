@@ -19,7 +19,7 @@ pub struct CopyJob {
     pub id: u64,
     /// What to copy.
     pub save: SaveId,
-    /// Where to.
+    /// Where to. It is the node itself if the save was only staged.
     pub to: NodeId,
     /// How many times in a row this copy has failed.
     pub failures: u32,
@@ -58,8 +58,11 @@ struct Begun {
 pub(crate) struct Duties {
     me: Caller,
     backups: Vec<NodeId>,
+    /// Whether saves go round the own disk, and whether any has.
+    spares_own_disk: bool,
+    has_spared_own_disk: bool,
     ticket: u64,
-    /// The newest committed save that the own disk holds.
+    /// The newest committed save that the own disk holds, or has staged.
     committed: Option<SaveId>,
     /// Whether the node has done without its part of the save that it was started from.
     did_without: bool,
@@ -83,6 +86,8 @@ impl Duties {
         Self {
             me,
             backups: Vec::new(),
+            spares_own_disk: false,
+            has_spared_own_disk: false,
             ticket: 0,
             committed: None,
             did_without: false,
@@ -114,8 +119,8 @@ impl Duties {
     }
 
     /// Later saves go to these disks, and the committed one must be copied to them, whatever they held before.
-    pub fn backups(&mut self, backups: Vec<NodeId>, ticket: u64) {
-        (self.backups, self.ticket) = (backups, ticket);
+    pub fn backups(&mut self, backups: Vec<NodeId>, spares_own_disk: bool, ticket: u64) {
+        (self.backups, self.spares_own_disk, self.ticket) = (backups, spares_own_disk, ticket);
         self.backups.retain(|backup| *backup != self.me.node);
         self.first_to_backups = None;
         self.cancel(self.committed);
@@ -132,8 +137,14 @@ impl Duties {
         self.first_to_backups.get_or_insert(number);
         let save = SaveId { epoch: self.me.epoch, number };
         self.writing = Some(Begun { save, ack: None, lacking: self.backups.iter().copied().collect() });
-        let disks = [&[self.me.node], &self.backups[..]].concat();
+        self.has_spared_own_disk |= self.spares_own_disk;
+        let own = (!self.spares_own_disk).then_some(self.me.node);
+        let disks = own.into_iter().chain(self.backups.iter().copied()).collect();
         Manifest { save, node: self.me.node, disks, cut, entries: Vec::new() }
+    }
+
+    pub fn committed_save(&self) -> Option<SaveId> {
+        self.committed
     }
 
     /// The number of the save that is being written or copied.
@@ -248,7 +259,8 @@ impl Duties {
     }
 
     fn owe_all(&mut self) {
-        self.owed = Some(self.backups.iter().map(|backup| (*backup, 0)).collect());
+        let own = (self.has_spared_own_disk && !self.spares_own_disk).then_some(&self.me.node);
+        self.owed = Some(self.backups.iter().chain(own).map(|disk| (*disk, 0)).collect());
     }
 
     fn notice(&mut self, disk: NodeId, error: &StoreError) {

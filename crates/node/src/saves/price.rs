@@ -83,8 +83,8 @@ impl PriceMeter {
                 }
                 self.pause_began = Some(now);
             }
-            // A node has restarted, and the wait for it is no save's doing.
-            Order::Peers(_) => (self.pause_began, self.save_began) = (None, None),
+            // A node has restarted, or tiles change nodes, and the wait for that is no save's doing.
+            Order::Peers(_) | Order::Release(_) => (self.pause_began, self.save_began) = (None, None),
             _ => {}
         }
     }

@@ -23,7 +23,7 @@ fn manifest(save: SaveId) -> Arc<Manifest> {
 
 fn duties(backups: &[u16]) -> Duties {
     let mut duties = Duties::new(Caller { epoch: EPOCH, node: OWNER, incarnation: 1 });
-    duties.backups(backups.to_vec(), 1);
+    duties.backups(backups.to_vec(), false, 1);
     duties
 }
 
@@ -107,7 +107,7 @@ fn the_committed_save_goes_first_but_its_failures_hold_up_no_newer_one() {
 fn a_backup_chosen_during_a_save_is_sent_it_after_the_commit() {
     let mut duties = duties(&[]);
     write(&mut duties, 1);
-    duties.backups(vec![2], 2);
+    duties.backups(vec![2], false, 2);
     assert_eq!(duties.poll(), [saved(1)]);
     duties.committed(id(1));
     let [job] = jobs(&mut duties);
@@ -132,7 +132,7 @@ fn a_node_that_does_without_a_part_that_has_no_task_still_answers_for_its_copies
     let mut duties = Duties::new(Caller { epoch: EPOCH, node: OWNER, incarnation: 1 });
     let lost = RestoreError::Missing { tiles: None, all_answered: true };
     assert!(duties.restored(&Start { tasks: 0, ..start(3) }, Err(lost)).unwrap().is_none());
-    duties.backups(vec![BACKUP], 7);
+    duties.backups(vec![BACKUP], false, 7);
     assert_eq!(duties.poll(), [Duty::Report(Report::NothingToCopy(7))]);
 }
 

@@ -170,12 +170,17 @@ impl Driver {
     pub(super) fn asked(&mut self, world: &mut World, conn: Conn, request: Request) {
         let Some(channel) = self.channels.session_on(conn) else { return };
         let offered = request.offered_save();
+        let delay = if request == Request::Seal { world.disk_delay(self.machine, true) } else { 0 };
         let earlier = self.channels.sessions.get_mut(&channel).and_then(|answering| answering.held.replace(request));
         assert!(earlier.is_none(), "nothing follows an offer until it is answered");
         match offered {
             Some(save) => {
                 self.conduct.due.insert(Obligation::AnswerOffer(channel), world.clock.now);
                 self.node.handle(node::Input::Offered(channel, save));
+            }
+            None if delay > 0 => {
+                let input = Input::Request(channel, self.disk.store.meter().wait());
+                world.clock.after(delay, Event::Node(self.pid, input));
             }
             None => self.admit(world, channel),
         }

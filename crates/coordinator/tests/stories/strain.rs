@@ -1,0 +1,155 @@
+//! Slow disks and slow links.
+
+use ledgerline_coordinator::*;
+use ledgerline_core::NodeId;
+use ledgerline_core::control::{DiskUse, Order, Report};
+use ledgerline_core::manifest::Ack;
+
+use crate::stage::Stage;
+
+const MB: u64 = 1_000_000;
+
+fn logged(stage: &Stage, words: &str) -> bool {
+    stage.actions.iter().any(|action| matches!(action, Action::Log(line) if line.contains(words)))
+}
+
+/// Whether the node's last order was to save round its own disk.
+fn spares_own_disk(stage: &Stage, node: NodeId) -> bool {
+    let of_order = |action: &Action| match action {
+        Action::Order(_, to, Order::Backups { spares_own_disk, .. }) if to.node == node => Some(*spares_own_disk),
+        _ => None,
+    };
+    stage.actions.iter().rev().find_map(of_order).unwrap()
+}
+
+/// Each node's disk has been given so many megabytes, has waited for so many tenths of a second, and may still be waiting.
+fn use_disks(stage: &mut Stage, disks: impl Fn(NodeId) -> (u64, u64, bool)) {
+    for node in 0..stage.config.nodes {
+        let (megabytes, tenths, is_waiting) = disks(node);
+        let (bytes, waited_millis) = (megabytes * MB, tenths as u32 * 100);
+        let spell_millis = if is_waiting { waited_millis } else { 0 };
+        stage.set(node, |status| status.disk = DiskUse { bytes, fresh_bytes: bytes, waited_millis, spell_millis });
+    }
+    stage.wait(1);
+}
+
+/// For `seconds`, node 0 waits for its disk. The nodes whose parts don't go there save them.
+fn hold_up(stage: &mut Stage, seconds: std::ops::Range<u64>) {
+    for second in seconds {
+        stage.work(second + 1);
+        use_disks(stage, |node| if node == 0 { (50, second * 10, true) } else { (50, 1, false) });
+        for view in stage.view().nodes.into_iter().filter(|view| view.saving) {
+            let own = (!spares_own_disk(stage, view.node)).then_some(view.node);
+            let disks = Vec::from_iter(own.into_iter().chain(view.backups));
+            if !disks.contains(&0) || stage.nodes[&0].machine != 0 {
+                let (save, layout, tasks) = (stage.announced().unwrap(), Some(stage.layout()), second + 1);
+                let (node, prefix, walked) = (view.node, tasks, tasks);
+                stage.say(node, Report::Saved(Ack { save, node, disks, layout, prefix, walked, tasks, heard: vec![] }));
+            }
+        }
+    }
+}
+
+#[test]
+fn saves_go_round_a_slow_disk_with_all_their_copies_and_no_restart() {
+    let mut stage = Stage::new(5, 5, |_| {});
+    hold_up(&mut stage, 0..2);
+    assert_eq!(stage.view().saves, 0);
+    hold_up(&mut stage, 2..4);
+    let view = stage.view();
+    assert!(view.tasks_saved > 0 && view.short_of_copies == 0 && spares_own_disk(&stage, 0));
+    assert_eq!(Vec::from_iter(view.nodes.iter().map(|node| node.backups.len())), [2, 1, 1, 1, 1]);
+    assert!(view.nodes.iter().all(|node| !node.backups.contains(&0) && node.incarnation == 0));
+}
+
+#[test]
+fn a_disk_that_was_slow_for_a_moment_is_used_again() {
+    let mut stage = Stage::new(5, 5, |_| {});
+    hold_up(&mut stage, 0..4);
+    use_disks(&mut stage, |_| (50, 1, false));
+    stage.wait(20);
+    assert!(!spares_own_disk(&stage, 0) && !logged(&stage, "a slow disk"));
+    assert_eq!(stage.incarnations(), [0; 5]);
+}
+
+#[test]
+fn a_node_leaves_a_disk_that_stays_slow_only_near_the_end_or_for_free_cores() {
+    for (progress, has_room, leaves) in [(0.001, false, false), (0.9, false, true), (0.001, true, true)] {
+        let mut stage = Stage::new(5, 5, |_| {});
+        stage.happen(Event::Room(4, 1 + u32::from(has_room)));
+        (0..5).for_each(|node| stage.set(node, |status| status.progress = Some((progress * 1e6) as u32)));
+        hold_up(&mut stage, 0..10);
+        assert_eq!(stage.nodes[&0].machine != 0, leaves, "at {progress}");
+    }
+}
+
+#[test]
+fn neither_much_data_nor_disks_that_are_all_slow_make_a_disk_suspect() {
+    let much_data = |node| if node == 0 { (3000, 100, true) } else { (50, 1, false) };
+    let all_slow = |node| if node == 0 { (20, 100, true) } else { (20, 80, false) };
+    for disks in [much_data, all_slow] {
+        let mut stage = Stage::new(5, 5, |_| {});
+        stage.work(1);
+        use_disks(&mut stage, disks);
+        stage.wait(10);
+        assert!(!logged(&stage, "go round"));
+    }
+}
+
+#[test]
+fn a_slow_disk_that_is_the_only_one_of_its_zone_keeps_its_copies_and_the_run_says_why_it_waits() {
+    let mut stage = Stage::in_zones(4, 4, &[1, 2, 2, 2], |_| {});
+    hold_up(&mut stage, 0..10);
+    assert_eq!(stage.view().error, None);
+    hold_up(&mut stage, 10..30);
+    let view = stage.view();
+    assert!(view.nodes[1..].iter().all(|node| node.backups == [0]) && !spares_own_disk(&stage, 0));
+    let warning = view.error.unwrap();
+    assert!(warning.contains("no save has been made for") && warning.contains("the disk of node 0 on m0"), "{warning}");
+    assert!(logged(&stage, "no save has been made for") && stage.incarnations() == [0; 4]);
+    stage.acknowledge(30);
+    assert_eq!(stage.view().error, None);
+}
+
+/// The run's workers are in kernels for the part `load` of four seconds. Links are timed at `links`: what each is used for
+/// and can carry, in megabytes a second. Returns how often they were.
+fn run_on_links(stage: &mut Stage, load: f64, links: impl Fn(MachineId) -> (u64, u64)) -> usize {
+    let (mut answered, mut rounds) = (0, 0);
+    for _ in 0..4 {
+        for node in 0..stage.config.nodes {
+            stage.set(node, |status| {
+                status.counters.busy_micros += (load * 1e6) as u64;
+                status.counters.transfer_bytes += MB;
+            });
+        }
+        stage.wait(1);
+        while let Some(action) = stage.actions.get(answered).cloned() {
+            answered += 1;
+            if let Action::TimeLink { machine, round, .. } = action {
+                let (used, most) = links(machine);
+                let speed = LinkSpeed { used: used * MB, least: most * MB, most: most * MB };
+                stage.happen(Event::LinkTimed(round, machine, Some(speed)));
+                rounds += usize::from(machine == 0);
+            }
+        }
+    }
+    rounds
+}
+
+#[test]
+fn nodes_leave_a_slow_link_that_the_run_fills_and_no_other() {
+    let leaves = |links: fn(MachineId) -> (u64, u64)| {
+        let mut stage = Stage::new(5, 5, |_| {});
+        assert!(run_on_links(&mut stage, 0.4, links) > 0);
+        stage.nodes.values().all(|node| node.machine != 2)
+    };
+    assert!(leaves(|machine| if machine == 2 { (2, 2) } else { (2, 100) }));
+    assert!(!leaves(|machine| if machine == 2 { (2, 10) } else { (2, 100) }), "it has room to spare");
+    assert!(!leaves(|machine| if machine == 2 { (100, 100) } else { (2, 100) }), "it has much to send");
+    assert!(!leaves(|_| (2, 2)), "all are slow");
+}
+
+#[test]
+fn the_links_of_a_busy_run_are_not_timed() {
+    assert_eq!(run_on_links(&mut Stage::new(5, 5, |_| {}), 0.9, |_| (2, 2)), 0);
+}
