@@ -151,7 +151,7 @@ impl Solve {
     }
 
     /// Adds the next batch and its survey, unless the flood has ended. No survey may be [due](Self::due).
-    pub fn add_batch(&mut self, flow: &mut Flow) -> Result<Option<Pending>> {
+    fn add_batch(&mut self, flow: &mut Flow) -> Result<Option<Pending>> {
         let Self { model, basin, clock, surveys, late, is_restart_point, recorder, keeper, .. } = self;
         let Some(batch) = clock.plan() else { return Ok(None) };
         basin.advance(flow, batch);
@@ -166,12 +166,12 @@ impl Solve {
     }
 
     /// The next survey that must be judged before another batch is added.
-    pub fn due(&self) -> Option<Pending> {
+    fn due(&self) -> Option<Pending> {
         self.surveys.front().map(|&(survey, _)| survey).filter(|_| self.surveys.len() > self.late)
     }
 
     /// Acts on the survey that is due. If its batch is broken, any later survey is dropped.
-    pub fn judge(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Verdict> {
+    fn judge(&mut self, flow: &mut Flow, survey: &Survey) -> Result<Verdict> {
         let Self { basin, clock, surveys, lookout, .. } = self;
         let (_, awake) = surveys.pop_front().expect("one is due");
         if lookout.has_missed(survey, |block| basin.water.place(block).is_none_or(|place| place >= awake)) {

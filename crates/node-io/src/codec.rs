@@ -383,7 +383,7 @@ mod tests {
     #[test]
     fn a_version_of_zeros_takes_little_room() {
         let zeros = Message::Have(Name { version: 1, tile: 2 }, Arc::new(Buffer::zeros(32 << 10, 3)), 0);
-        assert_eq!(encode(&[zeros], usize::MAX).len(), size_of::<Header>() + 4 + 1024);
+        assert_eq!(encode(&[zeros], usize::MAX).len(), size_of::<Header>() + 4 + 8 * 3);
     }
 
     #[test]

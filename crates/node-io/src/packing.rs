@@ -191,6 +191,25 @@ mod tests {
     }
 
     #[test]
+    fn cells_that_rest_or_change_alike_take_next_to_no_room() {
+        let mut ends = Ends::new(&Room::new(usize::MAX));
+        let (mut rain, mut drops) =
+            (0, Vec::from_iter((0..5003).map(|cell| 0x3C00_0000 + scramble(cell) as u32 % 99_999)));
+        for time in 0..10 {
+            // All cells rise by the same amount, which can't be foreseen, and one in 50 by another.
+            rain += scramble(time) as u32 % 9999;
+            drops
+                .iter_mut()
+                .zip(0..)
+                .step_by(50)
+                .for_each(|(word, cell)| *word += scramble(time << 32 | cell) as u32 % 9999);
+            let wet = Vec::from_iter(drops.iter().map(|word| word + rain));
+            let shares = [ends.carry(0, bytemuck::cast_slice(&drops)), ends.carry(1, bytemuck::cast_slice(&wet))];
+            assert!(time == 0 || shares.iter().all(|&share| share < 0.07), "{shares:?} at {time}");
+        }
+    }
+
+    #[test]
     fn differences_of_every_width_come_back() {
         let mut ends = Ends::new(&Room::new(usize::MAX));
         for round in 0..200 {
