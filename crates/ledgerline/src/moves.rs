@@ -6,7 +6,7 @@ use anyhow::Context;
 use foldhash::HashSet;
 
 use crate::grid::Layout;
-use crate::patches::Tiles;
+use crate::patches::{Tiles, sides};
 use crate::placement::{check_count, total_cost};
 use crate::raw::{RawArray, TileId};
 use crate::{Flow, Group, Result, Shares, bad_input};
@@ -129,12 +129,7 @@ impl Flow {
                 None => waiting.push(index),
             }
         }
-        let sides = |at: usize| {
-            let (row, col) = (at / cols, at % cols);
-            let sides = [(row > 0, at.wrapping_sub(cols)), (col > 0, at.wrapping_sub(1))];
-            let sides = sides.into_iter().chain([(col + 1 < cols, at + 1), (row + 1 < rows, at + cols)]);
-            sides.filter_map(|(exists, side)| exists.then_some(side))
-        };
+        let sides = |at: usize| sides([rows, cols], at);
         let mut front = VecDeque::from(waiting.clone());
         while let Some(index) = front.pop_front() {
             let beside = sides(index).filter_map(|side| nodes[side]).min_by(|&a, &b| times[a].total_cmp(&times[b]));

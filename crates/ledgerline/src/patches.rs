@@ -4,7 +4,8 @@
 //! machine, and they come from the same half, so a machine's patches are compact together too.
 //!
 //! To balance anew, the same halving is done with the present owners in mind: each cut keeps its direction unless the
-//! other is much shorter, and moves no further than it must.
+//! other is much shorter, and moves no further than it must. A few dear tiles make such cuts uneven, so busy nodes then
+//! pass single tiles to their neighbours. If that alone does as well, nothing is cut anew.
 
 use std::ops::Range;
 
@@ -17,6 +18,13 @@ const NODES_A_MACHINE: usize = 8;
 const SLACK: f64 = 0.02;
 /// A cut that moves all of its tiles counts as this many times longer, and one that moves fewer in proportion.
 const MOVE_PENALTY: f64 = 2.0;
+
+/// A node passes tiles on while it has this many times its share.
+const BUSY: f64 = 1.03;
+/// It passes on at most so many.
+const MOST_PASSED: usize = 8;
+/// The present patches are kept if that leaves the busiest node's time and the rim within these multiples of new ones'.
+const NEARLY_AS_GOOD: (f64, f64) = (1.02, 1.1);
 
 /// Tiles to share out, numbered row by row.
 #[derive(Clone, Copy)]
@@ -38,7 +46,56 @@ impl Tiles<'_> {
     /// is left out, so a cut through such tiles counts as no rim.
     pub fn owners_near(self, shares: &Shares, now: &dyn Fn(usize) -> Option<usize>) -> Vec<usize> {
         let smallest = (0..shares.nodes()).map(|node| shares.of_node(node)).fold(1.0, f64::min);
-        self.cut(shares, &|tile| now(tile).is_some() || (self.cost)(tile) > 0.0, now, SLACK * smallest)
+        let counts = |tile| now(tile).is_some() || (self.cost)(tile) > 0.0;
+        let cut = self.cut(shares, &counts, now, SLACK * smallest);
+        let kept = (0..cut.len()).map(|tile| counts(tile).then(|| now(tile).unwrap_or(cut[tile])));
+        let new = (0..cut.len()).map(|tile| counts(tile).then_some(cut[tile]));
+        let [kept, new] = [kept.collect(), new.collect()].map(|owners| self.even_out(shares, owners));
+        let (time, rim) = NEARLY_AS_GOOD;
+        let will_do = kept.1 <= time * new.1 && self.rim(&kept.0) as f64 <= rim * self.rim(&new.0) as f64;
+        if will_do { kept } else { new }.0.into_iter().map(Option::unwrap_or_default).collect()
+    }
+
+    /// Has busy nodes pass tiles to their neighbours, those that add the least rim first. Returns the longest time too.
+    fn even_out(self, shares: &Shares, mut owners: Vec<Option<usize>>) -> (Vec<Option<usize>>, f64) {
+        let time = |tile: usize, node: usize| (self.cost)(tile) / shares.of_node(node).max(f64::EPSILON);
+        let (mut times, mut held, mut even) = (vec![0.0; shares.nodes()], vec![Vec::new(); shares.nodes()], 0.0);
+        for (tile, node) in owners.iter().enumerate().filter_map(|(tile, node)| Some((tile, (*node)?))) {
+            (times[node], even) = (times[node] + time(tile, node), even + (self.cost)(tile));
+            held[node].extend(((self.cost)(tile) > 0.0).then_some(tile));
+        }
+        for _ in 0..MOST_PASSED {
+            let mut busy = Vec::from_iter((0..times.len()).filter(|&node| times[node] > BUSY * even));
+            busy.sort_by(|&a, &b| times[b].total_cmp(&times[a]));
+            for from in busy {
+                let beside = |tile| sides(self.grid, tile).filter_map(|side| owners[side]);
+                let offers = held[from].iter().flat_map(|&tile| beside(tile).map(move |to| (tile, to)));
+                let weigh = |(tile, to)| {
+                    let rim: i32 = beside(tile).map(|node| i32::from(node == from) - i32::from(node == to)).sum();
+                    (rim, times[to] + time(tile, to), tile, to)
+                };
+                let offers = offers
+                    .filter(|&(_, to)| to != from)
+                    .map(weigh)
+                    .filter(|it| it.1 < times[from] * (1.0 - SLACK / 2.0));
+                let Some((_, later, tile, to)) = offers.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))) else {
+                    continue;
+                };
+                (owners[tile], times[from], times[to]) = (Some(to), times[from] - time(tile, from), later);
+                held[from].retain(|&other| other != tile);
+                held[to].push(tile);
+            }
+        }
+        (owners, times.into_iter().fold(0.0, f64::max))
+    }
+
+    /// The length of the rim between all patches.
+    fn rim(self, owners: &[Option<usize>]) -> usize {
+        let is_cut =
+            |a: usize, b: usize| owners[a].and(owners.get(b).copied().flatten()).is_some() && owners[a] != owners[b];
+        let near = (0..owners.len()).filter(|&tile| [1, self.grid[1]].iter().any(|by| is_cut(tile, tile + by)));
+        let cut = |tile| later_sides(self.grid, tile, (self.shape)(tile)).filter(move |side| is_cut(tile, side.0));
+        near.flat_map(cut).map(|(_, length)| length).sum()
     }
 
     fn cut(
@@ -129,6 +186,18 @@ impl Cutter<'_> {
     }
 }
 
+/// A tile's four neighbours, as far as the grid has them.
+pub(crate) fn sides([rows, cols]: [usize; 2], at: usize) -> impl Iterator<Item = usize> {
+    let (row, col) = (at / cols, at % cols);
+    let sides = [
+        (row > 0, at.wrapping_sub(cols)),
+        (col > 0, at.wrapping_sub(1)),
+        (col + 1 < cols, at + 1),
+        (row + 1 < rows, at + cols),
+    ];
+    sides.into_iter().filter_map(|(exists, side)| exists.then_some(side))
+}
+
 /// A tile's neighbours to the east and south, each with the length of the side that they share.
 fn later_sides(
     [rows, cols]: [usize; 2],
@@ -168,6 +237,28 @@ mod tests {
             let tiles = owners.iter().filter(|&&owner| owner == node).count();
             assert!((tiles as f64 - 600.0 * shares.of_node(node)).abs() < 1.0, "node {node} has {tiles}");
         }
+    }
+
+    #[test]
+    fn a_few_dear_tiles_leave_the_nodes_even_and_a_small_change_moves_few() {
+        let (shares, mut worst, mut moved) = (Shares::from(16), 0.0, 0);
+        let longest = |owners: &[usize], cost: &dyn Fn(usize) -> f64| {
+            let mut times = [0.0; 16];
+            owners.iter().enumerate().for_each(|(tile, &node)| times[node] += cost(tile));
+            times.into_iter().fold(0.0, f64::max) * 16.0 / times.iter().sum::<f64>()
+        };
+        for lake in [9, 18, 21, 27, 34, 44] {
+            let cost = |tile: usize| {
+                if [0, 1, 8, 9].contains(&tile.wrapping_sub(lake)) { 3.0 } else { 1.0 + (tile % 7) as f64 / 10.0 }
+            };
+            let tiles = Tiles { grid: [8, 8], cost: &cost, shape: &|_| (1, 1) };
+            let (cut, even) = (tiles.owners(&shares), tiles.owners_near(&shares, &|_| None));
+            worst += longest(&even, &cost) / longest(&cut, &cost) / 6.0;
+            let cost = |tile: usize| cost(tile) * if tile < 16 { 1.1 } else { 1.0 };
+            let later = Tiles { cost: &cost, ..tiles }.owners_near(&shares, &|tile| Some(even[tile]));
+            moved += later.iter().zip(&even).filter(|(a, b)| a != b).count();
+        }
+        assert!(worst < 0.95 && moved <= 6 * 5, "{worst} times as long, and {moved} moves");
     }
 
     #[test]
