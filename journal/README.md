@@ -19,6 +19,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [loans](loans.md) | passing large tiles between nodes of one machine without a copy |
 | [trips](trips.md) | what a flood on twelve machines waits for, and what each cure gained |
 | [where-the-time-goes](where-the-time-goes.md) | the phases, tails and waits of long floods on up to 64 machines, beside their limits |
+| [long-batches](long-batches.md) | taking a flood's survey off the critical path, and waking blocks in time |
 | [idle-workers](idle-workers.md) | why a large flood's workers idle |
 | [packed-rims](packed-rims.md) | sending a tile as its difference from what its last versions predict |
 | [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |

@@ -1,4 +1,4 @@
-//! A tree of tasks that merges one small tile of each block, so that no node hears from all the others.
+//! A tree of tasks that merges one small tile of each block, so that no node hears from hundreds of others.
 //!
 //! Its shape depends on the blocks alone, so sums have the same bits on any number of nodes.
 
@@ -10,6 +10,9 @@ use ledgerline::{Flow, Read, Tile};
 pub type Children<'a, T> = ([Option<&'a [T]>; FAN_IN], [Option<&'a [u64]>; FAN_IN]);
 /// The accesses that give it those. They are arrays, so that a node that skips the task allocates nothing.
 pub type Reads<T> = ([Option<Read<T>>; FAN_IN], [Option<Read<u64>>; FAN_IN]);
+
+/// A level of at most so many joins lives with the root. That saves a trip between machines.
+const FEW_JOINS: usize = 8;
 
 /// The tiles of all joins but the root.
 pub struct Tree {
@@ -63,8 +66,8 @@ impl Tree {
             self.levels.resize_with(self.levels.len().max(height as usize + 1), Vec::new);
             let (level, most) = (&mut self.levels[height as usize], FAN_IN.pow(height + 1));
             if index == level.len() {
-                // A parent lives with its first child.
-                let group = match blocks.get(children.start) {
+                // Any other parent lives with its first child.
+                let group = match blocks.get(if blocks.len() <= FEW_JOINS * most { 0 } else { children.start }) {
                     Some(&block) => flow.group(block),
                     None => flow.group(self.joined[children.start - self.blocks]),
                 };

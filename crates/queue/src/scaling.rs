@@ -14,6 +14,8 @@ const IN_KERNELS: f64 = 0.9;
 const LEAST_WORK: f64 = 0.25;
 /// It leaves one machine for several only if it should then be this many times as fast.
 const WORTH_SPREADING: f64 = 1.2;
+/// An estimate may have this many times the true work. Spreading in vain costs more than spreading late, so that must not matter.
+const OVERRATED: f64 = 2.5;
 /// What packing, sending and waking add to a trip.
 const HANDLING: Duration = Duration::from_micros(500);
 /// A look at a run covers at least this long.
@@ -26,6 +28,8 @@ const LOOKS: usize = 3;
 pub struct Scaling {
     /// Its work over its waits when it is spread. However many cores it has then, no more than these are busy.
     pub(crate) limit: f64,
+    /// The least that this may be.
+    least_limit: f64,
     /// The cores of the largest machine.
     pub(crate) machine: u64,
     /// Whether the run has been measured at its present size.
@@ -46,7 +50,7 @@ impl Scaling {
     /// How many of these cores are worth having.
     pub(crate) fn useful(self, cores: u64) -> u64 {
         let spread = cores.min((self.limit / LEAST_WORK) as u64);
-        let pays = self.speed(spread) >= WORTH_SPREADING * self.speed(self.machine);
+        let pays = Self { limit: self.least_limit, ..self }.speed(spread) >= WORTH_SPREADING * self.speed(self.machine);
         if pays { spread } else { cores.min(self.machine) }
     }
 }
@@ -122,6 +126,7 @@ impl Gauge {
             // What it waits for on one machine, it would wait for on several too.
             Some(Look { work, waits, .. }) => work / (waits + trips).max(self.spread_waits.unwrap_or(0.0)),
         };
-        (job.rounds > 0).then_some(Scaling { limit, machine: machine.into(), is_measured: self.looks.len() == LOOKS })
+        let (least_limit, is_measured) = (limit / self.usual.map_or(OVERRATED, |_| 1.0), self.looks.len() == LOOKS);
+        (job.rounds > 0).then_some(Scaling { limit, least_limit, machine: machine.into(), is_measured })
     }
 }

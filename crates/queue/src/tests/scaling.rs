@@ -14,6 +14,7 @@ fn alone(job: Job) -> (Job, f64) {
 fn short_rounds_stay_on_one_whole_machine_and_long_ones_take_all() {
     let (short, _) = alone(Job::in_rounds(100_000, [8.0, 2.0], 1.0));
     assert_eq!(short.sizes(), [8]);
+    assert_eq!(alone(Job::in_rounds(10_000, [12.0, 2.0], 2.5)).0.sizes(), [8]);
     assert_eq!(alone(Job::in_rounds(10_000, [200.0, 2.0], 1.0)).0.sizes(), [112]);
 }
 
@@ -26,7 +27,7 @@ fn a_run_that_was_taken_for_light_soon_spreads() {
 #[test]
 fn a_run_that_is_slower_on_several_machines_goes_back_to_one_for_good() {
     // The first was taken for heavy. The second is, but waits far longer than a trip takes.
-    for (work_ms, waits_ms, guess) in [(6.0, 2.0, 20.0), (40.0, 12.0, 1.0)] {
+    for (work_ms, waits_ms, guess) in [(6.0, 2.0, 20.0), (80.0, 24.0, 1.0)] {
         let job = Job::in_rounds(60_000, [work_ms, waits_ms], guess);
         let on_one_machine = job.work / 8.0;
         let (job, took) = alone(job);
