@@ -4,6 +4,7 @@
 //! is advanced by the worker of a part before it, and a single thread can take them all in turn. So is one whose worker has
 //! lost its core, or each step would wait for the scheduler.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::pieces;
+use crate::team::Mates;
 
 /// A worker that has been stuck for this long looks for a part whose own worker has lost its core.
 const SPIN: Duration = Duration::from_micros(150);
@@ -21,6 +23,12 @@ const YIELD: Duration = Duration::from_millis(5);
 const NAP: Duration = Duration::from_micros(100);
 /// The work of a node's round is averaged over about this many rounds, since tasks come in any order.
 const ROUNDS: u64 = 16;
+/// A part's worker is late if it comes after this share of the time that all parts take.
+const LATE: f64 = 0.25;
+/// In a round in which workers were late the grain grows by this share, and otherwise it shrinks by the second.
+const COARSER: f64 = 0.02;
+const FINER: f64 = 0.004;
+const GRAINS: RangeInclusive<f64> = 0.1..=1.5;
 
 /// What a call has done with a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +45,8 @@ pub enum Advance {
 struct Seat<'a, P> {
     /// It is gone once it is done.
     part: Mutex<Option<&'a mut P>>,
+    /// When its worker last tried it, in nanoseconds from the crew's start.
+    tried: AtomicU64,
 }
 
 struct Crew<'a, P> {
@@ -44,6 +54,9 @@ struct Crew<'a, P> {
     /// For each part, whether a worker has come for it.
     is_taken: Vec<AtomicBool>,
     has_panicked: AtomicBool,
+    began: Instant,
+    /// When the last worker came, in nanoseconds from then.
+    last_came: AtomicU64,
 }
 
 /// Calls `advance` on each part until it is [done](Advance::Done). Inside a kernel, idle workers of its node take a part
@@ -69,6 +82,10 @@ pub fn in_lockstep<P: Send>(parts: &mut [P], advance: impl Fn(&mut P) -> Advance
     let Some(last) = crew.seats.len().checked_sub(1) else { return };
     let order = spread(last + 1);
     pieces::meanwhile(last, |piece| crew.work(order[piece + 1], &advance), || crew.work(0, &advance));
+    if let Some(mates) = Mates::of_this_thread() {
+        let was_late = crew.last_came.load(Relaxed) as f64 > LATE * crew.now() as f64;
+        mates.pieces().rounds.learn((last + 1) as f64 / mates.pieces().workers() as f64, was_late);
+    }
 }
 
 /// The numbers up to `count`, in an order whose every beginning is about evenly spread.
@@ -82,16 +99,19 @@ impl<'a, P> Crew<'a, P> {
     fn of(parts: &'a mut [P]) -> Self {
         Self {
             is_taken: parts.iter().map(|_| AtomicBool::new(false)).collect(),
-            seats: parts.iter_mut().map(|part| Seat { part: Mutex::new(Some(part)) }).collect(),
+            seats: parts.iter_mut().map(|part| Seat { part: Mutex::new(Some(part)), tried: 0.into() }).collect(),
             has_panicked: AtomicBool::new(false),
+            began: Instant::now(),
+            last_came: AtomicU64::new(0),
         }
     }
 
     /// Advances one part, and those after it that no worker has come for, until all of them are done.
     fn work(&self, own: usize, advance: &impl Fn(&mut P) -> Advance) {
         let _alarm = Alarm(&self.has_panicked);
-        let (count, mut stuck_since) = (self.seats.len(), None::<Instant>);
+        let (count, mut moved_at) = (self.seats.len(), self.now());
         let others = || (own + 1..count).chain(0..own);
+        self.last_came.fetch_max(moved_at, Relaxed);
         while !self.has_panicked.load(Relaxed) {
             if !self.is_taken[own].load(Relaxed) {
                 self.is_taken[own].store(true, Relaxed);
@@ -102,27 +122,32 @@ impl<'a, P> Crew<'a, P> {
                 let advance = self.seats[seat].try_advance(advance);
                 has_moved |= advance == Some(Advance::Moved);
                 are_done &= advance.is_none_or(|advance| advance == Advance::Done);
+                self.seats[seat].tried.store(self.now(), Relaxed);
             }
             if are_done {
                 return;
             }
-            if has_moved {
-                stuck_since = None;
-                continue;
-            }
-            let waited = stuck_since.get_or_insert_with(Instant::now).elapsed();
+            let now = self.seats[own].tried.load(Relaxed);
+            moved_at = if has_moved { self.now() } else { moved_at };
+            let waited = Duration::from_nanos(now.saturating_sub(moved_at));
             if waited < SPIN {
-                std::hint::spin_loop();
-            } else if let Some(left) = others().find(|&seat| self.seats[seat].is_left(advance)) {
+                // A try slows the kernel on the core's other thread.
+                (0..4).for_each(|_| std::hint::spin_loop());
+            } else if let Some(left) = others().find(|&seat| self.seats[seat].is_left(now, advance)) {
                 self.is_taken[left].store(false, Relaxed);
+                moved_at = self.now();
             } else if waited < SEARCH {
-                (0..64).for_each(|_| std::hint::spin_loop());
+                (0..16).for_each(|_| std::hint::spin_loop());
             } else if waited < YIELD {
                 std::thread::yield_now();
             } else {
                 std::thread::sleep(NAP);
             }
         }
+    }
+
+    fn now(&self) -> u64 {
+        self.began.elapsed().as_nanos() as u64
     }
 }
 
@@ -137,9 +162,11 @@ impl<P> Seat<'_, P> {
         Some(advance)
     }
 
-    /// Advances it if it can move, which its own worker would have done by now.
-    fn is_left(&self, advance: &impl Fn(&mut P) -> Advance) -> bool {
-        self.try_advance(advance).is_some_and(|advance| advance != Advance::Stuck)
+    /// Advances it if it can move, and its worker has not tried it for long.
+    fn is_left(&self, now: u64, advance: &impl Fn(&mut P) -> Advance) -> bool {
+        Duration::from_nanos(now.saturating_sub(self.tried.load(Relaxed))) > SPIN
+            && !self.part.is_locked()
+            && self.try_advance(advance).is_some_and(|advance| advance != Advance::Stuck)
     }
 }
 
@@ -154,6 +181,35 @@ impl Drop for Alarm<'_> {
     }
 }
 
+/// What the threads that share work know of their [recurring](Recurring) tasks.
+pub(crate) struct Rounds {
+    /// The nanoseconds of all such tasks so far.
+    told: AtomicU64,
+    /// The bits of the most that a part should take, as a share of a round that kept all workers busy.
+    ///
+    /// Parts that outnumber the workers hold up the others, and too few leave workers idle. So do rounds that wait for other
+    /// machines. No task can know which it is, so the grain follows whether workers come.
+    grain: AtomicU64,
+}
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self { told: AtomicU64::new(0), grain: 1_f64.to_bits().into() }
+    }
+}
+
+impl Rounds {
+    fn grain(&self) -> f64 {
+        f64::from_bits(self.grain.load(Relaxed))
+    }
+
+    /// Takes in a task that has had some share of the workers.
+    fn learn(&self, share: f64, was_late: bool) {
+        let by = share * if was_late { COARSER } else { -FINER };
+        self.grain.store((self.grain() * (1.0 + by)).clamp(*GRAINS.start(), *GRAINS.end()).to_bits(), Relaxed);
+    }
+}
+
 /// A task that comes again in every round, such as one block's in a grid's sweeps. Keep one for each, in the process's memory.
 #[derive(Default)]
 pub struct Recurring {
@@ -164,11 +220,19 @@ pub struct Recurring {
 }
 
 impl Recurring {
-    /// How many of its node's workers are the task's due, given its `work`, in any unit that all the node's kernels use.
+    /// Into how many parts [`in_lockstep`] the task should be cut, if one worker would take about this long.
     ///
-    /// That is its share of all the work that they have told of since its last turn. With less, the round would wait for it.
-    pub fn workers(&self, work: u64) -> f64 {
-        pieces::tell(work).map_or(1.0, |(workers, told)| workers as f64 * self.share(work, told))
+    /// That goes by its share of all such work since its last turn, and by whether workers have lately been idle.
+    pub fn parts(&self, work: Duration) -> usize {
+        let Some(mates) = Mates::of_this_thread().filter(Mates::have_cores) else { return 1 };
+        let (pieces, work) = (mates.pieces(), work.as_nanos() as u64);
+        let share = self.share(work, pieces.rounds.told.fetch_add(work, Relaxed) + work);
+        let parts =
+            ((pieces.workers() as f64 * share / pieces.rounds.grain()).ceil() as usize).clamp(1, pieces.workers());
+        if parts == 1 {
+            pieces.rounds.learn(share, pieces.idle_workers.load(Relaxed) == 0);
+        }
+        parts
     }
 
     fn share(&self, work: u64, told: u64) -> f64 {

@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
+use crate::lockstep::Rounds;
 use crate::printing::Voice;
 use crate::process::Process;
 use crate::team::Mates;
@@ -64,12 +65,6 @@ pub(crate) fn meanwhile(count: usize, piece: impl Fn(usize) + Sync, here: impl F
     });
 }
 
-/// Adds to the work that this node's kernels have told of. Returns its workers and that sum, if each worker has a core.
-pub(crate) fn tell(work: u64) -> Option<(usize, u64)> {
-    let mates = Mates::of_this_thread().filter(Mates::have_cores)?;
-    Some((mates.pieces().bids.len(), mates.pieces().told.fetch_add(work, Relaxed) + work))
-}
-
 /// From now on, this thread's kernels offer their pieces to the node's other workers.
 pub(crate) fn enlist(process: &'static Process, worker: u32) {
     NODE.set(Some((process, worker as usize)));
@@ -90,8 +85,7 @@ pub(crate) struct Pieces {
     pub idle_workers: AtomicUsize,
     /// For each worker, the work that its kernel last said it could share.
     bids: Vec<Bid>,
-    /// See [`tell`].
-    told: AtomicU64,
+    pub rounds: Rounds,
     /// How many of the workers that count as polling are running a piece.
     pub helping_pollers: AtomicUsize,
     /// How many workers sleep. It changes only under the node's lock.
@@ -134,6 +128,10 @@ impl Piece {
 impl Pieces {
     pub fn new(workers: u32) -> Self {
         Self { bids: (0..workers).map(|_| Bid::default()).collect(), ..Self::default() }
+    }
+
+    pub fn workers(&self) -> usize {
+        self.bids.len()
     }
 
     /// See [`can_get_help`].

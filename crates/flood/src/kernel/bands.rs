@@ -16,7 +16,9 @@ pub struct Bands<'a> {
     pub all: Range<usize>,
     /// Those that can be changed.
     pub own: Range<usize>,
-    /// The start of the tile's water, and that of the records of the first of those rows.
+    /// Those that have records.
+    recorded: Range<usize>,
+    /// The starts of the water and of the records.
     starts: (*mut f32, *mut f32),
     /// The length of a row's water, and of its records.
     lens: (usize, usize),
@@ -32,34 +34,46 @@ impl<'a> Bands<'a> {
         let (rows, lens) = (ground::own_rows(block), (SIDE * block.pitch(), SIDE * lines.pitch(block)));
         let (all, own) = (0..sheet::patches(block).0, rows.start / SIDE..rows.end.div_ceil(SIDE));
         assert!(own.end <= all.end && water.len() >= all.len() * lens.0 && records.len() >= own.len() * lens.1);
-        Self { all, own, starts: (water.as_mut_ptr(), records.as_mut_ptr()), lens, tiles: PhantomData }
+        Self {
+            all,
+            recorded: own.clone(),
+            own,
+            starts: (water.as_mut_ptr(), records.as_mut_ptr()),
+            lens,
+            tiles: PhantomData,
+        }
+    }
+
+    #[inline(always)]
+    fn can_read(&self, row: usize) -> bool {
+        row < self.all.end && row + 1 >= self.all.start
     }
 
     /// A row's water. It is empty if that can't be read.
     #[inline(always)]
     pub fn water(&self, row: usize) -> &[f32] {
-        if row >= self.all.end || row + 1 < self.all.start {
+        if !self.can_read(row) {
             return &[];
         }
         // SAFETY: the row is in the tile. If it is another's, that doesn't change it while this one reads it.
         unsafe { std::slice::from_raw_parts(self.starts.0.add(row * self.lens.0), self.lens.0) }
     }
 
-    /// A row's records. They are empty unless it is one of its own.
+    /// A row's records. They are empty likewise, and in the halo.
     #[inline(always)]
     pub fn records(&self, row: usize) -> &[f32] {
-        if !self.own.contains(&row) {
+        if !self.can_read(row) || !self.recorded.contains(&row) {
             return &[];
         }
-        // SAFETY: the row is in the tile, and no other uses its records.
-        unsafe { std::slice::from_raw_parts(self.starts.1.add((row - self.own.start) * self.lens.1), self.lens.1) }
+        // SAFETY: likewise.
+        unsafe { std::slice::from_raw_parts(self.starts.1.add((row - self.recorded.start) * self.lens.1), self.lens.1) }
     }
 
     /// The water and the records of one of its own rows.
     #[inline(always)]
     pub fn both_mut(&mut self, row: usize) -> [&mut [f32]; 2] {
         assert!(self.own.contains(&row));
-        let places = [(self.starts.0, row, self.lens.0), (self.starts.1, row - self.own.start, self.lens.1)];
+        let places = [(self.starts.0, row, self.lens.0), (self.starts.1, row - self.recorded.start, self.lens.1)];
         // SAFETY: the row is in the tiles, and any other has done with reading it.
         places.map(|(start, place, len)| unsafe { std::slice::from_raw_parts_mut(start.add(place * len), len) })
     }
@@ -78,7 +92,7 @@ impl<'a> Bands<'a> {
                 ends[1] + 1
             },
             own: ends[0]..ends[1],
-            starts: (self.starts.0, self.starts.1.wrapping_add((ends[0] - self.own.start) * self.lens.1)),
+            recorded: self.recorded.clone(),
             ..self
         };
         ends.windows(2).map(part).collect()

@@ -63,9 +63,14 @@ impl Default for Note {
 }
 
 impl Seam {
-    /// The note, if it has been passed so many times. The lower band has it first.
+    /// Whether the note has been passed so many times. The lower band has it first.
+    pub fn has_passed(&self, passes: usize) -> bool {
+        self.passes.0.load(Acquire) == passes
+    }
+
+    /// The note, if it has.
     pub fn note(&self, passes: usize) -> Option<MutexGuard<'_, Note>> {
-        (self.passes.0.load(Acquire) == passes).then(|| self.note.0.lock().unwrap_or_else(PoisonError::into_inner))
+        self.has_passed(passes).then(|| self.note.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// Hands it to the other band.

@@ -5,8 +5,9 @@
 //! their [seams](super::seams). The tiles end with the same bytes wherever the cuts were.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicUsize};
+use std::time::Duration;
 
 use bytemuck::Zeroable;
 use fearless_simd::prelude::*;
@@ -14,6 +15,7 @@ use ledgerline::grid::Block;
 use ledgerline::{Advance, Recurring};
 
 use super::bands::Bands;
+use super::cols::Cols;
 use super::culverts::Part;
 use super::effort::Count;
 use super::gauges::Traces;
@@ -22,7 +24,7 @@ use super::pumps::Pumping;
 use super::seams::Seam;
 use super::vector::apart;
 use super::wavefront::{Place, Wavefront};
-use super::{Constants, SIDE, Tiles, Work, sheet};
+use super::{CYCLE, Constants, SIDE, Tiles, Work, sheet};
 use crate::Model;
 use crate::ground::Ground;
 use crate::parts::{PartTiles, Parts};
@@ -30,36 +32,72 @@ use crate::passed::Depths;
 use crate::pumps::End;
 use crate::tally::{Moved, Tally};
 
-/// A band's first row must not be its last.
+/// A band's note to the south must not wait for the one from the north, which its first row does.
 const FEWEST_ROWS: usize = 2;
-/// A band of fewer updates than this would spend too much on its seams and its start.
-const FEWEST_UPDATES: u64 = 300;
+/// A task's start and end take about as long as this many steps.
+const FIXED_STEPS: u64 = 6;
+/// A band that took less time would spend too much of it on its seams and its start.
+const LEAST_BAND: Duration = Duration::from_micros(60);
 
-/// What a block's last task in this process cost. It changes no result.
+/// What a block's last tasks in this process cost. It changes no result.
 pub struct RowCosts {
-    /// For each row of patches, in updates of a patch. The block's first and last row count their halos.
-    rows: Box<[AtomicU32]>,
+    rows: Box<[Row]>,
+    /// The steps that the updates were counted for.
+    steps: AtomicUsize,
     task: Recurring,
+}
+
+/// That of a row of patches. The block's first and last count their halos.
+#[derive(Default)]
+struct Row {
+    updates: AtomicU32,
+    /// The nanoseconds that 16 updates have lately taken in its band.
+    pace: AtomicU32,
+    /// The start and the end of the columns that were awake.
+    awake: [AtomicU8; 2],
 }
 
 impl RowCosts {
     /// For a block that has had no task.
     pub fn new(block: &Block) -> Self {
-        Self { rows: (0..sheet::patches(block).0).map(|_| AtomicU32::new(0)).collect(), task: Recurring::default() }
+        let rows = (0..sheet::patches(block).0).map(|_| Row::default()).collect();
+        Self { rows, steps: AtomicUsize::new(0), task: Recurring::default() }
     }
 
-    /// Notes one.
-    #[inline(always)]
-    pub fn set(&self, row: usize, cost: u32) {
-        self.rows[row].store(cost, Relaxed);
+    /// Notes the updates and the patches awake in some rows, in a task of so many steps, and the time that `each` update took.
+    pub(super) fn note(&self, steps: usize, rows: impl Iterator<Item = (usize, u32, Cols)>, each: Duration) {
+        // A short task says little of the next.
+        if steps.min(CYCLE / 2) < self.steps.load(Relaxed).min(CYCLE / 2) {
+            return;
+        }
+        let nanos = each.as_nanos().min(1 << 20) as u32;
+        for (row, updates, awake) in rows {
+            let (row, Range { start, end }) = (&self.rows[row], awake.span());
+            let old = row.pace.load(Relaxed);
+            // A worker that has lost its core for a while says little of the rows.
+            row.pace.store(if old == 0 { 16 * nanos } else { old - old / 8 + (2 * nanos).min(old / 6 + 1) }, Relaxed);
+            row.updates.store(updates, Relaxed);
+            row.awake.iter().zip([start, end]).for_each(|(kept, col)| kept.store(col as u8, Relaxed));
+        }
+        if self.steps.load(Relaxed) != steps {
+            self.steps.store(steps, Relaxed);
+        }
     }
 
-    /// The rows at which to cut the next task, given the block's own.
-    fn cuts(&self, own: Range<usize>) -> Vec<usize> {
-        let costs = || self.rows[own.clone()].iter().map(|cost| u64::from(cost.load(Relaxed)));
-        let work = costs().sum();
-        let bands = (self.task.workers(work).round() as u64).min(work / FEWEST_UPDATES) as usize;
-        if bands < 2 { Vec::new() } else { even_cuts(&Vec::from_iter(costs()), bands, own.start) }
+    /// The patches of a row that the next task is likely to load.
+    pub(super) fn likely(&self, row: usize) -> Cols {
+        let ends = self.rows.get(row).map(|row| row.awake.each_ref().map(|col| usize::from(col.load(Relaxed))));
+        ends.map_or(Cols::default(), |[start, end]| Cols::within(start..end))
+    }
+
+    /// The rows at which to cut a task of some steps, given the block's own.
+    fn cuts(&self, own: Range<usize>, steps: usize) -> Vec<usize> {
+        let nanos = |row: &Row| u64::from(row.updates.load(Relaxed)) * u64::from(row.pace.load(Relaxed)) / 16;
+        let costs = Vec::from_iter(self.rows[own.clone()].iter().map(nanos));
+        let [now, then] = [steps, self.steps.load(Relaxed)].map(|steps| steps as u64 + FIXED_STEPS);
+        let work = Duration::from_nanos(costs.iter().sum::<u64>() * now / then);
+        let bands = self.task.parts(work).min(work.div_duration_f32(LEAST_BAND) as usize);
+        if bands < 2 { Vec::new() } else { even_cuts(&costs, bands, own.start) }
     }
 }
 
@@ -104,15 +142,18 @@ pub(super) fn run<'a, 'w, S: Simd>(
     (traces, pumps): (&mut Traces<'w>, &Pumping<'_>),
 ) -> Count {
     let ((model, work, constants), own) = (task, bands.own.clone());
-    let cuts =
-        if model.cuts_every_task { arbitrary_cuts(own.clone(), work) } else { work.boundary.row_costs.cuts(own) };
+    let cuts = if model.cuts_every_task {
+        arbitrary_cuts(own.clone(), work)
+    } else {
+        work.boundary.row_costs.cuts(own, work.steps.len())
+    };
     if cuts.is_empty() {
         let hooks = Hooks::new(model, work, constants, (tiles, traces), pumps, bands.all.clone());
         return apart!(simd, Wavefront::new(simd, task, (bands, tiles), hooks, Place::default()).run());
     }
     let seams = Vec::from_iter(cuts.iter().map(|_| Seam::default()));
-    // SAFETY: a band stores its first row once it has the last step's note from the north, and the row before its last
-    // once it has the first from the south. It stores its last row once it has the last note from the south. See `Place`.
+    // SAFETY: a band stores no row until it has the last step's note from the north and the first step's from the south. It
+    // stores its last row once it has the last note from the south. By then the others have read them. See `Place`.
     let bands = unsafe { bands.cut(&cuts) };
     let firsts = Vec::from_iter(bands.iter().map(|band| band.own.start));
     let mut sums = Vec::from_iter(bands.iter().map(|_| (Sums::new(tiles), traces.clone())));
@@ -128,7 +169,7 @@ pub(super) fn run<'a, 'w, S: Simd>(
             *front = Some(apart!(simd, Box::new(Wavefront::new(simd, task, (bands, tiles), hooks, place))));
         }
         let advance = front.as_mut().expect("it is not done").go_on();
-        if let Some(mut front) = front.take_if(|_| advance == Advance::Done) {
+        if let Some(front) = front.take_if(|_| advance == Advance::Done) {
             *count = apart!(simd, front.finish());
         }
         advance

@@ -3,8 +3,10 @@
 //! A block's tiles are in rows, as maps and rims want them. A task copies the patches that it needs into a ring of rows of
 //! patches, where all that a step needs of one patch lies together. The ring is small enough to stay in the CPU's caches.
 
-use std::cell::RefCell;
-use std::ops::{Index, IndexMut};
+use std::cell::Cell;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut, Index, IndexMut};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytemuck::{Pod, Zeroable};
 use ledgerline::grid::Block;
@@ -17,8 +19,8 @@ use crate::ground;
 
 /// The rows of patches in a wavefront's ring: one for each step of a cycle, and those that are being loaded and stored.
 pub const RING: usize = CYCLE + 5;
-/// A worker that has no help has several bands' sheets at once. It keeps the memory of this many patches.
-const MOST_SPARE: usize = 1 << 15;
+/// A sheet has room for its whole block, up to this many patches, so that it suits any band. Only what is used takes memory.
+const MOST_ROOM: usize = 1 << 14;
 
 /// What every cell has.
 #[derive(Clone, Copy)]
@@ -134,8 +136,8 @@ index_by!(Extras, Extra);
 
 /// The water. A task writes each value before it uses it, so it takes over the memory of its thread's last sheet.
 pub struct Sheet {
-    patches: Vec<Patch>,
-    extras: Vec<Extras>,
+    patches: Room<Patch>,
+    extras: Room<Extras>,
     /// Where each row starts in them, from the one before the tile's first.
     starts: Vec<usize>,
     /// For each row, the patches that have been copied in. The others hold nonsense, and their water is at rest.
@@ -154,8 +156,53 @@ pub struct Rows<'a> {
     pub extras_below: &'a [Extras],
 }
 
+/// Room for patches and their extras. Zeros that are asked for with no alignment cost nothing until they are used.
+struct Room<T> {
+    floats: Vec<f32>,
+    /// The first of them that is aligned, and how many `T`s follow.
+    start: usize,
+    count: usize,
+    kind: PhantomData<T>,
+}
+
+impl<T: Pod> Room<T> {
+    fn new(count: usize) -> Self {
+        let floats = vec![0.0; (count * size_of::<T>() + align_of::<T>()).div_ceil(size_of::<f32>())];
+        let start = floats.as_ptr().align_offset(align_of::<T>());
+        assert!(start * size_of::<f32>() <= align_of::<T>());
+        Self { floats, start, count, kind: PhantomData }
+    }
+}
+
+impl<T: Pod> Deref for Room<T> {
+    type Target = [T];
+
+    #[inline(always)]
+    fn deref(&self) -> &[T] {
+        // SAFETY: `new` has made room for so many aligned `T`s, and any bits are one.
+        unsafe { std::slice::from_raw_parts(self.floats.as_ptr().add(self.start).cast(), self.count) }
+    }
+}
+
+impl<T: Pod> DerefMut for Room<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: likewise.
+        unsafe { std::slice::from_raw_parts_mut(self.floats.as_mut_ptr().add(self.start).cast(), self.count) }
+    }
+}
+
+type Memory = (Room<Patch>, Room<Extras>);
+
 thread_local! {
-    static SPARE: RefCell<Vec<(Vec<Patch>, Vec<Extras>)>> = RefCell::default();
+    /// That of a thread's last sheet, which is still in its caches.
+    static LAST: Cell<Option<Memory>> = Cell::default();
+}
+/// A worker that has no help needs a sheet for each band, and others may finish those. Fresh pages would stall them all.
+static SPARE: Mutex<Vec<Memory>> = Mutex::new(Vec::new());
+
+fn spare() -> MutexGuard<'static, Vec<Memory>> {
+    SPARE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The rows and columns of patches in a block's tile. The columns make up whole [slabs](super::slabs).
@@ -173,26 +220,18 @@ impl Sheet {
     /// An empty one for a block, whose ring has so many rows.
     pub fn new(block: &Block, ring: usize) -> Self {
         let (down, across) = patches(block);
-        let (mut patches, mut extras) = SPARE.with_borrow_mut(|spare| {
-            // The last is the likeliest to be in the cache.
-            let fits = spare.iter().rposition(|(patches, _)| patches.len() >= ring * across);
-            fits.map(|place| spare.remove(place)).or_else(|| spare.pop()).unwrap_or_default()
-        });
-        patches.resize(patches.len().max(ring * across), Patch::zeroed());
-        extras.resize(patches.len(), Extras::zeroed());
+        let room = (ring * across).max(MOST_ROOM.min((down + 2) * across));
+        let old = LAST.take().or_else(|| spare().pop()).filter(|(patches, _)| patches.len() >= ring * across);
+        let (patches, extras) = old.unwrap_or_else(|| (Room::new(room), Room::new(room)));
         let starts = (0..ring * across).step_by(across).cycle().take(down + 2).collect();
         Self { patches, extras, starts, loaded: vec![Cols::default(); down], across }
     }
 
     /// Leaves its memory to its thread's next sheet.
-    pub fn release(&mut self) {
-        let memory = (std::mem::take(&mut self.patches), std::mem::take(&mut self.extras));
-        SPARE.with_borrow_mut(|spare| {
-            while spare.iter().map(|(patches, _)| patches.len()).sum::<usize>() > MOST_SPARE {
-                spare.remove(0);
-            }
-            spare.push(memory);
-        });
+    pub fn release(self) {
+        if let Some(other) = LAST.replace(Some((self.patches, self.extras))) {
+            spare().push(other);
+        }
     }
 
     /// A row of patches.

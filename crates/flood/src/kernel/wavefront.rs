@@ -9,6 +9,7 @@
 mod lockstep;
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use fearless_simd::prelude::*;
 
@@ -50,6 +51,8 @@ pub struct Wavefront<'a, 't, 'w, S: Simd> {
     place: Place<'a>,
     /// What each row has cost so far.
     costs: Vec<u32>,
+    /// How long they have all taken.
+    busy: Duration,
     /// For each row, the patches that may change by themselves, or have been due.
     awake: Vec<Cols>,
     /// For each row, those that only soak.
@@ -104,6 +107,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             own_cols: block.halo / SIDE..ground::own_cols(block).end.div_ceil(SIDE),
             place,
             costs: vec![0; down],
+            busy: Duration::ZERO,
             awake: vec![Cols::default(); down],
             soaking: vec![Cols::default(); down],
             stirring: Cols::default(),
@@ -115,25 +119,28 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
     }
 
     /// Takes the steps of a whole block.
-    pub fn run(&mut self) -> Count {
+    pub fn run(mut self) -> Count {
+        let began = Instant::now();
         self.go_down();
+        self.busy = began.elapsed();
         self.finish()
     }
 
     /// Hands in what it has counted.
-    pub fn finish(&mut self) -> Count {
+    pub fn finish(mut self) -> Count {
         self.sheet.release();
         self.hooks.finish(self.tiles);
         let (Range { start, end }, costs) = (self.bands.own.clone(), &mut self.costs);
-        if self.place.north.is_none() {
-            costs[start] += costs[..start].iter().sum::<u32>();
-        }
-        if self.place.south.is_none() {
-            costs[end - 1] += costs[end..].iter().sum::<u32>();
-        }
-        (start..end).for_each(|row| self.work.boundary.row_costs.set(row, costs[row]));
+        // A ghost is a cost of its seam, which may be elsewhere in the next task.
+        let ghosts = [(self.place.north, start - 1), (self.place.south, end)];
+        let all = costs.iter().sum();
+        ghosts.into_iter().filter(|(seam, _)| seam.is_some()).for_each(|(_, row)| costs[row] = 0);
+        costs[start] += costs[..start].iter().sum::<u32>();
+        costs[end - 1] += costs[end..].iter().sum::<u32>();
+        let rows = (start..end).map(|row| (row, costs[row], self.awake[row]));
+        self.work.boundary.row_costs.note(self.steps.len(), rows, self.busy / u32::max(all, 1));
         self.effort.signal_m_s = self.depths.fastest.signal_m_s(self.model.cell_m() / self.work.batch.dt_s());
-        std::mem::take(&mut self.effort)
+        self.effort
     }
 
     fn go_down(&mut self) {
@@ -211,6 +218,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         }
         let resting::Found { stirring, soaking } = self.scan(row);
         self.soaking[row] = soaking;
+        self.costs[row] += COST_OF_A_ROW + (soaking.number() / 2) as u32;
         // A patch's velocities also change the depths to its east and south.
         let (is_hooked, above) = (self.hooks.any_in(row), std::mem::replace(&mut self.stirring, stirring));
         let fed = if is_hooked { self.hooks.fed(row) } else { Cols::default() };

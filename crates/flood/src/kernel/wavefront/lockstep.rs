@@ -1,10 +1,11 @@
 //! The order of the work in a band that has [seams](crate::kernel::seams) with others.
 //!
-//! It goes through *stages*: the task's start, each step, and its end. In each it takes the note from the north, does its
-//! first row and answers. Then it does the inner rows, so the notes have that long to travel. Last it takes the note from
-//! the south, does its last row and answers. Every patch sees just what it would in one wavefront.
+//! It goes through *stages*: the task's start, each step, and its end. In each it takes the note from the north, finds its
+//! first row's depths and answers. Then it goes down its rows, so the notes have that long to travel. Last it takes the note
+//! from the south, finds its last row's flows and answers. Every patch sees just what it would in one wavefront.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use fearless_simd::prelude::*;
 use ledgerline::Advance;
@@ -24,7 +25,7 @@ pub struct Place<'a> {
     pub south: Option<&'a Seam>,
     /// The stages that it has ended.
     stage: usize,
-    /// Whether it has done all of the next but its last row.
+    /// Whether all that is left of the next needs the note from the south.
     has_begun: bool,
     /// The patches that were last due in its first row, and in the row above.
     first_due: [Cols; 2],
@@ -59,30 +60,57 @@ impl<'a> Place<'a> {
 impl<S: Simd> Wavefront<'_, '_, '_, S> {
     /// Goes on until it needs a note that has not come.
     pub fn go_on(&mut self) -> Advance {
-        let mut advance = Advance::Stuck;
+        let (seam, passes) = (if self.place.has_begun { self.place.south } else { self.place.north }, self.passes());
+        if seam.is_some_and(|seam| !seam.has_passed(passes)) {
+            return Advance::Stuck;
+        }
+        let began = Instant::now();
+        let advance = self.take_stages();
+        self.busy += began.elapsed();
+        advance
+    }
+
+    /// How often the note that it needs next has been passed by then.
+    fn passes(&self) -> usize {
+        2 * self.place.stage + usize::from(self.place.has_begun)
+    }
+
+    fn take_stages(&mut self) -> Advance {
         loop {
-            let (stage, passes) = (self.stage(self.place.stage), 2 * self.place.stage);
-            let (rows, own) = (self.rows_of(stage), self.bands.own.clone());
-            let inner = if self.place.north.is_some() { own.start + 1 } else { rows.start }
-                ..if self.place.south.is_some() { own.end - 1 } else { rows.end };
+            let (stage, passes) = (self.stage(self.place.stage), self.passes());
             if !self.place.has_begun {
-                if let Some(seam) = self.place.north {
-                    let Some(mut note) = seam.note(passes) else { return advance };
-                    self.take_first_row(stage, &mut note);
-                    seam.pass(note, passes);
+                let mut rows = self.rows_of(stage);
+                // Other cores' caches are likely to have the tiles, and a band may have no more rows than these.
+                match stage {
+                    Stage::Start => {
+                        (self.bands.all.start.max(rows.start)..rows.start + 3).for_each(|row| self.expect_loading(row))
+                    }
+                    Stage::End => (rows.start..rows.start + 2).for_each(|row| self.expect_storing(row)),
+                    Stage::Step(_) => {}
                 }
-                self.take_rows(stage, inner);
-                (self.place.has_begun, advance) = (true, Advance::Moved);
+                if self.place.south.is_some() {
+                    // The last row's south faces have to be known before it is stored.
+                    rows.end = self.bands.own.end - usize::from(matches!(stage, Stage::End));
+                }
+                if let Some(seam) = self.place.north {
+                    let Some(mut note) = seam.note(passes) else { return Advance::Moved };
+                    self.answer_north(stage, &mut note);
+                    seam.pass(note, passes);
+                    rows.start = self.bands.own.start + usize::from(!matches!(stage, Stage::End));
+                }
+                self.take_rows(stage, rows);
+                self.place.has_begun = true;
+                continue;
             }
             if let Some(seam) = self.place.south {
-                let Some(mut note) = seam.note(passes + 1) else { return advance };
-                self.take_last_row(stage, &mut note);
-                seam.pass(note, passes + 1);
+                let Some(mut note) = seam.note(passes) else { return Advance::Moved };
+                self.answer_south(stage, &mut note);
+                seam.pass(note, passes);
             }
             if matches!(stage, Stage::End) {
                 return Advance::Done;
             }
-            (self.place.stage, self.place.has_begun, advance) = (self.place.stage + 1, false, Advance::Moved);
+            (self.place.stage, self.place.has_begun) = (self.place.stage + 1, false);
         }
     }
 
@@ -105,15 +133,13 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
 
     /// Takes some rows through a stage.
     fn take_rows(&mut self, stage: Stage, rows: Range<usize>) {
-        let none = (usize::MAX, Cols::default());
         apart!(
             self.simd,
             match stage {
                 Stage::Start => {
                     let judged = self.judged();
                     for row in rows {
-                        let loaded = (row + 2, self.sheet.loaded[row]);
-                        self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), loaded, none);
+                        self.expect_loading(row + 3);
                         self.start(row, &judged);
                     }
                 }
@@ -127,8 +153,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
                 }
                 Stage::End => {
                     for row in rows {
-                        let stored = (row + 2, self.changed(row + 2));
-                        self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), none, stored);
+                        self.expect_storing(row + 2);
                         self.end(row);
                     }
                 }
@@ -136,8 +161,21 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
         );
     }
 
-    /// Reads the note from the north, takes the first row through a stage, and writes the answer.
-    fn take_first_row(&mut self, stage: Stage, note: &mut Note) {
+    /// Fetches the last row that was expected, and expects another.
+    fn expect_loading(&mut self, row: usize) {
+        let (loaded, none) = ((row, self.work.boundary.row_costs.likely(row)), (usize::MAX, Cols::default()));
+        self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), loaded, none);
+    }
+
+    /// Likewise.
+    fn expect_storing(&mut self, row: usize) {
+        let none = (usize::MAX, Cols::default());
+        let stored = if self.bands.own.contains(&row) { (row, self.changed(row)) } else { none };
+        self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), none, stored);
+    }
+
+    /// Reads the note from the north, finds the first row's depths, and writes the answer.
+    fn answer_north(&mut self, stage: Stage, note: &mut Note) {
         let (first, ghost) = (self.bands.own.start, self.bands.own.start - 1);
         let (mut due, mut above) = (Cols::default(), Cols::default());
         if let Some(last) = self.place.stage.checked_sub(1).map(|number| self.stage(number)) {
@@ -164,7 +202,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
                 self.place.first_due = self.steps[step].due;
                 due = self.steps[step].due[0];
             }
-            Stage::End => self.take_rows(stage, first..first + 1),
+            Stage::End => {}
         }
         note.due = due;
         let read = above.widened() & self.sheet.loaded[first];
@@ -173,12 +211,9 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
         self.hooks.put_northward(first, &self.sheet, &mut note.hooks);
     }
 
-    /// Reads the note from the south, takes the last row through a stage, and writes the answer.
-    fn take_last_row(&mut self, stage: Stage, note: &mut Note) {
+    /// Reads the note from the south, finds the last row's flows, and writes the answer.
+    fn answer_south(&mut self, stage: Stage, note: &mut Note) {
         let (last, ghost) = (self.bands.own.end - 1, self.bands.own.end);
-        if matches!(stage, Stage::Start) {
-            self.take_rows(stage, last..ghost);
-        }
         self.load_beside(ghost, note);
         note.take_northward(self.constants, self.sheet.rows(ghost));
         stage.asks_for().into_iter().for_each(|phase| self.schedule.ask(last, phase, &note.asked));
@@ -187,7 +222,6 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
             Stage::Start if self.hooks.any_in(last) => self.awake[last].widened(),
             Stage::Start => Cols::default(),
             Stage::Step(step) => {
-                self.take_rows(stage, last..ghost);
                 let [due, above] = self.steps[step].due;
                 self.hooks.put_southward((ghost, step), &mut note.hooks);
                 self.take_rows(stage, ghost..ghost + 1);
