@@ -9,6 +9,8 @@ use crate::options::Size;
 const MOST_WORKERS: u32 = 16;
 /// On one machine, a node gets up to this many cores. A lost node's work is redone, so it should be a small part.
 const LOCAL_CORES: u32 = 8;
+/// A flood's workers share its heaviest tasks, which they can only within a node. So that gets up to this many.
+const LOCAL_FLOOD_CORES: u32 = 32;
 /// One core in this many is left to the network and the saves.
 const SPARE_ONE_IN: u32 = 8;
 /// On unequal machines, larger nodes are preferred as long as they can use this part of the cores.
@@ -105,6 +107,11 @@ pub fn local_nodes(cores: u32, single_threaded: bool, fewest: u16) -> u16 {
     nodes.clamp(fewest.into(), MAX_NODES as u32) as u16
 }
 
+/// The same for a flood, which has at least a node on each of its stand-in `machines`. Keepers hold its other copies.
+pub fn local_flood_nodes(cores: u32, machines: u16) -> u16 {
+    cores.div_ceil(LOCAL_FLOOD_CORES).clamp(machines.into(), MAX_NODES as u32) as u16
+}
+
 /// With this much memory for each core, memory never keeps a core idle.
 pub fn memory_per_core(machines: &[Size]) -> u64 {
     machines.iter().filter_map(|size| size.memory.checked_div(size.cores.into())).min().unwrap_or(0)
@@ -168,5 +175,13 @@ mod tests {
     fn one_machine_always_has_a_node_for_each_copy() {
         assert_eq!([1, 8, 12, 32].map(|cores| local_nodes(cores, false, 2)), [2, 2, 2, 4]);
         assert_eq!([local_nodes(1, true, 2), local_nodes(12, true, 2), local_nodes(8, false, 3)], [2, 12, 3]);
+    }
+
+    #[test]
+    fn a_flood_has_as_few_nodes_as_its_machines_allow() {
+        assert_eq!(
+            [(1, 1), (32, 1), (96, 1), (8, 3)].map(|(cores, machines)| local_flood_nodes(cores, machines)),
+            [1, 1, 3, 3]
+        );
     }
 }

@@ -104,11 +104,12 @@ fn block_for_rain(&Grid { rows, cols, .. }: &Grid, floods: usize) -> (usize, usi
     blocks.min_by_key(|(rows, cols)| rows + cols).expect("one divides every count")
 }
 
-/// A river wets few blocks, which have to be small to spread evenly over the nodes. Workers can share a block's rows
-/// but not its columns, so the smallest blocks are tall.
+/// A river wets few blocks, which have to be small to spread evenly over many nodes. A small grid needs few nodes, and is
+/// better off with less halo. Workers can share a block's rows but not its columns, so its blocks are tall.
 fn block_for_rivers(grid: &Grid) -> (usize, usize) {
+    let even = |cells: usize, most: usize| cells.div_ceil(cells.div_ceil(most).max(1));
     match grid.rows * grid.cols {
-        ..2_000_000 => (128, 64),
+        ..2_000_000 => (even(grid.rows, 256), even(grid.cols, 192)),
         2_000_000..128_000_000 => (128, 128),
         _ => (128, 256),
     }

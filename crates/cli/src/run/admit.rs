@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use bytesize::ByteSize;
 use ledgerline_api::options::{RunOptions, Size};
-use ledgerline_api::sizing::local_nodes;
+use ledgerline_api::sizing::{local_flood_nodes, local_nodes};
 use ledgerline_chunks::{Access, Commit, Origin};
 use ledgerline_files::{Pin, in_parallel, is_object};
 use ledgerline_flood::io::Scenario;
@@ -22,6 +22,8 @@ use crate::job::{self, Job};
 pub(super) struct Checked {
     pub job: Job,
     pub options: RunOptions,
+    /// How many stand-in machines it has.
+    pub machines: u16,
     pub pins: Vec<Pin>,
     /// The inputs, and last the program.
     pub hashed: Vec<Hashed>,
@@ -55,14 +57,21 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     folder.admits(&start).map_err(bad_input)?;
     job.build_environment()?;
 
-    let fewest = args.machines.max(args.options.copies.into());
-    let by_default = || local_nodes(Size::of_this_machine().cores, job.is_single_threaded(), fewest);
-    let nodes = args.options.nodes.unwrap_or_else(by_default);
+    let (cores, copies) = (Size::of_this_machine().cores, args.options.copies.into());
+    let (nodes, machines) = match args.options.nodes {
+        Some(nodes) => (nodes, args.machines.min(nodes)),
+        // A keeper needs a machine of its own.
+        None if job.flood.is_some() => match local_flood_nodes(cores, args.machines) {
+            nodes if nodes < copies => (nodes, copies),
+            nodes => (nodes, args.machines),
+        },
+        None => (local_nodes(cores, job.is_single_threaded(), args.machines.max(copies)), args.machines),
+    };
     match args.sequential {
         true => start.pinned = Vec::from_iter(pins.iter().filter(|pin| !pin.is_program()).cloned()),
         false => ledgerline_local::reserve_descriptors(nodes, job.built_in.is_none()).map_err(bad_input)?,
     }
-    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, pins, hashed, start })
+    Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, machines, pins, hashed, start })
 }
 
 /// Refuses a flood that surely can't fit, before its cells are read. Nodes keep on the disk what their memory can't hold.

@@ -139,13 +139,13 @@ impl Launch {
     }
 
     async fn on_nodes(&mut self, Chosen { saves, identity, watch }: Chosen) -> Result<()> {
-        let Checked { job, options, pins, .. } = &self.checked;
+        let Checked { job, options, machines, pins, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
         if saves.exist() {
             log("going on from the saves of an interrupted run. --fresh would start anew");
         }
         self.state.begin(&identity)?;
-        if options.nodes == 1 && options.save_every != SaveEvery::Never {
+        if options.nodes.max(*machines) == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
         let request = Request {
@@ -154,7 +154,7 @@ impl Launch {
             pins: pins.clone(),
             check_inputs: ledgerline_chunks::objects::check_unchanged,
             reads_by_chunk: job.reads_by_chunk(),
-            machines: self.args.machines.min(options.nodes),
+            machines: *machines,
             options: options.clone(),
             silence: self.args.silence,
             began: self.began,

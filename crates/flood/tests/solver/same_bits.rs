@@ -155,6 +155,18 @@ fn tasks_in_pieces_leave_the_same_bytes_in_every_tile() {
 }
 
 #[test]
+fn threads_that_share_tasks_leave_the_same_files() {
+    for mut scenario in [surprise(), storm()].map(metered) {
+        scenario.solver.block = Some(400);
+        let (alone, model) = (Run::of(&scenario), Model::new(scenario).unwrap().with_every_task_cut());
+        let shared = ledgerline::private::run(3, &Default::default(), |flow| solve(flow, model)).unwrap();
+        for file in MAPS.iter().chain(&["volume.json", "gauges.csv", "sections.csv"]) {
+            assert!(alone.bytes(file) == shared.files[*file], "{file} differs");
+        }
+    }
+}
+
+#[test]
 fn every_cut_gives_the_same_maps() {
     for mut scenario in [storm(), lossy_storm(), river(), release(), surprise()].map(metered) {
         scenario.solver.block = Some(400);

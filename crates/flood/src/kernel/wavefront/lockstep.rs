@@ -82,9 +82,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
                 let mut rows = self.rows_of(stage);
                 // Other cores' caches are likely to have the tiles, and a band may have no more rows than these.
                 match stage {
-                    Stage::Start => {
-                        (self.bands.all.start.max(rows.start)..rows.start + 3).for_each(|row| self.expect_loading(row))
-                    }
+                    Stage::Start => (rows.start.max(1)..rows.start + 3).for_each(|row| self.expect_loading(row)),
                     Stage::End => (rows.start..rows.start + 2).for_each(|row| self.expect_storing(row)),
                     Stage::Step(_) => {}
                 }
