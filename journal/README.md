@@ -20,6 +20,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [trips](trips.md) | what a flood on twelve machines waits for, and what each cure gained |
 | [where-the-time-goes](where-the-time-goes.md) | the phases, tails and waits of long floods on up to 64 machines, beside their limits |
 | [long-batches](long-batches.md) | taking a flood's survey off the critical path, and waking blocks in time |
+| [placing-by-cost](placing-by-cost.md) | what a block costs, evening out a few dear ones, and what bounds a round between machines |
 | [idle-workers](idle-workers.md) | why a large flood's workers idle |
 | [packed-rims](packed-rims.md) | sending a tile as its difference from what its last versions predict |
 | [connections](connections.md) | how nodes, agents and clients prove who they are, and what TLS costs |
@@ -99,6 +100,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
+| [sizing-by-measurement](sizing-by-measurement.md) | taking the machines that make a flood faster, and giving the others back |
 | [sizing-by-work](sizing-by-work.md) | giving runs cores in proportion to their work, with forty modelers |
 | [around-a-run](around-a-run.md) | the time before a run's first task, and after its last |
 | [slurm](slurm.md) | starting and ending a cluster inside a Slurm job |

@@ -49,3 +49,22 @@ would cost one machine too. The engine, saves, stamps and `transfer_bytes` know 
 - Within a machine nothing is packed now. Zeros used to be left out there too.
 
 [Trips](trips.md) has what it gains.
+
+## Resting cells, and cells that change alike
+
+On real machines a tunnel takes about 10 CPU seconds for a gigabyte, so I looked again. These are bits a value in the rims between two nodes, for `town` in its first ten minutes of storm and for `lowland`, where most of that cut is dry.
+
+| | town | lowland |
+| --- | --- | --- |
+| as above | 9.4 | 1.4 |
+| the history of both sets of rims together, so that the last version is one sweep old | 8.8 | 1.4 |
+| each error less that of the word before, for whole versions where that is better | 8.8 | |
+| a bit for each word, and no room for errors of zero | 8.4 | about 0.5 |
+| **the last two together** | 7.4 | |
+| two bits for each word's width, with the errors of neighbours | 7.3 | |
+| an ideal entropy coder, with the errors of neighbours | 6.0 | 0.3 |
+
+I had expected most from the younger history, but a storm's errors are noise, and that gained nothing once zeros were free. The chosen row decides for each 4 KiB, from one word in 15, which lost 1% against looking at all. An entropy coder would take longer than its bytes do.
+Whole runs on four machines show less, since saves are a large part of their bytes: the town sent 0.48 GB in place of 0.54, and the lowland 0.29 in place of 0.40, both with their traces.
+
+Reno and Cubic were tried again in place of BBR, with bursts of 10 to 150 KB each millisecond over a round trip of 2.8 ms. All three were within 4%.

@@ -7,13 +7,13 @@ use ledgerline_flood_io::Placement;
 use crate::Model;
 use crate::survey::Survey;
 
-/// What a dry block costs, as a share of a wet one.
-const DRY_LOAD: f64 = 0.06;
-/// New patches are considered after this many batches, or sooner if blocks wake and the nodes' loads are uneven.
+/// What a dry block costs, as a share of one whose cells all take every step. journal/placing-by-cost.md has the measurements.
+const DRY_LOAD: f64 = 0.03;
+/// New patches are considered after this many usual batches, or sooner if blocks wake and the nodes' loads are uneven.
 const BATCHES_A_CUT: usize = 16;
-/// Sending a block's tiles to another machine takes as long as this many steps of a wet block, and so does receiving them.
-/// journal/four-billion-cells.md has the measurement.
-const STEPS_A_MOVE: f64 = 40.0;
+/// Sending a block's tiles to another machine takes as long as a node needs for this many steps of such a block, and so does
+/// receiving them. It is 40 on one core, and several workers step faster but send no faster.
+const STEPS_A_MOVE: f64 = 100.0;
 
 /// Places blocks. Only the nodes that it chooses depend on how many there are: the list does not.
 pub struct Dealer {
@@ -27,7 +27,9 @@ pub struct Dealer {
     work: Vec<f64>,
     /// What the new patches that were turned down would have saved.
     forgone: f64,
-    /// The batches until the next cut.
+    /// The steps of a usual batch.
+    usual_steps: usize,
+    /// The usual batches until the next cut.
     wait: usize,
     /// Whether a block has to wake.
     has_news: bool,
@@ -40,7 +42,17 @@ impl Dealer {
         let blocks = layout.blocks().len();
         let cells = layout.blocks().map(|Block { rows, halo, stride, .. }| ((rows + halo) * stride) as f64).collect();
         let (costs, work) = (vec![0.0; blocks], vec![0.0; blocks]);
-        Self { layout, placement, costs, cells, work, forgone: 0.0, wait: 0, has_news: false }
+        Self {
+            layout,
+            placement,
+            costs,
+            cells,
+            work,
+            forgone: 0.0,
+            usual_steps: model.settings.steps_per_batch,
+            wait: 0,
+            has_news: false,
+        }
     }
 
     /// Notes that a block has to be awake, and computes at least this share of its cells.
@@ -51,12 +63,12 @@ impl Dealer {
 
     /// Notes that all blocks take so many steps.
     pub fn count(&mut self, steps: usize) {
+        self.wait = self.wait.saturating_sub(steps.div_ceil(self.usual_steps));
         self.work.iter_mut().zip(&self.costs).for_each(|(work, cost)| *work += cost * steps as f64);
     }
 
     /// Takes the blocks' loads from a new survey.
     pub fn observe(&mut self, survey: &Survey) {
-        self.wait = self.wait.saturating_sub(1);
         for block in 0..self.costs.len() {
             if self.costs[block] > 0.0 {
                 self.costs[block] = self.cost(block, 0.0);
