@@ -23,6 +23,7 @@ An overlay renames an old folder only with `redirect_dir`, which a user can't ha
 A program that renames a file from one overlay into another fails, as it does between two file systems.
 
 Python's trials use the same view, from `crates/files`. They have no listener, since a process can have only one.
+The watch at first took their moved mounts for a container's, and refused the resume. A mount that keeps its path now passes.
 
 ## Inputs in memory
 

@@ -105,6 +105,7 @@ Each pair makes the same calls, so both are refused, and `--output` settles it.
 I had not expected the last to matter, and then most tests of resuming failed. They hold their programs back by a folder, which no earlier watch had counted. They now name it as an output.
 
 Still unseen are the network, the system's own files, the interpreter that a `#!` line names, and the time of a file whose bytes count.
+On a cluster a name that is only counted is still missed. A machine can't tell a stranger's new file from one that a node elsewhere has written since its last report, so the rule for listings would fail sound recoveries.
 A cluster compares only what the resumed program meets again, and its records of 0.6.1 have only the files that that release saw.
 
 ## What a tester found

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import COMMAND, PATIENCE, open_bug, started
 from test_requirements import until
-from test_undeclared import RUN, SCRIPT, killed, work
+from test_undeclared import RUN, SCRIPT, kill_after_a_save, killed, work
 
 __all__ = ["work"]
 
@@ -325,3 +325,37 @@ with contextlib.suppress(FileExistsError):
 """
     killed(scene, prelude)
     scene.command(*RUN, "model.py")
+
+
+TRIED_IN_A_VIEW = """
+import functools
+@functools.cache
+def rate(day):
+    Path("scratch").write_text("1")
+    return 1
+@ll.kernel
+def rain(x: ll.Update):
+    x += rate(x[0] % 2)
+"""
+
+
+def test_the_mounts_of_a_trial_stop_no_resume(scene, monkeypatch):
+    # The working folder's overlay is moved on top of that of `TMPDIR`.
+    monkeypatch.setenv("TMPDIR", str(scene.folder.parent))
+    scene.script(
+        SCRIPT.format(prelude=TRIED_IN_A_VIEW).replace("    for _", "    for _ in range(20): rain(total)\n    for _")
+    )
+    kill_after_a_save(lambda: None)
+    Path("brake").rmdir()
+    assert "going on" in scene.command(*RUN, "model.py")
+
+
+@open_bug
+def test_known_issue_a_resume_on_a_cluster_misses_a_name_that_is_only_counted(scene, submit):
+    submit("len(list(DATA.glob('*.flag')))")
+    save_more(1)
+    scene.command("cancel", 1)
+    Path("../data/b.flag").touch()
+    Path("brake").rmdir()
+    done = subprocess.run([COMMAND, "resume", "1", "--wait"], capture_output=True, text=True, timeout=PATIENCE)
+    assert done.returncode, "known issue"

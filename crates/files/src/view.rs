@@ -75,7 +75,10 @@ impl PrivateView {
 
     /// Whether an overlay can copy this folder, as it must for any change in it.
     pub fn may_change(&self, folder: &Path) -> bool {
-        self.only_of.is_none_or(|ids| folder.metadata().is_ok_and(|it| (it.uid(), it.gid()) == ids))
+        // Others' folders show as those of `nobody`, who may be the user. Only an owner may open one so.
+        let is_own =
+            || rustix::fs::open(folder, OFlags::NOATIME | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).is_ok();
+        self.only_of.is_none_or(|ids| folder.metadata().is_ok_and(|it| (it.uid(), it.gid()) == ids) && is_own())
     }
 
     /// Lets `folder` be renamed. An overlay does that only for its own folders, so an old one is replaced by a copy.

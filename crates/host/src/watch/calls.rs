@@ -86,6 +86,7 @@ enum Meaning {
     Lists,
     SetsHandler,
     /// It evades if it gives files another path. An overlay on a folder, as Python's trials have, doesn't.
+    /// Nor does a mount that is moved on top of that.
     Mounts,
     /// After it, files can be reached unheard.
     Evades(&'static str),
@@ -311,7 +312,12 @@ impl Call {
             Meaning::Lists => used(self.folder(args[0] as i32)?, Act::List, false, true),
             Meaning::SetsHandler => return Ok(Vec::new()),
             Meaning::Mounts if args[3] & (libc::MS_BIND | libc::MS_MOVE) == 0 => return Ok(Vec::new()),
-            Meaning::Mounts => return Err(Unheard::Evaded(OWN_MOUNTS)),
+            Meaning::Mounts => {
+                let real = |place| {
+                    self.path(place).map(|it| used(it, Act::Find, false, true).real_path(|it| it.read_link().ok()))
+                };
+                return if real(PATH)? == real((None, 1))? { Ok(Vec::new()) } else { Err(Unheard::Evaded(OWN_MOUNTS)) };
+            }
             Meaning::Evades(how) => return Err(Unheard::Evaded(how)),
         }])
     }
