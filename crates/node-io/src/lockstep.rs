@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::pieces;
 use crate::team::Mates;
+use crate::{pieces, spare};
 
 /// A worker that has been stuck for this long looks for a part whose own worker has lost its core.
 const SPIN: Duration = Duration::from_micros(150);
@@ -112,7 +112,9 @@ impl<'a, P> Crew<'a, P> {
         let (count, mut moved_at) = (self.seats.len(), self.now());
         let others = || (own + 1..count).chain(0..own);
         self.last_came.fetch_max(moved_at, Relaxed);
+        let mut now = moved_at;
         while !self.has_panicked.load(Relaxed) {
+            let before = now;
             if !self.is_taken[own].load(Relaxed) {
                 self.is_taken[own].store(true, Relaxed);
             }
@@ -122,20 +124,26 @@ impl<'a, P> Crew<'a, P> {
                 let advance = self.seats[seat].try_advance(advance);
                 has_moved |= advance == Some(Advance::Moved);
                 are_done &= advance.is_none_or(|advance| advance == Advance::Done);
-                self.seats[seat].tried.store(self.now(), Relaxed);
+                let tried = if advance == Some(Advance::Stuck) { before } else { self.now() };
+                self.seats[seat].tried.store(tried, Relaxed);
             }
             if are_done {
                 return;
             }
-            let now = self.seats[own].tried.load(Relaxed);
-            moved_at = if has_moved { self.now() } else { moved_at };
-            let waited = Duration::from_nanos(now.saturating_sub(moved_at));
+            now = self.now();
+            if has_moved {
+                moved_at = now;
+                continue;
+            }
+            spare::note_time_waited(Duration::from_nanos(now - before));
+            let waited = Duration::from_nanos(now - moved_at);
             if waited < SPIN {
                 // A try slows the kernel on the core's other thread.
                 (0..4).for_each(|_| std::hint::spin_loop());
             } else if let Some(left) = others().find(|&seat| self.seats[seat].is_left(now, advance)) {
                 self.is_taken[left].store(false, Relaxed);
-                moved_at = self.now();
+                now = self.now();
+                moved_at = now;
             } else if waited < SEARCH {
                 (0..16).for_each(|_| std::hint::spin_loop());
             } else if waited < YIELD {

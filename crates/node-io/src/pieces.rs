@@ -86,6 +86,8 @@ pub(crate) struct Pieces {
     /// For each worker, the work that its kernel last said it could share.
     bids: Vec<Bid>,
     pub rounds: Rounds,
+    /// The nanoseconds that workers have spent on pieces, and of which the node has not been told.
+    pub helped: AtomicU64,
     /// How many of the workers that count as polling are running a piece.
     pub helping_pollers: AtomicUsize,
     /// How many workers sleep. It changes only under the node's lock.

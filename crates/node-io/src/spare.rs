@@ -52,10 +52,14 @@ pub fn stand_by(is_over: impl Fn() -> bool, sleep: impl FnOnce()) {
     if !is_over() {
         sleep();
     }
-    WAITED.set(WAITED.get() + began.elapsed().saturating_sub(helped));
+    note_time_waited(began.elapsed().saturating_sub(helped));
 }
 
-/// For how long this thread has [stood by](stand_by) in vain since the last call. That is no kernel's time.
+pub(crate) fn note_time_waited(time: Duration) {
+    WAITED.set(WAITED.get() + time);
+}
+
+/// For how long this thread has [stood by](stand_by) in vain, or waited for another's part, since the last call. That is no kernel's time.
 pub(crate) fn take_time_waited() -> Duration {
     WAITED.take()
 }

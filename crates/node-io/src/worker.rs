@@ -100,14 +100,14 @@ impl Process {
                 state.take_in(&mut found);
             }
             if let Some(piece) = self.pieces.take() {
-                (state, _) = self.help(state, &mut hand, "piece", || piece.run());
+                (state, _) = self.help(state, &mut hand, "piece", || self.run_piece(piece));
                 continue;
             }
             let Some(work) = state.node.next_work() else {
                 if let Some(spare) = self.spare_work() {
                     let took;
                     (state, took) = self.help(state, &mut hand, "spare work", || spare.do_some());
-                    state.node.note_kernel_time(took);
+                    state.node.note_kernel_time(took.saturating_sub(spare::take_time_waited()));
                     continue;
                 }
                 self.dispatch(&mut state);
@@ -278,9 +278,16 @@ impl Process {
         if sleepers.load(SeqCst) > 0 && (self.has_work.load(SeqCst) || self.pieces.any()) {
             self.dispatch(&mut self.lock());
         }
-        self.run_part(hand, "piece", || piece.run());
+        self.run_part(hand, "piece", || self.run_piece(piece));
         helping_pollers.fetch_sub(1, SeqCst);
         idle_workers.fetch_add(1, Relaxed);
+    }
+
+    fn run_piece(&self, piece: pieces::Piece) {
+        let began = Instant::now();
+        piece.run();
+        let busy = began.elapsed().saturating_sub(spare::take_time_waited());
+        self.pieces.helped.fetch_add(busy.as_nanos() as u64, Relaxed);
     }
 
     fn run_part(&self, hand: &mut Hand, name: &'static str, part: impl FnOnce()) -> Duration {
@@ -335,6 +342,9 @@ impl Process {
         let mut state = self.lock();
         if audit_bytes > 0 {
             state.node.return_memory(audit_bytes);
+        }
+        if self.pieces.helped.load(Relaxed) > 0 {
+            state.node.note_kernel_time(Duration::from_nanos(self.pieces.helped.swap(0, Relaxed)));
         }
         let mut busy = took.saturating_sub(spare::take_time_waited());
         if let Some(Sample { pace, counted }) = pace {
