@@ -109,7 +109,7 @@ fn block_for_rain(&Grid { rows, cols, .. }: &Grid, floods: usize) -> (usize, usi
 fn block_for_rivers(grid: &Grid) -> (usize, usize) {
     let even = |cells: usize, most: usize| cells.div_ceil(cells.div_ceil(most).max(1));
     match grid.rows * grid.cols {
-        ..2_000_000 => (even(grid.rows, 256), even(grid.cols, 192)),
+        ..2_000_000 => (even(grid.rows, 256), even(grid.cols, 128)),
         2_000_000..128_000_000 => (128, 128),
         _ => (128, 256),
     }

@@ -2,7 +2,7 @@
 //!
 //! Every sweep waits for its slowest task. So one that has more than a worker's share of its node's work is cut into *bands*
 //! of rows that cost about the same. They take each step together, and have no halos between them: they pass notes across
-//! their [seams](super::seams). The tiles end with the same bytes wherever the cuts were.
+//! their [seams](super::seams). The tiles end with the same bytes wherever the cuts were. See journal/flood-lockstep.md.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
