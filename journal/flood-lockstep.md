@@ -74,8 +74,8 @@ On 16 vCPUs these are single runs, from the commit before bands to one node with
 | before | 2.50 | 1.24 | 0.77 | 2.34 |
 | after | 1.75 | 0.99 | 0.77 | 2.10 |
 
-With rain, one node in place of two gained 11% on Missoula, 13% on the town, 10% on a short *county* and 2% on *radar*, in single runs. A keeper holds its saves' second copy, which those runs did not have.
-Two lowlands at once on the same 8 vCPUs took 2.8 s each, against 4.4 before, so lockstep survives a crowded machine.
+With rain, one node in place of two gained 11% on Missoula, 13% on the town, 10% on a short *county* and 2% on *radar*, in single runs. A keeper holds its saves' second copy, which no run on this page had.
+Two lowlands at once on the same 8 vCPUs took 2.8 s each, against 1.7 alone, so lockstep survives a crowded machine.
 
 ## What lost
 

@@ -110,3 +110,5 @@ The mirrored storm gained 1.90 on another large machine, where 0.5.0 was slower.
 - `effort.rs` assumes 300 million cells' steps in a core's second. Missoula has about 330 million with AVX-512, and *county* half of that with AVX2.
 - Leaving out halo patches that only slow neighbours would read saves about 2% by count. Judging again carries news too far.
 - Radar's batches are short after every frame, which makes 912 sweeps of what could be 723. Longer ones would change its results.
+
+[Bands in lockstep](flood-lockstep.md) have since replaced these cuts.
