@@ -33,6 +33,8 @@ These are sequential runs, before waves were slowed. The storms are 192² genera
 The town's other batches followed each new raster of rain: 21 short ones, 15 times, though its signal never moved. A cloudburst brings under a millimetre in 15 s, so a calm flood's batches of up to that length are no longer cut short for rain.
 That brought the town from 1,014 surveys to 287.
 
+`bench/flood_accuracy.py` passes on the new seed 90817. Its river's error of depth went from 0.055 to 0.13 mm, of 3 allowed, and the other floods' hardly changed.
+
 ## Waking blocks
 
 Water can cross a cell in each step, so the first build woke all blocks within 257 cells of it, in place of 65. **The river's tasks rose from 23,230 to 50,270,** and a test of sleeping blocks failed. But real fronts move a tenth to a fifth as fast.
@@ -47,6 +49,9 @@ The river now has 22,119 tasks. It took an inflow that starts down a smooth chut
 | --- | --- | --- | --- | --- |
 | the survey's trips, and rims that were asked for late | 38% | 9% | 11% | 2% |
 | the rims' own trips | 26% | 44% | 26% | 25% |
+
+**The time fell by far less than that share,** since the rims' trips had been waiting behind it. Three runs in turn of the lowland, with no trace and with [smaller rims](packed-rims.md) too, took 11.6, 11.5 and 11.8 s before, and 10.6, 10.5 and 12.2 after,
+with 39 to 40 s in kernels each. The town, in eight blocks, showed no gain. With no delay on the links the lowland took 15.8 s before and 15.4 to 16.1 after, but the host then took a fifth of the cores' time, so that says little. [What bounds a round now](placing-by-cost.md#what-bounds-a-round) is on another page.
 
 What is left of the survey is mostly the first 1,024 steps. Its joins now live with the root where a level has at most eight, which saves one of the five trips while batches are short.
 

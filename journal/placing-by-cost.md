@@ -24,7 +24,7 @@ I fitted tasks' times to their counts, with AVX2, in nanoseconds a patch. The ho
 | `lowland` | 1,409 | 188 | 0 | 0 | 316 |
 | a river | 617 | 115 | 0 | 1,035 | 210 |
 
-I had blamed the walls for the streets' cost, and was wrong. What the count missed was the light steps: a lake that was counted at 0.66 of the most took as long as streets at 0.17.
+I had blamed the walls for the streets' cost, and was wrong. What the count missed was the light steps: a lake that was counted at 0.66 of the most took as long as streets at 0.17. So a light update should count as a quarter of a whole one.
 A patch that does nothing costs a quarter of an update, and with its block's halo about a half. So a dry block now counts as 0.03 of the most, in place of 0.06.
 
 A move was priced on machines of one core. Seven workers step seven times as fast and send no faster, so its price went from 40 steps to 100. That is reckoned from 50 bytes a cell at 50 to 100 MB/s, and was not timed.
@@ -39,7 +39,7 @@ With [the survey](long-batches.md) gone, this is a sweep of `lowland` at scale 4
 | --- | --- |
 | the kernels over the cores | 1.75 |
 | the heaviest task and one trip | 1.9 |
-| a sweep, with its trace | 4.1 |
+| a sweep, with its trace; without, about 3.6 | 4.1 |
 | of which trips, 0.83 of them at 2.15 ms | 1.8 |
 | tasks at a cut, and those that they queue behind | 1.6 |
 
