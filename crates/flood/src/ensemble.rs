@@ -16,6 +16,7 @@ mod member;
 mod outcomes;
 mod pacing;
 mod piles;
+mod queue;
 mod rounds;
 mod sheet;
 mod sites;
@@ -27,6 +28,7 @@ use ledgerline::{Error, Flow, Result, ScratchTiles};
 
 use self::joint::Joint;
 use self::member::{Cuts, Member};
+use self::queue::Queue;
 use self::sites::Sites;
 pub use self::sizing::least_width;
 use crate::Model;
@@ -36,6 +38,7 @@ use crate::watch::Kept;
 /// What the members of an ensemble have in common.
 struct Common {
     all: Model,
+    queue: Queue,
     sites: Sites,
     cuts: Cuts,
 }
@@ -48,9 +51,9 @@ pub fn named(name: &str) -> impl Fn(Error) -> Error {
     }
 }
 
-/// Solves all members, and gives `watch` the mean of the shares that they have solved.
+/// Solves all members, and gives `watch` the share of the work that they have done.
 pub fn solve(flow: &mut Flow, all: Model, mut watch: impl FnMut(f64)) -> Result<()> {
-    let common = Arc::new(Common { sites: Sites::default(), cuts: Cuts::new(&all), all });
+    let common = Arc::new(Common { queue: Queue::new(&all), sites: Sites::default(), cuts: Cuts::new(&all), all });
     let mut joint = Joint::new(&common);
     sites::check_later_members(flow, &common);
     for place in rounds::solve(flow, &common, &mut joint, &mut watch)? {
@@ -70,7 +73,7 @@ fn spread(
     let (model, mut tiles) = (common.all.member(place)?, ScratchTiles::default());
     let sights = Kept::new(flow, &model, 0.into());
     let list = sights.list;
-    joint.shown.begin(place, &model, sights);
+    joint.shown.begin(place, &model, sights, common.queue.parts[place]);
     let solve = |flow: &mut Flow, joint: &mut Joint| {
         let mut member = Member::start(flow, &mut tiles, model, list, solve::find_edges)?;
         while member.advance(flow, &mut tiles)? {

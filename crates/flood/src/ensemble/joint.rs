@@ -49,7 +49,7 @@ impl<'a> Joint<'a> {
         self.piles.add(flow, place, reduced)
     }
 
-    /// Shows how far the members have got. Returns the mean of their shares.
+    /// Shows how far the members have got. Returns the share of the work that they have done.
     pub fn show(&mut self, flow: &mut Flow) -> f64 {
         self.shown.show(flow, self.outcomes.count_solved())
     }

@@ -111,7 +111,7 @@ impl Leg {
 
     /// Takes a member to the target or to its end. Its list of sights has this length.
     fn advance(&self, mut running: Box<Running>, mut progress: Progress, sights: usize) -> Result<Live> {
-        let (Running { nested, member, tiles }, Common { all, sites, cuts }) = (&mut *running, &*self.common);
+        let (Running { nested, member, tiles }, Common { all, sites, cuts, .. }) = (&mut *running, &*self.common);
         let mut list = None;
         let outcome = nested.run(&self.nest, |flow: &mut Flow| {
             let (mut own, tile) = match member.take() {

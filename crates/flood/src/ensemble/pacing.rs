@@ -1,11 +1,13 @@
 //! How long each leg is. It follows from the statuses and the width alone, so all nodes agree, however many they are.
 //!
-//! Every member gets at least a usual leg, so light ones end soon and heavy ones show early. A member that would still be
-//! running after all the others gets longer legs, in proportion to the work that it seems to have left.
-//! Work is in nanoseconds of one core.
+//! While members are waiting, a leg is at most as long as a core's share of a round. So a long member keeps a core busy,
+//! and does not hold up the short ones' rounds. After that, each leg is in proportion to the work that its member seems to
+//! have left, so that the heavy ones end together. But none is below a usual one, so light members end soon, and heavy ones
+//! show early. Work is in nanoseconds of one core.
 
 use super::leg::Status;
 use super::rounds::LATE;
+use super::sizing::MEMBERS_A_CORE;
 use crate::watch::Period;
 
 /// A save waits for the legs that have begun, and a loss or a move for a few more.
@@ -14,8 +16,8 @@ const USUAL_LEG: f64 = 250e6;
 const LONGEST: f64 = 8.0;
 /// Each leg ends by copying its member's state, which takes a twentieth of this.
 const LEAST_WORK_A_BYTE: f64 = 4.0;
-/// Beside many short members a leg is at most as long as so many of those, or it would hold their rounds up.
-const MEMBERS_A_LEG: f64 = 4.0;
+/// No leg is shorter than this, in usual ones.
+const SHORTEST: f64 = 1.0 / 16.0;
 /// Moving a state takes about this long for each byte.
 const MOVE_A_BYTE: f64 = 8.0;
 /// What a move gains is counted for at most so many rounds.
@@ -48,6 +50,10 @@ impl Course {
         self.target
     }
 
+    fn shortest_leg(&self) -> f64 {
+        LEAST_WORK_A_BYTE * self.bytes as f64
+    }
+
     /// The work that it has done.
     pub fn done(&self) -> f64 {
         self.work as f64
@@ -69,8 +75,9 @@ impl Course {
 
 /// The legs of one round.
 pub struct Plan {
-    usual: f64,
-    /// The part of its work left that a heavy member gets.
+    least: f64,
+    most: f64,
+    /// The part of its work left that a member gets, between those.
     part: f64,
 }
 
@@ -81,6 +88,7 @@ pub struct Length {
     pub expected: f64,
 }
 
+/// A mean in which each round counts twice as much as the one before.
 #[derive(Clone, Copy, Default)]
 struct Mean {
     sum: f64,
@@ -90,6 +98,12 @@ struct Mean {
 impl Mean {
     fn add(&mut self, value: f64) {
         (self.sum, self.count) = (self.sum + value, self.count + 1.0);
+    }
+
+    fn age(&mut self) {
+        if self.count > 1.0 {
+            (self.sum, self.count) = (self.sum / 2.0, self.count / 2.0);
+        }
     }
 
     fn value(self) -> Option<f64> {
@@ -102,8 +116,8 @@ impl Mean {
 pub struct Pacer {
     /// The length of all legs, if it is given.
     given: Option<f64>,
-    /// The work done in all, and by how many members.
-    members: Mean,
+    /// The work of a round.
+    rounds: Mean,
     /// The work of a member's first legs, which are listed before any is heard of.
     first_legs: [Mean; LATE + 1],
 }
@@ -120,8 +134,6 @@ impl Pacer {
         if share > course.share {
             course.pace = done / (share - course.share);
         }
-        self.members.sum += done;
-        self.members.count += f64::from(course.heard == 0);
         let last = if status.summary_bytes > 0 { LATE } else { course.heard };
         for (leg, mean) in self.first_legs.iter_mut().enumerate().take(last + 1).skip(course.heard) {
             mean.add(if leg == course.heard { done } else { 0.0 });
@@ -130,24 +142,33 @@ impl Pacer {
         done
     }
 
-    /// Plans a round for the members that are running. So many are `waiting`.
-    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course>, waiting: usize, width: usize) -> Plan {
-        let mean = self.members.value().unwrap_or(USUAL_LEG);
-        let (mut all, mut most, mut least) = (waiting as f64 * mean, 0.0_f64, 0.0_f64);
+    /// Notes the work of a round that has been heard of.
+    pub fn end_round(&mut self, work: f64) {
+        self.first_legs.iter_mut().chain([&mut self.rounds]).for_each(Mean::age);
+        self.rounds.add(work);
+    }
+
+    /// Plans a round for the members that are running.
+    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course>, others_wait: bool, width: usize) -> Plan {
+        let (mut all, mut heaviest, mut usual) = (0.0, 0.0_f64, USUAL_LEG);
         for course in running {
             let left = course.left().unwrap_or(0.0);
-            (all, most, least) = (all + left, most.max(left), least.max(LEAST_WORK_A_BYTE * course.bytes as f64));
+            (all, heaviest, usual) = (all + left, heaviest.max(left), usual.max(course.shortest_leg()));
         }
-        let usual = USUAL_LEG.min(MEMBERS_A_LEG * mean).max(least);
-        // A short member holds its place for several rounds, and works in only one.
-        let round = width as f64 * (mean / (LATE + 1) as f64).min(2.0 * usual);
-        Plan { usual, part: (round / all).min(LONGEST * usual / most).min(1.0 / (LATE + 1) as f64) }
+        if others_wait {
+            let a_core = self.rounds.value().map_or(usual, |round| round / width.div_ceil(MEMBERS_A_CORE) as f64);
+            let most = a_core.clamp(SHORTEST * usual, LONGEST * usual);
+            return Plan { least: most.min(usual), most, part: 1.0 };
+        }
+        // The last legs are short enough for their statuses to be of use.
+        let part = (2.0 * usual * width as f64 / all).min(LONGEST * usual / heaviest).min(1.0 / (LATE + 1) as f64);
+        Plan { least: usual, most: LONGEST * usual, part }
     }
 
     /// A member's next leg.
     pub fn leg(&self, plan: &Plan, course: &Course) -> Length {
-        let least = plan.usual.max(LEAST_WORK_A_BYTE * course.bytes as f64);
-        let work = self.given.unwrap_or(least.max(plan.part * course.left().unwrap_or(0.0)));
+        let work = (plan.part * course.left().unwrap_or(0.0)).clamp(plan.least, plan.most).max(course.shortest_leg());
+        let work = self.given.unwrap_or(work);
         let unheard = || self.first_legs[course.listed.min(LATE)].value().unwrap_or(work);
         Length {
             work: work as u64,
@@ -157,6 +178,6 @@ impl Pacer {
 
     /// The work that a newcomer's first leg will probably do.
     pub fn first_leg(&self, plan: &Plan) -> f64 {
-        self.first_legs[0].value().unwrap_or(plan.usual).max(1.0)
+        self.first_legs[0].value().unwrap_or(plan.least).max(1.0)
     }
 }

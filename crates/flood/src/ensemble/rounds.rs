@@ -41,8 +41,8 @@ struct Wave<'a, 'b> {
     sizes: Sizes,
     /// The members that get legs, by their places.
     running: BTreeMap<usize, Entry>,
-    /// How many members have had their turn.
-    admitted: usize,
+    /// Those that have not had their turn.
+    waiting: &'a [usize],
     /// Those that are left to be spread.
     spread: Vec<usize>,
     pacer: Pacer,
@@ -57,7 +57,8 @@ pub fn solve(
     watch: &mut impl FnMut(f64),
 ) -> Result<Vec<usize>> {
     let ((running, spread, dealer), pacer) = (Default::default(), Pacer::new(common.all.leg_ns));
-    let mut wave = Wave { common, joint, sizes: Sizes::default(), running, admitted: 0, spread, pacer, dealer };
+    let mut wave =
+        Wave { common, joint, sizes: Sizes::default(), running, waiting: &common.queue.order, spread, pacer, dealer };
     let first = wave.propose(flow)?;
     wave.resize(flow, first)?;
     let (mut unread, mut round) = (VecDeque::<Round>::new(), Round::default());
@@ -71,7 +72,7 @@ pub fn solve(
             wave.take(flow, unread.pop_front().expect("there are some"), &mut round)?;
             watch(wave.joint.show(flow));
         }
-        if wave.waiting() == 0 && wave.running.is_empty() && unread.iter().chain([&round]).all(Round::is_empty) {
+        if wave.waiting.is_empty() && wave.running.is_empty() && unread.iter().chain([&round]).all(Round::is_empty) {
             break;
         }
     }
@@ -86,15 +87,10 @@ impl Round {
 }
 
 impl Wave<'_, '_> {
-    /// How many members have not had their turn.
-    fn waiting(&self) -> usize {
-        self.common.all.members.len() - self.admitted
-    }
-
     fn propose(&self, flow: &mut Flow) -> Result<Proposal> {
         let (all, mut left) = (&self.common.all, Vec::new());
-        if self.running.len() + self.waiting() <= sizing::most_spread(flow) {
-            for place in self.running.keys().copied().chain(self.admitted..all.members.len()) {
+        if self.running.len() + self.waiting.len() <= sizing::most_spread(flow) {
+            for place in self.running.keys().chain(self.waiting).copied() {
                 left.push(Prospect::of(&all.member(place)?, self.running.get(&place).map(|entry| &entry.course)));
             }
         }
@@ -105,8 +101,7 @@ impl Wave<'_, '_> {
         self.sizes = Sizes::chosen(flow, proposal)?;
         if self.sizes.spreads_all {
             Vec::from_iter(self.running.keys().copied()).into_iter().for_each(|place| self.withdraw(flow, place));
-            self.spread.extend(self.admitted..self.common.all.members.len());
-            self.admitted = self.common.all.members.len();
+            self.spread.extend(std::mem::take(&mut self.waiting));
         }
         Ok(())
     }
@@ -123,8 +118,10 @@ impl Wave<'_, '_> {
         let (all, width, shares) = (&self.common.all, self.sizes.width, flow.shares());
         let room = width.saturating_sub(self.running.len());
         // A place is held until its member's status is read, so taking all at once would leave the next rounds empty.
-        let newcomers = if self.waiting() <= room { self.waiting() } else { room.min(width.div_ceil(LATE + 1)) };
-        let plan = self.pacer.plan(self.running.values().map(|entry| &entry.course), self.waiting(), width);
+        let newcomers =
+            if self.waiting.len() <= room { self.waiting.len() } else { room.min(width.div_ceil(LATE + 1)) };
+        let plan =
+            self.pacer.plan(self.running.values().map(|entry| &entry.course), self.waiting.len() > newcomers, width);
         let (mut legs, mut loads) = (Vec::new(), Vec::new());
         for (&place, entry) in &self.running {
             let (leg, node) = (self.pacer.leg(&plan, &entry.course), flow.home(entry.status));
@@ -137,7 +134,7 @@ impl Wave<'_, '_> {
                 flow.place_by_shares(entry::group(&shares, place, load.node));
             }
         }
-        for place in self.admitted..self.admitted + newcomers {
+        for &place in self.waiting.split_off(..newcomers).expect("so many are waiting") {
             let model = all.member(place)?;
             if sizing::state_bytes(&model) > self.sizes.most_bytes {
                 self.spread.push(place);
@@ -145,11 +142,10 @@ impl Wave<'_, '_> {
             }
             let node = deal.admit(self.pacer.first_leg(&plan));
             let (entry, sights) = Entry::new(flow, (place, &model), entry::group(&shares, place, node));
-            self.joint.shown.begin(place, &model, sights);
+            self.joint.shown.begin(place, &model, sights, self.common.queue.parts[place]);
             legs.push((place, self.pacer.leg(&plan, &entry.course)));
             self.running.insert(place, entry);
         }
-        self.admitted += newcomers;
 
         // A node starts its tasks in the list's order.
         legs.sort_by_key(|(_, leg)| std::cmp::Reverse(leg.work));
@@ -181,6 +177,7 @@ impl Wave<'_, '_> {
         let statuses = statuses.chunks(size_of::<Status>()).map(bytemuck::pod_read_unaligned);
         let done = round.legs.iter().zip(statuses).map(|(&place, status)| self.hear(flow, place, &status, next));
         let done = Vec::from_iter(done);
+        self.pacer.end_round(done.iter().sum());
         self.dealer.heard(&flow.shares(), &done);
         for (place, entry, summary) in round.ended {
             let summary = summaries.split_off(..summary.len()).expect("it was packed");

@@ -44,9 +44,11 @@ impl Sites {
 /// Adds tasks that refuse now what would else be refused only when a member's turn comes.
 pub fn check_later_members(flow: &mut Flow, common: &Arc<Common>) {
     let (members, mut seen) = (&common.all.members, HashSet::new());
-    let is_due = |&place: &usize| seen.insert(members[place].site) || members[place].scenario.continue_from.is_some();
-    let first = least_width(&common.all);
-    let places = Vec::from_iter((0..members.len()).filter(is_due).filter(|&place| place >= first));
+    let is_due = |&(_, &place): &(usize, &usize)| {
+        seen.insert(members[place].site) || members[place].scenario.continue_from.is_some()
+    };
+    let (due, first) = (common.queue.order.iter().enumerate().filter(is_due), least_width(&common.all));
+    let places = Vec::from_iter(due.filter(|&(turn, _)| turn >= first).map(|(_, &place)| place));
     flow.with_scratch_tiles(|flow| {
         for (number, places) in (0_u64..).zip(places.chunks(CHECKS_A_TASK)) {
             let (done, common, places) = (flow.tile::<u8>("checked", 1, number), Arc::clone(common), places.to_vec());

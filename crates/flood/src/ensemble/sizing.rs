@@ -10,7 +10,7 @@ use crate::Model;
 const LEAST_MEMBERS: usize = 32;
 const LEAST_CELLS: usize = 1 << 22;
 /// Each core adds so many members, or else cells. Those take about 400 MB.
-const MEMBERS_A_CORE: usize = 16;
+pub const MEMBERS_A_CORE: usize = 16;
 const CELLS_A_CORE: usize = 1 << 21;
 /// A member takes up to this many times its state: the tile, the live flow with its ground, and a save's copy.
 const STATES_A_MEMBER: u64 = 4;

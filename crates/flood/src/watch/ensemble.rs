@@ -48,6 +48,8 @@ impl Kept {
 struct Watched {
     name: String,
     period: Period,
+    /// Its part of all the work.
+    part: f64,
     /// Once it has been heard of.
     progress: Option<Progress>,
     sights: Kept,
@@ -65,9 +67,10 @@ impl Watched {
 }
 
 pub struct EnsembleWatch {
-    /// How many members there are, and how many have ended.
+    /// How many members there are.
     count: usize,
-    ended: usize,
+    /// The part of the work that belongs to those that have ended.
+    ended: f64,
     /// By their places.
     running: BTreeMap<usize, Watched>,
     /// The clocks of members that have ended, until others take their places.
@@ -75,7 +78,7 @@ pub struct EnsembleWatch {
     /// The solved member that ended with the most water.
     wettest_solved: Option<Watched>,
     board: Board,
-    /// The sum of the members' shares at the last glance, and the most that this has been.
+    /// The share of the work that was done at the last glance, and the most that this has been.
     glanced_at: f64,
     done: f64,
 }
@@ -84,14 +87,14 @@ impl EnsembleWatch {
     /// For so many members.
     pub fn new(count: usize) -> Self {
         let (running, stopped, board) = Default::default();
-        Self { count, ended: 0, running, stopped, wettest_solved: None, board, glanced_at: 0.0, done: 0.0 }
+        Self { count, ended: 0.0, running, stopped, wettest_solved: None, board, glanced_at: 0.0, done: 0.0 }
     }
 
-    pub fn begin(&mut self, place: usize, model: &Model, sights: Kept) {
+    pub fn begin(&mut self, place: usize, model: &Model, sights: Kept, part: f64) {
         self.stopped.pop_front();
         self.running.insert(
             place,
-            Watched { name: model.name().to_owned(), period: Period::of(model), progress: None, sights },
+            Watched { name: model.name().to_owned(), period: Period::of(model), part, progress: None, sights },
         );
     }
 
@@ -107,19 +110,20 @@ impl EnsembleWatch {
     /// A member has been solved, or has failed.
     pub fn end(&mut self, flow: &mut Flow, place: usize, is_solved: bool) {
         let watched = self.running.remove(&place).expect("it has begun");
-        self.ended += 1;
+        self.ended += watched.part;
         self.stopped.extend(watched.clock());
         let is_wettest = is_solved && self.wettest_solved.as_ref().is_none_or(|other| watched.by_water(other).is_ge());
         let spent = if is_wettest { self.wettest_solved.replace(watched) } else { Some(watched) };
         spent.into_iter().for_each(|watched| flow.discard(watched.sights.tiles));
     }
 
-    /// Shows how far the members have got. Returns the mean of all members' shares.
+    /// Shows how far the members have got. Returns the share of the work that they have done.
     pub fn show(&mut self, flow: &mut Flow, solved: usize) -> f64 {
         let (share, running) = (|&(period, time_s): &(Period, f64)| period.share(time_s), self.running.values());
         let clocks = running.clone().filter_map(Watched::clock);
-        self.done = self.done.max(self.ended as f64 + clocks.clone().map(|it| share(&it)).sum::<f64>());
-        flow.progress(self.done / self.count as f64);
+        let begun = running.clone().filter_map(|it| Some(it.part * share(&it.clock()?))).sum::<f64>();
+        self.done = (self.ended + begun).clamp(self.done, 1.0);
+        flow.progress(self.done);
         flow.show("members solved", format_args!("{solved} of {}", self.count));
         let (all, by_share) =
             (self.stopped.iter().copied().chain(clocks), |a: &_, b: &_| share(a).total_cmp(&share(b)));
@@ -133,12 +137,12 @@ impl EnsembleWatch {
             flow.show("wettest member", name);
             progress.ledger.show(flow);
         }
-        let is_due = (self.done - self.glanced_at) * GLANCES >= self.running.len() as f64;
+        let is_due = (self.done - self.glanced_at) * GLANCES >= self.running.values().map(|it| it.part).sum::<f64>();
         if let Some(Watched { name, sights, .. }) = wettest_running.filter(|_| is_due) {
             self.board.show_kept(flow, &sights.glance, sights.list.read(), name.clone());
             self.glanced_at = self.done;
         }
-        self.done / self.count as f64
+        self.done
     }
 
     /// Shows the gauges and the map of the wettest member, once all have ended.
