@@ -80,6 +80,11 @@ fn a_loss_in_mid_wave_and_a_resume_on_other_nodes_change_no_file() {
     }
 }
 
+/// Whether the run's own list has a tile whose name starts so.
+fn has_tile(ended: &Ended, start: &str) -> bool {
+    ended.values().iter().any(|[name, ..]| name.as_str().unwrap().starts_with(start))
+}
+
 /// The checksums of the flood's own files.
 fn flood_files(ended: &Ended) -> Value {
     let mut files = files(ended);
@@ -123,11 +128,31 @@ fn members_that_are_too_large_for_a_node_are_spread_and_leave_the_same_files() {
     fs::write(scene.path("s.toml"), format!("{keys}\n[matrix]\n{members}\n[reduce]\nkind = 'max'")).unwrap();
     let reference = scene.run("--sequential", "flood s.toml").complete();
     let spread = scene.run("--nodes 2 --workers 1 --memory 32M", "flood s.toml").complete();
-    let has =
-        |ended: &Ended, tile: &str| ended.values().iter().any(|[name, ..]| name.as_str().unwrap().starts_with(tile));
-    assert!(has(&spread, "storm/ground") && !has(&spread, "brook/ground") && !has(&reference, "storm/ground"));
+    assert!(
+        has_tile(&spread, "storm/ground")
+            && !has_tile(&spread, "brook/ground")
+            && !has_tile(&reference, "storm/ground")
+    );
     assert_eq!(flood_files(&spread), flood_files(&reference));
     scene.ledgerline("verify --recompute out flood s.toml").says(0, &["verified"]);
+}
+
+#[test]
+fn heavy_members_that_are_left_over_are_spread_side_by_side_and_outlast_a_loss() {
+    let scene = Scene::new();
+    let keys = "terrain = { seed = 1, rows = 270, cols = 300, cell_m = 20 }\nduration_s = 1500\nrain_mm_h = 90\nsnapshots_s = [0]";
+    let members = "kind.a.manning = 0.03\nkind.b.manning = 0.06\nkind.brief.duration_s = 10";
+    fs::write(scene.path("s.toml"), format!("{keys}\nmaps = ['max_depth']\n[matrix]\n{members}")).unwrap();
+    let (job, reference) = ("./program braked-legs s.toml", scene.run("--nodes 1", "flood s.toml").complete());
+    fs::create_dir(scene.path("brake")).unwrap();
+    let mut run = scene.start("--nodes 5 --workers 1 --save-every 0.1", job);
+    let before = run.until_saved(200);
+    run.destroy(&[&before.nodes[1]]);
+    scene.release();
+    let ended = run.wait().complete();
+    assert!(has_tile(&ended, "a/ground") && has_tile(&ended, "b/ground") && !has_tile(&ended, "brief/ground"));
+    assert_eq!((ended.count("recoveries"), flood_files(&ended)), (1, flood_files(&reference)));
+    scene.ledgerline(&format!("verify out {job}")).says(0, &["verified"]);
 }
 
 #[test]

@@ -17,7 +17,7 @@ const USUAL_DEPTH_M: f64 = 2.0;
 /// The speed of the fastest signal in most floods.
 const USUAL_SIGNAL_M_S: f64 = 12.0;
 /// The tiles of a block that is awake, with its restart point.
-const BYTES_A_CELL: f64 = 64.0;
+pub const BYTES_A_CELL: f64 = 64.0;
 /// The tables and the maps of sub-grid terrain.
 const BYTES_A_PIXEL: f64 = 44.0;
 
@@ -72,11 +72,6 @@ impl Model {
             core_seconds: seconds as u64,
             memory: (cells * (BYTES_A_CELL + pixels * BYTES_A_PIXEL)) as u64,
         }
-    }
-
-    /// The cells of the blocks that its water will probably come to.
-    pub(crate) fn expected_wet_cells(&self) -> f64 {
-        self.expected_wet_blocks() * self.cells_a_block()
     }
 
     fn cells_a_block(&self) -> f64 {

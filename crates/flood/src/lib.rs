@@ -231,8 +231,16 @@ impl Model {
 
     /// The model of the member at a place.
     fn member(&self, place: usize) -> Result<Model> {
+        self.member_among(place, self.scenario.members_at_once.unwrap_or(usize::MAX).min(self.members.len()))
+    }
+
+    /// The same with the blocks of a flood of its own, for several nodes.
+    fn spread_member(&self, place: usize) -> Result<Model> {
+        self.member_among(place, 1)
+    }
+
+    fn member_among(&self, place: usize, floods: usize) -> Result<Model> {
         let io::Member { name, scenario, .. } = self.members[place].clone();
-        let floods = self.scenario.members_at_once.unwrap_or(usize::MAX).min(self.members.len());
         let own = Model::among(scenario, floods).map_err(ensemble::named(&name))?;
         let fingerprint = self.fingerprint.fold(own.fingerprint);
         Ok(Model { name: Some(name), fingerprint, level: self.level, cuts_every_task: self.cuts_every_task, ..own })

@@ -37,6 +37,7 @@ pub struct Flow {
     pub(crate) scratch: scratch::Scratch,
     pub(crate) changes: crate::grid::Changes,
     pub(crate) totals: Totals,
+    pub(crate) part_of_the_nodes: Option<std::ops::Range<f64>>,
     /// The backend's, once it has been asked.
     pub(crate) crew: Option<std::sync::Arc<crate::private::Crew>>,
     pub(crate) node: NodeId,
@@ -81,6 +82,7 @@ impl Flow {
             scratch: Default::default(),
             changes: Default::default(),
             totals: Totals::default(),
+            part_of_the_nodes: None,
             crew: None,
             node,
             skips_tiles: false,

@@ -296,6 +296,17 @@ mod tests {
     }
 
     #[test]
+    fn a_grid_keeps_to_its_part_of_the_nodes() {
+        let (mut flow, _) = watch(&[1.0; 6], &Placement::blocks());
+        let layout = Layout::new(8 * 6, 8 * 5).block(8, 8);
+        let (grid, mut counts) = (Grid::<f32>::empty(&mut flow, "g", layout), [0; 6]);
+        for (_, group) in flow.on_part_of_the_nodes(0.25..4.0 / 6.0, |flow| grid.extend(flow, &[1.0; 30])) {
+            counts[usize::from(flow.walk.node_of(group))] += 1;
+        }
+        assert_eq!((counts, flow.shares().of_node(0)), ([0, 6, 12, 12, 0, 0], 1.0 / 6.0));
+    }
+
+    #[test]
     fn new_blocks_join_their_neighbours_until_the_loads_are_uneven() {
         let (mut flow, _) = watch(&[1.0; 4], &Placement::blocks());
         let layout = Layout::new(8 * SIDE, 8 * SIDE).block(8, 8);

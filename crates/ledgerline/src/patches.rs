@@ -45,7 +45,7 @@ impl Tiles<'_> {
     /// Like [`Tiles::owners`], leaving many tiles with the node that has them `now`. A tile with no node and no cost
     /// is left out, so a cut through such tiles counts as no rim.
     pub fn owners_near(self, shares: &Shares, now: &dyn Fn(usize) -> Option<usize>) -> Vec<usize> {
-        let smallest = (0..shares.nodes()).map(|node| shares.of_node(node)).fold(1.0, f64::min);
+        let smallest = (0..shares.nodes()).map(|node| shares.of_node(node)).filter(|&it| it > 0.0).fold(1.0, f64::min);
         let counts = |tile| now(tile).is_some() || (self.cost)(tile) > 0.0;
         let cut = self.cut(shares, &counts, now, SLACK * smallest);
         let kept = (0..cut.len()).map(|tile| counts(tile).then(|| now(tile).unwrap_or(cut[tile])));

@@ -1,5 +1,7 @@
 //! How much of the work each node should get.
 
+use std::ops::Range;
+
 use crate::{Flow, Group};
 
 /// A share of the work for each node. A number of nodes converts to equal shares.
@@ -53,7 +55,20 @@ impl Flow {
     /// The nodes' shares of the work. They are equal, unless some machines have turned out slow. Use them for
     /// placement only: the list must not depend on them.
     pub fn shares(&self) -> Shares {
-        Shares::of(&self.walk.layout().shares())
+        let all = Shares::of(&self.walk.layout().shares());
+        let Some(Range { start, end }) = self.part_of_the_nodes else { return all };
+        let within = |node: usize| (all.before(node + 1).min(end) - all.before(node).max(start)).max(0.0);
+        Shares { is_equal: false, ..Shares::of(&Vec::from_iter((0..all.nodes()).map(within))) }
+    }
+
+    /// Has `work` see only a part of the nodes' [shares](Flow::shares), which are laid out from 0 to 1. So the grids that it
+    /// extends or balances keep to those nodes, and several jobs can run side by side.
+    pub fn on_part_of_the_nodes<V>(&mut self, part: Range<f64>, work: impl FnOnce(&mut Self) -> V) -> V {
+        let is_narrower = part.end.min(1.0) > part.start.max(0.0) && (part.start > 0.0 || part.end < 1.0);
+        let outer = std::mem::replace(&mut self.part_of_the_nodes, is_narrower.then_some(part));
+        let outcome = work(self);
+        self.part_of_the_nodes = outer;
+        outcome
     }
 
     /// The node on which a task that writes this tile would now run. Use it for placement only.

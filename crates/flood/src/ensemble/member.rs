@@ -50,8 +50,7 @@ impl Cuts {
 pub struct Member {
     solve: Solve,
     progress: Progress,
-    /// Where the list and the count of updates stood when the work was last counted.
-    position: u64,
+    /// Those in the last survey that was counted.
     updates: u64,
     glances: Glances,
     /// Its last glance, and the work by then.
@@ -80,14 +79,14 @@ impl Member {
         sights: Tile<u64>,
         find_edges: impl FnOnce(&mut Flow, &Model) -> Result<Arc<Edges>>,
     ) -> Result<Self> {
-        let (position, glances) = (flow.position(), Glances::new(&model));
+        let glances = Glances::new(&model);
         let (solve, first) = apart(flow, tiles, |flow| -> Result<_> {
             let opening = solve::settle(flow, model, find_edges).and_then(|model| Opening::new(flow, model))?;
             let first = opening.first.read(flow)?;
             Ok((opening.start(flow, &first)?, first))
         })?;
         let (progress, updates) = (Progress::of(&first, 0), first.tally.cell_updates);
-        Ok(Self { solve, progress, position, updates, glances, sights, glanced_at: 0 })
+        Ok(Self { solve, progress, updates, glances, sights, glanced_at: 0 })
     }
 
     /// As of its newest sound survey.
@@ -95,16 +94,21 @@ impl Member {
         self.progress
     }
 
+    pub fn blocks_awake(&self) -> usize {
+        self.solve.basin.water.blocks_after(0).count()
+    }
+
     /// Adds a batch of steps, unless it has ended.
     pub fn advance(&mut self, flow: &mut Flow, tiles: &mut ScratchTiles) -> Result<bool> {
         let Self { solve, progress, updates, .. } = self;
+        let position = flow.position();
         let note = |_: &mut Flow, survey: &Survey| {
             let before = std::mem::replace(updates, survey.tally.cell_updates);
             *progress = Progress::of(survey, progress.work + UPDATE_NS * updates.saturating_sub(before));
         };
         let Some(time_s) = apart(flow, tiles, |flow| solve.advance(flow, note))? else { return Ok(false) };
         let (rows, cols) = solve.model.settings.layout.block;
-        let tasks = flow.position() - std::mem::replace(&mut self.position, flow.position());
+        let tasks = flow.position() - position;
         progress.work += tasks * (TASK_NS + BLOCK_CELL_NS * (rows * cols) as u64);
         if progress.work >= self.glanced_at + WORK_A_GLANCE && self.glances.is_due(Period::of(&solve.model), time_s) {
             self.glanced_at = progress.work;

@@ -7,7 +7,9 @@
 
 use super::leg::Status;
 use super::rounds::LATE;
-use super::sizing::MEMBERS_A_CORE;
+use super::sizing::{MEMBERS_A_CORE, Machines, Sizes};
+use super::spread::Prospect;
+use crate::effort::BYTES_A_CELL;
 use crate::watch::Period;
 
 /// A save waits for the legs that have begun, and a loss or a move for a few more.
@@ -18,6 +20,8 @@ const LONGEST: f64 = 8.0;
 const LEAST_WORK_A_BYTE: f64 = 4.0;
 /// No leg is shorter than this, in usual ones.
 const SHORTEST: f64 = 1.0 / 16.0;
+/// A member stands out if it has so many times a node's share of the work.
+const OUTSTANDING: f64 = 1.5;
 /// Moving a state takes about this long for each byte.
 const MOVE_A_BYTE: f64 = 8.0;
 /// What a move gains is counted for at most so many rounds.
@@ -54,9 +58,10 @@ impl Course {
         LEAST_WORK_A_BYTE * self.bytes as f64
     }
 
-    /// The work that it has done.
-    pub fn done(&self) -> f64 {
-        self.work as f64
+    /// What the member at this place has before it, once it has been heard of.
+    pub fn prospect(&self, place: usize) -> Option<Prospect> {
+        let (cells, done) = (self.bytes as f64 / BYTES_A_CELL, self.target.max(self.work) as f64);
+        Some(Prospect { place, cells, done, left: self.left()? })
     }
 
     /// The work that it seems to have left after its last leg in the list, once it has been heard of.
@@ -149,7 +154,8 @@ impl Pacer {
     }
 
     /// Plans a round for the members that are running.
-    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course>, others_wait: bool, width: usize) -> Plan {
+    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course>, others_wait: bool, sizes: Sizes) -> Plan {
+        let Sizes { width, machines, .. } = sizes;
         let (mut all, mut heaviest, mut usual) = (0.0, 0.0_f64, USUAL_LEG);
         for course in running {
             let left = course.left().unwrap_or(0.0);
@@ -160,9 +166,18 @@ impl Pacer {
             let most = a_core.clamp(SHORTEST * usual, LONGEST * usual);
             return Plan { least: most.min(usual), most, part: 1.0 };
         }
+        // If a heavy member can't end with the others on one node, it will be spread. So they had better end first.
+        if machines.is_some_and(|Machines { nodes, .. }| heaviest * nodes as f64 > OUTSTANDING * all) {
+            return Plan { least: 2.0 * usual, most: 2.0 * usual, part: 0.0 };
+        }
         // The last legs are short enough for their statuses to be of use.
         let part = (2.0 * usual * width as f64 / all).min(LONGEST * usual / heaviest).min(1.0 / (LATE + 1) as f64);
         Plan { least: usual, most: LONGEST * usual, part }
+    }
+
+    /// Starting members again, spread, has to save at least this time.
+    pub fn least_saving(&self) -> f64 {
+        LONGEST * self.given.unwrap_or(USUAL_LEG)
     }
 
     /// A member's next leg.

@@ -48,8 +48,9 @@ mod tests {
     fn long_and_wet_members_go_first_and_like_ones_keep_their_order() {
         let mut all = Scenario::new(Raster::from_fn(Grid::new(8, 8, 1.0), |_| 0.0), 1.0);
         let member = |(duration_s, m_s)| {
-            let rain = vec![Rain { from_s: 0.0, m_s: Field::Uniform(m_s) }];
-            Member { name: String::new(), scenario: Scenario { duration_s, rain, ..all.clone() }, site: 0 }
+            let mut scenario = all.clone();
+            (scenario.duration_s, scenario.rain) = (duration_s, vec![Rain { from_s: 0.0, m_s: Field::Uniform(m_s) }]);
+            Member { name: String::new(), scenario, site: 0 }
         };
         all.members = [(600.0, 1e-6), (600.0, 1e-5), (600.0, 1e-6), (9000.0, 1e-6)].map(member).into();
         assert_eq!(Queue::new(&Model::new(all).unwrap()).order, [3, 1, 0, 2]);

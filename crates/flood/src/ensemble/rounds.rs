@@ -12,7 +12,8 @@ use super::joint::Joint;
 use super::leg::Status;
 use super::pacing::Pacer;
 use super::piles::Output;
-use super::sizing::{self, Prospect, Sizes};
+use super::sizing::{self, Sizes};
+use super::spread::{self, Prospect};
 
 /// A round is read once so many more are in the list. A node may get that far ahead of the slowest.
 pub const LATE: usize = 2;
@@ -35,6 +36,15 @@ struct Round {
     proposal: Option<Proposal>,
 }
 
+/// The members that are left to be spread.
+#[derive(Default)]
+pub struct Left {
+    pub too_large: Vec<Prospect>,
+    pub heavy: Vec<Prospect>,
+    /// About how many the run has.
+    pub cores: usize,
+}
+
 struct Wave<'a, 'b> {
     common: &'a Arc<Common>,
     joint: &'a mut Joint<'b>,
@@ -43,30 +53,23 @@ struct Wave<'a, 'b> {
     running: BTreeMap<usize, Entry>,
     /// Those that have not had their turn.
     waiting: &'a [usize],
-    /// Those that are left to be spread.
-    spread: Vec<usize>,
+    left: Left,
     pacer: Pacer,
     dealer: Dealer,
 }
 
-/// Solves the members that suit legs, and returns the places of the others.
-pub fn solve(
-    flow: &mut Flow,
-    common: &Arc<Common>,
-    joint: &mut Joint,
-    watch: &mut impl FnMut(f64),
-) -> Result<Vec<usize>> {
-    let ((running, spread, dealer), pacer) = (Default::default(), Pacer::new(common.all.leg_ns));
-    let mut wave =
-        Wave { common, joint, sizes: Sizes::default(), running, waiting: &common.queue.order, spread, pacer, dealer };
-    let first = wave.propose(flow)?;
-    wave.resize(flow, first)?;
+/// Solves the members that suit legs, and returns the others.
+pub fn solve(flow: &mut Flow, common: &Arc<Common>, joint: &mut Joint, watch: &mut impl FnMut(f64)) -> Result<Left> {
+    let (first, waiting) = (Sizes::propose(flow, &common.all), &common.queue.order);
+    let (sizes, (running, left, dealer)) = (Sizes::chosen(flow, first)?, Default::default());
+    let mut wave = Wave { common, joint, sizes, running, waiting, left, pacer: Pacer::new(common.all.leg_ns), dealer };
     let (mut unread, mut round) = (VecDeque::<Round>::new(), Round::default());
     for number in 1.. {
-        wave.add_legs(flow, &mut round)?;
         if number % ROUNDS_A_CHOICE == 0 && !wave.running.is_empty() {
-            round.proposal = Some(wave.propose(flow)?);
+            round.proposal = Some(Sizes::propose(flow, &common.all));
         }
+        wave.spread_the_heaviest(flow);
+        wave.add_legs(flow, &mut round)?;
         unread.push_back(std::mem::replace(&mut round, Round { start: flow.position(), ..Round::default() }));
         if unread.len() > LATE {
             wave.take(flow, unread.pop_front().expect("there are some"), &mut round)?;
@@ -76,8 +79,7 @@ pub fn solve(
             break;
         }
     }
-    wave.spread.sort_unstable();
-    Ok(wave.spread)
+    Ok(Left { cores: wave.sizes.machines.map_or(1, |it| it.nodes * it.workers), ..wave.left })
 }
 
 impl Round {
@@ -87,30 +89,23 @@ impl Round {
 }
 
 impl Wave<'_, '_> {
-    fn propose(&self, flow: &mut Flow) -> Result<Proposal> {
-        let (all, mut left) = (&self.common.all, Vec::new());
-        if self.running.len() + self.waiting.len() <= sizing::most_spread(flow) {
-            for place in self.running.keys().chain(self.waiting).copied() {
-                left.push(Prospect::of(&all.member(place)?, self.running.get(&place).map(|entry| &entry.course)));
-            }
+    /// Takes out the members that would else run on while nodes are idle.
+    fn spread_the_heaviest(&mut self, flow: &mut Flow) {
+        let machines = self.sizes.machines.filter(|it| self.waiting.is_empty() && self.running.len() <= it.nodes);
+        let running = self.running.iter().map(|(&place, entry)| entry.course.prospect(place));
+        let Some((machines, running)) = machines.and_then(|it| Some((it, running.collect::<Option<_>>()?))) else {
+            return;
+        };
+        for heavy in spread::best(machines, &self.left.heavy, running, self.pacer.least_saving()) {
+            self.withdraw(flow, heavy.place);
+            self.left.heavy.push(heavy);
         }
-        Ok(Sizes::best(flow, all, &left).propose(flow))
     }
 
-    fn resize(&mut self, flow: &mut Flow, proposal: Proposal) -> Result<()> {
-        self.sizes = Sizes::chosen(flow, proposal)?;
-        if self.sizes.spreads_all {
-            Vec::from_iter(self.running.keys().copied()).into_iter().for_each(|place| self.withdraw(flow, place));
-            self.spread.extend(std::mem::take(&mut self.waiting));
-        }
-        Ok(())
-    }
-
-    /// Takes a member out of the wave. It will start again, on all nodes.
+    /// Takes a member out of the wave. It will start again.
     fn withdraw(&mut self, flow: &mut Flow, place: usize) {
         self.running.remove(&place).into_iter().for_each(|entry| entry.discard(flow));
         self.joint.shown.withdraw(flow, place);
-        self.spread.push(place);
     }
 
     /// Gives each member of the wave its next leg, and lets in as many more as it has room for.
@@ -120,8 +115,11 @@ impl Wave<'_, '_> {
         // A place is held until its member's status is read, so taking all at once would leave the next rounds empty.
         let newcomers =
             if self.waiting.len() <= room { self.waiting.len() } else { room.min(width.div_ceil(LATE + 1)) };
-        let plan =
-            self.pacer.plan(self.running.values().map(|entry| &entry.course), self.waiting.len() > newcomers, width);
+        let plan = self.pacer.plan(
+            self.running.values().map(|entry| &entry.course),
+            self.waiting.len() > newcomers,
+            self.sizes,
+        );
         let (mut legs, mut loads) = (Vec::new(), Vec::new());
         for (&place, entry) in &self.running {
             let (leg, node) = (self.pacer.leg(&plan, &entry.course), flow.home(entry.status));
@@ -137,7 +135,7 @@ impl Wave<'_, '_> {
         for &place in self.waiting.split_off(..newcomers).expect("so many are waiting") {
             let model = all.member(place)?;
             if sizing::state_bytes(&model) > self.sizes.most_bytes {
-                self.spread.push(place);
+                self.left.too_large.push(Prospect { place, ..Prospect::default() });
                 continue;
             }
             let node = deal.admit(self.pacer.first_leg(&plan));
@@ -184,7 +182,8 @@ impl Wave<'_, '_> {
             let outcome = entry.end(flow, self.common, summary)?;
             next.outputs.extend(self.joint.add(flow, place, outcome));
         }
-        round.proposal.map_or(Ok(()), |proposal| self.resize(flow, proposal))
+        self.sizes = round.proposal.map_or(Ok(self.sizes), |proposal| Sizes::chosen(flow, proposal))?;
+        Ok(())
     }
 
     /// Acts on a member's status. Returns the work that its leg has done.
@@ -198,6 +197,7 @@ impl Wave<'_, '_> {
             next.ended.extend(self.running.remove(&place).map(|entry| (place, entry, summary)));
         } else if status.bytes > entry.room().max(self.sizes.most_bytes) {
             self.withdraw(flow, place);
+            self.left.too_large.push(Prospect { place, ..Prospect::default() });
         } else if status.bytes > entry.room() {
             entry.grow(flow, name, (status.bytes + status.bytes / 4).min(self.sizes.most_bytes));
         }

@@ -3,7 +3,6 @@
 
 use ledgerline::{Flow, Proposal, Result};
 
-use super::pacing::Course;
 use crate::Model;
 
 /// Any machine takes so many members at once, if they have no more than so many cells together.
@@ -19,9 +18,7 @@ const MOST_BYTES: u64 = 1 << 29;
 /// Room for a summary, and for the small tiles of a small flood.
 const LEAST_BYTES: u64 = 1 << 14;
 /// A flood that is spread gains from one more core for each so many cells.
-const CELLS_A_SPREAD_CORE: f64 = 50_000.0;
-/// Members are spread only if they then seem to take this part of the time, or less.
-const WORTHWHILE: f64 = 0.8;
+pub const CELLS_A_SPREAD_CORE: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sizes {
@@ -29,22 +26,15 @@ pub struct Sizes {
     pub width: usize,
     /// A member whose state is larger is spread. It is a power of two.
     pub most_bytes: u64,
-    /// Whether all that have not ended are.
-    pub spreads_all: bool,
+    /// The run's, if a member could gain from several of its nodes.
+    pub machines: Option<Machines>,
 }
 
-/// What a member has left to do.
-pub struct Prospect {
-    cells: f64,
-    done: f64,
-    left: f64,
-}
-
-impl Prospect {
-    pub fn of(model: &Model, course: Option<&Course>) -> Self {
-        let left = course.and_then(Course::left).unwrap_or_else(|| model.effort().core_seconds as f64 * 1e9);
-        Self { cells: model.expected_wet_cells(), done: course.map_or(0.0, Course::done), left }
-    }
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Machines {
+    pub nodes: usize,
+    /// Of each.
+    pub workers: usize,
 }
 
 /// The size of a member's first tile for its state.
@@ -62,44 +52,35 @@ pub fn least_width(all: &Model) -> usize {
     all.scenario.members_at_once.unwrap_or(usual).min(all.members.len())
 }
 
-/// With more members left than this, spreading can't pay.
-pub fn most_spread(flow: &Flow) -> usize {
-    flow.nodes().isqrt() + 1
-}
-
 impl Sizes {
-    /// Those for this run's machines. `left` has all members that have not ended, if they are few.
-    pub fn best(flow: &Flow, all: &Model, left: &[Prospect]) -> Self {
-        Self::for_machines((flow.nodes(), flow.workers() as usize, flow.memory()), all, left)
+    /// Proposes those for this run's machines.
+    pub fn propose(flow: &mut Flow, all: &Model) -> Proposal {
+        let Self { width, most_bytes, machines } =
+            Self::best((flow.nodes(), flow.workers() as usize, flow.memory()), all);
+        let [nodes, workers] = machines.map_or([0; 2], |it| [it.nodes, it.workers]);
+        let fields =
+            [width, most_bytes.ilog2() as usize, nodes, workers].map(|it| u16::try_from(it).unwrap_or(u16::MAX));
+        flow.propose("sizes", bytemuck::cast(fields))
     }
 
-    fn for_machines((nodes, workers, memory): (usize, usize, u64), all: &Model, left: &[Prospect]) -> Self {
+    pub fn chosen(flow: &mut Flow, proposal: Proposal) -> Result<Self> {
+        let [width, power, nodes, workers] = bytemuck::cast::<_, [u16; 4]>(flow.chosen(proposal)?).map(usize::from);
+        Ok(Self { width, most_bytes: 1 << power, machines: (nodes > 0).then_some(Machines { nodes, workers }) })
+    }
+
+    fn best((nodes, workers, memory): (usize, usize, u64), all: &Model) -> Self {
         let cores = nodes * workers;
         let wanted = (cores * CELLS_A_CORE / cells(all)).clamp(2 * nodes, cores * MEMBERS_A_CORE).max(least_width(all));
         // A few that were left over for the end would leave most cores idle.
         let wanted = if 2 * all.members.len() <= 3 * wanted { all.members.len() } else { wanted };
         let fitting = usize::try_from(memory / STATES_A_MEMBER / state_bytes(all)).unwrap_or(usize::MAX);
         let width = all.scenario.members_at_once.unwrap_or(wanted.min(fitting.max(1).saturating_mul(nodes)));
-        // On n nodes a flood is about the root of n times as fast as on one. Spread members start again, and take turns.
-        let useful_nodes = |it: &Prospect| (it.cells / CELLS_A_SPREAD_CORE / workers as f64).clamp(1.0, nodes as f64);
-        let spread: f64 = left.iter().map(|it| (it.done + it.left) / useful_nodes(it).sqrt()).sum();
+        let can_spread = nodes > 1 && all.scenario.terrain.grid().window().cells() >= 2 * workers * CELLS_A_SPREAD_CORE;
         Self {
             width: width.min(all.members.len()),
             most_bytes: 1 << (memory / STATES_A_MEMBER).clamp(1, MOST_BYTES).ilog2(),
-            spreads_all: spread < WORTHWHILE * left.iter().map(|it| it.left).fold(0.0, f64::max),
+            machines: can_spread.then_some(Machines { nodes, workers }),
         }
-    }
-
-    pub fn propose(self, flow: &mut Flow) -> Proposal {
-        flow.propose(
-            "sizes",
-            (self.width as u64) << 8 | u64::from(self.most_bytes.ilog2()) << 1 | u64::from(self.spreads_all),
-        )
-    }
-
-    pub fn chosen(flow: &mut Flow, proposal: Proposal) -> Result<Self> {
-        let word = flow.chosen(proposal)?;
-        Ok(Self { width: (word >> 8) as usize, most_bytes: 1 << (word >> 1 & 63), spreads_all: word & 1 == 1 })
     }
 }
 
@@ -119,7 +100,7 @@ mod tests {
     #[test]
     fn the_width_follows_the_cores_and_the_memory_but_a_small_ensemble_is_sized_alike_everywhere() {
         let machines = [(1, 1, u64::MAX), (2, 4, 16 << 30), (64, 8, 32 << 30), (2, 4, 1 << 30)];
-        let widths = |all: Model| machines.map(|machines| Sizes::for_machines(machines, &all, &[]).width);
+        let widths = |all: Model| machines.map(|machines| Sizes::best(machines, &all).width);
         assert_eq!(widths(ensemble(300, 20)), [20; 4]);
         assert_eq!(widths(ensemble(100, 9000)), [32, 128, 9000, 128]);
         assert_eq!(widths(ensemble(2048, 400)), [2, 4, 256, 2]);
@@ -132,18 +113,5 @@ mod tests {
         alone.rain = vec![Rain { from_s: 0.0, m_s: Field::Uniform(1e-5) }];
         let blocks = |model: Result<Model>| model.unwrap().settings.layout.blocks().len();
         assert!(blocks(Model::new(alone.clone())) > blocks(all.member(0)));
-    }
-
-    #[test]
-    fn the_last_members_are_spread_if_they_are_large_and_have_far_to_go() {
-        let all = ensemble(100, 2);
-        let spreads = |nodes, left: &[(f64, f64, f64)]| {
-            let left = Vec::from_iter(left.iter().map(|&(cells, done, left)| Prospect { cells, done, left }));
-            Sizes::for_machines((nodes, 8, 32 << 30), &all, &left).spreads_all
-        };
-        assert!(spreads(16, &[(7e6, 1.0, 1.0)]) && spreads(16, &[(7e6, 0.0, 1.0), (7e6, 0.0, 1.0)]));
-        assert!(
-            !spreads(1, &[(7e6, 0.0, 1.0)]) && !spreads(16, &[(3e5, 0.0, 1.0)]) && !spreads(16, &[(7e6, 3.0, 1.0)])
-        );
     }
 }
