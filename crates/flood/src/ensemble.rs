@@ -33,6 +33,7 @@ use self::queue::Queue;
 use self::rounds::Left;
 use self::sites::Sites;
 pub use self::sizing::least_width;
+use self::spread::Turn;
 use crate::Model;
 
 /// What the members of an ensemble have in common.
@@ -57,7 +58,7 @@ pub fn solve(flow: &mut Flow, all: Model, mut watch: impl FnMut(f64)) -> Result<
     let mut joint = Joint::new(&common);
     sites::check_later_members(flow, &common);
     let Left { too_large, heavy, cores } = rounds::solve(flow, &common, &mut joint, &mut watch)?;
-    for members in too_large.chunks(1).chain([&heavy[..]]) {
+    for members in [heavy].into_iter().chain(too_large.into_iter().map(|place| vec![Turn::new(place, None)])) {
         spread::solve(flow, (&common, &mut joint), (members, cores), &mut watch)?;
     }
     joint.finish(flow)

@@ -37,6 +37,8 @@ pub struct Flow {
     pub(crate) scratch: scratch::Scratch,
     pub(crate) changes: crate::grid::Changes,
     pub(crate) totals: Totals,
+    /// During [`Flow::adopt`].
+    pub(crate) replay: Option<Box<crate::private::Replay>>,
     pub(crate) part_of_the_nodes: Option<std::ops::Range<f64>>,
     /// The backend's, once it has been asked.
     pub(crate) crew: Option<std::sync::Arc<crate::private::Crew>>,
@@ -83,6 +85,7 @@ impl Flow {
             changes: Default::default(),
             totals: Totals::default(),
             part_of_the_nodes: None,
+            replay: None,
             crew: None,
             node,
             skips_tiles: false,

@@ -3,6 +3,7 @@
 //! It reads no environment variable and has nothing to do with the process's own flow, so a kernel may make one.
 //! A kernel that runs a long flow in stretches uses a [`Nest`] instead.
 
+mod adopted;
 mod board;
 mod crew;
 mod nested;
@@ -21,6 +22,7 @@ use ledgerline_node_io::Team;
 use ledgerline_results::PartWriter;
 pub use ledgerline_results::Unpacked;
 
+pub(crate) use self::adopted::Replay;
 use self::board::{Board, Work};
 pub(crate) use self::crew::Crew;
 pub use self::nested::{Nest, Nested};

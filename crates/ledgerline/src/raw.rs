@@ -79,6 +79,9 @@ impl Flow {
     ) -> Result<()> {
         let step = Step { fingerprint, accesses };
         self.changes.note_task(accesses);
+        if self.leaves_out(1) {
+            return Ok(());
+        }
         match self.walk.skip(step) {
             Ok(true) if !self.walk.at_stop() => Ok(()),
             skipped => self.task_slowly(name, step, skipped, &mut once(kernel)),
@@ -98,7 +101,7 @@ impl Flow {
 
     /// How many tasks and reads the list has so far.
     pub fn position(&self) -> u64 {
-        self.walk.position()
+        self.walk.position() + self.replay.as_ref().map_or(0, |replay| replay.left_out)
     }
 
     /// Waits until this node has started its part of the first `steps` tasks and reads. It changes no result. Work
@@ -127,6 +130,10 @@ impl Flow {
     ) -> Result<Vec<u8>> {
         self.check()?;
         self.scratch.check(tile)?;
+        if let Some(replay) = self.replay.as_mut().filter(|_| tile < self.walk.tiles()) {
+            replay.left_out += 1;
+            return replay.log.take(self.walk.bytes(tile));
+        }
         let value = read(&mut *self.backend, &mut self.walk).map_err(|error| misuse(error, || "a read".into()))?;
         if self.walk.at_stop() {
             let tasks = self.walk.tasks();

@@ -10,7 +10,7 @@ use super::pacing::Course;
 use super::{Common, named, sizing};
 use crate::Model;
 use crate::solve::Unstable;
-use crate::watch::{Kept, Period};
+use crate::watch::Kept;
 
 pub struct Entry {
     place: usize,
@@ -37,7 +37,7 @@ impl Entry {
         let ([mut of_state, mut others], bytes) = (<[ScratchTiles; 2]>::default(), sizing::state_bytes(model));
         let status = flow.adding_to(&mut others, |flow| flow.tile(&model.own("status"), size_of::<Status>(), group));
         let state = flow.adding_to(&mut of_state, |flow| flow.tile(&model.own("state"), bytes as usize, group));
-        let (sights, course) = (Kept::new(flow, model, group), Course::new(Period::of(model), bytes));
+        let (sights, course) = (Kept::new(flow, model, group), Course::new(model, bytes));
         let (fingerprint, tiles) = (model.fingerprint, [of_state, others]);
         (
             Self { place, fingerprint, course, status, sights: sights.list, state, tiles, cache: Default::default() },
@@ -93,6 +93,12 @@ impl Entry {
         });
         self.discard(flow);
         Ok(outcome)
+    }
+
+    /// Takes the member into the run's own list, once all its legs have been heard of. `replay` makes their calls again,
+    /// up to the work that it is given.
+    pub fn spread<V>(self, flow: &mut Flow, replay: impl FnOnce(&mut Flow, u64) -> Result<V>) -> Result<V> {
+        flow.adopt(self.state, |flow| replay(flow, self.course.kept_work())).inspect(|_| self.discard(flow))
     }
 
     pub fn discard(self, flow: &mut Flow) {

@@ -9,7 +9,7 @@ use super::leg::Status;
 use super::rounds::LATE;
 use super::sizing::{MEMBERS_A_CORE, Machines, Sizes};
 use super::spread::Prospect;
-use crate::effort::BYTES_A_CELL;
+use crate::Model;
 use crate::watch::Period;
 
 /// A save waits for the legs that have begun, and a loss or a move for a few more.
@@ -20,8 +20,8 @@ const LONGEST: f64 = 8.0;
 const LEAST_WORK_A_BYTE: f64 = 4.0;
 /// No leg is shorter than this, in usual ones.
 const SHORTEST: f64 = 1.0 / 16.0;
-/// A member stands out if it has so many times a node's share of the work.
-const OUTSTANDING: f64 = 1.5;
+/// Light members' legs fill the nodes to this part of a round. The rest is for their uneven sums.
+const FILLED: f64 = 0.85;
 /// Moving a state takes about this long for each byte.
 const MOVE_A_BYTE: f64 = 8.0;
 /// What a move gains is counted for at most so many rounds.
@@ -30,6 +30,7 @@ const ROUNDS_FORESEEN: f64 = 4.0;
 /// How one member has got on.
 pub struct Course {
     period: Period,
+    blocks: usize,
     /// The work up to which its legs are in the list, and how many those are.
     target: u64,
     listed: usize,
@@ -38,14 +39,21 @@ pub struct Course {
     work: u64,
     share: f64,
     bytes: u64,
+    /// The work of the state in its tile.
+    kept_work: u64,
     /// The work that the whole period would take, at its latest pace.
     pace: f64,
 }
 
 impl Course {
     /// That of a member whose state may take so many bytes.
-    pub fn new(period: Period, bytes: u64) -> Self {
-        Self { period, target: 0, listed: 0, heard: 0, work: 0, share: 0.0, bytes, pace: 0.0 }
+    pub fn new(model: &Model, bytes: u64) -> Self {
+        let (period, blocks) = (Period::of(model), model.settings.layout.blocks().len());
+        Self { period, blocks, target: 0, listed: 0, heard: 0, work: 0, share: 0.0, bytes, kept_work: 0, pace: 0.0 }
+    }
+
+    pub fn kept_work(&self) -> u64 {
+        self.kept_work
     }
 
     /// Notes one more leg, and returns its target.
@@ -58,10 +66,13 @@ impl Course {
         LEAST_WORK_A_BYTE * self.bytes as f64
     }
 
-    /// What the member at this place has before it, once it has been heard of.
-    pub fn prospect(&self, place: usize) -> Option<Prospect> {
-        let (cells, done) = (self.bytes as f64 / BYTES_A_CELL, self.target.max(self.work) as f64);
-        Some(Prospect { place, cells, done, left: self.left()? })
+    /// What it has before it, once a state of it has been kept.
+    pub fn prospect(&self) -> Option<Prospect> {
+        Some(Prospect {
+            left: self.left().filter(|_| self.kept_work > 0)?,
+            bytes: self.bytes as f64,
+            blocks: self.blocks,
+        })
     }
 
     /// The work that it seems to have left after its last leg in the list, once it has been heard of.
@@ -144,6 +155,7 @@ impl Pacer {
             mean.add(if leg == course.heard { done } else { 0.0 });
         }
         (course.heard, course.work, course.share, course.bytes) = (course.heard + 1, work, share, status.bytes);
+        course.kept_work = status.kept_work;
         done
     }
 
@@ -154,10 +166,10 @@ impl Pacer {
     }
 
     /// Plans a round for the members that are running.
-    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course>, others_wait: bool, sizes: Sizes) -> Plan {
+    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course> + Clone, others_wait: bool, sizes: Sizes) -> Plan {
         let Sizes { width, machines, .. } = sizes;
         let (mut all, mut heaviest, mut usual) = (0.0, 0.0_f64, USUAL_LEG);
-        for course in running {
+        for course in running.clone() {
             let left = course.left().unwrap_or(0.0);
             (all, heaviest, usual) = (all + left, heaviest.max(left), usual.max(course.shortest_leg()));
         }
@@ -166,16 +178,19 @@ impl Pacer {
             let most = a_core.clamp(SHORTEST * usual, LONGEST * usual);
             return Plan { least: most.min(usual), most, part: 1.0 };
         }
-        // If a heavy member can't end with the others on one node, it will be spread. So they had better end first.
-        if machines.is_some_and(|Machines { nodes, .. }| heaviest * nodes as f64 > OUTSTANDING * all) {
-            return Plan { least: 2.0 * usual, most: 2.0 * usual, part: 0.0 };
-        }
         // The last legs are short enough for their statuses to be of use.
         let part = (2.0 * usual * width as f64 / all).min(LONGEST * usual / heaviest).min(1.0 / (LATE + 1) as f64);
-        Plan { least: usual, most: LONGEST * usual, part }
+        // A round lasts as long as its longest leg takes on one node. Meanwhile the others get on with the light members,
+        // so that the heavy ones can then be spread.
+        let (legs, longest) = (running.map(|it| part * it.left().unwrap_or(0.0)), usual.max(part * heaviest));
+        let room = machines.map_or(0.0, |Machines { nodes, .. }| FILLED * longest * nodes as f64);
+        let lengths =
+            std::iter::successors(Some(usual), |least| Some(least * 1.2)).take_while(|&least| least <= longest);
+        let least = lengths.take_while(|&least| legs.clone().map(|leg| leg.max(least)).sum::<f64>() <= room).last();
+        Plan { least: least.unwrap_or(usual), most: longest, part }
     }
 
-    /// Starting members again, spread, has to save at least this time.
+    /// Spreading members has to save at least this time.
     pub fn least_saving(&self) -> f64 {
         LONGEST * self.given.unwrap_or(USUAL_LEG)
     }

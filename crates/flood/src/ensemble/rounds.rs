@@ -13,7 +13,7 @@ use super::leg::Status;
 use super::pacing::Pacer;
 use super::piles::Output;
 use super::sizing::{self, Sizes};
-use super::spread::{self, Prospect};
+use super::spread::{self, Turn};
 
 /// A round is read once so many more are in the list. A node may get that far ahead of the slowest.
 pub const LATE: usize = 2;
@@ -37,10 +37,10 @@ struct Round {
 }
 
 /// The members that are left to be spread.
-#[derive(Default)]
 pub struct Left {
-    pub too_large: Vec<Prospect>,
-    pub heavy: Vec<Prospect>,
+    /// The places of those that no leg can hold.
+    pub too_large: Vec<usize>,
+    pub heavy: Vec<Turn>,
     /// About how many the run has.
     pub cores: usize,
 }
@@ -53,7 +53,9 @@ struct Wave<'a, 'b> {
     running: BTreeMap<usize, Entry>,
     /// Those that have not had their turn.
     waiting: &'a [usize],
-    left: Left,
+    too_large: Vec<usize>,
+    /// Whether the members that are running get no more legs, and are to be spread.
+    is_closing: bool,
     pacer: Pacer,
     dealer: Dealer,
 }
@@ -61,25 +63,36 @@ struct Wave<'a, 'b> {
 /// Solves the members that suit legs, and returns the others.
 pub fn solve(flow: &mut Flow, common: &Arc<Common>, joint: &mut Joint, watch: &mut impl FnMut(f64)) -> Result<Left> {
     let (first, waiting) = (Sizes::propose(flow, &common.all), &common.queue.order);
-    let (sizes, (running, left, dealer)) = (Sizes::chosen(flow, first)?, Default::default());
-    let mut wave = Wave { common, joint, sizes, running, waiting, left, pacer: Pacer::new(common.all.leg_ns), dealer };
+    let (sizes, (running, too_large, dealer)) = (Sizes::chosen(flow, first)?, Default::default());
+    let mut wave = Wave {
+        common,
+        joint,
+        sizes,
+        running,
+        waiting,
+        too_large,
+        is_closing: false,
+        pacer: Pacer::new(common.all.leg_ns),
+        dealer,
+    };
     let (mut unread, mut round) = (VecDeque::<Round>::new(), Round::default());
     for number in 1.. {
-        if number % ROUNDS_A_CHOICE == 0 && !wave.running.is_empty() {
+        if number % ROUNDS_A_CHOICE == 0 && wave.has_legs() {
             round.proposal = Some(Sizes::propose(flow, &common.all));
         }
-        wave.spread_the_heaviest(flow);
+        wave.is_closing |= wave.should_spread();
         wave.add_legs(flow, &mut round)?;
         unread.push_back(std::mem::replace(&mut round, Round { start: flow.position(), ..Round::default() }));
         if unread.len() > LATE {
             wave.take(flow, unread.pop_front().expect("there are some"), &mut round)?;
             watch(wave.joint.show(flow));
         }
-        if wave.waiting.is_empty() && wave.running.is_empty() && unread.iter().chain([&round]).all(Round::is_empty) {
+        if wave.waiting.is_empty() && !wave.has_legs() && unread.iter().chain([&round]).all(Round::is_empty) {
             break;
         }
     }
-    Ok(Left { cores: wave.sizes.machines.map_or(1, |it| it.nodes * it.workers), ..wave.left })
+    let heavy = wave.running.into_iter().map(|(place, entry)| Turn::new(place, Some(entry))).collect();
+    Ok(Left { too_large: wave.too_large, heavy, cores: wave.sizes.machines.map_or(1, |it| it.nodes * it.workers) })
 }
 
 impl Round {
@@ -89,17 +102,17 @@ impl Round {
 }
 
 impl Wave<'_, '_> {
-    /// Takes out the members that would else run on while nodes are idle.
-    fn spread_the_heaviest(&mut self, flow: &mut Flow) {
+    fn has_legs(&self) -> bool {
+        !self.running.is_empty() && !self.is_closing
+    }
+
+    /// Whether the last members would else run on while nodes are idle.
+    fn should_spread(&self) -> bool {
         let machines = self.sizes.machines.filter(|it| self.waiting.is_empty() && self.running.len() <= it.nodes);
-        let running = self.running.iter().map(|(&place, entry)| entry.course.prospect(place));
-        let Some((machines, running)) = machines.and_then(|it| Some((it, running.collect::<Option<_>>()?))) else {
-            return;
-        };
-        for heavy in spread::best(machines, &self.left.heavy, running, self.pacer.least_saving()) {
-            self.withdraw(flow, heavy.place);
-            self.left.heavy.push(heavy);
-        }
+        machines.is_some_and(|machines| {
+            let members = self.running.values().map(|entry| entry.course.prospect()).collect::<Option<Vec<_>>>();
+            members.is_some_and(|members| spread::pays(machines, &members, self.pacer.least_saving()))
+        })
     }
 
     /// Takes a member out of the wave. It will start again.
@@ -121,7 +134,7 @@ impl Wave<'_, '_> {
             self.sizes,
         );
         let (mut legs, mut loads) = (Vec::new(), Vec::new());
-        for (&place, entry) in &self.running {
+        for (&place, entry) in self.running.iter().filter(|_| !self.is_closing) {
             let (leg, node) = (self.pacer.leg(&plan, &entry.course), flow.home(entry.status));
             loads.push(Load { node, work: leg.expected, move_cost: entry.course.move_cost(entry.room(), leg.work) });
             legs.push((place, leg));
@@ -135,7 +148,7 @@ impl Wave<'_, '_> {
         for &place in self.waiting.split_off(..newcomers).expect("so many are waiting") {
             let model = all.member(place)?;
             if sizing::state_bytes(&model) > self.sizes.most_bytes {
-                self.left.too_large.push(Prospect { place, ..Prospect::default() });
+                self.too_large.push(place);
                 continue;
             }
             let node = deal.admit(self.pacer.first_leg(&plan));
@@ -197,7 +210,7 @@ impl Wave<'_, '_> {
             next.ended.extend(self.running.remove(&place).map(|entry| (place, entry, summary)));
         } else if status.bytes > entry.room().max(self.sizes.most_bytes) {
             self.withdraw(flow, place);
-            self.left.too_large.push(Prospect { place, ..Prospect::default() });
+            self.too_large.push(place);
         } else if status.bytes > entry.room() {
             entry.grow(flow, name, (status.bytes + status.bytes / 4).min(self.sizes.most_bytes));
         }

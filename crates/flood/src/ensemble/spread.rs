@@ -1,14 +1,15 @@
 //! Members that are solved in the run's own list, on several nodes each, as a single flood is.
 //!
-//! They take turns to add a batch, and each has a part of the nodes. A member that has had legs starts again: its list
-//! on several nodes need not be the one that it had on one.
+//! They take turns to add a batch, and each has a part of the nodes. One that has had legs goes on from its last.
 
 use ledgerline::{Flow, Result, ScratchTiles};
 
+use super::entry::Entry;
 use super::joint::Joint;
 use super::member::{Ended, Member};
 use super::sizing::{CELLS_A_SPREAD_CORE, Machines};
 use super::{Common, named};
+use crate::effort::BYTES_A_CELL;
 use crate::solve::{self, Unstable};
 use crate::watch::Kept;
 
@@ -16,75 +17,61 @@ use crate::watch::Kept;
 const SCALING: f64 = 0.7;
 /// Members are spread only if the run then seems to take this part of the time, or less.
 const WORTHWHILE: f64 = 0.8;
+/// With fewer blocks for each node, their loads can't be evened out.
+const BLOCKS_A_NODE: f64 = 3.0;
 /// What each sweep of a spread member waits for its rims, in nanoseconds.
 const TRIP: f64 = 1.5e6;
 
-/// A member's work, and how many cells it has to share out.
-#[derive(Clone, Copy, Debug, Default)]
+/// Taking a member to other nodes holds it up for so many nanoseconds for each byte of its state.
+const MOVE_A_BYTE: f64 = 15.0;
+
+/// What a member has before it.
+#[derive(Clone, Copy, Debug)]
 pub struct Prospect {
-    pub place: usize,
-    pub cells: f64,
-    pub done: f64,
     pub left: f64,
+    /// Its state's size, and how many blocks it may have.
+    pub bytes: f64,
+    pub blocks: usize,
 }
 
-/// How long members take in legs.
-fn time_in_legs(Machines { nodes, workers }: Machines, members: &[Prospect]) -> f64 {
-    let left = members.iter().map(|it| it.left);
-    left.clone().fold(left.sum::<f64>() / nodes as f64, f64::max) / workers as f64
-}
-
-/// How long they take if they are spread side by side.
-fn time_spread(Machines { nodes, workers }: Machines, members: &[Prospect]) -> f64 {
-    let all: f64 = members.iter().map(|it| it.done + it.left).sum();
+/// Whether the members that are left would end sooner if they were spread side by side, by at least the time `least`.
+pub fn pays(Machines { nodes, workers }: Machines, members: &[Prospect], least: f64) -> bool {
+    let (all, workers) = (members.iter().map(|it| it.left).sum::<f64>(), workers as f64);
     let time = |it: &Prospect| {
-        let useful = (it.cells / CELLS_A_SPREAD_CORE as f64 / workers as f64).max(1.0);
-        let own = useful.min(nodes as f64 * (it.done + it.left) / all);
-        (it.done + it.left) / own.min(libm::pow(own, SCALING)) / workers as f64
+        let useful =
+            (it.bytes / BYTES_A_CELL / CELLS_A_SPREAD_CORE as f64 / workers).min(it.blocks as f64 / BLOCKS_A_NODE);
+        let own = useful.max(1.0).min(nodes as f64 * it.left / all);
+        it.left / own.min(libm::pow(own, SCALING)) / workers + MOVE_A_BYTE * it.bytes
     };
-    members.iter().map(time).fold(0.0, f64::max)
-}
-
-/// Those of the `running` members that should join the ones that will be `spread` once the others have ended. It has to save
-/// at least the time `least`.
-pub fn best(machines: Machines, spread: &[Prospect], mut running: Vec<Prospect>, least: f64) -> Vec<Prospect> {
-    running.sort_by(|a, b| b.left.total_cmp(&a.left));
-    let time = |count: usize| {
-        time_in_legs(machines, &running[count..]) + time_spread(machines, &[spread, &running[..count]].concat())
-    };
-    let count = (0..=running.len().min(machines.nodes)).min_by(|&a, &b| time(a).total_cmp(&time(b))).unwrap_or(0);
-    let pays = time(count) < (WORTHWHILE * time(0)).min(time(0) - least);
-    running.truncate(if pays { count } else { 0 });
-    running
+    let in_legs = members.iter().map(|it| it.left).fold(all / nodes as f64, f64::max) / workers;
+    members.iter().filter(|it| it.left > 0.0).map(time).fold(0.0, f64::max)
+        < (WORTHWHILE * in_legs).min(in_legs - least)
 }
 
 /// A member that is being spread.
-struct Turn {
+pub struct Turn {
     place: usize,
-    /// Its work in all, as far as that can be told.
+    /// Its work, against that of the others.
     weight: f64,
-    /// Once it has started.
-    member: Option<Member>,
+    stage: Stage,
     tiles: ScratchTiles,
     /// When its batches so far will have run.
     until: f64,
+}
+
+enum Stage {
+    New,
+    InLegs(Box<Entry>),
+    Started(Box<Member>),
 }
 
 /// Solves some members side by side, on about so many `cores`.
 pub fn solve(
     flow: &mut Flow,
     (common, joint): (&Common, &mut Joint),
-    (members, cores): (&[Prospect], usize),
+    (mut turns, cores): (Vec<Turn>, usize),
     watch: &mut impl FnMut(f64),
 ) -> Result<()> {
-    let turn = |it: &Prospect| Turn {
-        place: it.place,
-        weight: (it.done + it.left).max(1.0),
-        member: None,
-        tiles: ScratchTiles::default(),
-        until: 0.0,
-    };
-    let mut turns = Vec::from_iter(members.iter().map(turn));
     while let Some(at) = (0..turns.len()).min_by(|&a, &b| turns[a].until.total_cmp(&turns[b].until)) {
         let before = |end: usize| turns[..end].iter().map(|it| it.weight).sum::<f64>();
         let part = before(at) / before(turns.len())..before(at + 1) / before(turns.len());
@@ -106,26 +93,45 @@ pub fn solve(
 }
 
 impl Turn {
+    /// That of the member at a place, from its start or from its last leg.
+    pub fn new(place: usize, entry: Option<Entry>) -> Self {
+        let weight = entry.as_ref().and_then(|it| it.course.left()).unwrap_or(0.0).max(1.0);
+        let stage = entry.map_or(Stage::New, |entry| Stage::InLegs(entry.into()));
+        Self { place, weight, stage, tiles: ScratchTiles::default(), until: 0.0 }
+    }
+
     /// Starts the member, adds its next batch, or ends it.
     fn take(&mut self, flow: &mut Flow, (common, joint): (&Common, &mut Joint), cores: f64) -> Result<Option<Ended>> {
-        let Self { place, tiles, until, .. } = self;
-        let Some(mut member) = self.member.take() else {
-            let model = common.all.spread_member(*place)?;
-            let sights = Kept::new(flow, &model, 0.into());
-            let list = sights.list;
-            joint.shown.begin(*place, &model, sights, common.queue.parts[*place]);
-            self.member = Some(Member::start(flow, tiles, model, list, solve::find_edges)?);
-            return Ok(None);
+        let (place, tiles) = (self.place, &mut self.tiles);
+        let (member, shown) = match std::mem::replace(&mut self.stage, Stage::New) {
+            Stage::New => {
+                let model = common.all.spread_member(place)?;
+                let sights = Kept::new(flow, &model, 0.into());
+                let list = sights.list;
+                joint.shown.begin(place, &model, sights, common.queue.parts[place]);
+                (Member::start(flow, tiles, model, list, solve::find_edges)?, None)
+            }
+            Stage::InLegs(entry) => entry.spread(flow, |flow, work| {
+                let model = common.all.member(place)?;
+                let (sights, site) = (Kept::new(flow, &model, 0.into()), common.all.members[place].site);
+                let mut member =
+                    Member::start(flow, tiles, model, sights.list, |_, model| common.sites.edges(site, model))?;
+                while member.progress().work < work && member.advance(flow, tiles)? {}
+                Ok((member, Some(sights)))
+            })?,
+            Stage::Started(mut member) => {
+                let (work, position) = (member.progress().work, flow.position());
+                if !member.advance(flow, tiles)? {
+                    return member.finish(flow, tiles, &common.cuts).map(Some);
+                }
+                let sweeps = (flow.position() - position) as f64 / member.blocks_awake() as f64;
+                self.until += (member.progress().work - work) as f64 / cores + sweeps * TRIP;
+                (*member, None)
+            }
         };
-        let (work, position) = (member.progress().work, flow.position());
-        let goes_on = member.advance(flow, tiles)?;
-        joint.shown.note(*place, member.progress());
-        if !goes_on {
-            return member.finish(flow, tiles, &common.cuts).map(Some);
-        }
-        let sweeps = (flow.position() - position) as f64 / member.blocks_awake() as f64;
-        *until += (member.progress().work - work) as f64 / cores + sweeps * TRIP;
-        self.member = Some(member);
+        shown.into_iter().for_each(|sights| joint.shown.replace_sights(flow, place, sights));
+        joint.shown.note(place, member.progress());
+        self.stage = Stage::Started(member.into());
         Ok(None)
     }
 }
@@ -136,15 +142,13 @@ mod tests {
 
     #[test]
     fn the_last_members_are_spread_if_they_are_large_and_have_far_to_go() {
-        let spread = |nodes, cells, members: &[(f64, f64)]| {
-            let running =
-                members.iter().enumerate().map(|(place, &(done, left))| Prospect { place, cells, done, left });
-            Vec::from_iter(best(Machines { nodes, workers: 8 }, &[], running.collect(), 1.0).iter().map(|it| it.place))
+        let pays = |bytes, blocks, left: &[f64]| {
+            let members = Vec::from_iter(left.iter().map(|left| Prospect { left: left * 1e9, bytes, blocks }));
+            pays(Machines { nodes: 16, workers: 8 }, &members, 2e9)
         };
-        assert_eq!(spread(16, 4e6, &[(30.0, 5.0), (30.0, 200.0), (30.0, 300.0)]), [2, 1]);
-        assert_eq!(spread(16, 4e6, &[(30.0, 300.0); 14]), [0; 0], "each has a node already");
-        assert_eq!(spread(16, 2e5, &[(30.0, 300.0)]), [0; 0], "it is too small");
-        assert_eq!(spread(16, 4e6, &[(3000.0, 300.0)]), [0; 0], "it would have to start again");
-        assert_eq!(spread(16, 4e6, &[(0.0, 8.0)]), [0; 0], "it would save too little");
+        assert!(pays(2e8, 64, &[5.0, 200.0, 300.0]));
+        assert!(!pays(2e8, 64, &[300.0; 14]), "each has a node already");
+        assert!(!pays(1e7, 64, &[300.0]) && !pays(2e8, 2, &[300.0]), "it is too small");
+        assert!(!pays(2e8, 64, &[30.0]), "the move would take as long");
     }
 }

@@ -102,6 +102,12 @@ impl EnsembleWatch {
         self.running.entry(place).and_modify(|watched| watched.progress = Some(progress));
     }
 
+    /// A member keeps its sights elsewhere from now on.
+    pub fn replace_sights(&mut self, flow: &mut Flow, place: usize, sights: Kept) {
+        let watched = self.running.get_mut(&place).expect("it has begun");
+        flow.discard(std::mem::replace(&mut watched.sights, sights).tiles);
+    }
+
     /// A member will begin again.
     pub fn withdraw(&mut self, flow: &mut Flow, place: usize) {
         self.running.remove(&place).into_iter().for_each(|watched| flow.discard(watched.sights.tiles));

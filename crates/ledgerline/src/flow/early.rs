@@ -83,6 +83,13 @@ impl Early {
         self.groups.drain().filter_map(|group| self.ended_at.insert(group, position)).max()
     }
 
+    /// In order.
+    pub fn receipts(&self) -> Vec<TileId> {
+        let mut all = Vec::from_iter(self.receipts.values().copied());
+        all.sort_unstable();
+        all
+    }
+
     pub fn is_receipt(&self, tile: TileId, group: Group) -> bool {
         self.receipts.get(&group.id()) == Some(&tile)
     }
@@ -138,6 +145,10 @@ impl Flow {
             })?;
             parts.closed(&Vec::from_iter(files.keys().map(|name| &**name)))
         })?;
+        if self.replay.is_some() {
+            self.early.groups.clear();
+            return Ok(());
+        }
         // In a long list the next comparison may be far off, and the files would be handed out before it.
         self.backend.mark(&self.walk, format!("task {} ({NAME})", self.walk.tasks()));
         // Nothing else waits for an export. One that fell behind would hold back this node's watermark, and so keep

@@ -84,7 +84,12 @@ impl Flow {
         }
         self.walk.shrink(tile);
         self.changes.discard(tile);
-        self.task_raw(NAME, NAME.fold(0), &[Access { tile, mode: Mode::Write }], || Kernel::new(NAME, |_| Ok(())))?;
+        // A tile that is declared during a replay has to go too.
+        let replay = self.replay.take();
+        let added =
+            self.task_raw(NAME, NAME.fold(0), &[Access { tile, mode: Mode::Write }], || Kernel::new(NAME, |_| Ok(())));
+        self.replay = replay;
+        added?;
         let discarded = &mut self.scratch.discarded;
         discarded.resize(discarded.len().max(tile as usize + 1), false);
         discarded[tile as usize] = true;

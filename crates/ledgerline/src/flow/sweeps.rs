@@ -78,15 +78,15 @@ impl Flow {
         own: &dyn Fn(u32) -> Option<TileId>,
         list: &mut dyn FnMut(u32, &mut Vec<Access>),
     ) -> Visits {
-        let mut written = Vec::new();
+        let (mut written, is_left_out) = (Vec::new(), self.leaves_out(sweep.tasks));
         let mut list = |place, accesses: &mut Vec<Access>| {
             let first = accesses.len();
             list(place, accesses);
             written.extend(self.changes.written(&accesses[first..]).filter(|&tile| Some(tile) != own(place)));
         };
-        let visits = if self.error.is_some() || self.hashes_each_task {
+        let visits = if self.error.is_some() || self.hashes_each_task || is_left_out {
             (0..sweep.tasks).filter(|_| self.error.is_none()).for_each(|place| list(place, &mut Vec::new()));
-            Visits::Each(0..sweep.tasks)
+            Visits::Each(0..if is_left_out { 0 } else { sweep.tasks })
         } else {
             self.backend.begin_sweep(&mut self.walk, sweep, &mut list);
             Visits::Chosen

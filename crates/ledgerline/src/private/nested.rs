@@ -11,12 +11,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{bail, ensure};
 use bytemuck::Pod;
 use ledgerline_core::walk::{Step, Walk};
-use ledgerline_core::{Position, TileId};
+use ledgerline_core::{Buffer, Position, TileId};
 use ledgerline_results::PartWriter;
 use parking_lot::Mutex;
 
 use super::board::{Board, Work};
-use super::saved::{Log, Pause};
+use super::saved::{Head, Log};
 use super::{AHEAD, Crew, List};
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
@@ -102,11 +102,12 @@ struct Shared {
 
 impl Nested {
     /// Begins a flow. If `saved` is neither empty nor zeros, the program must make the calls of the one that was saved.
-    pub fn open(nest: &Nest, saved: &[u8]) -> Result<Self> {
-        let (pause, log) = if saved.is_empty() { Default::default() } else { Pause::read(saved)? };
+    pub fn open(nest: &Nest, mut saved: &[u8]) -> Result<Self> {
+        let (head, log) = if saved.is_empty() { Default::default() } else { Head::read(&mut saved)? };
+        let values = head.values(saved)?;
         let board = Arc::new(Board::new(nest.crew.clone(), true));
         let shared = Arc::new(Shared { log: log.into(), parts: nest.parts.clone(), position: 0.into() });
-        let behind = (pause.position > 0).then(|| Behind { pause, recipes: BTreeMap::new() });
+        let behind = (head.position > 0).then(|| Behind { position: head.position, values, recipes: BTreeMap::new() });
         let backend =
             Inner { list: List::on(board.clone(), AHEAD), shared: shared.clone(), behind, memory: nest.memory };
         Ok(Self { flow: Flow::with(Walk::new(0, 1, None), 0, 1, Box::new(backend)), board, shared })
@@ -133,11 +134,9 @@ impl Nested {
 
     /// Puts it at the start of `to`, if it fits, and otherwise changes nothing. Returns how many bytes it takes.
     pub fn save(&self, to: &mut [u8]) -> usize {
-        let (walk, log) = (&self.flow.walk, self.shared.log.lock());
-        let pause = Pause { position: walk.position(), tiles: self.board.written() };
-        let bytes = pause.bytes(&log);
-        to.get_mut(..bytes).into_iter().for_each(|to| pause.write(&log, to));
-        bytes
+        let (values, receipts) = (self.board.written(), self.flow.early.receipts());
+        let tiles = values.iter().map(|(tile, value)| (*tile, value.bytes().len())).collect();
+        Head { position: self.flow.position(), tiles, receipts }.write(&self.shared.log.lock(), &values, to)
     }
 
     /// The names and sizes of all the files that it has exported, for [`Flow::expect_files`].
@@ -168,7 +167,8 @@ struct Inner {
 }
 
 struct Behind {
-    pause: Pause,
+    position: Position,
+    values: Vec<(TileId, Arc<Buffer>)>,
     /// Those of the tiles that no task has written yet.
     recipes: BTreeMap<TileId, Work>,
 }
@@ -176,18 +176,17 @@ struct Behind {
 impl Inner {
     /// Whether the next task or read came before the pause. The first time that it did not, the tiles get their values.
     fn is_behind(&mut self, walk: &Walk) -> Result<bool> {
-        if let Some(Behind { pause, recipes }) = self.behind.take_if(|it| it.pause.position == walk.position()) {
-            let fits =
-                pause.tiles.iter().all(|(it, value)| *it < walk.tiles() && walk.bytes(*it) == value.bytes().len());
+        if let Some(Behind { values, recipes, .. }) = self.behind.take_if(|it| it.position == walk.position()) {
+            let fits = values.iter().all(|(it, value)| *it < walk.tiles() && walk.bytes(*it) == value.bytes().len());
             ensure!(fits, "{OTHER_CALLS}");
-            self.list.board.restore(pause.tiles);
+            self.list.board.restore(values);
             recipes.into_values().try_for_each(|recipe| self.list.add(recipe))?;
         }
         Ok(self.behind.is_some())
     }
 }
 
-const OTHER_CALLS: &str = "the program of a nested flow has not made the calls of the one that was saved";
+pub(super) const OTHER_CALLS: &str = "the program of a nested flow has not made the calls of the one that was saved";
 
 impl Backend for Inner {
     fn declare(
@@ -285,6 +284,38 @@ mod tests {
             };
             assert_eq!((run(threads, &Arc::default(), program).unwrap().files, 8), (whole.clone(), whole.len()));
         }
+    }
+
+    #[test]
+    fn a_saved_flow_goes_on_in_the_list_around_it() {
+        use crate::grid::{Grid, Layout};
+        let steps = |flow: &mut Flow, grid: &mut Grid<u32>, steps: std::ops::Range<u32>| {
+            for step in steps {
+                let salt = flow.with_scratch_tiles(|flow| {
+                    let salt = flow.tile_with("salt", 1, 0, move |it: &mut [u32]| it[0] = step);
+                    flow.read(salt)
+                })?[0];
+                grid.stencil(flow, "mix", move |it| it.at(0, 1).rotate_left(3) ^ it.at(-1, 0) ^ salt);
+                flow.export_now(|flow| grid.export_npy(flow, &format!("{step}.npy")));
+            }
+            Ok::<_, Error>(())
+        };
+        let begin = move |flow: &mut Flow| {
+            let mut grid = Grid::new(flow, "g", Layout::new(12, 12).block(4, 4), |row, col| (row * 12 + col) as u32);
+            steps(flow, &mut grid, 0..5).map(|()| grid)
+        };
+        let whole = run(1, &Arc::default(), |flow| begin(flow).and_then(|mut grid| steps(flow, &mut grid, 5..8)));
+        let adopted = run(3, &Arc::default(), |flow| {
+            let (saved, nest) = (flow.tile::<u8>("saved", 1 << 16, 0), flow.nest(false));
+            flow.task("stretch", saved.update(), move |saved| -> Result<()> {
+                let mut nested = Nested::open(&nest, saved)?;
+                nested.run(&nest, begin).map(|_| assert!(nested.save(saved) <= saved.len()))
+            });
+            let (before, mut grid) = (flow.position(), flow.adopt(saved, begin)?);
+            assert!(flow.position() < before + 20);
+            steps(flow, &mut grid, 5..8)
+        });
+        assert_eq!(adopted.unwrap().files, whole.unwrap().files);
     }
 
     #[test]

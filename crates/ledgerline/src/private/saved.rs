@@ -1,12 +1,13 @@
 //! The bytes of a [nested flow](super::Nested) that has paused.
 //!
-//! They are words: its position, the length of its log of reads and the number of its tiles; the log;
-//! and each tile's number and size. The tiles' bytes follow.
+//! Its head has words: its position, the length of its log of reads and its numbers of tiles and receipts; the log; each
+//! tile's number and size; and the receipts' numbers. The tiles' bytes follow.
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use ledgerline_core::{Buffer, Position, TileId};
+use parking_lot::Mutex;
 
 use crate::{Result, in_pieces};
 
@@ -15,7 +16,7 @@ const WORD: usize = size_of::<u64>();
 /// The values that a flow has read. Each is stored as the words in which it differs from the one before, in groups of 64
 /// that begin with a mask.
 #[derive(Default)]
-pub(super) struct Log {
+pub(crate) struct Log {
     words: Vec<u64>,
     /// How many of them have been taken or added.
     passed: usize,
@@ -56,51 +57,75 @@ impl Log {
     }
 }
 
-/// Where a flow has paused, and what its tasks had written by then.
+/// Where a flow has paused.
 #[derive(Default)]
-pub(super) struct Pause {
+pub(super) struct Head {
     pub position: Position,
-    pub tiles: Vec<(TileId, Arc<Buffer>)>,
+    /// The tiles that its tasks have written, with their sizes.
+    pub tiles: Vec<(TileId, usize)>,
+    /// The tiles that its exports have declared, in order.
+    pub receipts: Vec<TileId>,
 }
 
-impl Pause {
-    pub fn bytes(&self, log: &Log) -> usize {
-        WORD * (3 + log.words.len() + 2 * self.tiles.len())
-            + self.tiles.iter().map(|it| it.1.bytes().len()).sum::<usize>()
+impl Head {
+    /// So many bytes tell its length.
+    pub const FIRST_BYTES: usize = 4 * WORD;
+
+    pub fn bytes(mut first: &[u8]) -> Result<usize> {
+        let [_, logged, tiles, receipts] = words(&mut first, 4)?[..] else { unreachable!("these are four") };
+        let words = [logged, tiles, tiles, receipts].into_iter().fold(4, u64::saturating_add);
+        Ok((words as usize).saturating_mul(WORD))
     }
 
-    /// Fills the first [`Pause::bytes`] of `to`.
-    pub fn write(&self, log: &Log, mut to: &mut [u8]) {
-        let mut take = |bytes: usize| to.split_off_mut(..bytes).expect("there is room for all");
-        let head = [self.position, log.words.len() as u64, self.tiles.len() as u64];
-        let sizes = self.tiles.iter().flat_map(|(tile, value)| [u64::from(*tile), value.bytes().len() as u64]);
-        for word in head.into_iter().chain(log.words.iter().copied()).chain(sizes) {
-            take(WORD).copy_from_slice(&word.to_le_bytes());
+    /// Takes it off the start of `from`.
+    pub fn read(from: &mut &[u8]) -> Result<(Self, Log)> {
+        let [position, logged, tiles, receipts] = words(from, 4)?[..] else { unreachable!("these are four") };
+        let (log, sizes) =
+            (Log { words: words(from, logged)?, ..Log::default() }, words(from, tiles.saturating_mul(2))?);
+        let tiles = sizes.as_chunks().0.iter().map(|&[tile, bytes]| (tile as TileId, bytes as usize)).collect();
+        let receipts = words(from, receipts)?.into_iter().map(|tile| tile as TileId).collect();
+        Ok((Self { position, tiles, receipts }, log))
+    }
+
+    /// The values of its tiles, from the bytes that follow it.
+    pub fn values(&self, mut from: &[u8]) -> Result<Vec<(TileId, Arc<Buffer>)>> {
+        self.tiles.iter().map(|&(tile, bytes)| Ok((tile, Buffer::copy_of(take(&mut from, bytes)?, 0).into()))).collect()
+    }
+
+    /// Puts it and the values of its tiles at the start of `to`, if they fit. Returns how many bytes they take.
+    pub fn write(&self, log: &Log, values: &[(TileId, Arc<Buffer>)], mut to: &mut [u8]) -> usize {
+        let counts = [log.words.len(), self.tiles.len(), self.receipts.len()].map(|count| count as u64);
+        let sizes = self.tiles.iter().flat_map(|&(tile, bytes)| [u64::from(tile), bytes as u64]);
+        let words = [self.position].into_iter().chain(counts).chain(log.words.iter().copied()).chain(sizes);
+        let words = words.chain(self.receipts.iter().copied().map(u64::from));
+        let bytes = WORD * words.clone().count() + self.tiles.iter().map(|&(_, bytes)| bytes).sum::<usize>();
+        if bytes > to.len() {
+            return bytes;
         }
-        let copies = Vec::from_iter(self.tiles.iter().map(|(_, value)| (value.bytes(), take(value.bytes().len()))));
-        let (pieces, copies) = (1 + self.bytes(log) / BYTES_A_PIECE, parking_lot::Mutex::new(copies));
-        in_pieces(pieces, |_| {
+        let mut take = |bytes: usize| to.split_off_mut(..bytes).expect("there is room for all");
+        words.for_each(|word| take(WORD).copy_from_slice(&word.to_le_bytes()));
+        let copies = Mutex::new(Vec::from_iter(values.iter().map(|(_, it)| (it.bytes(), take(it.bytes().len())))));
+        in_pieces(1 + bytes / BYTES_A_PIECE, |_| {
             while let Some((from, to)) = { copies.lock().pop() } {
                 to.copy_from_slice(from);
             }
         });
+        bytes
     }
+}
 
-    pub fn read(mut from: &[u8]) -> Result<(Self, Log)> {
-        let mut take = |bytes: u64| from.split_off(..bytes as usize).context("the saved flow is cut short");
-        let mut words = |count: u64| {
-            let bytes = take(count.saturating_mul(WORD as u64))?;
-            Ok::<_, crate::Error>(Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes)))
-        };
-        let [position, logged, count] = words(3)?[..] else { unreachable!("these are three") };
-        let (log, sizes) = (Log { words: words(logged)?, ..Log::default() }, words(count.saturating_mul(2))?);
-        let mut tiles = Vec::new();
-        for &[tile, bytes] in sizes.as_chunks().0 {
-            ensure!(tile <= TileId::MAX.into(), "the saved flow is damaged");
-            tiles.push((tile as TileId, Arc::new(Buffer::copy_of(take(bytes)?, 0))));
-        }
-        Ok((Self { position, tiles }, log))
-    }
+fn take<'a>(from: &mut &'a [u8], bytes: usize) -> Result<&'a [u8]> {
+    from.split_off(..bytes).context("the saved flow is cut short")
+}
+
+fn words(from: &mut &[u8], count: u64) -> Result<Vec<u64>> {
+    Ok(take(from, (count as usize).saturating_mul(WORD))?
+        .as_chunks()
+        .0
+        .iter()
+        .copied()
+        .map(u64::from_le_bytes)
+        .collect())
 }
 
 /// Another worker helps to copy for each so many bytes.
