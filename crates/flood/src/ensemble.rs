@@ -57,9 +57,9 @@ pub fn solve(flow: &mut Flow, all: Model, mut watch: impl FnMut(f64)) -> Result<
     let common = Arc::new(Common { queue: Queue::new(&all), sites: Sites::default(), cuts: Cuts::new(&all), all });
     let mut joint = Joint::new(&common);
     sites::check_later_members(flow, &common);
-    let Left { too_large, heavy, cores } = rounds::solve(flow, &common, &mut joint, &mut watch)?;
+    let Left { too_large, heavy, machines } = rounds::solve(flow, &common, &mut joint, &mut watch)?;
     for members in [heavy].into_iter().chain(too_large.into_iter().map(|place| vec![Turn::new(place, None)])) {
-        spread::solve(flow, (&common, &mut joint), (members, cores), &mut watch)?;
+        spread::solve(flow, (&common, &mut joint), (members, machines), &mut watch)?;
     }
     joint.finish(flow)
 }

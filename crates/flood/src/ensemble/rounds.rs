@@ -12,7 +12,7 @@ use super::joint::Joint;
 use super::leg::Status;
 use super::pacing::Pacer;
 use super::piles::Output;
-use super::sizing::{self, Sizes};
+use super::sizing::{self, Machines, Sizes};
 use super::spread::{self, Turn};
 
 /// A round is read once so many more are in the list. A node may get that far ahead of the slowest.
@@ -41,8 +41,7 @@ pub struct Left {
     /// The places of those that no leg can hold.
     pub too_large: Vec<usize>,
     pub heavy: Vec<Turn>,
-    /// About how many the run has.
-    pub cores: usize,
+    pub machines: Machines,
 }
 
 struct Wave<'a, 'b> {
@@ -92,7 +91,11 @@ pub fn solve(flow: &mut Flow, common: &Arc<Common>, joint: &mut Joint, watch: &m
         }
     }
     let heavy = wave.running.into_iter().map(|(place, entry)| Turn::new(place, Some(entry))).collect();
-    Ok(Left { too_large: wave.too_large, heavy, cores: wave.sizes.machines.map_or(1, |it| it.nodes * it.workers) })
+    Ok(Left {
+        too_large: wave.too_large,
+        heavy,
+        machines: wave.sizes.machines.unwrap_or(Machines { nodes: 1, workers: 1 }),
+    })
 }
 
 impl Round {

@@ -19,6 +19,8 @@ const SCALING: f64 = 0.7;
 const WORTHWHILE: f64 = 0.8;
 /// With fewer blocks for each node, their loads can't be evened out.
 const BLOCKS_A_NODE: f64 = 3.0;
+/// A member that seems to have ended may still have this much work, and needs a part of the nodes for it.
+const LEAST_LEFT: f64 = 1e9;
 /// What each sweep of a spread member waits for its rims, in nanoseconds.
 const TRIP: f64 = 1.5e6;
 
@@ -34,16 +36,22 @@ pub struct Prospect {
     pub blocks: usize,
 }
 
+impl Prospect {
+    /// The most nodes that it gains from.
+    fn useful_nodes(&self, workers: usize) -> f64 {
+        let by_cells = self.bytes / BYTES_A_CELL / (CELLS_A_SPREAD_CORE * workers) as f64;
+        by_cells.min(self.blocks as f64 / BLOCKS_A_NODE).max(1.0)
+    }
+}
+
 /// Whether the members that are left would end sooner if they were spread side by side, by at least the time `least`.
 pub fn pays(Machines { nodes, workers }: Machines, members: &[Prospect], least: f64) -> bool {
-    let (all, workers) = (members.iter().map(|it| it.left).sum::<f64>(), workers as f64);
+    let all = members.iter().map(|it| it.left).sum::<f64>();
     let time = |it: &Prospect| {
-        let useful =
-            (it.bytes / BYTES_A_CELL / CELLS_A_SPREAD_CORE as f64 / workers).min(it.blocks as f64 / BLOCKS_A_NODE);
-        let own = useful.max(1.0).min(nodes as f64 * it.left / all);
-        it.left / own.min(libm::pow(own, SCALING)) / workers + MOVE_A_BYTE * it.bytes
+        let own = it.useful_nodes(workers).min(nodes as f64 * it.left / all);
+        it.left / own.min(libm::pow(own, SCALING)) / workers as f64 + MOVE_A_BYTE * it.bytes
     };
-    let in_legs = members.iter().map(|it| it.left).fold(all / nodes as f64, f64::max) / workers;
+    let in_legs = members.iter().map(|it| it.left).fold(all / nodes as f64, f64::max) / workers as f64;
     members.iter().filter(|it| it.left > 0.0).map(time).fold(0.0, f64::max)
         < (WORTHWHILE * in_legs).min(in_legs - least)
 }
@@ -51,8 +59,8 @@ pub fn pays(Machines { nodes, workers }: Machines, members: &[Prospect], least: 
 /// A member that is being spread.
 pub struct Turn {
     place: usize,
-    /// Its work, against that of the others.
-    weight: f64,
+    /// Unless it is to have all nodes.
+    prospect: Option<Prospect>,
     stage: Stage,
     tiles: ScratchTiles,
     /// When its batches so far will have run.
@@ -65,17 +73,19 @@ enum Stage {
     Started(Box<Member>),
 }
 
-/// Solves some members side by side, on about so many `cores`.
+/// Solves some members side by side.
 pub fn solve(
     flow: &mut Flow,
     (common, joint): (&Common, &mut Joint),
-    (mut turns, cores): (Vec<Turn>, usize),
+    (mut turns, Machines { nodes, workers }): (Vec<Turn>, Machines),
     watch: &mut impl FnMut(f64),
 ) -> Result<()> {
     while let Some(at) = (0..turns.len()).min_by(|&a, &b| turns[a].until.total_cmp(&turns[b].until)) {
-        let before = |end: usize| turns[..end].iter().map(|it| it.weight).sum::<f64>();
-        let part = before(at) / before(turns.len())..before(at + 1) / before(turns.len());
-        let (own_cores, turn) = (cores as f64 * (part.end - part.start), &mut turns[at]);
+        let weight = |turn: &Turn| turn.prospect.map_or(1.0, |it| it.left.max(LEAST_LEFT));
+        let before = |end: usize| turns[..end].iter().map(weight).sum::<f64>() / turns.iter().map(weight).sum::<f64>();
+        let most = turns[at].prospect.map_or(1.0, |it| it.useful_nodes(workers) / nodes as f64);
+        let part = before(at)..before(at + 1).min(before(at) + most);
+        let (own_cores, turn) = ((nodes * workers) as f64 * (part.end - part.start), &mut turns[at]);
         let outcome = match flow.on_part_of_the_nodes(part, |flow| turn.take(flow, (common, joint), own_cores)) {
             Ok(ended) => ended.map(Ok),
             Err(error) => {
@@ -95,9 +105,9 @@ pub fn solve(
 impl Turn {
     /// That of the member at a place, from its start or from its last leg.
     pub fn new(place: usize, entry: Option<Entry>) -> Self {
-        let weight = entry.as_ref().and_then(|it| it.course.left()).unwrap_or(0.0).max(1.0);
+        let prospect = entry.as_ref().and_then(|it| it.course.prospect());
         let stage = entry.map_or(Stage::New, |entry| Stage::InLegs(entry.into()));
-        Self { place, weight, stage, tiles: ScratchTiles::default(), until: 0.0 }
+        Self { place, prospect, stage, tiles: ScratchTiles::default(), until: 0.0 }
     }
 
     /// Starts the member, adds its next batch, or ends it.

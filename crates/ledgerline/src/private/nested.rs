@@ -295,7 +295,7 @@ mod tests {
                     let salt = flow.tile_with("salt", 1, 0, move |it: &mut [u32]| it[0] = step);
                     flow.read(salt)
                 })?[0];
-                grid.stencil(flow, "mix", move |it| it.at(0, 1).rotate_left(3) ^ it.at(-1, 0) ^ salt);
+                grid.stencil(flow, "mix", move |it| it[(0, 1)].rotate_left(3) ^ it[(-1, 0)] ^ salt);
                 flow.export_now(|flow| grid.export_npy(flow, &format!("{step}.npy")));
             }
             Ok::<_, Error>(())
