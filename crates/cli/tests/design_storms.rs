@@ -140,7 +140,7 @@ fn members_that_are_too_large_for_a_node_are_spread_and_leave_the_same_files() {
 #[test]
 fn heavy_members_that_are_left_over_are_spread_side_by_side_and_outlast_a_loss() {
     let scene = Scene::new();
-    let keys = "terrain = { seed = 1, rows = 270, cols = 300, cell_m = 20 }\nduration_s = 1500\nrain_mm_h = 90\nsnapshots_s = [0]";
+    let keys = "terrain = { seed = 1, rows = 270, cols = 300, cell_m = 20 }\nduration_s = 1000\nsolver.block = 64\nrain_mm_h = 90\nsnapshots_s = [0]";
     let members = "kind.a.manning = 0.03\nkind.b.manning = 0.06\nkind.brief.duration_s = 10";
     fs::write(scene.path("s.toml"), format!("{keys}\nmaps = ['max_depth']\n[matrix]\n{members}")).unwrap();
     let (job, reference) = ("./program braked-legs s.toml", scene.run("--nodes 1", "flood s.toml").complete());
