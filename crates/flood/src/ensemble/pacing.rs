@@ -27,6 +27,11 @@ const MOVE_A_BYTE: f64 = 8.0;
 /// What a move gains is counted for at most so many rounds.
 const ROUNDS_FORESEEN: f64 = 4.0;
 
+/// Spreading members has to save at least this time.
+pub fn least_saving(all: &Model) -> f64 {
+    LONGEST * all.leg_ns.unwrap_or(USUAL_LEG)
+}
+
 /// How one member has got on.
 pub struct Course {
     period: Period,
@@ -188,11 +193,6 @@ impl Pacer {
             std::iter::successors(Some(usual), |least| Some(least * 1.2)).take_while(|&least| least <= longest);
         let least = lengths.take_while(|&least| legs.clone().map(|leg| leg.max(least)).sum::<f64>() <= room).last();
         Plan { least: least.unwrap_or(usual), most: longest, part }
-    }
-
-    /// Spreading members has to save at least this time.
-    pub fn least_saving(&self) -> f64 {
-        LONGEST * self.given.unwrap_or(USUAL_LEG)
     }
 
     /// A member's next leg.

@@ -10,7 +10,7 @@ use super::dealing::{Dealer, Load};
 use super::entry::{self, Entry};
 use super::joint::Joint;
 use super::leg::Status;
-use super::pacing::Pacer;
+use super::pacing::{Pacer, least_saving};
 use super::piles::Output;
 use super::sizing::{self, Machines, Sizes};
 use super::spread::{self, Turn};
@@ -114,7 +114,7 @@ impl Wave<'_, '_> {
         let machines = self.sizes.machines.filter(|it| self.waiting.is_empty() && self.running.len() <= it.nodes);
         machines.is_some_and(|machines| {
             let members = self.running.values().map(|entry| entry.course.prospect()).collect::<Option<Vec<_>>>();
-            members.is_some_and(|members| spread::pays(machines, &members, self.pacer.least_saving()))
+            members.is_some_and(|members| spread::pays(machines, &members, least_saving(&self.common.all)))
         })
     }
 

@@ -3,6 +3,7 @@
 
 use ledgerline::{Flow, Proposal, Result};
 
+use super::pacing::least_saving;
 use crate::Model;
 
 /// Any machine takes so many members at once, if they have no more than so many cells together.
@@ -75,11 +76,12 @@ impl Sizes {
         let wanted = if 2 * all.members.len() <= 3 * wanted { all.members.len() } else { wanted };
         let fitting = usize::try_from(memory / STATES_A_MEMBER / state_bytes(all)).unwrap_or(usize::MAX);
         let width = all.scenario.members_at_once.unwrap_or(wanted.min(fitting.max(1).saturating_mul(nodes)));
-        let can_spread = nodes > 1 && all.scenario.terrain.grid().window().cells() >= 2 * workers * CELLS_A_SPREAD_CORE;
+        let is_long = all.own_effort().core_seconds as f64 * 1e9 >= 2.0 * workers as f64 * least_saving(all);
+        let is_large = all.scenario.terrain.grid().window().cells() >= 2 * workers * CELLS_A_SPREAD_CORE;
         Self {
             width: width.min(all.members.len()),
             most_bytes: 1 << (memory / STATES_A_MEMBER).clamp(1, MOST_BYTES).ilog2(),
-            machines: can_spread.then_some(Machines { nodes, workers }),
+            machines: (nodes > 1 && is_long && is_large).then_some(Machines { nodes, workers }),
         }
     }
 }

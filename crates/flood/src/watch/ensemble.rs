@@ -131,8 +131,9 @@ impl EnsembleWatch {
         self.done = (self.ended + begun).clamp(self.done, 1.0);
         flow.progress(self.done);
         flow.show("members solved", format_args!("{solved} of {}", self.count));
-        let (all, by_share) =
-            (self.stopped.iter().copied().chain(clocks), |a: &_, b: &_| share(a).total_cmp(&share(b)));
+        let (all, by_share) = (self.stopped.iter().copied().chain(clocks), |a: &(_, f64), b: &(_, f64)| {
+            share(a).total_cmp(&share(b)).then(a.1.total_cmp(&b.1))
+        });
         let ends = all.clone().min_by(by_share).into_iter().chain(all.max_by(by_share));
         for (label, (period, time_s)) in ["slowest member", "fastest member"].iter().zip(ends) {
             flow.show(label, period.clock(time_s));
