@@ -69,3 +69,33 @@ each has 1,500 sweeps, and a sweep waits for a trip. So they are spread side by 
 The first version started them again, since that needs no state to be carried over. On eight machines of two cores it took 44 s: 16 s for the light members, and 27 s for the three heavy ones at 58% in kernels.
 The heaviest alone on one machine would have taken about as long. So a member is now *adopted*: its calls are made again in the outer list with their tasks left out, and a few tasks copy its tiles out of its state.
 That works only because a flood's list is the same on one node as on many.
+
+With adoption the same case took 47 s in a development build, whose kernel is a tenth slower, with the maps of a run on one machine. So adoption alone gained nothing yet, and the trace shows why.
+
+| seconds | what happens | in kernels |
+| --- | --- | --- |
+| 0 to 18 | the heavy members' nodes are always busy. The others wait for them in each round, whose legs took 1.7 s | about 70% |
+| 18 to 25 | the light members have ended, and three rounds of heavy legs are still in the list | about 25% |
+| 25 to 46 | three members are spread. The move took 0.5 s | about 50% |
+
+So where spreading may come, the longest leg is now a usual one for each of a node's workers. That should shorten the second row to under 2 s. **It has not been timed.**
+
+## Figures
+
+| case | the line, of 0.6.1 | legs | in kernels |
+| --- | --- | --- | --- |
+| the forecast, `run` on 16 cores | 71 s on 8 cores, with 446 s of CPU | 25 s, with 378 s of CPU | 94% of the cores' time is CPU time |
+| the forecast on four machines of four cores, before heavy members were spread | not timed | 35 s, with 1.6 GB sent | 79% |
+| the forecast's list | 403,000 tasks, and 8.5 GiB between two nodes | 2,300 tasks, and 0.5 GiB | |
+| 1,000 events of `bench/catalogue.py`, seed 2, on four nodes of four workers | not timed | 24.2 s in all, of which 22.7 s from the first task | legs fill 94% of the 22.7 s, and 89% of the whole |
+
+The fall in CPU time includes changes to the kernel. Eight machines of four cores, 5,000 events, 64 cores, separate runs for each member and Python were not timed.
+
+## What stands in the way
+
+- **A spread member is in kernels for half of the time.** It keeps the 16 blocks of its legs, which is one for each core here, and its hottest block took up to 16 ms a task. One walk also
+  waits for the surveys of all three in turn. Overlapping their parts of the nodes would hide more, for more rims. That is untried.
+- **Legs and spread members don't run at the same time,** since a leg keeps a worker for far longer than a sweep may wait.
+- **A nearly dry member still counted for 3.7 s of work against the wettest one's 65,** and took 4.5 s. All members but three cost about as much together as the two heaviest.
+- **A slow node holds the others up** once they are two rounds ahead, until its share shrinks. A list has no way to read whichever value comes first, and a replay could not repeat that.
+- **Rain from rasters gives no guess of a member's weight,** so a forecast's members start as they are listed, and heavy ones may share a node until they show.

@@ -183,8 +183,10 @@ impl Pacer {
             let most = a_core.clamp(SHORTEST * usual, LONGEST * usual);
             return Plan { least: most.min(usual), most, part: 1.0 };
         }
+        // Spreading waits for the legs in the list. So if it may come, none keeps its node's workers for longer than a usual one.
+        let longest = machines.map_or(LONGEST, |it| (it.workers as f64).clamp(2.0, LONGEST)) * usual;
         // The last legs are short enough for their statuses to be of use.
-        let part = (2.0 * usual * width as f64 / all).min(LONGEST * usual / heaviest).min(1.0 / (LATE + 1) as f64);
+        let part = (2.0 * usual * width as f64 / all).min(longest / heaviest).min(1.0 / (LATE + 1) as f64);
         // A round lasts as long as its longest leg takes on one node. Meanwhile the others get on with the light members,
         // so that the heavy ones can then be spread.
         let (legs, longest) = (running.map(|it| part * it.left().unwrap_or(0.0)), usual.max(part * heaviest));
