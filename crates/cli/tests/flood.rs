@@ -253,3 +253,17 @@ fn blocks_change_nodes_for_a_lasting_storm_and_not_for_a_brief_one() {
     assert_eq!(moved_after(600), 0);
     assert!(moved_after(6000) > 0);
 }
+
+#[test]
+fn a_flood_on_its_default_nodes_has_a_second_copy_of_its_saves() {
+    let scene = Scene::new();
+    // It would run for hours, so it is still running when it has saved.
+    let storm = "terrain = { seed = 1, rows = 200, cols = 200, cell_m = 10 }\nduration_s = 1e8\nrain_mm_h = 20\n\
+                 output_every_s = 1e6\n";
+    fs::write(scene.path("storm.toml"), storm).unwrap();
+    let mut run = scene.start("--save-every 0.1", "flood storm.toml");
+    let before = run.until_saved(1);
+    assert_eq!(before.nodes[0].backups.len(), 1);
+    run.destroy(&[&before.nodes[0]]);
+    run.until("a recovery", |view| view.recoveries == 1 && view.tasks_saved > before.tasks_saved);
+}
