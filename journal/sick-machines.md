@@ -48,7 +48,7 @@ up to 16 s among hundreds. In a scripted story, a tenth of 100 machines at half 
 A list that needs more is short of tasks from the start, or has an idle worker that waits for no other node. So the trial's bound of a second grows after 0.5 s at first, and after 4 s once it has kept the workers busy.
 It is only for programs that report their progress, since the others' progress is known only from the walk's end.
 
-In its one timed run, a Rust stencil's workers were busy again 2 s after the shift. But a second machine was cut to 35% too, perhaps because the host was overloaded, and the run was unfinished after 1.8 times its usual time. So the gain is unproved.
+In its one timed run, a Rust stencil's workers were busy again 2 s after the shift. But a second machine was cut to 35% too, perhaps because the host was overloaded, and the run was unfinished after 1.8 times its usual time. So was a run that had left a machine twenty times slow, with the other workers busy for only two thirds of the time. The bound may be to blame for that, and its gain is unproved.
 
 ## Measured
 
@@ -72,7 +72,7 @@ Floods of 6.2 to 6.6 s, one after the other:
 | a disk with 20 MiB free | 6.5 | 7.4 and 7.4 |
 
 On 100 stand-in machines a ring of sleeping tasks took 46.8 s, and 84.7 s when ten of them slept twice as long. No share changed, even with the trials. The likely cause is that the ring let the fast nodes run to its end without waiting,
-and falling behind counts only for kernels that compute.
+and falling behind counts only for kernels that compute. A list in which each task reads other machines' tiles took 48.0 and 54.0 s, of which 43.1 and 52.5 were computing. One shift relieved all ten. That too was with the trials.
 
 ## What is left
 
