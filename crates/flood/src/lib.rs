@@ -29,6 +29,7 @@ mod readings;
 mod recorder;
 mod restart_copy;
 mod settings;
+mod slowed;
 mod solve;
 mod state;
 mod stock;

@@ -7,7 +7,7 @@ use bytemuck::{Pod, Zeroable};
 use ledgerline::grid::Block;
 use ledgerline_flood_io::Cell;
 
-use crate::clock::Batch;
+use crate::clock::{Batch, LEAST_SIGNAL_M_S};
 use crate::kernel::{DEPTH, U, V, signals};
 use crate::survey::Survey;
 use crate::{Model, ground};
@@ -15,6 +15,9 @@ use crate::{Model, ground};
 const LOOKS: f64 = 16.0;
 /// Cells that are at most this many rows and columns from one are the same place.
 const NEAR: u32 = 8;
+
+/// A cell whose own signal is this many times the batch's has slowed waves, and limits nothing.
+const SLOWED: f64 = 1.25;
 
 /// The cell with the fastest signal, at a look.
 #[repr(C)]
@@ -75,6 +78,8 @@ pub struct Limits {
     looks: u32,
     /// The steps up to the last look.
     steps: usize,
+    /// The least signal at any look.
+    least_m_s: Option<f64>,
 }
 
 impl Limits {
@@ -84,8 +89,14 @@ impl Limits {
         if looks == self.looks {
             return;
         }
-        if survey.tally.signal_m_s * model.settings.max_dt_s > model.settings.alpha * model.cell_m()
+        let signal_m_s = survey.tally.signal_m_s.max(survey.tally.slowed.wanted_m_s(model.settings.steps_per_batch));
+        // Steps start as short as the deepest water's true waves need, and grow only gradually.
+        let least_m_s = self.least_m_s.unwrap_or(signal_m_s).min(signal_m_s);
+        let is_growing = signal_m_s == least_m_s && signal_m_s > LEAST_SIGNAL_M_S;
+        self.least_m_s = Some(least_m_s);
+        if signal_m_s * model.settings.max_dt_s > model.settings.alpha * model.cell_m()
             && fastest.signal_m_s() > 0.0
+            && (is_growing || f64::from(fastest.signal_m_s()) < SLOWED * signal_m_s)
         {
             self.cells.push((fastest, steps - self.steps));
         }

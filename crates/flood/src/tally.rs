@@ -30,6 +30,8 @@ pub struct Tally {
     pub rain_a_tick_m3: Sum,
     /// The speed of the fastest wave or flood in any cell, at any step.
     pub signal_m_s: f64,
+    /// That leaves out the waves of deep water, which are here.
+    pub slowed: crate::slowed::Slowed,
     /// The greatest depth at the batch's end.
     pub deepest_m: f64,
     /// The cell with the fastest signal at the batch's end, if that was looked for.
@@ -163,6 +165,7 @@ impl Tally {
         self.pumped_out_m3 += other.pumped_out_m3;
         self.stored_m3 += other.stored_m3;
         self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
+        self.slowed.merge(&other.slowed);
         self.deepest_m = self.deepest_m.max(other.deepest_m);
         self.fastest = self.fastest.max(other.fastest);
         self.left

@@ -28,7 +28,8 @@ use crate::tally::Fault;
 use calm::Calm;
 pub use calm::LONG_BATCH;
 pub use memory::{Memory, MemoryOfScheme2, MemoryOfScheme9};
-use outlook::{LEAST_SIGNAL_M_S, Outlook, Sight, Storm};
+pub use outlook::LEAST_SIGNAL_M_S;
+use outlook::{Outlook, Sight, Storm};
 use restarts::{Progress, Restarts};
 
 /// No flood has a signal this fast, so a step that is too long even for it is not shortened again.
@@ -227,7 +228,8 @@ impl Clock {
 
     /// Judges the oldest batch that has not been judged, by its survey. It is an error if no step can be short enough.
     pub fn judge(&mut self, survey: &Survey) -> Result<Verdict> {
-        let ((batch, storm), signal_m_s) = (self.unjudged[0], survey.tally.signal_m_s);
+        let (batch, storm) = self.unjudged[0];
+        let signal_m_s = survey.tally.signal_m_s.max(survey.tally.slowed.needed_m_s(batch.steps));
         self.memory.learn(self.model.cell_m());
         let limit_m_s = self.model.cell_m() / batch.dt_s();
         if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
@@ -250,7 +252,7 @@ impl Clock {
         if signal_m_s > NEAR_MISS * limit_m_s {
             self.restarts.alarm(self.progress());
         }
-        self.memory.unseen = Some(Sight::new(batch, &survey.tally));
+        self.memory.unseen = Some(Sight::new(batch, &survey.tally, self.memory.outlook.may_slow(storm)));
         Ok(Verdict::Sound)
     }
 

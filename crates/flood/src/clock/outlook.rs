@@ -71,9 +71,11 @@ pub struct Sight {
 }
 
 impl Sight {
-    /// Of a batch.
-    pub fn new(batch: Batch, tally: &Tally) -> Self {
-        let Tally { signal_m_s, deepest_m, .. } = *tally;
+    /// Of a batch, for plans that [`may_slow`](Outlook::may_slow) waves or not.
+    pub fn new(batch: Batch, tally: &Tally, may_slow: bool) -> Self {
+        let deep_m_s = if may_slow { tally.slowed.wanted_m_s(batch.steps) } else { tally.slowed.fastest_m_s() };
+        let signal_m_s = tally.signal_m_s.max(deep_m_s);
+        let deepest_m = tally.deepest_m;
         Self { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m }
     }
 
@@ -82,8 +84,13 @@ impl Sight {
         Self { during_s, steps, signal_m_s, deepest_m: signal_m_s * signal_m_s / (2.0 * GRAVITY) }
     }
 
-    /// The signal of the deepest water, if that were still.
+    /// The signal of the deepest water, if that were still. Its waves may be slowed.
     fn wave_m_s(&self) -> f64 {
+        self.true_wave_m_s().min(self.signal_m_s)
+    }
+
+    /// The same, at their true speed.
+    fn true_wave_m_s(&self) -> f64 {
         (2.0 * GRAVITY * self.deepest_m).sqrt()
     }
 }
@@ -151,6 +158,12 @@ impl Outlook {
         self.seen = sight;
     }
 
+    /// Whether steps may be planned for slowed waves. Pits that a storm fills spill without warning, and then need their true
+    /// ones at once. So after any rain, that is only for as long as the run's first water has had the fastest signal.
+    pub fn may_slow(&self, storm: Storm) -> bool {
+        storm.heavier_s.is_none() || self.high_s == 0.0
+    }
+
     /// Allows for a signal from now on, and less and less.
     pub fn remember(&mut self, signal_m_s: f64) {
         self.remembered_m_s = signal_m_s;
@@ -186,10 +199,13 @@ impl Outlook {
         expected_m_s.max(self.fed_m_s(model, end)).max(LEAST_SIGNAL_M_S)
     }
 
-    /// Whether the signal may well leap during a period: as the inflows or levels surge, or as a storm's currents do.
+    /// Whether the signal may well leap during a period: as the inflows or levels surge, as a storm's currents do, or as
+    /// runoff reaches a slowed pit.
     pub fn may_leap(&self, model: &Model, storm: Storm, Range { start, end }: Range<f64>) -> bool {
         let is_paved = matches!(model.scenario.manning, Field::Uniform(n) if n <= PAVED_N);
+        let is_slowed = model.settings.alpha * self.seen.true_wave_m_s() > self.lately_m_s();
         self.fed_m_s(model, end) > SURGE * self.lately_m_s()
+            || storm.heavier_s.is_some() && is_slowed && !has_room(model, self.seen.true_wave_m_s())
             || self.is_building(storm, start)
                 && self.remembered_m_s > LEAST_SIGNAL_M_S
                 && !has_room(model, self.remembered_m_s * (1.0 + QUICKENING))

@@ -5,16 +5,18 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 
 use super::cols::{Cols, MOST};
-use super::lanes::Lanes;
+use super::lanes::{Flags, Lanes};
 use super::mass::{self, Sides};
-use super::pace::{Fastest, Roughness, Water};
-use super::schedule::Schedule;
-use super::sheet::{Extra, Extras, Field, Patch, Rows, around_mut, with_next};
+use super::pace::{self, Fastest, Roughness, Water};
+use super::schedule::{PHASE, SLOWEST, Schedule};
+use super::sheet::{Extra, Extras, Field, Patch, Rows, Sheet, around_mut, with_next};
 use super::soil::{self, Soil};
 use super::vector::{Band, CELLS, Cells, SIDE, apart, for_parts};
 use super::walls::Walls;
-use super::{Constants, FILM_M, storage, times};
-use crate::subgrid::tables::{NONE, Tables, by_side};
+use super::wholes::Wholes;
+use super::{Constants, FILM_M, light, storage, times};
+use crate::slowed::Slowed;
+use crate::subgrid::tables::{ANY, NONE, Tables, by_side};
 
 /// 1 for the cells of a patch that touch none of its neighbours to the west and north, the west one, the north one, or both.
 static TOUCHING: [Cells; 4] = {
@@ -41,6 +43,10 @@ pub struct Depths<'a, S: Simd> {
     roughness: Roughness<S>,
     /// The Courant numbers of the block's own cells.
     pub fastest: Fastest<S>,
+    /// What those leave out.
+    pub slowed: Slowed,
+    /// Which steps are whole.
+    pub wholes: Wholes,
 }
 
 /// A step at one row.
@@ -80,13 +86,24 @@ struct Pass<'a, S: Simd, const IS_PLAIN: bool, const PIXELS: usize> {
     walled: Cols,
 }
 
+/// Stands for [`by_side`] in a loop that reads no table, and so is compiled once for all sides.
+macro_rules! any_side {
+    ($tables:expr, $pixels:ident => $work:expr) => {{
+        const $pixels: usize = ANY;
+        $work
+    }};
+}
+
 /// Calls a loop of the [`Pass`] that suits some [`Depths`] at a moment.
 macro_rules! pass {
-    ($depths:expr, $now:expr, $($call:tt)*) => {{
+    ($depths:expr, $now:expr, $($call:tt)*) => {
+        pass!(by_side; $depths, $now, $($call)*)
+    };
+    ($by_side:ident; $depths:expr, $now:expr, $($call:tt)*) => {{
         let (simd, constants, roughness, now) = ($depths.simd, $depths.constants, &$depths.roughness, $now);
         let (tables, walled) = (&$depths.tables, $depths.walls.near(now.row));
         if tables.are_some() {
-            by_side!(tables, PIXELS => apart!(simd, {
+            $by_side!(tables, PIXELS => apart!(simd, {
                 Pass::<S, false, PIXELS> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*
             }))
         } else if walled.are_some() || !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map || constants.lines.are_timed() {
@@ -99,15 +116,71 @@ macro_rules! pass {
 
 impl<'a, S: Simd> Depths<'a, S> {
     /// For a task.
-    pub fn new(simd: S, constants: &'a Constants, tables: Tables<'a>, walls: &'a Walls) -> Self {
+    pub fn new(simd: S, constants: &'a Constants, tables: Tables<'a>, walls: &'a Walls, wholes: Wholes) -> Self {
         let roughness = Roughness::new(constants, Lanes::splat(simd, constants.n2));
-        Self { simd, constants, tables, walls, roughness, fastest: Fastest::none(simd) }
+        Self {
+            simd,
+            constants,
+            tables,
+            walls,
+            roughness,
+            fastest: Fastest::none(simd),
+            slowed: Slowed::default(),
+            wholes,
+        }
     }
 
     /// Judges some patches at the start of the cycle.
     #[inline(always)]
-    pub fn start(&self, rows: &mut Rows<'_>, cols: Cols, now: &Moment<'_>, schedule: &mut Schedule) {
-        pass!(self, now, start(rows.even(), cols, schedule));
+    pub fn start(&mut self, rows: &mut Rows<'_>, cols: Cols, now: &Moment<'_>, schedule: &mut Schedule) {
+        let wholes = &mut self.wholes;
+        pass!(any_side; self, now, start(rows.even(), cols, (schedule, wholes)));
+    }
+
+    /// Readies the patches that are `due` for their faces' step. Returns those for which that is a whole one.
+    #[inline(always)]
+    pub fn step(&mut self, rows: &mut Rows<'_>, due: Cols, now: &Moment<'_>, schedule: &mut Schedule) -> Cols {
+        let (simd, at, is_judged) = (self.simd, (now.row, now.step), now.step.is_multiple_of(PHASE));
+        let mut light = self.wholes.light(simd, at, due, schedule);
+        if is_judged && light.are_some() {
+            let restless = pass!(any_side; self, now, restless(rows.even(), light));
+            self.wholes.bar(now.row, restless);
+            light = light - restless;
+        }
+        if light.are_some() {
+            pass!(any_side; self, now, catch_up_lightly(rows.even(), light, schedule));
+        }
+        match due - light {
+            whole if !whole.are_some() => {}
+            whole if now.step == 0 => self.foresee(rows, whole, now, schedule),
+            whole if is_judged => self.catch_up::<{ then::JUDGE }>(rows, whole, now, schedule),
+            whole => self.catch_up::<{ then::WAIT }>(rows, whole, now, schedule),
+        }
+        self.wholes.settle(simd, at, [due, light], schedule);
+        due - light
+    }
+
+    /// Finds the heads that a row's light steps have not, given the patches that are `due` in it, and those whose heads
+    /// the row to the `north` needs.
+    #[inline(always)]
+    pub fn find_heads(&self, sheet: &mut Sheet, row: usize, [due, north]: [Cols; 2], schedule: &Schedule) {
+        let (simd, constants, own) = (self.simd, self.constants, self.wholes.with_heads(row, due));
+        let cols = (own | own.eastward() | north) - (self.wholes.of(row).light & due);
+        if !cols.are_some() {
+            return;
+        }
+        let (mut rows, [levels, _]) = (sheet.rows(row), schedule.levels(row, 0));
+        apart!(simd, {
+            let Rows { above, here, extras, .. } = rows.even();
+            for col in cols {
+                let ([before, patch], steps) = (&*with_next(here, col - 1), first_wait(levels, col));
+                for_parts!(part, {
+                    let water = [patch[Field::Depth].get(simd, part), patch[Field::Gain].get(simd, part)];
+                    let velocities = sides(simd, part, [patch, before, &above[col]], VELOCITIES);
+                    extras[col][Extra::Head].set(simd, part, light::head(constants, water, &velocities, steps));
+                });
+            }
+        });
     }
 
     /// Brings some patches up to a moment, checks their Courant numbers, records their speeds, and [`then`] does more.
@@ -119,8 +192,8 @@ impl<'a, S: Simd> Depths<'a, S> {
         now: &Moment<'_>,
         schedule: &mut Schedule,
     ) {
-        let fastest = &mut self.fastest;
-        let quickened = pass!(self, now, catch_up::<THEN>(rows.even(), cols, schedule, fastest));
+        let (fastest, wholes) = ((&mut self.fastest, &mut self.slowed), &mut self.wholes);
+        let quickened = pass!(self, now, catch_up::<THEN>(rows.even(), cols, (schedule, wholes), fastest));
         if THEN == then::JUDGE && quickened.are_some() {
             self.foresee(rows, quickened, now, schedule);
         }
@@ -138,8 +211,8 @@ impl<'a, S: Simd> Depths<'a, S> {
 
     /// Finds how the depths of some patches will change while they wait.
     #[inline(always)]
-    pub fn foresee(&self, rows: &mut Rows<'_>, cols: Cols, now: &Moment<'_>, schedule: &mut Schedule) {
-        pass!(self, now, foresee(rows.even(), cols, schedule));
+    fn foresee(&self, rows: &mut Rows<'_>, cols: Cols, now: &Moment<'_>, schedule: &mut Schedule) {
+        pass!(any_side; self, now, foresee(rows.even(), cols, schedule));
     }
 }
 
@@ -147,11 +220,18 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
     const HAS_TABLES: bool = PIXELS != NONE;
 
     #[inline(always)]
-    fn start(&self, Rows { above, here, below, extras, .. }: Rows<'_>, cols: Cols, schedule: &mut Schedule) {
-        let (simd, mut hastes) = (self.simd, [0; MOST]);
+    fn start(
+        &self,
+        Rows { above, here, below, extras, .. }: Rows<'_>,
+        cols: Cols,
+        (schedule, wholes): (&mut Schedule, &mut Wholes),
+    ) {
+        let (simd, mut hastes, mut whole_hastes) = (self.simd, [0; MOST], [u32::MAX; MOST]);
+        let mut deep = Cols::default();
         for col in cols {
-            let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &extras[col]);
-            let mut haste = Lanes::splat(simd, 0.0);
+            let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
+            let deepest_m = deepest(simd, patch);
+            let mut haste = [Lanes::splat(simd, 0.0); 2];
             for_parts!(part, {
                 let fluxes = sides(simd, part, [patch, before, above], FLUXES);
                 let brought = fluxes.net() + self.rain(extras, part);
@@ -165,14 +245,75 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                     velocities,
                     leaving: self.leaving(col, [&velocities, &fluxes], depth),
                     rises: rises(simd, part, patch, [before, after, above, &below[col]]),
+                    deepest_m,
                 };
-                haste = haste
-                    .further(is_inside.select(self.constants.pace.haste(water, &self.roughness(extras, part)), 0.0));
+                hasten(&mut haste, is_inside, self.constants.pace.haste(water, &self.roughness(extras, part)));
                 patch[Field::Gain].set(simd, part, gain);
             });
-            hastes[col] = haste.bits().reduce_max();
+            if deepest_m > self.constants.calm.deep_m {
+                (extras[Extra::FirstEastFlux], extras[Extra::FirstSouthFlux]) =
+                    (patch[Field::EastFlux], patch[Field::SouthFlux]);
+                deep.add(col);
+            }
+            hastes[col] = haste[0].greatest_bits();
+            if deepest_m > 0.0 {
+                let (around, mut is_let_go) = ([&*before, &*after, above, &below[col]], false);
+                for_parts!(part, {
+                    let faces = [
+                        sides(simd, part, [patch, before, above], VELOCITIES).all(),
+                        rises(simd, part, patch, around).all(),
+                        beyond(simd, part, (patch, around), Field::Depth).all(),
+                    ];
+                    is_let_go |= light::is_let_go(patch[Field::Depth].get(simd, part), faces).any();
+                });
+                whole_hastes[col] = if is_let_go { u32::MAX } else { haste[1].greatest_bits() };
+            }
         }
-        schedule.start(self.now.row, &hastes);
+        wholes.start(self.now.row, &whole_hastes, deep);
+        schedule.start(self.now.row, &hastes, wholes.eases(self.now.row));
+    }
+
+    /// Those of some patches that can't go on with light steps for as long again as they have.
+    #[inline(always)]
+    fn restless(&self, Rows { above, here, extras, .. }: Rows<'_>, cols: Cols) -> Cols {
+        let (simd, steps, mut restless) = (self.simd, (2 << self.now.step.trailing_zeros()) as f32, Cols::default());
+        for col in cols {
+            let ([before, patch], above, extras) = (&*with_next(here, col - 1), &above[col], &extras[col]);
+            let deepest_m = deepest(simd, patch);
+            for_parts!(part, {
+                let (fluxes, depth) =
+                    (sides(simd, part, [patch, before, above], FLUXES), patch[Field::Depth].get(simd, part));
+                let gain = self.less_soil(extras, part, fluxes.net() + self.rain(extras, part), depth);
+                let leaving = sides(simd, part, [patch, before, above], VELOCITIES).leaving();
+                let is_restless = self.constants.pace.of_whole([leaving, gain], deepest_m).over(1.0 / steps);
+                let is_inside = patch[Field::Since].get(simd, part).under(f32::INFINITY);
+                if (is_inside & is_restless).any() {
+                    restless.add(col);
+                }
+            });
+        }
+        restless
+    }
+
+    /// Brings some patches up to the moment, and finds their heads. Nothing is checked, and no speed is recorded.
+    #[inline(always)]
+    fn catch_up_lightly(&self, Rows { above, here, extras, .. }: Rows<'_>, cols: Cols, schedule: &Schedule) {
+        let (&Self { simd, constants, ref now, .. }, [levels, _]) = (self, schedule.levels(self.now.row, 0));
+        let until = Lanes::splat(simd, now.step as f32);
+        for col in cols {
+            let ([before, patch], above, extras) = (with_next(here, col - 1), &above[col], &mut extras[col]);
+            let wait = first_wait(levels, col);
+            for_parts!(part, {
+                let since = patch[Field::Since].get(simd, part);
+                patch[Field::Since].set(simd, part, since.max(until));
+                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.rain(extras, part);
+                let depth = self.take::<true>((patch, extras), (col, part), brought, (until - since).max(0.0));
+                let gain = since.under(f32::INFINITY).select(self.less_soil(extras, part, brought, depth), 0.0);
+                patch[Field::Gain].set(simd, part, gain);
+                let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
+                extras[Extra::Head].set(simd, part, light::head(constants, [depth, gain], &velocities, wait));
+            });
+        }
     }
 
     /// Returns the patches that may have quickened.
@@ -181,16 +322,27 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
         &self,
         rows: Rows<'_>,
         cols: Cols,
-        schedule: &mut Schedule,
-        so_far: &mut Fastest<S>,
+        (schedule, wholes): (&mut Schedule, &mut Wholes),
+        (so_far, left_out): (&mut Fastest<S>, &mut Slowed),
     ) -> Cols {
         let (&Self { simd, constants, ref now, .. }, Rows { above, here, below, extras, .. }) = (self, rows);
         let (until, mut fastest, mut quickened) = (Lanes::splat(simd, now.step as f32), *so_far, Cols::default());
         let mut waits = schedule.waits(now.row, now.step);
+        let slowed = wholes.slowed(now.row);
         for col in cols {
             let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
             let fading = &constants.fadings[if THEN == then::END { 0 } else { waits.of(col) }];
-            let mut haste = until.all(0.0);
+            let (is_slowed, mut signal) = (THEN == then::END && slowed.has(col), until.all(0.0));
+            let mut waving_m = if THEN == then::END { f32::INFINITY } else { constants.calm.deep_m };
+            let mut fall_m = 0.0;
+            if is_slowed {
+                let first = [&extras[Extra::FirstEastFlux], &extras[Extra::FirstSouthFlux]];
+                fall_m = constants.calm.fall_m(first, patch, deepest(simd, patch));
+                waving_m = constants.calm.waving_m(fall_m);
+            }
+            let is_wavy = THEN == then::JUDGE && wholes.may_wait((now.row, col));
+            let deepest_m = if is_wavy { deepest(simd, patch) } else { 0.0 };
+            let mut haste = [until.all(0.0); 2];
             for_parts!(part, {
                 let (fluxes, since) =
                     (sides(simd, part, [patch, before, above], FLUXES), patch[Field::Since].get(simd, part));
@@ -198,11 +350,14 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 patch[Field::Since].set(simd, part, since.max(until));
                 let (old, brought) = (patch[Field::Depth].get(simd, part), fluxes.net() + self.rain(extras, part));
                 let old_volume = extras[Extra::Volume].get(simd, part);
-                let depth = self.take((patch, extras), (col, part), brought, steps);
+                let depth = self.take::<false>((patch, extras), (col, part), brought, steps);
                 let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
                 let leaving = self.leaving(col, [&velocities, &fluxes], old.max(depth));
                 if THEN == then::END || now.own.contains(&col) {
-                    fastest.note(is_inside, depth, leaving, steps);
+                    fastest.note(is_inside, depth.min(waving_m), leaving, steps);
+                    if is_slowed {
+                        signal = signal.further(is_inside.select(pace::signal(leaving, pace::wave_speed(depth)), 0.0));
+                    }
                     let middle = (patch[Field::Lead].get(simd, part) * 0.5).mul_add(steps, old);
                     let volume = if Self::HAS_TABLES { old_volume } else { middle };
                     let [mut speed2, mut hazard2] = mass::speeds2(middle, volume, &fluxes);
@@ -226,16 +381,21 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                             velocities,
                             leaving,
                             rises: rises(simd, part, patch, [before, after, above, &below[col]]),
+                            deepest_m,
                         };
-                        haste = haste.further(is_inside.select(constants.pace.haste(water, &roughness), 0.0));
+                        hasten(&mut haste, is_inside, constants.pace.haste(water, &roughness));
                     }
                     patch[Field::Gain].set(simd, part, gain);
                     let given = self.as_depth(extras, part, fluxes.leaving());
                     patch[Field::Lead].set(simd, part, mass::lead([depth, gain, given], &roughness, fading));
                 }
             });
-            if THEN == then::JUDGE && haste.bits().simd_ge(waits.least_news(col)).any_true() {
-                schedule.hear((now.row, col), now.step, haste.bits().reduce_max());
+            if is_slowed {
+                left_out.add(f32::from_bits(signal.bits().reduce_max()), fall_m, now.step as u32);
+            }
+            let has_stirred = is_wavy && wholes.hear((now.row, col), haste[1].greatest_bits());
+            if has_stirred || THEN == then::JUDGE && haste[0].bits().simd_ge(waits.least_news(col)).any_true() {
+                schedule.hear((now.row, col), now.step, haste[0].bits().reduce_max());
                 waits = schedule.waits(now.row, now.step);
                 quickened.add(col);
             }
@@ -255,14 +415,20 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 let fluxes = sides(simd, part, [patch, before, above], FLUXES);
                 let brought = fluxes.net() + self.rain(extras, part);
                 let (old, steps) = (patch[Field::Depth].get(simd, part), (until - since).max(0.0));
-                let (depth, is_touched) = (self.take((patch, extras), (col, part), brought, steps), steps.over(0.0));
+                let (depth, is_touched) =
+                    (self.take::<false>((patch, extras), (col, part), brought, steps), steps.over(0.0));
                 let gain =
                     is_touched.select(self.less_soil(extras, part, brought, depth), patch[Field::Gain].get(simd, part));
                 patch[Field::Since].set(simd, part, since.max(until));
                 patch[Field::Gain].set(simd, part, gain);
                 if self.now.own.contains(&col) {
                     let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
-                    fastest.note(is_touched, depth, self.leaving(col, [&velocities, &fluxes], old.max(depth)), steps);
+                    fastest.note(
+                        is_touched,
+                        depth.min(self.constants.calm.deep_m),
+                        self.leaving(col, [&velocities, &fluxes], old.max(depth)),
+                        steps,
+                    );
                 }
             });
         }
@@ -305,7 +471,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
     /// Takes each cell of a part through some `steps`, in each of which it is `brought` a depth, and returns the new
     /// depths. Within the Courant limits no cell gives more water than it has.
     #[inline(always)]
-    fn take(
+    fn take<const IS_LIGHT: bool>(
         &self,
         (patch, extras): (&mut Patch, &mut Extras),
         (col, part): (usize, usize),
@@ -330,8 +496,11 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             extras[Extra::Taken].set(simd, part, all_taken);
             change = change - taken;
         }
-        let [new, carried] =
-            if Self::HAS_TABLES { self.fill(extras, (col, part), old, change) } else { mass::add(old, change) };
+        let [new, carried] = if Self::HAS_TABLES {
+            self.fill::<IS_LIGHT>(extras, (col, part), old, change)
+        } else {
+            mass::add(old, change)
+        };
         let peak = patch[Field::Peak].get(simd, part);
         let carry = patch[Field::Carry].get(simd, part) + carried;
         patch[Field::Depth].set(simd, part, new);
@@ -349,9 +518,10 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
         new
     }
 
-    /// Like [`mass::add`], for a change of volume. A cell that gains nothing keeps every bit of its depth.
+    /// Like [`mass::add`], for a change of volume. A cell that gains nothing keeps every bit of its depth. In a light step, its
+    /// water's surface keeps its area.
     #[inline(always)]
-    fn fill(
+    fn fill<const IS_LIGHT: bool>(
         &self,
         extras: &mut Extras,
         (col, part): (usize, usize),
@@ -360,10 +530,13 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
     ) -> [Lanes<S>; 2] {
         let (simd, old) = (self.simd, extras[Extra::Volume].get(self.simd, part));
         let [volume, carried] = mass::add(old, change);
+        extras[Extra::Volume].set(simd, part, volume);
+        if IS_LIGHT {
+            return [(volume - old).mul_add(extras[Extra::Narrowness].get(simd, part), depth).max(0.0), carried];
+        }
         let [new, narrowness] =
             storage::depth(simd, &self.tables.known::<PIXELS>().at(self.now.row, col), part, volume);
         let narrowness = volume.equals(old).select(extras[Extra::Narrowness].get(simd, part), narrowness);
-        extras[Extra::Volume].set(simd, part, volume);
         extras[Extra::Narrowness].set(simd, part, narrowness);
         [volume.equals(old).select(depth, new), carried]
     }
@@ -447,16 +620,48 @@ fn sides<S: Simd>(simd: S, part: usize, [patch, before, above]: [&Patch; 3], [ea
     }
 }
 
-/// How much higher the bed is beyond those faces, given the patches to its west, east, north and south.
+/// A field beyond those faces, given the patches to its west, east, north and south.
 #[inline(always)]
-fn rises<S: Simd>(simd: S, part: usize, patch: &Patch, [before, after, above, below]: [&Patch; 4]) -> Sides<S> {
-    let (beds, bed) = (&patch[Field::Bed], patch[Field::Bed].get(simd, part));
+fn beyond<S: Simd>(
+    simd: S,
+    part: usize,
+    (patch, [before, after, above, below]): (&Patch, [&Patch; 4]),
+    field: Field,
+) -> Sides<S> {
     Sides {
-        west: beds.west(simd, part, &before[Field::Bed]) - bed,
-        east: beds.east(simd, part, &after[Field::Bed]) - bed,
-        north: beds.north(simd, part, above[Field::Bed].last_line()) - bed,
-        south: beds.south(simd, part, &below[Field::Bed]) - bed,
+        west: patch[field].west(simd, part, &before[field]),
+        east: patch[field].east(simd, part, &after[field]),
+        north: patch[field].north(simd, part, above[field].last_line()),
+        south: patch[field].south(simd, part, &below[field]),
     }
+}
+
+/// How much higher the bed is there.
+#[inline(always)]
+fn rises<S: Simd>(simd: S, part: usize, patch: &Patch, around: [&Patch; 4]) -> Sides<S> {
+    let Sides { west, east, north, south } = beyond(simd, part, (patch, around), Field::Bed);
+    let bed = patch[Field::Bed].get(simd, part);
+    Sides { west: west - bed, east: east - bed, north: north - bed, south: south - bed }
+}
+
+/// The steps for which the patch in a column waited at first, given its row's first levels.
+#[inline(always)]
+fn first_wait(levels: &[u8; MOST], col: usize) -> f32 {
+    f32::from_bits((127 + u32::from(levels[col % MOST].min(SLOWEST))) << 23)
+}
+
+/// The greatest depth in a patch, or 0 if that is [thin](light::THIN_M).
+#[inline(always)]
+fn deepest<S: Simd>(simd: S, patch: &Patch) -> f32 {
+    let mut deepest = Lanes::splat(simd, 0.0);
+    for_parts!(part, deepest = deepest.max(patch[Field::Depth].get(simd, part)));
+    if deepest.over(light::THIN_M).any() { f32::from_bits(deepest.greatest_bits()) } else { 0.0 }
+}
+
+/// Takes the hastes of some `cells` into the greatest so far.
+#[inline(always)]
+fn hasten<S: Simd>(so_far: &mut [Lanes<S>; 2], cells: Flags<S>, hastes: [Lanes<S>; 2]) {
+    *so_far = [so_far[0].further(cells.select(hastes[0], 0.0)), so_far[1].further(cells.select(hastes[1], 0.0))];
 }
 
 /// Keeps the greater values in a part of a record.

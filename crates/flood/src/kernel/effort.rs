@@ -4,17 +4,22 @@ use ledgerline::grid::Block;
 
 use super::cols::Cols;
 use super::vector::{CELLS, SIDE};
+use crate::slowed::Slowed;
 use crate::tally::Tally;
-use crate::{GRAVITY, ground};
+use crate::{GRAVITY, MOST_SPEED_M_S, ground};
 
 /// So many patches that only soak cost as much as one that is stored.
 const SOAKED_FOR_ONE: usize = 8;
+/// So many light steps cost as much as a whole one.
+pub const LIGHT_IN_A_WHOLE: usize = 4;
 
 /// What a task has done to its block's own cells.
 #[derive(Default)]
 pub struct Count {
     /// The cells whose faces it has updated.
     cells: u64,
+    /// The patches that took a light step for that.
+    pub light: usize,
     /// For each row of patches, the columns of those with cells outside the terrain, and how many they have.
     outside: Vec<Vec<(usize, u32)>>,
     /// The patches that it has stored.
@@ -25,6 +30,8 @@ pub struct Count {
     pub deepest: u32,
     /// The fastest signal in any step.
     pub signal_m_s: f64,
+    /// What that leaves out.
+    pub slowed: Slowed,
 }
 
 impl Count {
@@ -62,6 +69,8 @@ impl Count {
     pub fn merge(&mut self, lower: &Self) {
         (self.cells, self.stored) = (self.cells + lower.cells, self.stored + lower.stored);
         (self.deepest, self.signal_m_s) = (self.deepest.max(lower.deepest), self.signal_m_s.max(lower.signal_m_s));
+        self.light += lower.light;
+        self.slowed.merge(&lower.slowed);
         if let Some([north, south, west, east]) = lower.bounds {
             [north, south].into_iter().for_each(|row| self.include(row, west, east));
         }
@@ -70,10 +79,14 @@ impl Count {
     /// Puts it in the tally of a task of some steps.
     pub fn report(&self, block: &Block, steps: usize, tally: &mut Tally) {
         tally.deepest_m = f32::from_bits(self.deepest.min(f32::MAX.to_bits())).into();
-        tally.signal_m_s = tally.signal_m_s.max(self.signal_m_s).max((2.0 * GRAVITY * tally.deepest_m).sqrt());
+        // Nonsense has to show, however calm it is.
+        let nonsense_m_s = Some((2.0 * GRAVITY * tally.deepest_m).sqrt()).filter(|&m_s| m_s > MOST_SPEED_M_S);
+        tally.signal_m_s = tally.signal_m_s.max(self.signal_m_s).max(nonsense_m_s.unwrap_or(0.0));
+        tally.slowed.merge(&self.slowed);
         tally.cell_updates += self.cells;
         // Loading, judging and storing a patch cost about as much as a step of it.
-        let work = self.cells as f64 + (self.stored * CELLS) as f64;
+        let saved = (self.light - self.light / LIGHT_IN_A_WHOLE) * CELLS;
+        let work = self.cells.saturating_sub(saved as u64) as f64 + (self.stored * CELLS) as f64;
         tally.load = (work / (block.rows * block.cols * (steps + 1)) as f64).min(1.0);
         tally.wet = self.bounds.map_or([0; 4], |bounds| {
             let ([north, south, west, east], halo) = (bounds.map(i64::from), block.halo as i64);

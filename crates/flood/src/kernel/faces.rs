@@ -20,6 +20,7 @@ use super::sheet::{Extra, Extras, Field, Patch, Rows, Sheet, around, with_next};
 use super::strips::Strips;
 use super::vector::{Cells, Line, apart, east, for_parts, west};
 use super::walls::{Reaches, Walls};
+use super::wholes::Lightly;
 use super::{Constants, U, V};
 use crate::subgrid::tables::{Tables, by_side};
 
@@ -51,6 +52,7 @@ macro_rules! stage {
     }};
 }
 
+mod lightly;
 mod walled;
 
 /// A patch that is due.
@@ -96,6 +98,7 @@ pub struct Stage {
     pub lightness: Cells,
     pub spare: Cells,
     n2: Cells,
+    old: Cells,
 }
 
 impl Stage {
@@ -113,6 +116,22 @@ fn driven<S: Simd>(simd: S, layers: &[Stage; 2], part: usize) -> Driven<S, 2> {
         most2: staged!(simd, layers, part, most2),
         freed: staged!(simd, layers, part, freed),
     }
+}
+
+/// All that `rub` hands on.
+#[inline(always)]
+fn rubbed<S: Simd, const HAS_TABLES: bool>(
+    simd: S,
+    layers: &[Stage; 2],
+    part: usize,
+) -> (Driven<S, 2>, Friction<S, 2>, Option<Narrowed<S, 2>>) {
+    let friction = Friction {
+        drag: staged!(simd, layers, part, drag),
+        half: staged!(simd, layers, part, half),
+        fastest: staged!(simd, layers, part, fastest),
+    };
+    let narrowed = Narrowed { width: staged!(simd, layers, part, width), spare: staged!(simd, layers, part, spare) };
+    (driven(simd, layers, part), friction, HAS_TABLES.then_some(narrowed))
 }
 
 /// Lists the patches that are due in a row, before the row `above` gets the same step's flows.
@@ -176,7 +195,7 @@ impl<'a> Faces<'a> {
         &mut self,
         simd: S,
         water: (&mut Sheet, &mut Waits<'_>),
-        due: (usize, usize, &[Due]),
+        due: (usize, usize, &[Due], Lightly),
         hooks: Option<&Hooks<'_, '_>>,
         meanwhile: impl FnMut(),
     ) {
@@ -192,11 +211,12 @@ impl<'a> Faces<'a> {
         &mut self,
         simd: S,
         (sheet, waits): (&mut Sheet, &mut Waits<'_>),
-        (row, step, due): (usize, usize, &[Due]),
+        (row, step, due, Lightly { light, linear }): (usize, usize, &[Due], Lightly),
         hooks: Option<&Hooks<'_, '_>>,
         mut meanwhile: impl FnMut(),
     ) {
         let (constants, rows, mut rubbed) = (self.constants, &mut sheet.rows(row), &due[..0]);
+        let linear = [linear, self.walls.cols(row)];
         for some in due.chunks(AT_ONCE) {
             let (staged, walls, mut is_walled) = (&mut self.staged[..], self.walls, false);
             if walls.are_some() {
@@ -212,7 +232,7 @@ impl<'a> Faces<'a> {
             meanwhile();
             // The last few patches get their new flows only now that these have read the old ones.
             if !rubbed.is_empty() {
-                apart!(simd, resist::<S, HAS_TABLES>(simd, constants, rows.here, rubbed, staged));
+                finish::<S, HAS_TABLES>(simd, constants, rows, (rubbed, staged), (linear, waits));
                 meanwhile();
             }
             let staged = &mut staged[..some.len()];
@@ -222,7 +242,7 @@ impl<'a> Faces<'a> {
             }
             if HAS_TABLES {
                 by_side!(self.tables, PIXELS => {
-                    apart!(simd, push(simd, (rows.even(), &self.tables.known::<PIXELS>(), row), staged));
+                    apart!(simd, push(simd, constants, (rows.even(), &self.tables.known::<PIXELS>(), row), staged));
                     apart!(simd, {
                         drive::<S, true>(simd, constants, (rows.even(), &self.tables.known::<PIXELS>(), row), staged);
                     });
@@ -250,7 +270,34 @@ impl<'a> Faces<'a> {
             meanwhile();
             rubbed = some;
         }
-        apart!(simd, resist::<S, HAS_TABLES>(simd, constants, rows.here, rubbed, &self.staged));
+        if !rubbed.is_empty() {
+            finish::<S, HAS_TABLES>(simd, constants, rows, (rubbed, &mut self.staged), (linear, waits));
+        }
+        if light.are_some() {
+            let walled = if HAS_TABLES { Cols::default() } else { light & self.walls.cols(row) };
+            let all = (constants, self.walls, row);
+            apart!(simd, lightly::step::<S, HAS_TABLES, false>(simd, all, rows.even(), waits, light - walled));
+            if walled.are_some() {
+                apart!(simd, lightly::step::<S, HAS_TABLES, true>(simd, all, rows.even(), waits, walled));
+            }
+            meanwhile();
+        }
+    }
+}
+
+/// Gives some patches that have been through `rub` their new flows. Those that are `linear` get their tangents
+/// too. The second set of those is the patches beside walls.
+#[inline(always)]
+fn finish<S: Simd, const HAS_TABLES: bool>(
+    simd: S,
+    constants: &Constants,
+    rows: &mut Rows<'_>,
+    (due, staged): (&[Due], &mut [Staged<'_>]),
+    (linear, waits): ([Cols; 2], &Waits<'_>),
+) {
+    apart!(simd, resist::<S, HAS_TABLES>(simd, constants, rows.here, due, staged));
+    if linear[0].are_some() {
+        apart!(simd, lightly::prepare::<S, HAS_TABLES>(simd, constants, rows.even(), (due, staged), (linear, waits)));
     }
 }
 
@@ -363,6 +410,7 @@ fn limit_held<S: Simd>(
 #[inline(always)]
 fn push<S: Simd>(
     simd: S,
+    constants: &Constants,
     (Rows { here, below, extras, extras_below, .. }, tables, row): (Rows<'_>, &Tables<'_>, usize),
     staged: &mut [Staged<'_>],
 ) {
@@ -373,7 +421,7 @@ fn push<S: Simd>(
         let [patch, after] = &*with_next(here, col);
         for_parts!(part, {
             let relief = relief::<S, true>(simd, tables, (row, col, part), [extras, extras_below]);
-            let pushed = pushed(simd, (layers, part), (patch, [after, &below[col]], relief), (wait, kick));
+            let pushed = pushed(simd, constants, (layers, part), (patch, [after, &below[col]], relief), (wait, kick));
             stage!(simd, layers, part, pushed: velocity, lightness);
         });
     }
@@ -382,6 +430,7 @@ fn push<S: Simd>(
 #[inline(always)]
 fn pushed<S: Simd>(
     simd: S,
+    constants: &Constants,
     (layers, part): (&[Stage; 2], usize),
     (patch, next, relief): (&Patch, [&Patch; 2], Option<Relief<'_, S>>),
     (wait, kick): (&Wait, &Kick),
@@ -393,7 +442,13 @@ fn pushed<S: Simd>(
         inertia = Some(relief.inertia(&sill, (advected.entering, advected.entering.all(1.0)), wait));
     }
     let water = (&sill, pair(simd, part, patch, next, Field::Gain), inertia);
-    momentum::push((velocities(simd, patch, part), advected), water, kick)
+    let own = velocities(simd, patch, part);
+    if !sill.deeper().over(constants.calm.deep_m).any() {
+        return momentum::push(constants, (own, advected), water, (kick, None));
+    }
+    let pushed =
+        momentum::push(constants, (own, advected), water, (kick, Some(constants.calm.damping(&sill, water.1))));
+    constants.calm.slow(pushed, &sill, [own, staged!(simd, layers, part, across), pushed.lightness])
 }
 
 #[inline(always)]
@@ -416,13 +471,16 @@ fn drive<S: Simd, const HAS_TABLES: bool>(
                     lightness: staged!(simd, layers, part, lightness),
                 }
             } else {
-                pushed(simd, (layers, part), (patch, next, None), (wait, kick))
+                pushed(simd, constants, (layers, part), (patch, next, None), (wait, kick))
             };
             let in_line = [staged!(simd, layers, part, in_line[0]), staged!(simd, layers, part, in_line[1])];
             let relief = relief::<S, HAS_TABLES>(simd, tables, (row, col, part), [extras, extras_below]);
             let water = (&sill(simd, part, patch, next), pair(simd, part, patch, next, Field::Lead), relief);
             let (driven, narrowed, n2) = momentum::drive(constants, (pushed, in_line), water, wait);
             stage!(simd, layers, part, driven: velocity, depth, most2, freed);
+            if !HAS_TABLES {
+                stage!(simd, layers, part, pushed: lightness);
+            }
             if let Some(narrowed) = narrowed {
                 stage!(simd, layers, part, narrowed: width, spare);
                 layers[U].n2.set(simd, part, n2.nth(U));
@@ -444,7 +502,7 @@ fn rub<S: Simd, const HAS_TABLES: bool>(simd: S, constants: &Constants, rows: Ro
             let n2 = if HAS_TABLES {
                 staged!(simd, layers, part, n2)
             } else {
-                roughness(simd, constants, (col, part), [extras, extras_below])
+                roughness(simd, constants, (col, part), [extras, extras_below]) * staged!(simd, layers, part, lightness)
             };
             let friction = driven(simd, layers, part).rub(constants, speeds, n2 * kick.steps, wait);
             stage!(simd, layers, part, friction: drag, half, fastest);
@@ -458,19 +516,16 @@ fn resist<S: Simd, const HAS_TABLES: bool>(
     constants: &Constants,
     here: &mut [Patch],
     due: &[Due],
-    staged: &[Staged<'_>],
+    staged: &mut [Staged<'_>],
 ) {
     for (Due { col, .. }, Staged { layers, .. }) in due.iter().zip(staged) {
         let patch = &mut here[*col];
         for_parts!(part, {
-            let friction = Friction {
-                drag: staged!(simd, layers, part, drag),
-                half: staged!(simd, layers, part, half),
-                fastest: staged!(simd, layers, part, fastest),
-            };
-            let narrowed =
-                Narrowed { width: staged!(simd, layers, part, width), spare: staged!(simd, layers, part, spare) };
-            let flows = driven(simd, layers, part).resist(constants, friction, HAS_TABLES.then_some(narrowed));
+            let (driven, friction, narrowed) = rubbed::<S, HAS_TABLES>(simd, layers, part);
+            let flows = driven.resist(constants, friction, narrowed);
+            for layer in [U, V] {
+                layers[layer].old.set(simd, part, patch[Field::velocity(layer)].get(simd, part));
+            }
             set_flows(simd, patch, part, flows);
         });
     }

@@ -123,6 +123,22 @@ impl<'a, 'w> Hooks<'a, 'w> {
         Cols(lines(row).flat_map(|line| fed.row(line)).fold(0, |cols, &(col, _)| cols | 1 << (col / SIDE)))
     }
 
+    /// Those whose faces a source, a weir or a bridge may [limit](Hooks::limit).
+    pub fn limited(&self, row: usize) -> Cols {
+        let mut cols = Cols::default();
+        for &(col, _) in (row * SIDE..=(row + 1) * SIDE).flat_map(|line| self.fed.row(line)) {
+            [col, col.saturating_sub(1)].into_iter().for_each(|col| cols.add(col / SIDE));
+        }
+        lines(row).flat_map(|line| self.work.boundary.weirs.row(line)).for_each(|crest| cols.add(crest.col / SIDE));
+        cols
+    }
+
+    /// Those that have a face of the outline that is open.
+    pub fn opened(&self, row: usize) -> Cols {
+        let openings = lines(row).flat_map(|line| self.work.boundary.openings.row(line));
+        Cols(openings.fold(0, |cols, opening| cols | 1 << (opening.col / SIDE)))
+    }
+
     /// Marks the cells that levels hold, and opens the outline, once a row's awake patches have their first fluxes.
     pub fn start(&mut self, row: usize, sheet: &mut Sheet, awake: Cols) {
         for line in lines(row) {
@@ -264,7 +280,7 @@ impl<'a, 'w> Hooks<'a, 'w> {
         let width = |faces: &Stage| if has_width { faces.width.0[place] } else { 1.0 };
         if let Some((span, drift)) = crest.span.zip(drift) {
             let speeds = [both(Field::velocity(crest.layer))[0], faces.across.0[place]];
-            let s_m = patch.kick.steps * spread * if has_width { faces.lightness.0[place] } else { 1.0 };
+            let s_m = patch.kick.steps * spread * faces.lightness.0[place];
             impose(faces, span.slowed(faces.velocity.0[place], speeds, drift, s_m));
         }
         let Drift { m2_s, heads_m, .. } = drift.copied().unwrap_or_default();

@@ -203,6 +203,12 @@ impl<S: Simd, const N: usize> Lanes<S, N> {
         greatest.reduce_max()
     }
 
+    /// With some of its bits as they are in the `other`.
+    #[inline(always)]
+    pub fn with_marks_of(self, bits: u32, other: Self) -> Self {
+        Self(each!(k, S::f32s::from_bits(self.0[k].to_bits() & !bits | other.0[k].to_bits() & bits)))
+    }
+
     /// Whether it has a bit set.
     #[inline(always)]
     pub fn has_mark(self, bit: u32) -> Flags<S, N> {

@@ -21,6 +21,12 @@ pub struct Sides<S: Simd> {
 }
 
 impl<S: Simd> Sides<S> {
+    /// All four.
+    #[inline(always)]
+    pub fn all(self) -> [Lanes<S>; 4] {
+        [self.west, self.east, self.north, self.south]
+    }
+
     /// What the faces bring in, less what they take out.
     #[inline(always)]
     pub fn net(&self) -> Lanes<S> {

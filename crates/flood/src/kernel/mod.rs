@@ -7,11 +7,11 @@
 //!
 //! | job | modules |
 //! | --- | --- |
-//! | the formulas, as pure functions of lanes | `momentum`, `mass`, `soil`, `pace` |
+//! | the formulas, as pure functions of lanes | `momentum`, `mass`, `soil`, `pace`, `light`, `calm` |
 //! | those that sub-grid terrain adds | `storage`, `strips` |
 //! | those that walls and banks at a slant add | `walls` |
 //! | those lanes, and how they lie in a patch | `lanes`, `vector`, `slabs` |
-//! | the patches, and which are due | `bands`, `sheet`, `copy`, `resting`, `coming`, `schedule`, `cols` |
+//! | the patches, and which are due | `bands`, `sheet`, `copy`, `resting`, `coming`, `schedule`, `wholes`, `cols` |
 //! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
 //! | several workers on one task | `sharing`, `seams` |
 //! | what the maps and the summary need | `records`, `times`, `signals` |
@@ -19,6 +19,7 @@
 
 mod bands;
 pub mod bridges;
+mod calm;
 mod cols;
 mod coming;
 mod copy;
@@ -30,6 +31,7 @@ mod faces;
 mod gauges;
 mod hooks;
 mod lanes;
+mod light;
 mod mass;
 mod momentum;
 mod openings;
@@ -53,6 +55,7 @@ mod vector;
 pub mod walls;
 mod wavefront;
 pub mod weirs;
+mod wholes;
 
 use std::array::from_fn;
 use std::ops::Range;
@@ -72,6 +75,7 @@ use crate::pumps::End;
 use crate::tally::{Fault, Moved, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
 use bands::Bands;
+use calm::Calm;
 use culverts::Barrels;
 use drifts::Drift;
 pub use effort::locate;
@@ -117,6 +121,8 @@ struct Constants {
     drag: [f32; 4],
     /// The area of a cell.
     cell_m2: f64,
+    /// Its side.
+    cell_m: f32,
     /// g·Δx.
     stopping: f32,
     /// Δt / Δx, which turns a discharge per unit width into a change of depth.
@@ -141,6 +147,7 @@ struct Constants {
     /// Manning's n squared, if it is uniform.
     n2: f32,
     pace: Pace,
+    calm: Calm,
     /// The soil's law, unless its rate is uniform.
     soil: Option<SoilLaw>,
     /// Its parameters, unless they vary.
@@ -166,6 +173,7 @@ impl Constants {
             kicks: from_fn(|steps| Kick::new(0.5 * steps as f32, (GRAVITY * dt_s / model.cell_m()) as f32)),
             drag: momentum::times(0.5 * friction),
             cell_m2: model.cell_m2(),
+            cell_m: model.cell_m() as f32,
             stopping: friction / spread,
             spread,
             least_carrying: 2.0 * FILM_M * spread,
@@ -180,6 +188,7 @@ impl Constants {
             rain: (work.uniform_rain_m_s * dt_s) as f32,
             n2: model.uniform_n2(),
             pace: Pace::new(model, work),
+            calm: Calm::new(model.cell_m(), dt_s, work.steps.len()),
             soil: model.scenario.soil.as_ref().map(|soil| soil.law),
             ever_rains: model.settings.rains,
             lines: Lines::of(&model.scenario),
@@ -285,7 +294,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         .tally
         .book_rain(uniform_m_s.map(|m_s| m_s * model.cell_m2()), batch.time_s(steps.start)..batch.time_s(steps.end));
     if steps.start == 0 {
-        tiles.tally.signal_m_s = 0.0;
+        (tiles.tally.signal_m_s, tiles.tally.slowed) = Default::default();
     }
     let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some();
     let due = sections::Due::of(model, batch, &steps);

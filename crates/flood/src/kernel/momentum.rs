@@ -19,12 +19,16 @@ pub const ROUNDING: f32 = 2.4e-7;
 const IN_LINE: u32 = 1;
 /// The bit before says the same for the faces to each side.
 const ASIDE: u32 = 2;
+/// Both.
+pub const MARKS: u32 = IN_LINE | ASIDE;
 /// Water that a face takes from a neighbour is at most this many times as fast as the neighbour's flux would be in the
 /// face's own cells. Any more would make a pond slosh when a stream falls into it.
 pub const MOST_DRAWN: f32 = 2.0;
 /// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
 /// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
-const AHEAD: f32 = 0.5;
+pub const AHEAD: f32 = 0.5;
+/// Water runs down a cliff of 2 in 1 or more as it would down this slope. Its true speed forwards is less still.
+const CLIFF_SLOPE: f32 = 0.125;
 /// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
 const MOST_SLANT: f32 = 1e4;
 /// On sub-grid terrain, a face takes at most this share of a cell's water in a wait. On a flat bed the Courant limit sees to that.
@@ -126,7 +130,7 @@ pub struct Kick {
     /// The steps for which the slope is taken ahead at a Courant number of 1.
     ahead: f32,
     /// The velocity that a rise of 1 m gives.
-    gravity: f32,
+    pub gravity: f32,
 }
 
 /// What the flows around a vector of faces give them.
@@ -199,6 +203,44 @@ impl<S: Simd> Sill<S, 2> {
     #[inline(always)]
     pub fn both(&self) -> Lanes<S, 2> {
         self.depth[0] + self.depth[1]
+    }
+
+    /// How much higher the level is after each face.
+    #[inline(always)]
+    pub fn rise(&self) -> Lanes<S, 2> {
+        self.level[1] - self.level[0]
+    }
+
+    /// The rise that drives the water. Down a step of more than a cell's side the water falls, and gains little speed forwards.
+    /// So however far the lower level lies under the sill, it counts as lying less far the steeper the step is.
+    #[inline(always)]
+    fn driving(&self, cell_m: f32) -> Lanes<S, 2> {
+        let lowest = -(self.step.all(2.0 * cell_m) - self.step.abs()).max(CLIFF_SLOPE * cell_m);
+        self.level[1].nearer(lowest) - self.level[0].nearer(lowest)
+    }
+
+    /// Such a rise, or 0 if it is only [`ROUNDING`].
+    #[inline(always)]
+    pub fn unrounded(&self, rise: Lanes<S, 2>) -> Lanes<S, 2> {
+        rise.abs().over(self.both() * ROUNDING).select(rise, 0.0)
+    }
+
+    /// The depths before and after.
+    #[inline(always)]
+    pub fn depths(&self) -> [Lanes<S, 2>; 2] {
+        self.depth
+    }
+
+    /// The deeper of the two.
+    #[inline(always)]
+    pub fn deeper(&self) -> Lanes<S, 2> {
+        self.depth[0].max(self.depth[1])
+    }
+
+    /// The greatest depth that can flow either way, which waves go by.
+    #[inline(always)]
+    pub fn waving(&self) -> Lanes<S, 2> {
+        (self.levels()[1] * 2.0).min(self.deeper())
     }
 
     /// How much higher the bed is after each face.
@@ -316,7 +358,7 @@ fn with_flux<S: Simd, const N: usize>(
     if let Some(Narrowed { width, spare }) = narrowed {
         flux = (flux.abs() * width).min(spare).copysign(flux);
     }
-    [velocity, flux.marked(IN_LINE | ASIDE, flux.abs().over(velocity.abs() * constants.least_carrying))]
+    [velocity, flux.marked(MARKS, flux.abs().over(velocity.abs() * constants.least_carrying))]
 }
 
 /// The marked flux of a face of the outline. An inlet has a speed to give, though it has no flux.
@@ -326,7 +368,7 @@ fn with_flux<S: Simd, const N: usize>(
 pub fn of_opening(constants: &Constants, velocity: f32, flux: f32) -> f32 {
     let gives = if flux == 0.0 { velocity != 0.0 } else { flux.abs() > velocity.abs() * constants.least_carrying };
     let flux = if flux == 0.0 { flux.copysign(velocity) } else { flux };
-    f32::from_bits(flux.to_bits() & !(IN_LINE | ASIDE) | if gives { IN_LINE } else { 0 })
+    f32::from_bits(flux.to_bits() & !MARKS | if gives { IN_LINE } else { 0 })
 }
 
 /// The square of the critical flux for an energy head, of some lanes or of one face.
@@ -372,20 +414,21 @@ pub fn advect<S: Simd, const N: usize>(
 }
 
 /// Adds what is `advected` and the pull of the water's slope to some faces' `own` velocities, given the `gain` of the depths
-/// on both sides.
+/// on both sides. There may be `more` of a rise.
 #[inline(always)]
 pub fn push<S: Simd>(
+    constants: &Constants,
     (own, advected): (Lanes<S, 2>, Advected<S, 2>),
     (sill, gain, inertia): (&Sill<S, 2>, [Lanes<S, 2>; 2], Option<Inertia<S>>),
-    kick: &Kick,
+    (kick, more): (&Kick, Option<Lanes<S, 2>>),
 ) -> Pushed<S> {
     let both = sill.both();
     let volume = if let Some(inertia) = inertia { inertia.volume } else { both };
     // However many steps it takes, a face can't gain more speed than its neighbours have.
     let per_volume = own.all(kick.steps) / volume.max(FILM_M).max(advected.entering * kick.filling);
     let gained = (gain[1] - gain[0]) * kick.ahead;
-    let rise = gained.mul_add((advected.entering * per_volume).min(1.0), sill.level[1] - sill.level[0]);
-    let rise = rise.abs().over(both * ROUNDING).select(rise, 0.0);
+    let rise = gained.mul_add((advected.entering * per_volume).min(1.0), sill.driving(constants.cell_m));
+    let rise = if let Some(more) = more { sill.unrounded(rise) + more } else { sill.unrounded(rise) };
     let mut velocity = rise.mul_add(kick.gravity, advected.brought.mul_add(per_volume, own));
     let mut lightness = own.all(1.0);
     if let Some(inertia) = inertia {

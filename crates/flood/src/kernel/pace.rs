@@ -1,8 +1,10 @@
 //! How long water may wait, and the signal that limits Δt. All here is a pure function of lanes.
 
 use fearless_simd::prelude::*;
+use ledgerline_flood_io::Field;
 
 use super::lanes::{Flags, Lanes};
+use super::light;
 use super::mass::{self, Sides};
 use super::schedule::SLOWEST;
 use super::{Constants, FILM_M, Work};
@@ -35,12 +37,16 @@ const LEAST_OVER_M: [f32; 2] = [0.01 * FILM_M, FILM_M];
 pub struct Pace {
     /// The slowest level that any may have.
     pub slowest: u8,
+    /// Whether it may be raining, anywhere on the grid.
+    pub is_raining: bool,
     /// Whether the rain has just changed.
     has_turned: bool,
     /// The haste of a signal of 1 m/s.
     per_m_s: f32,
     /// That of a change that travels as fast in water that clings.
     clinging: f32,
+    /// That which a current of 1 m/s gives whole steps.
+    current: f32,
 }
 
 /// What the roughness of a vector of cells means for their waits.
@@ -65,6 +71,8 @@ pub struct Water<S: Simd> {
     pub leaving: Lanes<S>,
     /// How much higher the bed is beyond those faces.
     pub rises: Sides<S>,
+    /// The greatest depth in their patch.
+    pub deepest_m: f32,
 }
 
 impl<S: Simd> Roughness<S> {
@@ -86,8 +94,12 @@ impl Pace {
         let per_m_s = (dt_s / (COURANT_SHARE * model.settings.alpha * model.cell_m())) as f32;
         Self {
             slowest: (0..=SLOWEST).rfind(is_short).unwrap_or(0),
+            is_raining: batch.spell(&model.scenario).is_some_and(
+                |spell| !matches!(model.scenario.rain[spell].m_s, Field::Uniform(m_s) if m_s as f32 == 0.0),
+            ),
             has_turned,
             per_m_s,
+            current: 5.0 / 3.0 * per_m_s,
             // The last step's rain may have opened faces, which have yet to find their speed.
             clinging: if has_turned { 1e20 } else { CLINGING_MARGIN * per_m_s },
         }
@@ -100,13 +112,20 @@ impl Pace {
         if self.has_turned { mass::growth(depth).1.select(0.0, gain) } else { gain }
     }
 
-    /// The *haste* of some cells: they may wait for as many basic steps as 1 over it. It is 0 if nothing stirs.
+    /// The haste that a speed and a gain give whole steps, in a patch of some greatest depth.
+    #[inline(always)]
+    pub fn of_whole<S: Simd>(&self, [speed, gain]: [Lanes<S>; 2], deepest_m: f32) -> Lanes<S> {
+        (speed * self.current).further(gain.abs() * light::per_gain(deepest_m))
+    }
+
+    /// The *haste* of some cells: they may wait for as many basic steps as 1 over it. It is 0 if nothing stirs. The second
+    /// is that of their whole steps, if light ones see to the waves.
     #[inline(always)]
     pub fn haste<S: Simd>(
         &self,
-        Water { depth, gain, velocities, leaving, rises }: Water<S>,
+        Water { depth, gain, velocities, leaving, rises, deepest_m }: Water<S>,
         roughness: &Roughness<S>,
-    ) -> Lanes<S> {
+    ) -> [Lanes<S>; 2] {
         let crossing = crossing(rises, depth);
         let is_deep = (crossing * roughness.per_stopped).over(DEEP);
         // A patch computes its east and south faces, whichever way they flow.
@@ -124,7 +143,8 @@ impl Pace {
         let haste = clings.select(leaving * depth * self.clinging * growth, 0.0).max(change);
 
         let signal = signal(speed, waves).max(waves.mul_add(WAVE_MARGIN, -speed));
-        (over.max(speed).over(0.0).select(signal * self.per_m_s, 0.0)).max(haste)
+        let whole = self.of_whole([speed, gain], deepest_m);
+        [over.max(speed).over(0.0).select(signal * self.per_m_s, 0.0).max(haste), whole.max(haste)]
     }
 }
 
@@ -143,7 +163,8 @@ impl<S: Simd> Fastest<S> {
         Self { step: Lanes::splat(simd, 0.0), wait: Lanes::splat(simd, 0.0) }
     }
 
-    /// Takes in some `cells` whose water has been `leaving` at a speed for some `steps`, and so reached a depth.
+    /// Takes in some `cells` whose water has been `leaving` at a speed for some `steps`, and that need the waves of
+    /// some depth.
     #[inline(always)]
     pub fn note(&mut self, cells: Flags<S>, depth: Lanes<S>, leaving: Lanes<S>, steps: Lanes<S>) {
         self.step = self.step.further(cells.select(signal(leaving, wave_speed(depth)), 0.0));

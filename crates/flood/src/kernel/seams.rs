@@ -23,6 +23,7 @@ const SOUTHWARD: [Field; 5] = [East, EastFlux, South, SouthFlux, Depth];
 /// The extras that go with [`NORTHWARD`] in a flood.
 fn northward_extras(constants: &Constants) -> impl Iterator<Item = Extra> + Clone {
     let all = [
+        (Extra::Head, true),
         (Extra::Held, constants.has_levels),
         (Extra::Volume, constants.has_tables),
         (Extra::Narrowness, constants.has_tables),

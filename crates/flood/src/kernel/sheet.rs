@@ -78,6 +78,28 @@ pub enum Extra {
     Volume,
     /// Likewise its narrowness.
     Narrowness,
+    /// The flux of its east face at the task's start, if its patch is [deep](super::calm).
+    FirstEastFlux,
+    /// Likewise.
+    FirstSouthFlux,
+    /// Its [head](super::light::head), if a light step needs that.
+    Head,
+    /// The fields of the [`Tangent`](super::light::Tangent) of its east face, if its patch takes light steps.
+    EastKept,
+    /// Likewise.
+    EastPull,
+    /// Likewise.
+    EastPushed,
+    /// That face's [`passing`](super::light::passing) on sub-grid terrain, or else its width beside a wall.
+    EastPassing,
+    /// Those of its south face.
+    SouthKept,
+    /// Likewise.
+    SouthPull,
+    /// Likewise.
+    SouthPushed,
+    /// Likewise.
+    SouthPassing,
     /// The parameters of its soil.
     Soil0,
     /// Likewise.

@@ -18,12 +18,13 @@ use super::cols::Cols;
 use super::coming::Coming;
 use super::copy::{self, Inputs};
 use super::depths::{Depths, Moment, then};
-use super::effort::Count;
+use super::effort::{Count, LIGHT_IN_A_WHOLE};
 use super::faces::{self, Due, Faces};
 use super::hooks::Hooks;
 use super::schedule::{PHASE, Schedule};
 use super::sheet::{self, Sheet};
 use super::vector::{SIDE, apart};
+use super::wholes::Wholes;
 use super::{Constants, Tiles, Work, records, resting, storage};
 use crate::{Model, ground};
 pub use lockstep::Place;
@@ -87,6 +88,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
     ) -> Self {
         let (block, (down, across)) = (&work.block, sheet::patches(&work.block));
         let (tables, is_whole) = (tiles.ground.tables, place.north.is_none() && place.south.is_none());
+        let wholes = Wholes::new(bands.all.clone(), work.steps.len(), constants.pace.is_raining);
         let step = |step| Step {
             time_s: work.batch.time_s(step),
             due: Default::default(),
@@ -102,7 +104,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             schedule: Schedule::new(bands.all.clone(), work.steps.len(), constants.pace.slowest),
             bands,
             tiles,
-            depths: Depths::new(simd, constants, tables, work.walls),
+            depths: Depths::new(simd, constants, tables, work.walls, wholes),
             faces: Faces::new(constants, tables, work.walls),
             own_cols: block.halo / SIDE..ground::own_cols(block).end.div_ceil(SIDE),
             place,
@@ -140,6 +142,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         let rows = (start..end).map(|row| (row, costs[row], self.awake[row]));
         self.work.boundary.row_costs.note(self.steps.len(), rows, self.busy / u32::max(all, 1));
         self.effort.signal_m_s = self.depths.fastest.signal_m_s(self.model.cell_m() / self.work.batch.dt_s());
+        self.effort.slowed = self.depths.slowed;
         self.effort
     }
 
@@ -234,6 +237,10 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         }
         if is_hooked {
             self.hooks.start(row, &mut self.sheet, judged);
+            let limited = self.hooks.limited(row);
+            self.depths.wholes.bar(row, limited);
+            // Their laws were made for the true waves' steps.
+            self.depths.wholes.keep_waves(row, limited | self.hooks.opened(row));
             (fed & cols).for_each(|col| self.schedule.pin(row, col));
         }
         let now = Moment { row, step: 0, time_s: self.steps[0].time_s, poured: &[], own: self.own_in(row) };
@@ -278,6 +285,11 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 self.update_depths(step, row, [due, above]);
             }
         }
+        // A ghost gets its heads in a note. The band that sends those can't tell which are needed.
+        if row < self.bands.own.end || self.place.south.is_none() {
+            let north = if self.follows_a_seam(row) { above } else { self.depths.wholes.with_heads(row - 1, above) };
+            self.depths.find_heads(&mut self.sheet, row, [due, north], &self.schedule);
+        }
         if has_above && ((above | earlier).are_some() || self.hooks.always_in(row - 1)) {
             self.update_flows(step, row - 1);
         }
@@ -295,17 +307,12 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         }
         let (depths, rows, schedule) = (&mut self.depths, &mut self.sheet.rows(row), &mut self.schedule);
         let now = Moment { row, step, time_s: self.steps[step].time_s, poured: &self.hooks.poured, own };
-        match step {
-            _ if !due.are_some() => {}
-            0 => depths.foresee(rows, due, &now, schedule),
-            _ if step.is_multiple_of(PHASE) => depths.catch_up::<{ then::JUDGE }>(rows, due, &now, schedule),
-            _ => depths.catch_up::<{ then::WAIT }>(rows, due, &now, schedule),
-        }
+        let whole = if due.are_some() { apart!(self.simd, depths.step(rows, due, &now, schedule)) } else { due };
         if step > 0 {
             depths.touch(rows, [due, above], &now);
         }
         self.spare.resize(self.spare.len().max(due.number()), Due::default());
-        faces::list(rows.above, due, &mut self.spare);
+        faces::list(rows.above, whole, &mut self.spare);
         if is_hooked {
             self.hooks.read_depths(row, step, &mut self.sheet);
         }
@@ -322,10 +329,13 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if due.are_some() {
             let hooks = (is_hooked && self.hooks.limits(row)).then_some(&self.hooks);
             let water = (&mut self.sheet, &mut waits);
-            self.faces
-                .update(self.simd, water, (row, step, &listed[..due.number()]), hooks, || self.coming.take_turn());
-            self.costs[row] += due.number() as u32 + COST_OF_A_ROW;
-            self.effort.add(row, due & Cols::within(own));
+            let lightly = self.depths.wholes.of(row);
+            let whole = &listed[..(due - lightly.light).number()];
+            self.faces.update(self.simd, water, (row, step, whole, lightly), hooks, || self.coming.take_turn());
+            self.costs[row] += (whole.len() + lightly.light.number() / LIGHT_IN_A_WHOLE) as u32 + COST_OF_A_ROW;
+            let own = Cols::within(own);
+            self.effort.add(row, due & own);
+            self.effort.light += (lightly.light & own).number();
         }
         // The first row after a seam has to wait for the flows of the row above.
         if is_hooked && !self.follows_a_seam(row) {

@@ -61,8 +61,12 @@ fn a_clear_span_without_piers_changes_no_bit_and_reads_as_a_section_does() {
         scenario.sections = vec![Section { name: "under 5".to_owned(), faces: scenario.bridges[0].faces.clone() }];
         let bridged = Run::of(&scenario);
         assert_eq!(bridged.bytes(TABLE), bridged.bytes("sections.csv"));
-        scenario.bridges.clear();
+        // The patches of any bridge take no light steps, so the bits are those under a far higher one.
+        scenario.bridges = channel(turned, (3.0, 3.0), [400.0, 500.0], 0.0, 35.0).bridges;
         assert_same(&bridged, &Run::of(&scenario), &[], "a clear span");
+        scenario.bridges.clear();
+        let unbridged = Run::of(&scenario).map("depth.tif");
+        assert!(rmse(bridged.map("depth.tif").iter().zip(unbridged).map(|(one, other)| one - other)) < 1e-4);
     }
 }
 

@@ -5,6 +5,7 @@ mod calibration;
 mod clipped;
 mod continuing;
 mod culverts;
+mod deep_water;
 mod design_storms;
 mod dry_structures;
 mod edges;

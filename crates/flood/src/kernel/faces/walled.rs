@@ -70,8 +70,14 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
             };
             let volume = inertia.volume.max(reach.select(entering * kick.steps, 0.0));
             let water = (&sill, pair(simd, part, patch, next, Field::Gain), Some(Inertia { volume, ..inertia }));
-            let pushed = momentum::push((own, Advected { brought, entering }), water, kick);
-            let across = staged!(simd, layers, part, across);
+            let (advected, across) = ((own, Advected { brought, entering }), staged!(simd, layers, part, across));
+            let is_deep = sill.deeper().over(constants.calm.deep_m).any();
+            let damping = if is_deep { constants.calm.damping(&sill, water.1) } else { own.all(0.0) };
+            let mut pushed = momentum::push(constants, advected, water, (kick, Some(damping)));
+            if is_deep {
+                let eased = if HAS_TABLES { pushed.lightness } else { own.all(1.0) };
+                pushed = constants.calm.slow(pushed, &sill, [own, across, eased]);
+            }
             let approach = reach.select(walls::approach2(&sill, across.mul_add(across, own * own)).sqrt(), 0.0);
             let [behind, ahead] = [staged!(simd, layers, part, in_line[0]), staged!(simd, layers, part, in_line[1])];
             let in_line = [behind.abs().max(approach), ahead.abs().max(approach)];

@@ -1,0 +1,71 @@
+# Light steps and slowed waves
+
+## The problem
+
+Waves cause over 90% of a river's or a tide's updates, and one place sets the step for all. In a town of 1 m cells, a still quarry lake, 20 m deep, set it for 134,000 steps.
+In a larger town, a film that fell 28 m off that quarry's rim "moved" at 15 m/s, and set it instead. Fewer steps are worth most, since each 16 of them are a round between machines.
+
+A prototype had two cures. *Light steps* kept a whole step's advection and friction. *Slowed pits* gave more inertia to any face that was deeper than its patch's shallowest cell. It missed three limits of accuracy.
+Neither cure survived as it was.
+
+## Light steps
+
+### Kept advection is unstable
+
+I made the steps linear before writing any code, as `bench/flood_stability.py` now does.
+
+| light steps find anew | whole steps | worst growth in a step |
+| --- | --- | --- |
+| the slope, and the depth that flows (the prototype) | every 4th | 1.9% |
+| the same | every 8th | 0.7% |
+| those and the velocity head, but the slope is not taken ahead | every 8th | 1.9% |
+| **those, the velocity head, and the slope ahead** | every 2nd to 16th | none |
+
+A kept advection acts out of phase with a wave. But a wave has no vorticity, so all the advection that it feels is the gradient of the velocity head. With the head taken from the faces by which water enters, that gradient is exactly
+the upwind difference. It costs about 15 operations a cell, and needs no old flows of other rows. Only eddies and friction are kept, and they change at the water's own pace.
+
+A light step is the whole step's tangent: with nothing changed, it gives the whole step's velocity again. So walls, sub-grid faces and limited flows need no second formula, and no steady flow can move.
+
+### A kept direction feeds ripples
+
+My first light step also kept each face's upwind side. It passed every bench, and the quarry's greatest depths were 20 mm too high. On a steep bed the depth that flows differs by direction. The true scheme switches it as the velocity passes 0, which costs no energy.
+Switching it later does, whatever the amplitude. Ripples grew to 2 mm, against 0.14 mm. The depth that flows is now new at each step, for 16 more operations. Sub-grid faces are the same both ways, and keep their side.
+
+### When a step may be light
+
+| rule | why |
+| --- | --- |
+| water crosses at most half a cell between whole steps | the linear analysis holds up to 0.6 |
+| no depth changes by over 0.5% of its patch's greatest | with the waits' own 10%, storms' peaks were up to 0.72% off, where they had been 0.18%. With this, 0.40% |
+| the patch is 0.1 m deep, and under rain at least three steps in four are light | a storm's few deep patches are scattered. One light step for each whole one made Missoula 2% slower |
+| this is decided only at every fourth step | a choice for a whole patch carries news across it. At every step, that would need four times the halo |
+
+A patch used to make its neighbours at most one level slower, even dry ones. Beside a tidal channel, those took over half of all whole steps. Without rain, a patch whose haste is only its waves' now allows them two levels more.
+
+## Slowed waves
+
+More inertia changes no steady flow. It needs a little more fall to change a flow: q'·Δx/c² across each cell. The hard part was a rule that slows a quarry and never a tide.
+
+| rule | what went wrong |
+| --- | --- |
+| as slow as the patch's shallowest cell (the prototype) | It has no bound. A narrow tidal creek has a dry bank in every patch. And it leaves a wide, still lake alone |
+| a discharge so small that stopping it makes a wave of 1 mm | Streams that fall into the lake make jets, which are far over that and make no waves |
+| a fall of 0.01 mm in any cell | That is the size of the rounding in 20 m of water, and of those jets. The step jumped about, which fed ripples, which kept it jumping: 103,000 steps, and depths 10 mm off. And it allows 10 mm along a harbour of 2,000 cells |
+| the same, but ten times that in a hole | It needed a ring of beds round each patch, and helped only holes |
+| **the sum of all falls, over the root of the number of patches** | |
+
+The last is the mean fall times the water's breadth, so it doesn't depend on the size of the cells, and a few jets count for little. The sums are whole numbers in twelve classes of signal, so no bit depends on blocks, and the clock solves
+for the step at once. A controller that looked only at today's error would hunt, since the error leaps when the step reaches the river's own waves.
+
+Its weak case is one long channel a patch wide, where the estimate is too small by the root of its length. A planned 0.5 mm can then be 5 mm along 400 cells. No cell's fall may pass 0.2 mm in any case.
+
+Slowed water damps its shortest ripples. That damping first lay inside the filter for rounding, where it did nothing: the filter's own threshold kicks a deep lake at just that size.
+
+**The price** is a broken batch when something reaches a lake that was slowed. A flood through a lake redid 936 of its 13,553 steps, and had redone none.
+
+## Cliffs
+
+The equations push water forwards by g times the slope, however steep. On a slope θ, the true speed forwards is Manning's for a slope of sin θ·cos^(10/3) θ: 0.22 at 1 in 1, and 0.06 at 2 in 1. So a step of over a cell's side now drives less the
+higher it is, down to a slope of an eighth. That lies between the old law and the true one everywhere, and changes nothing up to 1 in 1. The prototype passed critical flow at such a brink, which would not slow the later faces of a cliff
+that is several cells wide.
+
