@@ -64,9 +64,17 @@ impl Iterator for Cols {
 
     #[inline(always)]
     fn next(&mut self) -> Option<usize> {
-        let col = self.are_some().then(|| self.0.trailing_zeros() as usize)?;
-        self.0 &= self.0 - 1;
-        Some(col)
+        // A branch between the halves costs a third of the instructions of arithmetic on the whole.
+        let (west, east) = (self.0 as u64, (self.0 >> u64::BITS) as u64);
+        if west != 0 {
+            self.0 = u128::from(east) << u64::BITS | u128::from(west & (west - 1));
+            return Some(west.trailing_zeros() as usize);
+        }
+        if east == 0 {
+            return None;
+        }
+        self.0 = u128::from(east & (east - 1)) << u64::BITS;
+        Some((u64::BITS + east.trailing_zeros()) as usize)
     }
 }
 

@@ -94,7 +94,7 @@ pub fn load_patches<S: Simd>(
         return;
     }
     let (inputs, layer) = (Inputs::of(block, tiles, row), |place| Layer { place, of: block.layers });
-    let clipped = apart!(simd, {
+    apart!(simd, {
         let mut clipped = Cols::default();
         for col in firsts {
             let slab = Slab::new(simd, col, block.stride);
@@ -159,11 +159,12 @@ pub fn load_patches<S: Simd>(
                 extras.iter_mut().for_each(|extras| extras[Extra::Held] = Cells([0.0; _]));
             }
         }
-        clipped
+        for col in clipped {
+            let mut cells = 0;
+            for_parts!(part, cells += here[col][Field::Since].get(simd, part).over(0.0).0[0].to_bitmask().count_ones());
+            count.note_outside(row, col, cells);
+        }
     });
-    for col in clipped {
-        count.note_outside(row, col, here[col][Field::Since].0.iter().filter(|since| **since > 0.0).count() as u32);
-    }
 }
 
 /// Gives some `cells` of a slab the water that rounding has kept from them, if they are over a `least_m` deep. Returns their

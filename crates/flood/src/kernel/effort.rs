@@ -20,8 +20,8 @@ pub struct Count {
     cells: u64,
     /// The patches that took a light step for that.
     pub light: usize,
-    /// For each row of patches, the columns of those with cells outside the terrain, and how many they have.
-    outside: Vec<Vec<(usize, u32)>>,
+    /// For each row of patches, and each bit of a number, those whose count of cells outside the terrain has that bit.
+    outside: Vec<[Cols; CELLS.ilog2() as usize + 1]>,
     /// The patches that it has stored.
     stored: usize,
     /// Their first and last row and column of cells.
@@ -36,16 +36,21 @@ pub struct Count {
 
 impl Count {
     /// Notes that a patch has some cells outside the terrain.
+    #[inline(always)]
     pub fn note_outside(&mut self, row: usize, col: usize, cells: u32) {
-        self.outside.resize(self.outside.len().max(row + 1), Vec::new());
-        self.outside[row].push((col, cells));
+        self.outside.resize(self.outside.len().max(row + 1), Default::default());
+        let bits = self.outside[row].iter_mut().enumerate();
+        bits.for_each(|(bit, cols)| *cols |= Cols(u128::from(cells >> bit & 1) << col));
     }
 
     /// Counts some of the block's own patches in a row, which are `due`.
     #[inline(always)]
     pub fn add(&mut self, row: usize, due: Cols) {
-        let outside = self.outside.get(row).into_iter().flatten().filter(|(col, _)| due.has(*col));
-        self.cells += (due.number() * CELLS) as u64 - outside.map(|&(_, cells)| u64::from(cells)).sum::<u64>();
+        self.cells += (due.number() * CELLS) as u64;
+        if let Some(outside) = self.outside.get(row) {
+            let bits = outside.iter().enumerate();
+            self.cells -= bits.map(|(bit, &cols)| (cols & due).number() << bit).sum::<usize>() as u64;
+        }
     }
 
     /// Notes that some `patches` of a row have been stored, and that others have only soaked.

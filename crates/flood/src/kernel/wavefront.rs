@@ -277,7 +277,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         let ([above, earlier], mut due) = (self.steps[step].due, Cols::default());
         if let Some(cols) = cols {
             due = self.schedule.due(self.simd, row, step) & cols;
-            if due.are_some() {
+            if (due - self.awake[row]).are_some() {
                 self.load_around(row, due);
                 self.awake[row] |= due;
             }
