@@ -28,10 +28,6 @@ const NO_CREST: [f32; 2] = [0.7, 0.9];
 const LEAST_AREA_M: f32 = 1e-6;
 /// A gain that is as good as none, and still marks a face as one that reaches.
 const LEAST_CELLS: f32 = 1e-20;
-/// A wall counts as above the water up to this share of its height, which leaves room for rounding.
-const ABOVE: f32 = 0.999;
-/// Water is likely to top a wall that is lower than this.
-const LOW_M: f32 = 0.1;
 
 /// A face's layer, and its cell's row and column in the tile.
 pub type Face = (usize, usize, usize);
@@ -49,13 +45,15 @@ pub struct End {
     pub rise_m: f32,
 }
 
-/// Those of a patch. Most walls are sheer and stand above the water, and then a step reads only this.
+/// Those of a patch. Most walls and banks stand above the water, and then a step reads only this.
 #[derive(Clone)]
 pub struct Reaches {
-    /// For each layer, the length that each face gains where its walls are sheer. It is 0 only if the face doesn't reach.
-    sheer: [Cells; 2],
-    /// The level up to which all of them are.
-    sheer_to_m: f32,
+    /// For each layer, the length that each face gains at its sill. It is 0 only if the face doesn't reach.
+    cells: [Cells; 2],
+    /// What each metre of water adds to its mean gain.
+    per_m: [Cells; 2],
+    /// The level up to which that holds for all of them.
+    lowest_m: f32,
     shapes: Box<Shapes>,
 }
 
@@ -96,8 +94,9 @@ impl Walls {
         let none = Row { cols: Cols::default(), patches: Vec::new(), places: [u8::MAX; MOST], near: Cols::default() };
         let mut rows = vec![none; if faces.is_empty() { 0 } else { sheet::patches(block).0 + 2 }];
         faces.keys().for_each(|(_, row, col)| rows[row / SIDE].cols.add(col / SIDE));
-        let plain =
-            Reaches { sheer: Zeroable::zeroed(), sheer_to_m: f32::INFINITY, shapes: Box::new(Shapes::zeroed()) };
+        let (mut shapes, none) = (Box::new(Shapes::zeroed()), Zeroable::zeroed());
+        shapes.ends.iter_mut().for_each(|[.., rise_m]| *rise_m = [Cells([f32::MAX; _]); 2]);
+        let plain = Reaches { cells: none, per_m: none, lowest_m: f32::MAX, shapes };
         for Row { cols, patches, places, .. } in &mut rows {
             *patches = vec![plain.clone(); cols.number()];
             (*cols).zip(0..).for_each(|(col, place)| places[col] = place);
@@ -110,9 +109,10 @@ impl Walls {
             let (patch, ends) =
                 (&mut patches[usize::from(places[col / SIDE])], if ends.len() <= 2 { &ends[..] } else { &[] });
             let cells: f32 = ends.iter().map(|end| end.cells).sum();
-            patch.sheer[layer].0[place] = if cells == 0.0 { LEAST_CELLS } else { cells };
+            patch.cells[layer].0[place] = if cells == 0.0 { LEAST_CELLS } else { cells };
+            patch.per_m[layer].0[place] = ends.iter().map(|end| 0.5 * end.per_m).sum();
             for (at, end) in ends.iter().enumerate() {
-                patch.sheer_to_m = patch.sheer_to_m.min(if end.per_m == 0.0 { ABOVE * end.rise_m } else { 0.0 });
+                patch.lowest_m = patch.lowest_m.min(end.rise_m);
                 let fields = patch.shapes.ends[at].iter_mut().chain([&mut patch.shapes.from_m[at]]);
                 let values = [end.cells, end.per_m, end.rise_m, end.from_m];
                 fields.zip(values).for_each(|(layers, value)| layers[layer].0[place] = value);
@@ -155,12 +155,9 @@ impl Walls {
     /// Asks the cache for those of some patches in a row.
     #[inline(always)]
     pub(super) fn prefetch(&self, row: usize, cols: Cols) {
-        for reaches in (cols & self.cols(row)).filter_map(|col| self.at(row, col)) {
-            [U, V].into_iter().for_each(|layer| prefetch(&reaches.sheer, layer));
-            if reaches.sheer_to_m < LOW_M {
-                let ends = reaches.shapes.ends.as_flattened().as_flattened();
-                (0..ends.len()).for_each(|at| prefetch(ends, at));
-            }
+        for Reaches { cells, per_m, lowest_m, .. } in (cols & self.cols(row)).filter_map(|col| self.at(row, col)) {
+            [cells, per_m].into_iter().for_each(|layers| [U, V].into_iter().for_each(|layer| prefetch(layers, layer)));
+            prefetch(std::slice::from_ref(lowest_m), 0);
         }
     }
 }
@@ -179,13 +176,13 @@ impl Reaches {
     /// Which of a layer of a part's faces reach.
     #[inline(always)]
     pub(super) fn reach<S: Simd>(&self, simd: S, part: usize, layer: usize) -> Flags<S> {
-        self.sheer[layer].get(simd, part).is_set()
+        self.cells[layer].get(simd, part).is_set()
     }
 
     /// Which of both layers do.
     #[inline(always)]
     pub(super) fn reach_both<S: Simd>(&self, simd: S, part: usize) -> Flags<S, 2> {
-        both(simd, part, &self.sheer).is_set()
+        both(simd, part, &self.cells).is_set()
     }
 
     /// The area that they gain under a level, over a cell's side.
@@ -200,19 +197,21 @@ impl Reaches {
         gained
     }
 
-    /// The same over that level, without sub-grid terrain. Both ways give the same widths at sheer walls, to the last bit.
+    /// The same over that level, without sub-grid terrain.
     #[inline(always)]
     fn mean_gain<S: Simd>(&self, simd: S, part: usize, level: Lanes<S, 2>) -> Lanes<S, 2> {
-        if !level.over(self.sheer_to_m).any() {
-            return both(simd, part, &self.sheer);
+        let untopped = level.mul_add(both(simd, part, &self.per_m), both(simd, part, &self.cells));
+        if !level.over(self.lowest_m).any() {
+            return untopped;
         }
-        let (mut gain, per_level) = (level.all(0.0), level.all(1.0) / level);
+        let (mut gained, mut lowest_m) = (level.all(0.0), level);
         for [cells, per_m, rise_m] in &self.shapes.ends {
-            let rise_m = both(simd, part, rise_m);
-            let cells = (level.min(rise_m) * 0.5).mul_add(both(simd, part, per_m), both(simd, part, cells));
-            gain = (rise_m * per_level).min(1.0).mul_add(cells, gain);
+            let under = level.min(both(simd, part, rise_m));
+            gained = under.mul_add((under * 0.5).mul_add(both(simd, part, per_m), both(simd, part, cells)), gained);
+            lowest_m = lowest_m.min(under);
         }
-        gain
+        // Each face chooses by itself, since the others in its vector depend on the CPU.
+        level.over(lowest_m).select(gained / level, untopped)
     }
 
     /// What they are among sub-grid cells. Their `width` is then a factor for their strips'.
