@@ -64,7 +64,7 @@ pub fn scan<S: Simd>(
     apart!(simd, {
         let (Inputs { block, bed, .. }, mut found) = (*inputs, Found::default());
         let (all, layer) = (Cols::within(0..block.stride / SIDE), |place| Layer { place, of: block.layers });
-        let restless = Slab::<S>::firsts(all - records::resting(records));
+        let (resting, restless) = (records::resting(records), Slab::<S>::firsts(all - records::resting(records)));
         let (rains, may_soak) = (constants.rains_everywhere || constants.has_rain_map, constants.soaks_in_rows());
         for col in if rains { Slab::<S>::firsts(all) } else { restless } {
             let slab = Slab::new(simd, col, block.stride);
@@ -79,14 +79,14 @@ pub fn scan<S: Simd>(
                     continue;
                 }
             }
-            let depth = slab.read(water, layer(DEPTH));
+            let (rests, depth) = (resting - slab.patches(stirs), slab.read(water, layer(DEPTH)));
             let moves = slab.read(water, layer(U)).further(slab.read(water, layer(V))).is_set();
             stirs = stirs | moves | !slab.all(constants.still_m).reaches(depth);
             if !stirs.any() {
                 continue;
             }
             let is_inside = slab.read(bed, Layer::ONLY).under(OUTSIDE);
-            let (awake, mut soaking) = (slab.patches(stirs & is_inside), Cols::default());
+            let (awake, mut soaking) = (slab.patches(stirs & is_inside) - rests, Cols::default());
             if may_soak {
                 soaking = awake - slab.patches(moves | !slab.all(FILM_M).reaches(depth));
             }
@@ -115,16 +115,16 @@ fn fills<S: Simd>(
 }
 
 /// Takes some patches that only soak through a task of some steps, which ends at a time. Returns the bits of their greatest
-/// depth.
+/// depth, and those that can't rest yet. A film on sealed ground can.
 pub fn soak<S: Simd>(
     simd: S,
     constants: &Constants,
     (inputs, [water, records], soaked_m3): (&Inputs<'_>, [&mut [f32]; 2], &mut Sum),
     (cols, steps, time_s): (Cols, usize, f64),
-) -> u32 {
+) -> (u32, Cols) {
     apart!(simd, {
         let (Inputs { block, bed, .. }, lines, dither) = (*inputs, constants.lines, soil::dither(time_s));
-        let (mut all_taken, mut deepest) = (Soaked::default(), 0);
+        let (mut all_taken, mut deepest, mut restless) = (Soaked::default(), 0, Cols::default());
         let layer = |place| Layer { place, of: block.layers };
         for col in Slab::<S>::firsts(cols) {
             let slab = Slab::new(simd, col, block.stride);
@@ -142,6 +142,7 @@ pub fn soak<S: Simd>(
                 }
             }
             all_taken.add(cells.select(taken, 0.0), constants.cell_m2);
+            restless |= slab.patches(cells & rain.further(taken).is_set());
             let change = rain * steps - taken;
             if !(cells & first.further(change).is_set()).any() {
                 continue;
@@ -155,9 +156,10 @@ pub fn soak<S: Simd>(
                 let peaks = cells & greatest.over(before);
                 slab.write_some(records, lines.layer(Line::PeakTime), peaks, slab.all(time_s as f32));
             }
+            restless |= slab.patches(cells & !last.equals(first));
             deepest = deepest.max(cells.select(last, 0.0).greatest_bits());
         }
         *soaked_m3 += all_taken.m3();
-        deepest
+        (deepest, restless)
     })
 }

@@ -53,7 +53,7 @@ pub enum Field {
     Hazard2,
 }
 
-/// What a cell has only in some floods, or seldom needs.
+/// What a cell has only in some floods, or seldom needs. Those that go together lie together, since caches fetch neighbours.
 #[derive(Clone, Copy)]
 pub enum Extra {
     /// When its depth passed that of arrival, if [`Field::Peak`] has.
@@ -64,8 +64,18 @@ pub enum Extra {
     Noted,
     /// Likewise, the record of [its floods](super::records::Line::Flooded) in this task, which starts at 0.
     Flooded,
+    /// The last two parameters of its soil.
+    Soil1,
+    /// Likewise.
+    Soil2,
+    /// What has soaked in, as the soil's law counts it.
+    Soaked,
+    /// All that has soaked in during this task.
+    Taken,
     /// The depth of a basic step's rain, if that comes from a raster.
     Rain,
+    /// The first parameter of its soil.
+    Soil0,
     /// Manning's n squared, if that does.
     N2,
     /// Its [`Roughness`](super::pace::Roughness), likewise.
@@ -100,16 +110,6 @@ pub enum Extra {
     SouthPushed,
     /// Likewise.
     SouthPassing,
-    /// The parameters of its soil.
-    Soil0,
-    /// Likewise.
-    Soil1,
-    /// Likewise.
-    Soil2,
-    /// What has soaked in, as the soil's law counts it.
-    Soaked,
-    /// All that has soaked in during this task.
-    Taken,
 }
 
 impl Field {
@@ -132,7 +132,7 @@ pub struct Patch([Cells; Field::Hazard2 as usize + 1]);
 /// Its extras.
 #[repr(C)]
 #[derive(Clone, Copy, Pod, Zeroable)]
-pub struct Extras([Cells; Extra::Taken as usize + 1]);
+pub struct Extras([Cells; Extra::SouthPassing as usize + 1]);
 
 macro_rules! index_by {
     ($whole:ty, $key:ty) => {

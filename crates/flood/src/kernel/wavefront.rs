@@ -377,16 +377,17 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             self.hooks.pour(row, step, &mut self.sheet, self.tiles);
         }
         let soaking = (self.soaking[row] & Cols::within(own.clone())) - cols;
-        records::set_resting(self.bands.both_mut(row)[1], Cols::within(own.clone()) - cols - soaking);
+        let mut resting = Cols::within(own.clone()) - cols;
         if (cols | soaking).are_some() {
             self.effort.end_with(block, row, [cols, soaking]);
         }
         if soaking.are_some() {
             let tiles =
                 (&Inputs::of(block, self.tiles, row), self.bands.both_mut(row), &mut self.tiles.moved.soaked_m3);
-            let deepest = resting::soak(self.simd, self.constants, tiles, (soaking, step, time_s));
-            self.effort.deepest = self.effort.deepest.max(deepest);
+            let (deepest, restless) = resting::soak(self.simd, self.constants, tiles, (soaking, step, time_s));
+            (self.effort.deepest, resting) = (self.effort.deepest.max(deepest), resting - restless);
         }
+        records::set_resting(self.bands.both_mut(row)[1], resting);
         if cols.are_some() {
             let (rows, now) =
                 (&mut self.sheet.rows(row), Moment { row, step, time_s, poured: &self.hooks.poured, own });
