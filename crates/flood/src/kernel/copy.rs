@@ -1,7 +1,7 @@
 //! Copying patches from a block's tiles into the [sheet](super::sheet), and back, a [slab](super::slabs) at a time.
 
 use fearless_simd::prelude::*;
-use ledgerline::grid::Block;
+use ledgerline::grid::{Block, prefetch};
 
 use super::cols::Cols;
 use super::effort::Count;
@@ -9,7 +9,7 @@ use super::lanes::Flags;
 use super::pace::Roughness;
 use super::records::Line::{Arrival, Carry, Depth, Hazard2, Speed2};
 use super::records::Lines;
-use super::sheet::{Extra, Field, Rows};
+use super::sheet::{Extra, Extras, Field, Patch, Rows};
 use super::slabs::{Layer, Rowed, Slab};
 use super::soil::{self, SOAKED, Soaked, Soil};
 use super::vector::{Cells, SIDE, apart, for_parts};
@@ -99,6 +99,7 @@ pub fn load_patches<S: Simd>(
         for col in firsts {
             let slab = Slab::new(simd, col, block.stride);
             let (patches, extras, bed) = (slab.of(here), slab.of(extras), slab.read(inputs.bed, Layer::ONLY));
+            claim(constants, &inputs, patches, extras);
             let (is_inside, depth) = (bed.under(OUTSIDE), slab.read(water, layer(DEPTH)));
             // A face of the outline gets its velocity from its opening.
             let east = is_inside.select(slab.read(water, layer(U)), 0.0);
@@ -165,6 +166,23 @@ pub fn load_patches<S: Simd>(
             count.note_outside(row, col, cells);
         }
     });
+}
+
+/// Asks for the cache lines that some patches are about to be loaded into. Stores would miss those one after another.
+#[inline(always)]
+fn claim(constants: &Constants, inputs: &Inputs<'_>, patches: &[Patch], extras: &[Extras]) {
+    let lines: &[Cells] = bytemuck::cast_slice(patches);
+    (0..lines.len()).for_each(|line| prefetch(lines, line));
+    let ask = |wanted: &[Extra], is_used: bool| {
+        for &extra in wanted.iter().filter(|_| is_used) {
+            extras.iter().for_each(|extras| prefetch(&extras[extra].0, 0));
+        }
+    };
+    ask(&[Extra::Rain], constants.has_rain_map);
+    ask(&[Extra::N2, Extra::PerStopped, Extra::MostChange], constants.has_n2_map);
+    ask(&[Extra::Taken], constants.soaks());
+    ask(&[Extra::Soil0], !inputs.soil[0].is_empty());
+    ask(&[Extra::Soaked], inputs.block.layers > LAYERS);
 }
 
 /// Gives some `cells` of a slab the water that rounding has kept from them, if they are over a `least_m` deep. Returns their
