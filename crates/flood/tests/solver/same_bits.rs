@@ -233,9 +233,11 @@ fn skipping_dry_cells_changes_nothing_but_the_work() {
 fn soaking_in_rows_gives_the_bits_of_the_sheet() {
     let grid = Grid::new(60, 70, 10.0);
     let varied = |most: f64| Field::Raster(Raster::from_fn(grid, move |cell| most * (0.8 + 0.2 * noise(cell))));
+    // A film lies on the sealed part between the first rain and the last.
+    let partly_sealed = Field::Raster(Raster::from_fn(grid, |cell| if cell.col < 50 { 1e-5 } else { 0.0 }));
     let soils = [
         None,
-        Some((SoilLaw::Rate, [varied(1e-5), Field::Uniform(0.0), Field::Uniform(0.0)])),
+        Some((SoilLaw::Rate, [partly_sealed, Field::Uniform(0.0), Field::Uniform(0.0)])),
         Some((SoilLaw::Horton, [3e-5, 4e-6, 4e-3].map(Field::Uniform))),
         Some((SoilLaw::GreenAmpt, [varied(2e-6), varied(0.1), Field::Uniform(0.3)])),
         Some((SoilLaw::InitialContinuing, [varied(2e-3), varied(1e-5), Field::Uniform(0.0)])),
@@ -243,8 +245,17 @@ fn soaking_in_rows_gives_the_bits_of_the_sheet() {
     ];
     for soil in soils {
         let mut scenario = scenario(grid, 900.0, |cell| if cell.row + cell.col < 9 { f64::NAN } else { valley(cell) });
-        let shower = Raster::from_fn(grid, |cell| if cell.col < 25 { 2e-6 * cell.row as f64 } else { 2e-6 });
-        scenario.rain = vec![rain(0.0, 10.0), Rain { from_s: 150.0, m_s: Field::Raster(shower) }, rain(450.0, 0.0)];
+        let shower = Raster::from_fn(grid, |cell| match cell.col {
+            ..25 => 2e-6 * cell.row as f64,
+            25..45 => 2e-6,
+            _ => 0.0,
+        });
+        scenario.rain = vec![
+            rain(0.0, 10.0),
+            Rain { from_s: 150.0, m_s: Field::Raster(shower) },
+            rain(450.0, 0.0),
+            rain(750.0, 20.0),
+        ];
         scenario.infiltration_m_s = if soil.is_none() { 1e-5 } else { 0.0 };
         scenario.soil = soil.map(|(law, parameters)| Soil { law, parameters });
         (scenario.edges, scenario.solver.block) = (Edges::Free, Some(36));
