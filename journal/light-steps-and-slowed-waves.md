@@ -38,6 +38,7 @@ Switching it later does, whatever the amplitude. Ripples grew to 2 mm, against 0
 | water crosses at most half a cell between whole steps | the linear analysis holds up to 0.6 |
 | no depth changes by over 0.5% of its patch's greatest | with the waits' own 10%, storms' peaks were up to 0.72% off, where they had been 0.18%. With this, 0.40% |
 | the patch is 0.1 m deep, and under rain at least three steps in four are light | a storm's few deep patches are scattered. One light step for each whole one made Missoula 2% slower |
+| no face without a velocity has a difference of level over 2 cm | at the instant when a dam goes, nothing has a gain yet. Ritter's solution was 75 mm off, and is 32 |
 | this is decided only at every fourth step | a choice for a whole patch carries news across it. At every step, that would need four times the halo |
 
 A patch used to make its neighbours at most one level slower, even dry ones. Beside a tidal channel, those took over half of all whole steps. Without rain, a patch whose haste is only its waves' now allows them two levels more.
@@ -57,9 +58,14 @@ More inertia changes no steady flow. It needs a little more fall to change a flo
 The last is the mean fall times the water's breadth, so it doesn't depend on the size of the cells, and a few jets count for little. The sums are whole numbers in twelve classes of signal, so no bit depends on blocks, and the clock solves
 for the step at once. A controller that looked only at today's error would hunt, since the error leaps when the step reaches the river's own waves.
 
+At first only the *added* fall counted. A seiche of 1 cm in a channel one cell wide was then a tenth too slow, and 5 mm out after six periods. The whole fall counts now.
+
 Its weak case is one long channel a patch wide, where the estimate is too small by the root of its length. A planned 0.5 mm can then be 5 mm along 400 cells. No cell's fall may pass 0.2 mm in any case.
 
 Slowed water damps its shortest ripples. That damping first lay inside the filter for rounding, where it did nothing: the filter's own threshold kicks a deep lake at just that size.
+
+**Storms broke.** A pit that rain fills is calm until it spills, and then needs its true waves within a batch. A flood of rain alone keeps its restart point at the start, so one member of a forecast redid 14,345 of its 18,666 steps.
+Slowing had saved storms nothing: Missoula took 4,664 steps, against 4,651. So after any rain, only a flood whose first water still has the fastest signal is planned for slowed waves, and that moves its restart point often.
 
 **The price** is a broken batch when something reaches a lake that was slowed. A flood through a lake redid 936 of its 13,553 steps, and had redone none.
 
