@@ -101,7 +101,10 @@ fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     let without = Run::of(&scenario);
     let gone = breach(1, 0.0..1e4, 0.0..0.0);
     let weirs = [Weir { crest_m: 1900.0, ..weir.clone() }, Weir { breach: Some(gone), ..weir }];
-    let [buried, gone] = weirs.map(|weir| Run::of(&Scenario { weirs: vec![weir], ..scenario.clone() }));
+    let [buried, gone] = weirs.map(|weir| {
+        scenario.weirs = vec![weir];
+        Run::of(&scenario)
+    });
     same_bits::assert_same(&buried, &gone, &[], "weirs that stop nothing");
     // The patches of any weir take no light steps, so the bits are not those without one.
     let apart =
