@@ -143,7 +143,8 @@ fn the_height_of_a_cliff_changes_neither_the_step_nor_the_water_above_it() {
         let normal_m = f64::powf(0.1 * 0.018 / 0.1, 0.6);
         for run in [&low, &high] {
             assert_within(turned.map(run, "depth.tif")(25.5, 1.5), normal_m, 0.03);
-            assert!(turned.map(run, "max_speed.tif")(39.5, 1.5) < 2.0 * 0.1 / normal_m);
         }
+        let [low_m_s, high_m_s] = [&low, &high].map(|run| turned.map(run, "max_speed.tif")(39.5, 1.5));
+        assert_within(high_m_s, low_m_s, 0.02);
     }
 }

@@ -100,15 +100,12 @@ fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     scenario.snapshots_s.sort_by(f64::total_cmp);
     let without = Run::of(&scenario);
     let gone = breach(1, 0.0..1e4, 0.0..0.0);
-    let weirs = [Weir { crest_m: 1900.0, ..weir.clone() }, Weir { breach: Some(gone), ..weir }];
-    let [buried, gone] = weirs.map(|weir| {
-        scenario.weirs = vec![weir];
-        Run::of(&scenario)
-    });
-    same_bits::assert_same(&buried, &gone, &[], "weirs that stop nothing");
-    // The patches of any weir take no light steps, so the bits are not those without one.
-    let apart =
-        buried.map("max_depth.tif").into_iter().zip(without.map("max_depth.tif")).map(|(one, other)| one - other);
-    let error_m = rmse(Vec::from_iter(apart.filter(|m| !m.is_nan())).into_iter());
-    assert!(error_m < 1e-4, "{error_m} m");
+    scenario.weirs = vec![Weir { crest_m: 1900.0, ..weir.clone() }, Weir { breach: Some(gone), ..weir }];
+    let with = Run::of(&scenario);
+    // The patches of any weir take no light steps, which changes the last bits.
+    for map in ["depth.tif", "max_depth.tif"] {
+        let apart = with.map(map).into_iter().zip(without.map(map)).map(|(one, other)| (one - other).abs());
+        let error_m = greatest(apart.filter(|m| !m.is_nan()));
+        assert!(error_m < 1e-4, "{map} is {error_m} m off");
+    }
 }
