@@ -100,9 +100,11 @@ fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     scenario.snapshots_s.sort_by(f64::total_cmp);
     let without = Run::of(&scenario);
     let gone = breach(1, 0.0..1e4, 0.0..0.0);
-    scenario.weirs = vec![Weir { crest_m: 1900.0, ..weir.clone() }, Weir { breach: Some(gone), ..weir }];
+    scenario.weirs = vec![Weir { crest_m: 1900.0, ..weir.clone() }];
+    same_bits::assert_same(&without, &Run::of(&scenario), &[], "a buried weir");
+    scenario.weirs.push(Weir { breach: Some(gone), ..weir });
     let with = Run::of(&scenario);
-    // The patches of any weir take no light steps, which changes the last bits.
+    // The patches of a weir above the ground take no light steps, which changes the last bits.
     for map in ["depth.tif", "max_depth.tif"] {
         let apart = with.map(map).into_iter().zip(without.map(map)).map(|(one, other)| (one - other).abs());
         let error_m = greatest(apart.filter(|m| !m.is_nan()));
