@@ -2,9 +2,11 @@
 //!
 //! Slowed water needs a little more fall to change its flow, and those falls add up along the water. Their sum over all slowed
 //! patches, over the square root of their number, is the mean fall times the water's breadth. The clock keeps that under
-//! [`MOST_ERROR_M`]. A quarry lake under rain then hardly limits the step, and a tide, a seiche or a surge keeps its true speed.
+//! [`MOST_ERROR_M`]. That is too little for long, narrow water, so steps are planned for true waves [by default](Model::with_slowed_waves).
 
 use bytemuck::{Pod, Zeroable};
+
+use crate::Model;
 
 /// The error of level that steps are planned for.
 const MOST_ERROR_M: f64 = 5e-4;
@@ -52,18 +54,21 @@ impl Slowed {
     }
 
     /// The signal to plan for, after a batch of some steps.
-    pub fn wanted_m_s(&self, steps: usize) -> f64 {
-        self.least_m_s(steps, MOST_ERROR_M)
+    pub fn wanted_m_s(&self, model: &Model, steps: usize) -> f64 {
+        self.least_m_s(model, steps, MOST_ERROR_M)
     }
 
     /// The signal that such a batch has to have allowed for.
-    pub fn needed_m_s(&self, steps: usize) -> f64 {
-        self.least_m_s(steps, BREAKING_ERROR_M)
+    pub fn needed_m_s(&self, model: &Model, steps: usize) -> f64 {
+        self.least_m_s(model, steps, BREAKING_ERROR_M)
     }
 
     /// The least to which all faster signals may be slowed, within an error. All of a slowed fall counts, and not just what is
     /// added, since a seiche that is a little too slow gets further out of step in each period.
-    fn least_m_s(&self, steps: usize, error_m: f64) -> f64 {
+    fn least_m_s(&self, model: &Model, steps: usize, error_m: f64) -> f64 {
+        if !model.slows_waves {
+            return self.fastest_m_s();
+        }
         let [mut falls, mut patches, mut least_m_s] = [0.0; 3];
         for class in self.0.iter().rev().filter(|class| class.patches > 0) {
             let signal_m_s = class.signal_m_s();

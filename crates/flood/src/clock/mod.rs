@@ -229,7 +229,7 @@ impl Clock {
     /// Judges the oldest batch that has not been judged, by its survey. It is an error if no step can be short enough.
     pub fn judge(&mut self, survey: &Survey) -> Result<Verdict> {
         let (batch, storm) = self.unjudged[0];
-        let signal_m_s = survey.tally.signal_m_s.max(survey.tally.slowed.needed_m_s(batch.steps));
+        let signal_m_s = survey.tally.signal_m_s.max(survey.tally.slowed.needed_m_s(&self.model, batch.steps));
         self.memory.learn(self.model.cell_m());
         let limit_m_s = self.model.cell_m() / batch.dt_s();
         if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
@@ -252,7 +252,7 @@ impl Clock {
         if signal_m_s > NEAR_MISS * limit_m_s {
             self.restarts.alarm(self.progress());
         }
-        self.memory.unseen = Some(Sight::new(batch, &survey.tally, self.memory.outlook.may_slow(storm)));
+        self.memory.unseen = Some(Sight::new(&self.model, batch, &survey.tally, self.memory.outlook.may_slow(storm)));
         Ok(Verdict::Sound)
     }
 

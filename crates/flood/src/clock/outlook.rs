@@ -72,8 +72,8 @@ pub struct Sight {
 
 impl Sight {
     /// Of a batch, for plans that [`may_slow`](Outlook::may_slow) waves or not.
-    pub fn new(batch: Batch, tally: &Tally, may_slow: bool) -> Self {
-        let deep_m_s = if may_slow { tally.slowed.wanted_m_s(batch.steps) } else { tally.slowed.fastest_m_s() };
+    pub fn new(model: &Model, batch: Batch, tally: &Tally, may_slow: bool) -> Self {
+        let deep_m_s = if may_slow { tally.slowed.wanted_m_s(model, batch.steps) } else { tally.slowed.fastest_m_s() };
         let signal_m_s = tally.signal_m_s.max(deep_m_s);
         let deepest_m = tally.deepest_m;
         Self { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m }

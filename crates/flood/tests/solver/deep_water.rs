@@ -1,10 +1,10 @@
-//! Calm, deep water and cliffs don't set the time step, and waves that matter keep their speed.
+//! Deep water keeps its waves in light steps, cliffs don't set the time step, and nor does a quarry whose waves are slowed.
 
 use std::f64::consts::PI;
 
 use ledgerline_flood::io::Initial;
 
-use crate::same_bits::{assert_same_at_every_cut, metered};
+use crate::same_bits::{assert_same, assert_same_at_every_cut, metered};
 use crate::turned::Turned;
 use crate::*;
 
@@ -38,11 +38,15 @@ fn quarry(duration_s: f64) -> Scenario {
     metered(scenario)
 }
 
-/// A run with the usual steps, and one with those that the lake's true waves need.
-fn usual_and_true(mut scenario: Scenario) -> [Run; 2] {
+fn slowed(scenario: &Scenario) -> Model {
+    Model::new(scenario.clone()).unwrap().with_slowed_waves()
+}
+
+/// A run with slowed waves, and one with the steps that the lake's true waves need.
+fn slowed_and_true(mut scenario: Scenario) -> [Run; 2] {
     [None, Some(true_step_s())].map(|max_dt_s| {
         (scenario.solver.max_dt_s, scenario.solver.block) = (max_dt_s, None);
-        Run::of(&scenario)
+        Run::try_model(slowed(&scenario)).unwrap()
     })
 }
 
@@ -50,7 +54,7 @@ fn usual_and_true(mut scenario: Scenario) -> [Run; 2] {
 fn a_quarry_under_rain_takes_few_steps_and_fills_as_it_does_in_short_ones() {
     let mut scenario = quarry(1200.0);
     scenario.rain = vec![rain(0.0, 30.0), rain(400.0, 90.0), rain(800.0, 0.0)];
-    let [usual, short] = usual_and_true(scenario);
+    let [usual, short] = slowed_and_true(scenario);
     usual.assert_balanced();
     assert!(steps(&usual) < 0.4 * steps(&short), "{} steps of {}", steps(&usual), steps(&short));
     assert!(furthest(&usual, &short, "max_depth.tif") < 1e-3, "{}", furthest(&usual, &short, "max_depth.tif"));
@@ -60,7 +64,10 @@ fn a_quarry_under_rain_takes_few_steps_and_fills_as_it_does_in_short_ones() {
 fn slowed_waves_and_light_steps_have_the_same_bits_at_every_cut() {
     let mut scenario = quarry(240.0);
     scenario.inflows = vec![inflow(25, 4, &[(100.0, 0.0), (160.0, 0.5)])];
-    let run = assert_same_at_every_cut(&scenario, &[], &[130.0]);
+    assert_same_at_every_cut(&scenario, &[], &[130.0]);
+    let run = Run::try_model(slowed(&scenario)).unwrap();
+    scenario.solver.block = Some(28);
+    assert_same(&run, &Run::try_model(slowed(&scenario).with_every_task_cut()).unwrap(), &[], "slowed pieces");
     assert!(run.number("report.json", "steps") < 0.9 * scenario.duration_s / true_step_s());
 }
 
@@ -84,11 +91,23 @@ fn a_seiche_of_a_centimetre_keeps_its_period() {
     }
 }
 
+/// With slowed waves it grew to several times its height.
+#[test]
+fn a_small_seiche_in_a_long_lake_does_not_grow() {
+    const HEIGHT_M: f64 = 0.005;
+    let (turned, length_m) = (Turned::each(400, 4, 10.0)[0], 4000.0);
+    let mut scenario = turned.scenario(5.0 * 2.0 * length_m / (GRAVITY * DEPTH_M).sqrt(), 0.01, |_, _| 0.0);
+    scenario.initial = Initial::Depth(turned.raster(move |x, _| DEPTH_M + HEIGHT_M * (PI * x / length_m).cos()));
+    scenario.edges = Edges::Closed;
+    let height_m = greatest(Run::of(&scenario).map("max_depth.tif").into_iter()) - DEPTH_M;
+    assert!(height_m < 1.1 * HEIGHT_M, "it grew to {height_m} m");
+}
+
 #[test]
 fn a_surge_into_a_lake_that_was_still_crosses_it_at_its_true_speed() {
     let mut scenario = quarry(360.0);
     scenario.inflows = vec![inflow(25, 8, &[(300.0, 0.0), (303.0, 60.0), (310.0, 60.0), (313.0, 0.0)])];
-    let [usual, short] = usual_and_true(scenario);
+    let [usual, short] = slowed_and_true(scenario);
     usual.assert_balanced();
     assert!(steps(&usual) < steps(&short));
     let [ours, right] = [&usual, &short].map(Run::readings);
@@ -123,7 +142,7 @@ fn light_steps_feed_no_ripples_on_a_steep_bed() {
         let ripple_m = RIPPLE_M * (2.0 * noise(Cell { row: cell.row + 100, ..cell }) - 1.0);
         (ripple_m - beds[cell.row * grid.cols + cell.col]).max(0.0)
     }));
-    let [_, run] = usual_and_true(scenario);
+    let [_, run] = slowed_and_true(scenario);
     let lake = run.map("depth.tif").into_iter().zip(bed).filter(|&(_, bed)| bed < -1.0);
     let height_m = rmse(Vec::from_iter(lake.map(|(depth, bed)| depth + bed)).into_iter());
     assert!(height_m < RIPPLE_M / 3.0_f64.sqrt(), "the ripples are {height_m} m high");

@@ -1,6 +1,6 @@
 //! Slow cells wait for several steps. That saves work, and changes no answer.
 //!
-//! The step is as short as the true waves of a deep well need, which is walled off in a corner. The water elsewhere is then held to a known answer, or to a run in
+//! A deep well, walled off in a corner, sets a short step. The water elsewhere is then held to a known answer, or to a run in
 //! which it waits less.
 
 use std::f64::consts::PI;
@@ -29,8 +29,6 @@ fn beside_a_well(
     let mut scenario = scenario(grid, duration_s, move |cell| ground(cell).0);
     scenario.initial = Initial::Depth(Raster::from_fn(grid, move |cell| ground(cell).1));
     scenario.solver.block = None;
-    // Still water would not set the step by itself.
-    scenario.solver.max_dt_s = (well_m > 0.0).then(|| 0.9 * CELL_M / (2.0 * GRAVITY * well_m).sqrt());
     scenario
 }
 
