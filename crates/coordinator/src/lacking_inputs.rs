@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::nodes::Phase;
 use crate::run::{Destination, Run};
-use crate::{Instance, Time};
+use crate::{Instance, Time, reach};
 
 #[derive(Default)]
 pub(crate) struct LackingInputs {
@@ -25,7 +25,11 @@ impl LackingInputs {
             None => drop(self.waiting.remove(&instance)),
         }
         match (was_stalled, self.reason(run)) {
-            (false, Some(why)) => run.log(format!("stalled: {why}")),
+            (false, Some(why)) => {
+                run.log(format!("stalled: {why}"));
+                // If the node has to move, it then goes to a machine that reaches the others.
+                reach::is_known(run);
+            }
             (true, None) => run.log("the inputs are within reach again".into()),
             _ => {}
         }

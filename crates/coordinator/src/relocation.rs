@@ -121,7 +121,9 @@ impl Relocation {
         let (moves, why) = self.moves(run, may_move);
         let awaits_probe = !moves.is_empty() && !reach::is_known(run);
         self.waits_since = self.waits_since.or(waited_since.filter(|_| awaits_probe));
-        let may_move = may_move && !awaits_probe && !(why == EMPTYING && awaits_machine(run, &moves));
+        let may_move = may_move
+            && !awaits_probe
+            && !(why == EMPTYING && (awaits_machine(run, &moves) || awaits_confirmation(run, &moves)));
         self.changed |= !may_move;
         let narrows = why == EMPTYING && would_leave_too_few(run, &moves);
         let saving = self.saving_first(run, &moves, patience);
@@ -296,6 +298,19 @@ fn awaits_machine(run: &mut Run, moves: &Moves) -> bool {
     let left = moves.iter().filter_map(|&(node, _)| run.machine_of(node));
     let until = left.map(|machine| run.hosts[machine].saves_until).fold(run.taken_on + run.config.patience, Time::min);
     !run.repairs && would_leave_too_few(run, moves) && run.hosts.expects_any() && !run.clock.due(until)
+}
+
+/// Whether these moves would leave the run on too few machines, and its last save is about to be called saved. It never
+/// would be afterwards.
+fn awaits_confirmation(run: &mut Run, moves: &Moves) -> bool {
+    let left = moves.iter().filter_map(|&(node, _)| run.machine_of(node));
+    let until = left.map(|machine| run.hosts[machine].saves_until).min().unwrap_or_default();
+    let is_about_to = run.record.tasks_in_save() > run.record.tasks_saved && !run.repairs && !run.is_resharding();
+    is_about_to
+        && would_leave_too_few(run, moves)
+        && run.parts_short() == 0
+        && run.has_all_parts()
+        && !run.clock.due(until)
 }
 
 fn would_leave_too_few(run: &Run, moves: &Moves) -> bool {

@@ -9,7 +9,7 @@ use ledgerline_core::control::{DiskFailure, Obstacle};
 use crate::relocation::move_some;
 use crate::run::{Change, Destination, Run};
 use crate::text::out_of_reach;
-use crate::{MachineId, Time};
+use crate::{MachineId, Time, reach};
 
 /// For how many stall timeouts a run may try other machines. What fits none must not fill one after another.
 const MOVING_LIMITS: u32 = 4;
@@ -93,8 +93,17 @@ impl Trouble {
     pub fn save_failed(&mut self, run: &mut Run, writer: NodeId, failure: &DiskFailure) {
         let (now, disk, is_cut_off) = (run.now(), failure.disk, failure.obstacle == Obstacle::Unreachable);
         (self.error, self.failures) = (describe(run, failure), self.failures + 1);
-        // Either end of a broken link may be at fault. It is the one that is cut off from more machines.
-        let breaks = |node| self.cut_off_from.get(&run.machine_of(node)).map_or(0, BTreeSet::len);
+        if is_cut_off {
+            // The verdict is there before the first move is due.
+            reach::is_known(run);
+        }
+        // Either end of a broken link may be at fault. It is the one that a probe has found cut off, or else the one
+        // whose saves have failed with more machines.
+        let breaks = |node| {
+            let machine = run.machine_of(node);
+            let failed_with = self.cut_off_from.get(&machine).map_or(0, BTreeSet::len);
+            (machine.is_some_and(|machine| run.hosts[machine].is_cut_off), failed_with)
+        };
         let suspect = if is_cut_off && breaks(writer) > breaks(disk) { writer } else { disk };
         let (is_overdue, deadline) = (self.is_overdue(run, suspect), self.since + limit(run));
         let has_moved_enough = is_cut_off && now >= deadline.max(self.since + run.config.patience * CUT_OFF_PATIENCE);

@@ -139,9 +139,25 @@ impl Draft {
 
     /// Like [`Draft::lacking`], to begin a backup's copy, which is read only after a loss.
     pub(crate) fn lacking_as_backup(&mut self, manifest: &Manifest) -> Vec<Key> {
-        let lacking = self.lacking(manifest);
+        let (mut lacking, leftovers) = (self.lacking(manifest), self.shelf.take_leftovers(self.failed_syncs));
+        lacking.retain(|key| !leftovers.get(key).is_some_and(|blob| self.adopt(blob)));
         self.writer = Writer::cold(self.shelf.heap.clone(), lacking.iter().map(|key| u64::from(key.bytes)).sum());
         lacking
+    }
+
+    /// Takes a blob in, if the disk has its bytes right.
+    fn adopt(&mut self, blob: &Arc<Blob>) -> bool {
+        self.uncache(blob);
+        let is_sound = blob.verify(&mut self.scratch);
+        self.blobs.extend(is_sound.then(|| (blob.key, blob.clone())));
+        is_sound
+    }
+
+    /// Ends a backup's copy that has been broken off, and leaves what has come for the next.
+    pub(crate) fn leave(mut self) {
+        if self.flush().is_ok() {
+            self.shelf.leave(self.blobs, self.failed_syncs);
+        }
     }
 
     /// Whether the draft has these bytes. Those of an earlier save are read back before they are relied on, or rot
@@ -151,17 +167,17 @@ impl Draft {
             return true;
         }
         if !self.trusts_cache {
-            self.uncache(key);
+            self.shelf.copies(key).iter().for_each(|blob| self.uncache(blob));
         }
         let found = self.shelf.verified(key, &mut self.scratch);
         found.map(|blob| self.blobs.insert(key, blob)).is_some()
     }
 
-    /// Drops the copies of `key` from the page cache, which would hide rot on the disk. Each region is dropped once a
+    /// Drops a blob from the page cache, which would hide rot on the disk. Each region is dropped once a
     /// save, so that small tiles are still read many at a time.
-    fn uncache(&mut self, key: Key) {
+    fn uncache(&mut self, blob: &Blob) {
         let heap = &self.shelf.heap;
-        for extent in self.shelf.copies(key).iter().flat_map(|blob| &blob.extents) {
+        for extent in &blob.extents {
             let regions = extent.offset / CACHE_REGION..(extent.offset + u64::from(extent.len)).div_ceil(CACHE_REGION);
             for region in regions.filter(|&region| self.uncached.insert(region)) {
                 heap.fs.uncache(&heap.name, region * CACHE_REGION, CACHE_REGION);

@@ -8,7 +8,7 @@ use crate::exchange::read_chunk;
 use crate::record::is_plausible;
 use crate::{Caller, Draft, Request, Response, Store, StoreError};
 
-/// The answering end of one connection. Drop it when the connection ends, to free what was half written.
+/// The answering end of one connection. Drop it when the connection ends.
 pub struct Session {
     caller: Caller,
     offered: Option<(Arc<Manifest>, Draft)>,
@@ -18,6 +18,14 @@ impl Session {
     /// A connection from `caller`.
     pub fn new(caller: Caller) -> Self {
         Self { caller, offered: None }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if let Some((_, draft)) = self.offered.take() {
+            draft.leave();
+        }
     }
 }
 
@@ -33,6 +41,9 @@ impl Store {
     fn try_handle(&self, session: &mut Session, request: Request) -> Result<Response, StoreError> {
         let caller = session.caller;
         let shelf = self.shelf(caller.node);
+        if let (Request::Put(..) | Request::Seal, Some((manifest, _))) = (&request, &session.offered) {
+            self.admit(caller, manifest.save)?;
+        }
         Ok(match request {
             Request::Manifest(save) => Response::Manifest(self.manifest(caller.node, save)),
             Request::OwnManifest(save) => Response::Manifest(self.manifest(self.me.node, save)),
@@ -57,7 +68,6 @@ impl Store {
             }
             Request::Put(pieces, data) => {
                 let (manifest, mut draft) = session.offered.take().ok_or(StoreError::OutOfPlace)?;
-                self.admit(caller, manifest.save)?;
                 draft.receive(&pieces, &data)?;
                 session.offered = Some((manifest, draft));
                 Response::Done

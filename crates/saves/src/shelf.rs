@@ -41,6 +41,15 @@ pub(crate) struct Staged {
     pub failed_syncs: u64,
 }
 
+/// What a backup has of a copy that came to nothing, as when some node restarts. The next copy takes what it can use, so
+/// bytes that have not changed cross only once, however often a save is interrupted.
+#[derive(Default)]
+struct Leftovers {
+    blobs: Blobs,
+    /// They may not have been synced, so they count only while no further sync has failed.
+    failed_syncs: u64,
+}
+
 /// The manifest files. Its lock is held while they change.
 #[derive(Default)]
 struct Filing {
@@ -55,6 +64,7 @@ pub(crate) struct Shelf {
     /// Newest first. This lock is never held during I/O, so a slow sync delays no reader.
     kept: Mutex<Vec<Arc<Kept>>>,
     staged: Mutex<Vec<Staged>>,
+    leftovers: Mutex<Leftovers>,
     filing: Mutex<Filing>,
     /// Held from a sync until its failure is counted, because a second sync at the same time would not fail too.
     syncing: Mutex<()>,
@@ -68,6 +78,7 @@ impl Shelf {
             heap: Heap::new(fs, record::tiles_name(owner)),
             kept: Mutex::default(),
             staged: Mutex::default(),
+            leftovers: Mutex::default(),
             filing: Mutex::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),
@@ -126,6 +137,19 @@ impl Shelf {
     pub fn unstage(&self, is_obsolete: impl Fn(SaveId) -> bool) {
         let removed = Vec::from_iter(self.staged.lock().extract_if(.., |it| is_obsolete(it.kept.manifest.save)));
         drop(removed);
+    }
+
+    /// Keeps blobs for the next copy. They were written when `failed_syncs` had failed.
+    pub fn leave(&self, mut blobs: Blobs, failed_syncs: u64) {
+        let earlier = self.take_leftovers(failed_syncs);
+        blobs.extend(earlier);
+        let _replaced = std::mem::replace(&mut *self.leftovers.lock(), Leftovers { blobs, failed_syncs });
+    }
+
+    /// Those that can be trusted, if `failed_syncs` have failed by now. Their room is free once they are dropped.
+    pub fn take_leftovers(&self, failed_syncs: u64) -> Blobs {
+        let leftovers = std::mem::take(&mut *self.leftovers.lock());
+        if leftovers.failed_syncs == failed_syncs { leftovers.blobs } else { Blobs::default() }
     }
 
     /// The distinct blobs for `key` that are not known to be damaged. There is rarely more than one.

@@ -212,6 +212,7 @@ impl Store {
     }
 
     fn judge(&self, update: impl FnOnce(&mut Verdicts)) {
+        let before = self.verdicts.lock().committed;
         update(&mut self.verdicts.lock());
         let committed = self.verdicts.lock().committed;
         let shelves = self.shelves();
@@ -224,7 +225,16 @@ impl Store {
         if removed.iter().any(|kept| could_pass(kept.manifest.save)) && self.fs.sync_folder().is_err() {
             self.half_deleted.lock().append(&mut removed);
         }
-        drop(removed);
+        for kept in removed.into_iter().filter(|kept| kept.manifest.node != self.me.node) {
+            let (save, shelf) = (kept.manifest.save, self.shelf(kept.manifest.node));
+            if save.epoch == self.me.epoch && save.number > committed {
+                shelf.leave(kept.blobs.clone(), shelf.failed_syncs());
+            }
+        }
+        // A disk that has failed a write may be full.
+        if self.meter.take_failure() || committed > before {
+            shelves.iter().for_each(|shelf| drop(shelf.take_leftovers(0)));
+        }
         shelves.iter().for_each(|shelf| shelf.tidy());
     }
 }

@@ -20,7 +20,7 @@ impl World {
         let machine = &mut self.machines[target.machine];
         (machine.draining, machine.notice_ends) = (true, Some(self.clock.now + length));
         let staying = self.machines_left().filter(|it| !it.draining && it.away_until <= self.clock.now);
-        let has_elsewhere = staying.count() >= self.conditions.coordinator.machines.into();
+        let has_elsewhere = staying.count() >= self.conditions.coordinator.machines.min(2).into();
         self.history.free_faults += u32::from(length == AMPLE_NOTICE && has_elsewhere && self.saves());
         self.tell_of_draining(target.machine);
         self.clock.after(LOOK_EVERY, Event::Cure(Cure::Notice(target.machine)));

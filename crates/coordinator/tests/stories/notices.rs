@@ -46,6 +46,16 @@ fn machines_that_back_each_other_up_get_other_backups_at_once_and_go_together() 
 }
 
 #[test]
+fn the_last_save_before_a_notice_leaves_too_few_machines_is_called_saved() {
+    let mut stage = Stage::new(3, 3, |config| config.copies = 3);
+    stage.save(5);
+    notice(&mut stage, 0);
+    stage.acknowledge(6);
+    let view = stage.view();
+    assert_eq!((view.machines, view.recoveries, view.tasks_saved), (vec![1, 2], 0, 18));
+}
+
+#[test]
 fn a_save_that_takes_half_of_the_notice_is_not_waited_for() {
     let mut stage = saved(4);
     notice(&mut stage, 1);

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use super::Fs;
 
@@ -13,6 +13,7 @@ use super::Fs;
 pub struct Meter {
     written: AtomicU64,
     waiting: AtomicU32,
+    has_failed: AtomicBool,
 }
 
 /// Someone waits for the disk until this is dropped.
@@ -28,6 +29,11 @@ impl Meter {
     /// Whether a write or a sync is under way.
     pub fn is_busy(&self) -> bool {
         self.waiting.load(Relaxed) > 0
+    }
+
+    /// Whether a write or a sync has failed since this was last asked.
+    pub(crate) fn take_failure(&self) -> bool {
+        self.has_failed.swap(false, Relaxed)
     }
 
     /// Begins a wait for the disk.
@@ -49,10 +55,10 @@ pub(crate) struct Metered {
 }
 
 impl Metered {
-    fn metered<T>(&self, bytes: usize, operation: impl FnOnce() -> T) -> T {
+    fn metered(&self, bytes: usize, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.meter.written.fetch_add(bytes as u64, Relaxed);
         let _waiting = self.meter.wait();
-        operation()
+        operation().inspect_err(|_| self.meter.has_failed.store(true, Relaxed))
     }
 }
 
@@ -66,7 +72,8 @@ impl Fs for Metered {
     }
 
     fn begin_sync(&self, name: &str) {
-        self.metered(0, || self.fs.begin_sync(name));
+        let _waiting = self.meter.wait();
+        self.fs.begin_sync(name);
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {

@@ -281,6 +281,60 @@ fn a_save_stays_until_it_is_known_to_be_abandoned_or_passed() {
 }
 
 #[test]
+fn a_save_that_follows_an_abandoned_one_sends_only_what_has_changed_or_rotted() {
+    let (mut pair, mut tiles) = (Pair::new(), three());
+    pair.save(1, &tiles).unwrap();
+    [&pair.owner, &pair.backup].into_iter().for_each(|node| node.store.abandoned(0, 2));
+    assert_eq!((pair.backup.saves(), pair.take_sent()), (vec![], 3000));
+    tiles[0] = tile(40, 1000);
+    pair.backup.damage(2500);
+    pair.save(2, &tiles).unwrap();
+    assert!((1000..=2000).contains(&pair.take_sent()));
+    assert_eq!(pair.backup.fs.bytes_used(), pair.owner.fs.bytes_used(), "the rest gives its room up");
+    pair.backup.power_loss(1);
+    assert_eq!(pair.backup.tiles(id(2)), Some(tiles));
+}
+
+#[test]
+fn copies_that_are_each_broken_off_add_up_unless_a_sync_fails() {
+    let tiles = Vec::from_iter((1..=8).map(|seed| tile(seed, 256 << 10)));
+    for sync_fails in [false, true] {
+        let mut pair = Pair::new();
+        pair.owner.write(id(1), &tiles).unwrap();
+        let mut chunks = 0;
+        let outcome = pair.run(Copying::new(id(1), BACKUP), |backup, request| {
+            chunks += usize::from(matches!(request, Request::Put(..)));
+            if chunks > 5 {
+                backup.store.abandoned(0, 2);
+            }
+        });
+        assert_eq!(outcome, Err((BACKUP, StoreError::Obsolete)));
+        if sync_fails {
+            pair.backup.fs.fail_syncs(1);
+            assert!(pair.save(2, &tiles).is_err());
+        }
+        pair.take_sent();
+        pair.save(3, &tiles).unwrap();
+        assert_eq!(pair.take_sent(), if sync_fails { 8 << 18 } else { 3 << 18 });
+        pair.backup.power_loss(1);
+        assert!(pair.backup.tiles(id(3)).as_ref() == Some(&tiles));
+    }
+}
+
+#[test]
+fn a_staged_save_is_copied_and_counts_on_its_own_disk_only_once_it_is_sealed() {
+    let mut pair = Pair::new();
+    let mut draft = pair.owner.store.draft();
+    let entries = Vec::from_iter(items(1, &three()).into_iter().map(|item| draft.put(item).unwrap()));
+    pair.owner.store.stage(draft, manifest(id(1), entries), None).unwrap();
+    pair.copy(id(1)).unwrap();
+    assert_eq!((pair.owner.saves(), pair.backup.tiles(id(1))), (vec![], Some(three())));
+    pair.owner.store.seal_staged(id(1)).unwrap();
+    pair.owner.power_loss(1);
+    assert_eq!(pair.owner.tiles(id(1)), Some(three()));
+}
+
+#[test]
 fn disk_use_levels_off_at_two_saves_and_follows_a_shrinking_state() {
     let mut pair = Pair::new();
     let state = |number: u64, tiles: u64| -> Vec<_> {
