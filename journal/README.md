@@ -99,6 +99,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [founding-is-an-act](founding-is-an-act.md) | `cluster init`, and a `--found` that works once |
 | [anchor](anchor.md) | a place outside the cluster that shows a restored registry what it lacks |
 | [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
+| [saving-round-a-slow-disk](saving-round-a-slow-disk.md) | a stand-in for a slow disk, timing links, and telling slow from busy |
+| [losses-on-slow-links](losses-on-slow-links.md) | the floor of a recovery, copies that yield to tiles, and saving among losses |
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
 | [queue](queue.md) | the orders tried, for busy cores and short waits without starvation |
 | [sizing-by-measurement](sizing-by-measurement.md) | taking the machines that make a flood faster, and giving the others back |

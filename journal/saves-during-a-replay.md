@@ -25,7 +25,7 @@ With the kept versions left out of the cut, 162 of 10,000 simulated seeds commit
 ## When to save
 
 A save needs every node, and a silent machine takes 2 s or more to give up. With a loss every 3 s, that leaves under a second in which a save can commit, which a timer mostly misses.
-So from the second loss on, a save begins as soon as all nodes run. A single loss still puts saves off, because a save would slow the one node that all wait for.
+So from the second loss on, a save begins as soon as all nodes run. That has [since been limited](losses-on-slow-links.md) to replays that are long for the time between losses. A single loss still puts saves off, because a save would slow the one node that all wait for.
 
 A restarted node used to give its borrowed workers back at the first commit, which implied that it had caught up. It is now told how far it had got.
 
