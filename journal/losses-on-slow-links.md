@@ -2,7 +2,7 @@
 
 ## The problem
 
-One of five machines lost power every 10 s, and an empty one joined 3 s later. Links carried 200 Mbit/s, or 23 MB/s of payload, and a node's part was 26 to 33 MB. The flood needs 35 s with no fault. It was 55% done after 60 s, and no save had committed for 23 s.
+One of five machines lost power every 10 s, and an empty one joined 3 s later. Links carried 200 Mbit/s, or 23 MB/s of payload, and a node's part was 26 to 33 MB. The flood needs 35 s with no fault. It was 55% done after 60 s, and no save had committed for 23 s. A run of 0.6.1 was 90% done after 70 s, so much depends on when the losses fall.
 
 ## The floor
 
@@ -44,7 +44,10 @@ It now comes only if the replay and a save would not fit before the next loss.
 
 **No move that the next loss would undo.** Giving a parked node its share back cost 4 s, and left no spare for the next loss. A move is now priced with two saves, against the time between losses.
 
-RESULTS
+## Results
+
+With three orders of losses, 9fc9b1a9 took 2.40, 2.34 and 2.23 times as long as with no fault, and its maps were right. The longest times without a save were 12, 12 and 35 s.
+In the last, three losses followed a calm, so the mean time between losses hid the danger. A save now also comes at once if none has committed since the last loss. That was not timed.
 
 ## A restart and the other nodes' parts
 
@@ -55,7 +58,7 @@ What was wasted were the bytes. A backup now keeps what it has of an interrupted
 ## Known issues
 
 - **Less than half is saved during an early recovery.** It stays. No save can be called saved while the lost node's part has one copy, and making the second takes as long as the restore.
-- **A notice under `--copies 3`.** Twelve real clusters and the simulator redid no work. What did show, with notices 50 ms apart, was 493 tasks called saved of 605: the nodes moved between the last save's commit and its confirmation. The move now waits for that.
+- **A notice under `--copies 3`.** Twelve real clusters had no recovery, and the simulator redid no work. What did show, with notices 50 ms apart, was 493 tasks called saved of 605: the nodes moved between the last save's commit and its confirmation. The move now waits for that.
   Work that is done on too few machines is still not saved, as the manual says.
 - **Machines on notice stay for a stopped run whose save is lost.** It stays. The missing machine may return within the notice, and the other parts are then needed.
 - **A run that loses its leader and all its machines.** It stays. A voter that has never restarted could vouch for the record, but [one that is put back with its memory looks the same](open-bugs-of-clusters.md#a-wait-that-cant-be-ruled-out).

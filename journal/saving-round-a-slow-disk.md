@@ -51,7 +51,18 @@ It is the same service as the [probe of who reaches whom](probing-before-a-move.
 
 ## Results
 
-RESULTS
+Three series of 9fc9b1a9, in times the fault-free run of each: 41.0, 37.0 and 35.1 s. CPU time was not recorded. All maps were right.
+
+| trouble | 0.6.1, single runs | now | longest without a save |
+| --- | --- | --- | --- |
+| a machine dies half way | 1.16 | 1.21, 1.25, 1.11 | 7 s |
+| a disk of 2 MB/s | 1.32, with one save | 1.20, 1.28, 1.11 | 10 s, against 32 |
+| a link of 20 Mbit/s | 1.54 | 1.21, 1.31, 1.22 | 6 s, against 23 |
+
+Four machines need 1.25 times as long as five if all is arithmetic, so little is left to gain.
+
+Two older cases were checked again, once each. A zone of six that joins, cut off, left at most 4.6 s between saves. A machine that begins to lose large packets left 44 s, in a run of small tiles with no early export:
+two connections had to time out in turn. So a save that sends nothing for 2.5 s now asks for the probe as well.
 
 ## What is left
 

@@ -54,7 +54,7 @@ impl Delay {
             Cause::Restarts => "nodes are restarting".into(),
             Cause::Parts(parts) => format!("it waits for {}", some_of(parts.into_iter().map(|it| part(run, it)))),
             Cause::Replay(behind) => format!("{} must first redo lost work", nodes(behind)),
-            Cause::Other => "nodes are moving, or a machine is late".into(),
+            Cause::Other => "nodes are catching up or moving, or a machine is late".into(),
         };
         let tries = if self.tries > 1 { format!(", in {} tries", self.tries) } else { String::new() };
         Some(format!("no save has been made for {seconds} s{tries}: {why}"))

@@ -21,6 +21,10 @@ impl Losses {
         }
     }
 
+    pub fn last(&self) -> Option<Time> {
+        self.0.back().copied()
+    }
+
     /// The time from one loss to the next, once there have been two. It grows with a calm that lasts longer.
     pub fn gap(&self, now: Time) -> Option<Duration> {
         let (first, last) = (*self.0.front()?, *self.0.back()?);

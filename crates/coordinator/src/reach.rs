@@ -45,8 +45,8 @@ pub(crate) struct Reach {
     resting: BTreeSet<MachineId>,
     rest_ends: Time,
     rests: u32,
-    /// Whether an early part has lacked its copies for too long, since the last verdict.
-    export_is_stuck: bool,
+    /// Whether an early part or a save has got no further, since the last verdict.
+    copy_is_stuck: bool,
     /// A node leaves a machine for this only once. If it comes back, it needs its folder there.
     left: BTreeSet<(NodeId, MachineId)>,
 }
@@ -104,9 +104,9 @@ pub(crate) fn met_silence(run: &mut Run, machine: MachineId) {
     run.clock.wake_at(now);
 }
 
-/// An early part gets no copies. No node notices if a machine loses only large packets, so the probe must say which one to leave.
-pub(crate) fn export_is_stuck(run: &mut Run) {
-    run.reach.export_is_stuck = true;
+/// An early part or a save gets no copies. No node soon notices if a machine loses only large packets, so the probe must say which one to leave.
+pub(crate) fn copy_is_stuck(run: &mut Run) {
+    run.reach.copy_is_stuck = true;
     is_known(run);
 }
 
@@ -182,10 +182,10 @@ fn judge(run: &mut Run, round: &Round) {
         run.hosts.set_cut_off(machine, scores.contains_key(&machine) || run.reach.resting.contains(&machine));
     }
     // A repair loses no work by a move, and may be racing a notice. A run at work leaves only the worst machine, at the
-    // second verdict, and only if that may be holding up an export or a move.
+    // second verdict, and only if that may be holding up a copy or a move.
     if run.repairs {
         to_leave.extend(scores.keys());
-    } else if take(&mut run.reach.export_is_stuck) || is_leaving(run) && !run.copies_are_made() {
+    } else if take(&mut run.reach.copy_is_stuck) || is_leaving(run) && !run.copies_are_made() {
         again.retain(|&(_, machine)| !run.hosts[machine].nodes.is_empty());
         to_leave.extend(again.into_iter().min().map(|(_, machine)| machine));
     }

@@ -1,7 +1,7 @@
 //! Save rounds: when to announce one, and whether it may commit.
 
 use std::collections::BTreeMap;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use ledgerline_core::control::{DiskFailure, Order};
@@ -18,7 +18,7 @@ use crate::pause::Pause;
 use crate::run::{Change, Run};
 use crate::trouble::{Trouble, give_up_new_shares};
 use crate::walks::ADVICE;
-use crate::{Action, MachineId, SaveEvery, Time};
+use crate::{Action, MachineId, SaveEvery, Time, reach};
 
 /// The pause after a failed save. It doubles with each further one.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -38,6 +38,8 @@ struct Round {
     /// When it was last looked at, with how many acknowledgements it had and how many bytes the nodes had sent.
     looked_at: Time,
     progress: (usize, u64),
+    /// The same for the more frequent looks, after which a round that stands still has the links probed.
+    glance: (Time, (usize, u64)),
 }
 
 /// The bytes that the nodes have sent for saves.
@@ -71,6 +73,7 @@ pub(crate) struct Saves {
     announced_at: Time,
     /// When the last committed round was announced, or the run began.
     since: Time,
+    committed_at: Time,
     /// When this coordinator took the run on, and for how long it had computed by then.
     started_at: Time,
     age_at_start: Duration,
@@ -178,8 +181,15 @@ impl Saves {
         }
     }
 
-    /// Says in the log when a save is long overdue.
+    /// Has the links probed if a save stands still, and says in the log when one is long overdue.
     pub fn watch_delay(&mut self, run: &mut Run) {
+        if let Some(round) = self.round.as_mut().filter(|it| run.clock.due(it.glance.0 + run.config.patience / 2)) {
+            let progress = (round.acks.len(), bytes_sent(run));
+            if replace(&mut round.glance, (run.now(), progress)).1 == progress && run.hosts.late.is_empty() {
+                reach::copy_is_stuck(run);
+            }
+            run.clock.wake_at(run.now() + run.config.patience / 2);
+        }
         if self.trouble.is_some() || self.narrow_since.is_some() || run.is_completing() {
             return self.delay = Delay::default();
         }
@@ -211,9 +221,10 @@ impl Saves {
     /// the next loss came before that save, each replay would be longer than the last. So a save then comes as soon as all nodes run.
     pub fn await_replay(&mut self, run: &mut Run, node: NodeId, prefix: Position) {
         let now = run.now();
+        let is_starved = run.losses.last().is_some_and(|last| last > self.committed_at);
         run.losses.note(now);
         let needed = self.unsaved_work(run) + self.duration.unwrap_or_default() + run.config.patience / 2;
-        let is_pressed = run.losses.gap(now).is_some_and(|gap| gap < needed.max(run.config.patience));
+        let is_pressed = is_starved || run.losses.gap(now).is_some_and(|gap| gap < needed.max(run.config.patience));
         self.hurried |= take(&mut self.has_recovered) && is_pressed && run.config.save_every == SaveEvery::Auto;
         self.has_lost_work = true;
         self.lull.extend([node], prefix, run.now(), self.unsaved_for(run.now()) + run.config.patience);
@@ -392,7 +403,14 @@ impl Saves {
         run.outbox.record_changed();
         run.broadcast(Order::Save(number));
         let (acked_at, progress) = (run.now(), (0, bytes_sent(run)));
-        self.round = Some(Round { number, acks: BTreeMap::new(), acked_at, looked_at: run.now(), progress });
+        self.round = Some(Round {
+            number,
+            acks: BTreeMap::new(),
+            acked_at,
+            looked_at: run.now(),
+            progress,
+            glance: (run.now(), progress),
+        });
         self.delay.announced(run.now());
         self.announced_at = run.now();
         run.clock.wake_at(run.now() + doubled(ROUND_LIMIT, self.overruns));
@@ -461,6 +479,7 @@ impl Saves {
         }
         run.record.tasks_committed = run.record.tasks_in_save();
         run.record.saves += 1;
+        self.committed_at = run.now();
         self.delay.committed(run);
         (run.record.doubt, run.record.first_save_on) = (None, None);
         self.has_lost_work &= take(&mut self.hurried);

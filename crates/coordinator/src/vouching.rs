@@ -39,7 +39,7 @@ struct Round {
 impl Vouching {
     pub fn exported(&mut self, run: &mut Run, node: NodeId, part: u64) {
         match self.asked.get(&node).filter(|&&(asked, _)| asked == part) {
-            Some(&(_, since)) if run.now() >= since + run.config.patience => reach::export_is_stuck(run),
+            Some(&(_, since)) if run.now() >= since + run.config.patience => reach::copy_is_stuck(run),
             Some(_) => {}
             None => _ = self.asked.insert(node, (part, run.now())),
         }

@@ -153,3 +153,13 @@ fn nodes_leave_a_slow_link_that_the_run_fills_and_no_other() {
 fn the_links_of_a_busy_run_are_not_timed() {
     assert_eq!(run_on_links(&mut Stage::new(5, 5, |_| {}), 0.9, |_| (2, 2)), 0);
 }
+
+#[test]
+fn a_save_that_stands_still_has_the_machine_left_that_loses_large_packets() {
+    let mut stage = Stage::new(4, 4, |_| {});
+    stage.save(5);
+    stage.apart = vec![2];
+    stage.work(6);
+    stage.wait(10);
+    assert_eq!(stage.incarnations(), [0, 0, 1, 0]);
+}
