@@ -27,7 +27,7 @@ When the disk is used again, the committed save is only staged on it. My first p
 
 A sync shows no progress. So a disk is credited with all that it has been given, which bounds its rate from above. After 2 s the slow disk's bound was 16 to 27 MB/s, against 135 to 550.
 
-The simulator slows all disks alike in some seeds, and fails if one is called sick. It took five tries to pass:
+The simulator slows all disks alike in some seeds, and fails if one is called sick. It took six tries:
 
 | rule | seeds that failed |
 | --- | --- |
@@ -35,7 +35,8 @@ The simulator slows all disks alike in some seeds, and fails if one is called si
 | ... and have not waited long lately. Sparing is allowed, and the verdict compares again | 18 in 3,000. The others had last written before the slowdown |
 | ... once a later save has shown the others still fast | 6 in 4,000. A disk that was spared looked fast |
 | ... not counting spared disks | 3 in 4,000. Abandoned saves queued on one disk |
-| ... and never if half of the others have been seen waiting too | 0 in 1,000 |
+| ... and never if half of the others have been seen waiting too | 2 in 4,000. With saves back to back, no sample found a disk idle |
+| ... and a commit ends the wait of a disk that took part in it | FINAL |
 
 ## A slow link
 

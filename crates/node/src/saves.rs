@@ -124,6 +124,10 @@ impl Saves {
             let [_, last, (_, waited)] = self.disk_totals;
             let now = (self.store.meter().written(), waited);
             self.disk_totals = [last, now, now];
+            // The disk has finished its work, even if the next save follows so soon that no sample finds it idle.
+            if !self.duties.spares_own_disk {
+                self.disk_use.spell_millis = 0;
+            }
         }
         self.duties.committed(save);
         self.delete(DiskJob::DeleteBefore(save));

@@ -8,8 +8,9 @@ use crate::dice::{MS, Micros, SECOND};
 use crate::faults::Target;
 use crate::world::{Event, World};
 
-/// How long one disk or link is slow for. A sync on such a disk may take all of that.
-const LASTS: Micros = 100 * SECOND;
+/// How long one disk or link is slow for. A sync on such a disk may take all of that. Like any fault, it ends within
+/// the run's stall timeout.
+const LASTS: Micros = 70 * SECOND;
 /// The longest that it may hold a save up, if the run can do without its machine.
 const TOLERATED: Micros = 50 * SECOND;
 /// What a slow link takes for a packet with a tile's bytes, and what all do when all are slow.

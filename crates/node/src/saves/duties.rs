@@ -59,7 +59,7 @@ pub(crate) struct Duties {
     me: Caller,
     backups: Vec<NodeId>,
     /// Whether saves go round the own disk, and whether any has.
-    spares_own_disk: bool,
+    pub spares_own_disk: bool,
     has_spared_own_disk: bool,
     ticket: u64,
     /// The newest committed save that the own disk holds, or has staged.
