@@ -64,6 +64,7 @@ What was wasted were the bytes. A backup now keeps what it has of an interrupted
 - **A run that loses its leader and all its machines.** It stays. A voter that has never restarted could vouch for the record, but [one that is put back with its memory looks the same](open-bugs-of-clusters.md#a-wait-that-cant-be-ruled-out).
 
 New faults gave every seed of the simulator another meaning, and 4 of about 85,000 then failed for older reasons. A vigil's order was lost with its machine's connection. A last save lay in fewer zones than the one that it replaced. Twice a stall named tiles that were safe.
+Two gaps were the checks' own: they forgot a manifest that a process had read before its file was lost, and that a node which only serves may do without a part that has no task.
 
 ## What is left
 

@@ -36,7 +36,7 @@ The simulator slows all disks alike in some seeds, and fails if one is called si
 | ... once a later save has shown the others still fast | 6 in 4,000. A disk that was spared looked fast |
 | ... not counting spared disks | 3 in 4,000. Abandoned saves queued on one disk |
 | ... and never if half of the others have been seen waiting too | 2 in 4,000. With saves back to back, no sample found a disk idle |
-| ... and a commit ends the wait of a disk that took part in it | FINAL |
+| ... and a commit ends the wait of a disk that took part in it | 0 in 1,000 |
 
 ## A slow link
 

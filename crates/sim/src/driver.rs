@@ -317,6 +317,13 @@ impl Driver {
                 world.tally.note("saves missing");
                 self.check_missing(world, tiles);
             }
+            // A node that only serves may do without its part too, if that has no task.
+            Report::NothingToCopy(_) => {
+                let start = self.seen.start.as_ref().filter(|start| self.me.node < start.layout.nodes());
+                if let Some(save) = start.and_then(|start| start.save) {
+                    world.check_restored(self.me.node, save, None);
+                }
+            }
             Report::Found => world.tally.note("saves found again"),
             Report::Gone { .. } => world.tally.note("versions gone"),
             Report::Computed => world.moment(Moment::Computed),
