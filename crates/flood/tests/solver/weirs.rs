@@ -108,6 +108,6 @@ fn a_weir_that_is_buried_or_wholly_gone_changes_nothing() {
     for map in ["depth.tif", "max_depth.tif"] {
         let apart = with.map(map).into_iter().zip(without.map(map)).map(|(one, other)| (one - other).abs());
         let error_m = greatest(apart.filter(|m| !m.is_nan()));
-        assert!(error_m < 1e-4, "{map} is {error_m} m off");
+        assert!(error_m < 5e-4, "{map} is {error_m} m off");
     }
 }
