@@ -75,3 +75,26 @@ The equations push water forwards by g times the slope, however steep. On a slop
 higher it is, down to a slope of an eighth. That lies between the old law and the true one everywhere, and changes nothing up to 1 in 1. The prototype passed critical flow at such a brink, which would not slow the later faces of a cliff
 that is several cells wide.
 
+## What each change gained
+
+These are single runs of early builds, on a busy machine, against the commit before. Counts of steps are exact. Processor seconds are good to about a fifth, except where both builds shared one core. None has the last rule for slowed waves.
+
+| change | flood | before | after |
+| --- | --- | --- | --- |
+| light steps | `tide`, seconds | 157 | 88 |
+| | a sub-grid river, seconds | 96 | 72 |
+| | a fast brook, seconds on a shared core | 17.9 | 15.8 |
+| | a small lowland's first day, likewise | 14.2 | 13.4 |
+| neighbours that wait | that day, million updates | 241 | 227 |
+| slowed waves | a small town, steps | 133,507 | 31,892 |
+| | the first day of `week`, steps | 73,803 | 33,984 |
+| cliffs, with slowed waves | a crop of the quarry's rim, steps | 21,212 | 6,377 |
+
+Storms gained nothing. Before thin patches were left out, Missoula and a generated storm took 16% and 11% longer on a shared core, and that was not timed again.
+
+## What stands in the way
+
+- A light step takes about 50 ns a patch, and a whole one 250. In `tide`, light steps are then only 28% of the time. Whole ones, a task's start and end, and the level's scalar code are the rest.
+- The small lowland has about four patches in each row that a step visits. Choosing and listing them is 17% of its time, more than any loop.
+- A fast river's water crosses half a cell in two steps, so it has one light step for each whole one.
+- A tide can't be slowed, so it has as many rounds as before. Smoothing each face's slope across the flow would raise the waves' limit from 0.71 cells a step to 1, with no wider halo. That is untried, and needs the depths of diagonal patches.
