@@ -69,6 +69,26 @@ Slowing had saved storms nothing: Missoula took 4,664 steps, against 4,651. So a
 
 **The price** is a broken batch when something reaches a lake that was slowed. A flood through a lake redid 936 of its 13,553 steps, and had redone none.
 
+### The rule is wrong, and is off
+
+A model that had written none of it tried the weak case. Its channels were 4 cells by 1,000, and their water came in through shallows, so that no source stood in the deep part. The solver before was within 0.9 mm of steps a third as long.
+
+| case | error with slowed waves |
+| --- | --- |
+| a fjord of 20 km, under a tide of 1 m | 34 mm at a gauge, and 25 mm in the greatest depths |
+| a reservoir that an inflow of 3 m³/s raises by 60 mm | 34 mm |
+| a fjord that is 24 cells wide | 7 mm |
+| a free seiche of 20 mm | it **grows**, and the greatest depth is 46 mm too high after five periods |
+
+Our own harbour had its level in the deepest water, so nothing was slowed there, and the test passed for the wrong reason. I see two causes. The root of the count is far less than a channel's length. And the step follows the wave's phase:
+the fall is least just when the current is fastest, so inertia is added at full speed and taken away later, which pumps the wave like a swing. A tighter estimate narrows that window, but does not shut it.
+
+So steps are planned for true waves, and `Model::with_slowed_waves` keeps the rule for tests. That gives up the town's four times fewer steps. Untried cures:
+
+- Keep the momentum, and not the velocity, when a face's inertia changes. That would turn the pump into damping.
+- Let a run's slowing only ever lessen, once its deep water has shown a wave.
+- Divide the sum of falls by the root of the *still* patches alone, so that a channel that moves as a whole counts in full.
+
 ## Cliffs
 
 The equations push water forwards by g times the slope, however steep. On a slope θ, the true speed forwards is Manning's for a slope of sin θ·cos^(10/3) θ: 0.22 at 1 in 1, and 0.06 at 2 in 1. So a step of over a cell's side now drives less the
