@@ -36,7 +36,7 @@ The simulator slows all disks alike in some seeds, and fails if one is called si
 | ... once a later save has shown the others still fast | 6 in 4,000. A disk that was spared looked fast |
 | ... not counting spared disks | 3 in 4,000. Abandoned saves queued on one disk |
 | ... and never if half of the others have been seen waiting too | 2 in 4,000. With saves back to back, no sample found a disk idle |
-| ... and a commit ends the wait of a disk that took part in it | 0 in 1,000 |
+| ... and a commit ends the wait of a disk that took part in it | 0 in 5,000 |
 
 ## A slow link
 
@@ -67,6 +67,8 @@ two connections had to time out in turn. So a save that sends nothing for 2.5 s 
 
 ## What is left
 
+- In one of 4,000 fresh seeds (`--focus strain`, 920000936 at 643fd54e), a machine was to be left, and its node stayed for 20 s more, until the check ended the seed. No save committed meanwhile, and the run said so.
+  It is not traced. My guess is that the move waits for a copy of the committed save, which that disk holds up.
 - A link that is slow one way only is missed if the machine sends much the other way. Two machines can't tell which of them is slow.
 - A node's results and early exports still go through its own disk. If the disk turns slow in a run's last seconds, the run waits for it.
 - Real slow disks were not timed: the rig delays only syncs. The simulator also delays writes.
