@@ -166,7 +166,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-patches](flood-patches.md) | the kernel on patches of 4 by 4 cells |
 | [flood-kernel-cycles](flood-kernel-cycles.md) | that kernel's roofline, its gap to the prototype, and what each change gained |
 | [fixed-costs](fixed-costs.md) | what a task costs besides its updates: copying, dry land, rain and walls |
-| [light-steps-and-slowed-waves](light-steps-and-slowed-waves.md) | light steps, cliffs, and a rule for slowing calm, deep water that was wrong and is off |
+| [light-steps-and-slowed-waves](light-steps-and-slowed-waves.md) | light steps, and rules for calm, deep water and for cliffs that were wrong |
 | [flood-subgrid](flood-subgrid.md) | cells that keep their pixels: the formulas that were tried, their errors, and what thin banks do |
 | [flood-rounds](flood-rounds.md) | a flood's time outside the kernel: idle workers, tasks in pieces, and quicker maps |
 | [flood-shared-rows](flood-shared-rows.md) | copying less in a task, and giving its lower rows to idle workers |

@@ -95,6 +95,17 @@ The equations push water forwards by g times the slope, however steep. On a slop
 higher it is, down to a slope of an eighth. That lies between the old law and the true one everywhere, and changes nothing up to 1 in 1. The prototype passed critical flow at such a brink, which would not slow the later faces of a cliff
 that is several cells wide.
 
+**That was wrong too, and is gone.** The same tester put thick flows over drops, in cells of 1 m. The reasoning holds on the cliff's face, but the energy of the fall comes back as speed at its foot, and the rule threw it away.
+
+| speed at the toe, m/s | Rand's law of 1955, or the energy | without the rule | with it |
+| --- | --- | --- | --- |
+| a drop of 2 m, 1 m²/s | 5.9 | 5.1 | 3.2 |
+| a drop of 3 m, 5 m²/s | 8.4 | 8.0 | 5.9 |
+| a dam of 4 m, overtopped by 3 m²/s | 8.4 | 7.0 | 4.0 |
+| a spillway of 20 m at 2 in 1, 5 m²/s | about 20 | 17.3 | 11.9 |
+
+Hazard below a dam would have been far too low. No test had looked below the drop. Commit ebebe48e has the rule. Braking only films of a few centimetres would still cure the large town, and is untried.
+
 ## What each change gained
 
 These are single runs of early builds, on a busy machine, against the commit before. Counts of steps are exact. Processor seconds are good to about a fifth, except where both builds shared one core. None has the last rule for slowed waves.

@@ -444,10 +444,9 @@ fn pushed<S: Simd>(
     let water = (&sill, pair(simd, part, patch, next, Field::Gain), inertia);
     let own = velocities(simd, patch, part);
     if !sill.deeper().over(constants.calm.deep_m).any() {
-        return momentum::push(constants, (own, advected), water, (kick, None));
+        return momentum::push((own, advected), water, (kick, None));
     }
-    let pushed =
-        momentum::push(constants, (own, advected), water, (kick, Some(constants.calm.damping(&sill, water.1))));
+    let pushed = momentum::push((own, advected), water, (kick, Some(constants.calm.damping(&sill, water.1))));
     constants.calm.slow(pushed, &sill, [own, staged!(simd, layers, part, across), pushed.lightness])
 }
 

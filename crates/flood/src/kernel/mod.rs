@@ -121,8 +121,6 @@ struct Constants {
     drag: [f32; 4],
     /// The area of a cell.
     cell_m2: f64,
-    /// Its side.
-    cell_m: f32,
     /// g·Δx.
     stopping: f32,
     /// Δt / Δx, which turns a discharge per unit width into a change of depth.
@@ -173,7 +171,6 @@ impl Constants {
             kicks: from_fn(|steps| Kick::new(0.5 * steps as f32, (GRAVITY * dt_s / model.cell_m()) as f32)),
             drag: momentum::times(0.5 * friction),
             cell_m2: model.cell_m2(),
-            cell_m: model.cell_m() as f32,
             stopping: friction / spread,
             spread,
             least_carrying: 2.0 * FILM_M * spread,

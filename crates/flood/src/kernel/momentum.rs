@@ -27,8 +27,6 @@ pub const MOST_DRAWN: f32 = 2.0;
 /// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
 /// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
 pub const AHEAD: f32 = 0.5;
-/// Water runs down a cliff of 2 in 1 or more as it would down this slope. Its true speed forwards is less still.
-const CLIFF_SLOPE: f32 = 0.125;
 /// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
 const MOST_SLANT: f32 = 1e4;
 /// On sub-grid terrain, a face takes at most this share of a cell's water in a wait. On a flat bed the Courant limit sees to that.
@@ -209,14 +207,6 @@ impl<S: Simd> Sill<S, 2> {
     #[inline(always)]
     pub fn rise(&self) -> Lanes<S, 2> {
         self.level[1] - self.level[0]
-    }
-
-    /// The rise that drives the water. Down a step of more than a cell's side the water falls, and gains little speed forwards.
-    /// So however far the lower level lies under the sill, it counts as lying less far the steeper the step is.
-    #[inline(always)]
-    fn driving(&self, cell_m: f32) -> Lanes<S, 2> {
-        let lowest = -(self.step.all(2.0 * cell_m) - self.step.abs()).max(CLIFF_SLOPE * cell_m);
-        self.level[1].nearer(lowest) - self.level[0].nearer(lowest)
     }
 
     /// Such a rise, or 0 if it is only [`ROUNDING`].
@@ -417,7 +407,6 @@ pub fn advect<S: Simd, const N: usize>(
 /// on both sides. There may be `more` of a rise.
 #[inline(always)]
 pub fn push<S: Simd>(
-    constants: &Constants,
     (own, advected): (Lanes<S, 2>, Advected<S, 2>),
     (sill, gain, inertia): (&Sill<S, 2>, [Lanes<S, 2>; 2], Option<Inertia<S>>),
     (kick, more): (&Kick, Option<Lanes<S, 2>>),
@@ -427,7 +416,7 @@ pub fn push<S: Simd>(
     // However many steps it takes, a face can't gain more speed than its neighbours have.
     let per_volume = own.all(kick.steps) / volume.max(FILM_M).max(advected.entering * kick.filling);
     let gained = (gain[1] - gain[0]) * kick.ahead;
-    let rise = gained.mul_add((advected.entering * per_volume).min(1.0), sill.driving(constants.cell_m));
+    let rise = gained.mul_add((advected.entering * per_volume).min(1.0), sill.rise());
     let rise = if let Some(more) = more { sill.unrounded(rise) + more } else { sill.unrounded(rise) };
     let mut velocity = rise.mul_add(kick.gravity, advected.brought.mul_add(per_volume, own));
     let mut lightness = own.all(1.0);

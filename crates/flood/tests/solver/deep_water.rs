@@ -1,4 +1,4 @@
-//! Deep water keeps its waves in light steps, cliffs don't set the time step, and nor does a quarry whose waves are slowed.
+//! Deep water keeps its waves in light steps, and a quarry whose waves are slowed doesn't set the time step.
 
 use std::f64::consts::PI;
 
@@ -99,7 +99,7 @@ fn a_small_seiche_in_a_long_lake_does_not_grow() {
     let mut scenario = turned.scenario(5.0 * 2.0 * length_m / (GRAVITY * DEPTH_M).sqrt(), 0.01, |_, _| 0.0);
     scenario.initial = Initial::Depth(turned.raster(move |x, _| DEPTH_M + HEIGHT_M * (PI * x / length_m).cos()));
     scenario.edges = Edges::Closed;
-    let height_m = greatest(Run::of(&scenario).map("max_depth.tif").into_iter()) - DEPTH_M;
+    let height_m = greatest(Run::of(&scenario).map("max_depth.tif")) - DEPTH_M;
     assert!(height_m < 1.1 * HEIGHT_M, "it grew to {height_m} m");
 }
 
@@ -148,22 +148,15 @@ fn light_steps_feed_no_ripples_on_a_steep_bed() {
     assert!(height_m < RIPPLE_M / 3.0_f64.sqrt(), "the ripples are {height_m} m high");
 }
 
+/// Rand (1955) measured 5.9 m/s at the toe of such a drop. A rule that brakes falling water gave 3.2.
 #[test]
-fn the_height_of_a_cliff_changes_neither_the_step_nor_the_water_above_it() {
-    for turned in Turned::each(60, 4, 1.0) {
-        let [low, high] = [3.0, 30.0].map(|drop_m| {
-            let mut scenario =
-                turned.scenario(200.0, 0.018, move |x, _| -0.01 * x - if x > 40.0 { drop_m } else { 0.0 });
-            (scenario.edges, scenario.inflows) = (Edges::Closed, vec![turned.across(0.0, &[(0.0, 0.4)])]);
-            Run::of(&scenario)
-        });
-        assert_within(steps(&high), steps(&low), 0.02);
-        // The stream is supercritical, so it has Manning's depth until the last few cells.
-        let normal_m = f64::powf(0.1 * 0.018 / 0.1, 0.6);
-        for run in [&low, &high] {
-            assert_within(turned.map(run, "depth.tif")(25.5, 1.5), normal_m, 0.03);
-        }
-        let [low_m_s, high_m_s] = [&low, &high].map(|run| turned.map(run, "max_speed.tif")(39.5, 1.5));
-        assert_within(high_m_s, low_m_s, 0.02);
-    }
+fn water_keeps_the_speed_that_it_gains_in_a_drop() {
+    let turned = Turned::each(80, 4, 1.0)[0];
+    let mut scenario = turned.scenario(200.0, 0.015, |x, _| -0.002 * x - if x > 40.0 { 2.0 } else { 0.0 });
+    scenario.inflows = vec![turned.across(0.0, &[(0.0, 0.0), (60.0, 4.0)])];
+    open_only(&mut scenario, turned.end);
+    let run = Run::of(&scenario);
+    let depth_m = turned.map(&run, "depth.tif");
+    let toe_m_s = greatest((40..46).map(|x| 1.0 / depth_m(f64::from(x) + 0.5, 1.5)));
+    assert_within(toe_m_s, 5.9, 0.25);
 }

@@ -61,7 +61,7 @@ fn release() -> Scenario {
 
 /// Rain on smooth, steep ground, and a surge that falls over a cliff: both outrun the planned step. The outline is ragged.
 pub fn surprise() -> Scenario {
-    let cliff = |cell: Cell| valley(cell) - (5.0 * (cell.col as f64 - 66.0)).clamp(0.0, 60.0);
+    let cliff = |cell: Cell| valley(cell) - if cell.col > 70 { 60.0 } else { 0.0 };
     let ragged =
         move |cell: Cell| if noise(cell) > 0.97 || cell.row + cell.col / 7 > 72 { f64::NAN } else { cliff(cell) };
     let mut scenario = scenario(Grid::new(70, 90, 5.0), 400.0, ragged);

@@ -66,10 +66,10 @@ fn has_a_copy(run: &Run) -> bool {
     String::from_utf8(run.bytes("tiles.jsonl")).unwrap().contains("kept water")
 }
 
-/// A channel that runs down a cliff of 1 in 1, where water is fastest, at some distance from an inflow.
+/// A channel that falls over a cliff, at some distance from an inflow.
 fn cliff(at_m: f64, drop_m: f64, duration_s: f64, m3_s: &[(f64, f64)]) -> Scenario {
     let turned = Turned::each((at_m / 5.0) as usize + 40, 4, 5.0)[0];
-    let mut scenario = turned.scenario(duration_s, 0.02, move |x, _| -0.01 * x - (x - at_m + 2.5).clamp(0.0, drop_m));
+    let mut scenario = turned.scenario(duration_s, 0.02, move |x, _| -0.01 * x - if x > at_m { drop_m } else { 0.0 });
     scenario.inflows = vec![turned.across(0.0, m3_s)];
     open_only(&mut scenario, turned.end);
     scenario

@@ -73,7 +73,7 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
             let (advected, across) = ((own, Advected { brought, entering }), staged!(simd, layers, part, across));
             let is_deep = sill.deeper().over(constants.calm.deep_m).any();
             let damping = if is_deep { constants.calm.damping(&sill, water.1) } else { own.all(0.0) };
-            let mut pushed = momentum::push(constants, advected, water, (kick, Some(damping)));
+            let mut pushed = momentum::push(advected, water, (kick, Some(damping)));
             if is_deep {
                 let eased = if HAS_TABLES { pushed.lightness } else { own.all(1.0) };
                 pushed = constants.calm.slow(pushed, &sill, [own, across, eased]);
