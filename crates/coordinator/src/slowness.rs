@@ -38,6 +38,8 @@ const OF_UNSAVED: f64 = 0.1;
 const FAILS_BELOW: f64 = 0.4;
 /// A checkup that has no answer in this time shows nothing.
 const CHECKUP_LIMIT: Duration = CHECKUP_TIME.saturating_mul(15);
+/// The checkups that a machine has passed are forgotten once it has not been suspected for this long.
+const PASSES_COUNT_FOR: Duration = Duration::from_secs(60);
 /// One checkup takes in a suspect for so many machines, since stand-ins share their cores.
 const MACHINES_A_SUSPECT: usize = 8;
 /// If more than one machine in this many is slow, that is how the cluster is.
@@ -142,7 +144,8 @@ impl Slowness {
         let is_open = |(&machine, account): (&MachineId, &Account)| {
             account.failures.is_some() && !account.is_needed && !run.hosts[machine].nodes.is_empty()
         };
-        self.checkup.is_some() && self.checkups == 1 || self.accounts.iter().any(is_open)
+        let is_new = |machine| self.accounts.get(machine).is_some_and(|account| account.passes == 0);
+        self.checkup.iter().flat_map(|checkup| &checkup.suspects).any(is_new) || self.accounts.iter().any(is_open)
     }
 
     pub fn poll(&mut self, run: &mut Run, saves: &mut Saves) {
@@ -186,6 +189,8 @@ impl Slowness {
                 *account = Account { passes: account.passes, spared_until: account.spared_until, ..Account::default() };
             }
         }
+        let is_remembered = |it: &Account| it.passes > 0 && run.now() < it.spared_until + PASSES_COUNT_FOR;
+        self.accounts.retain(|_, account| account.lost > 0.0 || is_remembered(account));
     }
 
     fn begin_checkup(&mut self, run: &mut Run) -> Option<Checkup> {

@@ -23,6 +23,8 @@ use crate::log;
 const TRIAL_LIMIT: Duration = Duration::from_secs(10);
 /// A disk is sick if it is slow in this many trials in a row.
 const DISK_TRIALS: u32 = 3;
+/// How many disks are tried at a time. If all are slow they may be one, which the trials must not slow further.
+const MOST_SUSPECTS: usize = 2;
 /// A healthy machine's turn to be compared with lasts this long.
 const TURN: Duration = Duration::from_secs(3);
 
@@ -91,7 +93,8 @@ impl Leader {
 
     /// A machine's agent has waited long for a sync.
     pub(super) fn suspect_disk(self: &Arc<Self>, live: &mut Live, id: MachineId) {
-        if live.sick.machines.contains_key(&id) || !live.sick.suspects.insert(id) {
+        let Sick { machines, suspects } = &mut live.sick;
+        if machines.contains_key(&id) || suspects.len() >= MOST_SUSPECTS || !suspects.insert(id) {
             return;
         }
         let leader = self.clone();
