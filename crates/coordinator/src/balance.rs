@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_core::NodeId;
 use ledgerline_core::control::RunLayout;
 use ledgerline_core::control::{Pace, Status};
+use ledgerline_core::{NodeId, Position};
 
 use crate::clock::doubled;
 use crate::payback::{Outlook, Way};
@@ -43,9 +43,11 @@ const BELIEVED: f64 = 0.5;
 /// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
 /// nothing, and too much holds everyone up.
 const SLOW: f64 = 0.75;
-const SLACK: f64 = 0.85;
+const SLACK: f64 = 0.9;
 /// From this load on, workers count as busy.
 const BUSY: f64 = 0.6;
+/// The bytes that a node is taken to save in a second, until a save has been timed.
+const SAVED_A_SECOND: f64 = 100e6;
 /// Every machine keeps some work, so that its speed stays known.
 const LEAST_SHARE: f64 = 0.05;
 
@@ -56,6 +58,7 @@ struct Sample {
     tasks: u64,
     busy_micros: u64,
     pace: Pace,
+    prefix: Position,
 }
 
 type Samples = BTreeMap<NodeId, Sample>;
@@ -68,6 +71,8 @@ struct Usage {
     /// The part of the time that workers were in kernels.
     load: f64,
     pace: Pace,
+    /// How many of the list's positions its nodes got through in a second.
+    headway: f64,
 }
 
 /// New shares for each machine's nodes, and the part of the run's time that they would save.
@@ -104,9 +109,11 @@ pub(crate) struct Balance {
 
 impl Balance {
     pub fn note(&mut self, node: NodeId, status: &Status, at: Time) {
-        let Status { counters, pace, .. } = *status;
-        self.latest
-            .insert(node, Sample { at, tasks: counters.tasks_executed, busy_micros: counters.busy_micros, pace });
+        let Status { counters, pace, prefix, .. } = *status;
+        self.latest.insert(
+            node,
+            Sample { at, tasks: counters.tasks_executed, busy_micros: counters.busy_micros, pace, prefix },
+        );
     }
 
     /// What was measured before a restart no longer describes the run.
@@ -167,7 +174,7 @@ impl Balance {
         // What runs during a save is lost at a reshard's restart, so a fresh one is worth less than it seems.
         let unsaved = saves.unsaved_for(now);
         let at_risk = unsaved.as_secs_f64() - proposal.gain * lasted.min(unsaved).as_secs_f64();
-        let fresh_save = saves.last_duration().unwrap_or(run.config.patience).as_secs_f64();
+        let fresh_save = saves.last_duration().unwrap_or_else(|| first_save(run)).as_secs_f64();
         let layout = layout_of(run, &proposal);
         let choose =
             |save| Outlook::of(run, save).choose(run, &layout, proposal.gain * BELIEVED, at_risk.min(fresh_save), 0.0);
@@ -197,11 +204,10 @@ impl Balance {
             return None;
         }
         let (lasted, usage) = (now - *began, self.usage(run, samples));
-        let measured = || usage.values().filter(|machine| machine.pace.nanos > 0);
-        let computes = usual(measured().map(|machine| Some(machine.pace.part_given()))) >= COMPUTES;
+        let (measured, computes) = (usage.values().filter(|machine| machine.pace.nanos > 0), computes(&usage));
         self.looked_at = now;
         // Agents of a large cluster hold statuses back, and a machine of which nothing has been heard has not been idle.
-        if !(computes && measured().count() * 4 > usage.len() * 3 || self.has_enough_tasks(run)) {
+        if !(computes && measured.count() * 4 > usage.len() * 3 || self.has_enough_tasks(run)) {
             return None;
         }
         self.window = Some((now, self.latest.clone()));
@@ -243,10 +249,18 @@ impl Balance {
                 let capacity = (new.at - old.at).as_secs_f64() * 1e6 * f64::from(run.config.workers);
                 usage.load += new.busy_micros.saturating_sub(old.busy_micros) as f64 / capacity;
                 usage.pace += new.pace.since(old.pace);
+                usage.headway += new.prefix.saturating_sub(old.prefix) as f64 / (new.at - old.at).as_secs_f64();
             }
         }
         machines
     }
+}
+
+/// How long a save may take, before one has been timed.
+fn first_save(run: &Run) -> Duration {
+    let bytes = run.nodes.ids().map(|node| run.nodes[node].status.counters.peak_memory_bytes).max();
+    let by_size = bytes.filter(|&bytes| bytes > 0).map(|bytes| Duration::from_secs_f64(bytes as f64 / SAVED_A_SECOND));
+    by_size.map_or(run.config.patience, |time| time.min(run.config.patience))
 }
 
 /// Parked nodes stay so.
@@ -273,8 +287,29 @@ pub(crate) fn usual(values: impl Iterator<Item = Option<f64>>) -> f64 {
     values.get(values.len() / 2).copied().unwrap_or(1.0)
 }
 
+/// The loads with which the machines would keep up with each other. The others wait for a slow one only once they are far
+/// ahead of it, and a shift reaches none of that stretch.
+fn keeping_up(machines: &BTreeMap<MachineId, Usage>) -> BTreeMap<MachineId, Usage> {
+    let usual_speed = usual(machines.values().map(|usage| usage.pace.speed()));
+    let usual_headway = usual(machines.values().map(|usage| Some(usage.headway / usage.nodes)));
+    let needed = |usage: &Usage| {
+        let speed = usage.pace.speed().map_or(1.0, |speed| speed / usual_speed);
+        let falls_behind = speed < SLOW && usage.load / usage.nodes > BUSY && usual_headway > 0.0;
+        let factor =
+            if falls_behind { (usual_headway * usage.nodes / usage.headway).clamp(1.0, 1.0 / speed) } else { 1.0 };
+        Usage { load: usage.load * factor, ..*usage }
+    };
+    machines.iter().map(|(&machine, usage)| (machine, needed(usage))).collect()
+}
+
+/// Whether the usual machine's kernels have a core for most of their time.
+fn computes(machines: &BTreeMap<MachineId, Usage>) -> bool {
+    usual(machines.values().map(|usage| (usage.pace.nanos > 0).then(|| usage.pace.part_given()))) >= COMPUTES
+}
+
 /// The shares that would even out the load, as far as the machines' speeds explain the differences.
 fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
+    let machines = &if computes(machines) { keeping_up(machines) } else { machines.clone() };
     let ratio = |above: f64, below: f64| (above > 0.0 && below > 0.0).then_some(above / below);
     let speed = |usage: &Usage| usage.pace.speed();
     let capacity = |usage: &Usage| ratio(usage.share, usage.load);
@@ -309,5 +344,5 @@ fn propose(machines: &BTreeMap<MachineId, Usage>) -> Proposal {
     };
     let old_peak = peak(&|_, usage| usage.load / usage.nodes);
     let new_peak = peak(&|machine, usage| usage.load / usage.share * shares[machine] * old_total / new_total);
-    Proposal { shares, gain: old_peak - new_peak }
+    Proposal { shares, gain: (old_peak - new_peak) / old_peak.max(1.0) }
 }

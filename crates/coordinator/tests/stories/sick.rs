@@ -187,6 +187,28 @@ fn a_machine_at_half_speed_is_relieved_within_two_seconds() {
     assert_eq!((race.stage.view().shifts, race.found_sick()), (1, vec![]));
 }
 
+#[test]
+fn a_slow_machine_that_falls_behind_is_relieved_before_the_others_wait_for_it() {
+    for (headway, shifts) in [(50, 1), (100, 0)] {
+        let mut stage = Race::new(5, 5, &[]).stage;
+        for _ in 0..21 {
+            stage.now += TICK;
+            for node in 0..5 {
+                stage.set(node, |status| {
+                    let (nanos, step) = (TICK.as_nanos() as u64, if node == 2 { headway } else { 100 });
+                    let given = if node == 2 { nanos / 2 } else { nanos };
+                    status.pace += Pace { nanos, given, work: given };
+                    status.counters.busy_micros += nanos / 1000;
+                    (status.prefix, status.walked) = (status.prefix + step, status.walked + step);
+                    status.progress = Some(10_000);
+                });
+            }
+            stage.settle();
+        }
+        assert_eq!(stage.view().shifts, shifts);
+    }
+}
+
 /// Other machines have a third more work now and then, and agents hold statuses back, as they do in a large cluster.
 #[test]
 fn a_tenth_of_a_hundred_machines_at_half_speed_cost_little() {
