@@ -97,6 +97,8 @@ pub(crate) struct Balance {
     /// When the present window began, and the samples then.
     window: Option<(Time, Samples)>,
     looked_at: Time,
+    /// Each machine's last known pace, which stands while it waits for a slow one.
+    paces: BTreeMap<MachineId, Pace>,
     streak: Option<Streak>,
     /// The layout to change to as soon as a save has committed.
     decided: Option<RunLayout>,
@@ -120,6 +122,11 @@ impl Balance {
     pub fn node_restarted(&mut self, node: NodeId) {
         self.latest.remove(&node);
         (self.window, self.streak, self.decided, self.load) = (None, None, None, None);
+    }
+
+    /// Nor does what was measured before a shift.
+    pub fn shifted(&mut self) {
+        (self.window, self.streak) = (None, None);
     }
 
     /// The run has lost a machine, which is a better reason for new shares than noise.
@@ -147,11 +154,12 @@ impl Balance {
     /// `may_change` them, it only measures.
     pub fn poll(&mut self, run: &mut Run, saves: &mut Saves, may_change: bool) -> Option<(RunLayout, Way)> {
         let computing = run.has_begun() && run.nodes.all_running() && run.nodes.tally.computed == 0;
-        // Until the walks have come to the last shift, the loads are those of other shares.
-        let shifted_at = run.layout().shifts().next_back().unwrap_or(0);
         // A program that is still at 0 reads its inputs, and kernels that wait for those look like a slow machine's.
         let is_preparing = run.nodes[0].status.progress == Some(0);
-        if run.nodes[0].status.prefix < shifted_at || is_preparing {
+        // Until the last node has come to the last shift, the loads are those of other shares.
+        let shifted_at = run.layout().shifts().next_back().unwrap_or(0);
+        let is_behind = |node: NodeId| run.nodes[node].status.prefix < shifted_at;
+        if is_preparing || self.window.is_none() && (0..run.layout().nodes()).any(is_behind) {
             (self.window, self.streak) = (None, None);
             return None;
         }
@@ -204,13 +212,18 @@ impl Balance {
             return None;
         }
         let (lasted, usage) = (now - *began, self.usage(run, samples));
-        let (measured, computes) = (usage.values().filter(|machine| machine.pace.nanos > 0), computes(&usage));
+        let is_heard = |node: &NodeId| {
+            run.nodes[*node].status.idle
+                || self.latest.get(node).zip(samples.get(node)).is_some_and(|(new, old)| new.at > old.at)
+        };
+        let (heard, computes) = ((0..run.layout().nodes()).filter(is_heard).count(), computes(&usage));
         self.looked_at = now;
         // Agents of a large cluster hold statuses back, and a machine of which nothing has been heard has not been idle.
-        if !(computes && measured.count() * 4 > usage.len() * 3 || self.has_enough_tasks(run)) {
+        if !(computes && heard * 4 > usize::from(run.layout().nodes()) * 3 || self.has_enough_tasks(run)) {
             return None;
         }
         self.window = Some((now, self.latest.clone()));
+        self.paces = usage.iter().map(|(&machine, usage)| (machine, usage.pace)).collect();
         self.load = Some(usage.values().map(|machine| machine.load).sum::<f64>() / f64::from(run.layout().nodes()));
         let shows = propose(&usage).gain >= LEAST_GAIN;
         match (&mut self.streak, shows) {
@@ -251,6 +264,9 @@ impl Balance {
                 usage.pace += new.pace.since(old.pace);
                 usage.headway += new.prefix.saturating_sub(old.prefix) as f64 / (new.at - old.at).as_secs_f64();
             }
+        }
+        for (machine, usage) in machines.iter_mut().filter(|(_, usage)| usage.pace.nanos == 0) {
+            usage.pace = self.paces.get(machine).copied().unwrap_or_default();
         }
         machines
     }

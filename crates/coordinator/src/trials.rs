@@ -13,8 +13,8 @@ const REST: Duration = Duration::from_secs(10);
 /// The same where only a run can show whether the ailment has passed.
 const LONG_REST: Duration = Duration::from_secs(60);
 /// Trouble may come in bursts, so it must pass this many trials in a row, this far apart.
-const PASSES: u32 = 3;
-const BETWEEN_PASSES: Duration = Duration::from_millis(1700);
+const PASSES: u32 = 6;
+const BETWEEN_PASSES: Duration = Duration::from_millis(600);
 /// A machine that falls sick within this long of its return has had a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(3600);
 /// The part of a healthy machine's speed that it must reach.
@@ -81,7 +81,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_machine_returns_after_three_passes_in_a_row_and_rests_longer_after_each_relapse() {
+    fn a_machine_returns_after_six_passes_in_a_row_and_rests_longer_after_each_relapse() {
         let (mut trials, mut now) = (Trials::default(), Time::ZERO);
         let mut seconds_away = |outcomes: &[bool]| {
             let (since, mut outcomes) = (now, outcomes.iter());
@@ -90,8 +90,8 @@ mod tests {
             }
             (now - since).as_secs()
         };
-        assert_eq!([(); 3].map(|()| seconds_away(&[true; 3])), [14, 24, 44]);
-        assert_eq!(seconds_away(&[true, true, false, true, true, true]), 98);
+        assert_eq!([(); 3].map(|()| seconds_away(&[true; 6])), [15, 25, 45]);
+        assert_eq!(seconds_away(&[true, true, false, true, true, true, true, true, true]), 97);
     }
 
     #[test]

@@ -209,6 +209,24 @@ fn a_slow_machine_that_falls_behind_is_relieved_before_the_others_wait_for_it() 
     }
 }
 
+#[test]
+fn a_slow_machine_is_relieved_while_it_alone_has_work_and_its_task_is_long() {
+    let mut race = Race::new(5, 5, &[]);
+    race.go(2.0, |_, _| at(1.0));
+    let stage = &mut race.stage;
+    [0, 1, 3, 4].into_iter().for_each(|node| stage.set(node, |status| status.idle = true));
+    for _ in 0..25 {
+        let nanos = TICK.as_nanos() as u64;
+        stage.now += TICK;
+        stage.set(2, |status| {
+            status.pace += Pace { nanos, given: nanos / 2, work: nanos / 2 };
+            status.counters.busy_micros += nanos / 1000;
+        });
+        stage.settle();
+    }
+    assert!((0.3..0.5).contains(&stage.layout().share(2)), "{:?}", stage.layout());
+}
+
 /// Other machines have a third more work now and then, and agents hold statuses back, as they do in a large cluster.
 #[test]
 fn a_tenth_of_a_hundred_machines_at_half_speed_cost_little() {
