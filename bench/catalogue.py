@@ -18,7 +18,8 @@ def terrain(dice: np.random.Generator, rows: int, cols: int) -> np.ndarray:
     waves = np.hypot(*np.meshgrid(np.fft.fftfreq(cols), np.fft.fftfreq(rows)))
     hills = np.fft.ifft2(np.fft.fft2(dice.normal(size=(rows, cols))) / np.maximum(waves, 0.02) ** 2.5).real
     aside = abs(y - rows * CELL_M * (0.5 + 0.15 * np.sin(x / 500)))
-    return 100 - 0.008 * x + 0.04 * aside + hills / hills.std() * np.minimum(0.3 + aside / 200, 4)
+    bed: np.ndarray = 100 - 0.008 * x + 0.04 * aside + hills / hills.std() * np.minimum(0.3 + aside / 200, 4)
+    return bed
 
 
 def event(dice: np.random.Generator, number: int) -> str:

@@ -104,7 +104,7 @@ that is several cells wide.
 | a dam of 4 m, overtopped by 3 m²/s | 8.4 | 7.0 | 4.0 |
 | a spillway of 20 m at 2 in 1, 5 m²/s | about 20 | 17.3 | 11.9 |
 
-Hazard below a dam would have been far too low. No test had looked below the drop. Commit ebebe48e has the rule. Braking only films of a few centimetres would still cure the large town, and is untried.
+Hazard below a dam would have been far too low. No test had looked below the drop. Commit 9d62e0e4 has the rule. Braking only films of a few centimetres would still cure the large town, and is untried.
 
 ## What each change gained
 

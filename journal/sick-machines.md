@@ -32,7 +32,7 @@ On a starved host the controls are slow too. A long kernel is now measured while
 A shift now needs 1.5 s of evidence in place of 5, if the kernels compute and the run has lost half a second. A clean window no longer ends a streak. The busiest tenth of the machines are left out of the peak load, which replaces windows of
 up to 16 s among hundreds. In a scripted story, a tenth of 100 machines at half speed then cost under 1.15 times. On real processes that was not enough, and the traces showed why.
 
-**The changes in this table were tried, and are not in the code yet.** Each figure is one or two runs with a machine at half speed, as a multiple of the time with no fault.
+**The changes in this table were tried, and are not in the code yet.** Commit 67b03d4e has them. Each figure is one or two runs with a machine at half speed, as a multiple of the time with no fault.
 
 | what holds the shift up | the change | without, with |
 | --- | --- | --- |
