@@ -17,7 +17,7 @@ from pathlib import Path
 from harness import RELEASE, Status, figure, header, row
 from standing import Timer
 
-STEPPING = ("flow", "leg", "piece")
+STEPPING = ("flow", "leg", "piece", "spare work")
 MAPPING = ("map", "pack map", "draw")
 
 
