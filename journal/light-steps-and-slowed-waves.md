@@ -43,6 +43,11 @@ Switching it later does, whatever the amplitude. Ripples grew to 2 mm, against 0
 
 A patch used to make its neighbours at most one level slower, even dry ones. Beside a tidal channel, those took over half of all whole steps. Without rain, a patch whose haste is only its waves' now allows them two levels more.
 
+### Not in sub-grid cells
+
+A tester let a river rise up its bank in sub-grid cells. About 50 of 15,800 wet pixels, all at the shore just beyond a patch's edge, had greatest speeds of up to 2.9 m/s, where shorter steps and the solver before gave 0.1.
+Their depths were up to 30 mm too great, and their arrivals 155 s off. Plain cells were within 0.08 m/s. So sub-grid cells take no light steps, and ease no neighbour. I did not find which of the two was at fault. That gives up the sub-grid river's gain below.
+
 ## Slowed waves
 
 More inertia changes no steady flow. It needs a little more fall to change a flow: q'·Δx/c² across each cell. The hard part was a rule that slows a quarry and never a tide.

@@ -316,7 +316,8 @@ fn a_resume_sees_an_edit_of_a_file_that_the_program_holds_open() {
 
 #[test]
 fn a_resume_is_refused_if_the_program_has_overwritten_what_it_had_read() {
-    for prelude in ["echo $(($(cat rate) + 1)) >rate", "echo $(($(cat rate) + 1)) >new.$$; mv new.$$ rate"] {
+    // One node may read it while the other has emptied it, and must not then write its first bytes again.
+    for prelude in ["echo $(($(cat rate) + 10)) >rate", "echo $(($(cat rate) + 10)) >new.$$; mv new.$$ rate"] {
         resumed(["", prelude, "", ""]).1.says(2, &["was read: rate. "]);
     }
 }
