@@ -207,6 +207,14 @@ impl Balance {
         self.window = Some((now, self.latest.clone()));
         self.load = Some(usage.values().map(|machine| machine.load).sum::<f64>() / f64::from(run.layout().nodes()));
         let shows = propose(&usage).gain >= LEAST_GAIN;
+        // A slow machine's statuses are slow too, and a window without one says nothing in its favour.
+        let is_unheard = |(machine, &share): (&MachineId, &f64)| {
+            share < SLOW && usage.get(machine).is_some_and(|usage| usage.load == 0.0)
+        };
+        let so_far = self.streak.as_ref().filter(|_| !shows).map(|streak| propose(&self.usage(run, &streak.samples)));
+        if so_far.is_some_and(|so_far| so_far.gain >= LEAST_GAIN && so_far.shares.iter().any(is_unheard)) {
+            return Some((false, computes));
+        }
         match (&mut self.streak, shows) {
             (None, false) => {}
             (None, true) => {
