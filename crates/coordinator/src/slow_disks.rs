@@ -177,7 +177,7 @@ fn usual_rate_if_slow(run: &Run, disks: &BTreeMap<MachineId, DiskUse>, machine: 
     });
     let mut rates = Vec::from_iter(done.map(|(_, disk)| disk.bytes as f64 / (disk.waited() + SAMPLE).as_secs_f64()));
     rates.sort_by(f64::total_cmp);
-    let usual = *rates.get(rates.len() / 2).filter(|_| rates.len() * 2 >= used.count())?;
+    let usual = *rates.get(rates.len() / 2).filter(|_| rates.len() * 2 > used.count())?;
     (own.fresh_bytes as f64 * TIMES_SLOWER < usual * own.spell().as_secs_f64()).then_some(usual)
 }
 
