@@ -101,7 +101,8 @@ def lay_out(job: Json, build: Build, folder: Path) -> list[str]:
             return ["flood", "basin.toml"]
         case "snapshots":
             basin = BASIN.format(seed=job["seed"], water=WATERS[job["seed"] % 2])
-            (folder / "basin.toml").write_text(basin.replace("duration_s = 3600", "duration_s = 72000"))
+            solver = f"solver.block = {job['block']}\n" if "block" in job else ""
+            (folder / "basin.toml").write_text(solver + basin.replace("duration_s = 3600", "duration_s = 72000"))
             return ["flood", "basin.toml"]
         case "tiles":
             write_tiles(job["seed"], folder / "tiles")

@@ -11,11 +11,11 @@ from ..lists import Json
 from ..stand_in import StandIn, wait_for
 from .trial import machine_of
 
-# Understudies need a replay, and the flood sends its default budget in a fraction of a second.
-OPTIONS = {"nodes": 10, "save-every": 1, "replay-budget": "1GiB"}
+OPTIONS = {"nodes": 10, "save-every": 1}
 JOBS = [
     {"kind": "ring", "rounds": 600, "sleep_us": 20000, "options": OPTIONS},
-    {"kind": "snapshots", "seed": 1, "options": OPTIONS},
+    # In its usual blocks it would leave some nodes without water, and nobody would wait for those.
+    {"kind": "snapshots", "seed": 1, "block": 48, "options": OPTIONS},
 ]
 
 
