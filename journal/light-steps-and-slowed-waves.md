@@ -46,7 +46,9 @@ A patch used to make its neighbours at most one level slower, even dry ones. Bes
 ### Not in sub-grid cells
 
 A tester let a river rise up its bank in sub-grid cells. About 50 of 15,800 wet pixels, all at the shore just beyond a patch's edge, had greatest speeds of up to 2.9 m/s, where shorter steps and the solver before gave 0.1.
-Their depths were up to 30 mm too great, and their arrivals 155 s off. Plain cells were within 0.08 m/s. So sub-grid cells take no light steps, and ease no neighbour. I did not find which of the two was at fault. That gives up the sub-grid river's gain below.
+Their depths were up to 30 mm too great, and their arrivals 155 s off. Plain cells were within 0.08 m/s. So sub-grid cells take no light steps, and ease no neighbour. I did not find which of the two was at fault. With that, the same river is within 0.08 m/s. It gives up the sub-grid river's gain below.
+
+Among 117 random floods of plain cells, seven had one cell that was 0.5 to 1.4 m/s faster than with shorter steps or the solver before, which had one such flood. That may be the same fault, and is not traced.
 
 ## Slowed waves
 

@@ -38,6 +38,9 @@ The simulator slows all disks alike in some seeds, and fails if one is called si
 | ... and never if half of the others have been seen waiting too | 2 in 4,000. With saves back to back, no sample found a disk idle |
 | ... and a commit ends the wait of a disk that took part in it | 0 in 5,000 |
 
+**Half of the others is not most.** Three disks all wrote 1 MB/s, and one had not yet come to its sync, so it looked a thousand times as fast. Both others were spared, all copies went to that one, and no save was made in 400 s.
+A disk is now spared only if more than half of the others have finished. Sparing is still not undone when the others turn out as slow.
+
 ## A slow link
 
 | option | outcome |

@@ -50,6 +50,11 @@ It is only for programs that report their progress, since the others' progress i
 
 In its one timed run, a Rust stencil's workers were busy again 2 s after the shift. But a second machine was cut to 35% too, perhaps because the host was overloaded, and the run was unfinished after 1.8 times its usual time. So was a run that had left a machine twenty times slow, with the other workers busy for only two thirds of the time. The bound may be to blame for that, and its gain is unproved.
 
+### A slow machine's statuses are slow too
+
+With windows of half a second, a machine that ran a ninth of the time sent no status in every third one. It then looked idle, so the window showed no imbalance. A reshard needs that in four windows of five, and never came:
+a test's run went on for 198 s at a sixth of its pace. I first blamed the checkups, and a log of each window showed the cause. Now a window counts for neither side if a machine that the streak would relieve has no load in it.
+
 ## Measured
 
 Five machines of one core stood in on one busy host, and the slow one was stopped and woken every 10 ms from the third second. **Each figure is one run,** and equal runs differed by up to a quarter. All that ended had the same results.
