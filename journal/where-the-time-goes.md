@@ -62,3 +62,56 @@ Seven were given smaller shares for being slow. Four of those had lost 3 to 15% 
 
 **The large city takes 239,000 steps, and not the 134,000 that its lake needs.** At that scale the quarry has a cliff of 28 m, and a film that falls off it has 15 m/s. I first took that for a fault of the new walls.
 A crop of the cliff took 21,490 steps with c6fac59d and 21,212 with the walls, so it is not.
+
+## After the redesign
+
+This is 2a22fc6e, with [legs](legs.md), [bands in lockstep](flood-lockstep.md), [long batches](long-batches.md), [light steps](light-steps-and-slowed-waves.md) and [lower fixed costs](fixed-costs.md).
+**The machines were of another kind,** with AVX-512, and about twice as fast. They were also noisier: of the 48 that I looked at, most lost 2 to 10% of their time to other tenants, and two over 20%. So compare shares with the table above, and not seconds.
+
+| on one of them, at scale 16 | c6fac59d | 2a22fc6e | times as fast |
+| --- | --- | --- | --- |
+| `town` | 161, 169, 289 | 180, 198 | **0.9** |
+| `lowland` | 143, 160, 180 | 75, 83 | 2.0 |
+| `outlook` | 220, 230, 289 | 130, 159 | 1.6 |
+
+The runs below are single ones. The maps of those three floods had the bytes of one machine's.
+
+| | `town`, scale 400 | `town`, scale 16 | `lowland`, scale 16 | `outlook`, scale 16 | 5,000 events |
+| --- | --- | --- | --- | --- | --- |
+| machines offered, and kept | 64, 63 | 16, 16 | 16, 1 | 16, 16 | 16, 16 |
+| **seconds from submit to verified maps** | **683** | **108** | **81** | **71** | **22** |
+| times as fast as c6fac59d on one, and the goal | | 1.6, 6.5 | 2.0, 4 | 3.3, 9 | |
+| the limit by arithmetic, on all machines | 14 | 1.5 | 0.9 | 0.7 | 1.4 |
+| the limit by trips | 15 | 8 | 35 | | |
+| today's kernels on all machines, with no wait | 194 | 25 | 4 | 12 | 8 |
+| *when half, 90% and all of the machines had* | | | | | |
+| begun their first task | 13.2, 13.4, 13.5 | 1.0, 1.0, 1.0 | 7.0, after shrinking | 1.6, 1.7, 1.8 | 2.7, 2.7, 2.7 |
+| begun to step | 25.5, 25.6, 25.6 | 1.6, 1.6, 1.6 | 7.0 | 1.6, 1.7, 1.8 | 2.9, 3.0, 3.2 |
+| ended their last step | 669.2, 669.4, 669.4 | 106.0, 106.0, 106.0 | 78.2 | 68.3, 68.3, 68.3 | 15.1, 15.2, 15.3 |
+| packed their last map | 672.8, 672.9, 673.1 | 106.1, 106.1, 106.1 | 78.2 | 68.4, 68.5, 68.7 | 16.5, 16.5, 16.5 |
+| *the share of the kept cores' time* | | | | | |
+| in steps | 30% | 24% | 82% | 17% | 55% |
+| a whole machine waits for rims | 27% | 50% | | 32% | |
+| a whole machine waits for the survey | 10% | 1% | | 24% | |
+| it waits for anything else | 2% | 1% | 1% | 10% | 27% |
+| some of its workers have no task, beside one that has | 30% | 24% | 16% | 17% | 17% |
+| in the system and the tunnels, which overlaps those | 6% | not measured | | | |
+| a disk is busy | 1% | not measured | | | |
+| GB of tiles sent, before packing | 1,457 | 73 | 4 | 28 | 0.7 |
+
+## What stands in the way
+
+**The small town waits for rims.** A round takes 12.5 ms, of which its kernels need 3 and a trip 1. The survey is off the path. But 64 blocks on 128 cores leave a machine no inner block to work on meanwhile, so its work, the packing and the trip add up.
+Machines were in kernels for 16 to 36% of the time, and each round waits for the busiest. It needs smaller blocks at the cuts or a deep halo there, and above all fewer steps: slowed waves gave a quarter as many, and [were wrong](light-steps-and-slowed-waves.md#the-rule-is-wrong-and-is-off).
+
+**The large town follows its slowest machine.** Each round waits for whichever machine has just lost its cores. Shares changed five times in the first five minutes, once to 5% for six machines, and one machine was left as sick. Not all of those can have been right, and I have not
+traced which were. The survey is back on the path, probably since the cliff's film keeps the signal from being calm. Its kernels alone would take the whole 200 s, with 239,000 steps.
+
+**The forecast's tail is its spread members.** Its legs had done about half of all work by 12 s. The members that were left were then spread, and took 55 s for about 750 core seconds, with a ninth of the cores at work.
+If three such members had stayed in legs, on a machine each, they would have needed a little over 30 s. So spreading probably lost here: its rule counts no trips for the sweeps that are left. That is the first thing to try.
+
+**The catalogue is too short to judge.** Its steps took 12 s, and machines waited for the rounds' statuses and for the list for a quarter of the time. Starting, fetching and verifying took 8 s more.
+
+**The lowland gains from no second machine.** On one machine a round takes 2 ms, which is one round trip. The run found that out, and shrank from 15 nodes within 7 s.
+
+**Storms gained nothing on one machine.** [On 32 cores](../docs/performance.md#floods-on-one-machine), `county` is 9% slower than with c6fac59d, and `river` 19%. Walls and banks cost more than the cheaper copying has won back. The river's loss is not traced.
