@@ -8,4 +8,4 @@
 
 **Cost.** For a compiled program, anybody's `ls` or `du` during the run counts as its listing.
 
-**Test.** `a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder` and `test_a_new_file_counts_beside_the_script_if_it_has_listed_that_kind`.
+**Test.** `a_resume_sees_a_new_file_of_the_kind_that_was_read_from_a_listed_folder` and `test_a_new_file_counts_beside_the_script_if_it_has_listed_that_folder`.
