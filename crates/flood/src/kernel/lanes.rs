@@ -15,6 +15,10 @@ pub struct Lanes<S: Simd, const N: usize = 1>(pub [S::f32s; N]);
 #[derive(Clone, Copy)]
 pub struct Flags<S: Simd, const N: usize = 1>(pub [S::mask32s; N]);
 
+/// A vector among floats. With debug assertions, the library's own loads would each pass through the stack to be checked.
+#[repr(C, packed(4))]
+struct Unaligned<T>(T);
+
 /// An array of `N` values, each found from its place. A closure here would not get the CPU's vector instructions.
 macro_rules! each {
     ($place:ident, $value:expr) => {{
@@ -29,6 +33,12 @@ macro_rules! each {
         }
         values
     }};
+}
+
+/// Without an instruction for it, this takes about a hundred. Inlined, it would be most of what the kernel has to compile.
+#[inline(never)]
+fn emulated_mul_add<S: Simd>(value: S::f32s, factor: S::f32s, term: S::f32s) -> S::f32s {
+    value.mul_add_precise(factor, term)
 }
 
 /// Lanes, or one number for all of them.
@@ -162,7 +172,14 @@ impl<S: Simd, const N: usize> Lanes<S, N> {
     /// Times a factor and plus a term, rounded once.
     #[inline(always)]
     pub fn mul_add(self, factor: impl Operand<S, N>, term: impl Operand<S, N>) -> Self {
-        Self(each!(k, self.0[k].mul_add_precise(factor.vector(self.simd(), k), term.vector(self.simd(), k))))
+        Self(each!(k, {
+            let (factor, term) = (factor.vector(self.simd(), k), term.vector(self.simd(), k));
+            if const { S::f32s::LEN == 4 && !cfg!(target_arch = "aarch64") } {
+                emulated_mul_add::<S>(self.0[k], factor, term)
+            } else {
+                self.0[k].mul_add_precise(factor, term)
+            }
+        }))
     }
 
     /// The float whose bits are its own, read as a whole number, times a factor and plus a term.
@@ -225,8 +242,16 @@ impl<S: Simd> Lanes<S> {
 
     /// The vector that starts at a place.
     #[inline(always)]
-    pub fn load(simd: S, values: &[f32], at: usize) -> Self {
-        Self([S::f32s::from_slice(simd, &values[at..at + S::f32s::LEN])])
+    pub fn load(_: S, values: &[f32], at: usize) -> Self {
+        // SAFETY: a vector is laid out as so many floats, and its token is at hand.
+        Self([unsafe { (*values[at..at + S::f32s::LEN].as_ptr().cast::<Unaligned<S::f32s>>()).0 }])
+    }
+
+    /// Puts it there.
+    #[inline(always)]
+    pub fn store(self, values: &mut [f32], at: usize) {
+        // SAFETY: likewise.
+        unsafe { *values[at..at + S::f32s::LEN].as_mut_ptr().cast() = Unaligned(self.0[0]) };
     }
 
     /// The bits of its lanes. Of lanes with no sign, a NaN has the greatest.

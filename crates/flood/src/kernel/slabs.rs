@@ -78,7 +78,7 @@ impl<S: Simd> Slab<S> {
         let ((first, pitch), mut rows) = (self.place(layer), self.all(0.0));
         let values = &band[first..first + (SIDE - 1) * pitch + S::f32s::LEN];
         for line in 0..SIDE {
-            rows.0[line] = S::f32s::from_slice(self.simd, &values[line * pitch..line * pitch + S::f32s::LEN]);
+            rows.0[line] = Lanes::load(self.simd, values, line * pitch).0[0];
         }
         rows
     }
@@ -89,7 +89,7 @@ impl<S: Simd> Slab<S> {
         let (first, pitch) = self.place(layer);
         let values = &mut band[first..first + (SIDE - 1) * pitch + S::f32s::LEN];
         for line in 0..SIDE {
-            rows.0[line].store_slice(&mut values[line * pitch..line * pitch + S::f32s::LEN]);
+            rows.nth(line).store(values, line * pitch);
         }
     }
 

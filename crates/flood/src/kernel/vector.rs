@@ -37,7 +37,7 @@ pub trait Apart: Simd {
 impl<S: Simd> Apart for S {}
 
 /// Runs some code with the vectors of a [`Level`](fearless_simd::Level). Each kind is another copy of the kernel to compile,
-/// so an x86 processor from before AVX2 gets the portable one.
+/// so on x86 every level under AVX2 gets SSE2. Plain floats would take longer to compile than all the others together.
 macro_rules! with_vectors {
     ($level:expr, $simd:ident => $work:expr) => {
         match $level {
@@ -48,6 +48,9 @@ macro_rules! with_vectors {
             #[cfg(target_arch = "aarch64")]
             fearless_simd::Level::Neon($simd) => $crate::kernel::vector::apart!($simd, $work),
             _ => {
+                #[cfg(target_arch = "x86_64")]
+                let $simd = fearless_simd::Level::baseline().as_sse2().expect("every x86-64 CPU has SSE2");
+                #[cfg(not(target_arch = "x86_64"))]
                 let $simd = fearless_simd::Fallback::new();
                 $crate::kernel::vector::apart!($simd, $work)
             }
@@ -98,7 +101,7 @@ impl Cells {
     /// Changes one.
     #[inline(always)]
     pub fn set<S: Simd>(&mut self, _: S, part: usize, value: Lanes<S>) {
-        value.0[0].store_slice(&mut self.0[part * S::f32s::LEN..][..S::f32s::LEN]);
+        value.store(&mut self.0, part * S::f32s::LEN);
     }
 
     /// The values one cell to the east of a part, given the next patch that way.
