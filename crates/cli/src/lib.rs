@@ -4,27 +4,18 @@
 #![warn(clippy::print_stdout)]
 
 mod agent;
+mod alone;
 mod client;
 mod cluster;
-mod connect;
 mod credentials;
-mod environment;
 mod exit;
-mod fetched;
-mod flood_files;
-mod identity;
-mod imports;
-mod inputs;
-mod job;
 mod move_node;
 mod nested;
-pub mod options;
 mod plan;
 mod program;
 mod progress;
 mod requirements;
 mod run;
-mod scratch;
 mod signals;
 mod status;
 mod text;
@@ -34,6 +25,9 @@ mod verify;
 use std::ffi::OsString;
 
 use clap::{Parser, Subcommand};
+use ledgerline_client::{connect, fetched, scratch};
+pub use ledgerline_job::options;
+use ledgerline_job::{environment, inputs, job};
 
 /// Runs one sequential list of tasks across many machines.
 #[derive(Parser)]

@@ -70,7 +70,7 @@ fn ask(job: &Job, nodes: NodeId, rehearse: Option<Duration>, scratch: &Path) -> 
     _ = std::fs::remove_file(&file);
     let rehearsal = rehearse.map(|time| Limits { seconds: time.as_secs_f64(), bytes: Size::of_this_machine().memory });
     let request = serde_json::to_string(&Request { nodes, file: file.clone(), rehearsal })?;
-    job.run_alone(job.command().env(PLAN_ENV, request), "nothing is planned")?;
+    crate::alone::run_alone(job, job.command().env(PLAN_ENV, request), "nothing is planned")?;
     let text = std::fs::read(&file).context("the program left no plan. Is it built on Ledgerline?")?;
     let plan: Plan = serde_json::from_slice(&text)?;
     ensure!(plan.format == FORMAT, "the program was built with another version of Ledgerline. Build it again");

@@ -1,11 +1,9 @@
 //! `ledgerline program`: the built-in programs, which the command runs as it would a user's own.
 
-use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::ValueEnum;
-use ledgerline_results::{Folder, Report};
+pub use ledgerline_client::program::{BuiltIn, report_failure};
 
 use crate::exit;
 
@@ -15,32 +13,6 @@ pub struct Args {
     program: BuiltIn,
     /// A compiled task list, or a scenario.
     input: PathBuf,
-}
-
-/// A program that is part of the command. It takes one file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum BuiltIn {
-    Tasks,
-    Flood,
-}
-
-impl BuiltIn {
-    /// The one that a user's word names, if any.
-    pub fn named(word: &OsStr) -> Option<Self> {
-        Self::from_str(word.to_str()?, false).ok()
-    }
-
-    /// That word.
-    pub fn name(self) -> String {
-        self.to_possible_value().expect("none is skipped").get_name().into()
-    }
-}
-
-/// Tells the output folder that its run has failed with this exit code. A built-in program makes some checks of its input
-/// only on the nodes, and what those refuse must cost the folder no more than any other refusal.
-pub fn report_failure(folder: &Folder, report: &Report, code: u8) -> ledgerline_results::Result<()> {
-    let is_built_in = folder.start().provenance.command.first().is_some_and(|it| BuiltIn::named(it.as_ref()).is_some());
-    if is_built_in && code == exit::BAD_INPUT { folder.refuse(report) } else { folder.fail(report) }
 }
 
 /// Runs the program, as a node or as the sequential reference.

@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use ledgerline_api::{Reply, Request, RunId};
+use ledgerline_client::store::ensure_stored;
 use serde_json::json;
 
-use super::store::{after_last_upload, ensure_stored};
-use crate::connect::{Connect, call, unexpected};
+use super::terminal::cluster;
+use crate::connect::{Connect, unexpected};
 use crate::exit;
 use crate::text::say;
 
@@ -49,9 +50,9 @@ pub(super) async fn remove(RemoveArgs { force, lost, args }: RemoveArgs) -> Resu
 
 /// One run's refusal doesn't spare the runs after it, and nor does a wait for its store.
 async fn for_each(args: Args, request: fn(RunId) -> Request) -> Result<()> {
-    let (mut client, mut result, mut stopped) = (args.connect.client()?, Ok(()), Vec::new());
+    let (mut cluster, mut result, mut stopped) = (cluster(&args.connect, args.json)?, Ok(()), Vec::new());
     for id in args.runs {
-        let state = match call(&mut client, &request(id)).await {
+        let state = match cluster.call(&request(id)).await {
             Ok(Reply::Run(run)) => {
                 stopped.push(run.clone());
                 run.state()
@@ -71,7 +72,7 @@ async fn for_each(args: Args, request: fn(RunId) -> Request) -> Result<()> {
         say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     }
     for run in stopped {
-        if let Some(Err(error)) = after_last_upload(&mut client, &run).await?.map(|store| ensure_stored(&store, &run)) {
+        if let Some(Err(error)) = cluster.after_last_upload(&run).await?.map(|store| ensure_stored(&store, &run)) {
             eprintln!("error: {error:#}");
             result = result.and(Err(exit::with_code(exit::FAILED, "")));
         }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_api::client::Client;
-use ledgerline_api::{Line, Reply, Request, RunId, unix_seconds};
+use ledgerline_api::{Line, RunId, unix_seconds};
+use ledgerline_client::{Cluster, Tail};
 use ledgerline_core::NodeId;
 use serde_json::json;
 
-use crate::connect::{Connect, call, unexpected};
+use super::terminal::cluster;
+use crate::connect::Connect;
 use crate::text::{printable, printable_entry, printable_lines, say};
 
 const POLL: Duration = Duration::from_millis(300);
@@ -31,13 +32,13 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args) -> Result<()> {
-    let mut client = args.connect.client()?;
+    let mut cluster = cluster(&args.connect, args.json)?;
     if let Some(node) = args.node {
-        return show_node(&mut client, args.run, node, args.json).await;
+        return show_node(&mut cluster, args.run, node, args.json).await;
     }
     let mut tail = Tail::new(args.run);
     loop {
-        for line in tail.next(&mut client).await? {
+        for line in tail.next(&mut cluster).await? {
             if !say(describe(&line, args.json))? {
                 return Ok(());
             }
@@ -58,11 +59,8 @@ fn describe(line @ Line { at, printed, text, withdrawn }: &Line, json: bool) -> 
     format!("{} {mark} {}", humantime::format_rfc3339_seconds(*at), printable_entry(&line.marked_text()))
 }
 
-async fn show_node(client: &mut Client, id: RunId, node: NodeId, json: bool) -> Result<()> {
-    let logs = match call(client, &Request::NodeLog(id, node)).await? {
-        Reply::NodeLog(logs) => logs,
-        other => return Err(unexpected(&other)),
-    };
+async fn show_node(cluster: &mut Cluster, id: RunId, node: NodeId, json: bool) -> Result<()> {
+    let logs = cluster.node_log(id, node).await?;
     if logs.is_empty() {
         eprintln!("no machine that is up has output of node {node}");
     }
@@ -73,31 +71,4 @@ async fn show_node(client: &mut Client, id: RunId, node: NodeId, json: bool) -> 
         })?;
     }
     Ok(())
-}
-
-/// A reader's place in a run's log.
-pub(super) struct Tail {
-    run: RunId,
-    next: u64,
-    ended: bool,
-}
-
-impl Tail {
-    pub fn new(run: RunId) -> Self {
-        Self { run, next: 0, ended: false }
-    }
-
-    /// The lines that are new since the last call.
-    pub async fn next(&mut self, client: &mut Client) -> Result<Vec<Line>> {
-        match call(client, &Request::Log(self.run, self.next)).await? {
-            Reply::Log { first, lines, ended } => {
-                if first > self.next {
-                    eprintln!("({} older lines are no longer kept)", first - self.next);
-                }
-                (self.next, self.ended) = (first + lines.len() as u64, ended);
-                Ok(lines)
-            }
-            other => Err(unexpected(&other)),
-        }
-    }
 }

@@ -1,31 +1,21 @@
-//! The commands with which modelers use a standing cluster.
+//! The commands with which modelers use a standing cluster. [`ledgerline_client`] does their work.
 
-mod bucket;
-mod companions;
-mod download;
-mod early;
 mod end;
 mod fetch;
 mod logs;
-mod out;
-mod pack;
 mod ps;
 mod resume;
-pub(crate) mod store;
 mod submit;
-mod upload;
+mod terminal;
 mod wait;
 mod web;
 
 use anyhow::Result;
-use ledgerline_api::client::Client;
-use ledgerline_api::{Reply, Request, RunView};
 
-use crate::connect::{call, unexpected};
 use crate::progress::with_place_of_earlier_results;
 use crate::signals::block_on;
 
-pub(crate) use fetch::{begin_with, copy_results, fetch};
+pub(crate) use fetch::fetch;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -72,12 +62,4 @@ pub(crate) fn run(command: Command) -> Result<()> {
         }
     });
     result.map_err(|error| out.iter().fold(error, |error, out| with_place_of_earlier_results(error, out)))
-}
-
-/// Makes a request that is answered with one run.
-async fn run_view(client: &mut Client, request: Request) -> Result<RunView> {
-    match call(client, &request).await? {
-        Reply::Run(run) => Ok(*run),
-        other => Err(unexpected(&other)),
-    }
 }

@@ -4,12 +4,12 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use indicatif::FormattedDuration;
-use ledgerline_api::{Reply, Request, RunId, RunView};
+use ledgerline_api::{RunId, RunView};
+use ledgerline_client::store;
 use serde_json::Value;
 
-use super::run_view;
-use crate::cluster::slurm::spares;
-use crate::connect::{Connect, call, unexpected};
+use super::terminal::cluster;
+use crate::connect::Connect;
 use crate::status;
 use crate::text::{self, printable, printable_lines, say};
 
@@ -28,21 +28,13 @@ pub(crate) struct Args {
 }
 
 pub(super) async fn run(args: Args) -> Result<()> {
-    let mut client = args.connect.client()?;
+    let mut cluster = cluster(&args.connect, args.json)?;
     if let Some(id) = args.run {
-        let run = run_view(&mut client, Request::Run(id)).await?;
-        spares::secure(&args.connect, &run).await;
+        let run = cluster.status(id).await?;
         say(if args.json { run.to_json().to_string() } else { describe(run) })?;
         return Ok(());
     }
-    let mut runs = match call(&mut client, &Request::Runs).await? {
-        Reply::Runs(runs) => runs,
-        other => return Err(unexpected(&other)),
-    };
-    runs.retain(|run| args.owner.as_ref().is_none_or(|owner| *owner == run.owner));
-    for run in &runs {
-        spares::secure(&args.connect, run).await;
-    }
+    let runs = cluster.runs(args.owner.as_deref()).await?;
     say(if args.json { Value::from_iter(runs.iter().map(RunView::to_json)).to_string() } else { table(&runs) })?;
     Ok(())
 }
@@ -52,7 +44,7 @@ fn describe(run: RunView) -> String {
     let details = details.map(|_| format!("\n\n{}", printable_lines(&status::describe(&run.view))));
     // A run that was resumed or has given way has saves while it is in the queue.
     let saved = (run.view.tasks_saved > 0).then(|| format!("\n\n{} saved", text::count(run.view.tasks_saved, "task")));
-    let store = run.store.as_ref().map(|store| format!("\n\n{}", super::store::describe(store)));
+    let store = run.store.as_ref().map(|store| format!("\n\n{}", store::describe(store)));
     table(&[run]) + &details.or(saved).unwrap_or_default() + &store.unwrap_or_default()
 }
 

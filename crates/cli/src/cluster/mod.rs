@@ -2,7 +2,7 @@
 
 mod init;
 mod salvage;
-pub(crate) mod slurm;
+mod slurm;
 mod up;
 
 use std::fmt::Write as _;

@@ -10,11 +10,11 @@ use ledgerline_api::packing::PackingList;
 use ledgerline_api::store::Place;
 use ledgerline_api::{RunId, unix_seconds};
 use ledgerline_blobs::Blob;
+use ledgerline_client::begin_with;
 use ledgerline_leader::StoredResults;
 use ledgerline_results::{Folder, Provenance, Report};
 use tokio::task::block_in_place;
 
-use crate::client::begin_with;
 use crate::exit;
 use crate::scratch::Scratch;
 use crate::text::{count, printable, printable_lines, say};

@@ -9,7 +9,7 @@
 //! the task on the launcher's machine then winds the cluster up in its place.
 
 mod answers;
-pub(crate) mod spares;
+mod spares;
 mod unfetched;
 mod winding_up;
 

@@ -55,7 +55,7 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     }
     let mut start = job.start(&args.words, &hashed)?;
     folder.admits(&start).map_err(bad_input)?;
-    job.build_environment()?;
+    crate::requirements::build_environment(&mut job)?;
 
     let (cores, copies) = (Size::of_this_machine().cores, args.options.copies.into());
     let (nodes, machines) = match args.options.nodes {

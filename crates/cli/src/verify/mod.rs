@@ -54,7 +54,7 @@ impl Args {
         let mut job = job::prepare_with(&self.words, scratch, |_| Ok(()))?;
         let (output, requirements) = (self.output.clone(), self.requirements.clone());
         job.declare(&Declared { input: Vec::new(), output, requirements }, std::slice::from_ref(&self.dir))?;
-        job.build_environment()?;
+        crate::requirements::build_environment(&mut job)?;
         Ok(job)
     }
 }
@@ -187,7 +187,7 @@ fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resu
     let command = reference_command(job, found.report.edition(), reference, dir, args.recompute)?;
     let outputs = job.inputs.iter().filter(|path| inputs::is_listed_as_output(&found.report, path)).chain(&args.output);
     if args.in_place || job.built_in.is_some() {
-        job.run_alone(&command, UPSHOT)?;
+        crate::alone::run_alone(job, &command, UPSHOT)?;
     } else if let Some(why) = outputs::run_aside(job, &command, outputs, reference.parent().unwrap_or(reference))? {
         findings.lacks_list(&why);
         return Ok(findings);

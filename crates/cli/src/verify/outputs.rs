@@ -9,7 +9,8 @@ use anyhow::Result;
 use ledgerline_files::{remove_tree, resolved};
 use ledgerline_host::{Exec, Overlays};
 
-use crate::job::{Job, failure_alone};
+use crate::alone::{failure_alone, status_alone};
+use crate::job::Job;
 
 /// Runs the program with a private view of all files, and expects it to write in the working folder and its `outputs`. Only `scratch` is shared with it.
 /// Says why not, if the system allows no such view.
@@ -26,7 +27,7 @@ pub(super) fn run_aside<'a>(
     let (scratch, folders) = (resolved(scratch), folders.into_iter().map(Into::into).collect());
     let changes = scratch.join("changes");
     let overlays = Overlays { folders, shared: scratch.into() };
-    let ended = job.status_alone(Exec { overlays: Some(overlays), ..Exec::of(command) });
+    let ended = status_alone(job, Exec { overlays: Some(overlays), ..Exec::of(command) });
     remove_tree(&changes)?;
     match ended {
         Ok(status) if status.success() => Ok(None),

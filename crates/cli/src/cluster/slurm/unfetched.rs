@@ -10,9 +10,8 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_agent::Remains;
 use ledgerline_api::RunView;
+use ledgerline_client::spares;
 
-use super::spares;
-use super::winding_up::is_left;
 use crate::connect::Connect;
 
 pub fn marker(connect: &Connect) -> Option<PathBuf> {
@@ -29,16 +28,9 @@ pub fn end(connect: &Connect) {
     let _ = marker(connect).filter(|marker| !is_marked(marker)).map(fs::remove_file);
 }
 
-/// Those of `runs` whose results are on the cluster alone.
-pub fn among<'a>(connect: &Connect, runs: &'a [RunView]) -> Vec<&'a RunView> {
-    let spares = spares::all(connect);
-    let is_safe = |run: &RunView| spares.contains_key(&run.id) || run.store.as_ref().is_some_and(|it| it.has_results);
-    runs.iter().filter(|run| is_left(connect, run) && !is_safe(run)).collect()
-}
-
 /// Fills or empties the marker.
 pub fn mark(connect: &Connect, runs: &[RunView]) {
-    let ids = Vec::from_iter(among(connect, runs).iter().map(|run| run.id));
+    let ids = Vec::from_iter(spares::at_risk(connect, runs).iter().map(|run| run.id));
     let text = format!(
         "The results of the runs {ids:?} have not been copied out. If the job has ended, its machines have left them in \
          $TMPDIR/ledgerline-JOB-kept.*. Copy those folders to one place, and give them to `ledgerline cluster salvage`.\n"

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail};
 use ledgerline_api::{Reply, Request, RunId, RunView};
+use ledgerline_client::spares::{all, folder_note, is_left};
 use ledgerline_coordinator::Outcome;
 use ledgerline_files::sync_parent;
 
@@ -36,11 +37,6 @@ pub async fn wind_up_on_notice(connect: &Connect, job: &str) -> Result<()> {
     wind_up(connect, &latest, job).await
 }
 
-/// Whether the run has results that the command has not fetched.
-pub fn is_left(connect: &Connect, run: &RunView) -> bool {
-    run.outcome == Some(Outcome::Complete) && !fetched::has(connect, run.id)
-}
-
 fn place_for(connect: &Connect, job: &str, id: RunId) -> PathBuf {
     let out = own_folder(connect, "results", &format!("ledgerline-{job}-results")).join(id.to_string());
     eprintln!("the command has not fetched run {id}, so its results go to {}", out.display());
@@ -58,7 +54,7 @@ pub fn keep_spares(connect: &Connect, job: &str) -> Vec<RunId> {
         fetched::note(connect, id);
         Some(id)
     };
-    let kept = spares::all(connect).into_iter().filter_map(keep).collect();
+    let kept = all(connect).into_iter().filter_map(keep).collect();
     spares::tidy(connect);
     kept
 }
@@ -116,11 +112,6 @@ pub async fn wind_up(connect: &Connect, runs: &[RunView], job: &str) -> Result<(
         }
     }
     Ok(())
-}
-
-/// A link beside the credentials, which names [a folder](own_folder) for whoever winds up next.
-pub fn folder_note(connect: &Connect, kind: &str) -> PathBuf {
-    connect.credentials.as_ref().expect("the launcher has made them").with_extension(kind)
 }
 
 /// This cluster's folder of this kind, which gets this `name` if that is free.

@@ -1,10 +1,11 @@
-//! How a command finds its cluster.
+//! How a client finds its cluster.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_api::client::{self, Client};
+use ledgerline_api::options::LONGEST;
 use ledgerline_api::witness::Witness;
 use ledgerline_api::{Reply, Request};
 use ledgerline_files::{WITNESS_FOLDER, WITNESS_PREFIX};
@@ -12,7 +13,7 @@ use ledgerline_wire::credentials::Credentials;
 use ledgerline_wire::link::Dialer;
 use rustix::process::{Resource, getrlimit};
 
-use crate::{exit, options};
+use crate::exit;
 
 /// The port of an agent whose address names none.
 pub const PORT: u16 = 7411;
@@ -29,7 +30,7 @@ pub struct Connect {
     #[arg(long, env = "LEDGERLINE_CREDENTIALS", value_name = "FILE")]
     pub credentials: Option<PathBuf>,
     /// How long to keep trying while the cluster doesn't answer
-    #[arg(long, env = "LEDGERLINE_PATIENCE", value_name = "SECONDS", default_value = "60", value_parser = options::seconds)]
+    #[arg(long, env = "LEDGERLINE_PATIENCE", value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     pub patience: Duration,
 }
 
@@ -106,4 +107,10 @@ pub fn with_port(text: &str, default: u16) -> Result<String, String> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
         _ => Err(format!("give a host name or address, with a port if it is not {default}")),
     }
+}
+
+/// Parses a time such as `30` or `0.5`.
+pub fn seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=LONGEST.as_secs_f64()).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| "give seconds, such as 30 or 0.5, up to a year".into())
 }

@@ -16,16 +16,17 @@ fn folder(connect: &Connect) -> Option<PathBuf> {
 }
 
 /// Has this cluster's clients take notes from now on.
-pub(crate) fn begin(connect: &Connect) -> io::Result<()> {
+pub fn begin(connect: &Connect) -> io::Result<()> {
     folder(connect).map_or(Ok(()), fs::create_dir)
 }
 
-/// Other clusters have no folder. A note that is missing only has the run fetched twice.
-pub(crate) fn note(connect: &Connect, run: RunId) {
+/// Notes that the run is fetched. Other clusters have no folder. A note that is missing only has the run fetched twice.
+pub fn note(connect: &Connect, run: RunId) {
     let _ = folder(connect).map(|folder| File::create(folder.join(run.to_string())));
 }
 
-pub(crate) fn has(connect: &Connect, run: RunId) -> bool {
+/// Whether a client has fetched the run.
+pub fn has(connect: &Connect, run: RunId) -> bool {
     folder(connect).is_some_and(|folder| folder.join(run.to_string()).exists())
 }
 
@@ -39,7 +40,8 @@ pub(crate) fn under_way(connect: &Connect, run: RunId) -> Option<File> {
     lock_file(connect, run).filter(|file| file.lock_shared().is_ok())
 }
 
-pub(crate) fn is_under_way(connect: &Connect, run: RunId) -> bool {
+/// Whether a client is fetching it.
+pub fn is_under_way(connect: &Connect, run: RunId) -> bool {
     lock_file(connect, run).is_some_and(|file| matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)))
 }
 
@@ -54,6 +56,7 @@ pub(crate) fn note_failure(connect: &Connect, run: &RunView) {
     let _ = failure(connect, run).map(File::create);
 }
 
-pub(crate) fn has_failure(connect: &Connect, run: &RunView) -> bool {
+/// Whether a client has told of its failure.
+pub fn has_failure(connect: &Connect, run: &RunView) -> bool {
     failure(connect, run).is_some_and(|note| note.exists())
 }

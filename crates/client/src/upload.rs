@@ -21,7 +21,7 @@ const UPLOADS_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(300);
 
 /// Where a run's files are on this machine. A pack has several paths.
-pub(super) type LocalFiles = HashMap<Blob, Vec<PathBuf>>;
+pub type LocalFiles = HashMap<Blob, Vec<PathBuf>>;
 
 /// The rounds of one command, which asks the cluster what it lacks and sends that until it lacks nothing.
 pub(super) struct Upload {

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::{PathBufValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-use ledgerline_api::client::Client;
 use ledgerline_api::store::Place;
 use ledgerline_api::{RunId, RunView};
 use ledgerline_files::refuse_url;
@@ -13,13 +12,15 @@ use ledgerline_results::{Folder, Start};
 
 use super::bucket::Bucket;
 use super::fetch;
-use crate::connect::Connect;
+use crate::Cluster;
 use crate::exit::bad_input;
 
 /// What `--out` names.
 #[derive(Clone)]
-pub(crate) enum Destination {
+pub enum Destination {
+    /// A folder on this machine.
     Folder(PathBuf),
+    /// A place in S3.
     Bucket(Place),
 }
 
@@ -27,11 +28,7 @@ impl ValueParserFactory for Destination {
     type Parser = ValueParser;
 
     fn value_parser() -> ValueParser {
-        let parse = |path: PathBuf| match refuse_url(&path) {
-            Ok(()) => Ok(Self::Folder(path)),
-            Err(_) => path.to_string_lossy().parse().map(Self::Bucket),
-        };
-        PathBufValueParser::new().try_map(parse).into()
+        PathBufValueParser::new().try_map(Self::parse).into()
     }
 }
 
@@ -45,6 +42,15 @@ impl fmt::Display for Destination {
 }
 
 impl Destination {
+    /// The one that a path or a URL names.
+    pub fn parse(path: PathBuf) -> Result<Self, String> {
+        match refuse_url(&path) {
+            Ok(()) => Ok(Self::Folder(path)),
+            Err(_) => path.to_string_lossy().parse().map(Self::Bucket),
+        }
+    }
+
+    /// Its path, if it is a folder.
     pub fn folder(&self) -> Option<PathBuf> {
         if let Self::Folder(path) = self { Some(path.clone()) } else { None }
     }
@@ -59,7 +65,8 @@ impl Destination {
         })
     }
 
-    pub(super) fn hold(&self) -> Result<Out> {
+    /// Takes it for a run.
+    pub fn hold(&self) -> Result<Out> {
         Ok(match self {
             Self::Folder(path) => Out::Folder(Folder::hold(path)?.into()),
             Self::Bucket(place) => Out::Bucket(Bucket(place.clone())),
@@ -67,18 +74,20 @@ impl Destination {
     }
 }
 
-/// A destination that this command has taken for a run.
-pub(super) enum Out {
+/// A destination that this client has taken for a run.
+pub enum Out {
+    /// It is locked.
     Folder(Box<Folder>),
+    /// It is marked only when it gets results.
     Bucket(Bucket),
 }
 
 impl Out {
     /// Refuses a run whose results could not go there, before it is submitted.
-    pub async fn admits(&self, client: &mut Client, start: &Start, connect: &Connect) -> Result<()> {
+    pub async fn admits(&self, cluster: &mut Cluster, start: &Start) -> Result<()> {
         match self {
             Self::Folder(folder) => folder.admits(start).map_err(bad_input),
-            Self::Bucket(bucket) => bucket.admits(client, &start.provenance, connect).await,
+            Self::Bucket(bucket) => bucket.admits(cluster, &start.provenance).await,
         }
     }
 

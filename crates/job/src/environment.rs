@@ -43,7 +43,7 @@ pub fn describes_the_session(name: &OsStr) -> bool {
 
 /// What the user has said about variables.
 #[derive(clap::Args, Clone)]
-pub struct Named {
+pub(crate) struct Named {
     /// Give the nodes your value of this environment variable. The cluster keeps it until `rm`
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = name)]
     env: Vec<String>,
@@ -93,8 +93,8 @@ impl Named {
         Self { env: Vec::new(), no_env: set_variables().collect(), unwatched: false }
     }
 
-    /// What the nodes of a program with these `files` get. It says what it has settled without being told.
-    pub fn for_nodes(&self, files: &[PathBuf]) -> Result<Vec<(String, String)>> {
+    /// What the nodes of a program with these `files` get. It adds to `notes` what it has settled without being told.
+    pub fn for_nodes(&self, files: &[PathBuf], notes: &mut Vec<String>) -> Result<Vec<(String, String)>> {
         if let Some(name) = self.env.iter().find(|name| self.no_env.contains(name)) {
             return Err(bad_input(format!("{name} is given with both --env and --no-env")));
         }
@@ -124,7 +124,8 @@ impl Named {
         variables.insert(HELD_BACK.into(), self.no_env.join(","));
         variables.extend(self.unwatched.then(|| (UNWATCHED_ENV.into(), "1".into())));
         if !kept.is_empty() {
-            eprintln!("the executable may ask for {}: its nodes have their machine's, unless --env", kept.join(", "));
+            let names = kept.join(", ");
+            notes.push(format!("the executable may ask for {names}: its nodes have their machine's, unless --env"));
         }
         Ok(variables.into_iter().collect())
     }

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::Result;
+use ledgerline_agent::python::Requirements;
 use ledgerline_blobs::Blob;
 use ledgerline_chunks::objects::Object;
 use ledgerline_files::{Tree, about, follow_links, in_parallel, is_object, resolved, shown};
@@ -36,12 +37,15 @@ pub struct Declared {
 /// The program or an input, as it was when the run began.
 #[derive(Clone)]
 pub struct Hashed {
+    /// As the job names it.
     pub path: PathBuf,
+    /// Of its contents.
     pub hash: [u8; 32],
     /// What it holds, if it is a folder.
     pub tree: Option<Tree>,
 }
 
+/// The hash of a file's contents, here or in S3.
 pub fn hash_of(file: &Path) -> io::Result<[u8; 32]> {
     if is_object(file) {
         return Object::open(file).and_then(|object| object.hash()).map_err(about(file));
@@ -87,6 +91,15 @@ impl Job {
             self.inputs.iter().chain(&on_the_path).for_each(|path| drop_stale_bytecode(path));
         }
         Ok(())
+    }
+
+    /// Reads and checks what `--requirements` names.
+    fn read_requirements(&self, path: &Path) -> Result<Requirements> {
+        if !is_python(&self.program) {
+            return Err(bad_input("--requirements is only for a program whose name ends in .py"));
+        }
+        Requirements::read("/".as_ref(), &std::env::current_dir()?, path)
+            .map_err(|error| bad_input(format!("{error:#}")))
     }
 
     /// Refuses an argument from which the program would not read what the user has sent: standard input, which is empty

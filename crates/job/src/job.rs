@@ -4,7 +4,7 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -13,10 +13,10 @@ use ledgerline_api::sizing::JobSize;
 use ledgerline_chunks::Access;
 use ledgerline_flood::io::Scenario;
 use ledgerline_flood::{Effort, Model};
-use ledgerline_host::{Exec, Machine, Supervised, is_python};
+use ledgerline_host::{Exec, is_python};
 use ledgerline_tasks::List;
 
-use crate::exit::{self, bad_input};
+use crate::exit::bad_input;
 use crate::flood_files::FloodFiles;
 use crate::program::BuiltIn;
 
@@ -42,7 +42,7 @@ pub struct Job {
     pub flood: Option<(FloodFiles, Effort)>,
     /// The packages that a script asks for.
     pub requirements: Option<Requirements>,
-    /// Where they are on this machine, after [`Job::build_environment`].
+    /// Where they are on this machine, once they are built.
     pub environment: Option<Arc<Environment>>,
 }
 
@@ -97,34 +97,6 @@ except SyntaxError as error: print(f'line {error.lineno}: {type(error).__name__}
             None => Ok(()),
         }
     }
-
-    /// Runs a [`Job::command`] to its end, without its standard output. It can't outlive this process. If it fails,
-    /// the error begins with `upshot`.
-    pub fn run_alone(&self, command: &Command, upshot: &str) -> Result<()> {
-        match self.status_alone(Exec::of(command))? {
-            status if status.success() => Ok(()),
-            status => Err(failure_alone(status, upshot)),
-        }
-    }
-
-    /// The same, but it only says how the program has ended.
-    pub fn status_alone(&self, exec: Exec) -> Result<ExitStatus> {
-        crate::signals::block_on(async {
-            let (machine, mut stop) = (Machine::on_loopback()?, crate::signals::Stop::new()?);
-            let child = Supervised::start_quietly(&machine, exec).await;
-            let mut child = child.with_context(|| format!("can't start {}", self.program.display()))?;
-            tokio::select! {
-                _ = child.wait() => {}
-                _ = stop.heard() => child.kill(),
-            }
-            Ok(child.wait().await?)
-        })
-    }
-}
-
-/// The error for a program that has failed in [`Job::status_alone`].
-pub fn failure_alone(status: ExitStatus, upshot: &str) -> anyhow::Error {
-    exit::like_program(status, format!("{upshot}: the sequential run failed ({status})"))
 }
 
 /// Checks the input that `words` name, before anything starts. A task list is compiled into the folder `scratch`,

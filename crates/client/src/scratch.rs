@@ -11,12 +11,13 @@ use std::path::Path;
 use tempfile::TempDir;
 
 /// A private folder in the temporary space, which is removed when this is dropped.
-pub(crate) struct Scratch {
+pub struct Scratch {
     dir: TempDir,
     _lock: File,
 }
 
 impl Scratch {
+    /// Makes one, and removes those that were abandoned.
     pub fn new() -> io::Result<Self> {
         // Machines that share their temporary space may not see each other's locks.
         let prefix = format!("ledgerline-{}-scratch.", gethostname::gethostname().to_string_lossy());
@@ -34,13 +35,14 @@ impl Scratch {
         }
     }
 
+    /// Where it is.
     pub fn path(&self) -> &Path {
         self.dir.path()
     }
 }
 
 /// Keeps a folder from being swept, and gives its owner.
-pub(crate) fn hold(dir: &Path) -> io::Result<(File, u32)> {
+pub fn hold(dir: &Path) -> io::Result<(File, u32)> {
     let lock = File::open(dir)?;
     // On a file system without locks no sweep gets one either, so the folder is safe.
     let _ = lock.lock_shared();

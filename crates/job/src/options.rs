@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
-use ledgerline_api::options::{LONGEST, MAX_WORKERS, RunOptions};
+use ledgerline_api::options::{MAX_WORKERS, RunOptions};
+pub use ledgerline_client::connect::seconds;
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
@@ -114,13 +115,8 @@ pub fn positive_bytes(text: &str) -> Result<u64, String> {
     Some(bytes(text)?).filter(|&bytes| bytes > 0).ok_or_else(|| "give a size above 0, such as 64MiB".into())
 }
 
-/// Parses a time such as `30` or `0.5`.
-pub fn seconds(text: &str) -> Result<Duration, String> {
-    let seconds = text.parse().ok().filter(|seconds| (0.0..=LONGEST.as_secs_f64()).contains(seconds));
-    seconds.map(Duration::from_secs_f64).ok_or_else(|| "give seconds, such as 30 or 0.5, up to a year".into())
-}
-
-pub(crate) fn positive_seconds(text: &str) -> Result<Duration, String> {
+/// Like [`seconds`], but not 0.
+pub fn positive_seconds(text: &str) -> Result<Duration, String> {
     Some(seconds(text)?).filter(|time| !time.is_zero()).ok_or_else(|| "give seconds above 0, such as 3600".into())
 }
 

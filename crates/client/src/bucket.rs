@@ -14,7 +14,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::{join_all, try_join_all};
-use ledgerline_api::client::Client;
 use ledgerline_api::delivery::{self, Mark, Recipe, Reply, Request, Step};
 use ledgerline_api::store::Place;
 use ledgerline_api::{RunView, hash_value};
@@ -24,40 +23,40 @@ use ledgerline_results::{Contents, Folder, Piece, Provenance, Query, REPORT_FILE
 
 use self::crew::Crew;
 use super::fetch;
-use crate::connect::Connect;
-use crate::exit;
-use crate::fetched;
 use crate::scratch::Scratch;
+use crate::{Cluster, exit, fetched};
 
 /// S3 takes up to 10,000 stretches of a file, of which all but the last have 5 MiB or more.
 const STRETCH_BYTES: u64 = 16 << 20;
 const MOST_STRETCHES: u64 = 10_000;
 
-pub(super) struct Bucket(pub Place);
+/// A place in S3 for results.
+pub struct Bucket(pub(crate) Place);
 
 impl Bucket {
-    pub async fn admits(&self, client: &mut Client, provenance: &Provenance, connect: &Connect) -> Result<()> {
-        let crew = Crew::new(client, None, connect.patience).await?;
+    pub(crate) async fn admits(&self, cluster: &mut Cluster, provenance: &Provenance) -> Result<()> {
+        let crew = Crew::new(&mut cluster.client, None, cluster.connect.patience).await?;
         let answer = crew.ask(Request::Admits(self.0.clone(), command_of(provenance))).await;
         answer.map(drop).map_err(|error| self.blame(&error, ""))
     }
 
-    /// Has an ended run's results written, if it has any, and gives its outcome as the command's.
-    pub async fn conclude(&self, client: &mut Client, run: RunView, connect: &Connect, json: bool) -> Result<()> {
-        let run = fetch::once_in_reach(client, run, connect.patience).await?;
+    /// Has an ended run's results written, if it has any, and gives its outcome as the call's.
+    pub(crate) async fn conclude(&self, cluster: &mut Cluster, run: RunView) -> Result<()> {
+        let run = cluster.once_in_reach(run).await?;
         if run.outcome == Some(Outcome::Complete) {
             let note = format!("\nnote: `ledgerline fetch {} --out …` tries again", run.id);
-            self.deliver(client, &run, connect).await.map_err(|error| self.blame(&error, &note))?;
-            fetched::note(connect, run.id);
+            self.deliver(cluster, &run).await.map_err(|error| self.blame(&error, &note))?;
+            fetched::note(&cluster.connect, run.id);
         }
-        fetch::conclude(client, &run, None, connect, json).await
+        cluster.conclude(&run, None).await
     }
 
     fn blame(&self, error: &anyhow::Error, note: &str) -> anyhow::Error {
         exit::with_code(exit::code_of(error), format!("can't write the results to {}: {error:#}{note}", self.0))
     }
 
-    async fn deliver(&self, client: &mut Client, run: &RunView, connect: &Connect) -> Result<()> {
+    async fn deliver(&self, cluster: &mut Cluster, run: &RunView) -> Result<()> {
+        let Cluster { client, connect, listener } = cluster;
         let (crew, scratch) = (&Crew::new(client, Some(run.id), connect.patience).await?, Scratch::new()?);
         let folder = fetch::begin(Folder::hold(&scratch.path().join("out"))?.throwaway(), run)?;
         let (report, contents) = outline(crew, &folder, &run.report().context("the run has not ended")?).await?;
@@ -70,10 +69,10 @@ impl Bucket {
         let is_there = |file: &str| there.contains(file) && (is_complete || file != TRACE_FILE);
         let files = Vec::from_iter(report.checksums.keys().filter(|&file| file != TILES_FILE && !is_there(file)));
         if is_complete && files.is_empty() {
-            eprintln!("{} has these results already", self.0);
+            listener.note(&format!("{} has these results already", self.0));
             return Ok(());
         }
-        eprintln!("the machines are writing the results to {}", self.0);
+        listener.note(&format!("the machines are writing the results to {}", self.0));
         let writer = Writer { crew, place: &self.0, mark, made: folder.out(), contents };
         join_all(files.into_iter().map(|file| writer.write(file))).await.into_iter().collect::<Result<()>>()?;
         if !is_complete {

@@ -13,8 +13,8 @@ use ledgerline_blobs::Blob;
 use ledgerline_wire::link::Dialer;
 use tokio::sync::{Mutex, Semaphore};
 
-use crate::client::download::RETRY;
 use crate::connect::{call, unexpected};
+use crate::download::RETRY;
 use crate::exit::bad_input;
 
 /// Each takes one of the client's descriptors.

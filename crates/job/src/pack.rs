@@ -11,13 +11,13 @@ use ledgerline_api::package::{Arg, Folders, HELD_BACK, Input, MAX_FILES, Package
 use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
 use ledgerline_chunks::Commit;
+use ledgerline_client::LocalFiles;
 use ledgerline_files::{Tree, about, in_parallel, without_steps_back};
 use ledgerline_flood::io::Scenario;
 use ledgerline_host::watch::UNWATCHED_ENV;
 use ledgerline_results::{Start, path_in};
 
 use super::companions::companions;
-use super::upload::LocalFiles;
 use crate::environment::Named;
 use crate::exit::bad_input;
 use crate::flood_files::FloodFiles;
@@ -30,18 +30,21 @@ const MADE_FILES: &str = "/.ledgerline";
 const FLOOD_FILES_MAX: usize = 250_000;
 
 /// A package, and where its shipped files are on this machine.
-pub(super) struct Packed {
+pub(super) struct Contents {
     pub package: Package,
     pub files: LocalFiles,
     /// For the folder that gets its results.
     pub start: Start,
     pub size: JobSize,
     pub identity: ledgerline_local::Identity,
+    pub notes: Vec<String>,
 }
 
 /// What the user has given to `submit`.
 pub(super) struct Parcel {
     pub words: Vec<OsString>,
+    /// The command's file, unless this process runs it.
+    pub command: Option<PathBuf>,
     pub declared: Declared,
     pub shared: Vec<PathBuf>,
     pub python: Option<PathBuf>,
@@ -67,8 +70,11 @@ struct Stored {
 
 impl Parcel {
     /// Checks and hashes it. It blocks.
-    pub fn pack(&self, scratch: &Path) -> Result<Packed> {
+    pub fn pack(&self, scratch: &Path) -> Result<Contents> {
         let mut job = job::prepare(&self.words, scratch)?;
+        if let Some(command) = self.command.as_ref().filter(|_| job.built_in.is_some()) {
+            job.program.clone_from(command);
+        }
         let mut declared = self.declared.clone();
         let arguments = job.args.iter().filter_map(|arg| Some(path_in(arg)?.1));
         let named = arguments.chain(declared.input.iter().chain(&self.shared).map(PathBuf::as_path));
@@ -139,7 +145,8 @@ impl Parcel {
         let folders = folders(&items, &self.declared.output, job.built_in.is_none())?;
         let argument = |text| argument(text, &folders, |path| numbers.get(&place(path).ok()?).copied());
         let args = job.args.iter().map(argument).collect::<Result<_>>()?;
-        let env = self.variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] })?;
+        let mut notes = Vec::new();
+        let env = self.variables.for_nodes(if job.built_in.is_none() { &paths } else { &[] }, &mut notes)?;
         let sent = env
             .iter()
             .filter(|(name, _)| name != HELD_BACK && name != UNWATCHED_ENV)
@@ -150,7 +157,7 @@ impl Parcel {
         let package =
             Package { files, args, folder, env, python, provenance: start.provenance.clone(), folders, chunk_files };
         package.check().map_err(bad_input)?;
-        Ok(Packed { package, files: local, start, size: job.size()?, identity })
+        Ok(Contents { package, files: local, start, size: job.size()?, identity, notes })
     }
 
     /// Hashes a flood's files. It reads no others, so `--shared` only says which of them need not be sent.
@@ -199,12 +206,13 @@ impl Parcel {
 
 /// Finds the `lost` files of a package on this machine, and makes those again that its submission had made. It blocks,
 /// and changes the working folder meanwhile.
-pub(super) fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Result<LocalFiles> {
+pub fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Result<LocalFiles> {
     let (lost, mut files) = (HashSet::<_>::from_iter(lost), LocalFiles::new());
     let lost = Vec::from_iter(package.all_files().filter(|file| lost.contains(&file.blob)));
     if package.chunk_files.is_some() || lost.iter().any(|file| file.path.starts_with(MADE_FILES)) {
         let parcel = Parcel {
             words: package.provenance.command.iter().map(Into::into).collect(),
+            command: None,
             declared: Declared::default(),
             shared: Vec::new(),
             python: None,
@@ -294,7 +302,8 @@ mod tests {
             Vec::from_iter(["/bin/true"].into_iter().chain(args.iter().map(String::as_str)).map(OsString::from));
         let (declared, variables) =
             (Declared { input: inputs.into(), ..Declared::default() }, Named::holding_back_all());
-        let parcel = Parcel { words, declared, shared: Vec::new(), python: None, variables, written: Vec::new() };
+        let parcel =
+            Parcel { words, command: None, declared, shared: Vec::new(), python: None, variables, written: Vec::new() };
         parcel.pack(Path::new("/absent")).map(|packed| packed.package)
     }
 
@@ -314,8 +323,8 @@ mod tests {
 
     #[test]
     fn a_folder_that_is_named_through_another_is_found_without_that() {
-        let folder = normalized(Path::new("src/client")).unwrap();
-        assert_eq!(packed(&["tests/../src/client".into()], &[]).unwrap().args, [Arg::Path("".into(), folder)]);
+        let folder = normalized(Path::new("../cli/src")).unwrap();
+        assert_eq!(packed(&["../cli/tests/../src".into()], &[]).unwrap().args, [Arg::Path("".into(), folder)]);
     }
 
     #[test]

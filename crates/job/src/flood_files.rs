@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use ledgerline_chunks::{Extracts, into_packs};
 use ledgerline_files::{Tree, is_object, without_steps_back};
@@ -19,6 +19,7 @@ pub struct FloodFiles {
     sets: Vec<Vec<PathBuf>>,
     /// The sets that count as one input, by the names that stand for them.
     pub as_one: HashMap<PathBuf, Tree>,
+    /// What was taken from them once, so that no node need read them through.
     pub extracts: Extracts,
 }
 
@@ -66,13 +67,6 @@ impl FloodFiles {
         }
         Ok(stored)
     }
-}
-
-/// The file or folder that an input of a report stands for. A set's name has only its first file, whose folder must do.
-pub fn place_of_input(name: &str) -> &Path {
-    let set = name.strip_suffix(" more").and_then(|rest| rest.rsplit_once(" and "));
-    let first = set.filter(|(_, count)| count.parse::<usize>().is_ok()).map(|(first, _)| Path::new(first));
-    first.and_then(Path::parent).unwrap_or(name.as_ref())
 }
 
 /// The sets without the files that came before, which a scenario may have spelt in another way.
