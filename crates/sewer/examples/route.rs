@@ -1,0 +1,25 @@
+//! `route FILE SECONDS` routes a SWMM file with no surface, and prints each node's levels and each link's flows,
+//! every 5 s. `bench/sewers.py` uses it.
+
+use ledgerline_sewer::{LONGEST_STEP_S, Network, Period, Sewer, Top, Water};
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let [_, file, seconds] = &Vec::from_iter(std::env::args())[..] else { return Err("give a file and a duration".into()) };
+    let text = String::from_utf8_lossy(&std::fs::read(file)?).into_owned();
+    let network = Network::read(&text, true).map_err(|fault| format!("line {}: {}", fault.line, fault.what))?;
+    let tops = vec![Top::Away; network.nodes.len()];
+    let sewer = Sewer::new(network.into(), &tops, 1.0);
+    let (whole, first) = (sewer.piece(&Vec::from_iter(0..tops.len()), 0), sewer.first_water());
+    let mut water = Water { links: whole.links.iter().map(|&link| first.links[link]).collect(), ..first };
+    let (mut levels, mut flows) = (vec![String::new(); tops.len()], vec![String::new(); whole.links.len()]);
+    for period in Period::all(0.0..seconds.parse()?, (5.0 / LONGEST_STEP_S) as usize) {
+        whole.advance(&sewer, &mut water, period, |_, _| ());
+        for (node, store) in water.nodes.iter().enumerate() {
+            levels[node] += &format!(" {:.4}", sewer.level_m(node, store, period.end_s));
+        }
+        whole.links.iter().zip(&water.links).for_each(|(&link, flow)| flows[link] += &format!(" {:.6}", flow.m3_s));
+    }
+    sewer.network.nodes.iter().zip(levels).for_each(|(node, levels)| println!("node {}{levels}", node.name));
+    sewer.network.links.iter().zip(flows).for_each(|(link, flows)| println!("link {}{flows}", link.name));
+    Ok(())
+}

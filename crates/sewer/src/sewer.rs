@@ -1,0 +1,147 @@
+//! A network under its streets, ready to take steps.
+
+use std::f64::consts::PI;
+use std::sync::Arc;
+
+use crate::conduit::Joints;
+use crate::network::{Kind, Link, Network, Role};
+use crate::street::{FILM_M, Rim};
+use crate::structure::Structure;
+use crate::tank::{self, Reach, Row};
+use crate::water::{Flow, Store, Water};
+
+/// A structure shares its nodes like a conduit of its area and this length.
+const STRUCTURE_M: f64 = 5.0;
+/// An opening that is to hold nothing back is this many times its node's pipes.
+const AMPLE: f64 = 4.0;
+
+/// What is over a node.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Top {
+    /// No terrain. What overflows is lost, or ponds if the file says so.
+    Away,
+    /// Ground of this height, with which it trades water both ways.
+    Open(f64),
+    /// Ground that gets only what overflows, over the node's own top and the head that its cover holds.
+    Sealed(f64),
+}
+
+/// Where a node's excess goes.
+#[derive(Clone, Copy)]
+pub(crate) enum Excess {
+    /// Out of the model, beyond this volume.
+    Lost(f64),
+    Street(Rim),
+    /// It is an outfall, and holds nothing.
+    Outfall,
+}
+
+/// A network, with what follows from the ground over it.
+pub struct Sewer {
+    /// What it is.
+    pub network: Arc<Network>,
+    /// Each node's links in order, each with which of its ends is there.
+    pub(crate) links: Vec<Vec<(usize, usize)>>,
+    pub(crate) tables: Vec<Box<[Row]>>,
+    pub(crate) excess: Vec<Excess>,
+    pub(crate) joints: Vec<Joints>,
+}
+
+impl Sewer {
+    /// From what is over each node, and the area of a junction's opening.
+    pub fn new(network: Arc<Network>, tops: &[Top], opening_m2: f64) -> Self {
+        let mut links = vec![Vec::new(); network.nodes.len()];
+        for (number, link) in network.links.iter().enumerate() {
+            link.ends.into_iter().enumerate().for_each(|(end, node)| links[node].push((number, end)));
+        }
+        let is_outfall = |node: usize| matches!(network.nodes[node].role, Role::Outlet | Role::Sea);
+        let size = |link: &Link| match &link.kind {
+            Kind::Conduit(conduit) => [network.shapes[conduit.shape].full().area_m2, conduit.length_m],
+            Kind::Structure(structure) => [structure.area_m2(), STRUCTURE_M],
+        };
+        let pull = |link: usize| size(&network.links[link])[0] / size(&network.links[link])[1];
+        let pulls = Vec::from_iter(links.iter().map(|own| own.iter().map(|&(link, _)| pull(link)).sum::<f64>()));
+        let joints = Vec::from_iter(network.links.iter().enumerate().map(|(number, link)| Joints {
+            sills_m: link.sills_m,
+            shares: link.ends.map(|node| pull(number) / pulls[node]),
+            falls: [0, 1].map(|end| is_outfall(link.ends[end]) || link.sills_m[end] > network.nodes[link.ends[end]].invert_m),
+            is_normal: link.ends.into_iter().any(|node| network.nodes[node].is_normal),
+            has_outfall: link.ends.into_iter().any(is_outfall),
+        }));
+
+        let (mut tables, mut excess) = (Vec::new(), Vec::new());
+        for ((node, own), &top) in network.nodes.iter().zip(&links).zip(tops) {
+            let reaches = own.iter().filter_map(|&(link, end)| {
+                let (link, Kind::Conduit(conduit)) = (&network.links[link], &network.links[link].kind) else { return None };
+                let (shape, length_m) = (&network.shapes[conduit.shape], conduit.length_m * network.held_share(link, end));
+                Some(Reach { shape, offset_m: link.sills_m[end] - node.invert_m, length_m })
+            });
+            let full_m = node.depth_m + node.surcharge_m;
+            let pond = Some((node.depth_m, node.ponded_m2)).filter(|_| top == Top::Away && node.ponded_m2 > 0.0);
+            let table = tank::table(node, &Vec::from_iter(reaches), network.manhole_m2, pond);
+            let rim = |height_m: f64, area_m2: f64, lets_in| {
+                Excess::Street(Rim { height_m, length_m: 2.0 * (PI * area_m2).sqrt(), area_m2, lets_in })
+            };
+            let ample_m2 = AMPLE * own.iter().map(|&(link, _)| size(&network.links[link])[0]).fold(opening_m2, |sum, m2| sum + m2);
+            let over = |ground_m: f64| (ground_m + FILM_M - node.invert_m).max(0.0);
+            excess.push(match (node.role, top) {
+                (Role::Sea, _) | (Role::Outlet, Top::Away) => Excess::Outfall,
+                (Role::Outlet, Top::Open(ground_m) | Top::Sealed(ground_m)) => rim(over(ground_m), ample_m2, !node.is_gated),
+                (_, Top::Away) => Excess::Lost(if pond.is_some() { f64::INFINITY } else { tank::volume_m3(&table, full_m) }),
+                (_, Top::Open(ground_m)) => rim(over(ground_m), opening_m2, true),
+                (_, Top::Sealed(ground_m)) => rim(over(ground_m).max(full_m), ample_m2, false),
+            });
+            tables.push(table.into());
+        }
+        Self { network, links, tables, excess, joints }
+    }
+
+    /// Whether a node trades water with the ground over it.
+    pub fn has_street(&self, node: usize) -> bool {
+        matches!(self.excess[node], Excess::Street(_))
+    }
+
+    /// The water at time 0. A node with no first depth has the mean of its conduits' normal depths.
+    pub fn first_water(&self) -> Water {
+        let network = &*self.network;
+        let store = |(number, node): (usize, &crate::Node)| {
+            let normal_m = |&(link, end): &(usize, usize)| match &network.links[link] {
+                Link { kind: Kind::Conduit(conduit), first_m3_s, sills_m, .. } if *first_m3_s != 0.0 => {
+                    network.shapes[conduit.shape].normal_m(first_m3_s.abs() / conduit.steepness) + sills_m[end] - node.invert_m
+                }
+                _ => 0.0,
+            };
+            let own = &self.links[number];
+            let mean_m = own.iter().map(normal_m).sum::<f64>() / own.len().max(1) as f64;
+            let depth_m = if node.first_depth_m > 0.0 { node.first_depth_m } else { mean_m };
+            match self.excess[number] {
+                Excess::Outfall => Store { peak_m: (network.stage_m(node, 0.0) - node.invert_m) as f32, ..Store::default() },
+                _ => Store { m3: tank::volume_m3(&self.tables[number], depth_m), peak_m: depth_m as f32, ..Store::default() },
+            }
+        };
+        let flow = |link: &Link| match link.kind {
+            Kind::Structure(Structure::Pump { starts_off, .. }) => Flow { is_off: starts_off.into(), ..Flow::default() },
+            _ => Flow { m3_s: link.first_m3_s as f32, ..Flow::default() },
+        };
+        Water { nodes: network.nodes.iter().enumerate().map(store).collect(), links: network.links.iter().map(flow).collect() }
+    }
+
+    /// The level in a node at a time.
+    pub fn level_m(&self, node: usize, store: &Store, time_s: f64) -> f64 {
+        match self.excess[node] {
+            Excess::Outfall => self.network.stage_m(&self.network.nodes[node], time_s),
+            _ => self.network.nodes[node].invert_m + tank::depth_and_area(&self.tables[node], store.m3)[0],
+        }
+    }
+}
+
+impl Network {
+    /// The share of a conduit's water that the node at one end holds. Water that falls from the lower end stays with the upper.
+    fn held_share(&self, link: &Link, end: usize) -> f64 {
+        let Kind::Conduit(conduit) = &link.kind else { return 0.0 };
+        let lower = usize::from(link.sills_m[0] >= link.sills_m[1]);
+        let drop_m = link.sills_m[lower] - self.nodes[link.ends[lower]].invert_m;
+        let of_lower = 0.5 * (1.0 - 2.0 * drop_m / self.shapes[conduit.shape].height_m).max(0.0);
+        if end == lower { of_lower } else { 1.0 - of_lower }
+    }
+}

@@ -1,0 +1,77 @@
+//! The water that passes a node's rim, either way.
+//!
+//! The street is seen only now and then. In between, its cell is taken for a tank that the flow over the ground goes on
+//! filling or emptying at the rate last seen. So a steady flow is the law's, and no pit is filled past the sewer's level.
+
+use crate::GRAVITY;
+use crate::water::Store;
+
+/// The share of an opening that a drowned flow fills.
+const CONTRACTION: f64 = 0.6;
+/// The same of the water over a rim, which gives a broad-crested weir's 1.705.
+const CREST: f64 = 0.385;
+/// The street's film stays on it.
+pub const FILM_M: f64 = 1.1e-3;
+
+/// The opening at the top of a node.
+#[derive(Clone, Copy)]
+pub struct Rim {
+    /// Over the node's floor.
+    pub height_m: f64,
+    pub length_m: f64,
+    pub area_m2: f64,
+    /// Whether the street's water can come in.
+    pub lets_in: bool,
+}
+
+impl Rim {
+    /// Takes a step, given the node's depth and area with all its other flows, and returns what it gives the street.
+    #[inline]
+    pub fn trade(&self, store: &mut Store, [depth_m, area_m2]: [f64; 2], dt_s: f64) -> f64 {
+        let (before_m, street_m2) = (f64::from(store.street_m), f64::from(store.street_m2));
+        let mut street_m = before_m + f64::from(store.street_m_s) * dt_s;
+        let (inside, outside) = ([depth_m - self.height_m, 1.0 / area_m2], [street_m - self.height_m, 1.0 / street_m2]);
+        let guess_m3 = f64::from(store.traded_m3_s) * dt_s;
+        let m3 = if street_m2 == 0.0 || inside[0].max(outside[0]) <= 0.0 {
+            0.0
+        } else if depth_m > street_m {
+            self.passed_m3(inside, outside, guess_m3, dt_s)
+        } else if self.lets_in {
+            -self.passed_m3(outside, inside, -guess_m3, dt_s)
+        } else {
+            0.0
+        };
+        if m3 != 0.0 {
+            street_m += m3 / street_m2;
+        }
+        // The ground carries off what was spilt, and no more.
+        (store.street_m, store.traded_m3_s) = (street_m.max(before_m.min(self.height_m)) as f32, (m3 / dt_s) as f32);
+        m3
+    }
+
+    /// What passes from one side to the other, by the law for the levels that this leaves. Each side has its level over the
+    /// rim, and 1 over its area.
+    fn passed_m3(&self, [up_m, up_per_m2]: [f64; 2], [down_m, down_per_m2]: [f64; 2], guess_m3: f64, dt_s: f64) -> f64 {
+        let (mut low, mut high) = (0.0, (up_m / up_per_m2).min((up_m - down_m) / (up_per_m2 + down_per_m2)));
+        let (mut m3, speed2) = (if guess_m3 > 0.0 && guess_m3 < high { guess_m3 } else { 0.5 * high }, 2.0 * GRAVITY * dt_s * dt_s);
+        // Newton's method on the square of the law, kept within a bracket.
+        for _ in 0..40 {
+            let (head_m, tail_m) = (up_m - m3 * up_per_m2, down_m + m3 * down_per_m2);
+            let (fall_m, falling) = if tail_m > 0.0 { (head_m - tail_m, up_per_m2 + down_per_m2) } else { (head_m, up_per_m2) };
+            let (weir_m2, full_m2) = (CREST * self.length_m * head_m, CONTRACTION * self.area_m2);
+            let (jet_m2, narrowing) = if weir_m2 < full_m2 { (weir_m2, CREST * self.length_m * up_per_m2) } else { (full_m2, 0.0) };
+            let excess = m3 * m3 - speed2 * jet_m2 * jet_m2 * fall_m;
+            let change = excess / (2.0 * m3 + speed2 * jet_m2 * (2.0 * narrowing * fall_m + jet_m2 * falling));
+            (low, high) = if excess > 0.0 { (low, m3) } else { (m3, high) };
+            if !(low..=high).contains(&(m3 - change)) {
+                m3 = low.midpoint(high);
+                continue;
+            }
+            m3 -= change;
+            if change.abs() <= 0.01 * m3 {
+                break;
+            }
+        }
+        m3
+    }
+}

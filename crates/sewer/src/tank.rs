@@ -1,0 +1,68 @@
+//! How much water a node holds at a depth. That includes its shares of its conduits.
+
+use crate::network::Node;
+use crate::shape::Shape;
+
+/// Each conduit adds this many rows to the table.
+const ROWS_OF_A_PIPE: usize = 8;
+/// A storage unit adds so many.
+const ROWS_OF_A_BASIN: usize = 40;
+/// No two rows are closer.
+const CLOSEST_M: f64 = 0.005;
+
+/// The water up to a depth, and its area from there to the next row's.
+#[derive(Clone, Copy)]
+pub struct Row {
+    m3: f32,
+    depth_m: f32,
+    area_m2: f32,
+}
+
+/// A node's share of a conduit.
+pub struct Reach<'a> {
+    pub shape: &'a Shape,
+    /// The conduit's floor over the node's.
+    pub offset_m: f64,
+    pub length_m: f64,
+}
+
+/// The table of a node. Water ponds over an area from a depth on, if that is given.
+pub fn table(node: &Node, reaches: &[Reach<'_>], manhole_m2: f64, pond: Option<(f64, f64)>) -> Vec<Row> {
+    let cuts = |from_m: f64, height_m: f64, rows: usize| (0..=rows).map(move |row| from_m + height_m * row as f64 / rows as f64);
+    let mut depths_m = Vec::from_iter(reaches.iter().flat_map(|it| cuts(it.offset_m, it.shape.height_m, ROWS_OF_A_PIPE)));
+    depths_m.extend(node.basin.iter().flat_map(|_| cuts(0.0, node.depth_m, ROWS_OF_A_BASIN)));
+    depths_m.extend([0.0].into_iter().chain(pond.map(|(depth_m, _)| depth_m)));
+    depths_m.sort_by(f64::total_cmp);
+    depths_m.dedup_by(|next, kept| *next - *kept < CLOSEST_M);
+    depths_m.push(depths_m[depths_m.len() - 1] + 1.0);
+    let piped_m3 = |depth_m: f64| -> f64 {
+        let area_m2 = |it: &Reach<'_>| it.shape.at((depth_m - it.offset_m).clamp(0.0, it.shape.height_m)).area_m2;
+        reaches.iter().map(|reach| reach.length_m * area_m2(reach)).sum()
+    };
+    let (mut rows, mut m3) = (Vec::with_capacity(depths_m.len() - 1), 0.0);
+    for &[low_m, high_m] in depths_m.array_windows() {
+        let middle_m = low_m.midpoint(high_m);
+        let basin_m2 = node.basin.as_ref().filter(|_| middle_m < node.depth_m).map_or(0.0, |basin| {
+            (basin.area_m2(low_m) + 4.0 * basin.area_m2(middle_m) + basin.area_m2(high_m)) / 6.0
+        });
+        let pond_m2 = pond.filter(|(depth_m, _)| middle_m > *depth_m).map_or(0.0, |(_, m2)| m2);
+        let area_m2 = ((piped_m3(high_m) - piped_m3(low_m)) / (high_m - low_m) + basin_m2 + pond_m2).max(manhole_m2);
+        rows.push(Row { m3: m3 as f32, depth_m: low_m as f32, area_m2: area_m2 as f32 });
+        m3 += area_m2 * (high_m - low_m);
+    }
+    rows
+}
+
+/// The depth of a volume, and the area of its surface. A node that is overdrawn has no depth.
+#[inline]
+pub fn depth_and_area(rows: &[Row], m3: f64) -> [f64; 2] {
+    let row = rows[rows.partition_point(|row| f64::from(row.m3) <= m3).saturating_sub(1)];
+    let area_m2 = f64::from(row.area_m2);
+    [(f64::from(row.depth_m) + (m3 - f64::from(row.m3)) / area_m2).max(0.0), area_m2]
+}
+
+/// The volume at a depth.
+pub fn volume_m3(rows: &[Row], depth_m: f64) -> f64 {
+    let row = rows[rows.partition_point(|row| f64::from(row.depth_m) <= depth_m).saturating_sub(1)];
+    f64::from(row.m3) + (depth_m - f64::from(row.depth_m)) * f64::from(row.area_m2)
+}
