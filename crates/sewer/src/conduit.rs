@@ -6,7 +6,7 @@ use crate::water::{Flow, Head};
 use crate::{DRY_M, GRAVITY};
 
 /// A link is stable if, from rest, a step moves no more than this share of the water that would level its nodes.
-pub const MOST_STIRRED: f64 = 0.7;
+pub const MOST_STIRRED: f64 = 0.55;
 /// The kinematic viscosity of water.
 const VISCOSITY_M2_S: f64 = 1.02e-6;
 
@@ -81,6 +81,12 @@ pub fn eased(law_m3_s: f64, old_m3_s: f64, stirred: f64) -> f64 {
     if stirred <= MOST_STIRRED { law_m3_s } else { old_m3_s + (law_m3_s - old_m3_s) * (MOST_STIRRED / stirred) }
 }
 
+/// Friction is implicit: Q·(1 + drag·|Q|) = driven.
+#[inline]
+fn braked(driven_m3_s: f64, drag: f64) -> f64 {
+    driven_m3_s / (0.5 + (0.25 + drag * driven_m3_s.abs()).sqrt())
+}
+
 impl Conduit {
     /// Its next discharge.
     #[inline]
@@ -134,8 +140,7 @@ impl Conduit {
             let [entry, exit, along] = self.losses;
             drag += 0.5 * per_length * (entry / ends[0].area_m2 + exit / ends[1].area_m2 + along * per_area);
         }
-        // Friction is implicit: Q·(1 + drag·|Q|) = driven.
-        let m3_s = driven_m3_s / (0.5 + (0.25 + lightness * dt_s * drag * driven_m3_s.abs()).sqrt());
+        let m3_s = braked(driven_m3_s, lightness * dt_s * drag);
 
         let (top, falls_freely) = (ends[upper], joints.falls[lower] && depths_m[lower] > heads[lower].level_m - sills_m[lower]);
         let is_normal = (rules.is_normal_by_slope || joints.has_outfall) && depths_m[upper] < depths_m[lower]
@@ -143,7 +148,11 @@ impl Conduit {
         if downhill * m3_s > 0.0 && depths_m[upper] < shape.height_m && is_normal && (!falls_freely || joints.has_outfall) {
             let stirred = dt_s * self.steepness * shape.gain(depths_m[upper]) / heads[upper].area_m2;
             let normal_m3_s = eased(self.steepness * top.conveyance(), (downhill * old_m3_s).max(0.0), stirred);
-            return downhill * m3_s.abs().min(normal_m3_s);
+            // A greater flow is braked by the friction of the upper end. Cutting it at once would make a nearly full pipe surge.
+            let pull = dt_s * GRAVITY * top.area_m2 * self.manning * self.manning;
+            let driven_m3_s = (downhill * old_m3_s).max(0.0) + pull * self.steepness * self.steepness;
+            let braked_m3_s = braked(driven_m3_s, pull / (top.conveyance() * top.conveyance()));
+            return downhill * m3_s.abs().min(normal_m3_s.max(braked_m3_s));
         }
         m3_s
     }

@@ -28,8 +28,8 @@ pub struct Network {
     pub(crate) rules: Rules,
 }
 
-/// The file's choices for the momentum equation.
-#[derive(Clone, Copy)]
+/// The file's choices for the equations.
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct Rules {
     /// The share of the terms of advection that counts, unless that goes by the Froude number.
     pub advection: Option<f64>,
@@ -37,6 +37,8 @@ pub(crate) struct Rules {
     pub is_normal_by_slope: bool,
     /// Whether it does if it is supercritical upstream.
     pub is_normal_by_froude: bool,
+    /// Whether a full pipe has a slot in its roof.
+    pub has_slot: bool,
 }
 
 /// A junction, a storage unit or an outfall.

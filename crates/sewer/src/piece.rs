@@ -13,8 +13,8 @@ use crate::sewer::{Excess, Sewer};
 use crate::tank::{self, Row};
 use crate::water::{Head, Store, Water};
 
-/// A level drives its links as it will be after this share of a step.
-const AHEAD: f64 = 0.5;
+/// A level drives its links as it will be after this many more steps like the last.
+const AHEAD: f64 = 1.0;
 
 /// Equal steps from one time to another.
 #[derive(Debug, Clone, Copy)]

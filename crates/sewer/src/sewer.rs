@@ -73,12 +73,12 @@ impl Sewer {
         for ((node, own), &top) in network.nodes.iter().zip(&links).zip(tops) {
             let reaches = own.iter().filter_map(|&(link, end)| {
                 let (link, Kind::Conduit(conduit)) = (&network.links[link], &network.links[link].kind) else { return None };
-                let (shape, length_m) = (&network.shapes[conduit.shape], conduit.length_m * network.held_share(link, end));
-                Some(Reach { shape, offset_m: link.sills_m[end] - node.invert_m, length_m })
+                let (shape, share) = (&network.shapes[conduit.shape], network.held_share(link, end));
+                Some(Reach { shape, offset_m: link.sills_m[end] - node.invert_m, length_m: conduit.length_m, share })
             });
             let full_m = node.depth_m + node.surcharge_m;
             let pond = Some((node.depth_m, node.ponded_m2)).filter(|_| top == Top::Away && node.ponded_m2 > 0.0);
-            let table = tank::table(node, &Vec::from_iter(reaches), network.manhole_m2, pond);
+            let table = tank::table(node, &Vec::from_iter(reaches), &network, pond);
             let rim = |height_m: f64, area_m2: f64, lets_in| {
                 Excess::Street(Rim { height_m, length_m: 2.0 * (PI * area_m2).sqrt(), area_m2, lets_in })
             };

@@ -78,6 +78,17 @@ impl Shape {
         self.rows[ROWS]
     }
 
+    /// Its width at a share of its height.
+    pub fn width_m(&self, share: f64) -> f64 {
+        let (row, _) = self.place(share * self.height_m);
+        (self.rows[row + 1].area_m2 - self.rows[row].area_m2) * self.per_row
+    }
+
+    /// Its greatest width.
+    pub fn widest_m(&self) -> f64 {
+        self.rows.array_windows().map(|[low, high]| high.area_m2 - low.area_m2).fold(0.0, f64::max) * self.per_row
+    }
+
     /// What its conveyance gains for each metre of depth.
     #[inline]
     pub fn gain(&self, depth_m: f64) -> f64 {

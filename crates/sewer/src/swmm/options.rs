@@ -14,12 +14,12 @@ const GALLON_M3: f64 = 0.003_785_411_784;
 const MANHOLE_M2: f64 = 12.566 * FOOT_M * FOOT_M;
 
 /// Options of the runoff, the reports, the period, and of how SWMM itself takes its steps.
-const IDLE: [&str; 33] = [
+const IDLE: [&str; 31] = [
     "INFILTRATION", "END_DATE", "END_TIME", "REPORT_START_DATE", "REPORT_START_TIME", "SWEEP_START", "SWEEP_END", "DRY_DAYS",
     "REPORT_STEP", "WET_STEP", "DRY_STEP", "ROUTING_STEP", "RULE_STEP", "VARIABLE_STEP", "LENGTHENING_STEP", "MINIMUM_STEP",
     "MAX_TRIALS", "HEAD_TOLERANCE", "SYS_FLOW_TOL", "LAT_FLOW_TOL", "SKIP_STEADY_STATE", "THREADS", "TEMPDIR", "COMPATIBILITY",
-    "SURCHARGE_METHOD", "SLOPE_WEIGHTING", "IGNORE_RAINFALL", "IGNORE_SNOWMELT", "IGNORE_GROUNDWATER", "IGNORE_RDII",
-    "IGNORE_QUALITY", "IGNORE_ROUTING", "FLOW_ROUTING",
+    "SLOPE_WEIGHTING", "IGNORE_RAINFALL", "IGNORE_SNOWMELT", "IGNORE_GROUNDWATER", "IGNORE_RDII",
+    "IGNORE_QUALITY", "IGNORE_ROUTING",
 ];
 
 pub struct Options {
@@ -51,7 +51,7 @@ impl Options {
             is_darcy: false,
             least_slope: 0.0,
             manhole_m2: 0.0,
-            rules: Rules { advection: None, is_normal_by_slope: true, is_normal_by_froude: true },
+            rules: Rules { advection: None, is_normal_by_slope: true, is_normal_by_froude: true, has_slot: false },
             evaporates: false,
             notes: vec!["the sewer's file has no FLOW_UNITS, so it is in feet and ft³/s, as SWMM takes it".to_owned()],
         };
@@ -76,6 +76,7 @@ impl Options {
                 "LINK_OFFSETS" => all.has_levels = row.choice(1, "value", &[("DEPTH", false), ("ELEVATION", true)])?,
                 "ALLOW_PONDING" => all.ponds = row.flag(1, "value", false)?,
                 "FORCE_MAIN_EQUATION" => all.is_darcy = row.choice(1, "value", &[("H-W", false), ("D-W", true)])?,
+                "SURCHARGE_METHOD" => all.rules.has_slot = row.choice(1, "value", &[("EXTRAN", false), ("SLOT", true)])?,
                 "MIN_SLOPE" => all.least_slope = row.amount(1, "value", 0.0)? / 100.0,
                 "MIN_SURFAREA" => all.manhole_m2 = row.amount(1, "value", 0.0)?,
                 "INERTIAL_DAMPING" => {
@@ -108,7 +109,6 @@ impl Options {
     /// A hash of those that change the flow.
     pub fn digest(&self) -> u64 {
         let Self { m3_s, start, has_levels, ponds, is_darcy, least_slope, manhole_m2, rules, .. } = self;
-        let rules = (rules.advection, rules.is_normal_by_slope, rules.is_normal_by_froude);
         XxHash3_64::oneshot(format!("{:?}", (m3_s, start, has_levels, ponds, is_darcy, least_slope, manhole_m2, rules)).as_bytes())
     }
 }
