@@ -16,12 +16,14 @@ use crate::edges::Owner;
 use crate::gains::Gains;
 use crate::ground::Ground;
 use crate::kernel::culverts::Part;
+use crate::kernel::manholes::SewerTiles;
 use crate::kernel::records::Lines;
 use crate::kernel::{self, Tiles, sections};
 use crate::parts::{Holders, PartTiles};
 use crate::passed::{Depths, Passed};
 use crate::pumps::End;
 use crate::reach::Reach;
+use crate::sewer::Pipes;
 use crate::subgrid::deepest::Deepest;
 use crate::survey::{self, Pending, Survey, Surveyor};
 use crate::tally::{Moved, Tally};
@@ -70,6 +72,8 @@ pub struct Basin {
     pub culverts: Holders<Part>,
     /// The pumps', which take turns in step with those.
     pub pumps: Holders<End>,
+    /// The sewer's.
+    pub pipes: Pipes,
     /// What the snapshots of sub-grid terrain have shown.
     pub deepest: Deepest,
     passed: Passed,
@@ -99,6 +103,7 @@ impl Basin {
             kept_blocks: 0,
             culverts: Holders::new(model, "culverts", |model| &model.chains.parts),
             pumps: Holders::new(model, "pumps", |model| &model.pumps.parts),
+            pipes: Pipes::new(model),
             deepest: Deepest::default(),
             passed: Passed::new(&model.edges, layout),
             gains: Gains::new(model),
@@ -120,7 +125,8 @@ impl Basin {
             basin.observe(&probe(flow, model)?);
         }
         let sources = model.edges.source_cells().chain(model.chains.first_wet()).chain(model.pumps.first_wet());
-        let near = BTreeSet::from_iter(sources.flat_map(|cell| survey::blocks_near(model, Window::around([cell]))));
+        let near = sources.flat_map(|cell| survey::blocks_near(model, Window::around([cell])));
+        let near = BTreeSet::from_iter(near.chain(model.sewerage.blocks(model)));
         basin.reach.extend(model, near.iter().copied(), &mut basin.dealer);
         // A run with no water at all still needs a block to survey.
         let first = 0..if model.settings.rains { layout.blocks().len() } else { 1 };
@@ -171,13 +177,14 @@ impl Basin {
                 self.gains.find(flow, &self.model, &self.water);
                 self.drifts.find(flow, (&self.model, batch.from(steps.start)), &mut self.water, ground);
             }
+            self.pipes.advance(flow, batch.time_s(steps.start)..batch.time_s(steps.end));
             let model = Arc::clone(&self.model);
             let others = |block: &Block| {
                 let tiles = awake(&self.companions, block);
                 let found = (self.gains.tile(block).map(Tile::read), self.drifts.tile(block).map(Tile::read));
                 let inputs = (tiles.ground.read(), tiles.rain.map(Tile::read), found);
                 let readings = (tiles.readings.map(Tile::update), tiles.discharges.map(Tile::update));
-                let parts = (self.culverts.accesses(block), self.pumps.accesses(block));
+                let parts = (self.culverts.accesses(block), self.pumps.accesses(block), self.pipes.accesses(block));
                 (
                     inputs,
                     tiles.records.update(),
@@ -189,12 +196,13 @@ impl Basin {
                 flow,
                 "flow",
                 (batch, steps),
-                (self.culverts.key(), self.pumps.key()),
+                (self.culverts.key(), self.pumps.key(), self.pipes.key()),
                 others,
                 move |(batch, steps), block, water, others| {
                     let ((ground, rain, (gains, drifts)), records, ((readings, discharges), parts, passed), tally) =
                         others;
-                    let ((near_culverts, culverts), (near_pumps, pumps)) = parts;
+                    let ((near_culverts, culverts), (near_pumps, pumps), (given_m3, state)) = parts;
+                    let sewer = SewerTiles { given_m3: given_m3.unwrap_or_default(), state: state.unwrap_or_default() };
                     let culverts = PartTiles {
                         near: &near_culverts,
                         first: &model.chains.parts.first,
@@ -219,6 +227,7 @@ impl Basin {
                         discharges,
                         culverts,
                         pumps,
+                        sewer,
                         passed,
                         tally,
                         moved,
@@ -254,6 +263,7 @@ impl Basin {
         });
         self.culverts.keep(flow);
         self.pumps.keep(flow);
+        self.pipes.keep(flow);
         self.passed.keep(flow, &self.model.own("kept passed"));
         self.kept_s = self.time_s;
     }
@@ -284,6 +294,7 @@ impl Basin {
         });
         self.culverts.restore(flow);
         self.pumps.restore(flow);
+        self.pipes.restore(flow);
         self.passed.restore(flow);
         (self.time_s, self.spell) = (self.kept_s, None);
     }
@@ -392,6 +403,7 @@ impl Basin {
         self.companions[index] = Some(tiles);
         self.culverts.wake(flow, &block, group);
         self.pumps.wake(flow, &block, group);
+        self.pipes.wake(flow, &block, group);
         self.passed.wake(flow, passed, &block, group);
         self.tallies.push(tiles.tally);
     }

@@ -29,6 +29,7 @@ mod readings;
 mod recorder;
 mod restart_copy;
 mod settings;
+mod sewer;
 mod slowed;
 mod solve;
 mod state;
@@ -163,6 +164,8 @@ pub struct Model {
     chains: Chains,
     /// Likewise.
     pumps: Pumps,
+    /// Likewise.
+    sewerage: sewer::Sewerage,
     nearby: Nearby,
     /// The [scale](subgrid::openings::scale) of each bridge's opening.
     opening_scales: Vec<f64>,
@@ -195,6 +198,7 @@ impl Model {
             Field::Raster(_) => spell.from_s.fold(hash),
         });
         let fingerprint = state::forcing::outline(&scenario).fold(fingerprint);
+        let fingerprint = state::forcing::with_sewer(&scenario, fingerprint);
         if let Some(fault) = scenario.unfit_for_subgrid() {
             return Err(bad_input(fault));
         }
@@ -219,6 +223,7 @@ impl Model {
             edges: Arc::default(),
             chains: Chains::default(),
             pumps: Pumps::default(),
+            sewerage: Default::default(),
             nearby: Nearby::of(&scenario, settings.layout),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
             cuts_every_task: false,

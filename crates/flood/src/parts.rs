@@ -229,6 +229,7 @@ impl<T: Pod + Send + Sync> Holders<T> {
     }
 }
 
-fn copy<T: Pod + Send + Sync>(flow: &mut Flow, name: &'static str, from: Tile<T>, to: Tile<T>) {
+/// Adds a task that copies a tile.
+pub fn copy<T: Pod + Send + Sync>(flow: &mut Flow, name: &'static str, from: Tile<T>, to: Tile<T>) {
     flow.task(name, (from.read(), to.fill()), |(from, to)| to.copy_from_slice(from));
 }

@@ -60,6 +60,7 @@ pub fn gather(flow: &mut Flow, model: &Model, basin: &Basin) -> Result<Vec<(Stri
     ] {
         tables.extend((!values.is_empty()).then(|| (file, table(names, values))));
     }
+    tables.extend(basin.pipes.tables(flow)?);
     if let Some(resumed) = &model.resumed {
         tables.iter_mut().for_each(|(file, table)| resumed.prepend(scenario, file, table));
     }

@@ -15,6 +15,7 @@ use crate::limits::Limits;
 use crate::lookout::Lookout;
 use crate::pumps::Pumps;
 use crate::recorder::Recorder;
+use crate::sewer::Sewerage;
 use crate::state::{Keeper, past};
 use crate::survey::{Pending, Survey};
 use crate::tally::Sum;
@@ -95,6 +96,7 @@ pub fn settle(
 ) -> Result<Arc<Model>> {
     drowned::recall(&mut model.scenario)?;
     let model = past::settle(flow, model, |flow, model| Ok(Model { edges: find(flow, &model)?, ..model }))?;
+    let model = Model { sewerage: Sewerage::lay(flow, &model)?, ..model };
     Ok(Arc::new(Model { chains: Chains::lay(flow, &model)?, pumps: Pumps::lay(flow, &model)?, ..model }))
 }
 
@@ -236,6 +238,7 @@ impl Solve {
         tally.initial_m3 += model.chains.initial_m3;
         tally.stored_m3 += model.chains.all.iter().map(|chain| chain.m3(&parts)).sum::<f64>();
         tally.stored_m3 += basin.pumps.gather(flow, "last")?.iter().map(|end| end.m3).sum::<f64>();
+        basin.pipes.finish(flow, &mut tally)?;
         let tables = readings::gather(flow, &model, &basin)?;
         let maps = recorder.finish(flow, &basin, &tally, &tables)?;
         keeper.finish(flow, &basin, &clock, tables)?;
@@ -248,6 +251,7 @@ impl Solve {
                 model.past.notes.clone(),
                 model.chains.notes.clone(),
                 model.pumps.notes.clone(),
+                model.sewerage.notes.clone(),
                 drowned::notes(&model.scenario),
                 left,
                 model.edges.notes.clone(),

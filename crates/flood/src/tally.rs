@@ -9,6 +9,8 @@ use crate::limits::Fastest;
 
 /// Rain from rasters is counted in whole numbers of this time, so that its volume is an exact multiple of a [`Sum`].
 pub const TICK_S: f64 = 1.0 / (1 << 20) as f64;
+/// How many volumes [add up from the start](Tally::ledger).
+pub const LEDGER: usize = 10;
 
 /// The figures of one block, or of several merged. Volumes and counts run from the start, and the signal covers one batch.
 #[repr(C)]
@@ -22,6 +24,7 @@ pub struct Tally {
     pub outflow_m3: [Sum; 4],
     pub infiltration_m3: Sum,
     pub pumped_out_m3: Sum,
+    pub sewer_outflow_m3: Sum,
     /// As of the last time that it was measured.
     pub stored_m3: Sum,
     /// The cells of a block that have terrain.
@@ -60,14 +63,19 @@ pub struct Moved {
     pub soaked_m3: Sum,
     /// What pumps have taken out of the model.
     pub pumped_out_m3: Sum,
+    /// What has left it from a sewer.
+    pub sewer_outflow_m3: Sum,
 }
 
 impl Moved {
     /// Takes in what another worker of the task has moved.
     pub fn merge(&mut self, other: &Moved) {
-        let ours =
-            [&mut self.inflow_m3, &mut self.soaked_m3, &mut self.pumped_out_m3].into_iter().chain(&mut self.outflow_m3);
-        let theirs = [other.inflow_m3, other.soaked_m3, other.pumped_out_m3].into_iter().chain(other.outflow_m3);
+        let ours = [&mut self.inflow_m3, &mut self.soaked_m3, &mut self.pumped_out_m3, &mut self.sewer_outflow_m3]
+            .into_iter()
+            .chain(&mut self.outflow_m3);
+        let theirs = [other.inflow_m3, other.soaked_m3, other.pumped_out_m3, other.sewer_outflow_m3]
+            .into_iter()
+            .chain(other.outflow_m3);
         ours.zip(theirs).for_each(|(ours, theirs)| *ours += theirs);
     }
 }
@@ -163,6 +171,7 @@ impl Tally {
         self.outflow_m3.iter_mut().zip(other.outflow_m3).for_each(|(ours, theirs)| *ours += theirs);
         self.infiltration_m3 += other.infiltration_m3;
         self.pumped_out_m3 += other.pumped_out_m3;
+        self.sewer_outflow_m3 += other.sewer_outflow_m3;
         self.stored_m3 += other.stored_m3;
         self.signal_m_s = self.signal_m_s.max(other.signal_m_s);
         self.slowed.merge(&other.slowed);
@@ -190,6 +199,7 @@ impl Tally {
         self.inflow_m3 += moved.inflow_m3;
         self.outflow_m3.iter_mut().zip(moved.outflow_m3).for_each(|(m3, more)| *m3 += more);
         self.pumped_out_m3 += moved.pumped_out_m3;
+        self.sewer_outflow_m3 += moved.sewer_outflow_m3;
         self.infiltration_m3 += moved.soaked_m3;
     }
 
@@ -218,7 +228,7 @@ impl Tally {
     }
 
     /// The volumes that add up from the start.
-    pub fn ledger(&mut self) -> [&mut Sum; 9] {
+    pub fn ledger(&mut self) -> [&mut Sum; LEDGER] {
         let Tally {
             initial_m3,
             rain_m3,
@@ -226,9 +236,10 @@ impl Tally {
             outflow_m3: [north, south, west, east],
             infiltration_m3,
             pumped_out_m3,
+            sewer_outflow_m3,
             ..
         } = self;
-        [initial_m3, rain_m3, inflow_m3, north, south, west, east, infiltration_m3, pumped_out_m3]
+        [initial_m3, rain_m3, inflow_m3, north, south, west, east, infiltration_m3, pumped_out_m3, sewer_outflow_m3]
     }
 
     /// The volume ledger.
@@ -237,8 +248,9 @@ impl Tally {
         let [initial_m3, rain_m3, inflow_m3, infiltration_m3, stored_m3, pumped_out_m3] =
             [initial_m3, rain_m3, inflow_m3, infiltration_m3, stored_m3, pumped_out_m3].map(Sum::value);
         let outflow_m3 @ [north, south, west, east] = outflow_m3.map(Sum::value);
+        let sewer_outflow_m3 = self.sewer_outflow_m3.value();
         let (outflow_m3, outflow_by_edge_m3) =
-            (outflow_m3.iter().sum::<f64>() + pumped_out_m3, ByEdge { north, south, west, east });
+            (outflow_m3.iter().sum::<f64>() + pumped_out_m3 + sewer_outflow_m3, ByEdge { north, south, west, east });
         Volume {
             initial_m3,
             rain_m3,
@@ -246,6 +258,7 @@ impl Tally {
             outflow_m3,
             outflow_by_edge_m3,
             pumped_out_m3,
+            sewer_outflow_m3,
             infiltration_m3,
             stored_m3,
         }

@@ -4,7 +4,9 @@
 use ledgerline_sewer::{LONGEST_STEP_S, Network, Period, Sewer, Top, Water};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [_, file, seconds] = &Vec::from_iter(std::env::args())[..] else { return Err("give a file and a duration".into()) };
+    let [_, file, seconds] = &Vec::from_iter(std::env::args())[..] else {
+        return Err("give a file and a duration".into());
+    };
     let text = String::from_utf8_lossy(&std::fs::read(file)?).into_owned();
     let network = Network::read(&text, true).map_err(|fault| format!("line {}: {}", fault.line, fault.what))?;
     let tops = vec![Top::Away; network.nodes.len()];

@@ -90,10 +90,18 @@ fn braked(driven_m3_s: f64, drag: f64) -> f64 {
 impl Conduit {
     /// Its next discharge.
     #[inline]
-    pub fn step(&self, (shape, rules): (&Shape, Rules), joints: &Joints, heads: [&Head; 2], flow: &mut Flow, dt_s: f64) -> f64 {
+    pub fn step(
+        &self,
+        (shape, rules): (&Shape, Rules),
+        joints: &Joints,
+        heads: [&Head; 2],
+        flow: &mut Flow,
+        dt_s: f64,
+    ) -> f64 {
         let (sills_m, old_m3_s) = (joints.sills_m, f64::from(flow.m3_s));
         let mut depths_m = [0, 1].map(|end| (heads[end].level_m - sills_m[end]).min(shape.height_m));
-        let is_cut_off = |end: usize| depths_m[end] <= DRY_M && heads[1 - end].level_m <= sills_m[end].max(sills_m[1 - end] + DRY_M);
+        let is_cut_off =
+            |end: usize| depths_m[end] <= DRY_M && heads[1 - end].level_m <= sills_m[end].max(sills_m[1 - end] + DRY_M);
         if is_cut_off(0) || is_cut_off(1) {
             flow.area_m2 = 0.0;
             return 0.0;
@@ -117,7 +125,8 @@ impl Conduit {
         let calm = if is_pressed { 1.0 } else { (2.0 - 2.0 * m_s.abs() / middle.wave_m_s).clamp(0.0, 1.0) };
         let (upper, lower) = if sills_m[0] >= sills_m[1] { (0, 1) } else { (1, 0) };
         let downhill = if upper == 0 { 1.0 } else { -1.0 };
-        let weight = if !is_full && downhill * old_m3_s > 0.0 && levels_m[upper] >= levels_m[lower] { calm } else { 1.0 };
+        let weight =
+            if !is_full && downhill * old_m3_s > 0.0 && levels_m[upper] >= levels_m[lower] { calm } else { 1.0 };
         let weighed = |of: fn(&Wet) -> f64| of(&ends[upper]) + weight * (of(&middle) - of(&ends[upper]));
         let (area_m2, radius23) = (weighed(|wet| wet.area_m2), weighed(|wet| wet.radius23));
         let advection = if is_pressed { 0.0 } else { rules.advection.unwrap_or(calm) };
@@ -127,7 +136,8 @@ impl Conduit {
         let stirring_m2 = GRAVITY * area_m2.max(middle.area_m2) * per_length * dt_s * dt_s;
         let lightness = (MOST_STIRRED * surfaces_m2[0].min(surfaces_m2[1]) / stirring_m2).min(1.0);
         let swelling_m2 = if flow.area_m2 > 0.0 { middle.area_m2 - f64::from(flow.area_m2) } else { 0.0 };
-        let pushed = GRAVITY * area_m2 * (levels_m[0] - levels_m[1]) + advection * m_s * m_s * (ends[1].area_m2 - ends[0].area_m2);
+        let pushed = GRAVITY * area_m2 * (levels_m[0] - levels_m[1])
+            + advection * m_s * m_s * (ends[1].area_m2 - ends[0].area_m2);
         let driven_m3_s = old_m3_s + lightness * (dt_s * pushed * per_length + 2.0 * advection * m_s * swelling_m2);
         flow.area_m2 = middle.area_m2 as f32;
 
@@ -142,10 +152,15 @@ impl Conduit {
         }
         let m3_s = braked(driven_m3_s, lightness * dt_s * drag);
 
-        let (top, falls_freely) = (ends[upper], joints.falls[lower] && depths_m[lower] > heads[lower].level_m - sills_m[lower]);
+        let (top, falls_freely) =
+            (ends[upper], joints.falls[lower] && depths_m[lower] > heads[lower].level_m - sills_m[lower]);
         let is_normal = (rules.is_normal_by_slope || joints.has_outfall) && depths_m[upper] < depths_m[lower]
             || rules.is_normal_by_froude && !joints.has_outfall && m3_s.abs() >= top.area_m2 * top.wave_m_s;
-        if downhill * m3_s > 0.0 && depths_m[upper] < shape.height_m && is_normal && (!falls_freely || joints.has_outfall) {
+        if downhill * m3_s > 0.0
+            && depths_m[upper] < shape.height_m
+            && is_normal
+            && (!falls_freely || joints.has_outfall)
+        {
             let stirred = dt_s * self.steepness * shape.gain(depths_m[upper]) / heads[upper].area_m2;
             let normal_m3_s = eased(self.steepness * top.conveyance(), (downhill * old_m3_s).max(0.0), stirred);
             // A greater flow is braked by the friction of the upper end. Cutting it at once would make a nearly full pipe surge.

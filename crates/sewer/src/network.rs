@@ -96,7 +96,9 @@ impl Basin {
             // As SWMM does, it narrows to nothing under the first point, and goes on widening over the last.
             Basin::Table(curve) => match curve.0[..] {
                 [(first, m2), ..] if depth_m < first => m2 * depth_m / first,
-                [.., (x0, y0), (x1, y1)] if depth_m > x1 && x1 > x0 => y1 + ((y1 - y0) / (x1 - x0)).max(0.0) * (depth_m - x1),
+                [.., (x0, y0), (x1, y1)] if depth_m > x1 && x1 > x0 => {
+                    y1 + ((y1 - y0) / (x1 - x0)).max(0.0) * (depth_m - x1)
+                }
                 _ => curve.at(depth_m),
             },
         }

@@ -28,7 +28,8 @@ pub struct Period {
 impl Period {
     /// Cuts a time into periods of at most so many steps.
     pub fn all(Range { start, end }: Range<f64>, most: usize) -> impl Iterator<Item = Period> {
-        let all = Period { start_s: start, end_s: end, steps: (((end - start) / LONGEST_STEP_S).ceil() as usize).max(1) };
+        let all =
+            Period { start_s: start, end_s: end, steps: (((end - start) / LONGEST_STEP_S).ceil() as usize).max(1) };
         (0..all.steps).step_by(most).map(move |first| {
             let steps = most.min(all.steps - first);
             Period { start_s: all.time_s(first), end_s: all.time_s(first + steps), steps }
@@ -81,7 +82,8 @@ pub struct Piece {
 impl Sewer {
     /// The piece that can take some nodes, and their links, through so many steps. The whole network needs no rings for any number.
     pub fn piece(&self, own: &[usize], steps: usize) -> Piece {
-        let (network, mut nodes, mut links, mut rings) = (&*self.network, own.to_vec(), Vec::new(), Vec::<[usize; 2]>::new());
+        let (network, mut nodes, mut links, mut rings) =
+            (&*self.network, own.to_vec(), Vec::new(), Vec::<[usize; 2]>::new());
         let mut node_places = HashMap::<usize, u32>::from_iter(own.iter().copied().zip(0..));
         let mut link_places = HashMap::<usize, u32>::new();
         for _ in 0..steps.max(1) {
@@ -113,7 +115,12 @@ impl Sewer {
         let way = |&number: &usize| {
             let link = &network.links[number];
             let conduit = if let Kind::Conduit(conduit) = link.kind { Some(conduit) } else { None };
-            Way { ends: link.ends.map(|node| node_places[&node]), joints: self.joints[number], range_m3_s: link.range_m3_s, conduit }
+            Way {
+                ends: link.ends.map(|node| node_places[&node]),
+                joints: self.joints[number],
+                range_m3_s: link.range_m3_s,
+                conduit,
+            }
         };
         Piece { ways: links.iter().map(way).collect(), nodes, links, rings, places, rows, joined }
     }
@@ -132,7 +139,9 @@ impl Piece {
     /// Takes the steps of a period, given the water that those [read](Self::reads). `watch` gets it after each, with that step's number.
     pub fn advance(&self, sewer: &Sewer, water: &mut Water, period: Period, mut watch: impl FnMut(usize, &Water)) {
         let (network, dt_s) = (&*sewer.network, period.dt_s());
-        let head = |(at, store): (usize, &Store)| self.head(sewer, at, store, self.surface(at, store.m3), [period.start_s, dt_s]);
+        let head = |(at, store): (usize, &Store)| {
+            self.head(sewer, at, store, self.surface(at, store.m3), [period.start_s, dt_s])
+        };
         let mut heads = Vec::from_iter(water.nodes.iter().enumerate().map(head));
         for step in 0..period.steps {
             let [nodes, links] = self.ring(period.steps - 1 - step);
@@ -141,7 +150,9 @@ impl Piece {
                 let m3_s = match &way.conduit {
                     Some(it) => it.step((&network.shapes[it.shape], network.rules), &way.joints, ends, flow, dt_s),
                     None => {
-                        let Kind::Structure(structure) = &network.links[number].kind else { unreachable!("it is no conduit") };
+                        let Kind::Structure(structure) = &network.links[number].kind else {
+                            unreachable!("it is no conduit")
+                        };
                         structure.step(&way.joints, way.range_m3_s[0] == 0.0, ends, flow, dt_s)
                     }
                 };
@@ -200,7 +211,7 @@ impl Piece {
             }
         };
         store.m3 -= m3;
-        store.spilt_m3 += m3.max(0.0) as f32;
+        store.spilt_m3 += m3.max(0.0);
         if m3 == 0.0 { surface } else { self.surface(at, store.m3) }
     }
 
@@ -211,15 +222,36 @@ impl Piece {
     }
 
     #[inline]
-    fn head(&self, sewer: &Sewer, at: usize, store: &Store, [depth_m, area_m2]: [f64; 2], [time_s, dt_s]: [f64; 2]) -> Head {
+    fn head(
+        &self,
+        sewer: &Sewer,
+        at: usize,
+        store: &Store,
+        [depth_m, area_m2]: [f64; 2],
+        [time_s, dt_s]: [f64; 2],
+    ) -> Head {
         let place = &self.places[at];
         if let Excess::Outfall = place.excess {
             let level_m = sewer.level_m(self.nodes[at], store, time_s);
             let (depth_m, far) = (level_m - place.invert_m, f64::INFINITY);
-            return Head { level_m, ahead_m: level_m, area_m2: far, supply_m3_s: if depth_m > 0.0 { far } else { 0.0 }, depth_m, m3: 0.0 };
+            return Head {
+                level_m,
+                ahead_m: level_m,
+                area_m2: far,
+                supply_m3_s: if depth_m > 0.0 { far } else { 0.0 },
+                depth_m,
+                m3: 0.0,
+            };
         }
         let (level_m, supply_m3_s) = (place.invert_m + depth_m, (store.m3 / dt_s + f64::from(store.fed_m3_s)).max(0.0));
-        Head { level_m, ahead_m: level_m + AHEAD * f64::from(store.rise_m), area_m2, supply_m3_s, depth_m, m3: store.m3 }
+        Head {
+            level_m,
+            ahead_m: level_m + AHEAD * f64::from(store.rise_m),
+            area_m2,
+            supply_m3_s,
+            depth_m,
+            m3: store.m3,
+        }
     }
 }
 

@@ -61,18 +61,23 @@ impl Sewer {
         };
         let pull = |link: usize| size(&network.links[link])[0] / size(&network.links[link])[1];
         let pulls = Vec::from_iter(links.iter().map(|own| own.iter().map(|&(link, _)| pull(link)).sum::<f64>()));
-        let joints = Vec::from_iter(network.links.iter().enumerate().map(|(number, link)| Joints {
-            sills_m: link.sills_m,
-            shares: link.ends.map(|node| pull(number) / pulls[node]),
-            falls: [0, 1].map(|end| is_outfall(link.ends[end]) || link.sills_m[end] > network.nodes[link.ends[end]].invert_m),
-            is_normal: link.ends.into_iter().any(|node| network.nodes[node].is_normal),
-            has_outfall: link.ends.into_iter().any(is_outfall),
-        }));
+        let joints =
+            Vec::from_iter(network.links.iter().enumerate().map(|(number, link)| Joints {
+                sills_m: link.sills_m,
+                shares: link.ends.map(|node| pull(number) / pulls[node]),
+                falls: [0, 1].map(|end| {
+                    is_outfall(link.ends[end]) || link.sills_m[end] > network.nodes[link.ends[end]].invert_m
+                }),
+                is_normal: link.ends.into_iter().any(|node| network.nodes[node].is_normal),
+                has_outfall: link.ends.into_iter().any(is_outfall),
+            }));
 
         let (mut tables, mut excess) = (Vec::new(), Vec::new());
         for ((node, own), &top) in network.nodes.iter().zip(&links).zip(tops) {
             let reaches = own.iter().filter_map(|&(link, end)| {
-                let (link, Kind::Conduit(conduit)) = (&network.links[link], &network.links[link].kind) else { return None };
+                let (link, Kind::Conduit(conduit)) = (&network.links[link], &network.links[link].kind) else {
+                    return None;
+                };
                 let (shape, share) = (&network.shapes[conduit.shape], network.held_share(link, end));
                 Some(Reach { shape, offset_m: link.sills_m[end] - node.invert_m, length_m: conduit.length_m, share })
             });
@@ -82,12 +87,17 @@ impl Sewer {
             let rim = |height_m: f64, area_m2: f64, lets_in| {
                 Excess::Street(Rim { height_m, length_m: 2.0 * (PI * area_m2).sqrt(), area_m2, lets_in })
             };
-            let ample_m2 = AMPLE * own.iter().map(|&(link, _)| size(&network.links[link])[0]).fold(opening_m2, |sum, m2| sum + m2);
+            let ample_m2 =
+                AMPLE * own.iter().map(|&(link, _)| size(&network.links[link])[0]).fold(opening_m2, |sum, m2| sum + m2);
             let over = |ground_m: f64| (ground_m + FILM_M - node.invert_m).max(0.0);
             excess.push(match (node.role, top) {
                 (Role::Sea, _) | (Role::Outlet, Top::Away) => Excess::Outfall,
-                (Role::Outlet, Top::Open(ground_m) | Top::Sealed(ground_m)) => rim(over(ground_m), ample_m2, !node.is_gated),
-                (_, Top::Away) => Excess::Lost(if pond.is_some() { f64::INFINITY } else { tank::volume_m3(&table, full_m) }),
+                (Role::Outlet, Top::Open(ground_m) | Top::Sealed(ground_m)) => {
+                    rim(over(ground_m), ample_m2, !node.is_gated)
+                }
+                (_, Top::Away) => {
+                    Excess::Lost(if pond.is_some() { f64::INFINITY } else { tank::volume_m3(&table, full_m) })
+                }
                 (_, Top::Open(ground_m)) => rim(over(ground_m), opening_m2, true),
                 (_, Top::Sealed(ground_m)) => rim(over(ground_m).max(full_m), ample_m2, false),
             });
@@ -101,13 +111,19 @@ impl Sewer {
         matches!(self.excess[node], Excess::Street(_))
     }
 
+    /// The nodes at the far ends of a node's links.
+    pub fn neighbours(&self, node: usize) -> impl Iterator<Item = usize> {
+        self.links[node].iter().map(|&(link, end)| self.network.links[link].ends[1 - end])
+    }
+
     /// The water at time 0. A node with no first depth has the mean of its conduits' normal depths.
     pub fn first_water(&self) -> Water {
         let network = &*self.network;
         let store = |(number, node): (usize, &crate::Node)| {
             let normal_m = |&(link, end): &(usize, usize)| match &network.links[link] {
                 Link { kind: Kind::Conduit(conduit), first_m3_s, sills_m, .. } if *first_m3_s != 0.0 => {
-                    network.shapes[conduit.shape].normal_m(first_m3_s.abs() / conduit.steepness) + sills_m[end] - node.invert_m
+                    network.shapes[conduit.shape].normal_m(first_m3_s.abs() / conduit.steepness) + sills_m[end]
+                        - node.invert_m
                 }
                 _ => 0.0,
             };
@@ -115,15 +131,26 @@ impl Sewer {
             let mean_m = own.iter().map(normal_m).sum::<f64>() / own.len().max(1) as f64;
             let depth_m = if node.first_depth_m > 0.0 { node.first_depth_m } else { mean_m };
             match self.excess[number] {
-                Excess::Outfall => Store { peak_m: (network.stage_m(node, 0.0) - node.invert_m) as f32, ..Store::default() },
-                _ => Store { m3: tank::volume_m3(&self.tables[number], depth_m), peak_m: depth_m as f32, ..Store::default() },
+                Excess::Outfall => {
+                    Store { peak_m: (network.stage_m(node, 0.0) - node.invert_m) as f32, ..Store::default() }
+                }
+                _ => Store {
+                    m3: tank::volume_m3(&self.tables[number], depth_m),
+                    peak_m: depth_m as f32,
+                    ..Store::default()
+                },
             }
         };
         let flow = |link: &Link| match link.kind {
-            Kind::Structure(Structure::Pump { starts_off, .. }) => Flow { is_off: starts_off.into(), ..Flow::default() },
+            Kind::Structure(Structure::Pump { starts_off, .. }) => {
+                Flow { is_off: starts_off.into(), ..Flow::default() }
+            }
             _ => Flow { m3_s: link.first_m3_s as f32, ..Flow::default() },
         };
-        Water { nodes: network.nodes.iter().enumerate().map(store).collect(), links: network.links.iter().map(flow).collect() }
+        Water {
+            nodes: network.nodes.iter().enumerate().map(store).collect(),
+            links: network.links.iter().map(flow).collect(),
+        }
     }
 
     /// The level in a node at a time.

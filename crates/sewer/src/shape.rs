@@ -49,7 +49,8 @@ impl Shape {
             }
             // A flat roof adds its friction over the last rows, so that the flow has no jump.
             let roof_m = if is_closed { below_m * (1.0 - (ROWS - row) as f64 / 3.0).max(0.0) } else { 0.0 };
-            let (radius_m, wave_m_s) = (area_m2 / (perimeter_m + roof_m), (GRAVITY * area_m2 / below_m.max(1e-9)).sqrt());
+            let (radius_m, wave_m_s) =
+                (area_m2 / (perimeter_m + roof_m), (GRAVITY * area_m2 / below_m.max(1e-9)).sqrt());
             rows[row] = Wet { area_m2: barrels * area_m2, radius23: libm::cbrt(radius_m * radius_m), wave_m_s };
             if row == ROWS && is_closed {
                 rows[row].wave_m_s = wave_m_s.min(2.0 * rows[row - 1].wave_m_s);
@@ -148,7 +149,9 @@ mod tests {
         let circle = Shape::new(2.0, true, [1.0; 2], |depth_m| chord_m(2.0, depth_m));
         let egg = Shape::new(3.0, true, [2.0, 1.0], |depth_m| 3.0 * egg(depth_m / 3.0));
         let pi = std::f64::consts::PI;
-        for (wet, area_m2, radius_m) in [(circle.at(1.0), pi / 2.0, 0.5), (circle.full(), pi, 0.5), (egg.full(), 9.188, 0.5793)] {
+        for (wet, area_m2, radius_m) in
+            [(circle.at(1.0), pi / 2.0, 0.5), (circle.full(), pi, 0.5), (egg.full(), 9.188, 0.5793)]
+        {
             assert!((wet.area_m2 / area_m2 - 1.0).abs() < 1e-3, "{} m²", wet.area_m2);
             assert!((wet.radius23.powf(1.5) / radius_m - 1.0).abs() < 1e-3, "{} m", wet.radius23.powf(1.5));
         }

@@ -53,13 +53,16 @@ impl Rim {
     /// rim, and 1 over its area.
     fn passed_m3(&self, [up_m, up_per_m2]: [f64; 2], [down_m, down_per_m2]: [f64; 2], guess_m3: f64, dt_s: f64) -> f64 {
         let (mut low, mut high) = (0.0, (up_m / up_per_m2).min((up_m - down_m) / (up_per_m2 + down_per_m2)));
-        let (mut m3, speed2) = (if guess_m3 > 0.0 && guess_m3 < high { guess_m3 } else { 0.5 * high }, 2.0 * GRAVITY * dt_s * dt_s);
+        let (mut m3, speed2) =
+            (if guess_m3 > 0.0 && guess_m3 < high { guess_m3 } else { 0.5 * high }, 2.0 * GRAVITY * dt_s * dt_s);
         // Newton's method on the square of the law, kept within a bracket.
         for _ in 0..40 {
             let (head_m, tail_m) = (up_m - m3 * up_per_m2, down_m + m3 * down_per_m2);
-            let (fall_m, falling) = if tail_m > 0.0 { (head_m - tail_m, up_per_m2 + down_per_m2) } else { (head_m, up_per_m2) };
+            let (fall_m, falling) =
+                if tail_m > 0.0 { (head_m - tail_m, up_per_m2 + down_per_m2) } else { (head_m, up_per_m2) };
             let (weir_m2, full_m2) = (CREST * self.length_m * head_m, CONTRACTION * self.area_m2);
-            let (jet_m2, narrowing) = if weir_m2 < full_m2 { (weir_m2, CREST * self.length_m * up_per_m2) } else { (full_m2, 0.0) };
+            let (jet_m2, narrowing) =
+                if weir_m2 < full_m2 { (weir_m2, CREST * self.length_m * up_per_m2) } else { (full_m2, 0.0) };
             let excess = m3 * m3 - speed2 * jet_m2 * jet_m2 * fall_m;
             let change = excess / (2.0 * m3 + speed2 * jet_m2 * (2.0 * narrowing * fall_m + jet_m2 * falling));
             (low, high) = if excess > 0.0 { (low, m3) } else { (m3, high) };

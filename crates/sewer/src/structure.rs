@@ -83,7 +83,11 @@ impl Weir {
     /// The free flows of its level part and of its sloping ones.
     fn free_m3_s(&self, head_m: f64, is_forward: bool) -> [f64; 2] {
         let (width_m, power15) = ((self.width_m - 0.1 * self.contractions * head_m).max(0.0), head_m * head_m.sqrt());
-        let level = if self.is_sideways && is_forward { libm::pow(width_m, 0.83) * libm::pow(head_m, 1.67) } else { width_m * power15 };
+        let level = if self.is_sideways && is_forward {
+            libm::pow(width_m, 0.83) * libm::pow(head_m, 1.67)
+        } else {
+            width_m * power15
+        };
         [self.coefficients[0] * level, self.coefficients[1] * self.flare * power15 * head_m]
     }
 

@@ -39,7 +39,9 @@ impl Reach<'_> {
         let width_m = match fullness {
             ..1.0 => 0.0,
             // Sjöberg's slot.
-            _ if has_slot && shape.is_closed => shape.widest_m() * (0.5423 * libm::exp(-libm::pow(fullness, 2.4))).max(0.01),
+            _ if has_slot && shape.is_closed => {
+                shape.widest_m() * (0.5423 * libm::exp(-libm::pow(fullness, 2.4))).max(0.01)
+            }
             _ => shape.width_m(0.96),
         };
         0.5 * self.length_m * width_m
@@ -48,11 +50,17 @@ impl Reach<'_> {
 
 /// The table of a node. Water ponds over an area from a depth on, if that is given.
 pub fn table(node: &Node, reaches: &[Reach<'_>], network: &Network, pond: Option<(f64, f64)>) -> Vec<Row> {
-    let cuts = |from_m: f64, height_m: f64, rows: usize| (0..=rows).map(move |row| from_m + height_m * row as f64 / rows as f64);
-    let mut depths_m = Vec::from_iter(reaches.iter().flat_map(|it| cuts(it.offset_m, it.shape.height_m, ROWS_OF_A_PIPE)));
+    let cuts = |from_m: f64, height_m: f64, rows: usize| {
+        (0..=rows).map(move |row| from_m + height_m * row as f64 / rows as f64)
+    };
+    let mut depths_m =
+        Vec::from_iter(reaches.iter().flat_map(|it| cuts(it.offset_m, it.shape.height_m, ROWS_OF_A_PIPE)));
     depths_m.extend(node.basin.iter().flat_map(|_| cuts(0.0, node.depth_m, ROWS_OF_A_BASIN)));
-    let (has_slot, crown_m) = (network.rules.has_slot, reaches.iter().map(|it| it.offset_m + it.shape.height_m).fold(0.0, f64::max));
-    depths_m.extend(reaches.iter().filter(|_| has_slot).flat_map(|it| cuts(it.offset_m + it.shape.height_m, it.shape.height_m, 4)));
+    let (has_slot, crown_m) =
+        (network.rules.has_slot, reaches.iter().map(|it| it.offset_m + it.shape.height_m).fold(0.0, f64::max));
+    depths_m.extend(
+        reaches.iter().filter(|_| has_slot).flat_map(|it| cuts(it.offset_m + it.shape.height_m, it.shape.height_m, 4)),
+    );
     depths_m.extend([0.0].into_iter().chain(pond.map(|(depth_m, _)| depth_m)));
     depths_m.sort_by(f64::total_cmp);
     depths_m.dedup_by(|next, kept| *next - *kept < CLOSEST_M);
@@ -64,12 +72,14 @@ pub fn table(node: &Node, reaches: &[Reach<'_>], network: &Network, pond: Option
     let (mut rows, mut m3) = (Vec::with_capacity(depths_m.len() - 1), 0.0);
     for &[low_m, high_m] in depths_m.array_windows() {
         let middle_m = low_m.midpoint(high_m);
-        let basin_m2 = node.basin.as_ref().filter(|_| middle_m < node.depth_m).map_or(0.0, |basin| {
-            (basin.area_m2(low_m) + 4.0 * basin.area_m2(middle_m) + basin.area_m2(high_m)) / 6.0
-        });
+        let basin_m2 =
+            node.basin.as_ref().filter(|_| middle_m < node.depth_m).map_or(0.0, |basin| {
+                (basin.area_m2(low_m) + 4.0 * basin.area_m2(middle_m) + basin.area_m2(high_m)) / 6.0
+            });
         let pond_m2 = pond.filter(|(depth_m, _)| middle_m > *depth_m).map_or(0.0, |(_, m2)| m2);
         let is_surcharged = !has_slot && node.basin.is_none() && !reaches.is_empty() && middle_m > crown_m;
-        let drowned_m2: f64 = reaches.iter().filter(|_| has_slot || middle_m < crown_m).map(|it| it.drowned_m2(middle_m, has_slot)).sum();
+        let drowned_m2: f64 =
+            reaches.iter().filter(|_| has_slot || middle_m < crown_m).map(|it| it.drowned_m2(middle_m, has_slot)).sum();
         let area_m2 = ((piped_m3(high_m) - piped_m3(low_m)) / (high_m - low_m) + drowned_m2 + basin_m2 + pond_m2)
             .max(network.manhole_m2 * if is_surcharged { SURCHARGED } else { 1.0 });
         rows.push(Row { m3: m3 as f32, depth_m: low_m as f32, area_m2: area_m2 as f32 });

@@ -14,10 +14,10 @@ pub struct Store {
     pub entered_m3: f64,
     /// What has left the model.
     pub left_m3: f64,
+    /// All that it has spilt, onto its street or out of the model.
+    pub spilt_m3: f64,
     /// Its greatest depth.
     pub peak_m: f32,
-    /// All that it has spilt, onto its street or out of the model.
-    pub spilt_m3: f32,
     /// How far its level rose in the last step.
     pub(crate) rise_m: f32,
     /// What flowed into it then.
@@ -30,6 +30,8 @@ pub struct Store {
     pub(crate) street_m_s: f32,
     /// The area of that water. It is 0 until the street has been seen.
     pub(crate) street_m2: f32,
+    /// Fills the last word.
+    pub(crate) spare: f32,
 }
 
 impl Store {
@@ -42,7 +44,8 @@ impl Store {
     /// Tells it the level of its street's water over its floor, the area of that water, and what the flow over the ground
     /// has lately brought there.
     pub fn see_street(&mut self, height_m: f64, area_m2: f64, brought_m3_s: f64) {
-        (self.street_m, self.street_m_s, self.street_m2) = (height_m as f32, (brought_m3_s / area_m2) as f32, area_m2 as f32);
+        (self.street_m, self.street_m_s, self.street_m2) =
+            (height_m as f32, (brought_m3_s / area_m2) as f32, area_m2 as f32);
     }
 
     /// Whether all its numbers are finite, as those from a file may not be.
@@ -67,12 +70,27 @@ pub struct Flow {
     pub(crate) is_off: u32,
 }
 
+impl Flow {
+    /// Whether all its numbers are finite, as those from a file may not be.
+    pub fn is_sound(&self) -> bool {
+        (self.m3_s + self.peak_m3_s + self.area_m2).is_finite()
+    }
+}
+
 /// The state of a network or of a [piece](crate::Piece), in the order of its nodes and links.
 #[derive(Debug, Clone, Default, PartialEq)]
 #[allow(missing_docs, reason = "their types say what they are")]
 pub struct Water {
     pub nodes: Vec<Store>,
     pub links: Vec<Flow>,
+}
+
+impl Water {
+    /// Makes the peaks and the water spilt count from now.
+    pub fn forget_peaks(&mut self) {
+        self.nodes.iter_mut().for_each(|store| (store.peak_m, store.spilt_m3) = (0.0, 0.0));
+        self.links.iter_mut().for_each(|flow| flow.peak_m3_s = 0.0);
+    }
 }
 
 /// What a link needs to know of a node.

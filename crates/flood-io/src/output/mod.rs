@@ -11,6 +11,7 @@ mod picture;
 mod planes;
 mod render;
 mod rounding;
+mod sewer_peaks;
 mod stretches;
 mod tables;
 
@@ -18,5 +19,6 @@ pub use glance::Glance;
 pub use maps::{Convert, Map, PendingMaps, snapshot_file, write_maps};
 pub use planes::{Plane, Planes};
 pub use rounding::Rounding;
+pub use sewer_peaks::sewer_peaks;
 pub use stretches::OpenStretch;
 pub use tables::{ByEdge, Readings, Volume};

@@ -7,19 +7,26 @@ pub struct Volume {
     pub initial_m3: f64,
     /// Fallen as rain.
     pub rain_m3: f64,
-    /// Come in at inflows and level boundaries.
+    /// Come in at inflows and level boundaries, and at those of a sewer.
     pub inflow_m3: f64,
-    /// Gone over edges and level boundaries, or pumped out of the model.
+    /// Gone over edges and level boundaries, pumped out of the model, or gone from a sewer.
     pub outflow_m3: f64,
-    /// The part of that which was not pumped, by the side of the terrain that it left by.
+    /// The part of that which went over the outline, by the side of the terrain that it left by.
     pub outflow_by_edge_m3: ByEdge,
     /// The part that was pumped.
     #[serde(default)]
     pub pumped_out_m3: f64,
+    /// The part that left a sewer, by its outfalls or where it overflows off the terrain.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub sewer_outflow_m3: f64,
     /// Soaked away.
     pub infiltration_m3: f64,
     /// There at the end.
     pub stored_m3: f64,
+}
+
+fn is_zero(m3: &f64) -> bool {
+    *m3 == 0.0
 }
 
 /// A figure for each side of the terrain.
@@ -74,6 +81,6 @@ impl Readings {
 }
 
 /// Spreadsheets run a cell that starts like a formula, even in quotes. A leading apostrophe marks it as text.
-fn as_text(name: &str) -> String {
+pub(super) fn as_text(name: &str) -> String {
     if name.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{name}") } else { name.to_owned() }
 }

@@ -67,6 +67,7 @@ pub(super) struct Keys {
     pub pump: Vec<Spanned<PumpKeys>>,
     #[serde(default)]
     pub bridge: Vec<BridgeKeys>,
+    pub sewer: Option<super::sewer::SewerKeys>,
     pub solver: Option<Spanned<Settings>>,
 }
 

@@ -35,6 +35,7 @@ pub(super) struct Shared {
     checked: HashSet<String>,
     pub extracts: Extracts,
     pub vectors: super::polygons::Vectors,
+    pub networks: super::sewer::Networks,
     /// That of the last coarse layer, with its grid, which the next frame of rain is likely to have too.
     pub footprint: Option<(Grid, Arc<Footprint>)>,
     /// Rasters and gridded rain, by how they are named.

@@ -87,6 +87,7 @@ impl Scenario {
         scenario.read_culverts(document, &keys.culvert, &mut inputs)?;
         scenario.read_structures(document, &keys, &mut inputs)?;
         scenario.read_outputs(document, &keys)?;
+        keys.sewer.iter().try_for_each(|sewer| scenario.read_sewer(document, sewer, &mut inputs))?;
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(document, solver)?;
         }

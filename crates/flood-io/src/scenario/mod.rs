@@ -19,6 +19,7 @@ mod polygons;
 mod pools;
 mod results;
 mod roofs;
+mod sewer;
 mod sides;
 mod structures;
 mod subgrid;
@@ -37,6 +38,7 @@ pub use matrix::{Reduction, Statistic};
 pub use members::Member;
 pub use pools::{Depths, Region};
 pub use results::{MapKind, Snapshot};
+pub use sewer::Sewer;
 pub use structures::{Bridge, Pump};
 pub use subgrid::{Pixels, Subgrid};
 
@@ -101,6 +103,8 @@ pub struct Scenario {
     pub pumps: Vec<Pump>,
     /// Bridges.
     pub bridges: Vec<Bridge>,
+    /// The sewer under it.
+    pub sewer: Option<Sewer>,
     /// The terrain before any cell was lowered to a culvert's invert, if any culvert has inverts.
     pub uncut_terrain: Option<Raster>,
     /// The time between the gauges' readings; see [`Scenario::gauge_times_s`].
@@ -303,6 +307,7 @@ impl Scenario {
             culverts: Vec::new(),
             pumps: Vec::new(),
             bridges: Vec::new(),
+            sewer: None,
             uncut_terrain: None,
             output_every_s: 600.0,
             snapshots_s: Vec::new(),

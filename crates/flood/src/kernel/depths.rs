@@ -106,7 +106,7 @@ macro_rules! pass {
             $by_side!(tables, PIXELS => apart!(simd, {
                 Pass::<S, false, PIXELS> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*
             }))
-        } else if walled.are_some() || !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_n2_map || constants.lines.are_timed() {
+        } else if walled.are_some() || !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_trade || constants.has_n2_map || constants.lines.are_timed() {
             apart!(simd, Pass::<S, false, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*)
         } else {
             apart!(simd, Pass::<S, true, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*)
@@ -234,7 +234,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             let mut haste = [Lanes::splat(simd, 0.0); 2];
             for_parts!(part, {
                 let fluxes = sides(simd, part, [patch, before, above], FLUXES);
-                let brought = fluxes.net() + self.rain(extras, part);
+                let brought = fluxes.net() + self.supplied(extras, part);
                 let (depth, is_inside) =
                     (patch[Field::Depth].get(simd, part), patch[Field::Since].get(simd, part).under(f32::INFINITY));
                 let gain = is_inside.select(self.less_soil(extras, part, brought, depth), 0.0);
@@ -283,7 +283,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             for_parts!(part, {
                 let (fluxes, depth) =
                     (sides(simd, part, [patch, before, above], FLUXES), patch[Field::Depth].get(simd, part));
-                let gain = self.less_soil(extras, part, fluxes.net() + self.rain(extras, part), depth);
+                let gain = self.less_soil(extras, part, fluxes.net() + self.supplied(extras, part), depth);
                 let leaving = sides(simd, part, [patch, before, above], VELOCITIES).leaving();
                 let is_restless = self.constants.pace.of_whole([leaving, gain], deepest_m).over(1.0 / steps);
                 let is_inside = patch[Field::Since].get(simd, part).under(f32::INFINITY);
@@ -306,7 +306,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             for_parts!(part, {
                 let since = patch[Field::Since].get(simd, part);
                 patch[Field::Since].set(simd, part, since.max(until));
-                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.rain(extras, part);
+                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.supplied(extras, part);
                 let depth = self.take::<true>((patch, extras), (col, part), brought, (until - since).max(0.0));
                 let gain = since.under(f32::INFINITY).select(self.less_soil(extras, part, brought, depth), 0.0);
                 patch[Field::Gain].set(simd, part, gain);
@@ -348,7 +348,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                     (sides(simd, part, [patch, before, above], FLUXES), patch[Field::Since].get(simd, part));
                 let (is_inside, steps) = (since.under(f32::INFINITY), (until - since).max(0.0));
                 patch[Field::Since].set(simd, part, since.max(until));
-                let (old, brought) = (patch[Field::Depth].get(simd, part), fluxes.net() + self.rain(extras, part));
+                let (old, brought) = (patch[Field::Depth].get(simd, part), fluxes.net() + self.supplied(extras, part));
                 let old_volume = extras[Extra::Volume].get(simd, part);
                 let depth = self.take::<false>((patch, extras), (col, part), brought, steps);
                 let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
@@ -413,7 +413,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             for_parts!(part, {
                 let (until, since) = (touching.get(simd, part) * step, patch[Field::Since].get(simd, part));
                 let fluxes = sides(simd, part, [patch, before, above], FLUXES);
-                let brought = fluxes.net() + self.rain(extras, part);
+                let brought = fluxes.net() + self.supplied(extras, part);
                 let (old, steps) = (patch[Field::Depth].get(simd, part), (until - since).max(0.0));
                 let (depth, is_touched) =
                     (self.take::<false>((patch, extras), (col, part), brought, steps), steps.over(0.0));
@@ -554,6 +554,13 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
     #[inline(always)]
     fn as_depth(&self, extras: &Extras, part: usize, volume: Lanes<S>) -> Lanes<S> {
         if Self::HAS_TABLES { volume * extras[Extra::Narrowness].get(self.simd, part) } else { volume }
+    }
+
+    /// The depth that a part gets in a step from the rain and from a sewer.
+    #[inline(always)]
+    fn supplied(&self, extras: &Extras, part: usize) -> Lanes<S> {
+        let rain = self.rain(extras, part);
+        if !IS_PLAIN && self.constants.has_trade { rain + extras[Extra::Piped].get(self.simd, part) } else { rain }
     }
 
     /// The depth of a step's rain on a part.

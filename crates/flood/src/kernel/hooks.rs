@@ -36,7 +36,7 @@ pub struct Hooks<'a, 'w> {
     sources: Sources<'a>,
     barrels: Option<Barrels<'a>>,
     pumps: Pumping<'a>,
-    /// [`Boundary::fed`], and the pumps' busy ends.
+    /// [`Boundary::fed`], the pumps' busy ends, and the manholes that are sources.
     fed: Cow<'a, ByRow<(usize, bool)>>,
     traces: &'a mut Traces<'w>,
     /// In the order of [`Boundary::openings`].
@@ -73,8 +73,8 @@ impl<'a, 'w> Hooks<'a, 'w> {
     ) -> Self {
         let Boundary { fed, gauges, sections, weirs, openings, culverts, .. } = work.boundary;
         let mut fed = Cow::Borrowed(fed);
-        if pumps.busy().next().is_some() {
-            let pumped = pumps.busy().map(|(row, col)| (row, (col, false)));
+        let mut pumped = pumps.busy().chain(work.trade.sources()).map(|(row, col)| (row, (col, false))).peekable();
+        if pumped.peek().is_some() {
             fed = Cow::Owned(fed.all().map(|(row, cell)| (row, *cell)).chain(pumped).collect());
         }
         let is_hooked = (0..rows.end).map(|row| if rows.contains(&row) { lines(row) } else { 0..0 }).map(|rows| {
@@ -178,7 +178,8 @@ impl<'a, 'w> Hooks<'a, 'w> {
             let added = self.poured.get_mut(line % SIDE * block.stride..).unwrap_or_default();
             let falls =
                 |col| rain.map_or(self.constants.rain, |rates| rates[line * block.stride + col] * self.constants.dt);
-            let brought = |col| falls(col) + added.get_mut(col).map_or(0.0, std::mem::take);
+            let brought =
+                |col| falls(col) + self.work.trade.gain(line, col) + added.get_mut(col).map_or(0.0, std::mem::take);
             self.sources.hold(ended, line, (sheet, &self.tables, brought), (moved, passed, readings));
         }
     }
@@ -314,7 +315,8 @@ impl<'a, 'w> Hooks<'a, 'w> {
                 let col = opening.col / SIDE;
                 if due.has(col) {
                     let piped_m3_s = self.barrels.as_ref().map_or(0.0, |barrels| barrels.given_m3_s(line, opening.col))
-                        + self.pumps.given_m3_s(self.work.steps.start + step, line, opening.col);
+                        + self.pumps.given_m3_s(self.work.steps.start + step, line, opening.col)
+                        + self.work.trade.m3_s(line, opening.col);
                     let wait = (step, wait(col) as f32);
                     let all = (self.model, self.work.gains, &*sheet, &self.tables);
                     open.update(all, (opening, line), wait, self.constants.spread, piped_m3_s);

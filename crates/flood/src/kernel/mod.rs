@@ -32,6 +32,7 @@ mod gauges;
 mod hooks;
 mod lanes;
 mod light;
+pub mod manholes;
 mod mass;
 mod momentum;
 mod openings;
@@ -80,6 +81,7 @@ use culverts::Barrels;
 use drifts::Drift;
 pub use effort::locate;
 use gauges::Traces;
+use manholes::{SewerTiles, Trade};
 use mass::Fading;
 pub use mass::SPEED_DEPTH_M;
 use momentum::{Kick, Wait};
@@ -155,6 +157,8 @@ struct Constants {
     lines: Lines,
     rains_everywhere: bool,
     has_rain_map: bool,
+    /// Whether any of the tile's cells trades water with a sewer.
+    has_trade: bool,
     has_n2_map: bool,
     has_tables: bool,
     /// Whether levels hold any of the tile's cells.
@@ -190,6 +194,7 @@ impl Constants {
             ever_rains: model.settings.rains,
             lines: Lines::of(&model.scenario),
             rains_everywhere: work.uniform_rain_m_s > 0.0,
+            has_trade: work.trade.is_any(),
             has_rain_map: tiles.rain.is_some(),
             has_n2_map: !tiles.ground.n2.is_empty(),
             has_tables: tiles.ground.tables.are_some(),
@@ -226,6 +231,7 @@ pub struct Work<'a> {
     gains: &'a [f64],
     /// Likewise.
     drifts: &'a [Drift],
+    trade: &'a Trade<'a>,
 }
 
 /// One block's tiles.
@@ -250,6 +256,8 @@ pub struct Tiles<'a> {
     pub culverts: PartTiles<'a, culverts::Part>,
     /// Those of the pumps.
     pub pumps: PartTiles<'a, End>,
+    /// Those of the sewer.
+    pub sewer: SewerTiles<'a>,
     /// What has passed its stretches of the outline. See [`crate::passed`].
     pub passed: &'a mut [Depths],
     /// Its figures.
@@ -296,13 +304,14 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some();
     let due = sections::Due::of(model, batch, &steps);
     let (gains, drifts) = (tiles.gains, tiles.drifts);
-    let work = Work { block: *block, boundary, walls, batch, steps, due, uniform_rain_m_s, gains, drifts };
+    let trade = &Trade::new(model, block, &tiles, (steps.len(), batch.dt_s()));
+    let work = Work { block: *block, boundary, walls, batch, steps, due, uniform_rain_m_s, gains, drifts, trade };
     let mut traces = Traces::new(&work, tiles.water);
     if let Some(discharges) = &mut tiles.discharges {
         sections::clear(model, batch, work.steps.clone(), discharges);
     }
     let pumps = Pumping::new(model, &work, &tiles);
-    if rains || pumps.busy().next().is_some() || !is_at_rest(model, &work, &tiles) {
+    if rains || trade.is_any() || pumps.busy().next().is_some() || !is_at_rest(model, &work, &tiles) {
         let constants = Constants::new(model, &work, &tiles);
         let (water, records) = (std::mem::take(&mut tiles.water), std::mem::take(&mut tiles.records));
         let (task, bands) = ((model, &work, &constants), Bands::new(block, constants.lines, water, records));
@@ -315,6 +324,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         Barrels::new(model, &work, &tiles.culverts).inspect(|barrels| barrels.finish(&mut tiles.culverts));
         effort::Count::default().report(block, work.steps.len(), tiles.tally);
     }
+    trade.finish(block, &mut tiles);
     let barrels = model.chains.parts.cells_where(block, tiles.culverts.own, |part| part.m3 > 0.0);
     let ends = model.pumps.parts.cells_where(block, tiles.pumps.own, |end| end.m3 > 0.0);
     barrels.chain(ends).for_each(|cell| tiles.tally.note_wet([cell.row as i64, cell.col as i64, 1, 1]));

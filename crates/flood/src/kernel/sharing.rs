@@ -232,6 +232,7 @@ impl<'a> Sums<'a> {
             discharges: self.discharges.as_deref_mut(),
             culverts: PartTiles { own: &mut self.culverts.1, ..self.culverts.0 },
             pumps: PartTiles { own: &mut self.pumps.1, ..self.pumps.0 },
+            sewer: Default::default(),
             passed: &mut self.passed,
             tally: &mut self.tally,
             moved: &mut self.moved,

@@ -74,6 +74,8 @@ pub enum Extra {
     Taken,
     /// The depth of a basic step's rain, if that comes from a raster.
     Rain,
+    /// What it gains from a [sewer](super::manholes) in a basic step, if any cell of the tile does.
+    Piped,
     /// The first parameter of its soil.
     Soil0,
     /// Manning's n squared, if that does.

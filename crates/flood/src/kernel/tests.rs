@@ -16,6 +16,7 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
     let (block, batch) = (model.settings.layout.nth(0), Batch { start_s: 0.0, end_s: 16.0, steps: CYCLE });
     let (beds, water) = (vec![0.0; ground::window(&block).cells()], vec![0.0; block.tile_len()]);
     let tiles = &Tiles {
+        sewer: Default::default(),
         ground: Ground::of(&block, &beds),
         rain: None,
         gains: &[],
@@ -31,6 +32,7 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
         moved: &mut Moved::default(),
     };
     let work = Work {
+        trade: &Trade::new(model, &block, tiles, (CYCLE, 1.0)),
         block,
         boundary: model.boundary(&block, tiles.ground),
         walls: &Walls::default(),

@@ -265,6 +265,9 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             let from = (&self.work.block, &*self.tiles, self.bands.water(row));
             copy::load_patches(self.simd, self.constants, from, into, (row, [missing, loaded]));
             self.costs[row] += missing.number() as u32;
+            if self.constants.has_trade {
+                self.work.trade.load(&mut self.sheet, row, missing);
+            }
             if self.tiles.ground.tables.are_some() {
                 storage::start(self.simd, &self.tiles.ground.tables, self.sheet.rows(row), (row, missing));
             }

@@ -50,13 +50,17 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
     Ok(weirs(scenario, end, hash))
 }
 
-/// The series that work the structures. Each comes with its table and its number there, and a hash of its place.
-pub fn controls(scenario: &Scenario) -> impl Iterator<Item = ((&'static str, usize), u64, &Series)> {
+/// The series that work the structures. Each comes with what messages call it, and a hash of its place.
+pub fn controls(scenario: &Scenario) -> impl Iterator<Item = (String, u64, &Series)> {
     let culverts = scenario.culverts.iter().zip(1..);
-    let gates = culverts
-        .filter_map(|(it, number)| it.opening.as_ref().map(|series| (("culvert", number), text(&it.ends), series)));
+    let gates = culverts.filter_map(|(it, number)| {
+        it.opening.as_ref().map(|series| (format!("[[culvert]] number {number}"), text(&it.ends), series))
+    });
     let pumps = scenario.pumps.iter().zip(1..);
-    gates.chain(pumps.map(|(it, number)| (("pump", number), text(&(it.intake, it.outlet)), &it.m3_s)))
+    let pumps =
+        pumps.map(|(it, number)| (format!("[[pump]] number {number}"), text(&(it.intake, it.outlet)), &it.m3_s));
+    let sewer = scenario.sewer.iter().flat_map(|sewer| &sewer.series);
+    gates.chain(pumps).chain(sewer.map(|(name, series)| (format!("the sewer's series {name:?}"), text(name), series)))
 }
 
 /// A hash of all that the scenario says of the outline, some of which may come from files beside its own.
@@ -85,11 +89,17 @@ fn boundaries(scenario: &Scenario) -> u64 {
     ))
 }
 
-/// A hash of the culverts and the pumps, without their series. Their names move no water.
+/// A hash of the culverts, the pumps and the sewer, without their series. Their names move no water.
 fn conduits(scenario: &Scenario) -> u64 {
     let culverts = scenario.culverts.iter().map(|culvert| Culvert { name: String::new(), ..culvert.clone() });
     let pumps = scenario.pumps.iter().map(|pump| text(&(pump.intake, pump.outlet, pump.on_m, pump.off_m)));
-    pumps.fold(text(&Vec::from_iter(culverts)), |hash, pump| pump.fold(hash))
+    with_sewer(scenario, pumps.fold(text(&Vec::from_iter(culverts)), |hash, pump| pump.fold(hash)))
+}
+
+/// Folds any sewer into a hash, without its series.
+pub fn with_sewer(scenario: &Scenario, hash: u64) -> u64 {
+    let Some(sewer) = &scenario.sewer else { return hash };
+    sewer.sealed.iter().fold((sewer.network.digest, sewer.opening_m2).fold(hash), |hash, &it| u64::from(it).fold(hash))
 }
 
 /// Folds the weirs up to a time, and the bridges, into a hash.

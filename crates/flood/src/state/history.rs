@@ -99,12 +99,12 @@ impl History {
         }
         let mut controls = HashMap::<u64, VecDeque<&Points>>::new();
         self.controls.iter().for_each(|(place, points)| controls.entry(*place).or_default().push_back(points));
-        for (((table, number), _, series), (place, points)) in forcing::controls(scenario).zip(&mut new.controls) {
+        for ((name, _, series), (place, points)) in forcing::controls(scenario).zip(&mut new.controls) {
             let there = controls.entry(*place).or_default();
             let same = there.iter().position(|kept| agrees(kept, points, &series.times().unknown_s, end_s));
             // A structure that is new has no past to contradict.
             let (own, told) = (there.remove(same.unwrap_or(0)), points.clone());
-            join(format!("[[{table}]] number {number}"), series.times(), own, &[own.unwrap_or(&told)], points)?;
+            join(name, series.times(), own, &[own.unwrap_or(&told)], points)?;
         }
         let (kept, rain) = (dry_from(0.0, &self.rain), &mut new.rain);
         if rain.first().is_none_or(|first| first.0 > end_s) {
@@ -112,7 +112,7 @@ impl History {
         }
         join(RAIN.to_owned(), &scenario.rain_times, Some(&kept), &[&kept], rain)?;
         if controls.values().any(|left| !left.is_empty()) {
-            changed.push("a gate or a pump that is gone".to_owned());
+            changed.push("a gate, a pump or a sewer's series that is gone".to_owned());
         }
 
         let series = scenario.inflows.iter_mut().map(|inflow| &mut inflow.m3_s);

@@ -8,6 +8,7 @@ use ledgerline_flood_io::{KeptState, Map, Readings, write_maps};
 
 use super::culverts::{self, Transit};
 use super::pumps::{self, KeptPumps};
+use super::sewer::{self, KeptSewer};
 use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, passed};
 use crate::basin::Basin;
 use crate::clock::{Clock, Memory};
@@ -88,6 +89,9 @@ impl Keeper {
         if !ends.is_empty() {
             let file = self.name(format!("{moment}/{}", pumps::FILE));
             flow.write_file(&model.own(&file), postcard::to_stdvec(&KeptPumps::of(&model, &ends))?);
+        }
+        if let Some(bytes) = KeptSewer::bytes(&model.sewerage, &basin.pipes.water(flow, moment)?)? {
+            flow.write_file(&model.own(&self.name(format!("{moment}/{}", sewer::FILE))), bytes);
         }
         let totals = model.totals(&basin.passed(flow, &format!("{moment} passed"))?);
         flow.write_file(&model.own(&self.name(format!("{moment}/{}", passed::FILE))), postcard::to_stdvec(&totals)?);

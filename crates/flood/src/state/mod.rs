@@ -19,6 +19,7 @@ mod pumps;
 mod recut;
 pub mod regraded;
 mod resumed;
+mod sewer;
 mod unrecorded;
 
 use bytemuck::{Pod, Zeroable};
@@ -28,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Memory;
 use crate::kernel::records::Line;
 use crate::kernel::{DEPTH, U, V, soil};
-use crate::tally::Sum;
+use crate::tally::{LEDGER, Sum};
 use culverts::Transit;
 pub use keeper::Keeper;
 pub use passed::Totals;
@@ -93,22 +94,23 @@ struct Account {
     cells: [u64; 4],
     load: f64,
     /// See [`Tally::ledger`](crate::tally::Tally::ledger).
-    ledger: [Sum; 9],
+    ledger: [Sum; LEDGER],
 }
 
 impl Account {
-    /// Those in the file of a state of some scheme, unless it is damaged. Up to scheme 5 the ledger has floats, and
-    /// lacks its last term, which is the pumps'.
+    /// Those in the file of a state of some scheme, unless it is damaged. Up to scheme 9 the ledger lacks its last term,
+    /// which is the sewer's. Up to 5 it has floats, and lacks the pumps' too.
     fn all_in(bytes: &[u8], scheme: u32) -> Option<impl Iterator<Item = Account>> {
         const HEAD: usize = std::mem::offset_of!(Account, ledger);
-        let size = if scheme < 6 { HEAD + size_of::<[f64; 8]>() } else { size_of::<Account>() };
+        let size = match scheme {
+            ..6 => HEAD + size_of::<[f64; 8]>(),
+            6..10 => HEAD + size_of::<[Sum; 9]>(),
+            _ => size_of::<Account>(),
+        };
         let read = move |bytes: &[u8]| {
-            if scheme >= 6 {
-                return bytemuck::pod_read_unaligned(bytes);
-            }
-            let mut account = Account::zeroed();
-            bytemuck::bytes_of_mut(&mut account)[..HEAD].copy_from_slice(&bytes[..HEAD]);
-            let floats = bytes[HEAD..].chunks(size_of::<f64>()).map(bytemuck::pod_read_unaligned::<f64>);
+            let (mut account, same) = (Account::zeroed(), if scheme < 6 { HEAD } else { size });
+            bytemuck::bytes_of_mut(&mut account)[..same].copy_from_slice(&bytes[..same]);
+            let floats = bytes[same..].chunks(size_of::<f64>()).map(bytemuck::pod_read_unaligned::<f64>);
             account.ledger.iter_mut().zip(floats).for_each(|(sum, m3)| *sum += m3);
             account
         };

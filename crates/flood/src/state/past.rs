@@ -22,7 +22,7 @@ const PARTS: [&str; 7] = [
     "the roughness",
     "the soil",
     "the weirs or bridges",
-    "the culverts or pumps",
+    "the culverts, pumps or sewer",
     "the boundaries",
     "[solver]",
 ];

@@ -10,12 +10,13 @@ use super::culverts::{self, KeptCulverts};
 use super::passed::{self, Totals};
 use super::pumps::{self, KeptPumps};
 use super::regraded::Regraded;
+use super::sewer::{self, KeptSewer};
 use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima, record_map, recut};
 use crate::clock::{Memory, MemoryOfScheme2, MemoryOfScheme9};
 use crate::kernel::DEPTH;
 use crate::kernel::records::{Line, Lines};
 use crate::subgrid::deepest;
-use crate::tally::{Sum, Tally};
+use crate::tally::{LEDGER, Sum, Tally};
 use crate::{SCHEME, ground, readings, survey};
 
 /// The moment that a run continues from.
@@ -34,6 +35,8 @@ pub struct Resumed {
     pub culverts: KeptCulverts,
     /// The pumps' state.
     pub pumps: KeptPumps,
+    /// The water in the sewer.
+    pub sewer: KeptSewer,
     /// What has passed the outline.
     pub passed: Totals,
     /// What it takes to go on, if the terrain may have changed.
@@ -47,7 +50,7 @@ pub struct Resumed {
     /// The [`deepest`] water of the snapshots that count, if there were any.
     pub deepest: Option<Raster>,
     /// Some blocks' shares of the volume ledger.
-    ledgers: BTreeMap<usize, [Sum; 9]>,
+    ledgers: BTreeMap<usize, [Sum; LEDGER]>,
     water: Vec<(Raster, usize)>,
     records: Vec<(Raster, Line)>,
     tables: Vec<(String, Readings)>,
@@ -123,7 +126,7 @@ impl Resumed {
 
         let culverts = KeptCulverts::open(state, &named(culverts::FILE), &transit[moment], scenario)?;
 
-        let (mut awake, mut ledgers) = (BTreeMap::new(), BTreeMap::<usize, [Sum; 9]>::new());
+        let (mut awake, mut ledgers) = (BTreeMap::new(), BTreeMap::<usize, [Sum; LEDGER]>::new());
         let accounts = state.bytes(&named(ACCOUNTS))?;
         let accounts = Account::all_in(&accounts, scheme).ok_or_else(|| damaged(&named(ACCOUNTS)))?;
         for Account { cells, load, ledger } in accounts {
@@ -143,6 +146,7 @@ impl Resumed {
             awake,
             culverts,
             pumps: KeptPumps::open(state, &named(pumps::FILE), scenario)?,
+            sewer: KeptSewer::open(state, &named(sewer::FILE))?,
             passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
             former: None,

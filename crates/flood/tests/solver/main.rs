@@ -24,6 +24,7 @@ mod releases;
 mod results;
 mod rounding;
 mod same_bits;
+mod sewers;
 mod shipped_faults;
 mod showers;
 mod slants;
@@ -117,12 +118,13 @@ impl Run {
         let entered = self.m3("rain") + self.m3("inflow");
         let error = self.m3("stored") + self.m3("outflow") + self.m3("infiltration") - self.m3("initial") - entered;
         assert!(error.abs() <= 1e-5 * entered, "{error} m³ made, of {entered} m³ that entered");
-        // Stretches that count from time 0 have all of the outflow but the pumps', and nothing of a broken batch.
+        // Stretches that count from time 0 have all of the outflow but the pumps' and the sewer's, and nothing of a broken batch.
         let stretches = self.json("boundaries.geojson")["features"].take();
         let sum = |key: &str| {
             stretches.as_array().unwrap().iter().map(|it| it["properties"][key].as_f64().unwrap()).sum::<f64>()
         };
-        let (left_m3, all_m3) = (sum("outflow_m3") + self.m3("pumped_out"), self.m3("outflow"));
+        let piped_m3 = self.json("volume.json")["sewer_outflow_m3"].as_f64().unwrap_or_default();
+        let (left_m3, all_m3) = (sum("outflow_m3") + self.m3("pumped_out") + piped_m3, self.m3("outflow"));
         assert!(sum("from_s") > 0.0 || (left_m3 - all_m3).abs() <= 1e-6 * all_m3, "{left_m3} of {all_m3} m³");
     }
 }

@@ -29,7 +29,8 @@ impl<'a> Reader<'a> {
                 return row.fault(format_args!("is also the name of the link on line {}", rows[first].1.line));
             }
         }
-        let ([sections, losses], mut shapes) = (["XSECT", "LOSS"].map(|section| self.by_link(section, rows.len())), Shapes::new());
+        let ([sections, losses], mut shapes) =
+            (["XSECT", "LOSS"].map(|section| self.by_link(section, rows.len())), Shapes::new());
         for (((kind, row), section), losses) in rows.into_iter().zip(sections?).zip(losses?) {
             let ends = [self.nodes.find(row, 1, "node")?, self.nodes.find(row, 2, "node")?];
             if ends[0] == ends[1] {
@@ -83,7 +84,8 @@ impl<'a> Reader<'a> {
         if row.words.get(at) == Some(&"*") {
             return Ok(invert_m);
         }
-        Ok(invert_m.max(self.options.m * row.number(at, "offset")? + if self.options.has_levels { 0.0 } else { invert_m }))
+        Ok(invert_m
+            .max(self.options.m * row.number(at, "offset")? + if self.options.has_levels { 0.0 } else { invert_m }))
     }
 
     /// Gives a link a structure, whose crest is no lower than the floor of either node.
@@ -128,13 +130,19 @@ impl<'a> Reader<'a> {
         if kind == "FORCE_MAIN" {
             let rough = section.positive(3, "roughness")?;
             let rough_m = rough * if m == 1.0 { 1e-3 } else { FOOT_M / 12.0 };
-            let law = pressed.insert(if self.options.is_darcy { Pressed::DarcyWeisbach(rough_m) } else { Pressed::HazenWilliams(rough) });
+            let law = pressed.insert(if self.options.is_darcy {
+                Pressed::DarcyWeisbach(rough_m)
+            } else {
+                Pressed::HazenWilliams(rough)
+            });
             manning = law.manning(height_m, slope);
         }
-        let mut conduit = Conduit { shape, length_m, manning, steepness: slope.sqrt() / manning, losses: [0.0; 3], pressed };
+        let mut conduit =
+            Conduit { shape, length_m, manning, steepness: slope.sqrt() / manning, losses: [0.0; 3], pressed };
         let mut has_flap = false;
         if let Some(row) = losses {
-            conduit.losses = [row.amount(1, "entry loss", 0.0)?, row.amount(2, "exit loss", 0.0)?, row.amount(3, "mean loss", 0.0)?];
+            conduit.losses =
+                [row.amount(1, "entry loss", 0.0)?, row.amount(2, "exit loss", 0.0)?, row.amount(3, "mean loss", 0.0)?];
             has_flap = row.flag(4, "flap gate", false)?;
             if row.amount(5, "seepage", 0.0)? > 0.0 {
                 return row.lacking("seepage", "Set it to 0");
@@ -173,10 +181,13 @@ impl<'a> Reader<'a> {
         };
         section.choice(1, "shape", &[(shape, ())])?;
         let (height_m, width_m) = (m * section.positive(2, "height")?, m * section.positive(3, "width")?);
-        let [main, sides] = [row.positive(5, "coefficient")?, row.amount(8, "ends' coefficient", 0.0)?].map(|it| it * m.sqrt());
+        let [main, sides] =
+            [row.positive(5, "coefficient")?, row.amount(8, "ends' coefficient", 0.0)?].map(|it| it * m.sqrt());
         let (width_m, flare, coefficients) = match kind {
             "V-NOTCH" => (0.0, 0.5 * width_m / height_m, [0.0, main]),
-            "TRAPEZOIDAL" => (width_m, section.amount(4, "slope", 0.0)?.midpoint(section.amount(5, "slope", 0.0)?), [main, sides]),
+            "TRAPEZOIDAL" => {
+                (width_m, section.amount(4, "slope", 0.0)?.midpoint(section.amount(5, "slope", 0.0)?), [main, sides])
+            }
             _ => (width_m, 0.0, [main, 0.0]),
         };
         let contractions = if flare > 0.0 { 0.0 } else { row.amount(7, "end contractions", 0.0)? };
@@ -209,11 +220,16 @@ impl<'a> Reader<'a> {
     fn pump(&self, row: &Row<'_>, link: &mut Link) -> Result<()> {
         let (m, m3_s) = (self.options.m, self.options.m3_s);
         let is_on = row.given(4).map_or(Ok(true), |_| row.choice(4, "status", &[("ON", true), ("OFF", false)]))?;
-        let switches_m @ [on_m, off_m] = [m * row.amount(5, "depth of starting", 0.0)?, m * row.amount(6, "depth of stopping", 0.0)?];
+        let switches_m @ [on_m, off_m] =
+            [m * row.amount(5, "depth of starting", 0.0)?, m * row.amount(6, "depth of stopping", 0.0)?];
         if on_m > 0.0 && on_m <= off_m {
             return row.fault("starts at a depth that is not above the one at which it stops");
         }
-        let rating = match row.given(3).map(|_| self.curve(row, 3, &["PUMP1", "PUMP2", "PUMP4", "PUMP3", "PUMP5"])).transpose()? {
+        let rating = match row
+            .given(3)
+            .map(|_| self.curve(row, 3, &["PUMP1", "PUMP2", "PUMP4", "PUMP3", "PUMP5"]))
+            .transpose()?
+        {
             None => Pumping::Ideal,
             Some((curve, 0)) => Pumping::StairsOfVolume(curve.scaled([m * m * m, m3_s])),
             Some((curve, 1)) => Pumping::StairsOfDepth(curve.scaled([m, m3_s])),

@@ -45,17 +45,61 @@ enum Fate {
 const SECTIONS: [(&[&str], Fate); 7] = [
     (
         &[
-            "OPTION", "JUNC", "OUTFALL", "STORAGE", "DIVIDER", "CONDUIT", "PUMP", "ORIFICE", "WEIR", "OUTLET", "XSECT", "LOSS",
-            "INFLOW", "DWF", "PATTERN", "CURVE", "TIMESERIES", "COORDINATE", "FILE", "EVAP", "POLLUT",
+            "OPTION",
+            "JUNC",
+            "OUTFALL",
+            "STORAGE",
+            "DIVIDER",
+            "CONDUIT",
+            "PUMP",
+            "ORIFICE",
+            "WEIR",
+            "OUTLET",
+            "XSECT",
+            "LOSS",
+            "INFLOW",
+            "DWF",
+            "PATTERN",
+            "CURVE",
+            "TIMESERIES",
+            "COORDINATE",
+            "FILE",
+            "EVAP",
+            "POLLUT",
         ],
         Fate::Read,
     ),
     (&["INLET_USAGE"], Fate::Refused("Delete it: each junction trades water with its cell")),
     (
         &[
-            "TITLE", "REPORT", "TAG", "MAP", "VERTICES", "POLYGON", "SYMBOL", "LABEL", "BACKDROP", "PROFILE", "RAINGAGE",
-            "TEMPERATURE", "ADJUST", "LANDUSE", "COVERAGE", "LOADING", "BUILDUP", "WASHOFF", "TREATMENT", "TRANSECT", "STREET",
-            "INLET", "HYDROGRAPH", "SUBAREA", "INFIL", "AQUIFER", "SNOWPACK", "LID_CONTROL",
+            "TITLE",
+            "REPORT",
+            "TAG",
+            "MAP",
+            "VERTICES",
+            "POLYGON",
+            "SYMBOL",
+            "LABEL",
+            "BACKDROP",
+            "PROFILE",
+            "RAINGAGE",
+            "TEMPERATURE",
+            "ADJUST",
+            "LANDUSE",
+            "COVERAGE",
+            "LOADING",
+            "BUILDUP",
+            "WASHOFF",
+            "TREATMENT",
+            "TRANSECT",
+            "STREET",
+            "INLET",
+            "HYDROGRAPH",
+            "SUBAREA",
+            "INFIL",
+            "AQUIFER",
+            "SNOWPACK",
+            "LID_CONTROL",
         ],
         Fate::Idle,
     ),
@@ -83,14 +127,19 @@ impl<'a> Reader<'a> {
 
     /// The rows of several sections in the file's order, each with its section.
     fn merged(&self, sections: &[&'static str]) -> Vec<(&'static str, &'a Row<'a>)> {
-        let mut all = Vec::from_iter(sections.iter().flat_map(|&section| self.rows(section).iter().map(move |row| (section, row))));
+        let mut all = Vec::from_iter(
+            sections.iter().flat_map(|&section| self.rows(section).iter().map(move |row| (section, row))),
+        );
         all.sort_by_key(|(_, row)| row.line);
         all
     }
 
     /// A hash of the words that its flow depends on.
     fn digest(&self) -> u64 {
-        let read = SECTIONS[0].0.iter().filter(|section| !["OPTION", "TIMESERIES", "FILE", "EVAP", "POLLUT"].contains(section));
+        let read = SECTIONS[0]
+            .0
+            .iter()
+            .filter(|section| !["OPTION", "TIMESERIES", "FILE", "EVAP", "POLLUT"].contains(section));
         let words = read.flat_map(|section| self.rows(section)).flat_map(|row| row.words.iter().chain(&["\n"]));
         words.fold(self.options.digest(), |hash, word| XxHash3_64::oneshot_with_seed(hash, word.as_bytes()))
     }
@@ -101,7 +150,8 @@ impl Network {
     pub fn read(text: &str, ignores_subcatchments: bool) -> Result<Self> {
         let mut sections = HashMap::<_, Vec<_>>::new();
         for (heading, line, rows) in text::sections(text)?.into_iter().filter(|(.., rows)| !rows.is_empty()) {
-            let (upper, refuse) = (heading.to_ascii_uppercase(), |what: &str| Fault { line, what: format!("[{heading}] {what}") });
+            let (upper, refuse) =
+                (heading.to_ascii_uppercase(), |what: &str| Fault { line, what: format!("[{heading}] {what}") });
             let mut known = SECTIONS.iter().flat_map(|(starts, fate)| starts.iter().map(move |start| (*start, *fate)));
             match known.find(|(start, _)| upper.starts_with(start)) {
                 Some((start, Fate::Read)) => sections.entry(start).or_default().extend(rows),
@@ -112,8 +162,12 @@ impl Network {
                     ));
                 }
                 Some((_, Fate::Idle | Fate::Runoff)) => {}
-                Some((_, Fate::Refused(fix))) => return Err(refuse(&format!("would change the flow, and is not implemented. {fix}"))),
-                None => return Err(refuse("is no section of SWMM 5.2, and may change the flow. Correct it, or delete it")),
+                Some((_, Fate::Refused(fix))) => {
+                    return Err(refuse(&format!("would change the flow, and is not implemented. {fix}")));
+                }
+                None => {
+                    return Err(refuse("is no section of SWMM 5.2, and may change the flow. Correct it, or delete it"));
+                }
             }
         }
         let rows = |section: &str| sections.get(section).map_or(&[][..], Vec::as_slice);
@@ -131,12 +185,16 @@ impl Network {
             rules: options.rules,
         };
         let tables = Tables::new([rows("CURVE"), rows("TIMESERIES"), rows("PATTERN")]);
-        let mut reader = Reader { sections: &sections, options, tables, nodes: Names::default(), links: Names::default(), network };
+        let mut reader =
+            Reader { sections: &sections, options, tables, nodes: Names::default(), links: Names::default(), network };
         reader.read_nodes()?;
         reader.read_links()?;
         reader.read_inflows()?;
         if reader.network.links.is_empty() {
-            return Err(Fault { line: 1, what: "it has no [CONDUITS] or other links, so it is no network of SWMM's".to_owned() });
+            return Err(Fault {
+                line: 1,
+                what: "it has no [CONDUITS] or other links, so it is no network of SWMM's".to_owned(),
+            });
         }
         Ok(Network { digest: reader.digest(), ..reader.network })
     }

@@ -60,21 +60,32 @@ impl Reader<'_> {
     }
 
     fn storage(&self, row: &Row<'_>, node: &mut Node) -> Result<()> {
-        let (m, kinds) = (self.options.m, ["TABULAR", "FUNCTIONAL", "CYLINDRICAL", "CONICAL", "PARABOLIC", "PYRAMIDAL"]);
+        let (m, kinds) =
+            (self.options.m, ["TABULAR", "FUNCTIONAL", "CYLINDRICAL", "CONICAL", "PARABOLIC", "PYRAMIDAL"]);
         (node.depth_m, node.first_depth_m) = (m * row.positive(2, "depth")?, m * row.amount(3, "initial depth", 0.0)?);
         let (basin, next) = match row.choice(4, "shape", &kinds.map(|kind| (kind, kind)))? {
             "TABULAR" => (Basin::Table(self.curve(row, 5, &["STORAGE"])?.0.scaled([m, m * m])), 6),
             kind => {
-                let [a, b, c] = [5, 6, 7].map(|at| row.number(at, "shape's three numbers").and(row.amount(at, "shape", 0.0)));
+                let [a, b, c] =
+                    [5, 6, 7].map(|at| row.number(at, "shape's three numbers").and(row.amount(at, "shape", 0.0)));
                 let (a, b, c) = (a?, b?, c?);
                 let terms = match kind {
                     "FUNCTIONAL" => vec![(a, b), (c, 0.0)],
                     "CYLINDRICAL" => vec![(PI / 4.0 * a * b, 0.0)],
-                    "CONICAL" => vec![(PI / 4.0 * a * b, 0.0), (PI * b * c, 1.0), (PI * b / row.positive(5, "length")? * c * c, 2.0)],
+                    "CONICAL" => vec![
+                        (PI / 4.0 * a * b, 0.0),
+                        (PI * b * c, 1.0),
+                        (PI * b / row.positive(5, "length")? * c * c, 2.0),
+                    ],
                     "PARABOLIC" => vec![(PI / 4.0 * a * b / row.positive(7, "height")?, 1.0)],
                     _ => vec![(a * b, 0.0), (2.0 * (a + b) * c, 1.0), (4.0 * c * c, 2.0)],
                 };
-                (Basin::Powers(terms.into_iter().map(|(factor, power)| (factor * libm::pow(m, 2.0 - power), power)).collect()), 8)
+                (
+                    Basin::Powers(
+                        terms.into_iter().map(|(factor, power)| (factor * libm::pow(m, 2.0 - power), power)).collect(),
+                    ),
+                    8,
+                )
             }
         };
         (node.role, node.basin) = (Role::Storage, Some(basin));
@@ -114,7 +125,8 @@ impl Reader<'_> {
                 if self.rows("POLLUT").iter().any(|pollutant| pollutant.name().eq_ignore_ascii_case(what)) {
                     continue;
                 }
-                return row.fault(format_args!("has `{what}` for its constituent, which takes FLOW or one of [POLLUTANTS]"));
+                return row
+                    .fault(format_args!("has `{what}` for its constituent, which takes FLOW or one of [POLLUTANTS]"));
             }
             if !seen.insert((section, node)) {
                 return row.fault("has a second FLOW in this section, and SWMM would drop the first. Keep one");
@@ -126,7 +138,10 @@ impl Reader<'_> {
                 let series = row.given(2).map(|_| self.series(row, 2)).transpose()?;
                 (number(6, "baseline", 0.0)?, 7..8, series.zip(Some(m3_s * number(5, "scale factor", 1.0)?)))
             };
-            let patterns = patterns.filter(|&at| row.given(at).is_some()).map(|at| self.pattern(row, at)).collect::<Result<_>>()?;
+            let patterns = patterns
+                .filter(|&at| row.given(at).is_some())
+                .map(|at| self.pattern(row, at))
+                .collect::<Result<_>>()?;
             self.network.nodes[node].inflows.push(Inflow { base_m3_s: m3_s * base, patterns, series });
         }
         Ok(())

@@ -15,11 +15,37 @@ const MANHOLE_M2: f64 = 12.566 * FOOT_M * FOOT_M;
 
 /// Options of the runoff, the reports, the period, and of how SWMM itself takes its steps.
 const IDLE: [&str; 31] = [
-    "INFILTRATION", "END_DATE", "END_TIME", "REPORT_START_DATE", "REPORT_START_TIME", "SWEEP_START", "SWEEP_END", "DRY_DAYS",
-    "REPORT_STEP", "WET_STEP", "DRY_STEP", "ROUTING_STEP", "RULE_STEP", "VARIABLE_STEP", "LENGTHENING_STEP", "MINIMUM_STEP",
-    "MAX_TRIALS", "HEAD_TOLERANCE", "SYS_FLOW_TOL", "LAT_FLOW_TOL", "SKIP_STEADY_STATE", "THREADS", "TEMPDIR", "COMPATIBILITY",
-    "SLOPE_WEIGHTING", "IGNORE_RAINFALL", "IGNORE_SNOWMELT", "IGNORE_GROUNDWATER", "IGNORE_RDII",
-    "IGNORE_QUALITY", "IGNORE_ROUTING",
+    "INFILTRATION",
+    "END_DATE",
+    "END_TIME",
+    "REPORT_START_DATE",
+    "REPORT_START_TIME",
+    "SWEEP_START",
+    "SWEEP_END",
+    "DRY_DAYS",
+    "REPORT_STEP",
+    "WET_STEP",
+    "DRY_STEP",
+    "ROUTING_STEP",
+    "RULE_STEP",
+    "VARIABLE_STEP",
+    "LENGTHENING_STEP",
+    "MINIMUM_STEP",
+    "MAX_TRIALS",
+    "HEAD_TOLERANCE",
+    "SYS_FLOW_TOL",
+    "LAT_FLOW_TOL",
+    "SKIP_STEADY_STATE",
+    "THREADS",
+    "TEMPDIR",
+    "COMPATIBILITY",
+    "SLOPE_WEIGHTING",
+    "IGNORE_RAINFALL",
+    "IGNORE_SNOWMELT",
+    "IGNORE_GROUNDWATER",
+    "IGNORE_RDII",
+    "IGNORE_QUALITY",
+    "IGNORE_ROUTING",
 ];
 
 pub struct Options {
@@ -70,20 +96,30 @@ impl Options {
                     [all.m3_s, all.m] = row.choice(1, "value", &units)?;
                     all.notes.clear();
                 }
-                "FLOW_ROUTING" => is_dynamic = ["DYNWAVE", "DW"].contains(&&*row.word(1, "value")?.to_ascii_uppercase()),
+                "FLOW_ROUTING" => {
+                    is_dynamic = ["DYNWAVE", "DW"].contains(&&*row.word(1, "value")?.to_ascii_uppercase())
+                }
                 "START_DATE" => all.start = row.date(1)?.into(),
                 "START_TIME" => start_s = row.seconds(1)?,
                 "LINK_OFFSETS" => all.has_levels = row.choice(1, "value", &[("DEPTH", false), ("ELEVATION", true)])?,
                 "ALLOW_PONDING" => all.ponds = row.flag(1, "value", false)?,
                 "FORCE_MAIN_EQUATION" => all.is_darcy = row.choice(1, "value", &[("H-W", false), ("D-W", true)])?,
-                "SURCHARGE_METHOD" => all.rules.has_slot = row.choice(1, "value", &[("EXTRAN", false), ("SLOT", true)])?,
+                "SURCHARGE_METHOD" => {
+                    all.rules.has_slot = row.choice(1, "value", &[("EXTRAN", false), ("SLOT", true)])?
+                }
                 "MIN_SLOPE" => all.least_slope = row.amount(1, "value", 0.0)? / 100.0,
                 "MIN_SURFAREA" => all.manhole_m2 = row.amount(1, "value", 0.0)?,
                 "INERTIAL_DAMPING" => {
-                    all.rules.advection = row.choice(1, "value", &[("NONE", Some(1.0)), ("PARTIAL", None), ("FULL", Some(0.0))])?;
+                    all.rules.advection =
+                        row.choice(1, "value", &[("NONE", Some(1.0)), ("PARTIAL", None), ("FULL", Some(0.0))])?;
                 }
                 "NORMAL_FLOW_LIMITED" => {
-                    let choices = [("SLOPE", [true, false]), ("FROUDE", [false, true]), ("BOTH", [true; 2]), ("NONE", [false; 2])];
+                    let choices = [
+                        ("SLOPE", [true, false]),
+                        ("FROUDE", [false, true]),
+                        ("BOTH", [true; 2]),
+                        ("NONE", [false; 2]),
+                    ];
                     [all.rules.is_normal_by_slope, all.rules.is_normal_by_froude] = row.choice(1, "value", &choices)?;
                 }
                 idle if IDLE.contains(&idle) => {}
@@ -93,10 +129,14 @@ impl Options {
         all.start = all.start.saturating_add(SignedDuration::from_secs(start_s.round() as i64));
         all.manhole_m2 = if all.manhole_m2 > 0.0 { all.manhole_m2 * all.m * all.m } else { MANHOLE_M2 };
         if !is_dynamic {
-            all.notes.push("the sewer is routed as a dynamic wave, though its FLOW_ROUTING names another method".to_owned());
+            all.notes
+                .push("the sewer is routed as a dynamic wave, though its FLOW_ROUTING names another method".to_owned());
         }
         if let Some(row) = files.iter().find(|row| !row.name().eq_ignore_ascii_case("SAVE")) {
-            return row.lacking(format_args!("a file of {}", row.word(1, "kind")?), "Delete the line, and give any flows as [INFLOWS]");
+            return row.lacking(
+                format_args!("a file of {}", row.word(1, "kind")?),
+                "Delete the line, and give any flows as [INFLOWS]",
+            );
         }
         let is_dry = |row: &Row<'_>| match row.name().to_ascii_uppercase().as_str() {
             "CONSTANT" | "MONTHLY" => row.words[1..].iter().all(|word| word.parse() == Ok(0.0)),
@@ -109,6 +149,8 @@ impl Options {
     /// A hash of those that change the flow.
     pub fn digest(&self) -> u64 {
         let Self { m3_s, start, has_levels, ponds, is_darcy, least_slope, manhole_m2, rules, .. } = self;
-        XxHash3_64::oneshot(format!("{:?}", (m3_s, start, has_levels, ponds, is_darcy, least_slope, manhole_m2, rules)).as_bytes())
+        XxHash3_64::oneshot(
+            format!("{:?}", (m3_s, start, has_levels, ponds, is_darcy, least_slope, manhole_m2, rules)).as_bytes(),
+        )
     }
 }

@@ -25,7 +25,8 @@ impl Reader<'_> {
             return row.fault(format_args!("has {barrels} barrels, and needs a whole number from 1"));
         }
         if row.amount(7, "culvert code", 0.0)? > 0.0 {
-            return row.lacking("a culvert's code", "Delete it and give an entry loss in [LOSSES], or use a [[culvert]]");
+            return row
+                .lacking("a culvert's code", "Delete it and give an entry loss in [LOSSES], or use a [[culvert]]");
         }
         let wide = || row.positive(3, "width").map(|width| m * width);
         let closed = |width_m: &dyn Fn(f64) -> f64| Shape::new(high, true, [barrels, 1.0], width_m);
@@ -33,7 +34,11 @@ impl Reader<'_> {
         // The radius of a round floor or roof, and how far that rises.
         let arc = |wide: f64| -> Result<[f64; 2]> {
             let radius = (m * row.amount(4, "radius", 0.0)?).max(0.5 * wide);
-            if rise_m(radius, wide) > high { row.fault("has an arc that is higher than itself") } else { Ok([radius, rise_m(radius, wide)]) }
+            if rise_m(radius, wide) > high {
+                row.fault("has an arc that is higher than itself")
+            } else {
+                Ok([radius, rise_m(radius, wide)])
+            }
         };
         let shape = match kind.as_str() {
             "CIRCULAR" | "FORCE_MAIN" => closed(&|y| chord_m(high, y)),
@@ -71,7 +76,8 @@ impl Reader<'_> {
                 let rubs = (libm::hypot(1.0, left) + libm::hypot(1.0, right)) / libm::hypot(2.0, left + right);
                 Shape::new(high, false, [barrels, rubs], |y| floor + (left + right) * y)
             }
-            "RECT_CLOSED" | "RECT_OPEN" | "TRIANGULAR" | "PARABOLIC" | "POWER" | "RECT_TRIANGULAR" | "RECT_ROUND" | "MODBASKETHANDLE" => {
+            "RECT_CLOSED" | "RECT_OPEN" | "TRIANGULAR" | "PARABOLIC" | "POWER" | "RECT_TRIANGULAR" | "RECT_ROUND"
+            | "MODBASKETHANDLE" => {
                 let wide = wide()?;
                 match kind.as_str() {
                     "RECT_CLOSED" => closed(&|_| wide),
@@ -81,8 +87,12 @@ impl Reader<'_> {
                     }
                     "TRIANGULAR" => open(&|y| wide * y / high),
                     "PARABOLIC" => open(&|y| wide * (y / high).sqrt()),
-                    "POWER" => row.positive(4, "exponent").map(|power| open(&|y| wide * libm::pow(y / high, 1.0 / power)))?,
-                    "RECT_TRIANGULAR" => row.positive(4, "triangle's height").map(|vee| closed(&|y| wide * (y / (m * vee)).min(1.0)))?,
+                    "POWER" => {
+                        row.positive(4, "exponent").map(|power| open(&|y| wide * libm::pow(y / high, 1.0 / power)))?
+                    }
+                    "RECT_TRIANGULAR" => {
+                        row.positive(4, "triangle's height").map(|vee| closed(&|y| wide * (y / (m * vee)).min(1.0)))?
+                    }
                     "RECT_ROUND" => arc(wide).map(|[radius, rise]| closed(&|y| chord_m(2.0 * radius, y.min(rise))))?,
                     _ => arc(wide).map(|[radius, rise]| closed(&|y| chord_m(2.0 * radius, (high - y).min(rise))))?,
                 }

@@ -49,10 +49,15 @@ fn push(points: &mut Vec<(f64, f64)>, point: (f64, f64), row: &Row<'_>) -> Resul
 impl Reader<'_> {
     /// The curve that a row names, in the file's units, and the place of its kind among those that suit.
     pub(super) fn curve(&self, user: &Row<'_>, at: usize, kinds: &[&str]) -> Result<(Curve, usize)> {
-        let (rows, mut points) = (&self.tables.curves.rows[self.tables.curves.names.find(user, at, "curve")?], Vec::new());
+        let (rows, mut points) =
+            (&self.tables.curves.rows[self.tables.curves.names.find(user, at, "curve")?], Vec::new());
         let kind = rows[0].word(1, "kind")?;
         let Some(place) = kinds.iter().position(|it| it.eq_ignore_ascii_case(kind)) else {
-            return user.fault(format_args!("needs a curve of the kind {}, and {:?} is `{kind}`", kinds.join(" or "), rows[0].name()));
+            return user.fault(format_args!(
+                "needs a curve of the kind {}, and {:?} is `{kind}`",
+                kinds.join(" or "),
+                rows[0].name()
+            ));
         };
         for row in rows {
             let first = 1 + usize::from(row.given(1).is_some_and(|word| word.eq_ignore_ascii_case(kind)));
@@ -88,7 +93,8 @@ impl Reader<'_> {
             }
         }
         if points.len() > 1 && points[points.len() - 1].0 <= 0.0 {
-            return rows[0].fault(format_args!("ends before the file's START_DATE and START_TIME, {}", self.options.start));
+            return rows[0]
+                .fault(format_args!("ends before the file's START_DATE and START_TIME, {}", self.options.start));
         }
         groups.places.insert(number, all.len());
         all.push((rows[0].name().to_owned(), Curve(points)));

@@ -24,7 +24,9 @@ pub fn sections(text: &str) -> Result<Vec<(&str, usize, Vec<Row<'_>>)>> {
             _ if text.is_empty() || is_title => {}
             (None, Some((.., rows))) if !text.starts_with('[') => rows.push(Row { line, words: words(text) }),
             _ => {
-                let what = format!("`{text:.40}` is in no section. A SWMM file has headings such as [JUNCTIONS], each on its own line");
+                let what = format!(
+                    "`{text:.40}` is in no section. A SWMM file has headings such as [JUNCTIONS], each on its own line"
+                );
                 return Err(Fault { line, what });
             }
         }
@@ -101,7 +103,10 @@ impl<'a> Row<'a> {
         let word = self.word(at, what)?;
         let found = choices.iter().find(|(keyword, _)| keyword.eq_ignore_ascii_case(word));
         let keywords = || Vec::from_iter(choices.iter().map(|choice| choice.0)).join(", ");
-        found.map_or_else(|| self.fault(format_args!("has `{word}` for its {what}, which takes one of {}", keywords())), |it| Ok(it.1))
+        found.map_or_else(
+            || self.fault(format_args!("has `{word}` for its {what}, which takes one of {}", keywords())),
+            |it| Ok(it.1),
+        )
     }
 
     pub fn flag(&self, at: usize, what: &str, absent: bool) -> Result<bool> {
@@ -111,18 +116,26 @@ impl<'a> Row<'a> {
     /// A day, with its month first as SWMM has it.
     pub fn date(&self, at: usize) -> Result<Date> {
         let word = self.word(at, "date")?;
-        let date = ["%m/%d/%Y", "%b/%d/%Y"].iter().find_map(|format| Date::strptime(format, word.replace('-', "/")).ok());
+        let date =
+            ["%m/%d/%Y", "%b/%d/%Y"].iter().find_map(|format| Date::strptime(format, word.replace('-', "/")).ok());
         let date = date.filter(|date| date.year() >= 1000);
-        date.map_or_else(|| self.fault(format_args!("has `{word}` for a date. SWMM's are month/day/year, such as 12/31/2024")), Ok)
+        date.map_or_else(
+            || self.fault(format_args!("has `{word}` for a date. SWMM's are month/day/year, such as 12/31/2024")),
+            Ok,
+        )
     }
 
     /// The seconds of a time in decimal hours, or in hours, minutes and perhaps seconds.
     pub fn seconds(&self, at: usize) -> Result<f64> {
         let word = self.word(at, "time")?;
         let mut units = [3600.0, 60.0, 1.0].into_iter();
-        let parts = word.split(':').map(|part| Some(part.parse::<f64>().ok().filter(|it| it.abs() < 1e9)? * units.next()?));
+        let parts =
+            word.split(':').map(|part| Some(part.parse::<f64>().ok().filter(|it| it.abs() < 1e9)? * units.next()?));
         let seconds = parts.sum::<Option<f64>>();
-        seconds.map_or_else(|| self.fault(format_args!("has `{word}` for a time, which takes hours such as 1.5 or 1:30")), Ok)
+        seconds.map_or_else(
+            || self.fault(format_args!("has `{word}` for a time, which takes hours such as 1.5 or 1:30")),
+            Ok,
+        )
     }
 }
 
