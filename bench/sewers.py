@@ -5,7 +5,7 @@
     bench/sewers.py target/release/examples/route
 
 Pipes are sized for a design flow, and each storm is a multiple of that. The last columns compare SWMM with itself,
-at a step of 1 s in place of 0.25 s.
+under its other method of surcharge.
 """
 
 import argparse
@@ -61,7 +61,9 @@ def network(seed: int, storm: float, has_structures: bool) -> str:
             add("ORIFICES", f"c{node}", *ends, dice.choice(["SIDE", "BOTTOM"]), 0, 0.65, dice.choice(["YES", "NO"]))
             add("XSECTIONS", f"c{node}", "CIRCULAR", 0.7 * size, 0, 0, 0)
         elif kind == "weir":
-            form, section = dice.choice([("TRANSVERSE", "RECT_OPEN"), ("SIDEFLOW", "RECT_OPEN"), ("V-NOTCH", "TRIANGULAR")])
+            form, section = dice.choice(
+                [("TRANSVERSE", "RECT_OPEN"), ("SIDEFLOW", "RECT_OPEN"), ("V-NOTCH", "TRIANGULAR")]
+            )
             add("WEIRS", f"c{node}", *ends, form, 0.3, 1.7, "NO", 0, 0)
             add("XSECTIONS", f"c{node}", section, 0.8, 2 * size, 0, 0)
         elif kind == "pump":
@@ -87,10 +89,12 @@ def order(section: tuple[str, list[str]]) -> int:
     return {"JUNCTIONS": 0, "STORAGE": 0, "OUTFALLS": 0, "XSECTIONS": 2, "LOSSES": 2}.get(section[0], 1)
 
 
-def swmm(file: Path, options: str) -> Readings:
+def swmm(file: Path, method: str) -> Readings:
     solver, kinds = (importlib.import_module(f"swmm.toolkit.{name}") for name in ("solver", "shared_enum"))
     own = file.with_suffix(".swmm")
-    own.write_text(file.read_text().replace("[OPTIONS]\n", f"[OPTIONS]\n{options}\n"))
+    own.write_text(
+        file.read_text().replace("[OPTIONS]\n", f"[OPTIONS]\nROUTING_STEP 0.25\nSURCHARGE_METHOD {method}\n")
+    )
     solver.swmm_open(str(own), f"{own}.rpt", f"{own}.out")
     solver.swmm_start(0)
     node, link = kinds.ObjectType.NODE, kinds.ObjectType.LINK
@@ -117,14 +121,14 @@ def peaks_of(readings: Readings) -> dict[tuple[str, str], float]:
 
 
 def errors(case: tuple[str, int, float, bool]) -> list[list[float]]:
-    """Of levels in m and of flows as shares: ours, and then SWMM's at a longer step. A flow counts as 10 l/s or more."""
+    """Of levels in m and of flows as shares: ours, and then SWMM's with a slot. A flow counts as 10 l/s or more."""
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder) / "net.inp"
         file.write_text(network(*case[1:]))
-        runs = route(case[0], file), swmm(file, "ROUTING_STEP 0.25"), swmm(file, "ROUTING_STEP 1")
-        ours, fine, coarse = map(peaks_of, runs)
+        runs = route(case[0], file), swmm(file, "EXTRAN"), swmm(file, "SLOT")
+        ours, fine, slotted = map(peaks_of, runs)
     found = []
-    for peaks in (ours, coarse):
+    for peaks in (ours, slotted):
         found.append([peaks[key] - peak for key, peak in fine.items() if key[0] == "node" and key[1] != "out"])
         found.append([(peaks[key] - peak) / max(peak, 0.01) for key, peak in fine.items() if key[0] == "link"])
     return found
@@ -135,8 +139,10 @@ def main() -> None:
     parser.add_argument("route")
     parser.add_argument("--seeds", type=int, nargs=2, default=[0, 20], metavar=("FIRST", "END"))
     given = parser.parse_args()
-    print("| storm | structures | levels within 10 cm | median, 95th, worst, cm | flows within 5% | the same, % |", end="")
-    print(" SWMM's levels | cm | its flows | % |\n" + "| --- " * 10 + "|")
+    print(
+        "| storm | structures | levels within 10 cm | median, 95th, worst, cm | flows within 5% | the same, % |", end=""
+    )
+    print(" the slot's levels | cm | its flows | % |\n" + "| --- " * 10 + "|")
     with ProcessPoolExecutor(6) as pool:
         for has_structures in (False, True):
             for storm in (0.6, 1.5, 3.0):

@@ -141,8 +141,10 @@ impl Structure {
             };
             return eased(m3_s, old_m3_s, stirred);
         }
-        let from = usize::from(heads[1].ahead_m > heads[0].ahead_m);
-        let [up_m, down_m] = [from, 1 - from].map(|end| heads[end].ahead_m - joints.sills_m[0]);
+        // A level that is falling fast keeps half of its head, or the flow would stop and start.
+        let heads_m = heads.map(|head| head.ahead_m.max(head.level_m.min(head.level_m.midpoint(joints.sills_m[0]))));
+        let from = usize::from(heads_m[1] > heads_m[0]);
+        let [up_m, down_m] = [from, 1 - from].map(|end| heads_m[end] - joints.sills_m[0]);
         if up_m <= DRY_M {
             return 0.0;
         }

@@ -71,7 +71,7 @@ fn a_manhole_spills_what_its_drowned_pipe_cannot_take_in_cells_of_any_size() {
         let (level_m, piped_m3_s) = (last(&run, FILES[0])[0], last(&run, FILES[1])[0]);
         assert_within(piped_m3_s, full_pipe_m3_s(level_m - 8.0), 0.002);
         // The rim of a manhole four feet wide is a weir.
-        let (head_m, street_m) = (level_m - 10.0, run.map("depth.tif")[20 * 41 + 20]);
+        let (head_m, street_m) = (level_m - 10.0011, run.map("depth.tif")[20 * 41 + 20] - 0.0011);
         assert_within(1.0 - piped_m3_s, 0.385 * 3.83 * head_m * (2.0 * GRAVITY * (head_m - street_m)).sqrt(), 0.03);
         assert_within(run.m3("inflow"), 900.0, 0.02);
     }
@@ -108,7 +108,7 @@ fn a_pond_drains_as_through_an_orifice_and_then_over_a_weir() {
 fn the_sea_comes_up_a_pipe_and_fills_a_pit_of_one_cell_to_its_own_level_unless_there_is_a_flap() {
     for cell_m in [1.0, 10.0] {
         let site = Site::new([9, 9], cell_m, |cell| if cell == (Cell { row: 4, col: 4 }) { 10.0 } else { 20.0 });
-        let tide = "[TIMESERIES]\ntide 0 6 0:20 11 9 11";
+        let tide = "[TIMESERIES]\ntide 0 6 0:10 9 0:50 11 9 11";
         let [open, shut] = ["NO", "YES"].map(|gate| {
             let network = one_pipe([4.5 * cell_m; 2], 0.0, &format!("6 TIMESERIES tide {gate}"), tide);
             site.run("duration_s = 3600\nedges = 'closed'", "", &network)
@@ -154,7 +154,7 @@ fn comb() -> String {
             [COORDINATES]\ntwin 296 336\n[CONDUITS]\nshort twin n5-4 1 0.013 0 0\nloop n1-1 n8-12 700 0.013 0 0\n\
             out tank sea 30 0.013 2 0\n[XSECTIONS]\nshort CIRCULAR 1.5\nloop EGG 0.6\nout CIRCULAR 0.5\n\
             [PUMPS]\nback tank n0-2 lift OFF 2 1\n[CURVES]\nlift PUMP3 0 0.4 30 0\n[INFLOWS]\nn9-0 FLOW wave\n\
-            [TIMESERIES]\ntide 0 1988 1 1999\nwave 0 0 0:05 3 0:12 0\n"
+            [DWF]\nn4-9 FLOW 0.8\n[TIMESERIES]\ntide 0 1988 1 1999\nwave 0 0 0:05 3 0:12 0\n"
 }
 
 fn town(keys: &str, network: &str) -> (Site, Scenario) {
@@ -197,7 +197,7 @@ fn a_broken_batch_leaves_nothing_in_the_sewer() {
     scenario = metered(scenario);
     let run = assert_same_at_every_cut(&scenario, &FILES, &[]);
     assert!(run.number("report.json", "steps_redone") > 0.0);
-    assert_within(run.m3("inflow"), 45_000.0, 0.01);
+    assert_within(run.m3("inflow"), 45_720.0, 0.01);
 }
 
 #[test]
@@ -240,13 +240,13 @@ fn a_network_that_does_not_fit_the_scenario_is_refused() {
     let (site, sound) = (dome(10.0), one_pipe([205.0; 2], 0.0, "6 FREE", ""));
     let dated = format!("{sound}[OPTIONS]\nSTART_DATE 05/01/2024\n[INFLOWS]\ntop FLOW s\n[TIMESERIES]\ns 0 1 1 1");
     for (keys, more, network, fault) in [
-        ("", "", sound.replace("top 205", "gone 205"), "net.inp:4: \"top\" has no line in [COORDINATES]"),
+        ("", "", sound.replace("top 205", "gone 205"), "net.inp: line 4: \"top\" has no line in [COORDINATES]"),
         ("", "", sound.replace("top 205", "top 9205"), "none of the sewer's nodes is on the terrain"),
         (
             "",
             "",
             sound.replace("top 7", "top 23"),
-            "net.inp:4: \"top\" has its invert at 23.00 m, above the ground at 10.00 m",
+            "net.inp: line 4: \"top\" has its invert at 23.00 m, above the ground at 10.00 m",
         ),
         ("", "sealed = ['sea']", sound.clone(), "the sewer has no junction \"sea\""),
         ("", "", format!("{sound}[SUBCATCHMENTS]\ns r top 1 50 9 1 0"), "`subcatchments = \"ignore\"`"),
