@@ -77,8 +77,9 @@ impl Scenario {
             return Err(document.error(&keys.swmm, format_args!("the sewer's file starts at {theirs}. {fix}")));
         }
         let columns = network.nodes.len() + network.links.len();
-        let shortest_s = (self.duration_s * columns as f64 / READINGS_MAX).ceil();
+        let shortest_s = self.duration_s * columns as f64 / READINGS_MAX;
         if self.output_every_s < shortest_s {
+            let shortest_s = shortest_s.ceil();
             let what =
                 format_args!("the sewer's tables have {columns} columns. Raise `output_every_s` to {shortest_s}");
             return Err(document.error(&keys.swmm, what));

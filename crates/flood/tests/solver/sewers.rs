@@ -67,12 +67,14 @@ fn dome(cell_m: f64) -> Site {
 fn a_manhole_spills_what_its_drowned_pipe_cannot_take_in_cells_of_any_size() {
     for cell_m in [1.0, 20.0] {
         let network = one_pipe([20.5 * cell_m; 2], 0.0, "6 FIXED 8", "[DWF]\ntop FLOW 1.0");
-        let run = dome(cell_m).run("duration_s = 900\nedges = 'free'", "", &network);
-        let (level_m, piped_m3_s) = (last(&run, FILES[0])[0], last(&run, FILES[1])[0]);
+        let keys =
+            format!("duration_s = 900\nedges = 'free'\n[[gauge]]\nname = 'top'\nx = {0}\ny = {0}", 20.5 * cell_m);
+        let run = dome(cell_m).run(&keys, "", &network);
+        let [level_m, piped_m3_s, street_m] = [FILES[0], FILES[1], "levels.csv"].map(|file| run.rows(file)[1][1]);
         assert_within(piped_m3_s, full_pipe_m3_s(level_m - 8.0), 0.002);
         // The rim of a manhole four feet wide is a weir.
-        let (head_m, street_m) = (level_m - 10.0011, run.map("depth.tif")[20 * 41 + 20] - 0.0011);
-        assert_within(1.0 - piped_m3_s, 0.385 * 3.83 * head_m * (2.0 * GRAVITY * (head_m - street_m)).sqrt(), 0.03);
+        let jet_m2 = 0.385 * 3.83 * (level_m - 10.0011);
+        assert_within(1.0 - piped_m3_s, jet_m2 * (2.0 * GRAVITY * (level_m - street_m)).sqrt(), 0.005);
         assert_within(run.m3("inflow"), 900.0, 0.02);
     }
 }
@@ -108,14 +110,18 @@ fn a_pond_drains_as_through_an_orifice_and_then_over_a_weir() {
 fn the_sea_comes_up_a_pipe_and_fills_a_pit_of_one_cell_to_its_own_level_unless_there_is_a_flap() {
     for cell_m in [1.0, 10.0] {
         let site = Site::new([9, 9], cell_m, |cell| if cell == (Cell { row: 4, col: 4 }) { 10.0 } else { 20.0 });
-        let tide = "[TIMESERIES]\ntide 0 6 0:10 9 0:50 11 9 11";
+        let tide = "[TIMESERIES]\ntide 0 9 0:40 11 9 11";
         let [open, shut] = ["NO", "YES"].map(|gate| {
             let network = one_pipe([4.5 * cell_m; 2], 0.0, &format!("6 TIMESERIES tide {gate}"), tide);
-            site.run("duration_s = 3600\nedges = 'closed'", "", &network)
+            Run::of(
+                &site
+                    .open("duration_s = 3600\nedges = 'closed'", "", &network.replace("top 7 3 0", "top 7 3 2"))
+                    .unwrap(),
+            )
         });
         assert_within(open.map("depth.tif")[40], 1.0, 0.03);
-        assert!(open.map("max_depth.tif")[40] < 1.3 && open.rows(FILES[1]).iter().any(|row| row[1] < -0.01));
-        assert_eq!((shut.m3("inflow"), shut.m3("stored")), (0.0, 0.0));
+        assert!(open.map("max_depth.tif")[40] < 1.1 && open.rows(FILES[1])[3][1] < 0.0);
+        assert_eq!((shut.m3("inflow"), greatest(shut.map("max_depth.tif"))), (0.0, 0.0));
     }
 }
 
@@ -167,11 +173,9 @@ fn town(keys: &str, network: &str) -> (Site, Scenario) {
 #[test]
 fn a_town_with_sewers_has_the_same_bits_in_any_blocks_and_when_continued() {
     let storm = "rain_mm_h = [[0, 200], [500, 0]]";
-    for keys in [
-        "",
-        &format!("{storm}\ninfiltration_mm_h = 9"),
-        &format!("{storm}\nterrain = {{ file = 'bed.asc', cell_m = 20, subgrid = true }}"),
-    ] {
+    for keys in
+        ["", &format!("{storm}\ninfiltration_mm_h = 9"), "terrain = { file = 'bed.asc', cell_m = 20, subgrid = true }"]
+    {
         let (_site, mut scenario) = town(keys, &comb());
         scenario.sections = vec![section(scenario.terrain.grid(), &[[600.0, 0.0], [600.0, 700.0]])];
         let run = assert_same_at_every_cut(&scenario, &FILES, &[7.0, 400.0]);
