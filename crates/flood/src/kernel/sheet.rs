@@ -17,8 +17,8 @@ use super::schedule::CYCLE;
 use super::vector::{Cells, SIDE};
 use crate::ground;
 
-/// The rows of patches in a wavefront's ring: one for each step of a cycle, and those that are being loaded and stored.
-pub const RING: usize = CYCLE + 5;
+/// The most rows of patches in a wavefront's ring: one for each step of a cycle, and those that are being loaded and stored.
+const RING: usize = CYCLE + 6;
 /// A sheet has room for its whole block, up to this many patches, so that it suits any band. Only what is used takes memory.
 const MOST_ROOM: usize = 1 << 14;
 
@@ -164,6 +164,8 @@ pub struct Sheet {
     extras: Room<Extras>,
     /// Where each row starts in them, from the one before the tile's first.
     starts: Vec<usize>,
+    /// The starts that no row of a ring has. The last was used last, so a cache is likeliest to have it.
+    free: Vec<usize>,
     /// For each row, the patches that have been copied in. The others hold nonsense, and their water is at rest.
     pub loaded: Vec<Cols>,
     /// The patches of a row.
@@ -241,14 +243,39 @@ pub fn place(row: usize, col: usize) -> usize {
 }
 
 impl Sheet {
-    /// An empty one for a block, whose ring has so many rows.
-    pub fn new(block: &Block, ring: usize) -> Self {
+    /// An empty one for a whole block, whose rows come and go.
+    pub fn ring(block: &Block) -> Self {
+        let sheet = Self::new(block, RING);
+        // The first rows keep the places that they have.
+        Self { free: (3..RING).rev().map(|place| place * sheet.across).collect(), ..sheet }
+    }
+
+    /// An empty one that holds all the `rows` of a band.
+    pub fn of_band(block: &Block, rows: usize) -> Self {
+        Self::new(block, rows + 2)
+    }
+
+    fn new(block: &Block, ring: usize) -> Self {
         let (down, across) = patches(block);
         let room = (ring * across).max(MOST_ROOM.min((down + 2) * across));
         let old = LAST.take().or_else(|| spare().pop()).filter(|(patches, _)| patches.len() >= ring * across);
         let (patches, extras) = old.unwrap_or_else(|| (Room::new(room), Room::new(room)));
         let starts = (0..ring * across).step_by(across).cycle().take(down + 2).collect();
-        Self { patches, extras, starts, loaded: vec![Cols::default(); down], across }
+        Self { patches, extras, starts, free: Vec::new(), loaded: vec![Cols::default(); down], across }
+    }
+
+    /// Gives a row a place in the ring.
+    #[inline(always)]
+    pub fn admit(&mut self, row: usize) {
+        if let Some(start) = self.starts.get_mut(row + 1) {
+            *start = self.free.pop().expect("no step is more than a row behind the last");
+        }
+    }
+
+    /// Takes back that of the row before one.
+    #[inline(always)]
+    pub fn dismiss_before(&mut self, row: usize) {
+        self.free.push(self.starts[row]);
     }
 
     /// Leaves its memory to its thread's next sheet.

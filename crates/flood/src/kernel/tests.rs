@@ -43,8 +43,7 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
         gains: &[],
         drifts: &[],
     };
-    let (simd, constants, mut sheet) =
-        (Fallback::new(), &Constants::new(model, &work, tiles), Sheet::new(&block, sheet::RING));
+    let (simd, constants, mut sheet) = (Fallback::new(), &Constants::new(model, &work, tiles), Sheet::ring(&block));
     let (row, col) = (8, 8);
     for row in row - 1..=row {
         let into = (sheet.rows(row), &mut effort::Count::default());

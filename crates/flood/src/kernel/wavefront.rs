@@ -2,7 +2,8 @@
 //!
 //! All the steps move down the block together, each one row behind the last, and update the water in place. So a row is
 //! fetched from memory once for the whole task, however large the block is. Within a step, the depths catch up, and the
-//! faces of the row above then get the flows that they will keep until they are next due.
+//! faces of the row above then get the flows that they will keep until they are next due. A step that has nothing to do
+//! needs no lead over the next, so slow water has only half as many rows on their way.
 //!
 //! A band of a [shared](super::sharing) task does the same things in [another order](lockstep).
 
@@ -21,7 +22,7 @@ use super::depths::{Depths, Moment, then};
 use super::effort::{Count, LIGHT_IN_A_WHOLE};
 use super::faces::{self, Due, Faces};
 use super::hooks::Hooks;
-use super::schedule::{PHASE, Schedule};
+use super::schedule::{CYCLE, PHASE, Schedule};
 use super::sheet::{self, Sheet};
 use super::vector::{SIDE, apart};
 use super::wholes::Wholes;
@@ -100,7 +101,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             constants,
             model,
             hooks,
-            sheet: Sheet::new(block, if is_whole { sheet::RING } else { bands.all.len() + 2 }),
+            sheet: if is_whole { Sheet::ring(block) } else { Sheet::of_band(block, bands.all.len()) },
             schedule: Schedule::new(bands.all.clone(), work.steps.len(), constants.pace.slowest),
             bands,
             tiles,
@@ -149,26 +150,57 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
     fn go_down(&mut self) {
         let (simd, steps, judged) = (self.simd, self.steps.len(), self.judged());
         let needed = Vec::from_iter((0..steps).map(|step| self.needed(step)));
+        // The next row of each step, and the next to end.
+        let (mut next, mut ended) = ([0; CYCLE], 0);
         apart!(simd, {
-            for front in 0..self.bands.own.end + steps + 3 {
+            for front in 0.. {
+                self.sheet.admit(front + 2);
                 self.start(front, &judged);
                 // The next row is likely to need the same columns as the last.
                 let loaded = (front + 2, self.sheet.loaded.get(front + 1).copied().unwrap_or_default());
-                let stored = front.saturating_sub(steps + 1);
-                let stored = (stored, self.changed(stored));
+                let stored = (ended + 1, self.changed(ended + 1));
                 self.coming.expect((self.work, self.constants), (&self.bands, self.tiles), loaded, stored);
-                for (step, (rows, cols)) in needed.iter().enumerate().take(front) {
-                    let row = front - 1 - step;
-                    if (rows.start..=rows.end).contains(&row) && self.is_near_water(row) {
-                        self.step(step, row, (row < rows.end).then_some(*cols), row > rows.start);
+                // All that comes earlier has been done to the rows before this.
+                let mut passed = front + 1;
+                for (step, ((rows, cols), row)) in needed.iter().zip(&mut next).enumerate() {
+                    while *row < passed {
+                        let cols = (*row < rows.end).then_some(*cols);
+                        let is_needed = (rows.start..=rows.end).contains(row);
+                        if step.is_multiple_of(PHASE)
+                            || is_needed && !self.is_idle(step, *row, cols.unwrap_or_default())
+                        {
+                            if *row + 1 == passed {
+                                break;
+                            }
+                            if is_needed && self.is_near_water(*row) {
+                                self.step(step, *row, cols, *row > rows.start);
+                            }
+                        }
+                        *row += 1;
                     }
+                    passed = *row;
                 }
                 // The next row's last step may open a face of this one.
-                if let Some(row) = front.checked_sub(steps + 2) {
-                    self.end(row);
+                while ended + 2 < passed {
+                    self.end(ended);
+                    if ended == self.bands.own.end {
+                        return;
+                    }
+                    self.sheet.dismiss_before(ended);
+                    ended += 1;
                 }
             }
         });
+    }
+
+    /// Whether a step within a phase has nothing to do at a row. That is known once the row has begun the phase.
+    #[inline(always)]
+    fn is_idle(&mut self, step: usize, row: usize, cols: Cols) -> bool {
+        let [above, earlier] = self.steps[step].due;
+        !(above | earlier).are_some()
+            && (!cols.are_some() || !(self.schedule.due(self.simd, row, step) & cols).are_some())
+            && !self.hooks.always_in(row)
+            && !self.hooks.always_in(row - 1)
     }
 
     /// Whether a step may have anything to do at a row. A patch is due only beside one that has been judged, and so is loaded.
