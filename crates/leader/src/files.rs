@@ -117,10 +117,14 @@ impl Files {
     /// Takes note that a machine is told to delete these.
     pub fn deleted(&mut self, machine: MachineId, blobs: &[Blob]) {
         blobs.iter().for_each(|&blob| self.set(machine, blob, false));
+        self.forget_damaged(machine, blobs);
+        self.deleting.insert(machine);
+    }
+
+    fn forget_damaged(&mut self, machine: MachineId, blobs: &[Blob]) {
         if let Some(files) = self.set_aside.get_mut(&machine) {
             files.retain(|file| blobs.iter().all(|blob| blob.hash != file.hash));
         }
-        self.deleting.insert(machine);
     }
 
     /// Takes note of all that a machine holds as its session begins. Nothing that it said before counts.
@@ -153,7 +157,8 @@ impl Files {
 
     /// Takes note of all that a machine has and can't read.
     pub fn listed_aside(&mut self, machine: MachineId, blobs: Vec<Blob>) {
-        self.touched |= self.set_aside.get(&machine).map_or(0, Vec::len) < blobs.len();
+        let known = HashSet::<&Blob>::from_iter(self.set_aside.get(&machine).into_iter().flatten());
+        self.touched |= !blobs.iter().all(|blob| known.contains(blob));
         self.set_aside.insert(machine, blobs);
         self.set_aside.retain(|_, files| !files.is_empty());
     }
@@ -161,6 +166,7 @@ impl Files {
     /// Takes note that a machine has just said that it holds `blob`.
     pub fn confirmed(&mut self, machine: MachineId, blob: Blob) {
         self.arrived.entry(machine).or_default().insert(blob);
+        self.forget_damaged(machine, &[blob]);
         self.set(machine, blob, true);
     }
 
@@ -409,5 +415,33 @@ impl Drop for Pinned {
         if let Some(pins) = live.files.pins.remove(&self.blob).filter(|pins| pins.count > 1) {
             live.files.pins.insert(self.blob, Pins { count: pins.count - 1, ..pins });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ONE: Blob = Blob { hash: [1; 32], bytes: 10 };
+    const OTHER: Blob = Blob { hash: [2; 32], bytes: 10 };
+
+    /// A failed read may tell of the loss before the machine's list does.
+    #[test]
+    fn new_damage_has_the_files_looked_over_though_the_machine_has_no_more_of_it_than_before() {
+        let mut files = Files::default();
+        files.listed_aside(1, vec![ONE]);
+        assert!(files.take_touched());
+        files.listed_aside(1, vec![ONE]);
+        assert!(!files.take_touched());
+        files.listed_aside(1, vec![OTHER]);
+        assert!(files.take_touched());
+    }
+
+    #[test]
+    fn a_mended_copy_no_longer_counts_as_damaged() {
+        let mut files = Files::default();
+        files.listed_aside(1, vec![ONE, OTHER]);
+        files.confirmed(1, ONE);
+        assert_eq!([ONE, OTHER].map(|blob| files.damaged(blob).count()), [0, 1]);
     }
 }
