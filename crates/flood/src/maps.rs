@@ -37,6 +37,7 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
             MapKind::Arrival => times(record(Line::Arrival)),
             MapKind::TimeOfPeak => times(record(Line::PeakTime)),
             MapKind::Duration => times(derived(flow, model, basin, (file(), end_s), Basin::records, durations)),
+            MapKind::Ground => Map { on_terrain: true, ..Map::in_metres(model.own(&file()), Planes::from_iter([]), end_s) },
         });
     }
     let flooded = Quantity::Time(scenario.arrival_depth_m as f32);
@@ -49,6 +50,7 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
             MapKind::MaxHazard => greatest.push((map, Quantity::Hazard2)),
             MapKind::Arrival | MapKind::Duration => greatest.push((map, flooded)),
             MapKind::TimeOfPeak => greatest.push((map, Quantity::Time(0.0))),
+            MapKind::Ground => {}
         }
     }
     refine(flow, model, (&water_map(model, basin, String::new(), DEPTH, end_s).planes, &[]), last);

@@ -12,6 +12,7 @@ use toml::{Spanned, Value};
 
 use super::culverts::CulvertKeys;
 use super::edges::{BoundaryKeys, LevelKeys};
+use super::edits::EditKeys;
 use super::structures::{BridgeKeys, PumpKeys};
 use super::{Edges, Fills, Settings};
 use crate::{Error, Result, text};
@@ -49,6 +50,8 @@ pub(super) struct Keys {
     pub maps: Option<Vec<Spanned<String>>>,
     pub maxima_from_s: Option<Number>,
     pub arrival_depth_m: Option<Number>,
+    #[serde(default)]
+    pub edit: Vec<Spanned<EditKeys>>,
     #[serde(default)]
     pub boundary: Vec<BoundaryKeys>,
     #[serde(default)]
@@ -223,6 +226,10 @@ impl Document {
         let Some(span) = error.span().filter(|span| span.end > 0) else {
             return Error::in_file(&self.path, format_args!("{}, above the first [table]", error.message()));
         };
+        if span.end > self.text.len() {
+            let key = error.to_string().lines().find_map(|it| Some(format!(", in {}", it.strip_prefix("in ")?)));
+            return self.error(&Spanned::new(span, ()), format_args!("{}{}", error.message(), key.unwrap_or_default()));
+        }
         let line = self.line_at(span.start);
         let text = self.text.lines().nth(line - 1).unwrap_or_default().trim();
         if error.message().starts_with("unknown field `theta`") {
@@ -246,7 +253,15 @@ impl Document {
     }
 
     pub fn error<T>(&self, at: &Spanned<T>, what: impl Display) -> Error {
-        Error::on_line(&self.path, self.line(at), what)
+        match at.span().end.saturating_sub(self.text.len()) {
+            0 => Error::on_line(&self.path, self.line(at), what),
+            number => Error::on_line(&self.path, self.line(at), format_args!("feature {number} of the layer: {what}")),
+        }
+    }
+
+    /// The place of a feature's keys. It starts where its layer is named, and ends so far beyond the text as its number says.
+    pub fn span_of_feature<T>(&self, layer: &Spanned<T>, number: usize) -> std::ops::Range<usize> {
+        layer.span().start..self.text.len() + number
     }
 
     /// A value that must lie in a range.

@@ -18,7 +18,7 @@ use ledgerline_chunks::Extracts;
 use serde::de::DeserializeOwned;
 use toml::{Spanned, Value};
 
-pub(super) use self::rasters::{Pixels, names_files};
+pub(super) use self::rasters::{Pixels, RasterKeys, names_files};
 use super::Requirement;
 use super::document::Document;
 use crate::datums::VerticalDatum;
@@ -249,7 +249,7 @@ impl<'a> Inputs<'a> {
     /// Has a layer checked before the run, unless an earlier member or frame has it too.
     pub fn check(&mut self, key: &str, written: impl Display, check: Check) {
         if !self.is_past && self.shared.checked.insert(format!("{key} {written}")) {
-            self.checks.push(Check { is_ground: ![table::RAIN.key, "initial_depth"].contains(&key), ..check });
+            self.checks.push(Check { is_ground: ![table::RAIN.key, "initial_depth", super::terrain::DESIGN].contains(&key), ..check });
         }
     }
 

@@ -7,7 +7,9 @@ use toml::Spanned;
 use toml::de::DeTable;
 
 use super::document::{Document, Headings, Keys, Number};
+use super::features::Written;
 use super::inputs::{Inputs, Shared};
+use super::terrain::Cells;
 use super::{Fills, Gauge, Inflow, Initial, Scenario, Settings, Soil, SoilLaw, edges, first_depths};
 use crate::table::{DISCHARGE, LEVEL};
 use crate::{Cell, Error, Field, Raster, Result};
@@ -46,14 +48,22 @@ impl Scenario {
         table: Spanned<DeTable>,
         (shared, flow): (&mut Shared, Option<&mut Flow>),
     ) -> Result<Scenario> {
-        let mut keys = document.keys(table)?;
+        let mut keys = document.keys(Written::NONE.put_in(document, table.clone()))?;
         if let Some(version) = keys.version.as_ref().filter(|version| *version.get_ref() != VERSION) {
             return Err(document.error(version, format_args!("this Ledgerline reads only `version = {VERSION}`")));
         }
         let duration_s =
             document.within(&keys.duration_s, "duration_s", *keys.duration_s.get_ref(), 0.001..=DURATION_MAX_S)?;
         let mut inputs = Inputs::new(document, (shared, flow), keys.start.as_ref(), duration_s)?;
-        let (terrain, pixels_a_cell) = inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?;
+        let (pixels, cells) = inputs.terrain(&keys.terrain, keys.vertical_unit.as_ref())?;
+        let layers = inputs.tables_of_layers(table.get_ref(), pixels.grid())?;
+        if !layers.is_empty() {
+            keys = document.keys(layers.put_in(document, table))?;
+        }
+        let terrain = match (inputs.edited(pixels, &keys.edit)?, &cells) {
+            (pixels, &Cells::Means(cell_m)) => inputs.in_cells(&keys.terrain, pixels, cell_m)?,
+            (pixels, _) => pixels,
+        };
         let mut scenario = Scenario::new(terrain.clone(), duration_s);
         if let Some(domain) = &keys.domain {
             scenario.unclipped_terrain = Some(scenario.terrain.clone());
@@ -76,7 +86,7 @@ impl Scenario {
                 *depths = first_depths::regraded(depths.clone(), terrain, scenario.terrain.clone());
             }
         }
-        if let Some(side) = pixels_a_cell {
+        if let Cells::Subgrid(side) = cells {
             scenario.use_subgrid(side);
             scenario.unfit_for_subgrid().map_or(Ok(()), |fault| Err(document.error(&keys.terrain, fault)))?;
         }

@@ -4,7 +4,7 @@ use toml::Spanned;
 use toml::de::{DeString, DeTable, DeValue};
 
 use super::document::Document;
-use super::members::{Draft, Folders, MEMBERS_MAX, SHARED};
+use super::members::{ADD, Draft, Folders, MEMBERS_MAX, SHARED};
 use crate::Result;
 
 const EXAMPLE: &str = "period = { q10 = { rain_mm_h = 30 }, q100 = { rain_mm_h = 50 } }";
@@ -95,7 +95,7 @@ impl<'a> Matrix<'a> {
     /// The members, with those that `[reduce]` joins in a row, so that their maps need not be kept for long.
     pub fn members(&self, base: &Spanned<DeTable<'a>>) -> impl Iterator<Item = Result<Draft<'a>>> {
         self.combinations(0).map(move |chosen| {
-            let (name, mut own) = (self.name(&chosen), DeTable::new());
+            let (name, mut own, mut adds) = (self.name(&chosen), DeTable::new(), Vec::new());
             for (place, (_, keys)) in chosen.iter().flatten().enumerate() {
                 if let Some(key) = keys.keys().find(|&key| own.contains_key(key)) {
                     let first = chosen.iter().flatten().position(|(_, keys)| keys.contains_key(key)).unwrap_or(0);
@@ -108,8 +108,9 @@ impl<'a> Matrix<'a> {
                     return Err(self.document.error(key, what));
                 }
                 own.extend(keys.clone());
+                adds.extend(own.remove(ADD));
             }
-            let mut draft = Draft::new(self.document, name, base, own)?;
+            let mut draft = Draft::new(self.document, name, base, (own, adds))?;
             let marks = self.axes.iter().map(|axis| format!("{{{}}}", axis.name));
             let marks = Vec::from_iter(marks.zip(chosen.iter().flatten().map(|(name, _)| &**name.get_ref())));
             for (key, value) in draft.keys.get_mut().iter_mut() {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use ledgerline::{Arg, Flow};
 use toml::Spanned;
-use toml::de::{DeTable, DeValue};
+use toml::de::{DeArray, DeTable, DeValue};
 
 use super::document::Document;
 use super::inputs::Shared;
@@ -17,6 +17,9 @@ pub(super) const MEMBERS_MAX: usize = 10_000;
 pub(super) const SHARED: [&str; 8] =
     ["terrain", "domain", "vertical_unit", "version", "member", "matrix", "reduce", AT_ONCE];
 const AT_ONCE: &str = "members_at_once";
+/// The key under which a member appends to lists of tables.
+pub(super) const ADD: &str = "add";
+const ADD_EXAMPLE: &str = r#"add.edit = [{ shape = "basin.geojson", set_m = 10.5 }]"#;
 /// The keys that have no bearing on a member's [`Member::site`].
 const NOT_OF_THE_SITE: [&str; 3] = ["rain_mm_h", "infiltration_mm_h", "manning"];
 
@@ -38,12 +41,12 @@ pub(super) struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    /// A member with the keys of `base`, but for its `own`.
+    /// A member with the keys of `base`, but for its `own`, and with the tables of each value of an `add` after those.
     pub fn new(
         document: &Document,
         name: Spanned<String>,
         base: &Spanned<DeTable<'a>>,
-        own: DeTable<'a>,
+        (own, adds): (DeTable<'a>, Vec<Spanned<DeValue<'a>>>),
     ) -> Result<Self> {
         if let Some(key) = own.keys().find(|key| SHARED.contains(&&**key.get_ref())) {
             let what = format!("member {:.70?} has `{key}`, which all members share", name.get_ref());
@@ -51,6 +54,17 @@ impl<'a> Draft<'a> {
         }
         let mut keys = base.clone();
         keys.get_mut().extend(own);
+        for add in adds {
+            let malformed = || document.error(&add, format_args!("`{ADD}` appends tables, as in {ADD_EXAMPLE}"));
+            for (key, more) in add.get_ref().as_table().ok_or_else(malformed)?.clone() {
+                let none = Spanned::new(more.span(), DeValue::Array(Default::default()));
+                let are_tables = |more: &&DeArray| more.iter().all(|it| it.get_ref().is_table());
+                match (keys.get_mut().entry(key).or_insert(none).get_mut(), more.get_ref().as_array().filter(are_tables)) {
+                    (DeValue::Array(tables), Some(more)) => more.iter().for_each(|table| tables.push(table.clone())),
+                    _ => return Err(malformed()),
+                }
+            }
+        }
         Ok(Self { name, keys })
     }
 }
@@ -154,7 +168,8 @@ fn listed<'a>(
     Ok(all.iter().map(move |table| {
         let mut own = table.get_ref().as_table().ok_or_else(malformed)?.clone();
         let name = own.remove("name").and_then(|name| name.get_ref().as_str().map(str::to_owned));
-        Draft::new(document, Spanned::new(table.span(), name.unwrap_or_default()), base, own)
+        let adds = Vec::from_iter(own.remove(ADD));
+        Draft::new(document, Spanned::new(table.span(), name.unwrap_or_default()), base, (own, adds))
     }))
 }
 

@@ -4,6 +4,8 @@ mod checking;
 mod culverts;
 mod document;
 mod edges;
+mod edits;
+mod features;
 mod fillers;
 mod first_depths;
 mod inputs;
@@ -121,7 +123,7 @@ pub struct Scenario {
     pub arrival_depth_m: f64,
     /// How to solve it.
     pub solver: Settings,
-    /// The floods to solve in place of this one, if it is an ensemble. They have its terrain.
+    /// The floods to solve in place of this one, if it is an ensemble. They have its grid and its nodata.
     pub members: Vec<Member>,
     /// How many of them to solve at once, unless the solver is to choose.
     pub members_at_once: Option<usize>,

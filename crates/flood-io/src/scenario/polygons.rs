@@ -7,6 +7,7 @@ use serde::Deserialize;
 use toml::{Spanned, Value};
 
 use super::Requirement;
+use super::features::LayerName;
 use super::inputs::Inputs;
 use super::roofs::Roofs;
 use crate::raster::{Check, Source};
@@ -18,15 +19,8 @@ use crate::{Error, Raster, Result};
 pub(super) struct Vectors {
     pub lines: HashMap<Request, Arc<Layer>>,
     polygons: HashMap<String, Arc<Polygons>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct DomainKeys {
-    file: String,
-    layer: Option<String>,
-    #[serde(default)]
-    skip: Vec<Skip>,
+    /// The tables that each layer stands for, and the notes on them.
+    pub tables: HashMap<String, (Arc<super::features::Tables>, Vec<String>)>,
 }
 
 #[derive(Deserialize)]
@@ -52,8 +46,8 @@ pub(super) struct Classes {
 impl Inputs<'_> {
     /// The terrain, with nodata in each cell whose centre is in no polygon.
     pub fn domain(&mut self, at: &Spanned<Value>, terrain: Raster) -> Result<Raster> {
-        let DomainKeys { file, layer, skip } = match at.get_ref() {
-            Value::String(file) => DomainKeys { file: file.clone(), layer: None, skip: Vec::new() },
+        let LayerName { file, layer, skip } = match at.get_ref() {
+            Value::String(file) => LayerName { file: file.clone(), layer: None, skip: Vec::new() },
             Value::Table(_) => self.keys(at, at.get_ref(), "domain")?,
             _ => return Err(self.document.error(at, r#"`domain` takes a file of polygons, such as "catchment.shp""#)),
         };
@@ -144,18 +138,27 @@ impl Inputs<'_> {
     }
 
     /// The polygons of a file, on the terrain's grid.
-    fn polygons(
+    pub fn polygons(
         &mut self,
         (at, key): (&Spanned<Value>, &str),
         (file, layer, skip): (&str, Option<String>, Vec<Skip>),
         property: Option<String>,
         terrain: &Raster,
     ) -> Result<Arc<Polygons>> {
-        let name = format!("polygons {:?}", (file, &layer, &skip, &property));
-        let request = Request { path: self.file(at, key, file)?, layer, skip, property, wants_lines: false };
+        let name = format!("polygons {:?}", (file, &layer, &skip, &property, terrain.grid().to_numbers()));
+        let (path, document) = (self.file(at, key, file)?, self.document);
+        let request = Request { path, layer, skip, property, fields: Vec::new(), wants_lines: false };
+        let refuse = |error| document.error(at, format_args!("`{key}`: {error}"));
+        self.laid(name, |inputs| inputs.read_polygons(&request, terrain).map_err(refuse))
+    }
+
+    /// The polygons that `lay` gives, as an [extract](Inputs::extract) that all members share.
+    pub fn laid(&mut self, name: String, lay: impl FnOnce(&mut Self) -> Result<Vec<u8>>) -> Result<Arc<Polygons>> {
         if !self.shared.vectors.polygons.contains_key(&name) {
-            let extract = self.extract(name.clone(), |inputs| inputs.read_polygons(&request, terrain));
-            let extract = extract.map_err(|error| self.document.error(at, format_args!("`{key}`: {error}")))?;
+            // Nodes don't lay them, and must have the same notes.
+            let notes = self.notes.len();
+            let extract = self.extract(name.clone(), lay)?;
+            self.notes.truncate(notes);
             self.shared.vectors.polygons.insert(name.clone(), Polygons::open(extract).into());
         }
         Ok(Arc::clone(&self.shared.vectors.polygons[&name]))

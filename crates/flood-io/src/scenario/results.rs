@@ -25,11 +25,13 @@ pub enum MapKind {
     TimeOfPeak,
     /// For how long it was at least that of arrival.
     Duration,
+    /// The terrain as it was solved, at the end.
+    Ground,
 }
 
 impl MapKind {
     /// All of them.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Depth,
         Self::MaxDepth,
         Self::MaxLevel,
@@ -38,6 +40,7 @@ impl MapKind {
         Self::Arrival,
         Self::TimeOfPeak,
         Self::Duration,
+        Self::Ground,
     ];
     /// Those of a scenario that names none.
     pub const USUAL: &[Self] = Self::ALL.split_at(Self::TimeOfPeak as usize).0;
@@ -55,6 +58,7 @@ impl MapKind {
             Self::Arrival => "arrival_s",
             Self::TimeOfPeak => "time_of_peak_s",
             Self::Duration => "duration_s",
+            Self::Ground => "ground",
         }
     }
 }

@@ -8,7 +8,7 @@ use toml::{Spanned, Value};
 
 use super::document::BasinKeys;
 use super::fillers::{self, FILLERS, Filler, Meaning, Meanings, Undeclared};
-use super::inputs::{Inputs, Pixels, names_files, with, with_unit};
+use super::inputs::{Inputs, Pixels, RasterKeys, names_files, with, with_unit};
 use super::{Requirement, Subgrid};
 use crate::markers::is_like_a_marker;
 use crate::raster::{Check, Distortion, Measure, Remedy, Source, parts_of};
@@ -24,20 +24,28 @@ const UNLIKE_MARKERS: RangeInclusive<f64> = -98.5..=32_766.5;
 /// How many cells are searched for markers before a refusal advises to interpolate.
 const SEARCHED_CELLS_MAX: usize = 16 << 20;
 
+/// The key of an edit's raster.
+pub(super) const DESIGN: &str = "raster";
+
+/// What the terrain's cells are.
+pub(super) enum Cells {
+    Pixels,
+    /// Means of the pixels, so many metres wide.
+    Means(f64),
+    /// Sub-grid cells, with so many pixels along each.
+    Subgrid(usize),
+}
+
 impl Inputs<'_> {
-    /// The terrain. If that is sub-grid, it is still in pixels, and comes with the number of those along a cell.
-    pub fn terrain(
-        &mut self,
-        value: &Spanned<Value>,
-        vertical_unit: Option<&Spanned<String>>,
-    ) -> Result<(Raster, Option<usize>)> {
+    /// The terrain's pixels, and how they make cells.
+    pub fn terrain(&mut self, value: &Spanned<Value>, vertical_unit: Option<&Spanned<String>>) -> Result<(Raster, Cells)> {
         if value.get_ref().is_table() && !names_files(value.get_ref()) {
-            return Ok((self.basin(value)?, None));
+            return Ok((self.basin(value)?, Cells::Pixels));
         }
         let (pixels, keys) = self.raster(value, value.get_ref(), "terrain")?;
         let (source, raster) = (pixels.source().clone(), pixels.raster());
         let stated = Stated {
-            unit: keys.unit,
+            unit: keys.unit.clone(),
             vertical_unit: vertical_unit.map(|text| text.get_ref().clone()),
             written: value.get_ref().clone(),
         };
@@ -48,14 +56,46 @@ impl Inputs<'_> {
         self.is_in_metres = to_m.abs() == 1.0;
         let is_subgrid = keys.subgrid == Some(true);
         check_grid(&raster, &source, to_m, keys.cell_m.is_some() && !is_subgrid)?;
-        let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
-        self.ground = Some(source.clone());
         self.datum = source.crs.vertical.datum;
-        let (datum, unit_m) = (self.datum, raster.grid().unit_m);
-        let (windows, meanings) = (pixels.windows(), [keys.zeros, keys.cells_of_255]);
+        self.ground = Some(source);
+        let terrain = self.in_metres((value, "terrain"), (&pixels, &keys), stated, to_m)?;
+        let cells = match keys.cell_m.or_else(|| self.usual_cell_m(value.get_ref(), &pixels).filter(|_| !is_subgrid)) {
+            cell_m if is_subgrid => Cells::Subgrid(self.pixels_a_cell(value, &terrain, cell_m)?),
+            cell_m => cell_m.map_or(Cells::Pixels, Cells::Means),
+        };
+        Ok((terrain, cells))
+    }
+
+    /// The heights of an edit's raster, on the terrain's pixels. They are nodata where it has none.
+    pub fn design(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Raster> {
+        let (pixels, keys) = self.raster(value, value.get_ref(), DESIGN)?;
+        let source = pixels.source();
+        let stated = Stated { unit: keys.unit.clone(), vertical_unit: None, written: value.get_ref().clone() };
+        let is_known = stated.unit.is_some() || self.is_in_metres || matches!(Measure::Height.stated(source, 1.0), Ok(Some(_)));
+        let Some(to_m) = stated.to_m(source).ok().filter(|_| is_known) else {
+            let fix = format!(r#"Write {DESIGN} = {}, with a unit such as "m" or "ft""#, with_unit(value.get_ref()));
+            return Err(self.document.error(value, format_args!("the unit of an edit's heights is not certain. {fix}")));
+        };
+        if let Some((own, ours)) = source.crs.vertical.datum.zip(self.datum).filter(|(own, ours)| own != ours) {
+            let what = format_args!("its heights are on {}, and the terrain's on {}. Put them on one datum", own.0, ours.0);
+            return Err(source.error(what));
+        }
+        self.in_metres((value, DESIGN), (&pixels, &keys), stated, to_m)?.over(source, terrain, self.ground.as_ref())
+    }
+
+    /// A raster of heights, which refuses those that can't be meant.
+    fn in_metres(
+        &mut self,
+        (value, key): (&Spanned<Value>, &'static str),
+        (pixels, keys): (&Pixels, &RasterKeys),
+        stated: Stated,
+        to_m: f64,
+    ) -> Result<Raster> {
+        let (source, datum, unit_m) = (pixels.source(), self.datum, pixels.raster().grid().unit_m);
+        let meanings = [keys.zeros, keys.cells_of_255];
         let in_metres = Arc::new(move |raster: Raster, source: &Source| {
             let Some(to_m) = stated.to_m(source).ok().filter(|own| Measure::agree(*own, to_m)) else {
-                return Err(source.unlike_the_first_tile("terrain"));
+                return Err(source.unlike_the_first_tile(key));
             };
             if let Some((own, first)) = source.crs.vertical.datum.zip(datum).filter(|(own, first)| own != first) {
                 return Err(source.error(format_args!(
@@ -64,33 +104,26 @@ impl Inputs<'_> {
                 )));
             }
             let (cell_m, source) = (raster.grid().cell_width * unit_m, source.clone());
-            let heights = Heights { to_m, cell_m, source, meanings, written: stated.written.clone() };
+            let heights = Heights { to_m, cell_m, source, meanings, key, written: stated.written.clone() };
             Ok(raster.then(move |window, values| heights.convert(window, values)))
         });
         let own = Arc::clone(&in_metres);
         let terrain = pixels.prepared(move |raster, source| own(raster, source))?;
         let surveyed =
             pixels.prepared(move |raster, source| Ok(clear_of_fillers(in_metres(raster, source)?, source, to_m)))?;
-        let own = terrain.clone();
+        let (own, windows) = (terrain.clone(), pixels.windows());
+        let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
         self.requirements.push(Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty });
-        let survey = (!self.all_declare_gaps(&keys.files, &pixels)?).then(|| {
+        let survey = (!self.all_declare_gaps(&keys.files, pixels)?).then(|| {
             let mut source = source.clone();
             source.declares_gaps = false;
             let (own, written) = (source.clone(), value.get_ref().clone());
             Undeclared { terrain: surveyed, source, to_m, meanings }.survey(move |filler, cells| {
-                in_doubt(&own, format_args!("it has cells of {}, {cells} in all", filler.stored), filler, &written)
+                in_doubt(&own, format_args!("it has cells of {}, {cells} in all", filler.stored), filler, (key, &written))
             })
         });
-        self.check("terrain", value.get_ref(), Check { survey, ..Check::of_cells(&terrain, &source) });
-        let cell_m = keys.cell_m.or_else(|| self.usual_cell_m(value.get_ref(), &pixels).filter(|_| !is_subgrid));
-        match cell_m {
-            cell_m if is_subgrid => self.pixels_a_cell(value, &terrain, cell_m).map(|side| (terrain, Some(side))),
-            Some(cell_m) => {
-                self.pixels = Some(terrain.clone());
-                Ok((self.in_cells(value, terrain, cell_m)?, None))
-            }
-            None => Ok((terrain, None)),
-        }
+        self.check(key, value.get_ref(), Check { survey, ..Check::of_cells(&terrain, source) });
+        Ok(terrain)
     }
 
     /// The size of the pixels that most of the terrain has, if some of its tiles have smaller ones.
@@ -118,7 +151,8 @@ impl Inputs<'_> {
     }
 
     /// The terrain in cells that each have the mean of their pixels.
-    fn in_cells(&self, at: &Spanned<Value>, pixels: Raster, cell_m: f64) -> Result<Raster> {
+    pub fn in_cells(&mut self, at: &Spanned<Value>, pixels: Raster, cell_m: f64) -> Result<Raster> {
+        self.pixels = Some(pixels.clone());
         let grid = *pixels.grid();
         let pixel_m = grid.cell_width.max(grid.cell_height) * grid.unit_m;
         if cell_m < 0.999 * pixel_m {
@@ -243,11 +277,11 @@ fn clear_of_fillers(heights: Raster, source: &Source, to_m: f64) -> Raster {
 }
 
 /// Refuses a stored number that may fill gaps, or be a height, in a terrain that is `written` so.
-fn in_doubt(source: &Source, what: impl Display, filler: &Filler, written: &Value) -> Error {
+fn in_doubt(source: &Source, what: impl Display, filler: &Filler, (key, written): (&str, &Value)) -> Error {
     let [ground, nodata] = ["ground", "nodata"].map(|it| with(written, &format!(r#"{} = "{it}""#, filler.key)));
     let what = format_args!(
-        "{what}, which may be ground or sea, or may fill gaps. Say which, with one of these lines:\n\nterrain = {ground}\n\
-         terrain = {nodata}\n\nOr mend the data, since {} may mark a gap",
+        "{what}, which may be ground or sea, or may fill gaps. Say which, with one of these lines:\n\n{key} = {ground}\n\
+         {key} = {nodata}\n\nOr mend the data, since {} may mark a gap",
         filler.stored
     );
     source.blank_or_keep(what, filler.stored, "ground or sea")
@@ -271,7 +305,8 @@ struct Heights {
     to_m: f64,
     cell_m: f64,
     meanings: Meanings,
-    /// How the scenario names the terrain.
+    /// How the scenario names the raster.
+    key: &'static str,
     written: Value,
 }
 
@@ -349,7 +384,7 @@ impl Heights {
             && !self.source.declares_gaps
         {
             let what = format!("row {row}, column {col} (from 0) is {stored} beside a cliff");
-            return in_doubt(&self.source, what, &FILLERS[filler], &self.written);
+            return in_doubt(&self.source, what, &FILLERS[filler], (self.key, &self.written));
         }
         if is_suspect(&self.source, stored) || (is_the_only_one && has_ground) {
             // Dividing by the scale may have left rounding.

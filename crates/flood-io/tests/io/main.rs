@@ -4,6 +4,8 @@ mod advice;
 mod basin;
 mod checks;
 mod dates;
+mod edits;
+mod features;
 mod first_depths;
 mod gaps_and_systems;
 mod gridded;
@@ -80,6 +82,12 @@ impl Folder {
     fn scenario(&self, keys: &str) -> Result<Scenario> {
         self.scenario_on("t.asc", keys)
     }
+}
+
+#[track_caller]
+fn assert_refused_with<T>(result: Result<T>, all: &[&str]) {
+    let result = result.map(drop);
+    all.iter().for_each(|words| assert_refused(result.clone(), words));
 }
 
 #[track_caller]

@@ -6,20 +6,20 @@ use serde_json::{Value as Json, json};
 use crate::systems::placed;
 use crate::{Folder, assert_refused, known};
 
-const UTM: &str = "EPSG:32632";
-const CORNER: [f64; 2] = [5e5, 5.5e6];
+pub const UTM: &str = "EPSG:32632";
+pub const CORNER: [f64; 2] = [5e5, 5.5e6];
 const COVER: &str = "property = 'use', n = { road = 0.02, 'forêt' = 0.1, 7 = 0.07 }, default = 0.04";
 
 /// A folder whose terrain, `f.tif`, is flat at 1 m, with 40 by 40 cells of 10 units from a south-west corner.
-fn site(system: &str, [x, y]: [f64; 2]) -> Folder {
+pub fn site(system: &str, [x, y]: [f64; 2]) -> Folder {
     Folder::new().with_flat("f.tif", 1.0, &placed(system, x, y))
 }
 
-fn open(folder: &Folder, keys: &str) -> ledgerline_flood_io::Result<Scenario> {
+pub fn open(folder: &Folder, keys: &str) -> ledgerline_flood_io::Result<Scenario> {
     folder.scenario_on("f.tif", &format!("vertical_unit = 'm'\nedges = 'closed'\n{keys}"))
 }
 
-fn whole(field: &Field) -> Vec<Option<f64>> {
+pub fn whole(field: &Field) -> Vec<Option<f64>> {
     known(field.read(Window::new(0, 0, 40, 40)).unwrap())
 }
 
@@ -30,7 +30,7 @@ fn roughness(folder: &Folder, file: &str) -> Vec<Option<f64>> {
 }
 
 /// A ring around a point that is some way from the corner, with a wavy radius.
-fn star([x, y]: [f64; 2], [east, north]: [f64; 2], radius: f64, points: u32) -> Json {
+pub fn star([x, y]: [f64; 2], [east, north]: [f64; 2], radius: f64, points: u32) -> Json {
     let point = |at: u32| {
         let angle = f64::from(at % points) / f64::from(points) * std::f64::consts::TAU;
         let radius = radius * (1.0 + 0.3 * (7.0 * angle).sin());
@@ -39,11 +39,11 @@ fn star([x, y]: [f64; 2], [east, north]: [f64; 2], radius: f64, points: u32) -> 
     (0..=points).map(point).collect()
 }
 
-fn square([x, y]: [f64; 2], [west, south, east, north]: [f64; 4]) -> Json {
+pub fn square([x, y]: [f64; 2], [west, south, east, north]: [f64; 4]) -> Json {
     json!([[west, south], [east, south], [east, north], [west, north], [west, south]].map(|[dx, dy]| [x + dx, y + dy]))
 }
 
-fn collection(features: &[(&str, Json, Json)]) -> String {
+pub fn collection(features: &[(&str, Json, Json)]) -> String {
     let feature = |(kind, coordinates, properties): &(&str, Json, Json)| {
         let geometry = if kind.is_empty() { Json::Null } else { json!({ "type": kind, "coordinates": coordinates }) };
         json!({ "type": "Feature", "properties": properties, "geometry": geometry })
@@ -323,7 +323,7 @@ fn parts_of_one_feature_may_overlap() {
 }
 
 /// A site with one feature. Each of its parts has some square rings, which reach from one point on the diagonal to another.
-fn squares(parts: &[&[[f64; 2]]]) -> Folder {
+pub fn squares(parts: &[&[[f64; 2]]]) -> Folder {
     let rings =
         |part: &&[[f64; 2]]| Json::from_iter(part.iter().map(|&[from, to]| square(CORNER, [from, from, to, to])));
     let feature = ("MultiPolygon", parts.iter().map(rings).collect(), json!({ "use": "road", "n": 0.02 }));

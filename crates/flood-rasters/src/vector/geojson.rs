@@ -101,7 +101,8 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
         let reader = self.0;
-        let (first, mut kind, mut value, mut depth) = (reader.layer.shapes.len(), String::new(), None, None);
+        let (first, mut kind, mut depth) = (reader.layer.shapes.len(), String::new(), None);
+        let (mut value, mut fields) = (None, Vec::new());
         while let Some(key) = map.next_key()? {
             match key {
                 Key::Type => kind = map.next_value()?,
@@ -115,7 +116,7 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
                     reader.layer.end_part();
                     reader.layer.end_shape(Kind::Line);
                 }
-                Key::Properties => value = map.next_value_seed(Seed(Properties(reader)))?,
+                Key::Properties => (value, fields) = map.next_value_seed(Seed(Properties(reader)))?,
                 Key::Features => map.next_value_seed(Seed(Objects(reader)))?,
                 Key::Other => drop(map.next_value::<IgnoredAny>()?),
             }
@@ -130,6 +131,9 @@ impl<'de> Visitor<'de> for Objects<'_, '_> {
         };
         own.inspect(|&kind| reader.layer.shapes[first..].iter_mut().for_each(|shape| shape.kind = kind));
         value.inspect(|value| reader.layer.label(first, value));
+        if kind == "Feature" {
+            reader.layer.end_feature(first, reader.request, fields);
+        }
         Ok(())
     }
 }
@@ -195,29 +199,30 @@ impl<'de> Visitor<'de> for Coordinates<'_> {
     }
 }
 
-/// Finds the value of the property that is wanted.
+/// Finds the values of the property and of the fields that are wanted.
 struct Properties<'r, 'a>(&'r mut Reader<'a>);
 
 impl<'de> Visitor<'de> for Properties<'_, '_> {
-    type Value = Option<String>;
+    type Value = (Option<String>, Vec<(usize, String)>);
 
     fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str("properties")
     }
 
     fn visit_unit<E: Error>(self) -> Result<Self::Value, E> {
-        Ok(None)
+        Ok(Self::Value::default())
     }
 
     /// Some programs write an empty list for no properties.
     fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<Self::Value, A::Error> {
-        IgnoredAny.visit_seq(list).map(|_| None)
+        IgnoredAny.visit_seq(list).map(|_| Self::Value::default())
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let (Reader { layer, request, .. }, mut found) = (self.0, None);
+        let (Reader { layer, request, .. }, mut found, mut fields) = (self.0, None, Vec::new());
         while let Some(name) = map.next_key::<String>()? {
-            if !layer.meet_property(&name, request) {
+            let (is_wanted, field) = (layer.meet_property(&name, request), request.field(&name));
+            if !is_wanted && field.is_none() {
                 map.next_value::<IgnoredAny>()?;
                 continue;
             }
@@ -227,11 +232,12 @@ impl<'de> Visitor<'de> for Properties<'_, '_> {
                 Json::Number(number) if number.is_f64() => number.as_f64().unwrap_or_default().to_string(),
                 other => other.to_string(),
             };
+            fields.extend(field.map(|field| (field, value.clone())));
             // Of two names that differ only in case, the one that was written counts.
-            if found.is_none() || request.property.as_ref() == Some(&name) {
+            if is_wanted && (found.is_none() || request.property.as_ref() == Some(&name)) {
                 found = Some(value);
             }
         }
-        Ok(found)
+        Ok((found, fields))
     }
 }

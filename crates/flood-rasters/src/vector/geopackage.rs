@@ -82,14 +82,19 @@ fn read_layer(database: &Connection, request: &Request, layer: &mut Layer) -> Re
     layer.statement = ["coordinate system", "If that is wrong, give it the right one with `ogr2ogr -a_srs`"];
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let (table, mut property) = (quoted(&entry.table), "NULL".to_owned());
+    let (mut fields, mut more) = (Vec::new(), String::new());
     let mut columns = database.prepare("SELECT name FROM pragma_table_info(?)")?;
     for name in columns.query_map([&entry.table], |row| row.get(0))? {
         let name: String = name?;
         if name != entry.column && layer.meet_property(&name, request) {
             property = quoted(&name);
         }
+        if let Some(field) = request.field(&name) {
+            fields.push(field);
+            more += &format!(", {}", quoted(&name));
+        }
     }
-    let query = format!("SELECT rowid, {}, {property} FROM {table} ORDER BY rowid", quoted(&entry.column));
+    let query = format!("SELECT rowid, {}, {property}{more} FROM {table} ORDER BY rowid", quoted(&entry.column));
     let mut statement = database.prepare(&query)?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
@@ -99,14 +104,20 @@ fn read_layer(database: &Connection, request: &Request, layer: &mut Layer) -> Re
             add_blob(geometry.as_blob().unwrap_or_default(), layer)
                 .map_err(|what| Fault::Contents(format!("feature {id}: {what}")))?;
         }
-        match row.get_ref(2)? {
-            ValueRef::Integer(number) => layer.label(first, &number.to_string()),
-            ValueRef::Real(number) => layer.label(first, &number.to_string()),
-            ValueRef::Text(text) => layer.label(first, &String::from_utf8_lossy(text)),
-            ValueRef::Null | ValueRef::Blob(_) => {}
-        }
+        layer.label(first, &as_text(row.get_ref(2)?));
+        let values = fields.iter().zip(3..).map(|(&field, column)| Ok((field, as_text(row.get_ref(column)?))));
+        layer.end_feature(first, request, values.collect::<rusqlite::Result<_>>()?);
     }
     Ok(())
+}
+
+fn as_text(value: ValueRef) -> String {
+    match value {
+        ValueRef::Integer(number) => number.to_string(),
+        ValueRef::Real(number) => number.to_string(),
+        ValueRef::Text(text) => String::from_utf8_lossy(text).into_owned(),
+        ValueRef::Null | ValueRef::Blob(_) => String::new(),
+    }
 }
 
 /// The layer that is named, or else the only one that can have what is wanted.
@@ -121,6 +132,7 @@ fn choose(database: &Connection, request: &Request) -> Result<Entry, Fault> {
     let takes_lines = request.wants_lines || !entries.iter().any(may_be_areas);
     entries.retain(|entry| match &request.layer {
         Some(name) => name.eq_ignore_ascii_case(&entry.table),
+        None if !request.fields.is_empty() => true,
         None => may_be_areas(entry) || (takes_lines && !entry.kind.ends_with("POINT")),
     });
     let what = match (&entries[..], &request.layer) {

@@ -3,18 +3,21 @@
 
 mod areas;
 mod bending;
+mod features;
 mod geojson;
 mod geopackage;
 mod placing;
 mod polygons;
 mod rings;
 mod shapefile;
+mod strips;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+pub use features::{Feature, Points};
 pub use polygons::Polygons;
 
 use crate::files::Bytes;
@@ -40,8 +43,20 @@ pub struct Request {
     pub skip: Vec<Skip>,
     /// The one property that is kept, in upper or lower case.
     pub property: Option<String>,
+    /// The attributes that each [`Feature`] gets. With none, no features are made.
+    pub fields: Vec<String>,
     /// Whether lines are of use, and heights are kept.
     pub wants_lines: bool,
+}
+
+impl Request {
+    fn takes(&self, kind: Kind) -> bool {
+        match kind {
+            Kind::Point => !self.skip.contains(&Skip::Points),
+            Kind::Line => !self.skip.contains(&Skip::Lines),
+            Kind::Polygon | Kind::Outline => true,
+        }
+    }
 }
 
 /// Features that a key has no use for. They are refused, unless its `skip` names them.
@@ -91,6 +106,10 @@ pub struct Layer {
     properties: BTreeSet<String>,
     /// Whether the property that was asked for is there.
     pub has_property: bool,
+    /// The places of the request's fields that are there.
+    pub fields_met: BTreeSet<usize>,
+    rows: Vec<features::Row>,
+    features: Vec<Feature>,
     /// The coordinate system that the file states.
     system: Option<System>,
     /// How messages name that statement, and say how to take it back.
@@ -135,11 +154,10 @@ impl Layer {
                 .read_through(path, |layer, file| geojson::read(file, request, layer))?
                 .map_err(|what| Error::in_file(path, format_args!("{what}. {convert}")))?,
         }
-        layer.shapes.retain(|shape| match shape.kind {
-            Kind::Point => !request.skip.contains(&Skip::Points),
-            Kind::Line => !request.skip.contains(&Skip::Lines),
-            Kind::Polygon | Kind::Outline => true,
-        });
+        if !request.fields.is_empty() {
+            layer.gather_features(request);
+        }
+        layer.shapes.retain(|shape| request.takes(shape.kind));
         Ok(layer)
     }
 
@@ -193,6 +211,7 @@ impl Layer {
         }
         let is_wanted = request.property.as_ref().is_some_and(|wanted| wanted.eq_ignore_ascii_case(name));
         self.has_property |= is_wanted;
+        self.fields_met.extend(request.field(name));
         is_wanted
     }
 

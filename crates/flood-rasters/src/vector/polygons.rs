@@ -134,6 +134,18 @@ impl Polygons {
         let mut values = Vec::from_iter(read.values().into_iter().map(|value| (value.to_owned(), false)));
         layer.shapes.iter().filter_map(|shape| shape.value).for_each(|value| values[value as usize].1 = true);
         drop(read);
+        Ok(Self::pack(layer, values, grid))
+    }
+
+    /// The same for polygons that are in the terrain's coordinates.
+    pub fn lay_placed(placed: Layer, grid: &Grid) -> Result<Vec<u8>, String> {
+        match placed.converted(None, grid)? {
+            (layer, true) => Ok(Self::pack(layer, Vec::new(), grid)),
+            _ => Err(format!("it is off the terrain, which spans {}", grid.extent())),
+        }
+    }
+
+    fn pack(mut layer: Layer, values: Vec<(String, bool)>, grid: &Grid) -> Vec<u8> {
         for point in &mut layer.points {
             *point = [(point[0] - grid.west) / grid.cell_width - 0.5, (grid.north - point[1]) / grid.cell_height - 0.5];
         }
@@ -153,7 +165,7 @@ impl Polygons {
             groups.push((bounds(&group.points), start..bytes.len()));
         }
         let start = bytes.len() as u64;
-        Ok(append(bytes, &(Table { groups, values }, start.to_le_bytes())))
+        append(bytes, &(Table { groups, values }, start.to_le_bytes()))
     }
 
     /// Reads the table of what [`Polygons::lay`] has made.

@@ -34,11 +34,12 @@ pub(super) fn read(request: &Request, layer: &mut Layer) -> Result<()> {
             .map_err(|what| Error::in_file(prj, what))?;
         layer.statement = [".prj", "If its numbers are the terrain's x and y, delete its .prj"];
     }
-    if dbf.is_none() && request.property.is_some() && !request.wants_lines {
+    if dbf.is_none() && (request.property.is_some() && !request.wants_lines || request.fields.len() > 1) {
         return Err(Error::in_file(path, "its .dbf, which has its properties, is missing. Put that beside it"));
     }
     let mut table = dbf.map(|dbf| Ok::<_, Error>((open_table(&dbf, cpg, layer)?, dbf))).transpose()?;
     let fields = table.iter().flat_map(|(table, _)| table.fields()).enumerate();
+    let others = Vec::from_iter(fields.clone().filter_map(|(at, it)| Some((request.field(it.name())?, FieldIndex(at)))));
     let wanted = Vec::from_iter(fields.filter(|(_, field)| layer.meet_property(field.name(), request)));
     let field = wanted.first().map(|(index, _)| FieldIndex(*index));
 
@@ -58,15 +59,22 @@ pub(super) fn read(request: &Request, layer: &mut Layer) -> Result<()> {
         let mut record = table.record(number).ok_or_else(|| damaged(dbf, "it has fewer rows than there are shapes"))?;
         if record.is_deleted().map_err(|error| damaged(dbf, error))? {
             layer.truncate(first);
-        } else if let Some(field) = field {
+            return Ok(());
+        }
+        let mut text = |field: FieldIndex, must_be_sound: bool| {
             let text = as_text(record.read_field(field).map_err(|error| damaged(dbf, error))?);
-            // A garbled class would get the default. A line's garbled name can only fail to be found.
-            if text.contains(char::REPLACEMENT_CHARACTER) && !request.wants_lines {
+            if text.contains(char::REPLACEMENT_CHARACTER) && must_be_sound {
                 let fix = "Name its encoding in a .cpg beside it, such as 1252, or copy the layer with `ogr2ogr -lco ENCODING=UTF-8`";
                 return Err(Error::in_file(dbf, format_args!("the text `{text:.40}` can't be decoded. {fix}")));
             }
-            layer.label(first, &text);
+            Ok(text)
+        };
+        if let Some(field) = field {
+            // A garbled class would get the default. A line's garbled name can only fail to be found.
+            layer.label(first, &text(field, !request.wants_lines)?);
         }
+        let values = others.iter().map(|&(place, field)| Ok((place, text(field, true)?)));
+        layer.end_feature(first, request, values.collect::<Result<_>>()?);
         Ok(())
     };
     // An edit in place moves a shape to the file's end, after which the library's own iterator stops.

@@ -132,7 +132,7 @@ fn a_map_is_the_same_alone_and_only_its_records_are_kept() {
     (scenario.maps, scenario.keep_state) = (MapKind::ALL.to_vec(), true);
     let whole = Run::of(&scenario);
     assert!(whole.number("report.json", "steps_redone") > 0.0);
-    for (kind, more) in MapKind::ALL.into_iter().zip([0, 0, 0, 1, 1, 1, 1, 1]) {
+    for (kind, more) in MapKind::ALL.into_iter().zip([0, 0, 0, 1, 1, 1, 1, 1, 0]) {
         scenario.maps = vec![kind];
         let (first, rest) = cut(&scenario, 150.0);
         assert_eq!(names(&first, ""), [format!("{}.tif", kind.name())]);

@@ -14,6 +14,7 @@ use super::listing::Kind;
 use crate::extract::append;
 use crate::raster::{Mosaic, Prepare, Source, open_tile, quoted, vrt};
 use crate::scenario::fillers::Meaning;
+use crate::scenario::terrain::DESIGN;
 use crate::{Grid, Raster, Result, Window};
 
 pub(super) const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
@@ -30,7 +31,7 @@ pub(in crate::scenario) struct RasterKeys {
     pub cell_m: Option<f64>,
     /// Likewise.
     pub subgrid: Option<bool>,
-    /// Likewise.
+    /// Only for the terrain and its edits.
     pub zeros: Option<Meaning>,
     /// Likewise.
     pub cells_of_255: Option<Meaning>,
@@ -96,8 +97,7 @@ impl Inputs<'_> {
             .cell_m
             .map(|_| "cell_m")
             .or(keys.subgrid.map(|_| "subgrid"))
-            .or(keys.zeros.map(|_| "zeros"))
-            .or(keys.cells_of_255.map(|_| "cells_of_255"))
+            .or(keys.zeros.map(|_| "zeros").or(keys.cells_of_255.map(|_| "cells_of_255")).filter(|_| key != DESIGN))
             .filter(|_| key != "terrain")
         {
             return Err(self.document.error(at, format_args!("`{key}`: only the terrain has a `{own}`. Delete it")));

@@ -7,7 +7,6 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use parts::Points;
 use serde::Deserialize;
 use toml::Value;
 
@@ -15,7 +14,7 @@ use super::document::{Line, WeirKeys};
 use super::inputs::Inputs;
 use crate::extract::append;
 use crate::raster::Measure;
-use crate::vector::{Kind, Layer, Request, Skip};
+use crate::vector::{Kind, Layer, Points, Request, Skip};
 use crate::{Error, Grid, Result};
 
 /// Joining compares every end with every other.
@@ -80,6 +79,7 @@ impl Inputs<'_> {
             layer: keys.layer.clone(),
             skip: keys.skip.clone(),
             property,
+            fields: Vec::new(),
             wants_lines: true,
         };
         if !self.shared.vectors.lines.contains_key(&request) {
@@ -88,29 +88,41 @@ impl Inputs<'_> {
         }
         let layer = Arc::clone(&self.shared.vectors.lines[&request]);
 
-        let unit_m = match &keys.unit {
-            _ if !keeps_heights => f64::NAN,
-            Some(unit) => Measure::Height.size(unit).ok_or_else(|| {
-                self.document.error(line, format_args!(r#"`unit` is {unit:.40?}, and must be one such as "m" or "ft""#))
-            })?,
-            None if self.is_in_metres => 1.0,
-            None => {
-                let doubt = "the terrain's heights are not in metres, so give the unit of its line's";
-                let keys = keys.written(keys.name.as_deref(), r#", unit = "?""#);
-                return Err(self.document.error(line, format_args!(r#"{doubt}, such as "ft" or "m":{keys}"#)));
-            }
-        };
+        let fix = keys.written(keys.name.as_deref(), r#", unit = "?""#);
+        let unit_m = if keeps_heights { self.unit_of_heights(line, keys.unit.as_deref(), &fix)? } else { f64::NAN };
         let chosen = keys.named(&layer).map_err(refuse)?;
-        if chosen.iter().any(|part| part.len() < 2) {
-            return Err(refuse("its line is not two or more pairs of numbers".to_owned()));
-        }
         let points = Vec::from_iter(chosen.iter().flat_map(|part| &layer.points[part.clone()]).copied());
         let placed = layer.place(&points, &ground, grid).map_err(|what| refuse(format!("{what}. {convert}")))?;
         let (mut placed, heights) = (placed.into_iter(), layer.heights.as_deref().unwrap_or_default());
         let point = |(&height, [x, y]): (&f64, [f64; 2])| [x, y, height * unit_m];
         let with_heights = |part: Range<usize>| heights[part].iter().zip(placed.by_ref()).map(point).collect();
         let parts = chosen.into_iter().map(with_heights).collect();
-        keys.numbered(parts::join(parts, GAP_MAX * grid.cell_width)).map_err(refuse)
+        joined(parts, grid).and_then(|lines| keys.numbered(lines)).map_err(refuse)
+    }
+
+    /// The size of the unit of a line's heights. `fix` shows how to state it.
+    pub fn unit_of_heights<T>(&self, at: &toml::Spanned<T>, unit: Option<&str>, fix: &str) -> Result<f64> {
+        match unit {
+            Some(unit) => Measure::Height.size(unit).ok_or_else(|| {
+                self.document.error(at, format_args!(r#"`unit` is {unit:.40?}, and must be one such as "m" or "ft""#))
+            }),
+            None if self.is_in_metres => Ok(1.0),
+            None => {
+                let doubt = "the terrain's heights are not in metres, so give the unit of its line's";
+                Err(self.document.error(at, format_args!(r#"{doubt}, such as "ft" or "m":{fix}"#)))
+            }
+        }
+    }
+}
+
+/// The lines that some parts make where their ends meet.
+pub(super) fn joined(parts: Vec<Points>, grid: &Grid) -> Result<Vec<Points>, String> {
+    if parts.len() > PARTS_MAX {
+        Err(format!("its line has over {PARTS_MAX} parts. Merge them, or name them"))
+    } else if parts.iter().any(|part| part.len() < 2) {
+        Err("its line is not two or more pairs of numbers".to_owned())
+    } else {
+        Ok(parts::join(parts, GAP_MAX * grid.cell_width))
     }
 }
 
@@ -138,9 +150,6 @@ impl FileKeys {
             }
             None if layer.shapes.iter().any(|shape| shape.value != layer.shapes[0].value) => {
                 Err(format!("it has {} lines, and not one. Choose one by name:{}", parts.len(), choices()))
-            }
-            _ if parts.len() > PARTS_MAX => {
-                Err(format!("its line has over {PARTS_MAX} parts. Merge them, or name them"))
             }
             _ => Ok(parts),
         }

@@ -1,7 +1,6 @@
 //! Joining the parts of a line.
 
-/// The x, the y and the height of each of a line's points. A height may be NaN.
-pub(super) type Points = Vec<[f64; 3]>;
+use crate::vector::Points;
 
 /// Joins parts wherever exactly two ends are within `gap` of each other, in any order and direction. Each line runs as
 /// its first part does. A ring joins nothing.
