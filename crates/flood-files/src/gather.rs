@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::Pod;
-use ledgerline::{Flow, Read};
+use ledgerline::{Flow, Read, Tile};
 
 /// The tasks' groups lie beyond those of the solver's blocks.
 pub const FIRST_GROUP: u64 = 1 << 40;
@@ -42,18 +42,27 @@ pub fn gather<T: Pod + Send + Sync>(
     name: &str,
     jobs: Vec<Job<T>>,
 ) -> ledgerline::Result<Vec<T>> {
-    let mut reads = Vec::<(Vec<_>, usize)>::new();
+    let mut tiles = Vec::new();
     for (number, job) in (0..).zip(jobs) {
         let tile = flow.tile::<T>(&format!("{name} {number}"), job.count, FIRST_GROUP + number);
-        match reads.last_mut().filter(|(_, count)| (count + job.count) * size_of::<T>() <= READ_BYTES_MAX) {
-            Some((each, count)) => {
-                each.push(tile.read());
-                *count += job.count;
-            }
-            None => reads.push((vec![tile.read()], job.count)),
-        }
+        tiles.push(tile);
         let accesses = (None::<Read<u8>>, tile.fill());
         flow.task_with(kernel, key, accesses, move |_, (_, to)| job.run().map(|numbers| to.copy_from_slice(&numbers)));
+    }
+    read_together(flow, name, &tiles)
+}
+
+/// The numbers of some tiles in order, by as few reads as can be, since each stops every node.
+pub fn read_together<T: Pod + Send + Sync>(flow: &mut Flow, name: &str, tiles: &[Tile<T>]) -> ledgerline::Result<Vec<T>> {
+    let mut reads = Vec::<(Vec<_>, usize)>::new();
+    for tile in tiles {
+        match reads.last_mut().filter(|(_, count)| (count + tile.len()) * size_of::<T>() <= READ_BYTES_MAX) {
+            Some((each, count)) => {
+                each.push(tile.read());
+                *count += tile.len();
+            }
+            None => reads.push((vec![tile.read()], tile.len())),
+        }
     }
     let mut numbers = Vec::new();
     for (each, count) in reads {

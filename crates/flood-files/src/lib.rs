@@ -14,6 +14,6 @@ pub mod units;
 pub mod words;
 
 pub use error::{Error, Result};
-pub use gather::{FIRST_GROUP, Job, gather};
+pub use gather::{FIRST_GROUP, Job, gather, read_together};
 pub use grid::{Cell, Edge, Grid, Window};
 pub use memory::MemoryFile;

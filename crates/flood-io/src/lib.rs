@@ -8,19 +8,17 @@ mod output;
 mod scenario;
 
 pub use ledgerline_flood_files::files::read as read_input;
-pub use ledgerline_flood_files::{Cell, Edge, Error, FIRST_GROUP, Grid, Job, MemoryFile, Result, Window, gather};
+pub use ledgerline_flood_files::{Cell, Edge, Error, FIRST_GROUP, Grid, Job, MemoryFile, Result, Window, gather, read_together};
 use ledgerline_flood_files::{datums, extract, files, text, units};
 pub use ledgerline_flood_rasters::all_cells;
 use ledgerline_flood_rasters::{raster, vector};
 pub use ledgerline_flood_series::{Series, Times};
 use ledgerline_flood_series::{markers, table};
 pub use output::{
-    ByEdge, Convert, Glance, Map, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Volume, sewer_peaks,
-    snapshot_file, write_maps,
+    ByEdge, Convert, Glance, Map, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Volume, sewer_peaks, snapshot_file, write_maps, Observed, Rows,
 };
 pub use raster::{Coarse, Field, Margins, Raster, Values};
 pub use scenario::{
     Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
-    LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Reduction, Region, Scenario, Section,
-    Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir,
+    LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Reduction, Region, Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir, Receptor, Receptors,
 };

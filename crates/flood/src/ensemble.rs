@@ -7,18 +7,20 @@
 //! all nodes work out [how long](pacing) the next legs are, and [where](dealing) they run. A member that is
 //! [too large](sizing) for that, or so heavy that it would run on alone, is [spread] instead.
 
+mod comparison;
 mod dealing;
 mod entry;
 mod envelope;
 mod joint;
 mod leg;
 mod member;
+mod odds;
 mod outcomes;
 mod pacing;
 mod piles;
 mod queue;
 mod rounds;
-mod sheet;
+pub mod sheet;
 mod sites;
 mod sizing;
 mod spread;

@@ -26,6 +26,7 @@ mod passed;
 mod pumps;
 mod reach;
 mod readings;
+mod receptors;
 mod recorder;
 mod restart_copy;
 mod settings;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use ledgerline::grid::Block;
 use ledgerline::{Flow, Result, Tile};
-use ledgerline_flood_io::{Convert, Map, Plane, Planes, Readings};
+use ledgerline_flood_io::{Convert, Map, Observed, Plane, Planes, Readings};
 
 use crate::basin::Basin;
 use crate::kernel::records::{Line, Lines};
 use crate::solve::Unstable;
 use crate::tally::Tally;
-use crate::{Model, ground, maps};
+use crate::{Model, ground, maps, receptors};
 
 /// Adds the tasks that record a run.
 pub struct Recorder {
@@ -43,17 +43,20 @@ impl Recorder {
         tally: &Tally,
         tables: &[(String, Readings)],
     ) -> Result<Vec<Map>> {
-        let volume = tally.volume();
+        let (scenario, volume) = (&self.model.scenario, tally.volume());
         let balances = volume.error_m3().abs() <= 1e-3 * (volume.initial_m3 + volume.rain_m3 + volume.inflow_m3);
         if !balances {
             return Err(Unstable(format!("the volumes don't balance: {volume:?}. Check the scenario's units")).into());
         }
         flow.write_file(&self.model.own("volume.json"), volume.to_json());
         for (file, table) in tables {
-            flow.write_file(&self.model.own(file), table.to_csv());
+            flow.write_file(&self.model.own(file), table.to_csv(scenario.dated_from));
         }
-
-        Ok(maps::last(flow, &self.model, basin))
+        if !scenario.observed.is_empty() {
+            flow.write_file(&self.model.own("fit.csv"), Observed::fit(&scenario.observed, tables).to_csv());
+        }
+        let maps = maps::last(flow, &self.model, basin);
+        receptors::write(flow, &self.model, &maps).map(|()| maps)
     }
 }
 

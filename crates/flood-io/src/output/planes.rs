@@ -19,6 +19,13 @@ pub struct Plane {
     pub stride: usize,
 }
 
+impl Plane {
+    /// One of the layers of a tile that has nothing else, each row by row.
+    pub fn of_layer(tile: Tile<f32>, cells: Window, layer: usize) -> Self {
+        Self { tile, cells, start: layer * cells.cells(), stride: cells.cols }
+    }
+}
+
 /// The planes of one map. Every node needs those of every block, so each is worked out when it is wanted.
 #[derive(Clone)]
 pub struct Planes {

@@ -1,5 +1,7 @@
 //! The small result files: tables of readings, and `volume.json`.
 
+use crate::table::Start;
+
 /// The ledger of a run's water, in cubic metres.
 #[derive(Debug, Clone, Copy, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Volume {
@@ -65,19 +67,47 @@ pub struct Readings {
 }
 
 impl Readings {
+    /// The bytes of its file. Given time 0, that has a column of dates, which comes last so that it moves no other.
+    pub fn to_csv(&self, start: Option<Start>) -> Vec<u8> {
+        let mut date = "date".to_owned();
+        while self.names.contains(&date) {
+            date += "_";
+        }
+        let names = self.names.iter().map(|name| as_text(name));
+        let row = |(time, &time_s): (usize, &f64)| {
+            let values = self.values.iter().skip(time).step_by(self.times_s.len()).map(as_cell);
+            [time_s.to_string()].into_iter().chain(values).chain(start.map(|start| start.text_after(time_s))).collect()
+        };
+        let headings = ["time_s".to_owned()].into_iter().chain(names).chain(start.map(|_| date));
+        to_csv(headings.collect(), self.times_s.iter().enumerate().map(row))
+    }
+}
+
+/// A table such as `receptors.csv`, with a row for each name.
+pub struct Rows {
+    /// Those after the first, which is `name`.
+    pub headings: &'static [&'static str],
+    /// Each with a value for each heading. NaN is an empty cell.
+    pub rows: Vec<(String, Vec<f32>)>,
+}
+
+impl Rows {
     /// The bytes of its file.
     pub fn to_csv(&self) -> Vec<u8> {
-        const IN_MEMORY: &str = "writing to memory can't fail";
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        let names = self.names.iter().map(|name| as_text(name));
-        csv.write_record(["time_s".to_owned()].into_iter().chain(names)).expect(IN_MEMORY);
-        for (time, time_s) in self.times_s.iter().enumerate() {
-            let values = self.values.iter().skip(time).step_by(self.times_s.len());
-            let values = values.map(|value| if value.is_nan() { String::new() } else { value.to_string() });
-            csv.write_record([time_s.to_string()].into_iter().chain(values)).expect(IN_MEMORY);
-        }
-        csv.into_inner().expect(IN_MEMORY)
+        let row = |(name, values): &(String, Vec<f32>)| [as_text(name)].into_iter().chain(values.iter().map(as_cell)).collect();
+        to_csv(["name"].iter().chain(self.headings).map(|&it| it.to_owned()).collect(), self.rows.iter().map(row))
     }
+}
+
+fn to_csv(headings: Vec<String>, rows: impl Iterator<Item = Vec<String>>) -> Vec<u8> {
+    const IN_MEMORY: &str = "writing to memory can't fail";
+    let mut csv = csv::Writer::from_writer(Vec::new());
+    [headings].into_iter().chain(rows).for_each(|row| csv.write_record(row).expect(IN_MEMORY));
+    csv.into_inner().expect(IN_MEMORY)
+}
+
+fn as_cell(value: &f32) -> String {
+    if value.is_nan() { String::new() } else { value.to_string() }
 }
 
 /// Spreadsheets run a cell that starts like a formula, even in quotes. A leading apostrophe marks it as text.

@@ -50,6 +50,8 @@ pub(super) struct Keys {
     pub maps: Option<Vec<Spanned<String>>>,
     pub maxima_from_s: Option<Number>,
     pub arrival_depth_m: Option<Number>,
+    pub receptors: Option<Spanned<Value>>,
+    pub dates: Option<Spanned<bool>>,
     #[serde(default)]
     pub edit: Vec<Spanned<EditKeys>>,
     #[serde(default)]
@@ -134,6 +136,7 @@ pub(super) struct GaugeKeys {
     pub name: Spanned<String>,
     pub x: Number,
     pub y: f64,
+    pub observed: Option<Spanned<Value>>,
 }
 
 #[derive(Deserialize)]
@@ -141,6 +144,7 @@ pub(super) struct GaugeKeys {
 pub(super) struct SectionKeys {
     pub name: Spanned<String>,
     pub line: Line,
+    pub observed: Option<Spanned<Value>>,
 }
 
 #[derive(Deserialize)]

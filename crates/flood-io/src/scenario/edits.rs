@@ -121,7 +121,7 @@ impl Inputs<'_> {
                 for (kind, parts) in &feature.shapes {
                     match kind {
                         Kind::Polygon | Kind::Outline => layer.add_area(parts, None),
-                        Kind::Line => parts.iter().for_each(|line| layer.add_strip(line, width_m, grid)),
+                        Kind::Line => parts.iter().for_each(|line| layer.add_strip(line, width_m, grid, None)),
                         Kind::Point => {
                             let fix = r#"To leave points out, add skip = ["points"] beside the file's name"#;
                             return Err(refuse(format!("feature {} is a point. {fix}", feature.number)));
@@ -148,7 +148,7 @@ fn drawn(written: &Value, width_m: Option<f64>, grid: &Grid) -> Result<Polygons,
     let parts = Vec::<Points>::from_iter(parts.iter().map(|it| it.iter().map(|&[x, y]| [x, y, f64::NAN]).collect()));
     let mut layer = Layer::default();
     match width_m {
-        Some(width_m) => parts.iter().for_each(|line| layer.add_strip(line, width_m, grid)),
+        Some(width_m) => parts.iter().for_each(|line| layer.add_strip(line, width_m, grid, None)),
         None if parts.iter().all(|it| it.len() > 3 && it[0][..2] == it[it.len() - 1][..2]) => layer.add_area(&parts, None),
         None => return Err("a line needs a `width_m`, and a polygon must end at its first point".to_owned()),
     }

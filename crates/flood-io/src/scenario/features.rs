@@ -152,14 +152,7 @@ impl Inputs<'_> {
             let value = value.map_err(|error| self.document.error(table, error.message()))?;
             let name = format!("{} {value}", sort.name);
             let at = Spanned::new(layer_of(table).expect("it was chosen for that").span(), value);
-            if !self.shared.vectors.tables.contains_key(&name) {
-                let notes = self.notes.len();
-                let tables = self.tables_of_layer(sort, &at, grid)?.into();
-                self.shared.vectors.tables.insert(name.clone(), (tables, self.notes.split_off(notes)));
-            }
-            let (tables, notes) = &self.shared.vectors.tables[&name];
-            self.notes.extend_from_slice(notes);
-            written.push(Arc::clone(tables));
+            written.push(self.once(|vectors| &mut vectors.tables, name, |it| it.tables_of_layer(sort, &at, grid))?);
         }
         Ok(Written(written))
     }

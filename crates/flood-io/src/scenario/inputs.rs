@@ -204,7 +204,9 @@ impl<'a> Inputs<'a> {
         let values = if key == table::LEVEL.key { Values::Levels } else { Values::Rates };
         let record =
             Record { is_dated, is_typed: true, is_rain: quantity.is_rain(), values, looks_back: false, max_gap_s: 0.0 };
-        record.check(&points, &self.run).map_err(|fault| fault.of_key(key).in_file(self.document.path()))?;
+        if !quantity.is_observed() {
+            record.check(&points, &self.run).map_err(|fault| fault.of_key(key).in_file(self.document.path()))?;
+        }
         Ok(pairs)
     }
 

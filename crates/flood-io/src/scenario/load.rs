@@ -98,6 +98,7 @@ impl Scenario {
         scenario.read_structures(document, &keys, &mut inputs)?;
         scenario.read_outputs(document, &keys)?;
         keys.sewer.iter().try_for_each(|sewer| scenario.read_sewer(document, sewer, &mut inputs))?;
+        scenario.read_reports(&keys, &mut inputs, roofs.map(|roofs| roofs.footprints))?;
         if let Some(solver) = &keys.solver {
             scenario.solver = settings(document, solver)?;
         }

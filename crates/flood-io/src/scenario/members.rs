@@ -9,13 +9,14 @@ use toml::de::{DeArray, DeTable, DeValue};
 use super::document::Document;
 use super::inputs::Shared;
 use super::matrix::Matrix;
+use super::study::{COMPARE_TO, RETURN_PERIODS, StudyKeys, take_rate};
 use super::{MapKind, Scenario, kept};
 use crate::Result;
 
 pub(super) const MEMBERS_MAX: usize = 10_000;
 /// The keys that all members share.
-pub(super) const SHARED: [&str; 8] =
-    ["terrain", "domain", "vertical_unit", "version", "member", "matrix", "reduce", AT_ONCE];
+pub(super) const SHARED: [&str; 10] =
+    ["terrain", "domain", "vertical_unit", "version", "member", "matrix", "reduce", AT_ONCE, COMPARE_TO, RETURN_PERIODS];
 const AT_ONCE: &str = "members_at_once";
 /// The key under which a member appends to lists of tables.
 pub(super) const ADD: &str = "add";
@@ -82,7 +83,9 @@ impl Scenario {
             count.filter(|&count| count > 0).ok_or_else(|| document.error(&value, what))
         };
         let members_at_once = base.get_mut().remove(AT_ONCE).map(count).transpose()?;
-        Ok(Scenario { members_at_once, ..Scenario::of_tables(document, base, context)? })
+        let study = StudyKeys::take(document, base.get_mut())?;
+        let mut all = Scenario { members_at_once, ..Scenario::of_tables(document, base, context)? };
+        study.apply(document, &mut all).map(|()| all)
     }
 
     fn of_tables<'a>(
@@ -130,10 +133,11 @@ impl Scenario {
             {
                 *results = folder.into();
             }
+            let rate_per_year = take_rate(document, keys.get_mut())?;
             let of_the_site = keys.get_ref().iter().filter(|(key, _)| !NOT_OF_THE_SITE.contains(&&**key.get_ref()));
             let site = of_the_site.fold(0, |hash, entry| format!("{entry:?}").as_str().fold(hash));
             let scenario = Scenario::read(document, keys, (shared, flow.as_deref_mut()));
-            let mut scenario = scenario.map_err(|error| error.in_member(&name))?;
+            let mut scenario = Scenario { rate_per_year, ..scenario.map_err(|error| error.in_member(&name))? };
             // An earlier member has the same structures on the same ground, and they are checked there.
             if !sites.insert(site) {
                 scenario.requirements = Vec::new();

@@ -19,11 +19,13 @@ mod members;
 mod mouths;
 mod polygons;
 mod pools;
+mod receptors;
 mod results;
 mod roofs;
 mod sewer;
 mod sides;
 mod structures;
+mod study;
 mod subgrid;
 mod suspects;
 mod terrain;
@@ -39,13 +41,15 @@ pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
 pub use pools::{Depths, Region};
+pub use receptors::{Receptor, Receptors};
 pub use results::{MapKind, Snapshot};
 pub use sewer::Sewer;
 pub use structures::{Bridge, Pump};
 pub use subgrid::{Pixels, Subgrid};
 
 use crate::raster::Check;
-use crate::{Cell, Error, Field, Raster, Result, Series, Times};
+use crate::table::Start;
+use crate::{Cell, Error, Field, Observed, Raster, Result, Series, Times};
 
 /// One flood to solve, in metres and seconds, with every point resolved to its cell.
 #[derive(Clone)]
@@ -129,6 +133,18 @@ pub struct Scenario {
     pub members_at_once: Option<usize>,
     /// How their maps are joined.
     pub reductions: Vec<Reduction>,
+    /// The place of the member that the others are compared to.
+    pub compare_to: Option<usize>,
+    /// The years for which to map the members' depths, in rising order.
+    pub return_periods: Vec<f64>,
+    /// How often it comes, as a member.
+    pub rate_per_year: Option<f64>,
+    /// The houses and points whose levels are reported.
+    pub receptors: Option<Arc<Receptors>>,
+    /// What its gauges and sections are to fit.
+    pub observed: Vec<Observed>,
+    /// Time 0, if its tables of readings are to have dates.
+    pub dated_from: Option<Start>,
     /// What the results should say of how it was read.
     pub notes: Vec<String>,
     inputs: Arc<[PathBuf]>,
@@ -321,6 +337,12 @@ impl Scenario {
             members: Vec::new(),
             members_at_once: None,
             reductions: Vec::new(),
+            compare_to: None,
+            return_periods: Vec::new(),
+            rate_per_year: None,
+            receptors: None,
+            observed: Vec::new(),
+            dated_from: None,
             notes: Vec::new(),
             inputs: Arc::default(),
             input_sets: Arc::default(),

@@ -19,9 +19,12 @@ use crate::{Error, Raster, Result};
 pub(super) struct Vectors {
     pub lines: HashMap<Request, Arc<Layer>>,
     polygons: HashMap<String, Arc<Polygons>>,
-    /// The tables that each layer stands for, and the notes on them.
-    pub tables: HashMap<String, (Arc<super::features::Tables>, Vec<String>)>,
+    pub tables: Known<super::features::Tables>,
+    pub receptors: Known<super::Receptors>,
 }
+
+/// What has been read under each name, and the notes on it.
+type Known<T> = HashMap<String, (Arc<T>, Vec<String>)>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -150,6 +153,23 @@ impl Inputs<'_> {
         let request = Request { path, layer, skip, property, fields: Vec::new(), wants_lines: false };
         let refuse = |error| document.error(at, format_args!("`{key}`: {error}"));
         self.laid(name, |inputs| inputs.read_polygons(&request, terrain).map_err(refuse))
+    }
+
+    /// What `read` gives, with its notes, unless an earlier member has it under this name.
+    pub fn once<T>(
+        &mut self,
+        known: fn(&mut Vectors) -> &mut Known<T>,
+        name: String,
+        read: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Arc<T>> {
+        if !known(&mut self.shared.vectors).contains_key(&name) {
+            let notes = self.notes.len();
+            let found = (read(self)?.into(), self.notes.split_off(notes));
+            known(&mut self.shared.vectors).insert(name.clone(), found);
+        }
+        let (found, notes) = &known(&mut self.shared.vectors)[&name];
+        self.notes.extend_from_slice(notes);
+        Ok(Arc::clone(found))
     }
 
     /// The polygons that `lay` gives, as an [extract](Inputs::extract) that all members share.

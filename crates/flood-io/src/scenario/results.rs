@@ -1,10 +1,15 @@
-//! The keys that choose a flood's maps.
+//! The keys that choose a flood's results.
+
+use std::sync::Arc;
 
 use toml::Spanned;
 
 use super::Scenario;
 use super::document::{Document, Keys};
-use crate::Result;
+use super::inputs::Inputs;
+use crate::table::{OBSERVED_DISCHARGE, OBSERVED_LEVEL};
+use crate::vector::Polygons;
+use crate::{Observed, Result};
 
 /// A map that a flood can leave at its end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +52,9 @@ impl MapKind {
     /// Those that `[reduce]` joins. In each, more means a worse flood.
     pub const REDUCIBLE: [Self; 5] = [Self::MaxDepth, Self::MaxLevel, Self::MaxSpeed, Self::MaxHazard, Self::Duration];
 
+    /// Those that say whether a cell was flooded, and to what level.
+    pub const OF_THE_MARK: [Self; 2] = [Self::MaxDepth, Self::MaxLevel];
+
     /// Its name in `maps`, which is that of its file without `.tif`.
     pub fn name(self) -> &'static str {
         match self {
@@ -75,6 +83,30 @@ pub enum Snapshot {
 }
 
 impl Scenario {
+    /// Has it write these maps too, which another result needs.
+    pub(super) fn add_maps(&mut self, more: &[MapKind]) {
+        self.maps = MapKind::ALL.into_iter().filter(|kind| self.maps.contains(kind) || more.contains(kind)).collect();
+    }
+
+    /// The keys that ask for more than maps and readings. `roofs` are the footprints of `buildings`.
+    pub(super) fn read_reports(&mut self, keys: &Keys, inputs: &mut Inputs, roofs: Option<Arc<Polygons>>) -> Result<()> {
+        if let Some(at) = &keys.receptors {
+            self.receptors = Some(inputs.receptors(at, self.mapped_terrain(0.0).grid(), roofs)?);
+            self.add_maps(&MapKind::OF_THE_MARK);
+        }
+        let gauges = keys.gauge.iter().map(|it| ("levels.csv", &OBSERVED_LEVEL, &it.name, &it.observed));
+        let sections = keys.section.iter().map(|it| ("sections.csv", &OBSERVED_DISCHARGE, &it.name, &it.observed));
+        for (file, quantity, name, observed) in gauges.chain(sections) {
+            let series = observed.as_ref().map(|at| inputs.series(at, quantity)).transpose()?;
+            self.observed.extend(series.map(|series| Observed { file, name: name.get_ref().clone(), series }));
+        }
+        if let Some(at) = keys.dates.as_ref().filter(|dates| *dates.get_ref()) {
+            let fix = "`dates` needs a `start`, such as 2024-05-01T00:00:00Z";
+            self.dated_from = Some(inputs.run.start.ok_or_else(|| inputs.document.error(at, fix))?);
+        }
+        Ok(())
+    }
+
     pub(super) fn read_maps(&mut self, document: &Document, keys: &Keys) -> Result<()> {
         if let Some(names) = &keys.maps {
             self.maps = chosen(document, "maps", names, &MapKind::ALL.map(|kind| (kind.name(), kind)))?;

@@ -148,7 +148,7 @@ fn a_large_grid_is_shrunk_into_a_picture_of_water_on_land() {
 #[test]
 fn gauge_names_stay_text() {
     let names = ["a, \"b\"", "=1+1", "Brücke"].map(String::from).into();
-    let csv = Readings { names, times_s: vec![0.0, 0.5], values: vec![0.0, 0.0, 0.0, 0.1, 0.0, 0.2] }.to_csv();
+    let csv = Readings { names, times_s: vec![0.0, 0.5], values: vec![0.0, 0.0, 0.0, 0.1, 0.0, 0.2] }.to_csv(None);
     assert_eq!(String::from_utf8(csv).unwrap(), "time_s,\"a, \"\"b\"\"\",'=1+1,Brücke\n0,0,0,0\n0.5,0,0.1,0.2\n");
 }
 

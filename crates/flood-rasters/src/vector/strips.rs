@@ -20,29 +20,29 @@ impl Layer {
 
     /// Adds polygons that cover all within half of `width_m` of a line, and the centre of each pixel that it passes through.
     /// So a narrow bank has no gap, and a narrow ditch no dam.
-    pub fn add_strip(&mut self, line: &Points, width_m: f64, grid: &Grid) {
+    pub fn add_strip(&mut self, line: &Points, width_m: f64, grid: &Grid, value: Option<u32>) {
         let half = width_m / grid.unit_m / 2.0;
-        for &[x, y, _] in line {
+        for &[x, y, _] in line.iter().filter(|_| half > 0.0) {
             let corner = |at: u32| libm::sincos(f64::from(at) * TAU / f64::from(CORNERS));
-            self.add_outline((0..CORNERS).map(corner).map(|(sin, cos)| [x + half * cos, y + half * sin]));
+            self.add_outline(value, (0..CORNERS).map(corner).map(|(sin, cos)| [x + half * cos, y + half * sin]));
         }
         for &[[x0, y0, _], [x1, y1, _]] in line.array_windows().filter(|[from, to]| from[..2] != to[..2]) {
             let length = libm::hypot(x1 - x0, y1 - y0);
             let [dx, dy] = [half * (y0 - y1) / length, half * (x1 - x0) / length];
-            self.add_outline([[x0 + dx, y0 + dy], [x1 + dx, y1 + dy], [x1 - dx, y1 - dy], [x0 - dx, y0 - dy]]);
+            self.add_outline(value, [[x0 + dx, y0 + dy], [x1 + dx, y1 + dy], [x1 - dx, y1 - dy], [x0 - dx, y0 - dy]]);
             if 2.0 * half < SQRT_2 * grid.cell_width.max(grid.cell_height) {
                 // What a pixel sweeps as it slides along. These are half of its sides, toward the far end.
                 let [dx, dy] = [(grid.cell_width / 2.0).copysign(x1 - x0), (grid.cell_height / 2.0).copysign(y1 - y0)];
                 let start = [[x0 - dx, y0 + dy], [x0 - dx, y0 - dy], [x0 + dx, y0 - dy]];
-                self.add_outline([start, [[x1 + dx, y1 - dy], [x1 + dx, y1 + dy], [x1 - dx, y1 + dy]]].concat());
+                self.add_outline(value, [start, [[x1 + dx, y1 - dy], [x1 + dx, y1 + dy], [x1 - dx, y1 + dy]]].concat());
             }
         }
     }
 
-    fn add_outline(&mut self, corners: impl IntoIterator<Item = Point>) {
+    fn add_outline(&mut self, value: Option<u32>, corners: impl IntoIterator<Item = Point>) {
         self.points.extend(corners);
         self.end_part();
-        self.end_area(None);
+        self.end_area(value);
     }
 
     fn end_area(&mut self, value: Option<u32>) {

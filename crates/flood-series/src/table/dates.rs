@@ -62,6 +62,18 @@ impl Start {
         Ok(date.clock.duration_since(self.clock).as_secs_f64() + f64::from(shift_s))
     }
 
+    /// The moment so many seconds later, in ISO 8601 and to the millisecond. It has the start's offset, if that has one.
+    pub fn text_after(&self, seconds: f64) -> String {
+        let clock = self.clock.saturating_add(SignedDuration::from_millis((seconds * 1e3).round() as i64));
+        match self.offset.map(|offset| offset.seconds() / 60) {
+            None => clock.to_string(),
+            Some(0) => format!("{clock}Z"),
+            Some(minutes) => {
+                format!("{clock}{}{:02}:{:02}", if minutes < 0 { '-' } else { '+' }, minutes.abs() / 60, minutes.abs() % 60)
+            }
+        }
+    }
+
     /// Whether it is so many seconds after midnight.
     pub(super) fn is_at(&self, clock_s: f64) -> bool {
         self.clock.time().duration_since(Time::midnight()).as_secs_f64() == clock_s

@@ -42,6 +42,10 @@ pub const LEVEL: Quantity = Quantity {
     units: r#""m", "cm" or "ft""#,
     names: "level levels waterlevel h wl wse wsel ws stage tide elevation elev wasserstand",
 };
+/// The levels that were observed at a gauge.
+pub const OBSERVED_LEVEL: Quantity = Quantity { key: "observed", ..LEVEL };
+/// The discharges that were observed at a section, which may run either way.
+pub const OBSERVED_DISCHARGE: Quantity = Quantity { key: "observed", range: [-1e8, 1e8], noise: 0.0, ..DISCHARGE };
 /// The rate of rain.
 pub const RAIN: Quantity = Quantity {
     key: "rain_mm_h",
@@ -121,6 +125,11 @@ pub(super) fn names_another(heading: &str, quantity: &Quantity) -> bool {
 }
 
 impl Quantity {
+    /// Whether it is only compared with the results, and so may have gaps and missing values.
+    pub fn is_observed(&self) -> bool {
+        self.key == OBSERVED_LEVEL.key
+    }
+
     /// A value, or 0 if only rounding has left it below that.
     pub fn without_noise(&self, value: f64) -> f64 {
         without_noise(value, self.noise)

@@ -173,6 +173,7 @@ impl Reading<'_> {
             amounts.iter_mut().rev().take(level.saturating_sub(1)).for_each(|point| point.value = 0.0);
         }
         match request.period_s {
+            None if quantity.is_observed() => {}
             None => record.check(&amounts, run)?,
             Some(period_s) if quantity.is_rain() && PERIODS_S.contains(&period_s) => {}
             Some(_) => return Err(Fault::new(sheet.line, "only rain takes a `period_s`, which is above 0")),
@@ -240,6 +241,9 @@ impl Reading<'_> {
                 points.iter_mut().filter(|it| markers.contains(&it.value)).for_each(|it| it.value = f64::NAN)
             }
             None => blank_markers(&mut points, quantity, unit, is_dated),
+        }
+        if quantity.is_observed() && points.iter().any(|point| !point.value.is_nan()) {
+            points.retain(|point| !point.value.is_nan());
         }
         let is_totals = unit.dimension != quantity.unit.dimension;
         match self.totals(column) {

@@ -89,7 +89,7 @@ impl Entry {
         let outcome = outcome.map_err(Unstable).map(|(figures, corners)| {
             let mut sheet =
                 |at: usize| Some(common.cuts.each()[at]?.unpack(flow, (self.state, &mut start), &corners[at], end_s));
-            Ended { figures, sheets: [0, 1].map(|at| sheet(at).unwrap_or_default()) }
+            Ended { figures, sheets: [0, 1, 2].map(|at| sheet(at).unwrap_or_default()) }
         });
         self.discard(flow);
         Ok(outcome)

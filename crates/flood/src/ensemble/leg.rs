@@ -34,7 +34,7 @@ pub struct Status {
 #[derive(Serialize, Deserialize)]
 pub struct Summary {
     /// Its figures and its sheets' pieces, or else why it is unstable.
-    pub outcome: Result<(Figures, [Vec<Corner>; 2]), String>,
+    pub outcome: Result<(Figures, [Vec<Corner>; 3]), String>,
     pub files: Vec<(String, u64)>,
 }
 

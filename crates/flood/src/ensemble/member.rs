@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline::{Flow, Result, ScratchTiles, Tile};
 use ledgerline_flood_io::{Map, MapKind, Statistic, write_maps};
 
+use super::odds::Lists;
 use super::sheet::{Cut, Sheet};
 use crate::edges::Edges;
 use crate::solve::{self, Figures, Opening, Solve};
@@ -22,10 +23,12 @@ const WORK_A_GLANCE: u64 = 100_000_000;
 
 /// How the maps that outlast their member are cut.
 pub struct Cuts {
-    /// The greatest depths, for the envelope, unless no member keeps those.
+    /// The greatest depths, for the envelope and the return periods, unless nothing needs those.
     pub depths: Option<Cut>,
     /// Those that `[reduce]` joins.
     pub reduced: Cut,
+    /// Those that are compared with the base case's, if there is one.
+    pub compared: Option<Cut>,
 }
 
 impl Cuts {
@@ -34,15 +37,18 @@ impl Cuts {
         let (grid, count) = (all.last_terrain().grid().window(), medians.map(|it| it.count).max().unwrap_or(1));
         let has_envelope = all.members.iter().any(|member| member.scenario.maps.contains(&MapKind::MaxDepth));
         let kinds = if all.scenario.reductions.is_empty() { Vec::new() } else { MapKind::reduced(&all.members) };
+        // The lists of a piece are as large as so many sheets.
+        let of_lists = Lists::of(all).map(|lists| 2 * lists.len);
         Self {
-            depths: has_envelope.then(|| Cut::new(grid, &[MapKind::MaxDepth], 1)),
+            depths: of_lists.or(has_envelope.then_some(1)).map(|count| Cut::new(grid, &[MapKind::MaxDepth], count)),
+            compared: all.scenario.compare_to.map(|_| Cut::new(grid, &MapKind::OF_THE_MARK, 1)),
             reduced: Cut::new(grid, &kinds, count),
         }
     }
 
     /// In the order of [`Ended::sheets`].
-    pub fn each(&self) -> [Option<&Cut>; 2] {
-        [self.depths.as_ref(), Some(&self.reduced).filter(|cut| !cut.kinds().is_empty())]
+    pub fn each(&self) -> [Option<&Cut>; 3] {
+        [self.depths.as_ref(), Some(&self.reduced).filter(|cut| !cut.kinds().is_empty()), self.compared.as_ref()]
     }
 }
 
@@ -62,7 +68,7 @@ pub struct Member {
 pub struct Ended {
     pub figures: Figures,
     /// One for each of the [`Cuts`].
-    pub sheets: [Sheet; 2],
+    pub sheets: [Sheet; 3],
 }
 
 /// Adds the tiles that `work` declares to `tiles`, and exports its files at once, so that none of them need stay.
@@ -131,11 +137,10 @@ impl Member {
             write_maps(flow, &terrain, &maps)?;
             Ok((figures, maps, depths.map(|planes| Map::in_metres(String::new(), planes, model.scenario.duration_s))))
         })?;
-        let files = cuts.reduced.kinds().iter().map(|kind| model.own(&format!("{}.tif", kind.name())));
-        let reduced = files.map(|file| maps.iter().find(|map| map.file == file).expect("every member has it"));
-        let ([of_depths, of_reduced], reduced) = (cuts.each(), Vec::from_iter(reduced));
-        let sheets = [(of_depths, Vec::from_iter(&depths)), (of_reduced, reduced)]
-            .map(|(cut, maps)| cut.map(|cut| cut.copy(flow, &terrain, &maps)).unwrap_or_default());
+        let [of_depths, reduced, compared] = cuts.each();
+        let [reduced, compared] = [reduced, compared].map(|cut| cut.map(|cut| (cut, cut.maps_of(&model, &maps))));
+        let sheets = [of_depths.map(|cut| (cut, Vec::from_iter(&depths))), reduced, compared]
+            .map(|it| it.map(|(cut, maps)| cut.copy(flow, &terrain, &maps)).unwrap_or_default());
         Ok(Ended { figures, sheets })
     }
 }

@@ -30,7 +30,7 @@ enum Pile {
 pub struct Output(PendingMaps, ScratchTiles);
 
 impl Output {
-    fn begin(flow: &mut Flow, terrain: &Raster, maps: &[Map], mut tiles: ScratchTiles) -> Self {
+    pub fn begin(flow: &mut Flow, terrain: &Raster, maps: &[Map], mut tiles: ScratchTiles) -> Self {
         Self(flow.adding_to(&mut tiles, |flow| PendingMaps::begin(flow, terrain, maps)), tiles)
     }
 

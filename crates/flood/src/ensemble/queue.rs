@@ -19,6 +19,8 @@ impl Queue {
         // A group of `[reduce]` takes memory from its first member's end to its last one's, so those stay together.
         if all.scenario.reductions.is_empty() {
             order.sort_by(|&a, &b| weights[b].total_cmp(&weights[a]));
+            // The maps of those that end before the base case wait for it.
+            order.sort_by_key(|&place| Some(place) != all.scenario.compare_to);
         }
         Self { order, parts: weights.iter().map(|weight| weight / sum).collect() }
     }

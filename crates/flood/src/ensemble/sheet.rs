@@ -9,6 +9,8 @@ use std::sync::Arc;
 use ledgerline::{Flow, Result, ScratchTiles, Tile};
 use ledgerline_flood_io::{Convert, Map, MapKind, Plane, Raster, Rounding, Window};
 
+use crate::Model;
+
 const DRY: f32 = f32::NEG_INFINITY;
 /// A task takes a median of pieces that have at most so many values in all, unless they would be smaller than the least side.
 const VALUES_A_TASK: usize = 1 << 23;
@@ -18,13 +20,6 @@ const ONE: f64 = (1_u128 << 72) as f64;
 
 /// The first row and column of a piece.
 pub type Corner = (usize, usize);
-
-/// The square pieces that have any of these cells.
-fn corners(cells: Window, side: usize) -> impl Iterator<Item = Corner> {
-    let firsts =
-        move |cells: std::ops::Range<isize>| (cells.start as usize / side * side..cells.end as usize).step_by(side);
-    firsts(cells.row_range()).flat_map(move |row| firsts(cells.col_range()).map(move |col| (row, col)))
-}
 
 /// The maps of one member, or of several joined. A piece has a layer for each map, and no tile if water never came near it.
 #[derive(Default)]
@@ -79,8 +74,21 @@ impl Cut {
         Window::new(row, col, self.side, self.side).overlap(self.grid).expect("a piece is on the grid")
     }
 
+    /// The pieces that have any of these cells.
+    pub fn corners(&self, cells: Window) -> impl Iterator<Item = Corner> + use<> {
+        let side = self.side;
+        let pieces = cells.overlap(self.grid).into_iter().flat_map(move |cells| cells.blocks_touched(side, side));
+        pieces.map(move |(row, col)| (row * side, col * side))
+    }
+
+    /// Those of a flood's last `maps` that a sheet has.
+    pub fn maps_of<'a>(&self, model: &Model, maps: &'a [Map]) -> Vec<&'a Map> {
+        let files = self.kinds.iter().map(|kind| model.own(&format!("{}.tif", kind.name())));
+        files.map(|file| maps.iter().find(|map| map.file == file).expect("the flood has it")).collect()
+    }
+
     /// Declares a piece's tile in the group of the one `beside` it.
-    fn tile<T: bytemuck::Pod>(
+    pub fn tile<T: bytemuck::Pod>(
         &self,
         flow: &mut Flow,
         name: &str,
@@ -93,10 +101,15 @@ impl Cut {
 
     /// Copies the values of a member's maps, of which there is one for each kind.
     pub fn copy(&self, flow: &mut Flow, terrain: &Raster, maps: &[&Map]) -> Sheet {
+        self.copy_some(flow, terrain, maps, |_| true)
+    }
+
+    /// The same for only some pieces.
+    pub fn copy_some(&self, flow: &mut Flow, terrain: &Raster, maps: &[&Map], is_wanted: impl Fn(Corner) -> bool) -> Sheet {
         let mut planes = BTreeMap::<Corner, Vec<(usize, Plane)>>::new();
         for (layer, map) in maps.iter().enumerate() {
             for plane in map.planes.iter() {
-                let touched = plane.cells.overlap(self.grid).into_iter().flat_map(|cells| corners(cells, self.side));
+                let touched = self.corners(plane.cells).filter(|&corner| is_wanted(corner));
                 touched.for_each(|corner| planes.entry(corner).or_default().push((layer, plane)));
             }
         }
@@ -225,10 +238,7 @@ impl Cut {
     pub fn maps(&self, sheet: &Sheet, folder: &str, rounding: Option<Rounding>) -> Vec<Map> {
         let file = |name: &str| if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") };
         let map = |(layer, &kind): (usize, &MapKind)| {
-            let plane = |(&corner, &tile)| {
-                let cells = self.cells(corner);
-                Plane { tile, cells, start: layer * cells.cells(), stride: cells.cols }
-            };
+            let plane = |(&corner, &tile)| Plane::of_layer(tile, self.cells(corner), layer);
             let (name, planes) = (file(&format!("{}.tif", kind.name())), sheet.pieces.iter().map(plane).collect());
             let map =
                 Map { absent: blank(kind), convert: Convert::Finite, ..Map::in_metres(name, planes, sheet.end_s) };

@@ -64,7 +64,7 @@ pub fn refine<'a>(
     }
     for (layer, (map, _)) in maps.into_iter().enumerate() {
         let plane =
-            |&(tile, cells): &(_, Window)| Plane { tile, cells, start: layer * cells.cells(), stride: cells.cols };
+            |&(tile, cells): &(_, Window)| Plane::of_layer(tile, cells, layer);
         map.planes = refined.iter().map(plane).collect();
     }
 }

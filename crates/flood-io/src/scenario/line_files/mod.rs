@@ -108,7 +108,7 @@ impl Inputs<'_> {
             }),
             None if self.is_in_metres => Ok(1.0),
             None => {
-                let doubt = "the terrain's heights are not in metres, so give the unit of its line's";
+                let doubt = "the terrain's heights are not in metres, so give the unit of this file's";
                 Err(self.document.error(at, format_args!(r#"{doubt}, such as "ft" or "m":{fix}"#)))
             }
         }
