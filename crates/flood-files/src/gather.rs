@@ -53,7 +53,11 @@ pub fn gather<T: Pod + Send + Sync>(
 }
 
 /// The numbers of some tiles in order, by as few reads as can be, since each stops every node.
-pub fn read_together<T: Pod + Send + Sync>(flow: &mut Flow, name: &str, tiles: &[Tile<T>]) -> ledgerline::Result<Vec<T>> {
+pub fn read_together<T: Pod + Send + Sync>(
+    flow: &mut Flow,
+    name: &str,
+    tiles: &[Tile<T>],
+) -> ledgerline::Result<Vec<T>> {
     let mut reads = Vec::<(Vec<_>, usize)>::new();
     for tile in tiles {
         match reads.last_mut().filter(|(_, count)| (count + tile.len()) * size_of::<T>() <= READ_BYTES_MAX) {

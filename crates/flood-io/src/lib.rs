@@ -8,7 +8,9 @@ mod output;
 mod scenario;
 
 pub use ledgerline_flood_files::files::read as read_input;
-pub use ledgerline_flood_files::{Cell, Edge, Error, FIRST_GROUP, Grid, Job, MemoryFile, Result, Window, gather, read_together};
+pub use ledgerline_flood_files::{
+    Cell, Edge, Error, FIRST_GROUP, Grid, Job, MemoryFile, Result, Window, gather, read_together,
+};
 use ledgerline_flood_files::{datums, extract, files, text, units};
 pub use ledgerline_flood_rasters::all_cells;
 use ledgerline_flood_rasters::{raster, vector};

@@ -37,7 +37,9 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
             MapKind::Arrival => times(record(Line::Arrival)),
             MapKind::TimeOfPeak => times(record(Line::PeakTime)),
             MapKind::Duration => times(derived(flow, model, basin, (file(), end_s), Basin::records, durations)),
-            MapKind::Ground => Map { on_terrain: true, ..Map::in_metres(model.own(&file()), Planes::from_iter([]), end_s) },
+            MapKind::Ground => {
+                Map { on_terrain: true, ..Map::in_metres(model.own(&file()), Planes::from_iter([]), end_s) }
+            }
         });
     }
     let flooded = Quantity::Time(scenario.arrival_depth_m as f32);

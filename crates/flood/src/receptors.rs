@@ -16,7 +16,8 @@ const RECEPTORS_A_TASK: usize = 1 << 16;
 pub fn write(flow: &mut Flow, model: &Model, maps: &[Map]) -> Result<()> {
     let Some(receptors) = &model.scenario.receptors else { return Ok(()) };
     let (terrain, flooded_m) = (model.last_terrain(), model.scenario.arrival_depth_m as f32);
-    let (cut, mut near) = (Cut::new(terrain.grid().window(), &MapKind::OF_THE_MARK, 1), BTreeMap::<Corner, Vec<_>>::new());
+    let (cut, mut near) =
+        (Cut::new(terrain.grid().window(), &MapKind::OF_THE_MARK, 1), BTreeMap::<Corner, Vec<_>>::new());
     for place in 0..receptors.all.len() {
         cut.corners(receptors.around(place)).for_each(|corner| near.entry(corner).or_default().push(place));
     }
@@ -45,7 +46,8 @@ pub fn write(flow: &mut Flow, model: &Model, maps: &[Map]) -> Result<()> {
     flow.discard(sheet.tiles);
     let rows = receptors.all.iter().zip(levels_m).map(|(receptor, level_m)| {
         let over_m = (f64::from(level_m) - receptor.floor_m) as f32;
-        let figures = if level_m.is_finite() { [level_m, if over_m < 0.0 { 0.0 } else { over_m }] } else { [f32::NAN, 0.0] };
+        let figures =
+            if level_m.is_finite() { [level_m, if over_m < 0.0 { 0.0 } else { over_m }] } else { [f32::NAN, 0.0] };
         (receptor.name.clone(), figures.to_vec())
     });
     let table = Rows { headings: &["level_m", "over_floor_m"], rows: rows.collect() };

@@ -34,7 +34,8 @@ impl Observed {
 /// Compares the observations that lie among the readings with those, which are linear in between.
 fn figures(read: &[(f64, f64)], observed: &[(f64, f64)]) -> [f64; HEADINGS.len()] {
     let within = |all: &[(f64, f64)], span: &[(f64, f64)]| {
-        let is_within = |it: &&(f64, f64)| span.first().zip(span.last()).is_some_and(|(a, b)| (a.0..=b.0).contains(&it.0));
+        let is_within =
+            |it: &&(f64, f64)| span.first().zip(span.last()).is_some_and(|(a, b)| (a.0..=b.0).contains(&it.0));
         Vec::from_iter(all.iter().filter(is_within).copied())
     };
     let observed = within(observed, read);
@@ -43,7 +44,8 @@ fn figures(read: &[(f64, f64)], observed: &[(f64, f64)]) -> [f64; HEADINGS.len()
     }
     let (count, series) = (observed.len() as f64, Series::new(read.to_vec()));
     let errors = || observed.iter().map(|&(time_s, value)| series.at(time_s) - value);
-    let (squares, mean) = (errors().map(|it| it * it).sum::<f64>(), observed.iter().map(|it| it.1).sum::<f64>() / count);
+    let (squares, mean) =
+        (errors().map(|it| it * it).sum::<f64>(), observed.iter().map(|it| it.1).sum::<f64>() / count);
     let spread: f64 = observed.iter().map(|it| (it.1 - mean) * (it.1 - mean)).sum();
     let peak = |points: &[(f64, f64)]| points.iter().fold(points[0], |most, &it| if it.1 > most.1 { it } else { most });
     let [first, last] = [0, observed.len() - 1].map(|at| (observed[at].0, series.at(observed[at].0)));

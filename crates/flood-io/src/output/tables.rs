@@ -94,7 +94,9 @@ pub struct Rows {
 impl Rows {
     /// The bytes of its file.
     pub fn to_csv(&self) -> Vec<u8> {
-        let row = |(name, values): &(String, Vec<f32>)| [as_text(name)].into_iter().chain(values.iter().map(as_cell)).collect();
+        let row = |(name, values): &(String, Vec<f32>)| {
+            [as_text(name)].into_iter().chain(values.iter().map(as_cell)).collect()
+        };
         to_csv(["name"].iter().chain(self.headings).map(|&it| it.to_owned()).collect(), self.rows.iter().map(row))
     }
 }

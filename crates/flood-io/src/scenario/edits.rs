@@ -91,9 +91,12 @@ impl Inputs<'_> {
         let change = match (height("set_m", set_m)?, height("raise_m", raise_m)?, raster) {
             (Some(height_m), None, None) if shape.is_some() => Change::Set(height_m),
             (None, Some(by_m), None) if shape.is_some() => Change::Raise(by_m),
-            (None, None, Some(raster)) if shape.is_some() || width_m.is_none() => Change::To(self.design(raster, pixels)?),
+            (None, None, Some(raster)) if shape.is_some() || width_m.is_none() => {
+                Change::To(self.design(raster, pixels)?)
+            }
             _ => {
-                let rule = "an [[edit]] takes a `shape` and one of `set_m`, `raise_m` and `raster`, or a `raster` alone";
+                let rule =
+                    "an [[edit]] takes a `shape` and one of `set_m`, `raise_m` and `raster`, or a `raster` alone";
                 return Err(document.error(table, rule));
             }
         };
@@ -149,7 +152,9 @@ fn drawn(written: &Value, width_m: Option<f64>, grid: &Grid) -> Result<Polygons,
     let mut layer = Layer::default();
     match width_m {
         Some(width_m) => parts.iter().for_each(|line| layer.add_strip(line, width_m, grid, None)),
-        None if parts.iter().all(|it| it.len() > 3 && it[0][..2] == it[it.len() - 1][..2]) => layer.add_area(&parts, None),
+        None if parts.iter().all(|it| it.len() > 3 && it[0][..2] == it[it.len() - 1][..2]) => {
+            layer.add_area(&parts, None)
+        }
         None => return Err("a line needs a `width_m`, and a polygon must end at its first point".to_owned()),
     }
     Ok(Polygons::open(Extract::Made(Polygons::lay_placed(layer, grid)?.into())))

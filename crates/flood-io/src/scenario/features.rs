@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
-use toml::de::{DeTable, DeValue, ValueDeserializer};
+use toml::de::{DeArray, DeTable, DeValue, ValueDeserializer};
 use toml::{Spanned, Table, Value};
 
 use super::culverts::CulvertKeys;
@@ -115,7 +115,7 @@ impl Written {
             let Some(DeValue::Array(tables)) = scenario.get_mut().get_mut(sort.name).map(Spanned::get_mut) else {
                 continue;
             };
-            for table in std::mem::take(tables) {
+            for table in std::mem::replace(tables, DeArray::new()) {
                 let Some(file) = layer_of(&table) else {
                     tables.push(table);
                     continue;
@@ -166,7 +166,8 @@ impl Inputs<'_> {
         }
         let mut attributes = Vec::new();
         if !fields.values().all(|field| add_attributes(field, &mut attributes)) {
-            let what = r#"`fields` gives the attribute for each key, as in { diameter_m = "dia", invert_m = ["up", "down"] }"#;
+            let what =
+                r#"`fields` gives the attribute for each key, as in { diameter_m = "dia", invert_m = ["up", "down"] }"#;
             return Err(self.document.error(at, what));
         }
         let needed = attributes.len();
@@ -180,9 +181,8 @@ impl Inputs<'_> {
 
         let mut tables = Vec::new();
         for feature in features {
-            let attribute = |name: &str| {
-                feature.values[attributes.iter().position(|it| it.eq_ignore_ascii_case(name))?].as_deref()
-            };
+            let attribute =
+                |name: &str| feature.values[attributes.iter().position(|it| it.eq_ignore_ascii_case(name))?].as_deref();
             let mut keys = defaults.clone();
             fields.iter().for_each(|(key, field)| fill_in(&mut keys, (key, field), &attribute));
             if ["gauge", "section"].contains(&sort.name) {
@@ -230,7 +230,8 @@ impl Inputs<'_> {
         let extract = extract.map_err(|error| self.document.error(at, format_args!("`{key}`: {error}")))?;
         let Features { all, left_out } = extract.value(0..extract.len());
         if left_out > 0 {
-            self.notes.push(format!("`{key}` leaves out the features of {} that are off the terrain: {left_out}", name.file));
+            self.notes
+                .push(format!("`{key}` leaves out the features of {} that are off the terrain: {left_out}", name.file));
         }
         Ok(all)
     }
@@ -263,7 +264,9 @@ fn fill_in<'a>(keys: &mut Table, (key, field): (&String, &Value), attribute: &im
             let mut own = Table::new();
             fields.iter().for_each(|entry| fill_in(&mut own, entry, attribute));
             let defaults = keys.remove(key).and_then(|it| it.try_into::<Table>().ok()).unwrap_or_default();
-            keys.extend((!own.is_empty()).then(|| (key.clone(), Value::Table(defaults.into_iter().chain(own).collect()))));
+            keys.extend(
+                (!own.is_empty()).then(|| (key.clone(), Value::Table(defaults.into_iter().chain(own).collect()))),
+            );
         }
         _ => keys.extend(value(field).map(|value| (key.clone(), value))),
     }
@@ -288,7 +291,8 @@ fn typed(key: &str, text: &str) -> Value {
 /// The keys of the place of each table that a feature stands for, and whether that is an edit's polygon.
 fn places(sort: &Sort, feature: &Feature, (grid, unit_m): (&Grid, f64)) -> Result<Vec<(Table, bool)>, String> {
     let has = |key: &str| (sort.keys)().contains(&key);
-    let point = |&[x, y, z]: &[f64; 3]| Value::from([x, y, z * unit_m][..if (z * unit_m).is_nan() { 2 } else { 3 }].to_vec());
+    let point =
+        |&[x, y, z]: &[f64; 3]| Value::from([x, y, z * unit_m][..if (z * unit_m).is_nan() { 2 } else { 3 }].to_vec());
     let line = |points: &Points| Value::Array(points.iter().map(point).collect());
     let table = |key: &str, value: Value| Table::from_iter([(key.to_owned(), value)]);
     let parts = |is_wanted: fn(Kind) -> bool| {
@@ -301,7 +305,9 @@ fn places(sort: &Sort, feature: &Feature, (grid, unit_m): (&Grid, f64)) -> Resul
             Ok(vec![(Table::from_iter([("x".to_owned(), x.into()), ("y".to_owned(), y.into())]), false)])
         }
         [_, ..] if has("x") => Err(format!("it has several parts, and a [[{name}]] takes one. Split it")),
-        [_, ..] => Err(format!(r#"it is a point, which a [[{name}]] can't be. To leave points out, add skip = ["points"]"#)),
+        [_, ..] => {
+            Err(format!(r#"it is a point, which a [[{name}]] can't be. To leave points out, add skip = ["points"]"#))
+        }
         [] if has("shape") => {
             let shape = |parts: &[Points]| table("shape", Value::Array(parts.iter().map(line).collect()));
             let areas = feature.shapes.iter().filter(|(kind, _)| kind.has_an_area());

@@ -251,7 +251,10 @@ impl<'a> Inputs<'a> {
     /// Has a layer checked before the run, unless an earlier member or frame has it too.
     pub fn check(&mut self, key: &str, written: impl Display, check: Check) {
         if !self.is_past && self.shared.checked.insert(format!("{key} {written}")) {
-            self.checks.push(Check { is_ground: ![table::RAIN.key, "initial_depth", super::terrain::DESIGN].contains(&key), ..check });
+            self.checks.push(Check {
+                is_ground: ![table::RAIN.key, "initial_depth", super::terrain::DESIGN].contains(&key),
+                ..check
+            });
         }
     }
 

@@ -15,8 +15,18 @@ use crate::Result;
 
 pub(super) const MEMBERS_MAX: usize = 10_000;
 /// The keys that all members share.
-pub(super) const SHARED: [&str; 10] =
-    ["terrain", "domain", "vertical_unit", "version", "member", "matrix", "reduce", AT_ONCE, COMPARE_TO, RETURN_PERIODS];
+pub(super) const SHARED: [&str; 10] = [
+    "terrain",
+    "domain",
+    "vertical_unit",
+    "version",
+    "member",
+    "matrix",
+    "reduce",
+    AT_ONCE,
+    COMPARE_TO,
+    RETURN_PERIODS,
+];
 const AT_ONCE: &str = "members_at_once";
 /// The key under which a member appends to lists of tables.
 pub(super) const ADD: &str = "add";
@@ -58,9 +68,12 @@ impl<'a> Draft<'a> {
         for add in adds {
             let malformed = || document.error(&add, format_args!("`{ADD}` appends tables, as in {ADD_EXAMPLE}"));
             for (key, more) in add.get_ref().as_table().ok_or_else(malformed)?.clone() {
-                let none = Spanned::new(more.span(), DeValue::Array(Default::default()));
+                let none = Spanned::new(more.span(), DeValue::Array(DeArray::new()));
                 let are_tables = |more: &&DeArray| more.iter().all(|it| it.get_ref().is_table());
-                match (keys.get_mut().entry(key).or_insert(none).get_mut(), more.get_ref().as_array().filter(are_tables)) {
+                match (
+                    keys.get_mut().entry(key).or_insert(none).get_mut(),
+                    more.get_ref().as_array().filter(are_tables),
+                ) {
                     (DeValue::Array(tables), Some(more)) => more.iter().for_each(|table| tables.push(table.clone())),
                     _ => return Err(malformed()),
                 }

@@ -71,7 +71,9 @@ impl Receptors {
             let mut found = None;
             for by in 0..=self.reach as isize {
                 let rows = (-by..=by).flat_map(|along| [[-by, along], [by, along], [along, -by], [along, by]]);
-                let open = rows.map(|[down, east]| (row + down, col + east)).filter(|&(row, col)| index(seen, row, col).is_some_and(|at| is_open[at]));
+                let open = rows
+                    .map(|[down, east]| (row + down, col + east))
+                    .filter(|&(row, col)| index(seen, row, col).is_some_and(|at| is_open[at]));
                 let own = open.map(|(row, col)| index(window, row, col).map_or(f32::NEG_INFINITY, |at| levels[at]));
                 found = own.chain(found).reduce(f32::max);
                 if found.is_some() && by >= least {
@@ -83,13 +85,16 @@ impl Receptors {
         let at_corners = |&place: &usize| {
             let Receptor { corners, is_a_point, .. } = &self.all[place];
             let corners = corners.iter().filter(|cell| near.index_of(**cell).is_some());
-            corners.map(|cell| level_at(cell.row as isize, cell.col as isize, (!is_a_point).into())).fold(f32::NEG_INFINITY, f32::max)
+            corners
+                .map(|cell| level_at(cell.row as isize, cell.col as isize, (!is_a_point).into()))
+                .fold(f32::NEG_INFINITY, f32::max)
         };
         let mut greatest = Vec::from_iter(places.iter().map(at_corners));
         self.areas.iter().for_each(|areas| {
             areas.paint(near, |run, place| {
                 let Some(own) = place.and_then(|place| places.binary_search(&(place as usize)).ok()) else { return };
-                let level = |at: usize| level_at(near.row + (at / near.cols) as isize, near.col + (at % near.cols) as isize, 1);
+                let level =
+                    |at: usize| level_at(near.row + (at / near.cols) as isize, near.col + (at % near.cols) as isize, 1);
                 greatest[own] = run.map(level).fold(greatest[own], f32::max);
             });
         });
@@ -99,29 +104,41 @@ impl Receptors {
 
 impl Inputs<'_> {
     /// Reads them, unless an earlier member has the same `buildings` too.
-    pub fn receptors(&mut self, at: &Spanned<Value>, grid: &Grid, roofs: Option<Arc<Polygons>>) -> Result<Arc<Receptors>> {
+    pub fn receptors(
+        &mut self,
+        at: &Spanned<Value>,
+        grid: &Grid,
+        roofs: Option<Arc<Polygons>>,
+    ) -> Result<Arc<Receptors>> {
         let name = format!("{} {:?}", at.get_ref(), roofs.as_ref().map(Arc::as_ptr));
         self.once(|vectors| &mut vectors.receptors, name, |inputs| inputs.read_receptors(at, grid, roofs))
     }
 
     fn read_receptors(&mut self, at: &Spanned<Value>, grid: &Grid, roofs: Option<Arc<Polygons>>) -> Result<Receptors> {
         let table = at.get_ref().as_str().map(|file| Value::from(std::collections::HashMap::from([("file", file)])));
-        let ReceptorKeys { file, layer, skip, name, floor, unit } = self.keys(at, table.as_ref().unwrap_or(at.get_ref()), KEY)?;
+        let ReceptorKeys { file, layer, skip, name, floor, unit } =
+            self.keys(at, table.as_ref().unwrap_or(at.get_ref()), KEY)?;
         let unit_m = if floor.is_some() { self.unit_of_heights(at, unit.as_deref(), r#" unit = "?""#)? } else { 1.0 };
         let needed = usize::from(floor.is_some()) + usize::from(name.is_some());
         let attributes = Vec::from_iter(floor.iter().cloned().chain([name.unwrap_or("name".to_owned())]));
-        let features = self.features((at, KEY), &LayerName { file, layer, skip }, (&attributes, needed), (grid, false))?;
+        let features =
+            self.features((at, KEY), &LayerName { file, layer, skip }, (&attributes, needed), (grid, false))?;
         if features.len() > RECEPTORS_MAX {
-            let what = format_args!("`{KEY}` has {} features on the terrain, and may have {RECEPTORS_MAX}", features.len());
+            let what =
+                format_args!("`{KEY}` has {} features on the terrain, and may have {RECEPTORS_MAX}", features.len());
             return Err(self.document.error(at, what));
         }
         let (mut all, mut areas) = (Vec::new(), Layer::default());
         for (place, mut feature) in (0..).zip(features) {
-            let refuse = |what: String| self.document.error(&Spanned::new(self.document.span_of_feature(at, feature.number), ()), what);
+            let refuse = |what: String| {
+                self.document.error(&Spanned::new(self.document.span_of_feature(at, feature.number), ()), what)
+            };
             let name = feature.values.pop().flatten().unwrap_or_else(|| feature.number.to_string());
             let floor = feature.values.pop().flatten().map(|text| {
                 let height_m = text.parse().ok().map(|height: f64| height * unit_m).filter(|it| it.abs() <= 9000.0);
-                height_m.ok_or_else(|| refuse(format!("its floor is {text:.40?}, which is no height. Correct it, or leave it empty")))
+                height_m.ok_or_else(|| {
+                    refuse(format!("its floor is {text:.40?}, which is no height. Correct it, or leave it empty"))
+                })
             });
             for (kind, parts) in &feature.shapes {
                 match kind {

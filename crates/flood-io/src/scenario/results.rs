@@ -89,7 +89,12 @@ impl Scenario {
     }
 
     /// The keys that ask for more than maps and readings. `roofs` are the footprints of `buildings`.
-    pub(super) fn read_reports(&mut self, keys: &Keys, inputs: &mut Inputs, roofs: Option<Arc<Polygons>>) -> Result<()> {
+    pub(super) fn read_reports(
+        &mut self,
+        keys: &Keys,
+        inputs: &mut Inputs,
+        roofs: Option<Arc<Polygons>>,
+    ) -> Result<()> {
         if let Some(at) = &keys.receptors {
             self.receptors = Some(inputs.receptors(at, self.mapped_terrain(0.0).grid(), roofs)?);
             self.add_maps(&MapKind::OF_THE_MARK);

@@ -19,7 +19,11 @@ pub(super) struct StudyKeys {
     return_periods: Option<Spanned<Vec<f64>>>,
 }
 
-fn take<T: for<'de> Deserialize<'de>>(document: &Document, keys: &mut DeTable, key: &str) -> Result<Option<Spanned<T>>> {
+fn take<T: for<'de> Deserialize<'de>>(
+    document: &Document,
+    keys: &mut DeTable,
+    key: &str,
+) -> Result<Option<Spanned<T>>> {
     let read = |value: Spanned<DeValue>| {
         let typed = T::deserialize(ValueDeserializer::from(value.clone()));
         let typed = typed.map_err(|error| document.error(&value, format_args!("`{key}`: {}", error.message())))?;
@@ -36,7 +40,10 @@ pub(super) fn take_rate(document: &Document, keys: &mut DeTable) -> Result<Optio
 impl StudyKeys {
     /// Takes them out of a scenario's.
     pub fn take(document: &Document, keys: &mut DeTable) -> Result<Self> {
-        Ok(Self { compare_to: take(document, keys, COMPARE_TO)?, return_periods: take(document, keys, RETURN_PERIODS)? })
+        Ok(Self {
+            compare_to: take(document, keys, COMPARE_TO)?,
+            return_periods: take(document, keys, RETURN_PERIODS)?,
+        })
     }
 
     pub fn apply(self, document: &Document, all: &mut Scenario) -> Result<()> {
@@ -44,7 +51,9 @@ impl StudyKeys {
             all.compare_to = all.members.iter().position(|member| member.name == *name.get_ref());
             if all.compare_to.is_none() {
                 let known = crate::vector::listed(all.members.iter().map(|member| &member.name));
-                return Err(document.error(&name, format_args!("`{COMPARE_TO}` takes a member's name, and those are: {known}")));
+                return Err(
+                    document.error(&name, format_args!("`{COMPARE_TO}` takes a member's name, and those are: {known}"))
+                );
             }
             all.members.iter_mut().for_each(|member| member.scenario.add_maps(&MapKind::OF_THE_MARK));
         }
@@ -53,7 +62,10 @@ impl StudyKeys {
         if all.members.is_empty() {
             return refuse(&format!("needs members, each with a `{RATE}`"));
         } else if let Some(member) = all.members.iter().find(|member| member.scenario.rate_per_year.is_none()) {
-            return refuse(&format!("needs a `{RATE}` for member {:?}. If it should not count, give it 0", member.name));
+            return refuse(&format!(
+                "needs a `{RATE}` for member {:?}. If it should not count, give it 0",
+                member.name
+            ));
         } else if periods.get_ref().len() > PERIODS_MAX {
             return refuse(&format!("takes at most {PERIODS_MAX}"));
         }

@@ -38,7 +38,11 @@ pub(super) enum Cells {
 
 impl Inputs<'_> {
     /// The terrain's pixels, and how they make cells.
-    pub fn terrain(&mut self, value: &Spanned<Value>, vertical_unit: Option<&Spanned<String>>) -> Result<(Raster, Cells)> {
+    pub fn terrain(
+        &mut self,
+        value: &Spanned<Value>,
+        vertical_unit: Option<&Spanned<String>>,
+    ) -> Result<(Raster, Cells)> {
         if value.get_ref().is_table() && !names_files(value.get_ref()) {
             return Ok((self.basin(value)?, Cells::Pixels));
         }
@@ -71,13 +75,17 @@ impl Inputs<'_> {
         let (pixels, keys) = self.raster(value, value.get_ref(), DESIGN)?;
         let source = pixels.source();
         let stated = Stated { unit: keys.unit.clone(), vertical_unit: None, written: value.get_ref().clone() };
-        let is_known = stated.unit.is_some() || self.is_in_metres || matches!(Measure::Height.stated(source, 1.0), Ok(Some(_)));
+        let is_known =
+            stated.unit.is_some() || self.is_in_metres || matches!(Measure::Height.stated(source, 1.0), Ok(Some(_)));
         let Some(to_m) = stated.to_m(source).ok().filter(|_| is_known) else {
             let fix = format!(r#"Write {DESIGN} = {}, with a unit such as "m" or "ft""#, with_unit(value.get_ref()));
-            return Err(self.document.error(value, format_args!("the unit of an edit's heights is not certain. {fix}")));
+            return Err(self
+                .document
+                .error(value, format_args!("the unit of an edit's heights is not certain. {fix}")));
         };
         if let Some((own, ours)) = source.crs.vertical.datum.zip(self.datum).filter(|(own, ours)| own != ours) {
-            let what = format_args!("its heights are on {}, and the terrain's on {}. Put them on one datum", own.0, ours.0);
+            let what =
+                format_args!("its heights are on {}, and the terrain's on {}. Put them on one datum", own.0, ours.0);
             return Err(source.error(what));
         }
         self.in_metres((value, DESIGN), (&pixels, &keys), stated, to_m)?.over(source, terrain, self.ground.as_ref())
@@ -119,7 +127,12 @@ impl Inputs<'_> {
             source.declares_gaps = false;
             let (own, written) = (source.clone(), value.get_ref().clone());
             Undeclared { terrain: surveyed, source, to_m, meanings }.survey(move |filler, cells| {
-                in_doubt(&own, format_args!("it has cells of {}, {cells} in all", filler.stored), filler, (key, &written))
+                in_doubt(
+                    &own,
+                    format_args!("it has cells of {}, {cells} in all", filler.stored),
+                    filler,
+                    (key, &written),
+                )
             })
         });
         self.check(key, value.get_ref(), Check { survey, ..Check::of_cells(&terrain, source) });

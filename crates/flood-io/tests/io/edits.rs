@@ -22,7 +22,8 @@ fn count(heights: &[Option<f64>], height: f64) -> usize {
 
 /// Two squares of 10 by 10 cells that share 5 by 5.
 fn with_squares() -> Folder {
-    let feature = |at: f64, level| ("Polygon", json!([square(CORNER, [at, at, at + 100.0, at + 100.0])]), json!({ "z": level }));
+    let feature =
+        |at: f64, level| ("Polygon", json!([square(CORNER, [at, at, at + 100.0, at + 100.0])]), json!({ "z": level }));
     site(UTM, CORNER).with("two.geojson", collection(&[feature(50.0, 4), feature(100.0, 6)]))
 }
 
@@ -30,10 +31,16 @@ fn with_squares() -> Folder {
 fn polygons_change_the_pixels_that_gdal_burns() {
     let rings = json!([star(CORNER, [150.0, 250.0], 170.0, 300), star(CORNER, [150.0, 250.0], 60.0, 40)]);
     let folder = site(UTM, CORNER).with("pit.geojson", collection(&[("Polygon", rings.clone(), json!({}))]));
-    folder.run(&format!("ogr2ogr -a_srs {UTM} pit.gpkg pit.geojson; cp f.tif g.tif; gdal_rasterize -q -burn -2.5 pit.gpkg g.tif"));
+    folder.run(&format!(
+        "ogr2ogr -a_srs {UTM} pit.gpkg pit.geojson; cp f.tif g.tif; gdal_rasterize -q -burn -2.5 pit.gpkg g.tif"
+    ));
     let right = whole(&Field::Raster(Raster::open(&folder.path("g.tif")).unwrap()));
     assert!(count(&right, -2.5) > 500);
-    for keys in ["shape = 'pit.gpkg'\nset_m = -2.5", "shape = { file = 'pit.geojson' }\nraise_m = -3.5", "file = 'pit.gpkg'\nset_m = -2.5"] {
+    for keys in [
+        "shape = 'pit.gpkg'\nset_m = -2.5",
+        "shape = { file = 'pit.geojson' }\nraise_m = -3.5",
+        "file = 'pit.gpkg'\nset_m = -2.5",
+    ] {
         assert_eq!(edited(&folder, &format!("[[edit]]\n{keys}")), right, "{keys}");
     }
 }
@@ -77,7 +84,9 @@ fn a_line_takes_the_pixels_within_half_its_width_and_has_no_gap_at_any_angle() {
         let mut joined = Vec::from_iter((0..1600).find(|&at| is_dug(at)));
         for next in 0..count(&cells, 0.0) {
             let at = *joined.get(next).unwrap_or_else(|| panic!("{degrees} {width_m}: the ditch is dammed"));
-            let beside = Vec::from_iter([at - 1, at + 1, at - 40, at + 40].into_iter().filter(|it| is_dug(*it) && !joined.contains(it)));
+            let beside = Vec::from_iter(
+                [at - 1, at + 1, at - 40, at + 40].into_iter().filter(|it| is_dug(*it) && !joined.contains(it)),
+            );
             joined.extend(beside);
         }
     }
@@ -93,7 +102,8 @@ fn a_closed_line_is_a_ring_if_it_has_a_width() {
 
 #[test]
 fn a_design_raster_counts_where_it_has_heights_and_changes_no_nodata() {
-    let design = "ncols 4\nnrows 2\nxllcorner 110\nyllcorner 205\ncellsize 7.5\nNODATA_value -9999\n7 -9999 9 9\n8 8 8 8\n";
+    let design =
+        "ncols 4\nnrows 2\nxllcorner 110\nyllcorner 205\ncellsize 7.5\nNODATA_value -9999\n7 -9999 9 9\n8 8 8 8\n";
     let folder = Folder::new().with("d.asc", design);
     let cells = |keys: &str| {
         let terrain = folder.scenario(&format!("[[edit]]\n{keys}")).unwrap().terrain;
@@ -101,26 +111,35 @@ fn a_design_raster_counts_where_it_has_heights_and_changes_no_nodata() {
     };
     assert_eq!(cells("raster = 'd.asc'"), [Some(1.0), Some(7.0), Some(9.0), Some(4.0), None, Some(6.5)]);
     let west = "shape = [[100, 200], [120, 200], [120, 220], [100, 220], [100, 200]]";
-    assert_eq!(cells(&format!("raster = {{ file = 'd.asc', unit = 'ft' }}\n{west}"))[1..3], [Some(7.0 * 0.3048), Some(3.0)]);
+    assert_eq!(
+        cells(&format!("raster = {{ file = 'd.asc', unit = 'ft' }}\n{west}"))[1..3],
+        [Some(7.0 * 0.3048), Some(3.0)]
+    );
 }
 
 #[test]
 fn each_member_adds_its_own_edits() {
     let folder = with_squares();
-    let (base, more) = ("[[edit]]\nshape = 'two.geojson'\nset_m = 5\n", "add.edit = [{ shape = 'two.geojson', raise_m = 1 }]");
+    let (base, more) =
+        ("[[edit]]\nshape = 'two.geojson'\nset_m = 5\n", "add.edit = [{ shape = 'two.geojson', raise_m = 1 }]");
     let highest = |keys: String| {
         let members = open(&folder, &keys).unwrap().members;
         Vec::from_iter(members.iter().map(|it| heights(&it.scenario).into_iter().flatten().fold(0.0, f64::max)))
     };
-    let members = format!("[[member]]\nname = 'a'\n[[member]]\nname = 'b'\n{more}\n[[member]]\nname = 'c'\nedit = []\n{more}");
+    let members =
+        format!("[[member]]\nname = 'a'\n[[member]]\nname = 'b'\n{more}\n[[member]]\nname = 'c'\nedit = []\n{more}");
     assert_eq!(highest(format!("{base}{members}")), [5.0, 6.0, 2.0]);
-    assert_eq!(highest(format!("[matrix]\na = {{ no = {{}}, yes = {{ {more} }} }}\nb = {{ yes = {{ {more} }} }}")), [2.0, 3.0]);
+    assert_eq!(
+        highest(format!("[matrix]\na = {{ no = {{}}, yes = {{ {more} }} }}\nb = {{ yes = {{ {more} }} }}")),
+        [2.0, 3.0]
+    );
 }
 
 #[test]
 fn an_edit_in_doubt_is_refused() {
     let line = ("LineString", json!([[CORNER[0], CORNER[1]], [CORNER[0] + 90.0, CORNER[1] + 70.0]]), json!({}));
-    let folder = with_squares().with("line.geojson", collection(&[line])).with_flat("far.tif", 2.0, &placed(UTM, 6e5, 5e6));
+    let folder =
+        with_squares().with("line.geojson", collection(&[line])).with_flat("far.tif", 2.0, &placed(UTM, 6e5, 5e6));
     for (keys, words) in [
         ("[[edit]]\nset_m = 1", &["line 5", "takes a `shape`"][..]),
         ("[[edit]]\nshape = 'two.geojson'\nset_m = 1\nraise_m = 1", &["one of"]),

@@ -25,7 +25,11 @@ fn tables(folder: &Folder, keys: &str) -> String {
 #[test]
 fn a_layer_in_any_format_and_system_equals_its_tables() {
     let pipes = collection(&[
-        line([55.0, 55.0], [95.0, 55.0], json!({ "ID": 7, "dia": 0.6, "up": 1.5, "down": 1.25, "FLAP": "Yes", "owner": "town" })),
+        line(
+            [55.0, 55.0],
+            [95.0, 55.0],
+            json!({ "ID": 7, "dia": 0.6, "up": 1.5, "down": 1.25, "FLAP": "Yes", "owner": "town" }),
+        ),
         ("", Json::Null, json!({ "ID": 8 })),
         line([55.0, 155.0], [95.0, 195.0], json!({ "ID": 9, "dia": null, "barrels": 2, "FLAP": "no" })),
         line([900.0, 155.0], [950.0, 195.0], json!({ "ID": 10 })),
@@ -86,7 +90,8 @@ fn every_kind_of_table_with_a_place_may_be_a_layer() {
 #[test]
 fn a_levee_takes_its_crest_from_its_points_and_a_breach_only_where_one_is_given() {
     let levee = |x: f64| [(20.0, 2.0), (380.0, 3.0)].map(|(y, z)| [CORNER[0] + x, CORNER[1] + y, z]);
-    let features = [("LineString", json!(levee(100.0)), json!({ "t": 60 })), ("LineString", json!(levee(300.0)), json!({}))];
+    let features =
+        [("LineString", json!(levee(100.0)), json!({ "t": 60 })), ("LineString", json!(levee(300.0)), json!({}))];
     let folder = site(UTM, CORNER).with("a.geojson", collection(&features));
     let layer = "[[weir]]\nfile = 'a.geojson'\ncrest_m = 'line'\nfields = { breach = { time_s = 't' } }\nbreach = { duration_s = 5 }";
     let weir = |x| format!("[[weir]]\nline = {:?}\ncrest_m = 'line'\n", levee(x));

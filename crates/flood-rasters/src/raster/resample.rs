@@ -26,8 +26,10 @@ impl Raster {
     pub fn over(self, source: &Source, terrain: &Raster, ground: Option<&Source>) -> Result<Raster> {
         let (target, (x, y)) = (terrain.grid, self.grid.middle());
         self.check_system(source, terrain, ground)?;
-        let rows = (0..target.rows).filter(|&row| self.grid.cell_at(x, target.centre(Cell { row, col: 0 }).1).is_some());
-        let cols = (0..target.cols).filter(|&col| self.grid.cell_at(target.centre(Cell { row: 0, col }).0, y).is_some());
+        let rows =
+            (0..target.rows).filter(|&row| self.grid.cell_at(x, target.centre(Cell { row, col: 0 }).1).is_some());
+        let cols =
+            (0..target.cols).filter(|&col| self.grid.cell_at(target.centre(Cell { row: 0, col }).0, y).is_some());
         let (rows, cols) = (Vec::from_iter(rows), Vec::from_iter(cols));
         let Some((&row, &col)) = rows.first().zip(cols.first()) else {
             let (ours, theirs) = (self.grid.extent(), target.extent());

@@ -39,7 +39,8 @@ pub(super) fn read(request: &Request, layer: &mut Layer) -> Result<()> {
     }
     let mut table = dbf.map(|dbf| Ok::<_, Error>((open_table(&dbf, cpg, layer)?, dbf))).transpose()?;
     let fields = table.iter().flat_map(|(table, _)| table.fields()).enumerate();
-    let others = Vec::from_iter(fields.clone().filter_map(|(at, it)| Some((request.field(it.name())?, FieldIndex(at)))));
+    let others =
+        Vec::from_iter(fields.clone().filter_map(|(at, it)| Some((request.field(it.name())?, FieldIndex(at)))));
     let wanted = Vec::from_iter(fields.filter(|(_, field)| layer.meet_property(field.name(), request)));
     let field = wanted.first().map(|(index, _)| FieldIndex(*index));
 

@@ -69,7 +69,12 @@ impl Start {
             None => clock.to_string(),
             Some(0) => format!("{clock}Z"),
             Some(minutes) => {
-                format!("{clock}{}{:02}:{:02}", if minutes < 0 { '-' } else { '+' }, minutes.abs() / 60, minutes.abs() % 60)
+                format!(
+                    "{clock}{}{:02}:{:02}",
+                    if minutes < 0 { '-' } else { '+' },
+                    minutes.abs() / 60,
+                    minutes.abs() % 60
+                )
             }
         }
     }

@@ -54,7 +54,9 @@ impl<'a> Comparison<'a> {
                 let (changes, floodings) = piece.split_at_mut(piece.len() / 2);
                 let cells = changes.len();
                 for (at, (change, flooding)) in changes.iter_mut().zip(floodings).enumerate() {
-                    let level = |sheet: Option<&[f32]>, from_m: f32| sheet.filter(|it| it[at] >= from_m).map(|it| it[cells + at]);
+                    let level = |sheet: Option<&[f32]>, from_m: f32| {
+                        sheet.filter(|it| it[at] >= from_m).map(|it| it[cells + at])
+                    };
                     (*change, *flooding) = match (level(own, flooded_m[0]), level(base, flooded_m[1])) {
                         (Some(own), Some(base)) => (own - base, 0.0),
                         (own, base) => (f32::NAN, f32::from(own.is_some()) - f32::from(base.is_some())),

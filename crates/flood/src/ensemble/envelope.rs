@@ -46,8 +46,7 @@ impl Envelope {
     /// Writes the map of the shares, and that of the depths if it is wanted.
     pub fn write(self, flow: &mut Flow, all: &Model, with_depths: bool) -> Result<()> {
         let map = |file: &str, layer: usize| {
-            let plane =
-                |&(tile, cells): &(_, Window)| Plane::of_layer(tile, cells, layer);
+            let plane = |&(tile, cells): &(_, Window)| Plane::of_layer(tile, cells, layer);
             Map::in_metres(file.to_owned(), self.pieces.values().map(plane).collect(), self.end_s)
         };
         let picture = Some("max_depth.png".to_owned());

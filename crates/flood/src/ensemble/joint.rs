@@ -29,7 +29,11 @@ impl<'a> Joint<'a> {
             common,
             envelope: Envelope::new(all.members.len()),
             piles: Piles::new(all, &cuts.reduced),
-            comparison: cuts.compared.as_ref().zip(all.scenario.compare_to).map(|(cut, base)| Comparison::new(all, cut, base)),
+            comparison: cuts
+                .compared
+                .as_ref()
+                .zip(all.scenario.compare_to)
+                .map(|(cut, base)| Comparison::new(all, cut, base)),
             odds: cuts.depths.as_ref().zip(Lists::of(all)).map(|(cut, lists)| Odds::new(all, cut, lists)),
             outcomes: Outcomes::new(&all.members),
             shown: EnsembleWatch::new(all.members.len()),

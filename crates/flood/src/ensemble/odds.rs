@@ -132,7 +132,10 @@ impl<'a> Odds<'a> {
         let end_s = all.members.iter().map(|member| member.scenario.duration_s).fold(0.0, f64::max);
         let map = |(layer, years): (usize, &f64)| {
             let planes = found.iter().map(|&(tile, cells)| Plane::of_layer(tile, cells, layer)).collect();
-            Map { rounding: Rounding::of_all(&all.members), ..Map::in_metres(format!("depth_{years}y.tif"), planes, end_s) }
+            Map {
+                rounding: Rounding::of_all(&all.members),
+                ..Map::in_metres(format!("depth_{years}y.tif"), planes, end_s)
+            }
         };
         write_maps(flow, &all.last_terrain(), &Vec::from_iter(periods.iter().enumerate().map(map)))
     }

@@ -105,7 +105,13 @@ impl Cut {
     }
 
     /// The same for only some pieces.
-    pub fn copy_some(&self, flow: &mut Flow, terrain: &Raster, maps: &[&Map], is_wanted: impl Fn(Corner) -> bool) -> Sheet {
+    pub fn copy_some(
+        &self,
+        flow: &mut Flow,
+        terrain: &Raster,
+        maps: &[&Map],
+        is_wanted: impl Fn(Corner) -> bool,
+    ) -> Sheet {
         let mut planes = BTreeMap::<Corner, Vec<(usize, Plane)>>::new();
         for (layer, map) in maps.iter().enumerate() {
             for plane in map.planes.iter() {

@@ -63,8 +63,7 @@ pub fn refine<'a>(
         refined.push((pixels, cells.refined(side)));
     }
     for (layer, (map, _)) in maps.into_iter().enumerate() {
-        let plane =
-            |&(tile, cells): &(_, Window)| Plane::of_layer(tile, cells, layer);
+        let plane = |&(tile, cells): &(_, Window)| Plane::of_layer(tile, cells, layer);
         map.planes = refined.iter().map(plane).collect();
     }
 }

@@ -30,6 +30,7 @@ mod showers;
 mod slants;
 mod soil;
 mod structures;
+mod studies;
 mod subgrid;
 mod time_steps;
 mod turned;
