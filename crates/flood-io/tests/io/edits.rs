@@ -103,7 +103,7 @@ fn a_closed_line_is_a_ring_if_it_has_a_width() {
 #[test]
 fn a_design_raster_counts_where_it_has_heights_and_changes_no_nodata() {
     let design =
-        "ncols 4\nnrows 2\nxllcorner 110\nyllcorner 205\ncellsize 7.5\nNODATA_value -9999\n7 -9999 9 9\n8 8 8 8\n";
+        "ncols 4\nnrows 2\nxllcorner 110\nyllcorner 206\ncellsize 7.5\nNODATA_value -9999\n7 -9999 9 9\n8 8 8 8\n";
     let folder = Folder::new().with("d.asc", design);
     let cells = |keys: &str| {
         let terrain = folder.scenario(&format!("[[edit]]\n{keys}")).unwrap().terrain;
