@@ -178,6 +178,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 | page | subject |
 | --- | --- |
+| [edits-and-layers](edits-and-layers.md) | digging and raising the ground, and a table for each feature of a GIS layer |
+| [options-and-return-periods](options-and-return-periods.md) | changes from a base case, return periods in bounded memory, and levels at houses |
 | [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
 | [series-in-doubt](series-in-doubt.md) | when a series' column, unit and times are certain |
 | [whole-headings](whole-headings.md) | taking units and time zones only from headings that are understood whole |
@@ -225,6 +227,7 @@ Each page has the cause, the fix and the test. [The README](../README.md#known-i
 
 - [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
+- [Lost results were named up to 15 s late](bug-lost-results-were-named-late.md)
 - [A deleted save came back without its bytes](bug-a-deleted-save-came-back-hollow.md)
 - [A drowned bank that goes at once splashes](bug-a-drowned-bank-splashes.md)
 - [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)

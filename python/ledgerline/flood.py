@@ -29,8 +29,9 @@ class Result:
     """Such as "max_depth" and "depth_003600s". Row 0 is the northernmost, and NaN is nodata."""
     transform: tuple[float, ...] = ()
     """Where the maps lie, in rasterio's order."""
-    readings: dict[str, dict[str, NDArray[np.floating[Any]]]] = dataclasses.field(default_factory=dict)
-    """The columns of "gauges", "levels", "sections", "culverts" and "structures". Each table also has "time_s"."""
+    readings: dict[str, dict[str, NDArray[Any]]] = dataclasses.field(default_factory=dict)
+    """The columns of "gauges", "levels", "sections", "culverts" and "structures". Each of those also has "time_s".
+    The tables "receptors" and "fit" have a "name" instead."""
     volume: dict[str, Any] = dataclasses.field(default_factory=dict)
     """Such as "rain_m3" and "stored_m3"."""
     boundaries: dict[str, Any] = dataclasses.field(default_factory=dict)
@@ -98,12 +99,18 @@ def _take(result: Result, file: str, content: Any) -> None:
         result.boundaries = json.loads(content)
 
 
-def _columns(text: str) -> dict[str, NDArray[np.floating[Any]]]:
-    """The table has each number's shortest exact digits, so nothing is lost."""
-    columns: dict[str, NDArray[np.floating[Any]]] = {}
+def _columns(text: str) -> dict[str, NDArray[Any]]:
+    """The table has each number's shortest exact digits, so nothing is lost. Names and dates stay text."""
+    columns: dict[str, NDArray[Any]] = {}
     for heading, *cells in zip(*csv.reader(io.StringIO(text, newline="")), strict=True):
-        # The mark that keeps a spreadsheet from running a name as a formula is no part of the name.
-        is_marked = heading.startswith("'") and heading[1:].lstrip().startswith(("=", "+", "-", "@"))
-        values = np.array([float(cell or "nan") for cell in cells])
-        columns[heading[is_marked:]] = values if heading == "time_s" else values.astype(np.float32)
+        if (heading == "name" and not columns) or any(":" in cell for cell in cells[:1]):
+            columns[heading] = np.array([_unmarked(cell) for cell in cells])
+        else:
+            values = np.array([float(cell or "nan") for cell in cells])
+            columns[_unmarked(heading)] = values if heading == "time_s" else values.astype(np.float32)
     return columns
+
+
+def _unmarked(name: str) -> str:
+    """The mark that keeps a spreadsheet from running a name as a formula is no part of the name."""
+    return name[1:] if name.startswith("'") and name[1:].lstrip().startswith(("=", "+", "-", "@")) else name

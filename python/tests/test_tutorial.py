@@ -39,8 +39,8 @@ def peak(path: str) -> float:
     return max(readings(path).values())
 
 
-def at_the_gauge(folder: str) -> float:
-    command = ["gdallocationinfo", "-valonly", "-geoloc", f"design/{folder}/max_depth.tif", "501735", "5400845"]
+def at_the_gauge(path: str) -> float:
+    command = ["gdallocationinfo", "-valonly", "-geoloc", path, "501735", "5400845"]
     return float(subprocess.check_output(command))
 
 
@@ -49,7 +49,7 @@ def test_the_tutorial_runs_and_gives_the_figures_that_it_quotes() -> None:
     follow_the_page()
     metres, flows = {"abs": 0.03}, {"rel": 0.05}
     volume = json.loads(Path("bare/volume.json").read_text())
-    depths = [at_the_gauge(folder) for folder in re.findall(r"^\| `(q10.*?)`", PAGE, re.MULTILINE)]
+    depths = [at_the_gauge(f"design/{it}/max_depth.tif") for it in re.findall(r"^\| `(q10.*?)`", PAGE, re.MULTILINE)]
     found = [
         (volume["rain_m3"], flows),
         (volume["infiltration_m3"], flows),
@@ -58,6 +58,7 @@ def test_the_tutorial_runs_and_gives_the_figures_that_it_quotes() -> None:
         (peak("planned/culverts.csv"), flows),
         (peak("planned/gauges.csv"), metres),
         (readings("later/gauges.csv")[14400], metres),
+        *[(-at_the_gauge(f"compared/{it}/level_change.tif"), metres) for it in ("two-culverts", "basin")],
         *[(depth, metres) for depth in depths],
     ]
     quoted = [float(figure.replace(",", "")) for figure in re.findall(r"\*\*([\d.,]+)\*\*", PAGE)]

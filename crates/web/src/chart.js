@@ -20,7 +20,9 @@ const nameIn = (heading) => heading.replace(/^'(?=\s*[=+@-])/, "");
 function columnsOf(csv) {
   const [head] = csv.match(/^(?:"[^"]*"|[^"\n]+)*/);
   const rows = csv.slice(head.length).trim().split("\n").map((line) => line.split(",").map(parseFloat));
-  return [...head.matchAll(/"((?:[^"]|"")*)"|[^,]+/g)].map(([plain, quoted], at) => {
+  const headings = [...head.matchAll(/"((?:[^"]|"")*)"|[^,]+/g)];
+  // The last column may have dates.
+  return headings.slice(0, csv.includes(":", head.length) ? -1 : undefined).map(([plain, quoted], at) => {
     const points = rows.map((row) => [row[0], row[at]]).filter(([, value]) => Number.isFinite(value));
     const peak = points.reduce((most, [, value]) => (Math.abs(value) > Math.abs(most) ? value : most), 0);
     return { name: nameIn(quoted?.replaceAll('""', '"') ?? plain), points, peak };

@@ -144,7 +144,7 @@ fn houses_and_points_get_the_level_of_the_open_ground_around_them() {
 fn readings_have_dates_and_are_fitted_to_observations_with_gaps() {
     let files = Files::new();
     let stage =
-        "time,stage (cm)\n2024-02-28 23:40,116\n2024-02-28 23:50,\n2024-02-29 00:05,158.5\n2024-02-29 00:10,-9999\n";
+        "time,level (cm)\n2024-02-28 23:40,116\n2024-02-28 23:50,\n2024-02-29 00:05,158.5\n2024-02-29 00:10,-9999\n";
     let keys = format!(
         "{}duration_s = 3600\nrain_mm_h = 1000\nstart = 2024-02-28T23:30:00-03:30\ndates = true\noutput_every_s = 1800\n\
          gauge = [{{ name = 'date', x = 5, y = 5, observed = {} }}, {{ name = 'b', x = 15, y = 5 }}]\n\
