@@ -17,7 +17,7 @@ from ._dataset import Crs
 from ._native import MemoryRaster, flood_grid, is_flipped
 
 # Under these keys, an array of rows and columns is a raster. Elsewhere it is a list of pairs or points.
-_RASTER_KEYS = {"terrain", "manning", "infiltration_mm_h", "initial_depth"}
+_RASTER_KEYS = {"terrain", "raster", "manning", "infiltration_mm_h", "initial_depth"}
 _RAIN = "rain_mm_h"
 
 _KEEP_IN_A_FILE = r", and the file declares no nodata value\. If it is (.*), write -9999 for the (\d+) in this command"
