@@ -180,6 +180,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | --- | --- |
 | [edits-and-layers](edits-and-layers.md) | digging and raising the ground, and a table for each feature of a GIS layer |
 | [options-and-return-periods](options-and-return-periods.md) | changes from a base case, return periods in bounded memory, and levels at houses |
+| [the-report](the-report.md) | one page for a client, and how 100 million cells and 1,000 members fit in it |
 | [reading-inputs](reading-inputs.md) | reading rasters and series as they are really saved |
 | [series-in-doubt](series-in-doubt.md) | when a series' column, unit and times are certain |
 | [whole-headings](whole-headings.md) | taking units and time zones only from headings that are understood whole |

@@ -39,7 +39,10 @@ With no water beside a building, its depths are over the bare ground. So the fil
 
 **Fast water defeats it.** A model that tested this began from a run's own `depth.tif`, with blocks of 0.3 m under a supercritical sheet. Such water keeps its depth over a block and not its level,
 so the depths look as if they were over bare ground. On a slope of 0.5% nothing was lost. On 3% and 8%, some rows lost the block's height, which was 0.5% and 3.5% of the water. A margin in the comparison would only move the error to
-other programs' maps. It is a known issue, and `continue_from` has no such doubt.
+other programs' maps. `continue_from` has no such doubt.
+
+**So the label came after all, beside that rule.** `depth.tif` and the snapshots carry a fingerprint of the footprints and their height. If it is the scenario's own, the depths are over the roofs for certain, and nothing is compared.
+Both objections to a label fall away, since a map with none or with another one is read as before. For those the doubt remains, and nothing in the file can settle it.
 
 A design surface in the terrain's list of tiles is not treated so. A graded fill fades to nothing at its edge, where the evidence would have to be, and two surveys of one
 place differ by noise all over. The files can't say which the depths came with, so the manual says that it is the whole terrain.

@@ -18,7 +18,7 @@ The task that finds the edges does this, and every node gets the runs that stay 
 Weirs count as they stand at time 0, and sub-grid cells are joined by their sills. A hollow of under 16 cells and under a hectare is no polder: every rough shore has those. Only cells over 5 cm deep count for that.
 
 At first any culvert settled the doubt, so a shut gate or a pipe above the level let a polder fill unasked. Now only one that is open at time 0 does.
-A flap is the hard case. A polder that starts level with the sea behind a sluice is an ordinary set-up, and one that should start dry has the very same inputs. So that is filled with a note, and stays a known issue.
+A flap is the hard case. A polder that starts level with the sea behind a sluice is an ordinary set-up, and one that should start dry has the very same inputs. So that is filled with a note, and stays a known issue. Asking was tried on paper once more: the usual test of a tidal sluice is such a set-up, and would be refused.
 With `"joined"`, only culverts that are open from the sea's side let water in.
 
 One node reads the whole terrain for this. `initial_fills = "all"` skips that.

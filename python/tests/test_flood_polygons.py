@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from conftest import ROOT
-from floods import CLOSED, attempt, cells, known_issue, solve, write_grid
+from floods import CLOSED, attempt, cells, solve, write_grid
 from test_flood_breaches import assert_same
 from test_flood_studies import CONTINUES, KEEPS, notes
 
@@ -122,8 +122,7 @@ def test_a_state_in_finer_cells_is_continued_with_the_size_that_its_refusal_give
     solve("second", 20, CONTINUES + keys.replace(" }", f", {size} }}"))
 
 
-@known_issue
-def test_known_issue_a_first_depth_loses_fast_water_over_a_low_building():
+def test_an_earlier_runs_depths_keep_their_fast_water_over_a_low_building():
     write_grid(24, 60, 2, lambda x, y: 40 - 0.08 * x)
     write_polygons("houses.gpkg", [box(40, 16, 12), box(80, 10, 16)])
     keys = f"""{CLOSED}manning = 0.03

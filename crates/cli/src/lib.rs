@@ -15,6 +15,7 @@ mod plan;
 mod program;
 mod progress;
 mod requirements;
+mod report;
 mod run;
 mod signals;
 mod status;
@@ -47,6 +48,8 @@ enum Command {
     Status(status::Args),
     /// Check a finished run against its program.
     Verify(verify::Args),
+    /// Make one web page of a flood's results.
+    Report(report::Args),
     #[command(flatten)]
     Client(client::Command),
     /// Restart one of a run's nodes on another machine.
@@ -83,6 +86,7 @@ pub fn main(arguments: impl IntoIterator<Item = OsString>) -> u8 {
         Command::Plan(args) => plan::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Report(args) => report::run(args),
         Command::Client(command) => client::run(command),
         Command::Credentials(args) => credentials::run(args),
         Command::Move(args) => move_node::run(args),

@@ -17,7 +17,7 @@ use ledgerline_flood_rasters::{raster, vector};
 pub use ledgerline_flood_series::{Series, Times};
 use ledgerline_flood_series::{markers, table};
 pub use output::{
-    ByEdge, Convert, Glance, Map, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Volume, sewer_peaks, snapshot_file, write_maps, Observed, Rows,
+    ByEdge, Convert, Glance, Map, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Volume, sewer_peaks, snapshot_file, write_maps, Observed, Rows, ground_of_picture,
 };
 pub use raster::{Coarse, Field, Margins, Raster, Values};
 pub use scenario::{

@@ -29,7 +29,7 @@ pub fn last(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Vec<Map> {
         // Times are scattered among equal ones, or among nodata.
         let times = |map| Map { unit: "s", is_smooth: false, rounding: None, ..map };
         maps.push(match kind {
-            MapKind::Depth => Map { rounding, ..water_map(model, basin, file(), DEPTH, end_s) },
+            MapKind::Depth => Map { rounding, roofs: scenario.roofs, ..water_map(model, basin, file(), DEPTH, end_s) },
             MapKind::MaxDepth => Map { picture: Some(model.own("max_depth.png")), ..record(Line::Depth) },
             MapKind::MaxLevel => regraded::max_level(flow, model, basin, file()),
             MapKind::MaxSpeed => Map { unit: "m/s", convert: Convert::Root, ..record(Line::Speed2) },
@@ -99,7 +99,7 @@ pub fn write_snapshots(flow: &mut Flow, model: &Arc<Model>, basin: &mut Basin, t
         let depths = |name| water_map(model, basin, snapshot_file(name, time_s), DEPTH, time_s);
         for snapshot in &scenario.snapshots {
             match snapshot {
-                Snapshot::Depth => maps.push(Map { rounding: Rounding::of(scenario), ..depths("depth") }),
+                Snapshot::Depth => maps.push(Map { rounding: Rounding::of(scenario), roofs: scenario.roofs, ..depths("depth") }),
                 Snapshot::Level => maps.push(Map { on_terrain: true, convert: Convert::Positive, ..depths("level") }),
                 Snapshot::Velocity => maps.extend([("velocity_x", U), ("velocity_y", V)].map(|(name, layer)| {
                     let find = move |model: &Model, block: &Block, water: &[f32], ground: &[f32], cells: &mut [f32]| {

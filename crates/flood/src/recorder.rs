@@ -55,6 +55,7 @@ impl Recorder {
         if !scenario.observed.is_empty() {
             flow.write_file(&self.model.own("fit.csv"), Observed::fit(&scenario.observed, tables).to_csv());
         }
+        scenario.places().into_iter().for_each(|places| flow.write_file(&self.model.own("places.geojson"), places));
         let maps = maps::last(flow, &self.model, basin);
         receptors::write(flow, &self.model, &maps).map(|()| maps)
     }

@@ -62,6 +62,6 @@ export function chart(title, csv) {
     ...shown.map(line),
   );
   const names = colourKey(shown.map(({ name }, at) => [COLOURS[at], name]));
-  const more = all.length > shown.length && note(`These have the largest values of ${number(all.length)}.`);
+  const more = all.length > shown.length && note(`These have the largest values of ${number(all.length)}. The report draws any of them.`);
   return element("figure", { className: "chart" }, element("figcaption", {}, title), picture, names, more);
 }

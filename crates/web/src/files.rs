@@ -47,6 +47,7 @@ pub async fn send(
     } else {
         // A failure in the first batch gets a message. A later one can only cut the answer short of its length.
         let mut batches = results.read(&name, start..start + length).map_err(unread)?.boxed().fuse();
+        drop(results);
         let first = batches.next().await.transpose().map_err(unread)?;
         Body::from_stream(stream::iter(first.map(Ok)).chain(batches))
     };

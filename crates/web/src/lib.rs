@@ -5,6 +5,7 @@
 
 mod files;
 mod metrics;
+mod report;
 mod results;
 mod source;
 
@@ -23,6 +24,7 @@ use ledgerline_api::{Reply, Request, RunId, RunView, unix_seconds};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use report::Reporter;
 use source::{Answer, Source, unexpected};
 
 /// The patience for a site's client: longer than a change of leader, and shorter than Prometheus's time-out.
@@ -56,7 +58,7 @@ const HEADERS: [(header::HeaderName, &str); 4] = [
 
 /// The page and the metrics of one cluster.
 #[derive(Clone)]
-pub struct Site(Router);
+pub struct Site(Router<Source>, Source);
 
 impl Site {
     /// The site that shows what `client` sees.
@@ -73,24 +75,28 @@ impl Site {
         for (path, kind, text) in FILES {
             router = router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)));
         }
-        let add_headers = async |mut response: Response| {
-            response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
-            response
-        };
-        Self(router.layer(axum::middleware::map_response(add_headers)).with_state(Source::new(client)))
+        Self(router, Source::new(client))
     }
 
-    /// Moves the site under a path that can't be guessed, such as `/1f…9c/`, and gives that path.
-    pub fn hidden(self) -> (Self, String) {
+    /// Makes it a modeler's own: it gains reports, and moves under a path that can't be guessed, such as `/1f…9c/`. It gives that path.
+    pub fn hidden(self, reporter: Reporter) -> (Self, String) {
         let path = format!("/{:032x}/", u128::from_le_bytes(ledgerline_api::options::random()));
         let refuse = async || (StatusCode::FORBIDDEN, "Open the whole address that `ledgerline web` printed.\n");
-        (Self(Router::new().nest(&path, self.0).fallback(refuse)), path)
+        let report = async move |State(source), Path(run)| reporter.answer(source, run).await;
+        (Self(Router::new().nest(&path, self.0.route("/reports/{run}", get(report))).fallback(refuse), self.1), path)
     }
 
     /// Answers one connection's requests, until it closes or has been idle for 30 s.
     pub async fn serve(self, connection: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         let mut http = hyper::server::conn::http1::Builder::new();
-        let (connection, service) = (TokioIo::new(connection), TowerToHyperService::new(self.0));
+        let add_headers = async |mut response: Response| {
+            for (name, value) in HEADERS {
+                response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+            }
+            response
+        };
+        let router = self.0.layer(axum::middleware::map_response(add_headers)).with_state(self.1);
+        let (connection, service) = (TokioIo::new(connection), TowerToHyperService::new(router));
         http.timer(TokioTimer::new()).serve_connection(connection, service).await.map_err(io::Error::other)
     }
 }

@@ -44,6 +44,8 @@ async function load(own, run) {
   fill("folder", ...[...own.folders.keys()].sort().map(option));
   byId("folders").hidden = own.folders.size === Number(own.folders.has(""));
   byId("results").hidden = !own.folders.size;
+  byId("report").hidden = ![...own.folders.values()].flat().some(({ name }) => name === "volume.json");
+  byId("report").firstElementChild.href = `reports/${run}`;
   await showFolder(own);
 }
 
@@ -61,7 +63,7 @@ export function showResults({ run, state, early_parts }) {
   if (shown.run === run && (shown.stage === stage || shown.isLoading)) return;
   if (shown.run !== run) {
     ["folder", "files", "drawings"].forEach((id) => fill(id));
-    byId("results").hidden = byId("folders").hidden = true;
+    byId("results").hidden = byId("folders").hidden = byId("report").hidden = true;
   }
   const own = (shown = { run, stage, isLoading: true });
   load(own, run)

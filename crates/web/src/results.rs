@@ -50,7 +50,7 @@ impl Recent {
 
 /// The files that a run has now: all if it is complete, and otherwise those that it has exported early.
 pub struct Results {
-    holders: Holders,
+    holders: Arc<Holders>,
     tables: OwnedMutexGuard<Tables>,
     is_complete: bool,
 }
@@ -75,7 +75,7 @@ impl Results {
         complete(&holders, &mut tables).await.map_err(|error| {
             (StatusCode::SERVICE_UNAVAILABLE, format!("can't read the results of run {id} for now: {error}"))
         })?;
-        Ok(Self { holders, tables, is_complete })
+        Ok(Self { holders: holders.into(), tables, is_complete })
     }
 
     pub fn files(&self) -> impl Iterator<Item = (&str, u64)> {
@@ -87,9 +87,9 @@ impl Results {
     }
 
     /// These bytes of a file, in order. None is given before it has passed its checksum.
-    pub fn read(self, name: &str, bytes: Range<u64>) -> io::Result<impl Stream<Item = io::Result<Vec<u8>>> + use<>> {
+    pub fn read(&self, name: &str, bytes: Range<u64>) -> io::Result<impl Stream<Item = io::Result<Vec<u8>>> + use<>> {
         let mut pieces = self.tables.contents.pieces(name, bytes.clone())?.into_iter().peekable();
-        let (holders, mut from) = (Arc::new(self.holders), bytes.start);
+        let (holders, mut from) = (Arc::clone(&self.holders), bytes.start);
         let batches = std::iter::from_fn(move || {
             let limit = bytes.end.min(from.saturating_add(BATCH_BYTES));
             let batch = std::iter::from_fn(|| pieces.next_if(|piece| piece.in_file().start < limit));

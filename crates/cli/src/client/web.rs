@@ -11,6 +11,11 @@ use tokio::net::TcpListener;
 use crate::connect::{Connect, call};
 use crate::text::say;
 
+const REPORTER: ledgerline_web::Reporter = ledgerline_web::Reporter {
+    needs: ledgerline_report::needs,
+    page: |folder, title| ledgerline_report::page(folder, title, &[]).map_err(|it| std::io::Error::other(format!("{it:#}"))),
+};
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// Open on this run
@@ -28,7 +33,7 @@ pub(super) async fn run(args: Args) -> Result<()> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, args.port)).await;
     let listener = listener.with_context(|| format!("can't listen on port {}: choose another --port", args.port))?;
     // Other users of this machine can reach the port too. A cookie would go to their ports, so the path is the secret.
-    let (site, path) = Site::new(Connect { patience: PATIENCE, ..args.connect }.client()?).hidden();
+    let (site, path) = Site::new(Connect { patience: PATIENCE, ..args.connect }.client()?).hidden(REPORTER);
     let run = args.run.map(|run| format!("#{run}")).unwrap_or_default();
     eprintln!("Open this address in a browser on this machine. It works until you press Ctrl-C.");
     say(format_args!("http://{}{path}{run}", listener.local_addr()?))?;

@@ -58,6 +58,12 @@ impl Thumbnail {
     }
 }
 
+/// The shaded ground of a grid's picture as a PNG of its own, and the cells along each of its pixels. What was under water is plain.
+pub fn ground_of_picture(png: &[u8], grid: &Grid) -> Result<(Vec<u8>, usize)> {
+    let thumbnail = Thumbnail::of(grid);
+    Ok((render::ground(png, thumbnail.pixels(grid.window()))?, thumbnail.factor))
+}
+
 /// A picture whose parts are being declared.
 pub(super) struct Picture {
     file: String,

@@ -23,14 +23,7 @@ pub struct OpenStretch {
 impl OpenStretch {
     /// The bytes of a file with a feature for each, in the terrain's coordinate system.
     pub fn to_geojson(all: &[OpenStretch], terrain: &Raster) -> Vec<u8> {
-        let features = Vec::from_iter(all.iter().map(|stretch| stretch.feature().to_string()));
-        let crs = terrain.crs().epsg.map_or(String::new(), |code| {
-            format!(
-                "\"crs\":{},",
-                json!({ "type": "name", "properties": { "name": format!("urn:ogc:def:crs:EPSG::{code}") } })
-            )
-        });
-        format!("{{\"type\":\"FeatureCollection\",{crs}\"features\":[\n{}\n]}}\n", features.join(",\n")).into_bytes()
+        collection(all.iter().map(Self::feature), terrain, None)
     }
 
     fn feature(&self) -> Value {
@@ -41,4 +34,13 @@ impl OpenStretch {
             "geometry": { "type": "MultiLineString", "coordinates": lines },
         })
     }
+}
+
+/// GeoJSON with a line for each feature, in the terrain's coordinate system, and perhaps with one `more` key.
+pub(super) fn collection(features: impl Iterator<Item = Value>, terrain: &Raster, more: Option<(&str, Value)>) -> Vec<u8> {
+    let crs = |code| json!({ "type": "name", "properties": { "name": format!("urn:ogc:def:crs:EPSG::{code}") } });
+    let keys = terrain.crs().epsg.map(|code| ("crs", crs(code))).into_iter().chain(more);
+    let keys = String::from_iter(keys.map(|(key, value)| format!("\"{key}\":{value},")));
+    let features = Vec::from_iter(features.map(|feature| feature.to_string())).join(",\n");
+    format!("{{\"type\":\"FeatureCollection\",{keys}\"features\":[\n{features}\n]}}\n").into_bytes()
 }

@@ -57,6 +57,8 @@ pub(super) struct Inputs<'a> {
     pub pixels: Option<Raster>,
     /// The terrain's file has its heights in metres.
     pub is_in_metres: bool,
+    /// The [roofs](crate::Scenario::roofs) that the first depths say they are over, if they are on the terrain's grid.
+    pub first_roofs: Option<u64>,
     /// The datum of heights: the terrain's, or else the first that a file of levels names.
     pub datum: Option<VerticalDatum>,
     /// See [`Scenario::input_sets`](crate::Scenario::input_sets).
@@ -94,6 +96,7 @@ impl<'a> Inputs<'a> {
             ground: None,
             pixels: None,
             is_in_metres: true,
+            first_roofs: None,
             datum: None,
             sets: vec![vec![document.path().to_owned()]],
             known: HashSet::from([document.path().to_owned()]),

@@ -143,6 +143,7 @@ impl Inputs<'_> {
         self.requirements.push(Requirement { is_met, error: self.document.error(value, what) });
         let grid = bare.grid();
         if first_depths::are_pixels(grid, &own) {
+            self.first_roofs = source.notes.roofs;
             return Ok(depths);
         }
         if own.cell_width * own.cell_height > first_depths::CELLS_A_PIXEL_MAX * grid.cell_width * grid.cell_height {

@@ -82,7 +82,9 @@ impl Scenario {
         scenario.read_ground(document, &keys, &mut inputs, &terrain)?;
         if let Some(roofs) = &roofs {
             roofs.seal(&mut scenario);
-            if let Initial::Depth(depths) = &mut scenario.initial {
+            if let Initial::Depth(depths) = &mut scenario.initial
+                && inputs.first_roofs != scenario.roofs
+            {
                 *depths = first_depths::regraded(depths.clone(), terrain, scenario.terrain.clone());
             }
         }

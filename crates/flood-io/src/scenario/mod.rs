@@ -61,6 +61,8 @@ pub struct Scenario {
     /// The pixels under the cells, if the terrain is sub-grid. Each bed is then its cell's lowest pixel, and
     /// `unclipped_terrain`, `manning` and `initial` are on the pixels.
     pub subgrid: Option<Subgrid>,
+    /// A fingerprint of its `buildings`. A first depth that has it is over their roofs already.
+    pub roofs: Option<u64>,
     /// How long to simulate.
     pub duration_s: f64,
     /// The date and time of time 0, as it is written.
@@ -300,6 +302,7 @@ impl Scenario {
             terrain,
             unclipped_terrain: None,
             subgrid: None,
+            roofs: None,
             duration_s,
             start: None,
             rain_times: Times::default(),

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
+use ledgerline::Arg;
+
 use super::{KeptState, Scenario, Soil, SoilLaw};
 use crate::vector::Polygons;
 use crate::{Error, Field, Raster, Window};
@@ -34,6 +36,7 @@ impl Roofs {
 
     /// Puts them on a scenario's terrain. A flood keeps the roofs that it began with, since its water lies on those.
     pub fn build(&self, scenario: &mut Scenario, notes: &mut Vec<String>) {
+        scenario.roofs = Some(self.height_m.fold(self.footprints.fingerprint()));
         scenario.has_hollow_roofs = scenario.continue_from.as_ref().is_some_and(KeptState::may_have_hollow_roofs);
         if scenario.has_hollow_roofs {
             notes.push(HOLLOW_NOTE.to_owned());

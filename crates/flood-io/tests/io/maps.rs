@@ -32,6 +32,7 @@ pub fn write(terrain: &Raster, (rows, cols): (usize, usize)) -> Folder {
         file: "d.tif".into(),
         planes: planes.into_iter().collect(),
         absent: 0.0,
+        roofs: None,
         convert: Convert::Root,
         on_terrain: false,
         is_smooth: true,

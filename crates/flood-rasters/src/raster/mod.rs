@@ -33,4 +33,5 @@ pub use geotiff::TAG_GDAL_METADATA;
 pub use margins::Margins;
 pub use measure::Measure;
 pub use mosaic::{Mosaic, Prepare, open_tile};
+pub use notes::ROOFS_ITEM;
 pub use source::{Source, quoted};

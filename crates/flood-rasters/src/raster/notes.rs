@@ -12,6 +12,8 @@ const OTHER_OWNERS: &str = "x y xy lon lat longitude latitude rlon rlat easting 
                             bnds bounds accuracy rmse";
 /// The items in which an advised copy keeps what it would lose.
 pub(super) const GAPS_ITEM: &str = "undeclared_gaps";
+/// The item in which a map of depths names the roofs that they are over.
+pub const ROOFS_ITEM: &str = "over_roofs";
 pub(super) const DESCRIPTION_ITEM: &str = "band_description";
 pub(super) const LONG_NAME_ITEM: &str = "long_name";
 
@@ -42,6 +44,8 @@ pub struct Notes {
     pub copied_gaps: Option<bool>,
     /// It is laid out like a map of Ledgerline 0.1.0, which is in metres, though it has its terrain's vertical system.
     pub may_be_an_old_map: bool,
+    /// See [`ROOFS_ITEM`].
+    pub roofs: Option<u64>,
 }
 
 /// What only an `.aux.xml` file says.
@@ -90,6 +94,7 @@ impl Notes {
         self.packing.iter_mut().zip(other.packing).for_each(|(ours, theirs)| *ours = theirs.or(ours.take()));
         self.has_latitudes |= other.has_latitudes;
         self.is_down |= other.is_down;
+        self.roofs = other.roofs.or(self.roofs);
         clash
     }
 }
@@ -192,6 +197,7 @@ pub(super) fn of(document: &Document) -> Result<(Notes, Placing), String> {
             {
                 notes.packing[usize::from(item == "add_offset")] = Some(format!("{item}={text}"));
             }
+            _ if item == ROOFS_ITEM => notes.roofs = u64::from_str_radix(text, 16).ok(),
             _ if item == GAPS_ITEM => notes.copied_gaps = Some(text == "bytes"),
             _ if item == DESCRIPTION_ITEM => _ = notes.description.get_or_insert(text.to_owned()),
             // A copy of a netCDF file has such as `z#positive`.

@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use ledgerline::Arg;
 use serde::{Deserialize, Serialize};
 use static_aabb2d_index::{StaticAABB2DIndex, StaticAABB2DIndexBuilder};
 
@@ -179,6 +180,12 @@ impl Polygons {
     /// The values of the property, by their numbers, and whether a polygon that reaches the grid has each.
     pub fn values(&self) -> &[(String, bool)] {
         &self.table.values
+    }
+
+    /// A hash of where their groups lie on the grid, and of their sizes. It needs none of them loaded.
+    pub fn fingerprint(&self) -> u64 {
+        let groups = self.table.groups.iter();
+        groups.fold(0, |hash, (bounds, part)| bounds.iter().fold(part.len().fold(hash), |hash, at| at.fold(hash)))
     }
 
     /// Gives `paint` each run of a window's cells that is inside a polygon, with the number of that polygon's value.
