@@ -72,7 +72,9 @@ def test_a_report_shows_maps_readings_and_tables_with_no_network_and_names_stay_
         expect(page.locator("#map")).to_have_attribute("data-shows", f"{member}/{layer}.tif")
         for share in (0.14, 0.2):
             row, col, value = click(page, share)
-            assert abs(value) > 0.05 and value == pytest.approx(cells(out / member / f"{layer}.tif")[row, col], abs=margin)
+            assert abs(value) > 0.05 and value == pytest.approx(
+                cells(out / member / f"{layer}.tif")[row, col], abs=margin
+            )
     expect(page.locator("#place-key span")).to_have_text(["gauge", "weir"])
 
     page.get_by_label("upper").check()
@@ -87,7 +89,9 @@ def test_a_report_shows_maps_readings_and_tables_with_no_network_and_names_stay_
 
 def test_any_of_many_members_can_be_found_drawn_and_given_a_map(page):
     write_grid(4, 4, 10, lambda x, y: 1)
-    members = "".join(f'[[member]]\nname = "e{mm}"\nrain_mm_h = {3600 * mm}\nrate_per_year = 0.01\n' for mm in range(1, 21))
+    members = "".join(
+        f'[[member]]\nname = "e{mm}"\nrain_mm_h = {3600 * mm}\nrate_per_year = 0.01\n' for mm in range(1, 21)
+    )
     solve("out", 1, f'{CLOSED}return_periods = [10]\ngauge = [{{ name = "g", x = 5, y = 5 }}]\n{members}')
     show(page, "out")
     expect(page.locator("#map-note")).to_contain_text("8 more cases have no map")

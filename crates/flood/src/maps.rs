@@ -99,7 +99,9 @@ pub fn write_snapshots(flow: &mut Flow, model: &Arc<Model>, basin: &mut Basin, t
         let depths = |name| water_map(model, basin, snapshot_file(name, time_s), DEPTH, time_s);
         for snapshot in &scenario.snapshots {
             match snapshot {
-                Snapshot::Depth => maps.push(Map { rounding: Rounding::of(scenario), roofs: scenario.roofs, ..depths("depth") }),
+                Snapshot::Depth => {
+                    maps.push(Map { rounding: Rounding::of(scenario), roofs: scenario.roofs, ..depths("depth") })
+                }
                 Snapshot::Level => maps.push(Map { on_terrain: true, convert: Convert::Positive, ..depths("level") }),
                 Snapshot::Velocity => maps.extend([("velocity_x", U), ("velocity_y", V)].map(|(name, layer)| {
                     let find = move |model: &Model, block: &Block, water: &[f32], ground: &[f32], cells: &mut [f32]| {

@@ -10,7 +10,8 @@ use anyhow::{Result, bail};
 const MEMBERS_MAPPED: usize = 12;
 const PICTURE: &str = "max_depth.png";
 /// The maps besides those of return periods, which come after the first.
-const MAPS: [&str; 7] = ["max_depth", "level_change", "wet_change", "flooded_share", "hazard_class", "max_hazard", "max_speed"];
+const MAPS: [&str; 7] =
+    ["max_depth", "level_change", "wet_change", "flooded_share", "hazard_class", "max_hazard", "max_speed"];
 /// The tables that come before all others.
 const TABLES: [&str; 5] = ["places.geojson", "fit.csv", "levels.csv", "gauges.csv", "sections.csv"];
 
@@ -50,7 +51,8 @@ pub fn files_in(results: &Path) -> io::Result<Vec<String>> {
 /// Where a map comes among the others, if it is one to show.
 fn rank_of_map(name: &str) -> Option<usize> {
     let name = name.strip_suffix(".tif")?;
-    let is_of_a_period = name.strip_prefix("depth_").and_then(|it| it.strip_suffix('y')).is_some_and(|it| it.parse::<f64>().is_ok());
+    let is_of_a_period =
+        name.strip_prefix("depth_").and_then(|it| it.strip_suffix('y')).is_some_and(|it| it.parse::<f64>().is_ok());
     MAPS.iter().position(|known| *known == name).or(is_of_a_period.then_some(0))
 }
 
@@ -66,20 +68,29 @@ impl Choice {
         }
         let own = || files.iter().filter_map(|&(folder, name)| Some((folders.binary_search(&folder).ok()?, name)));
         let floods = BTreeSet::from_iter(own().filter(|(_, name)| *name == "volume.json").map(|(folder, _)| folder));
-        let mut mapped = Vec::from_iter(BTreeSet::from_iter(own().filter(|(_, name)| rank_of_map(name).is_some()).map(|it| it.0)));
+        let mut mapped =
+            Vec::from_iter(BTreeSet::from_iter(own().filter(|(_, name)| rank_of_map(name).is_some()).map(|it| it.0)));
         mapped.retain(|&at| members.is_empty() || folders[at].is_empty() || members.iter().any(|it| it == folders[at]));
         // What `[reduce]` has joined is what a study is for, and what it joined last has the shortest names.
-        mapped.sort_by_key(|at| (!folders[*at].is_empty(), floods.contains(at), if floods.contains(at) { 0 } else { folders[*at].len() }));
+        mapped.sort_by_key(|at| {
+            (!folders[*at].is_empty(), floods.contains(at), if floods.contains(at) { 0 } else { folders[*at].len() })
+        });
         let has_own = mapped.first().is_some_and(|&at| folders[at].is_empty());
         mapped.truncate(usize::from(has_own) + members.len().max(MEMBERS_MAPPED));
 
         let turn = |folder: usize| mapped.iter().position(|&it| it == folder);
-        let mut maps = Vec::from_iter(own().filter_map(|(folder, name)| Some(((rank_of_map(name)?, turn(folder)?), folder, name))));
+        let mut maps = Vec::from_iter(
+            own().filter_map(|(folder, name)| Some(((rank_of_map(name)?, turn(folder)?), folder, name))),
+        );
         maps.sort();
-        let is_a_table = |&(folder, name): &(usize, &str)| floods.contains(&folder) && (name.ends_with(".csv") || name == TABLES[0]);
+        let is_a_table =
+            |&(folder, name): &(usize, &str)| floods.contains(&folder) && (name.ends_with(".csv") || name == TABLES[0]);
         let mut tables = Vec::from_iter(own().filter(is_a_table));
-        tables.sort_by_key(|&(folder, name)| (turn(folder).is_none(), TABLES.iter().position(|it| *it == name).unwrap_or(TABLES.len())));
-        let picture = own().filter(|(folder, name)| *name == PICTURE && turn(*folder).is_some()).min_by_key(|it| turn(it.0));
+        tables.sort_by_key(|&(folder, name)| {
+            (turn(folder).is_none(), TABLES.iter().position(|it| *it == name).unwrap_or(TABLES.len()))
+        });
+        let picture =
+            own().filter(|(folder, name)| *name == PICTURE && turn(*folder).is_some()).min_by_key(|it| turn(it.0));
         Ok(Self {
             maps: maps.into_iter().map(|(_, folder, name)| (folder, name.to_owned())).collect(),
             tables: tables.into_iter().map(|(folder, name)| (folder, name.to_owned())).collect(),
@@ -91,6 +102,9 @@ impl Choice {
     /// All that are read.
     pub fn files(&self) -> Vec<String> {
         let chosen = self.maps.iter().chain(&self.tables).map(|(folder, name)| path(&self.folders[*folder], name));
-        chosen.chain(self.folders.iter().map(|folder| path(folder, "volume.json"))).chain(self.picture.clone()).collect()
+        chosen
+            .chain(self.folders.iter().map(|folder| path(folder, "volume.json")))
+            .chain(self.picture.clone())
+            .collect()
     }
 }

@@ -33,19 +33,26 @@ pub fn describe(raster: &Raster, ground: Option<(usize, usize)>) -> Value {
 /// Each pixel's low byte and then each one's high byte, and the value of 1. A pixel has the value of its cells that is furthest from 0,
 /// since a mean would hide a narrow river.
 pub fn shrunk(raster: &Raster, name: &str) -> Result<(Vec<u8>, f64)> {
-    let (grid, step) = (raster.grid(), if name == "level_change.tif" || name == "flooded_share.tif" { 0.001 } else { 0.01 });
+    let (grid, step) =
+        (raster.grid(), if name == "level_change.tif" || name == "flooded_share.tif" { 0.001 } else { 0.01 });
     let (factor, all) = (factor(grid), grid.window().shrunk(factor(grid)));
     let side = PIECE.div_ceil(factor);
-    let pieces = all.blocks_touched(side, side).flat_map(|(row, col)| Window::new(row * side, col * side, side, side).overlap(all));
+    let pieces = all
+        .blocks_touched(side, side)
+        .flat_map(|(row, col)| Window::new(row * side, col * side, side, side).overlap(all));
     let pieces = Vec::from_iter(pieces);
     let shrink = |piece: &Window| {
         let (cells, mut pixels) = (piece.refined(factor), vec![f64::NAN; piece.cells()]);
         for (row, values) in raster.read(cells).map_err(anyhow::Error::msg)?.chunks(cells.cols).enumerate() {
             for (pixel, values) in pixels[row / factor * piece.cols..].iter_mut().zip(values.chunks(factor)) {
-                *pixel = values.iter().fold(*pixel, |most, &it| if most.is_nan() || it.abs() > most.abs() { it } else { most });
+                *pixel = values
+                    .iter()
+                    .fold(*pixel, |most, &it| if most.is_nan() || it.abs() > most.abs() { it } else { most });
             }
         }
-        anyhow::Ok(Vec::from_iter(pixels.iter().map(|it| if it.is_nan() { NODATA } else { ((it / step).round() as i16).max(-i16::MAX) })))
+        anyhow::Ok(Vec::from_iter(
+            pixels.iter().map(|it| if it.is_nan() { NODATA } else { ((it / step).round() as i16).max(-i16::MAX) }),
+        ))
     };
     let mut bytes = vec![0; 2 * all.cells()];
     for (piece, pixels) in pieces.iter().zip(ledgerline_files::in_parallel(&pieces, shrink)?) {
@@ -62,11 +69,23 @@ mod tests {
 
     #[test]
     fn a_large_map_keeps_its_narrowest_river_and_its_greatest_fall() {
-        let value = |row, col| if col == 2500 { 1.2344 } else if row == 2600 { -2.0 } else if row < 2 { f64::NAN } else { 0.01 };
+        let value = |row, col| {
+            if col == 2500 {
+                1.2344
+            } else if row == 2600 {
+                -2.0
+            } else if row < 2 {
+                f64::NAN
+            } else {
+                0.01
+            }
+        };
         let raster = Raster::from_fn(Grid::new(2601, 2700, 1.0), move |cell| value(cell.row, cell.col));
         let (bytes, step) = shrunk(&raster, "level_change.tif").unwrap();
         assert_eq!((bytes.len(), step), (2 * 1301 * 1350, 0.001));
-        let at = |(row, col): (usize, usize)| i16::from_le_bytes([0, 1301 * 1350].map(|half| bytes[half + row * 1350 + col]));
+        let at = |(row, col): (usize, usize)| {
+            i16::from_le_bytes([0, 1301 * 1350].map(|half| bytes[half + row * 1350 + col]))
+        };
         assert_eq!([(0, 0), (0, 1250), (700, 1250), (700, 9), (1300, 1349)].map(at), [NODATA, 1234, 1234, 10, -2000]);
     }
 }

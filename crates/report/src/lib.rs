@@ -19,7 +19,8 @@ use choice::Choice;
 
 const PAGE: &str = include_str!("page.html");
 const STYLE: &str = include_str!("page.css");
-const SCRIPTS: [&str; 4] = [include_str!("show.js"), include_str!("map.js"), include_str!("chart.js"), include_str!("page.js")];
+const SCRIPTS: [&str; 4] =
+    [include_str!("show.js"), include_str!("map.js"), include_str!("chart.js"), include_str!("page.js")];
 /// The most compressed bytes of maps, and likewise of tables.
 const BUDGET: usize = 20 << 20;
 
@@ -67,12 +68,18 @@ pub fn page(results: &Path, title: &str, members: &[String]) -> Result<String> {
     let choice = Choice::among(&files, members)?;
     ensure!(!choice.folders.is_empty(), "{} has no results of a flood", results.display());
     let json = |file: &str| -> Result<Value> {
-        let text = files.binary_search_by(|it| it.as_str().cmp(file)).is_ok().then(|| fs::read(results.join(file))).transpose()?;
+        let text = files
+            .binary_search_by(|it| it.as_str().cmp(file))
+            .is_ok()
+            .then(|| fs::read(results.join(file)))
+            .transpose()?;
         text.map_or(Ok(Value::Null), |text| serde_json::from_slice(&text)).with_context(|| format!("{file} is damaged"))
     };
     let mut folders = Vec::new();
     for folder in &choice.folders {
-        folders.push(json!({ "name": folder, "volume": json(&choice::path(folder, "volume.json"))?, "maps": {}, "tables": {} }));
+        folders.push(
+            json!({ "name": folder, "volume": json(&choice::path(folder, "volume.json"))?, "maps": {}, "tables": {} }),
+        );
     }
 
     let (mut parcels, mut grid) = (Parcels { room: BUDGET, ..Parcels::default() }, Value::Null);
@@ -81,7 +88,10 @@ pub fn page(results: &Path, title: &str, members: &[String]) -> Result<String> {
         let raster = Raster::open(&file).map_err(anyhow::Error::msg)?;
         if grid.is_null() {
             let picture = choice.picture.as_ref().map(|file| fs::read(results.join(file))).transpose()?;
-            let ground = picture.map(|png| ground_of_picture(&png, raster.grid())).transpose().context("max_depth.png is damaged")?;
+            let ground = picture
+                .map(|png| ground_of_picture(&png, raster.grid()))
+                .transpose()
+                .context("max_depth.png is damaged")?;
             grid = layers::describe(&raster, ground.and_then(|(png, factor)| Some((parcels.add(pack(&png))?, factor))));
         }
         // Reading a large map takes seconds, so none is read once one has not fitted.
@@ -95,7 +105,9 @@ pub fn page(results: &Path, title: &str, members: &[String]) -> Result<String> {
     let maps_left_out = std::mem::take(&mut parcels.left_out);
     parcels.room = BUDGET;
     for some in choice.tables.chunks(tables::AT_ONCE) {
-        let read = |(folder, name): &(usize, String)| tables::read(&results.join(choice::path(&choice.folders[*folder], name)));
+        let read = |(folder, name): &(usize, String)| {
+            tables::read(&results.join(choice::path(&choice.folders[*folder], name)))
+        };
         for ((folder, name), table) in some.iter().zip(ledgerline_files::in_parallel(some, read)?) {
             folders[*folder]["tables"][name] = json!({ "parcel": parcels.add(table.packed), "figure": table.figure });
         }
@@ -109,6 +121,8 @@ pub fn page(results: &Path, title: &str, members: &[String]) -> Result<String> {
     });
     parcels.all.push(pack(index.to_string().as_bytes()));
     let encode = |packed: &Vec<u8>| base64::engine::general_purpose::STANDARD.encode(packed);
-    let data = String::from_iter(parcels.all.iter().map(|it| format!("<script type=\"text/plain\">{}</script>\n", encode(it))));
+    let data = String::from_iter(
+        parcels.all.iter().map(|it| format!("<script type=\"text/plain\">{}</script>\n", encode(it))),
+    );
     Ok(PAGE.replace("/*STYLE*/", STYLE).replace("/*SCRIPTS*/", &SCRIPTS.concat()).replace("<!--PARCELS-->", &data))
 }

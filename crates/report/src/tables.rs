@@ -33,12 +33,18 @@ pub fn read(path: &Path) -> Result<Table> {
         Some(at) => Some(columns[at].iter().filter(|it| it.as_f64() > Some(0.0)).count() as f64),
         None => columns.iter().skip(1).flatten().filter_map(Value::as_f64).map(f64::abs).reduce(f64::max),
     };
-    Ok(Table { packed: crate::pack(json!({ "headings": headings, "columns": columns }).to_string().as_bytes()), figure })
+    Ok(Table {
+        packed: crate::pack(json!({ "headings": headings, "columns": columns }).to_string().as_bytes()),
+        figure,
+    })
 }
 
 /// In a table, a name that starts like a spreadsheet's formula has an apostrophe before it.
 fn name(cell: &str) -> String {
-    cell.strip_prefix('\'').filter(|rest| rest.trim_start().starts_with(['=', '+', '-', '@'])).unwrap_or(cell).to_owned()
+    cell.strip_prefix('\'')
+        .filter(|rest| rest.trim_start().starts_with(['=', '+', '-', '@']))
+        .unwrap_or(cell)
+        .to_owned()
 }
 
 /// To a thousandth, or null if it is none.

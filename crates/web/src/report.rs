@@ -43,7 +43,8 @@ impl Reporter {
             tokio::fs::write(folder.path().join("report.json"), run.to_json().to_string()).await?;
             tokio::task::spawn_blocking(move || (self.page)(folder.path(), &format!("Run {id}"))).await?
         };
-        let refuse = |error: io::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("can't make the report of run {id}: {error}"));
+        let refuse =
+            |error: io::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("can't make the report of run {id}: {error}"));
         Ok(([(CONTENT_SECURITY_POLICY, POLICY)], Html(make.await.map_err(refuse)?)).into_response())
     }
 }

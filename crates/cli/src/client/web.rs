@@ -13,7 +13,9 @@ use crate::text::say;
 
 const REPORTER: ledgerline_web::Reporter = ledgerline_web::Reporter {
     needs: ledgerline_report::needs,
-    page: |folder, title| ledgerline_report::page(folder, title, &[]).map_err(|it| std::io::Error::other(format!("{it:#}"))),
+    page: |folder, title| {
+        ledgerline_report::page(folder, title, &[]).map_err(|it| std::io::Error::other(format!("{it:#}")))
+    },
 };
 
 #[derive(clap::Args)]

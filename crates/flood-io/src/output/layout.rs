@@ -135,7 +135,8 @@ impl Layout {
     /// The layout of a map that tells GDAL its unit and its time.
     pub fn labelled(&self, &Map { unit, time_s, is_smooth, roofs, .. }: &Map) -> Layout {
         let unit = format!(r#"<Item name="UNITTYPE" sample="0" role="unittype">{unit}</Item>"#);
-        let roofs = roofs.map_or(String::new(), |it| format!(r#"<Item name="{}">{it:x}</Item>"#, crate::raster::ROOFS_ITEM));
+        let roofs =
+            roofs.map_or(String::new(), |it| format!(r#"<Item name="{}">{it:x}</Item>"#, crate::raster::ROOFS_ITEM));
         let notes = format!(r#"<GDALMetadata><Item name="time_s">{time_s}</Item>{roofs}{unit}</GDALMetadata>"#);
         let place = self.place.iter().cloned().chain([Tag::new(TAG_GDAL_METADATA, TagValue::Ascii(notes))]);
         Layout { levels: self.levels.clone(), place: place.collect(), is_smooth }

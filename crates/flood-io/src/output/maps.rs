@@ -73,7 +73,19 @@ impl Map {
     /// A map of the planes' values as they are, and of 0 elsewhere.
     pub fn in_metres(file: String, planes: Planes, time_s: f64) -> Self {
         let (absent, convert, rounding, picture) = (0.0, Convert::Same, None, None);
-        Self { file, planes, absent, convert, on_terrain: false, is_smooth: true, rounding, unit: "m", time_s, picture, roofs: None }
+        Self {
+            file,
+            planes,
+            absent,
+            convert,
+            on_terrain: false,
+            is_smooth: true,
+            rounding,
+            unit: "m",
+            time_s,
+            picture,
+            roofs: None,
+        }
     }
 }
 

@@ -10,9 +10,11 @@ impl Scenario {
     pub fn places(&self) -> Option<Vec<u8>> {
         let grid = self.terrain.grid();
         let on_map = |[east, south]: [f64; 2]| {
-            [grid.west + east * grid.cell_width, grid.north - south * grid.cell_height].map(|at| (at * 1e3).round() / 1e3)
+            [grid.west + east * grid.cell_width, grid.north - south * grid.cell_height]
+                .map(|at| (at * 1e3).round() / 1e3)
         };
-        let cells = |cells: &[Cell]| Vec::from_iter(cells.iter().map(|it| on_map([it.col as f64 + 0.5, it.row as f64 + 0.5])));
+        let cells =
+            |cells: &[Cell]| Vec::from_iter(cells.iter().map(|it| on_map([it.col as f64 + 0.5, it.row as f64 + 0.5])));
         let faces = |faces: &[Face]| Vec::from_iter(faces.iter().map(|face| on_map(face.middle())));
         let mut all = Vec::new();
         let mut add = |kind: &str, name: Option<&String>, points: Vec<[f64; 2]>, readings: &str| {

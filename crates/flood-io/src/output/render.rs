@@ -81,13 +81,15 @@ pub(super) fn png(scene: &Scene) -> Result<Vec<u8>, png::EncodingError> {
 
 /// Cuts the map of so many `pixels` out of a [`png`], and paints over its water.
 pub(super) fn ground(png: &[u8], pixels: Window) -> ledgerline::Result<Vec<u8>> {
-    let ((zoom, width, height), mut reader) = (frame(pixels), png::Decoder::new(std::io::Cursor::new(png)).read_info()?);
+    let ((zoom, width, height), mut reader) =
+        (frame(pixels), png::Decoder::new(std::io::Cursor::new(png)).read_info()?);
     if reader.info().size() != (width as u32, height as u32) || reader.info().color_type != png::ColorType::Rgb {
         return Err(ledgerline::Error::msg("it has not the size of its map"));
     }
     let mut bytes = vec![0; 3 * width * height];
     reader.next_frame(&mut bytes)?;
-    let (palette, left, mut canvas) = (palette(), (width - pixels.cols * zoom) / 2, Canvas::new(pixels.cols, pixels.rows));
+    let (palette, left, mut canvas) =
+        (palette(), (width - pixels.cols * zoom) / 2, Canvas::new(pixels.cols, pixels.rows));
     let (waters, plain) = (&palette[(TINTS * SHADES) as usize + 1..], GROUND[0].map(|part| (0.93 * part) as u8));
     for (row, colours) in bytes.as_chunks::<3>().0.chunks(zoom * width).take(pixels.rows).enumerate() {
         let own = colours[left..].iter().step_by(zoom).take(pixels.cols);

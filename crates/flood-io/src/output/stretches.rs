@@ -37,7 +37,11 @@ impl OpenStretch {
 }
 
 /// GeoJSON with a line for each feature, in the terrain's coordinate system, and perhaps with one `more` key.
-pub(super) fn collection(features: impl Iterator<Item = Value>, terrain: &Raster, more: Option<(&str, Value)>) -> Vec<u8> {
+pub(super) fn collection(
+    features: impl Iterator<Item = Value>,
+    terrain: &Raster,
+    more: Option<(&str, Value)>,
+) -> Vec<u8> {
     let crs = |code| json!({ "type": "name", "properties": { "name": format!("urn:ogc:def:crs:EPSG::{code}") } });
     let keys = terrain.crs().epsg.map(|code| ("crs", crs(code))).into_iter().chain(more);
     let keys = String::from_iter(keys.map(|(key, value)| format!("\"{key}\":{value},")));

@@ -147,7 +147,7 @@ fn readings_have_dates_and_are_fitted_to_observations_with_gaps() {
         "time,level (cm)\n2024-02-28 23:40,116\n2024-02-28 23:50,\n2024-02-29 00:05,158.5\n2024-02-29 00:10,-9999\n";
     let keys = format!(
         "{}duration_s = 3600\nrain_mm_h = 1000\nstart = 2024-02-28T23:30:00-03:30\ndates = true\noutput_every_s = 1800\n\
-         gauge = [{{ name = 'date', x = 5, y = 5, observed = {} }}, {{ name = 'b', x = 15, y = 5 }}]\n\
+         gauge = [{{ name = 'date', x = 5, y = 5, observed = {{ file = {}, time_zone = '-03:30' }} }}, {{ name = 'b', x = 15, y = 5 }}]\n\
          section = [{{ name = 's', line = [[10, 0], [10, 20]], observed = [[100, -1], [200, 1]] }}]",
         files.terrain(4, |_, _| 1.0),
         files.with("stage.csv", stage)
