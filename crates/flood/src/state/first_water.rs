@@ -47,6 +47,7 @@ pub fn keep(flow: &mut Flow, model: &Model) -> Result<Option<String>> {
         unit: "m",
         time_s: 0.0,
         picture: None,
+        roofs: None,
     };
     write_maps(flow, &model.scenario.mapped_terrain(0.0), &[map])?;
     Ok(Some(KeptState::INITIAL_DEPTH.to_owned()))
