@@ -79,7 +79,9 @@ impl Scenario {
         scenario.exact_maps = keys.exact_maps;
         inputs.read_sloping_weirs(&mut keys.weir, scenario.terrain.grid())?;
         keys.lines().try_for_each(|line| inputs.read_line(line, scenario.terrain.grid()))?;
+        let earlier = inputs.notes.len();
         scenario.read_ground(document, &keys, &mut inputs, &terrain)?;
+        scenario.notes_of_the_ground = earlier..inputs.notes.len();
         if let Some(roofs) = &roofs {
             roofs.seal(&mut scenario);
             if let Initial::Depth(depths) = &mut scenario.initial

@@ -1,6 +1,6 @@
 //! An ensemble's members, whose keys replace the scenario's. They come from `[[member]]` tables or from a `[matrix]`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use ledgerline::{Arg, Flow};
 use toml::Spanned;
@@ -33,6 +33,8 @@ pub(super) const ADD: &str = "add";
 const ADD_EXAMPLE: &str = r#"add.edit = [{ shape = "basin.geojson", set_m = 10.5 }]"#;
 /// The keys that have no bearing on a member's [`Member::site`].
 const NOT_OF_THE_SITE: [&str; 3] = ["rain_mm_h", "infiltration_mm_h", "manning"];
+/// The tables that only the first member of a site reads. The others take them from it.
+const LAID_ONCE: [&str; 7] = ["inflow", "gauge", "section", "weir", "culvert", "pump", "bridge"];
 
 /// One flood of an ensemble.
 #[derive(Clone)]
@@ -130,6 +132,16 @@ impl Scenario {
         }
     }
 
+    /// An earlier member of its site, but for what its own keys that are [`NOT_OF_THE_SITE`] give. The structures are checked there.
+    fn on_site_of(self, twin: &Scenario) -> Scenario {
+        let Scenario { rain, rain_times, soil, infiltration_m_s, manning, layer_requirements, checks, .. } = self;
+        let mut notes = twin.notes.clone();
+        notes.splice(twin.notes_of_the_ground.clone(), self.notes[self.notes_of_the_ground].iter().cloned());
+        let (inputs, input_sets, requirements) = (self.inputs, self.input_sets, Vec::new());
+        let own = Scenario { rain, rain_times, soil, infiltration_m_s, manning, notes, ..twin.clone() };
+        Scenario { layer_requirements, requirements, checks, inputs, input_sets, ..own }
+    }
+
     /// It is the first of the members but for its `members` and its inputs, which are all of theirs.
     fn of_members<'a>(
         document: &Document,
@@ -137,7 +149,7 @@ impl Scenario {
         folders: &mut Folders,
         (shared, mut flow): (&mut Shared, Option<&mut Flow>),
     ) -> Result<Scenario> {
-        let (mut members, mut sites) = (Vec::new(), HashSet::new());
+        let (mut members, mut sites) = (Vec::new(), HashMap::new());
         for draft in drafts {
             let Draft { name, mut keys } = draft?;
             let name = folders.take(document, name)?;
@@ -149,12 +161,12 @@ impl Scenario {
             let rate_per_year = take_rate(document, keys.get_mut())?;
             let of_the_site = keys.get_ref().iter().filter(|(key, _)| !NOT_OF_THE_SITE.contains(&&**key.get_ref()));
             let site = of_the_site.fold(0, |hash, entry| format!("{entry:?}").as_str().fold(hash));
-            let scenario = Scenario::read(document, keys, (shared, flow.as_deref_mut()));
-            let mut scenario = Scenario { rate_per_year, ..scenario.map_err(|error| error.in_member(&name))? };
-            // An earlier member has the same structures on the same ground, and they are checked there.
-            if !sites.insert(site) {
-                scenario.requirements = Vec::new();
-            }
+            let first = *sites.entry(site).or_insert(members.len());
+            let twin = members.get(first).map(|twin: &Member| &twin.scenario);
+            LAID_ONCE.iter().filter(|_| twin.is_some()).for_each(|&key| drop(keys.get_mut().remove(key)));
+            let own = Scenario::read(document, keys, (shared, flow.as_deref_mut()));
+            let own = own.map_err(|error| error.in_member(&name))?;
+            let scenario = Scenario { rate_per_year, ..twin.into_iter().fold(own, Scenario::on_site_of) };
             members.push(Member { site: scenario.has_rain().fold(site), scenario, name });
         }
         let mut seen = HashSet::new();

@@ -149,6 +149,8 @@ pub struct Scenario {
     pub dated_from: Option<Start>,
     /// What the results should say of how it was read.
     pub notes: Vec<String>,
+    /// The places of those that are of the keys for every cell.
+    notes_of_the_ground: std::ops::Range<usize>,
     inputs: Arc<[PathBuf]>,
     input_sets: Arc<[Vec<PathBuf>]>,
     extracts: Extracts,
@@ -347,6 +349,7 @@ impl Scenario {
             observed: Vec::new(),
             dated_from: None,
             notes: Vec::new(),
+            notes_of_the_ground: 0..0,
             inputs: Arc::default(),
             input_sets: Arc::default(),
             extracts: Extracts::default(),
