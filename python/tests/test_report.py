@@ -70,7 +70,7 @@ def test_a_report_shows_maps_readings_and_tables_with_no_network_and_names_stay_
         expect(page.locator("#map")).to_have_attribute("data-shows", f"{member}/max_depth.tif")
         page.locator("#map-layer").select_option(f"{layer}.tif")
         expect(page.locator("#map")).to_have_attribute("data-shows", f"{member}/{layer}.tif")
-        for share in (0.14, 0.2):
+        for share in (0.21, 0.27):
             row, col, value = click(page, share)
             assert abs(value) > 0.05 and value == pytest.approx(
                 cells(out / member / f"{layer}.tif")[row, col], abs=margin

@@ -32,7 +32,7 @@ async function showDetails(floods) {
     offer("detail-table", filesOf(folder).map((file) => [file, DETAILS[file]]));
     const { headings, columns } = await tableOf(folder, byId("detail-table").value);
     const rows = columns[0].map((_, row) => columns.map((column) => column[row]));
-    if (isNewest()) showTable("detail-list", headings.map((it) => HEADINGS[it] ?? it), rows, headings.includes("over_floor_m") && 2);
+    if (isNewest()) showTable("detail-list", headings.map((it) => HEADINGS[it] ?? it), rows, headings.includes("over_floor_m") && (columns[2].some(Boolean) ? 2 : 1));
   });
   byId("detail-member").onchange = byId("detail-table").onchange = draw;
   await draw();

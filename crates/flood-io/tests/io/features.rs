@@ -3,7 +3,7 @@
 use ledgerline_flood_io::Scenario;
 use serde_json::{Value as Json, json};
 
-use crate::polygons::{CORNER, UTM, collection, open, site};
+use crate::polygons::{CORNER, UTM, collection, open, site, whole};
 use crate::{Folder, assert_refused_with};
 
 fn at(x: f64, y: f64) -> [f64; 2] {
@@ -120,4 +120,16 @@ fn an_error_names_its_feature() {
     // No water is left out in silence.
     let far = layer(line([900.0, 0.0], [950.0, 0.0], json!({})));
     assert_refused_with(open(&far, "[[inflow]]\nfile = 'a.geojson'\nm3_s = 1"), &["feature 2"]);
+}
+
+#[test]
+fn members_of_one_site_have_its_tables_and_their_own_rain_and_roughness() {
+    let folder = site(UTM, CORNER).with("a.geojson", collection(&[line([55.0, 55.0], [95.0, 55.0], json!({}))]));
+    let keys = "[[culvert]]\nfile = 'a.geojson'\ndiameter_m = 1\n[[member]]\nname = 'a'\nrain_mm_h = 5\n\
+                [[member]]\nname = 'b'\nmanning = 0.2\ninfiltration_mm_h = 3.6\n[[member]]\nname = 'c'\nculvert = []";
+    let members = open(&folder, keys).unwrap().members;
+    let own =
+        |it: &Scenario| (it.culverts.len(), it.has_rain(), whole(&it.manning)[0].unwrap(), it.takes_standing_water());
+    let right = [(1, true, 0.05, false), (1, false, 0.2, true), (0, false, 0.05, false)];
+    assert_eq!(Vec::from_iter(members.iter().map(|member| own(&member.scenario))), right);
 }
