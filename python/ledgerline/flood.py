@@ -103,7 +103,7 @@ def _columns(text: str) -> dict[str, NDArray[Any]]:
     """The table has each number's shortest exact digits, so nothing is lost. Names and dates stay text."""
     columns: dict[str, NDArray[Any]] = {}
     for heading, *cells in zip(*csv.reader(io.StringIO(text, newline="")), strict=True):
-        if (heading == "name" and not columns) or any(":" in cell for cell in cells[:1]):
+        if (heading in ("name", "kind") and "time_s" not in columns) or any(":" in cell for cell in cells[:1]):
             columns[heading] = np.array([_unmarked(cell) for cell in cells])
         else:
             values = np.array([float(cell or "nan") for cell in cells])

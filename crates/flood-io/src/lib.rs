@@ -17,10 +17,12 @@ use ledgerline_flood_rasters::{raster, vector};
 pub use ledgerline_flood_series::{Series, Times};
 use ledgerline_flood_series::{markers, table};
 pub use output::{
-    ByEdge, Convert, Glance, Map, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Volume, sewer_peaks, snapshot_file, write_maps, Observed, Rows, ground_of_picture,
+    ByEdge, Convert, Glance, Map, Observed, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Rows, Volume,
+    ground_of_picture, sewer_peaks, snapshot_file, write_maps,
 };
 pub use raster::{Coarse, Field, Margins, Raster, Values};
 pub use scenario::{
     Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
-    LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Reduction, Region, Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir, Receptor, Receptors,
+    LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Receptor, Receptors, Reduction, Region,
+    Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir,
 };

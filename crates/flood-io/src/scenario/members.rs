@@ -34,7 +34,7 @@ const ADD_EXAMPLE: &str = r#"add.edit = [{ shape = "basin.geojson", set_m = 10.5
 /// The keys that have no bearing on a member's [`Member::site`].
 const NOT_OF_THE_SITE: [&str; 3] = ["rain_mm_h", "infiltration_mm_h", "manning"];
 /// The tables that only the first member of a site reads. The others take them from it.
-const LAID_ONCE: [&str; 7] = ["inflow", "gauge", "section", "weir", "culvert", "pump", "bridge"];
+const LAID_ONCE: [&str; 8] = ["inflow", "gauge", "section", "weir", "culvert", "pump", "bridge", "sewer"];
 
 /// One flood of an ensemble.
 #[derive(Clone)]
