@@ -16,11 +16,12 @@
 """
 
 from . import _process, flood
+from ._cluster import Cluster, Line, Run, RunFailed
 from ._dataset import Dataset
 from ._flow import Flow, Reduction
 from ._kernel import Block, Fill, Mode, Read, Update, Write, compiled, each, kernel
 from ._local import Local, local
-from ._native import Array, Cell, Each, Error, Grid, Kernel, Placement, Tile, Tiles, __version__
+from ._native import Array, Cell, Each, Error, Grid, Kernel, NoAnswer, Placement, Tile, Tiles, __version__
 from ._results import Results, load
 
 _process.settle_threads()
@@ -30,6 +31,7 @@ __all__ = [
     "Array",
     "Block",
     "Cell",
+    "Cluster",
     "Dataset",
     "Each",
     "Error",
@@ -37,12 +39,16 @@ __all__ = [
     "Flow",
     "Grid",
     "Kernel",
+    "Line",
     "Local",
     "Mode",
+    "NoAnswer",
     "Placement",
     "Read",
     "Reduction",
     "Results",
+    "Run",
+    "RunFailed",
     "Tile",
     "Tiles",
     "Update",

@@ -1,6 +1,5 @@
-"""Reads the folder that a run leaves."""
+"""What a program's run has exported."""
 
-import json
 import os
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -9,55 +8,49 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._native import DEFAULT_OUT, OUT_ENV, Error
-
-_PENDING = (".ledgerline-pending-report", ".ledgerline-pending-tiles")
+from ._files import FilesOnDisk, InFolder
+from ._native import DEFAULT_OUT, OUT_ENV
 
 
 class Results(Mapping[str, NDArray[Any]]):
     """The arrays that a complete run exported, by name. They are mapped read-only, so they may exceed memory."""
 
-    def __init__(self, folder: Path) -> None:
-        self.folder = folder
-        report, tiles = "report.json", "tiles.jsonl"
-        # Only the command completes a sequential run. Until then its own programs may load their latest flow's results.
-        if "LEDGERLINE_START" in os.environ and (folder / _PENDING[1]).exists():
-            report, tiles = _PENDING
-        try:
-            self.report: dict[str, Any] = json.loads((folder / report).read_bytes())
-        except FileNotFoundError:
-            raise Error(f"{folder} holds no results; give the folder of `run --out` or of `fetch`") from None
-        if self.report["status"] != "complete" or not (folder / tiles).exists():
-            raise Error(f"the run in {folder} is not complete: {self.report.get('error') or 'it has no tiles.jsonl'}")
-        # The folder may hold the user's files too. Only the reports of release 0.1.0 don't list the run's.
-        listed = self.report.get("checksums") or [str(path.relative_to(folder)) for path in folder.rglob("*.npy")]
-        self._files = {name.removesuffix(".npy"): folder / name for name in sorted(listed) if name.endswith(".npy")}
-        self._versions = {file: _version(file) for file in self._files.values()}
+    def __init__(self, folder: Path | FilesOnDisk) -> None:
+        self._files: FilesOnDisk = InFolder(folder) if isinstance(folder, Path) else folder
+        self._arrays = {name.removesuffix(".npy"): name for name in self._files.names if name.endswith(".npy")}
+        self.folder = self._files.folder
+        """Where the files are. For a cluster's run it is temporary, and has only those that have been used."""
+
+    @property
+    def report(self) -> dict[str, Any]:
+        """What `report.json` holds."""
+        return self._files.report
+
+    def path(self, name: str) -> Path:
+        """Where a file or folder of the results is, such as "maps.zarr". A cluster's is fetched first."""
+        inside = [file for file in self._files.names if f"{file}/".startswith(f"{name.rstrip('/')}/")]
+        if not inside:
+            raise KeyError(f"{name} is not among the results")
+        self._files.paths(inside)
+        return self.folder / name
 
     def __getitem__(self, name: str) -> NDArray[Any]:
-        file = self._files.get(name.removesuffix(".npy"))
+        file = self._arrays.get(name.removesuffix(".npy"))
         if file is None:
             raise KeyError(f"{name} was not exported; {self.folder} has: {', '.join(self) or 'no arrays'}")
-        if _version(file) != self._versions[file]:
-            raise Error(f"{file} has changed since these results were loaded, as a later run does. Load them again")
-        return np.asarray(np.load(file, mmap_mode="r"))
+        return np.asarray(np.load(self._files.paths([file])[0], mmap_mode="r"))
+
+    def __contains__(self, name: object) -> bool:
+        return isinstance(name, str) and name.removesuffix(".npy") in self._arrays
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._files)
+        return iter(self._arrays)
 
     def __len__(self) -> int:
-        return len(self._files)
+        return len(self._arrays)
 
     def __repr__(self) -> str:
         return f"<results in {self.folder}: {', '.join(self)}>"
-
-
-def _version(file: Path) -> tuple[int, int] | None:
-    try:
-        status = file.stat()
-    except FileNotFoundError:
-        return None
-    return status.st_ino, status.st_mtime_ns
 
 
 def load(folder: str | os.PathLike[str] | None = None) -> Results:

@@ -1,12 +1,17 @@
 """Turns a dict into the text of a scenario file. The solver's own reader then checks it, as it would a file."""
 
+import contextlib
 import dataclasses
 import datetime
+import fcntl
+import functools
 import glob
+import hashlib
 import json
 import os
 import re
-from collections.abc import Mapping, Sequence
+import shutil
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +19,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._dataset import Crs
-from ._native import MemoryRaster, flood_grid, is_flipped
+from ._kept import State
+from ._native import MemoryInput, flood_grid, is_flipped
 
 # Under these keys, an array of rows and columns is a raster. Elsewhere it is a list of pairs or points.
 _RASTER_KEYS = {"terrain", "raster", "manning", "infiltration_mm_h", "initial_depth"}
@@ -86,17 +92,23 @@ def _transform(raster: Raster, rows: int, keys: _Keys) -> list[float]:
 
 
 class Document:
-    """A scenario's text, and the copies of its arrays, which the text can name for as long as this exists."""
+    """A scenario's text, and the copies of its arrays and states, which the text can name while this exists."""
 
     def __init__(self, scenario: Mapping[str, object]) -> None:
+        if not isinstance(scenario, Mapping):
+            raise TypeError(f"the scenario must be a dict, and not {scenario!r:.60}. Read a file with tomllib.load")
         self._scenario = scenario
-        self._rasters: dict[int, tuple[object, MemoryRaster, _Keys]] = {}
+        self._inputs: dict[int, tuple[object, MemoryInput, _Keys]] = {}
+        # What messages call the scenario and those inputs, once they have been written to files.
+        self._name = "scenario"
+        self._written: dict[str, _Keys] = {}
         self._grid: tuple[Sequence[int], Sequence[float], str] | None = None
         self._terrains: list[str] = []
         self._lines: list[tuple[str, _Keys]] = []
 
     def text(self) -> str:
         """The TOML. Each key has a line, and so has each table of a list."""
+        self._lines.clear()
         # The terrain comes first, since plain arrays take their place from it.
         for key, value in sorted(self._scenario.items(), key=lambda item: item[0] != "terrain"):
             start = f"{_quoted(str(key))} = "
@@ -107,19 +119,47 @@ class Document:
                 self._lines.append((start + self._value(value, (key,)), (key,)))
         return "\n".join(line for line, _ in self._lines)
 
+    def write(self, file: Path) -> None:
+        """Writes a scenario file, with its arrays and states in a folder beside it."""
+        file.write_text(self._write_inputs(self.text(), file), "utf-8")
+
+    @contextlib.contextmanager
+    def in_working_folder(self) -> Iterator[Path]:
+        """A scenario file for the time being. It lies where the dict's paths count from.
+
+        It is named by its contents, since a token or a store knows a job by its files' names too.
+        """
+        text = named = self.text()
+        for _, held, _ in self._inputs.values():
+            named = named.replace(held.path, held.digest())
+        file = Path(f".scenario-{hashlib.sha256(named.encode()).hexdigest()[:16]}.toml")
+        place = file.absolute()
+        with _alone_with(place):
+            try:
+                file.write_text(self._write_inputs(text, file), "utf-8")
+                yield file
+            finally:
+                shutil.rmtree(_inputs_of(place), ignore_errors=True)
+
+    def _write_inputs(self, text: str, file: Path) -> str:
+        """Returns the text that names them."""
+        folder, self._name = _inputs_of(file), file.name
+        for number, (value, held, keys) in enumerate(self._inputs.values()):
+            name = f"{number}.{'results' if isinstance(value, State) else 'array'}"
+            folder.mkdir(exist_ok=True)
+            held.write(folder / name)
+            self._written[f"{folder.name}/{name}"] = keys
+            text = text.replace(_quoted(held.path), _quoted(f"{folder.name}/{name}"))
+        return text + "\n"
+
     def explain(self, message: str) -> str:
         """Puts the dict's keys in place of the lines and files that a message of the solver names."""
+        return self.explanation()(message)
 
-        def of_line(match: re.Match[str]) -> str:
-            return "".join(_label(keys) for _, keys in self._lines[int(match[1]) - 1 :][:1]) or "scenario"
-
-        for _, file, keys in self._rasters.values():
-            if file.path in message:
-                # No command of GDAL's can mend an array.
-                message = message.replace(file.path, _label(keys)).partition(". Make a usable copy with:")[0]
-                message = re.sub(_KEEP_IN_A_FILE, _KEEP_IN_AN_ARRAY, message)
-        message = message.replace("relative to the scenario file", "relative to the working folder")
-        return re.sub(r"scenario: line (\d+)", of_line, message).replace(", above the first [table]", "")
+    def explanation(self) -> Callable[[str], str]:
+        """The same as a function, which keeps no array."""
+        files = self._written or {held.path: keys for _, held, keys in self._inputs.values()}
+        return functools.partial(_explain, self._name, [keys for _, keys in self._lines], files)
 
     def _value(self, value: object, keys: _Keys) -> str:
         match value:
@@ -135,6 +175,10 @@ class Document:
                 return value.isoformat()
             case Raster():
                 return self._raster(value, keys)
+            case State():
+                if id(value) not in self._inputs:
+                    self._inputs[id(value)] = value, value._as_results(), keys
+                return _quoted(self._inputs[id(value)][1].path)
             case Mapping():
                 given = [(str(key), item) for key, item in value.items() if item is not None]
                 return "{" + ", ".join(f"{_quoted(key)} = {self._value(it, (*keys, key))}" for key, it in given) + "}"
@@ -149,7 +193,7 @@ class Document:
         return self._value(array.tolist(), keys)
 
     def _raster(self, value: Any, keys: _Keys) -> str:
-        if id(value) not in self._rasters:
+        if id(value) not in self._inputs:
             transform: Sequence[float]
             if isinstance(value, Raster):
                 cells = _cells(value.values, keys)
@@ -170,8 +214,8 @@ class Document:
                         f"{_label(keys)} has the shape {cells.shape}, and the terrain {tuple(shape)}. "
                         "Say where it lies, with ll.flood.Raster(values, cell_size, west=..., south=...)"
                     )
-            self._rasters[id(value)] = value, MemoryRaster(cells, transform, crs), keys
-        return self._file(self._rasters[id(value)][1].path, keys)
+            self._inputs[id(value)] = value, MemoryInput.raster(cells, transform, crs), keys
+        return self._file(self._inputs[id(value)][1].path, keys)
 
     def _file(self, text: str, keys: _Keys) -> str:
         if keys[0] == "terrain":
@@ -191,6 +235,44 @@ class Document:
             lines = [f"{key} = {self._value(value, (key,))}" for key, value in given]
             self._grid = *flood_grid("\n".join([*lines, "duration_s = 1", "edges = 'closed'"])), ""
         return self._grid
+
+
+def _explain(name: str, lines: Sequence[_Keys], files: Mapping[str, _Keys], message: str) -> str:
+    def of_line(match: re.Match[str]) -> str:
+        return "".join(map(_label, lines[int(match[1]) - 1 :][:1])) or "scenario"
+
+    for file, keys in files.items():
+        if file in message:
+            # No command of GDAL's can mend an array.
+            message = message.replace(file, _label(keys)).partition(". Make a usable copy with:")[0]
+            message = re.sub(_KEEP_IN_A_FILE, _KEEP_IN_AN_ARRAY, message)
+    message = message.replace(name, "scenario")
+    message = message.replace("relative to the scenario file", "relative to the working folder")
+    return re.sub(r"scenario: line (\d+)", of_line, message).replace(", above the first [table]", "")
+
+
+def _inputs_of(file: Path) -> Path:
+    return file.with_name(f"{file.stem}-inputs")
+
+
+@contextlib.contextmanager
+def _alone_with(file: Path) -> Iterator[None]:
+    """Makes a file, keeps out all others who ask for it here, and deletes it."""
+    while True:
+        with file.open("a") as held:
+            # On a file system without locks, two who write the same bytes can still fail each other, but no more.
+            with contextlib.suppress(OSError):
+                fcntl.flock(held, fcntl.LOCK_EX)
+            # The one before has deleted the file that this one waited for.
+            if os.fstat(held.fileno()).st_nlink:
+                try:
+                    yield
+                finally:
+                    file.unlink(missing_ok=True)
+                    # A child that was forked meanwhile would keep the lock.
+                    with contextlib.suppress(OSError):
+                        fcntl.flock(held, fcntl.LOCK_UN)
+                return
 
 
 def _files_of(text: str) -> list[str]:

@@ -62,3 +62,18 @@ def is_refused(why, ground, cell_m, **keys):
         assert why in str(refusal)
         return True
     return False
+
+
+def assert_same_results(one, other):
+    """The maps, readings and volumes of two `ll.flood.Result`s."""
+
+    def bits(arrays):
+        return {name: values.tobytes() for name, values in arrays.items()}
+
+    assert one.maps and bits(one.maps) == bits(other.maps) and one.transform == other.transform
+    assert {name: bits(it) for name, it in one.readings.items()} == {
+        name: bits(it) for name, it in other.readings.items()
+    }
+    assert (one.volume, one.picture, [*one.members]) == (other.volume, other.picture, [*other.members])
+    for name, member in one.members.items():
+        assert_same_results(member, other.members[name])

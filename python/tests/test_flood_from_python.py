@@ -142,7 +142,6 @@ def test_a_refusal_is_the_commands_and_names_the_key(keys, place):
         ({"rain_mm_h": np.ones((3, 70, 90))}, "a time for each frame"),
         ({"duration_s": np.timedelta64(2, "h")}, "Give numbers"),
         ({"duration_s": None}, "missing field `duration_s`"),
-        ({"keep_state": True}, "keep_state"),
     ],
 )
 def test_bad_input_is_a_value_error(keys, message):

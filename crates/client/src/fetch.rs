@@ -5,19 +5,16 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use futures_util::{StreamExt, stream};
-use ledgerline_api::client::Client;
-use ledgerline_api::holders::{Failed, Holders};
-use ledgerline_api::{Reply, Request, RunId, RunView};
+use ledgerline_api::{Request, RunId, RunView};
 use ledgerline_coordinator::Outcome;
-use ledgerline_results::{Contents, Folder, Only, Provenance, Report, Start, TRACE_FILE};
+use ledgerline_results::{Folder, Only, Provenance, Report, Start, TRACE_FILE};
 
 use crate::connect::Connect;
-use crate::download::{DOWNLOADS_AT_ONCE, Download, RETRY};
+use crate::download::{Download, RETRY};
 use crate::out::{Destination, Out};
 use crate::program::{place_of_input, report_failure};
 use crate::text::{count, printable_lines};
-use crate::{Cluster, early, exit, fetched, spares};
+use crate::{Cluster, Files, early, exit, fetched, spares};
 
 impl Cluster {
     /// Copies a run's files to `out`: all, or those that match a pattern of `only`. Its outcome is the call's.
@@ -40,7 +37,7 @@ impl Cluster {
         }
         // A mistyped pattern must leave the folder alone. If a part is out of reach for now, the download checks later.
         if let Some(only) = only.as_ref().filter(|_| run.outcome == Some(Outcome::Complete))
-            && let Some(files) = file_names(&mut self.client, id).await
+            && let Some(files) = self.file_names(id).await
         {
             only.check_against(&files).map_err(exit::bad_input)?;
         }
@@ -51,6 +48,12 @@ impl Cluster {
         };
         download.only = only;
         self.conclude(&run, Some(download)).await
+    }
+
+    /// The files of a complete run, unless some holders don't answer.
+    async fn file_names(&mut self, id: RunId) -> Option<Vec<String>> {
+        let files = Files::list(id, &self.holders(id).await.ok()??).await.ok()?;
+        Some(files.names().chain(files.contents.has_trace.then_some(TRACE_FILE)).map(String::from).collect())
     }
 
     /// The run, once machines that have its results are back, or patience has run out.
@@ -118,21 +121,6 @@ impl Cluster {
         let note = if run.resumable && run.view.tasks_saved > 0 { &note } else { "" };
         Err(exit::with_code(outcome.exit_code().max(exit::FAILED), format!("run {id} {why}{ready}{note}")))
     }
-}
-
-/// The files of a complete run, unless some holders don't answer.
-async fn file_names(client: &mut Client, id: RunId) -> Option<Vec<String>> {
-    let Reply::Results(_, parts) = client.call(&Request::Results(id)).await.ok()? else { return None };
-    let Reply::EarlyParts(early) = client.call(&Request::EarlyParts(id)).await.ok()? else { return None };
-    let (dialer, parts) = (client.dialer().clone(), parts.into_iter().chain(early).collect());
-    let (holders, mut contents) = (&Holders { dialer, parts, failed: Failed::default() }, Contents::default());
-    let tables = stream::iter(holders.parts.keys().copied()).map(|part| holders.table(part));
-    let mut tables = tables.buffer_unordered(DOWNLOADS_AT_ONCE);
-    while let Some(table) = tables.next().await {
-        contents.add((), &table.ok()?).ok()?;
-    }
-    let names = contents.files(true).map(|(name, _)| name).chain(contents.has_trace.then_some(TRACE_FILE));
-    Some(names.map(String::from).collect())
 }
 
 /// Leaves a complete run's results in `out`, which does not count as the user's fetching them.

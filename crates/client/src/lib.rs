@@ -12,6 +12,7 @@ mod early;
 pub mod exit;
 mod fetch;
 pub mod fetched;
+mod files;
 mod logs;
 mod out;
 pub mod program;
@@ -30,9 +31,10 @@ use ledgerline_results::Report;
 
 use crate::connect::{Connect, call, unexpected};
 pub use crate::fetch::begin_with;
+pub use crate::files::Files;
 pub use crate::logs::Tail;
 pub use crate::out::{Destination, Out};
-pub use crate::submit::Packed;
+pub use crate::submit::{Find, Packed};
 pub use crate::upload::LocalFiles;
 
 /// Hears what a client has to tell on the way. `()` ignores it all.

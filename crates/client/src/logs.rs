@@ -10,7 +10,8 @@ use crate::connect::unexpected;
 /// A reader's place in a run's log.
 pub struct Tail {
     run: RunId,
-    next: u64,
+    /// The number of the next line.
+    pub next: u64,
     /// Whether no more lines will follow.
     pub ended: bool,
 }

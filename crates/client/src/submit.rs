@@ -29,7 +29,9 @@ pub struct Packed {
 }
 
 /// Finds some files of a package on this machine, and may make them in a scratch folder. It blocks.
-type Find = fn(&Package, &[Blob], &Path) -> Result<LocalFiles>;
+pub trait Find: FnOnce(&Package, &[Blob], &Path) -> Result<LocalFiles> + Send + 'static {}
+
+impl<F: FnOnce(&Package, &[Blob], &Path) -> Result<LocalFiles> + Send + 'static> Find for F {}
 
 impl Cluster {
     /// Returns once the run would survive the loss of a machine. After any error but [bad input](crate::exit::BAD_INPUT),
@@ -62,14 +64,14 @@ impl Cluster {
         id: RunId,
         nodes: Option<NodeId>,
         outputs: &[PathBuf],
-        find: Find,
+        find: impl Find,
     ) -> Result<RunView> {
         self.send_lost_inputs(id, find).await?;
         let outputs = outputs.iter().map(|path| ledgerline_files::resolved(path).to_string_lossy().into()).collect();
         self.view(Request::Resume(id, nodes, outputs)).await
     }
 
-    async fn send_lost_inputs(&mut self, id: RunId, find: Find) -> Result<()> {
+    async fn send_lost_inputs(&mut self, id: RunId, find: impl Find) -> Result<()> {
         let Reply::Lost(package, mut lost) = self.call(&Request::Restock(id, Vec::new())).await? else {
             return Ok(());
         };

@@ -9,15 +9,33 @@ use parking_lot::RwLock;
 static FILES: RwLock<BTreeMap<PathBuf, Arc<Vec<u8>>>> = RwLock::new(BTreeMap::new());
 
 /// While this exists, every reader of inputs finds its bytes at its path.
-pub struct MemoryFile(PathBuf);
+pub struct MemoryFile(PathBuf, Arc<Vec<u8>>);
 
 impl MemoryFile {
     /// A file with these bytes.
     pub fn new(bytes: Vec<u8>) -> Self {
         let bytes = Arc::new(bytes);
-        let path = PathBuf::from(format!("<memory {:p}>", Arc::as_ptr(&bytes)));
-        FILES.write().insert(path.clone(), bytes);
-        Self(path)
+        Self::at(format!("<memory {:p}>", Arc::as_ptr(&bytes)).into(), bytes)
+    }
+
+    /// A file of this name, for which this one stands as the folder. It must not outlast this one.
+    pub fn inside(&self, name: &str, bytes: Vec<u8>) -> Self {
+        Self::at(self.0.join(name), bytes.into())
+    }
+
+    fn at(path: PathBuf, bytes: Arc<Vec<u8>>) -> Self {
+        FILES.write().insert(path.clone(), bytes.clone());
+        Self(path, bytes)
+    }
+
+    /// Whether a path is one's.
+    pub fn is_at(path: &Path) -> bool {
+        find(path).is_some()
+    }
+
+    /// What it holds.
+    pub fn bytes(&self) -> &[u8] {
+        &self.1
     }
 
     /// Its name, which differs from call to call. It has no folder, so a scenario's paths count from the working folder.

@@ -7,13 +7,15 @@ use ledgerline_chunks::objects::Object;
 use ledgerline_files::{is_object, normalized};
 use ledgerline_results::{Checksum, REPORT_FILE, Report, Status, latest_aside};
 
-use crate::{KeptState, Scenario, read_input};
+use crate::{KeptState, MemoryFile, Scenario, read_input};
 
 impl Scenario {
     /// Refuses a state unless a complete run vouches for each file. A damaged number would otherwise pass for water.
     pub fn check_kept_states(&self) -> Result<()> {
         let members = self.members.iter().map(|member| &member.scenario);
         let mut states = Vec::from_iter(members.chain([self]).filter_map(|it| it.continue_from.as_ref()));
+        // What a caller holds in memory has not been on a disk since it was checked.
+        states.retain(|state| !state.results().ancestors().any(MemoryFile::is_at));
         states.sort_by_key(|state| state.results());
         states.dedup_by_key(|state| state.results());
         states.into_iter().try_for_each(check_state)

@@ -119,6 +119,9 @@ impl Basin {
         let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
         gauged.clone().enumerate().for_each(|(gauge, index)| basin.gauged.entry(index).or_default().push(gauge));
         if let Some(resumed) = &model.resumed {
+            if resumed.corrected.is_some() && !model.settings.rains {
+                basin.observe(&probe(flow, model)?);
+            }
             resumed.awake.iter().for_each(|(&index, &load)| basin.dealer.expect(index, load));
             basin.reach.extend(model, resumed.awake.keys().copied(), &mut basin.dealer);
         } else if !model.settings.rains && !matches!(scenario.initial, Initial::Dry) {

@@ -93,9 +93,6 @@ pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
 
 /// Checks a scenario as the command does, and solves it in a [private] run on up to this many threads.
 pub fn solve_privately(mut scenario: Scenario, threads: usize, stop: &Arc<AtomicBool>) -> Result<Unpacked> {
-    if scenario.keep_state || scenario.members.iter().any(|member| member.scenario.keep_state) {
-        return Err(bad_input("`keep_state` needs a folder of results: delete it, or use `ledgerline run`"));
-    }
     scenario.check_kept_states()?;
     scenario.check()?;
     let cells = scenario.terrain.grid().rows * scenario.terrain.grid().cols * scenario.members.len().max(1);

@@ -205,14 +205,14 @@ impl Parcel {
 }
 
 /// Finds the `lost` files of a package on this machine, and makes those again that its submission had made. It blocks,
-/// and changes the working folder meanwhile.
-pub fn find_again(package: &Package, lost: &[Blob], scratch: &Path) -> Result<LocalFiles> {
+/// and changes the working folder meanwhile. `command` is as in [`Order::pack`](crate::Order::pack).
+pub fn find_again(command: Option<PathBuf>, package: &Package, lost: &[Blob], scratch: &Path) -> Result<LocalFiles> {
     let (lost, mut files) = (HashSet::<_>::from_iter(lost), LocalFiles::new());
     let lost = Vec::from_iter(package.all_files().filter(|file| lost.contains(&file.blob)));
     if package.chunk_files.is_some() || lost.iter().any(|file| file.path.starts_with(MADE_FILES)) {
         let parcel = Parcel {
             words: package.provenance.command.iter().map(Into::into).collect(),
-            command: None,
+            command,
             declared: Declared::default(),
             shared: Vec::new(),
             python: None,

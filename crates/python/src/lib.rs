@@ -4,6 +4,7 @@
 mod apart;
 mod call;
 mod cell;
+mod client;
 mod compiled;
 mod confined;
 mod copy;
@@ -29,6 +30,7 @@ mod watch;
 use pyo3::prelude::*;
 
 pyo3::create_exception!(ledgerline, Error, pyo3::exceptions::PyException, "The run has failed.");
+pyo3::create_exception!(ledgerline, NoAnswer, Error, "The cluster has not answered. The call may have taken effect.");
 
 /// Says that the process ends well, or becomes another program, without its exit handlers.
 #[pyfunction]
@@ -46,11 +48,14 @@ fn waive_audit() {
 #[pymodule(name = "_native", gil_used = true)]
 fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("Error", module.py().get_type::<Error>())?;
+    module.add("NoAnswer", module.py().get_type::<NoAnswer>())?;
     module.add("DEFAULT_OUT", ledgerline::DEFAULT_OUT)?;
     module.add("OUT_ENV", ledgerline::OUT_ENV)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<cell::Cell>()?;
-    module.add_class::<flood::MemoryRaster>()?;
+    module.add_class::<client::Client>()?;
+    module.add_class::<client::RunFiles>()?;
+    module.add_class::<flood::MemoryInput>()?;
     module.add_class::<grid::Grid>()?;
     module.add_class::<kernel::Kernel>()?;
     module.add_class::<session::Placement>()?;
@@ -67,6 +72,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(unset::clear_new_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(flood::flood_grid, module)?)?;
     module.add_function(wrap_pyfunction!(flood::is_flipped, module)?)?;
+    module.add_function(wrap_pyfunction!(flood::read_map, module)?)?;
     module.add_function(wrap_pyfunction!(flood::solve_flood, module)?)?;
     module.add_function(wrap_pyfunction!(kinds::forget_kinds, module)?)?;
     module.add_function(wrap_pyfunction!(printing::take_printed, module)?)?;

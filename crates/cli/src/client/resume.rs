@@ -36,7 +36,8 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut cluster = cluster(&args.connect, args.json)?;
     let out = args.then.out.as_ref().map(Destination::hold).transpose()?;
-    let run = cluster.resume(args.run, args.nodes, &args.output, find_again).await?;
+    let find = |package: &_, lost: &_, scratch: &_| find_again(None, package, lost, scratch);
+    let run = cluster.resume(args.run, args.nodes, &args.output, find).await?;
     let (id, state) = (run.id, run.state());
     say(if args.json { json!({ "run": id, "state": state }).to_string() } else { format!("run {id}: {state}") })?;
     if !args.then.waits() {

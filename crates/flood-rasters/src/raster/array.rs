@@ -1,6 +1,7 @@
-//! A caller's array as a raster file in memory. The format never reaches a disk, so it has no version.
+//! A caller's array as a raster file. It is in memory, unless Python writes it out for a cluster.
 //!
 //! It has [`MAGIC`], the length of a [`Head`] as four bytes, that head in postcard, and then the cells, row by row.
+//! Numbers are little-endian.
 
 use std::path::{Path, PathBuf};
 
@@ -13,6 +14,7 @@ use crate::files::Bytes;
 use crate::{Error, MemoryFile, Result, Window};
 
 pub(super) const MAGIC: &[u8] = b"\0ARR";
+const VERSION: u8 = 1;
 
 /// An array's values, row by row. NaN is nodata.
 #[derive(Clone, Copy)]
@@ -25,6 +27,7 @@ pub enum Values<'a> {
 
 #[derive(Serialize, Deserialize)]
 struct Head {
+    version: u8,
     shape: [usize; 2],
     transform: [f64; 6],
     crs: String,
@@ -41,9 +44,9 @@ impl Values<'_> {
             Values::F32(all) => (bytemuck::cast_slice(all), 4, all.iter().any(|it| it.is_nan())),
             Values::F64(all) => (bytemuck::cast_slice(all), 8, all.iter().any(|it| it.is_nan())),
         };
-        let head = Head { shape, transform, crs: crs.into(), cell_bytes, has_gaps };
+        let head = Head { version: VERSION, shape, transform, crs: crs.into(), cell_bytes, has_gaps };
         let head = postcard::to_stdvec(&head).expect("these types always serialise");
-        MemoryFile::new([MAGIC, &(head.len() as u32).to_ne_bytes(), &head, cells].concat())
+        MemoryFile::new([MAGIC, &(head.len() as u32).to_le_bytes(), &head, cells].concat())
     }
 }
 
@@ -57,7 +60,15 @@ struct Array {
 pub(super) fn open(path: &Path, file: Bytes) -> Result<(Header, Box<dyn Reader>)> {
     let range = |offset, len| file.range(offset, len).map_err(|error| Error::unreadable(path, error));
     let length = bytemuck::pod_read_unaligned::<u32>(&range(4, 4)?) as usize;
-    let head: Head = postcard::from_bytes(&range(8, length)?).map_err(|error| Error::in_file(path, error))?;
+    let head = range(8, length)?;
+    if head.first() != Some(&VERSION) {
+        return Err(Error::in_file(path, format_args!("this Ledgerline reads only arrays of version {VERSION}")));
+    }
+    let head: Head = postcard::from_bytes(&head).map_err(|error| Error::in_file(path, error))?;
+    let cells_bytes = head.shape.iter().try_fold(head.cell_bytes, |bytes, &side| bytes.checked_mul(side));
+    if ![1, 4, 8].contains(&head.cell_bytes) || cells_bytes != Some(file.len() as usize - 8 - length) {
+        return Err(Error::in_file(path, "the array is damaged or cut short. Write it again"));
+    }
     let header = Header {
         format: Format::Array,
         rows: head.shape[0],
@@ -80,8 +91,8 @@ impl Reader for Array {
             self.file.read_exact_at(&mut line, offset as u64).map_err(|error| Error::unreadable(&self.path, error))?;
             match cell_bytes {
                 1 => values.extend(line.iter().map(|&byte| f64::from(byte))),
-                4 => values.extend(line.as_chunks().0.iter().map(|&bytes| f64::from(f32::from_ne_bytes(bytes)))),
-                _ => values.extend(line.as_chunks().0.iter().map(|&bytes| f64::from_ne_bytes(bytes))),
+                4 => values.extend(line.as_chunks().0.iter().map(|&bytes| f64::from(f32::from_le_bytes(bytes)))),
+                _ => values.extend(line.as_chunks().0.iter().map(|&bytes| f64::from_le_bytes(bytes))),
             }
         }
         Ok(values)

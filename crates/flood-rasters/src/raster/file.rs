@@ -98,7 +98,7 @@ fn open(path: &Path) -> Result<(Grid, Flips, Source, Files)> {
         [] => Err(Error::in_file(path, "the file is empty. Export the raster again")),
         [b'P', b'K', 3, 4] | [0x1f, 0x8b, ..] => Err(Error::in_file(path, "it is an archive. Unpack it")),
         [b'I', b'I', 42 | 43, 0] | [b'M', b'M', 0, 42 | 43] => geotiff::open(path, file),
-        _ if start == array::MAGIC && crate::memory::find(path).is_some() => array::open(path, file),
+        _ if start == array::MAGIC => array::open(path, file),
         _ => ascii::open(path, file),
     }?;
     let (mut source, rivals) = sidecar::apply(path, &mut header)?;

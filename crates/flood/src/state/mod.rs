@@ -6,6 +6,7 @@
 //!
 //! Cells are kept as maps, so the two runs need not have the same blocks.
 
+mod corrected;
 mod culverts;
 mod digests;
 pub mod first_water;

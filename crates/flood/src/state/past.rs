@@ -9,6 +9,7 @@ use ledgerline::{Arg, Flow, Result, bad_input};
 use ledgerline_flood_io::{Convert, KeptState, Map, Scenario, write_maps};
 use serde::{Deserialize, Serialize};
 
+use super::corrected::Corrected;
 use super::history::{History, RAIN};
 use super::{Resumed, digests, forcing, recut, regraded, unrecorded};
 use crate::basin::Basin;
@@ -145,13 +146,14 @@ pub fn settle(
                  run. The maxima and readings keep any errors of that time: CHANGELOG.md says which floods to run again"
             ));
         }
+        past.notes.extend(resumed.corrected.as_ref().map(|_| Corrected::note(end_s)));
         if !changed.is_empty() {
             past.notes.push(format!(
                 "these differ from the run that was continued, and count only from {end_s} s, so the results are not \
                  those of one run of this scenario: {}",
                 changed.join(", ")
             ));
-        } else if resumed.clock.now_s == end_s && resumed.is_of_this_scheme {
+        } else if resumed.clock.now_s == end_s && resumed.is_of_this_scheme && resumed.corrected.is_none() {
             past.notes.push(format!(
                 "the scenario does not repeat the last minutes before {end_s} s, so it goes on from the first run's \
                  shortened last step. One longer run may take other steps there"

@@ -6,6 +6,7 @@ use ledgerline::grid::{Block, Layout};
 use ledgerline::{Result, bad_input};
 use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
 
+use super::corrected::Corrected;
 use super::culverts::{self, KeptCulverts};
 use super::passed::{self, Totals};
 use super::pumps::{self, KeptPumps};
@@ -41,6 +42,8 @@ pub struct Resumed {
     pub passed: Totals,
     /// What it takes to go on, if the terrain may have changed.
     pub regraded: Option<Regraded>,
+    /// The depths that replace the state's, if any.
+    pub corrected: Option<Corrected>,
     /// The scenario with the notches that the state has, if those are [not its own](super::recut).
     pub former: Option<Scenario>,
     /// The time from which the records count.
@@ -99,7 +102,8 @@ impl Resumed {
 
         // No run of this scheme passes through another's fork.
         let is_of_this_scheme = scheme == SCHEME;
-        let may_fork = may_fork && is_of_this_scheme;
+        let corrected = Corrected::open(state, scenario)?;
+        let may_fork = may_fork && is_of_this_scheme && corrected.is_none();
         // Rain that is past may have a faulty cell, and is then not the first run's.
         let is_repeated = || forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s).is_ok_and(|own| own == forcing);
         let moment = usize::from(!may_fork || !is_repeated());
@@ -149,6 +153,7 @@ impl Resumed {
             sewer: KeptSewer::open(state, &named(sewer::FILE))?,
             passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
+            corrected,
             former: None,
             maxima_from_s,
             keeps_maxima,
@@ -167,6 +172,11 @@ impl Resumed {
 
     /// Fills a water tile of zeros, halo included.
     pub fn pour(&self, scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
+        self.pour_kept(scenario, block, water)?;
+        self.corrected.iter().try_for_each(|corrected| corrected.pour(scenario, block, water))
+    }
+
+    fn pour_kept(&self, scenario: &Scenario, block: &Block, water: &mut [f32]) -> Result<()> {
         let beds = ground::heights(scenario, block)?;
         let own = ground::own_window(block);
         self.regraded.iter().try_for_each(|regraded| regraded.check(scenario, self.former.as_ref(), own))?;
@@ -204,8 +214,27 @@ impl Resumed {
             .map_or(Ok(Vec::new()), |regraded| regraded.displaced(scenario, window))
     }
 
-    /// Gives a block its records and its share of the ledger, in which the water that a bank displaces has soaked away.
+    /// Gives a block its records and its share of the ledger.
     pub fn recall(
+        &self,
+        scenario: &Scenario,
+        block: &Block,
+        water: &[f32],
+        tile: &mut [f32],
+        tally: &mut Tally,
+    ) -> Result<()> {
+        if self.corrected.is_none() {
+            return self.recall_kept(scenario, block, water, tile, tally);
+        }
+        let mut kept = vec![0.0; water.len()];
+        self.pour_kept(scenario, block, &mut kept)?;
+        self.recall_kept(scenario, block, &kept, tile, tally)?;
+        Corrected::record(scenario, block, ([&kept, water], self.clock.now_s as f32), tile, tally);
+        Ok(())
+    }
+
+    /// The same before any correction. The water that a bank displaces has soaked away.
+    fn recall_kept(
         &self,
         scenario: &Scenario,
         block: &Block,

@@ -1,0 +1,279 @@
+"""`ll.Cluster` against a standing cluster, from a script and from a notebook."""
+
+import base64
+import concurrent.futures
+import contextlib
+import json
+import pickle
+import re
+import signal
+import socket
+import threading
+import tomllib
+import typing
+from pathlib import Path
+
+import ledgerline as ll
+import numpy as np
+import pytest
+import rasterio
+import xarray
+from conftest import PATIENCE, ROOT, started
+from floods import assert_same_results
+from ledgerline._command import Options
+from ledgerline.flood import Raster
+
+ROW, COLUMN = np.mgrid[:40, :60]
+HEIGHTS = 20 - 0.02 * COLUMN + 0.03 * abs(ROW - 20)
+RAIN = {
+    "terrain": Raster(HEIGHTS, 2, west=400_000, south=300_000, crs="EPSG:27700"),
+    "manning": 0.02 + ROW / 1000,
+    "rain_mm_h": 100,
+    "duration_s": 120,
+    "gauge": [{"name": "pond", "x": 400_061, "y": 300_041}],
+}
+# It goes on until the file that its argument names is there.
+GATED = """
+    import os, sys, time
+
+    @ll.kernel
+    def linger(x: ll.Fill):
+        while not os.path.exists(sys.argv[1]):
+            time.sleep(0.02)
+        x[:] = 7
+
+    with ll.Flow() as flow:
+        print("at the gate", flush=True)
+        linger(x := flow.tile("x", 1))
+        flow.export(x)
+"""
+
+
+@pytest.fixture(scope="module")
+def settings(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("standing") / "cluster"
+    with started("cluster", "up", "--dir", folder, "--machines", 2, "--cores", 2, "--memory", "1GiB") as export:
+        yield {"LEDGERLINE_CLUSTER": export.partition("=")[2], "LEDGERLINE_CREDENTIALS": str(folder / "admin.pem")}
+
+
+@pytest.fixture
+def cluster(settings, monkeypatch):
+    for name, value in settings.items():
+        monkeypatch.setenv(name, value)
+    return ll.Cluster()
+
+
+def test_a_dict_gives_the_bits_of_a_local_run_and_leaves_and_prints_nothing(cluster, scene, capfd):
+    Path("rain.csv").write_text("time_s,rain_mm_h\n0,100\n60,20\n120,0\n")
+    scenario = {**RAIN, "rain_mm_h": "rain.csv"}
+    run = cluster.submit(scenario, nodes=2, priority="low")
+    assert [path.name for path in scene.folder.iterdir()] == ["rain.csv"]
+    result, right = run.result(), ll.flood.run(scenario)
+    assert_same_results(result, right)
+    assert_same_results(pickle.loads(pickle.dumps(result)), right)
+    assert (result.notes, result.report["steps"]) == (right.notes, right.report["steps"])
+    status = cluster.run(run.number).status()
+    assert [status[key] for key in ("state", "node_count", "priority", "name")] == ["complete", 2, "low", "flood"]
+    assert capfd.readouterr() == ("", "")
+    run.remove()
+    assert run.number not in [status["run"] for status in cluster.runs()]
+
+
+def test_a_saved_dict_is_fetched_as_the_command_does_and_verified(cluster, scene):
+    ll.flood.save(RAIN, "rain.toml")
+    run = cluster.submit("rain.toml")
+    assert [*run.fetch("some", only="max_*.tif").maps] == ["max_depth", "max_hazard", "max_level", "max_speed"]
+    assert_same_results(run.fetch("all"), ll.flood.run(RAIN))
+    scene.command("verify", "--recompute", "all", "flood", "rain.toml")
+    with Path("all/depth.tif").open("ab") as file:
+        file.write(b"more")
+    with pytest.raises(ll.Error, match="damaged"):
+        ll.flood.load("all").maps["depth"]
+    with Path("rain-inputs/0.array").open("r+b") as file:
+        file.truncate(1000)
+    with pytest.raises(ValueError, match="cut short"):
+        ll.flood.run(tomllib.loads(Path("rain.toml").read_text()))
+
+
+def test_a_scripts_files_are_fetched_only_when_they_are_used(cluster, scene):
+    script = scene.script("""
+        import sys
+
+        with ll.Flow() as flow:
+            x = flow.grid("x", (20, 30), block=8, init=float(sys.argv[1]))
+            flow.export_now(x, "early")
+            flow.export(x)
+            flow.dataset("maps", (1, 0, 0, 0, -1, 0)).export(level=x)
+            flow.report("answer", 42)
+    """)
+    run = cluster.submit(script, 2.5, nodes=2)
+    results = run.result()
+    folder = results.folder
+    assert [*results] == ["early", "x"] and "x" in results and not [*folder.iterdir()]
+    assert results["early"].tolist() == [[2.5] * 30] * 20 and [*folder.iterdir()] == [folder / "early.npy"]
+    assert xarray.open_zarr(results.path("maps.zarr"))["level"].sum() == 1500 and results.report["answer"] == 42
+    run.remove()
+    assert results["early"].sum() == 1500
+    with pytest.raises(ValueError, match=f"run {run.number}"):
+        results["x"]
+    del results
+    assert not folder.exists()
+
+
+def test_submissions_with_one_token_are_one_run(cluster, scene):
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        runs = list(pool.map(lambda _: cluster.submit(RAIN, token="tuesday"), range(4)))
+    assert len({run.number for run in runs}) == 1 and not [*scene.folder.iterdir()]
+    with pytest.raises(ValueError, match="token"):
+        cluster.submit({**RAIN, "manning": 0.03 + ROW / 1000}, token="tuesday")
+    assert cluster.submit(RAIN).number != runs[0].number
+
+
+def test_a_submission_that_gets_no_answer_or_is_interrupted_gives_its_token(cluster, scene):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+
+        def interrupt():
+            with silent.accept()[0]:
+                signal.raise_signal(signal.SIGINT)
+
+        with interruptible(), pytest.raises(KeyboardInterrupt) as stopped:
+            threading.Thread(target=interrupt).start()
+            ll.Cluster(address, patience=PATIENCE).submit(RAIN)
+        with pytest.raises(ll.NoAnswer, match="may be queued") as unanswered:
+            ll.Cluster(address, patience=0.1).submit(RAIN)
+    assert stopped.value.token != unanswered.value.token and not [*scene.folder.iterdir()]
+    assert len({cluster.submit(RAIN, token=stopped.value.token).number for _ in range(2)}) == 1
+
+
+@contextlib.contextmanager
+def interruptible():
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGINT, before)
+
+
+def test_a_run_outlasts_a_time_out_and_an_interruption_and_can_be_cancelled_and_resumed(cluster, scene):
+    gate = scene.folder / "gate"
+    run = cluster.submit(scene.script(GATED), gate, output=gate, unwatched=True, nodes=2)
+    assert next(line for line in run.follow() if line.printed).text == "at the gate"
+    with pytest.raises(TimeoutError, match="goes on"):
+        run.result(timeout=0.1)
+    with interruptible(), pytest.raises(KeyboardInterrupt):
+        run.wait(progress=lambda _: threading.Thread(target=signal.raise_signal, args=[signal.SIGINT]).start())
+    assert run.status()["ended"] is None
+    run.cancel()
+    with pytest.raises(ll.RunFailed, match="was cancelled") as failure:
+        run.result()
+    assert failure.value.status["resumable"]
+    gate.touch()
+    run.resume()
+    assert run.result()["x"] == 7 and run.wait(timeout=0)["exit_code"] == 0
+    assert "at the gate" in [line.text for line in run.logs()] and run.node_log(0)
+
+
+def test_mistakes_are_exceptions(cluster, scene, monkeypatch):
+    with pytest.raises(ValueError, match=r"^scenario\['manning'\]: .*-1"):
+        cluster.submit({**RAIN, "manning": np.where(ROW == 3, -1, 0.03)})
+    with pytest.raises(ValueError, match=r"^scenario\['maning'\]: unknown field"):
+        cluster.submit({**RAIN, "maning": 0.03})
+    with pytest.raises(ValueError, match="--nodes"):
+        cluster.submit(RAIN, nodes=0)
+    with pytest.raises(TypeError, match="--node"):
+        cluster.submit(RAIN, node=2)
+    with pytest.raises(ValueError, match="9999"):
+        cluster.run(9999)
+    assert not [*scene.folder.iterdir()]
+    with pytest.raises(ll.RunFailed, match="ZeroDivisionError") as failure:
+        cluster.submit(scene.script("1 / 0"), nodes=1).wait()
+    assert failure.value.status["exit_code"] == 1
+    monkeypatch.delenv("LEDGERLINE_CLUSTER")
+    with pytest.raises(ValueError, match="LEDGERLINE_CLUSTER"):
+        ll.Cluster()
+
+
+def test_each_typed_option_is_the_commands(scene):
+    offered = set(re.findall(r"^ +--([a-z-]+)", scene.command("submit", "--help"), re.MULTILINE))
+    assert {key.replace("_", "-") for key in typing.get_type_hints(Options)} <= offered
+
+
+def test_an_ensemble_that_fails_in_part_gives_its_other_members(cluster):
+    basin = {"terrain": {"rows": 4, "cols": 4, "cell_m": 100}, "edges": "closed", "duration_s": 3600}
+    wild = {"name": "wild", "inflow": [{"line": [[50, 0], [50, 400]], "m3_s": 1e6}]}
+    with pytest.raises(ll.flood.FailedInPart, match='"wild": the flow turned unstable') as error:
+        cluster.submit(basin | {"member": [wild, {"name": "calm", "rain_mm_h": 30}]}).result()
+    assert [*error.value.result.members] == ["calm"]
+    assert error.value.result.members["calm"].maps["depth"].mean() == pytest.approx(0.03)
+
+
+def test_a_state_goes_from_here_to_the_cluster_and_back(cluster):
+    first = ll.flood.run({**RAIN, "duration_s": 40, "keep_state": True})
+    second = cluster.submit({**RAIN, "duration_s": 80, "keep_state": True, "continue_from": first.state}).result()
+    assert_same_results(ll.flood.run({**RAIN, "continue_from": second.state}), ll.flood.run(RAIN))
+    changed = {**RAIN, "continue_from": second.state.with_depth(0.2 * (COLUMN < 9))}
+    assert_same_results(cluster.submit(changed, nodes=2).result(), ll.flood.run(changed))
+
+
+def test_the_manuals_forecast_cycle_and_calibration_work(cluster):
+    section = (ROOT / "docs/python-client.md").read_text().partition("## A forecast cycle")[2]
+    names = {}
+    for code in re.findall(r"```python\n(.*?)```", section, re.DOTALL):
+        exec(code, names)
+    assert names["state"].time_s == 1800 and names["forecast"].maps["max_depth"].max() > 1
+    assert names["best"] == 0.04
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+def test_a_notebook_submits_a_flood_and_shows_its_progress_and_its_map(cluster, scene, monkeypatch):
+    manager = pytest.importorskip("jupyter_client.manager")
+    for name in ("IPYTHONDIR", "JUPYTER_DATA_DIR", "JUPYTER_RUNTIME_DIR"):
+        monkeypatch.setenv(name, str(scene.folder / "jupyter"))
+    kernel, client = manager.start_new_kernel(startup_timeout=PATIENCE)
+
+    def cell(code, on_output=lambda output: None):
+        outputs = []
+
+        def take(message):
+            if message["msg_type"] not in ("status", "execute_input"):
+                outputs.append({"kind": message["msg_type"], **message["content"]})
+                on_output(outputs[-1])
+
+        client.execute_interactive(code, output_hook=take, timeout=PATIENCE, stop_on_error=False)
+        return outputs
+
+    def interrupt_at_a_map(output):
+        if "<img" in output.get("data", {}).get("text/html", "") and not pictures:
+            pictures.extend(re.findall('base64,([^"]*)', output["data"]["text/html"]))
+            kernel.interrupt_kernel()
+
+    def size(picture):
+        with rasterio.MemoryFile(base64.b64decode(picture)) as file, file.open() as image:
+            return image.read().shape[1:]
+
+    pictures = []
+    try:
+        shown = cell("""
+            import ledgerline as ll, numpy as np
+            cluster = ll.Cluster()
+            rain = {"terrain": ll.flood.Raster(np.tile(np.linspace(2, 1, 60), (40, 1)), 5), "rain_mm_h": 200}
+            cluster.submit({**rain, "duration_s": 600}, name="<b>").result()
+        """)
+        progress, result = shown[-2:]
+        assert shown[0]["kind"] == "display_data" and len({it["transient"]["display_id"] for it in shown[:-1]}) == 1
+        assert '<progress value="1.000">' in progress["data"]["text/html"], json.dumps(shown)
+        assert "(&lt;b&gt;): complete" in progress["data"]["text/html"]
+        rows, columns = size(result["data"]["image/png"])
+        assert columns >= 60 and rows >= 40
+
+        # Its first map comes at once, in a dry spell, and its end only after many minutes.
+        endless = {"duration_s": 2e7, "rain_mm_h": [(0, 0), (1e6, 200)], "output_every_s": 1e6}
+        endless["solver"] = {"max_dt_s": 3600}
+        shown = cell(f"run = cluster.submit(rain | {endless})\nrun.wait()", interrupt_at_a_map)
+        assert shown[-1]["ename"] == "KeyboardInterrupt", shown[-1]
+        assert min(size(pictures[0])) > 1
+        assert "cancelled" in cell("run.cancel()\nrun")[-1]["data"]["text/html"]
+    finally:
+        client.stop_channels()
+        kernel.shutdown_kernel(now=True)
