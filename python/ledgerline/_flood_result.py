@@ -16,7 +16,7 @@ from ._kept import State
 from ._native import Error, read_map
 
 _T = TypeVar("_T")
-_Table = dict[str, NDArray[np.floating[Any]]]
+_Table = dict[str, NDArray[Any]]
 
 
 @dataclasses.dataclass(eq=False, repr=False)
@@ -30,7 +30,8 @@ class Result:
     transform: tuple[float, ...] = ()
     """Where the maps lie, in rasterio's order."""
     readings: Mapping[str, _Table] = dataclasses.field(default_factory=dict)
-    """The columns of "gauges", "levels", "sections", "culverts" and "structures". Each table also has "time_s"."""
+    """The columns of "gauges", "levels", "sections", "culverts" and "structures". Each of those also has "time_s".
+    Tables with a row for each place, such as "receptors" and "fit", have a "name" instead."""
     volume: dict[str, Any] = dataclasses.field(default_factory=dict)
     """Such as "rain_m3" and "stored_m3"."""
     boundaries: dict[str, Any] = dataclasses.field(default_factory=dict)
@@ -119,14 +120,15 @@ class _Folder:
         return cells
 
     def table(self, name: str) -> _Table:
-        """The file has each number's shortest exact digits, so nothing is lost."""
+        """The file has each number's shortest exact digits, so nothing is lost. Names and dates stay text."""
         columns: _Table = {}
         text = io.StringIO(self.read(f"{name}.csv").decode(), newline="")
         for heading, *cells in zip(*csv.reader(text), strict=True):
-            # The mark that keeps a spreadsheet from running a name as a formula is no part of the name.
-            is_marked = heading.startswith("'") and heading[1:].lstrip().startswith(("=", "+", "-", "@"))
-            values = np.array([float(cell or "nan") for cell in cells])
-            columns[heading[is_marked:]] = values if heading == "time_s" else values.astype(np.float32)
+            if (heading in ("name", "kind") and "time_s" not in columns) or any(":" in cell for cell in cells[:1]):
+                columns[heading] = np.array([_unmarked(cell) for cell in cells])
+            else:
+                values = np.array([float(cell or "nan") for cell in cells])
+                columns[_unmarked(heading)] = values if heading == "time_s" else values.astype(np.float32)
         return columns
 
     def members(self) -> dict[str, "_Folder"]:
@@ -135,6 +137,11 @@ class _Folder:
             if slash and not (member == "state" and "state/state.json" in self.names):
                 inside.setdefault(member, []).append(name)
         return {member: _Folder(self.files, f"{member}/", names) for member, names in inside.items()}
+
+
+def _unmarked(name: str) -> str:
+    """The mark that keeps a spreadsheet from running a name as a formula is no part of the name."""
+    return name[1:] if name.startswith("'") and name[1:].lstrip().startswith(("=", "+", "-", "@")) else name
 
 
 class LazyResult(Result):
