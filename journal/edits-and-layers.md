@@ -24,7 +24,7 @@ So `0,6` is refused as text, and never taken for 6.
 The command reads the file, and the nodes get the placed features as an extract, as with polygons. All members share one reading of it.
 
 That was not enough. Laying 10,000 culverts and 10,000 weirs on 4 million cells takes about 1.3 s, and each member did it again: 20 members took 52 s before their first step, in a development build.
-Now a member that differs only in its rain, soil or roughness takes them from the first of its kind. It still holds its own copy of them.
+Now a member that differs only in its rain, soil or roughness takes them from the first of its kind. That made it 7 s. Each still holds its own copy of them.
 Bridges are laid in quadratic time: 10,000 took 10 s.
 
 ## Edits

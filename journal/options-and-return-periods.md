@@ -29,4 +29,5 @@ The greatest level inside a footprint is the wrong figure. With `buildings` it i
 Leaving out all cells under any receptor fails too: in cells of 10 m, a terrace covers whole streets, and its inner houses would be dry.
 
 The rule is one for each cell of a receptor: it takes the smallest square around it that has open ground. That needs only a rim of 50 m around each piece, so pieces are judged apart, and a house on a seam gets the greater of its answers.
+200,000 houses on 4 million cells added 5.5 s of CPU to 11, in one run of a development build.
 A terrain that has its own roofs, with no `buildings`, still reports a pond on such a roof if it is `arrival_depth_m` deep.

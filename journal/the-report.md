@@ -13,6 +13,14 @@ So `ledgerline web` copies the files that the report needs into a passing folder
 
 Each map and table is compressed by itself, and unpacked only when it is shown. The page has 20 MiB for maps and as much for tables, which are filled in a stated order. Lists show 200 rows and a search box.
 
+These are single runs of a development build, on a loaded machine:
+
+| results | making the page | its size | until Chromium has drawn it |
+| --- | --- | --- | --- |
+| the tutorial's three options | | 0.2 MB | 0.4 s |
+| 100 million wet cells, whose map has 255 MB | 1.6 s, 5.5 s of CPU, 490 MB | 3.6 MB | 1.0 s |
+| 1,000 members, with 10 gauges of 151 readings | 1.5 s | 2.7 MB | 1.1 s |
+
 ## The ground
 
 The results have no terrain unless `maps` names it, and the scenario may be far away. But `max_depth.png` has the shaded ground, so the report cuts that out and paints over its water.
