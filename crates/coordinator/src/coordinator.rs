@@ -446,6 +446,7 @@ impl Coordinator {
             Change::Shifted(position) => {
                 self.understudies.dismiss(&mut self.run);
                 self.run.walks.forget_after(position);
+                self.balance.begin_again();
                 self.saves.await_shift(&self.run, position);
             }
             Change::Spawning(node, machine) => self.search.spawning(&mut self.run, node, machine),

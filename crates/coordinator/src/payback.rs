@@ -9,6 +9,20 @@ use crate::run::Run;
 /// The cost of a reshard is a rough estimate, and the whole run stands still meanwhile. So it must gain this many times that.
 const RESHARD_MARGIN: f64 = 3.0;
 
+/// The part of its length that a run may lose to find out whether a trouble lasts.
+const BEARABLE: f64 = 0.02;
+
+/// The seconds that a run loses to a trouble that may pass, before it makes a change of this `cost`. To wait for the whole
+/// cost is never worse than twice the best choice. A short run can't afford that, and has few chances of a false alarm.
+pub(crate) fn bearable(run: &Run, cost: f64) -> f64 {
+    cost.min(run.expected_length().as_secs_f64() * BEARABLE)
+}
+
+/// The seconds that a shift to uneven shares costs, if a save takes so many.
+pub(crate) fn uneven_shift(save: f64) -> f64 {
+    save * 1.5
+}
+
 /// How shares are changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Way {
@@ -63,7 +77,7 @@ impl Outlook {
         let moved = (0..).zip(shares.shares()).map(part).fold(0.0, f64::max);
         // Sending a node's tiles takes half as long as saving them. Those that leave their own nodes go back for the
         // results, and a program may cut its patches anew.
-        let shift = self.save * if shares.is_equal() { moved / 2.0 } else { 1.5 } + extra;
+        let shift = extra + if shares.is_equal() { self.save * moved / 2.0 } else { uneven_shift(self.save) };
         // A reshard sends all tiles to their new owners, and then saves them, before any task runs.
         let reshard = 2.0 * (self.start + self.save) + redone + extra;
         let pays = |seconds: f64, cost: f64| gain > 0.0 && gain * seconds > cost;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::pause::Halt;
 use crate::relocation::move_some;
 use crate::run::{Change, Destination, Run};
 use crate::{Action, MachineId, Place, Spread, Time};
@@ -124,11 +125,15 @@ pub(crate) fn review(run: &mut Run) {
 /// Restarts the nodes of the sick machines that are being left, with no last save and no probe, as if those were lost.
 /// Their folders stay until the next commit, so no part of the save has a copy fewer meanwhile.
 pub(crate) fn leave(run: &mut Run) {
-    if !run.nodes.all_running() || run.all_computed() || run.halt.is_some() {
+    if !run.nodes.all_running() || run.all_computed() || run.halt == Some(Halt::Stop) {
         return;
     }
     let sick = run.hosts.sick_until().keys().map(|&machine| &run.hosts[machine]);
     let nodes = Vec::from_iter(sick.filter(|host| host.evacuating).flat_map(|host| &host.nodes).copied());
+    // The last save before new shares may never come. They are chosen again once the nodes have moved.
+    if !nodes.is_empty() && run.halt.take().is_some() {
+        run.note(Change::Reviewed);
+    }
     // A node restores its part from its backup. Other nodes' copies may be on their way to the sick machine.
     if !nodes.iter().any(|&node| run.nodes[node].short_of_copies) {
         move_some(run, nodes.into_iter().map(|node| (node, Destination::Elsewhere)));

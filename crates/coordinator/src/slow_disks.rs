@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! a long wait -> spared: other disks take its copies -> the wait ends: tried again later
+//!                                                    -> the others wait too: used again at once
 //!                                                    -> it lasts: sick. Its nodes leave at a commit, if that pays
 //!                                                    -> saves still wait for it: its nodes leave at once
 //! ```
@@ -45,8 +46,6 @@ struct Spared {
     /// The bytes that it was waiting with, and the usual disk's rate.
     bytes: u64,
     usual: f64,
-    /// Whether half of the other disks have since been seen waiting as well.
-    has_company: bool,
     is_sick: bool,
     leaves_at_commit: bool,
 }
@@ -109,19 +108,20 @@ impl SlowDisks {
                 (spared.waited, spared.waited_until) = (spell, run.now());
             }
             let retries = self.retries.entry(machine).or_default();
-            if run.clock.due(spared.waited_until + doubled(spared.waited * SPARED_FOR, *retries)) {
+            // The other disks may have become as slow, as when they share one store. They then have enough to do.
+            let has_company = suspects.iter().filter(|&&it| it != machine).count() * 2 + 1 >= disks.len();
+            if has_company && !spared.is_sick
+                || run.clock.due(spared.waited_until + doubled(spared.waited * SPARED_FOR, *retries))
+            {
                 *retries += 1;
                 if disks.contains_key(&machine) {
                     run.log(format!("saves use the disk of {} again", run.hosts.name_of(machine)));
                 }
                 set_spared(run, machine, false);
             } else {
-                // The other disks may have become as slow, as when they share one store. Only a later save shows that.
-                spared.has_company |= suspects.iter().filter(|&&it| it != machine).count() * 2 + 1 >= disks.len();
+                // Only a later save shows that the others are still fast.
                 let is_tested = saves.has_part_from(spared.since) || spell >= run.config.patience * UNTESTED;
-                if spared.is_sick
-                    || is_tested && !spared.has_company && usual_rate_if_slow(run, &disks, machine).is_some()
-                {
+                if spared.is_sick || is_tested && usual_rate_if_slow(run, &disks, machine).is_some() {
                     decide_on_leaving(run, saves, machine, &mut spared, spell);
                 }
                 self.spared.insert(machine, spared);
@@ -138,7 +138,6 @@ impl SlowDisks {
             is_waiting: true,
             bytes,
             usual,
-            has_company: false,
             is_sick: false,
             leaves_at_commit: false,
         };

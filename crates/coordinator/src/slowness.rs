@@ -17,6 +17,7 @@ use ledgerline_core::control::{CHECKUP_TIME, Order, Pace, Status};
 
 use crate::balance::usual;
 use crate::clock::doubled;
+use crate::payback::{bearable, uneven_shift};
 use crate::run::Run;
 use crate::saves::Saves;
 use crate::{Ailment, MachineId, Time};
@@ -27,9 +28,11 @@ const VERY_SLOW: f64 = 0.3;
 const LEAST_SAMPLE: Duration = Duration::from_millis(20);
 /// A machine whose workers have less than this part of the usual load holds nobody up.
 const HOLDS_UP: f64 = 0.75;
-/// As parts of `Config::patience`: the lost time that gets a machine a checkup, and that which makes it sick.
+/// As parts of `Config::patience`: the lost time that gets a machine a checkup, and the least that makes it sick.
 const SUSPECT: f64 = 0.05;
 const SICK: f64 = 0.2;
+/// A machine that has not been very slow for this part of `Config::patience` is not left for now.
+const LATELY: f64 = 0.3;
 /// However many machines there are, this part of the time is forgiven.
 const LEAST_FORGIVEN: f64 = 0.05;
 /// Leaving redoes the machine's unsaved work, so the run must first have lost this part of that.
@@ -38,6 +41,8 @@ const OF_UNSAVED: f64 = 0.1;
 const FAILS_BELOW: f64 = 0.4;
 /// A checkup that has no answer in this time shows nothing.
 const CHECKUP_LIMIT: Duration = CHECKUP_TIME.saturating_mul(15);
+/// The checkups that a machine has passed are forgotten once it has not been suspected for this long.
+const PASSES_COUNT_FOR: Duration = Duration::from_secs(60);
 /// One checkup takes in a suspect for so many machines, since stand-ins share their cores.
 const MACHINES_A_SUSPECT: usize = 8;
 /// If more than one machine in this many is slow, that is how the cluster is.
@@ -56,6 +61,8 @@ struct Reading {
 struct Account {
     /// The seconds that the run has lost to the machine.
     lost: f64,
+    /// When it last lost any.
+    charged_at: Time,
     /// Its last slow speed, as a part of the usual one, and whether that is newer than its last checkup.
     speed: f64,
     has_news: bool,
@@ -72,6 +79,10 @@ struct Account {
 impl Account {
     fn has_failed(&self) -> bool {
         self.failures.is_some_and(|product| product < FAILS_BELOW * FAILS_BELOW)
+    }
+
+    fn is_still_slow(&self, run: &Run) -> bool {
+        run.now() < self.charged_at + run.config.patience.mul_f64(LATELY)
     }
 }
 
@@ -121,7 +132,7 @@ impl Slowness {
             let nodes = run.hosts[machine].nodes.range(..run.layout().nodes()).filter(|&&it| !run.is_parked(it));
             let account = self.accounts.entry(machine).or_default();
             account.lost += busy.min(passed) * (1.0 - speed) / nodes.count().max(1) as f64;
-            (account.speed, account.has_news) = (speed, true);
+            (account.speed, account.has_news, account.charged_at) = (speed, true, at);
         }
     }
 
@@ -140,9 +151,11 @@ impl Slowness {
     /// Whether the run may be about to leave a machine, so that new shares had better wait.
     pub fn is_deciding(&self, run: &Run) -> bool {
         let is_open = |(&machine, account): (&MachineId, &Account)| {
-            account.failures.is_some() && !account.is_needed && !run.hosts[machine].nodes.is_empty()
+            let may_leave = !account.is_needed && !run.hosts[machine].nodes.is_empty();
+            account.failures.is_some() && account.is_still_slow(run) && may_leave
         };
-        self.checkup.is_some() && self.checkups == 1 || self.accounts.iter().any(is_open)
+        let is_new = |machine| self.accounts.get(machine).is_some_and(|account| account.passes == 0);
+        self.checkup.iter().flat_map(|checkup| &checkup.suspects).any(is_new) || self.accounts.iter().any(is_open)
     }
 
     pub fn poll(&mut self, run: &mut Run, saves: &mut Saves) {
@@ -161,9 +174,8 @@ impl Slowness {
         if self.checkup.is_none() && run.nodes.all_running() {
             self.checkup = self.begin_checkup(run);
         }
-        let sick_from = run.config.patience.as_secs_f64() * SICK;
-        for (&machine, account) in self.accounts.iter_mut().filter(|(_, it)| it.has_failed() && it.lost >= sick_from) {
-            act(run, saves, machine, account, sick_from);
+        for (&machine, account) in self.accounts.iter_mut().filter(|(_, it)| it.has_failed()) {
+            act(run, saves, machine, account);
         }
     }
 
@@ -186,6 +198,8 @@ impl Slowness {
                 *account = Account { passes: account.passes, spared_until: account.spared_until, ..Account::default() };
             }
         }
+        let is_remembered = |it: &Account| it.passes > 0 && run.now() < it.spared_until + PASSES_COUNT_FOR;
+        self.accounts.retain(|_, account| account.lost > 0.0 || is_remembered(account));
     }
 
     fn begin_checkup(&mut self, run: &mut Run) -> Option<Checkup> {
@@ -236,10 +250,17 @@ impl Slowness {
     }
 }
 
-/// The machine is sick. The run leaves it once it has lost enough, beside the work that it would redo.
-fn act(run: &mut Run, saves: &mut Saves, machine: MachineId, account: &mut Account, sick_from: f64) {
+/// The machine has failed its checkups. It is sick once the run has lost enough, and is left once that is enough beside the
+/// work that the run would redo.
+fn act(run: &mut Run, saves: &mut Saves, machine: MachineId, account: &mut Account) {
     let host = &run.hosts[machine];
-    if host.evacuating || host.nodes.is_empty() {
+    if host.evacuating || host.nodes.is_empty() || !account.is_still_slow(run) {
+        return;
+    }
+    let unsaved = if run.has_begun() { saves.unsaved_for(run.now()).as_secs_f64() } else { 0.0 };
+    let cost = (unsaved - account.lost).max(0.0) + uneven_shift(saves.seconds());
+    let sick_from = bearable(run, cost).max(run.config.patience.as_secs_f64() * SICK);
+    if account.lost < sick_from {
         return;
     }
     let others = run.hosts.sick().filter(|&(other, ailment)| other != machine && ailment == Ailment::Processor);
@@ -248,7 +269,6 @@ fn act(run: &mut Run, saves: &mut Saves, machine: MachineId, account: &mut Accou
     }
     let evidence = format!("it computes at {:.0}% of the usual speed", account.speed * 100.0);
     run.find_sick(machine, Ailment::Processor, &evidence);
-    let unsaved = if run.has_begun() { saves.unsaved_for(run.now()).as_secs_f64() } else { 0.0 };
     let ran_for = run.record.ran_for.unwrap_or_default();
     let left = run.expected_length().saturating_sub(ran_for).as_secs_f64();
     // Even this machine may be done with the rest sooner than another would be with the unsaved work.

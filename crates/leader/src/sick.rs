@@ -12,6 +12,7 @@ use ledgerline_blobs::Disk;
 use ledgerline_coordinator::{Ailment, MachineId, Trials, needed_for_copies};
 use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_registry::{Edit, Registry};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::runner::Input;
@@ -23,7 +24,10 @@ use crate::log;
 const TRIAL_LIMIT: Duration = Duration::from_secs(10);
 /// A disk is sick if it is slow in this many trials in a row.
 const DISK_TRIALS: u32 = 3;
-/// A healthy machine's turn to be compared with lasts this long.
+/// How many disks are tried at a time. If all are slow they may be one, which the trials must not slow further.
+const MOST_SUSPECTS: usize = 2;
+/// A machine is compared with this many healthy ones, whose turn lasts this long.
+const CONTROLS: usize = 2;
 const TURN: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -91,7 +95,8 @@ impl Leader {
 
     /// A machine's agent has waited long for a sync.
     pub(super) fn suspect_disk(self: &Arc<Self>, live: &mut Live, id: MachineId) {
-        if live.sick.machines.contains_key(&id) || !live.sick.suspects.insert(id) {
+        let Sick { machines, suspects } = &mut live.sick;
+        if machines.contains_key(&id) || suspects.len() >= MOST_SUSPECTS || !suspects.insert(id) {
             return;
         }
         let leader = self.clone();
@@ -119,25 +124,27 @@ impl Leader {
     }
 
     async fn try_sick(&self) {
-        let mut trials = Trials::default();
+        let trials = Mutex::new(Trials::default());
         loop {
             sleep(TICK).await;
             let mut due = Vec::from_iter(self.group.peek(|registry| registry.sick.clone()));
-            due.retain(|&(id, ailment)| trials.is_due(self.began.elapsed(), id, ailment));
-            let outcomes = join_all(due.iter().map(|&(id, ailment)| self.passes(id, ailment))).await;
+            due.retain(|&(id, ailment)| trials.lock().is_due(self.began.elapsed(), id, ailment));
+            let outcomes = join_all(due.iter().map(|&(id, ailment)| self.passes(&trials, id, ailment))).await;
             for ((id, _), has_passed) in due.into_iter().zip(outcomes) {
-                if trials.conclude(self.began.elapsed(), id, has_passed) {
+                if trials.lock().conclude(self.began.elapsed(), id, has_passed) {
                     self.remember(id, None).await;
                 }
             }
         }
     }
 
-    async fn passes(&self, id: MachineId, ailment: Ailment) -> bool {
+    async fn passes(&self, trials: &Mutex<Trials>, id: MachineId, ailment: Ailment) -> bool {
         let pace = |answer| if let Answer::Pace(pace) = answer { Some(pace) } else { None };
         match ailment {
             Ailment::Processor => {
-                self.compare(id, || Ask::TimeProcessor, pace).await.is_some_and(Trials::processor_passes)
+                let controls = if trials.lock().needs_controls(id) { CONTROLS } else { 0 };
+                let paces = self.compare(id, controls, || Ask::TimeProcessor, pace).await;
+                paces.is_some_and(|paces| trials.lock().processor_passes(id, paces))
             }
             Ailment::Disk => self.time_disks(id).await.is_some_and(Trials::disk_passes),
             // Only a run can show it.
@@ -147,18 +154,24 @@ impl Leader {
 
     async fn time_disks(&self, id: MachineId) -> Option<(Duration, Vec<Duration>)> {
         let took = |answer| if let Answer::Took(took) = answer { Some(took) } else { None };
-        self.compare(id, || Ask::TimeDisk, took).await
+        self.compare(id, CONTROLS, || Ask::TimeDisk, took).await
     }
 
-    /// The answers of a machine and of up to two healthy ones. Those share its runs if any do, and so have the same load.
-    async fn compare<T>(&self, id: MachineId, ask: fn() -> Ask, read: fn(Answer) -> Option<T>) -> Option<(T, Vec<T>)> {
+    /// The answers of a machine and of up to so many healthy ones. Those share its runs if any do, and so have the same load.
+    async fn compare<T>(
+        &self,
+        id: MachineId,
+        controls: usize,
+        ask: fn() -> Ask,
+        read: fn(Answer) -> Option<T>,
+    ) -> Option<(T, Vec<T>)> {
         let (own, others) = self.with(|live, registry| {
             let mut others = Vec::from_iter(live.healthy(registry).filter(|other| other.id != id).cloned());
             let turn = (self.began.elapsed().as_secs() / TURN.as_secs()) as usize % others.len().max(1);
             others.rotate_left(turn);
             let runs = Vec::from_iter(live.runs.values().filter(|run| run.uses(id)));
             others.sort_by_cached_key(|other| !runs.iter().any(|run| run.placed.contains_key(&other.id)));
-            others.truncate(2);
+            others.truncate(controls);
             Some((live.session(id)?.clone(), others))
         })?;
         let answer =

@@ -376,7 +376,9 @@ impl World {
             if is_explained && self.has_too_few_machines() || self.conditions.coordinator.save_every == SaveEvery::Never
             {
                 self.history.troubled_at = self.clock.now;
-            } else if self.clock.now > self.history.troubled_at.max(self.strains.until) + REPAIR_TIME {
+            } else if self.clock.now > self.history.troubled_at + REPAIR_TIME
+                && view.short_of_copies > self.parts_held_up(&record, self.clock.now - REPAIR_TIME)
+            {
                 let disks = self.all_disks();
                 if !is_explained || self.history.manifests_of(save).all(|part| hold(&disks, part.node, save)) {
                     self.violation(format!("the lost copies of save {} are not made again", save.number));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_coordinator::{self as coordinator, Ailment, MachineId, Time, Trials};
+use ledgerline_coordinator::{self as coordinator, Ailment, MachineId, Time};
 use ledgerline_core::control::{CHECKUP_TIME, Pace};
 
 use crate::dice::{Micros, SECOND};
@@ -58,9 +58,9 @@ impl World {
     pub fn try_sick(&mut self, machine: MachineId) {
         let Some(&ailment) = self.sickness.known.get(&machine) else { return };
         let (now, healthy) = (Time::from_micros(self.clock.now), Pace { nanos: 1000, given: 1000, work: 1 });
-        let passes =
-            ailment != Ailment::Processor || Trials::processor_passes((self.check_up(machine as usize), vec![healthy]));
-        let trials = &mut self.registry.trials;
+        let (own, trials) = (self.check_up(machine as usize), &mut self.registry.trials);
+        let controls = Vec::from_iter(trials.needs_controls(machine).then_some(healthy));
+        let passes = ailment != Ailment::Processor || trials.processor_passes(machine, (own, controls));
         if trials.is_due(now, machine, ailment) && trials.conclude(now, machine, passes) {
             self.tally.note("sick machines taken back");
             self.sickness.known.remove(&machine);

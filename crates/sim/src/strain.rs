@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_coordinator::{self as coordinator, LinkSpeed, MachineId, SaveEvery};
+use ledgerline_core::NodeId;
 
 use crate::dice::{MS, Micros, SECOND};
 use crate::faults::Target;
@@ -31,8 +32,6 @@ pub struct Strain {
 /// What is slow about the whole cluster, and what the checks remember.
 #[derive(Default)]
 pub struct Strains {
-    /// When the last of them ends.
-    pub until: Micros,
     disks_until: Micros,
     links_until: Micros,
     /// How many faults have slowed all machines alike.
@@ -48,25 +47,31 @@ impl World {
         let lasts = if self.dice.one_in(3) { target.until - self.clock.now } else { LASTS };
         let strain = &mut self.machines[target.machine].strain;
         (strain.disk_until, strain.holds_writes) = (self.clock.now + lasts, self.dice.one_in(3));
-        self.single_out(target.machine, lasts);
+        self.strains.victim = Some((target.machine, self.clock.now));
     }
 
     pub fn slow_one_link(&mut self, target: Target) {
         self.machines[target.machine].strain.link_until = self.clock.now + LASTS;
-        self.single_out(target.machine, LASTS);
-    }
-
-    fn single_out(&mut self, machine: usize, lasts: Micros) {
-        self.strains.victim = Some((machine, self.clock.now));
-        self.strains.until = self.strains.until.max(self.clock.now + lasts);
+        self.strains.victim = Some((target.machine, self.clock.now));
     }
 
     pub fn slow_all_alike(&mut self, _: Target) {
         let strains = &mut self.strains;
         let until = if self.dice.one_in(2) { &mut strains.disks_until } else { &mut strains.links_until };
         *until = self.clock.now + LASTS / 4;
-        strains.until = strains.until.max(*until);
         strains.common += 1;
+    }
+
+    /// How many parts of the save may still lack a copy, since a disk or a link that they need was slow after `since`.
+    pub fn parts_held_up(&self, record: &coordinator::Record, since: Micros) -> u32 {
+        let strain = |node| record.machine(node).map(|machine| &self.machines[machine as usize].strain);
+        let is_held_up = |&owner: &NodeId| {
+            let disks = [&[record.stand_in(owner).unwrap_or(owner)], record.backups(owner)].concat();
+            disks.into_iter().filter_map(strain).any(|it| it.disk_until.max(it.link_until) > since)
+                || strain(owner).is_some_and(|it| it.link_until > since)
+                || self.strains.disks_until.max(self.strains.links_until) > since
+        };
+        (0..record.saved_layout().nodes()).filter(is_held_up).count() as u32
     }
 
     /// How much longer than usual a write takes now, or a sync.

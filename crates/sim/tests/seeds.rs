@@ -78,10 +78,10 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
         "shares given back",
         "machines emptied for a lossy link",
     ];
-    let tally = pass_and_reach(12_000, Some(Focus::Speeds), &paths);
-    assert!(paths.iter().all(|path| tally.get(path) >= 40), "{tally}");
-    // One seed in 250 takes this path, so the count is 48, give or take 7. Fewer seeds can't tell half that rate from chance.
-    assert!(tally.get("shares made equal again") >= 32, "{tally}");
+    let tally = pass_and_reach(4000, Some(Focus::Speeds), &paths);
+    assert!(paths.iter().all(|path| tally.get(path) >= 100), "{tally}");
+    // One seed in 35 takes this path, so the count is 114, give or take 11. That tells half that rate from chance.
+    assert!(tally.get("shares made equal again") >= 75, "{tally}");
 }
 
 #[test]

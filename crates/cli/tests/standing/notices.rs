@@ -134,6 +134,30 @@ fn saves_are_handed_on_although_the_only_machine_of_the_run_that_stays_takes_no_
     finish(&scene, &cluster, &list);
 }
 
+/// The repair waits for the missing part, and copies none of the others meanwhile.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_machine_on_notice_hands_on_its_part_of_a_save_that_lacks_another() {
+    let (scene, list) = (Scene::new(), List::ring(4, 4096, 400));
+    let mut cluster = StandIn::founding(&scene, 5, "--notice 8");
+    cluster.machines[0].command.push("--cores=0".into());
+    cluster.machines[1..].iter_mut().for_each(|it| it.command.extend(["--cores=1".into(), "--no-vote".into()]));
+    (0..5).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    scene.model("held", &list, 40, "");
+    cluster.json("ana", "submit --nodes 4 --save-every 0.2 ./held");
+    let saved = until(&cluster, |run| run["tasks_saved"].as_u64() > Some(40));
+    let machine_of = |node: &Value| node["machine"].as_str().unwrap()[1..].parse::<usize>().unwrap();
+    let nodes = saved["nodes"].as_array().unwrap();
+    let lost = [&nodes[0], &nodes[nodes[0]["backups"][0].as_u64().unwrap() as usize]].map(machine_of);
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    until(&cluster, |run| run["state"] == "cancelled");
+    cluster.kill(&lost);
+    cluster.until_said(0, "copying the saves of run 1");
+    give_notice(&cluster, &[(1..5).find(|machine| !lost.contains(machine)).unwrap()]);
+    assert!(cluster.logged().contains("all is handed on"), "known issue: it has stayed for all of its notice");
+}
+
 #[test]
 fn a_run_computes_on_on_the_last_machine_with_cores() {
     let (scene, list) = (Scene::new(), List::ring(2, 4096, 400));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Order, Pace, Report};
+use ledgerline_core::stamp::scramble;
 
 use crate::stage::Stage;
 
@@ -33,6 +34,10 @@ struct Race {
     seen: usize,
     /// Each node reports at one tick in this many.
     reports_every: u64,
+    /// The seconds of work in all. Without it, the run is always at a hundredth.
+    length: Option<f64>,
+    /// How many ticks a save takes, and has taken so far.
+    save_ticks: (u32, u32),
 }
 
 impl Race {
@@ -40,7 +45,7 @@ impl Race {
         let mut stage = Stage::in_zones(nodes, machines, zones, |config| config.machines = 2);
         (0..machines).for_each(|machine| stage.happen(Event::Room(machine, 1)));
         stage.save(1);
-        Self { stage, done: 0.0, seen: 0, reports_every: 1 }
+        Self { stage, done: 0.0, seen: 0, reports_every: 1, length: None, save_ticks: (0, 0) }
     }
 
     /// Returns how many times as long that took as on sound machines. `conduct` takes a machine and the time.
@@ -70,7 +75,8 @@ impl Race {
             status.pace += Pace { nanos: nanos as u64, given, work: given };
             status.counters.busy_micros += nanos as u64 / 1000;
             (status.counters.tasks_done, status.counters.tasks_executed) = (position, position);
-            (status.walked, status.prefix, status.progress) = (position, position, Some(10_000));
+            let progress = self.length.map_or(0.01, |length| self.done / length);
+            (status.walked, status.prefix, status.progress) = (position, position, Some((progress * 1e6) as u32));
             if (ticks + u64::from(node)) % self.reports_every == 0 {
                 stage.set(node, |_| {});
             }
@@ -84,7 +90,10 @@ impl Race {
             }
         }
         stage.settle();
-        if stage.view().nodes[0].saving {
+        let (takes, taken) = &mut self.save_ticks;
+        *taken = if stage.view().nodes[0].saving { *taken + 1 } else { 0 };
+        if *taken > *takes {
+            *taken = 0;
             stage.acknowledge(position);
         }
     }
@@ -187,6 +196,46 @@ fn a_machine_at_half_speed_is_relieved_within_two_seconds() {
     assert_eq!((race.stage.view().shifts, race.found_sick()), (1, vec![]));
 }
 
+#[test]
+fn a_slow_machine_that_falls_behind_is_relieved_before_the_others_wait_for_it() {
+    for (headway, shifts) in [(50, 1), (100, 0)] {
+        let mut stage = Race::new(5, 5, &[]).stage;
+        for _ in 0..21 {
+            stage.now += TICK;
+            for node in 0..5 {
+                stage.set(node, |status| {
+                    let (nanos, step) = (TICK.as_nanos() as u64, if node == 2 { headway } else { 100 });
+                    let given = if node == 2 { nanos / 2 } else { nanos };
+                    status.pace += Pace { nanos, given, work: given };
+                    status.counters.busy_micros += nanos / 1000;
+                    (status.prefix, status.walked) = (status.prefix + step, status.walked + step);
+                    status.progress = Some(10_000);
+                });
+            }
+            stage.settle();
+        }
+        assert_eq!(stage.view().shifts, shifts);
+    }
+}
+
+#[test]
+fn a_slow_machine_is_relieved_while_it_alone_has_work_and_its_task_is_long() {
+    let mut race = Race::new(5, 5, &[]);
+    race.go(2.0, |_, _| at(1.0));
+    let stage = &mut race.stage;
+    [0, 1, 3, 4].into_iter().for_each(|node| stage.set(node, |status| status.idle = true));
+    for _ in 0..25 {
+        let nanos = TICK.as_nanos() as u64;
+        stage.now += TICK;
+        stage.set(2, |status| {
+            status.pace += Pace { nanos, given: nanos / 2, work: nanos / 2 };
+            status.counters.busy_micros += nanos / 1000;
+        });
+        stage.settle();
+    }
+    assert!((0.3..0.5).contains(&stage.layout().share(2)), "{:?}", stage.layout());
+}
+
 /// Other machines have a third more work now and then, and agents hold statuses back, as they do in a large cluster.
 #[test]
 fn a_tenth_of_a_hundred_machines_at_half_speed_cost_little() {
@@ -200,4 +249,64 @@ fn a_tenth_of_a_hundred_machines_at_half_speed_cost_little() {
     };
     let ((sound, no_shifts), (slowed, shifts)) = (cost(1.0), cost(0.5));
     assert!(slowed / sound < 1.15 && (no_shifts, shifts) == (0, 1), "{slowed} / {sound}, {no_shifts}, {shifts}");
+}
+
+/// A long run on 64 machines whose saves take 4 s.
+fn large_race() -> Race {
+    Race { reports_every: 3, length: Some(600.0), save_ticks: (40, 0), ..Race::new(64, 64, &[]) }
+}
+
+/// Other tenants take 2 to 10% of each machine's time, in bursts of up to 6 s that hit up to six neighbours at once. The work
+/// is uneven, and its peaks move.
+fn among_tenants(seed: u64) -> impl Fn(MachineId, f64) -> Conduct {
+    let draw =
+        move |keys: [u64; 3]| keys.iter().fold(seed, |hash, key| scramble(hash + key + 1)) as f64 / u64::MAX as f64;
+    move |machine, time| {
+        let greed = 0.4 + 1.6 * draw([0, machine, 0]);
+        let bursts =
+            [(machine, 0.3, 0.06 * greed, 0.5), (machine, 2.0, 0.02 * greed, 0.4), (machine / 6, 6.0, 0.004, 0.15)];
+        let speed = |(kind, (host, lasts, chance, speed)): (u64, (u64, f64, f64, f64))| {
+            let slot = (time / lasts + draw([kind, host, u64::from(u32::MAX)])) as u64;
+            if draw([kind, host, slot]) < chance { speed } else { 1.0 }
+        };
+        let work = 0.75 + 0.5 * draw([4, machine, (time / 20.0) as u64]);
+        Conduct { work, ..at((1..).zip(bursts).map(speed).product()) }
+    }
+}
+
+#[test]
+fn bursts_of_other_tenants_change_no_share_and_make_nobody_sick() {
+    for seed in 0..4 {
+        let mut race = large_race();
+        race.go(10.0, |_, _| at(1.0));
+        race.go(200.0, among_tenants(seed));
+        assert_eq!((race.stage.view().shifts, race.found_sick()), (0, vec![]), "{seed}");
+    }
+}
+
+#[test]
+fn a_tenth_that_falls_to_half_speed_among_those_bursts_is_relieved_and_no_other() {
+    for seed in 0..3 {
+        let (mut race, tenants) = (large_race(), among_tenants(seed));
+        race.go(10.0, |_, _| at(1.0));
+        race.go(60.0, &tenants);
+        let is_slow = |machine: MachineId| machine % 10 == 3;
+        race.go(40.0, |machine, time| {
+            let it = tenants(machine, time + 60.0);
+            Conduct { speed: it.speed * if is_slow(machine) { 0.5 } else { 1.0 }, ..it }
+        });
+        let shares = race.stage.layout().shares();
+        let is_right =
+            |(machine, share): (_, &f64)| if is_slow(machine) { (0.3..0.5).contains(share) } else { *share > 0.7 };
+        assert!((0..).zip(&shares).all(is_right), "{seed}: {shares:?}");
+        assert_eq!((race.stage.view().shifts, race.found_sick()), (1, vec![]), "{seed}");
+    }
+}
+
+#[test]
+fn a_long_run_still_leaves_a_very_slow_machine_within_a_fiftieth_of_its_length() {
+    let mut race = large_race();
+    race.go(30.0, |_, _| at(1.0));
+    race.go(12.0, only(2, 0.05));
+    assert!(!race.uses(2) && race.found_sick() == [2]);
 }

@@ -2,7 +2,7 @@
 
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{DiskUse, Order, Report};
+use ledgerline_core::control::{Counters, DiskUse, Order, Report};
 use ledgerline_core::manifest::Ack;
 
 use crate::stage::Stage;
@@ -38,14 +38,19 @@ fn hold_up(stage: &mut Stage, seconds: std::ops::Range<u64>) {
     for second in seconds {
         stage.work(second + 1);
         use_disks(stage, |node| if node == 0 { (50, second * 10, true) } else { (50, 1, false) });
-        for view in stage.view().nodes.into_iter().filter(|view| view.saving) {
-            let own = (!spares_own_disk(stage, view.node)).then_some(view.node);
-            let disks = Vec::from_iter(own.into_iter().chain(view.backups));
-            if !disks.contains(&0) || stage.nodes[&0].machine != 0 {
-                let (save, layout, tasks) = (stage.announced().unwrap(), Some(stage.layout()), second + 1);
-                let (node, prefix, walked) = (view.node, tasks, tasks);
-                stage.say(node, Report::Saved(Ack { save, node, disks, layout, prefix, walked, tasks, heard: vec![] }));
-            }
+        save_parts(stage, second + 1, |_, disks| !disks.contains(&0));
+    }
+}
+
+/// While node 0 is on its first machine, only some nodes save their parts: those that `can`, with their disks.
+fn save_parts(stage: &mut Stage, tasks: u64, can: impl Fn(NodeId, &[NodeId]) -> bool) {
+    for view in stage.view().nodes.into_iter().filter(|view| view.saving) {
+        let own = (!spares_own_disk(stage, view.node)).then_some(view.node);
+        let disks = Vec::from_iter(own.into_iter().chain(view.backups));
+        if can(view.node, &disks) || stage.nodes[&0].machine != 0 {
+            let (save, layout) = (stage.announced().unwrap(), Some(stage.layout()));
+            let (node, prefix, walked) = (view.node, tasks, tasks);
+            stage.say(node, Report::Saved(Ack { save, node, disks, layout, prefix, walked, tasks, heard: vec![] }));
         }
     }
 }
@@ -73,6 +78,15 @@ fn a_disk_that_was_slow_for_a_moment_is_used_again() {
 }
 
 #[test]
+fn a_disk_is_no_longer_spared_once_the_others_turn_out_as_slow() {
+    let mut stage = Stage::new(5, 5, |_| {});
+    hold_up(&mut stage, 0..4);
+    assert!(spares_own_disk(&stage, 0));
+    use_disks(&mut stage, |node| (50, if node == 0 { 50 } else { 25 }, true));
+    assert!(!spares_own_disk(&stage, 0) && !logged(&stage, "a slow disk"));
+}
+
+#[test]
 fn a_node_leaves_a_disk_that_stays_slow_only_near_the_end_or_for_free_cores() {
     for (progress, has_room, leaves) in [(0.001, false, false), (0.9, false, true), (0.001, true, true)] {
         let mut stage = Stage::new(5, 5, |_| {});
@@ -81,6 +95,37 @@ fn a_node_leaves_a_disk_that_stays_slow_only_near_the_end_or_for_free_cores() {
         hold_up(&mut stage, 0..10);
         assert_eq!(stage.nodes[&0].machine != 0, leaves, "at {progress}");
     }
+}
+
+/// The program has walked far ahead, so a node that has come back can get its share only by a reshard.
+#[test]
+fn a_node_leaves_a_disk_that_holds_up_the_last_save_before_new_shares() {
+    let mut stage = Stage::new(5, 5, |_| {});
+    (0..5).for_each(|machine| stage.happen(Event::Room(machine, 1)));
+    let save = |stage: &mut Stage| {
+        while !logged(stage, "get their shares back") && stage.view().nodes[0].saving {
+            stage.acknowledge(stage.view().tasks_done / 5);
+        }
+    };
+    for second in 1..30 {
+        match second {
+            5 => stage.happen(Event::MachineLost(0)),
+            10 => stage.happen(Event::MachineUp(Machine { id: 0, name: "m0".into(), share: 1, ..Machine::default() })),
+            _ => {}
+        }
+        save(&mut stage);
+        let counters = Counters { tasks_done: second, busy_micros: second * 1_000_000, ..Counters::default() };
+        (0..5).for_each(|node| stage.set(node, |status| (status.counters, status.progress) = (counters, Some(1000))));
+        stage.wait(1);
+        save(&mut stage);
+    }
+    assert!(logged(&stage, "get their shares back") && stage.nodes[&0].machine == 0);
+    for second in 0..10 {
+        use_disks(&mut stage, |node| if node == 0 { (50, second * 10, true) } else { (50, 1, false) });
+        save_parts(&mut stage, 29, |node, disks| node != 0 && !disks.contains(&0));
+    }
+    assert!(logged(&stage, "moving all nodes off m0"));
+    assert_ne!(stage.nodes[&0].machine, 0);
 }
 
 #[test]

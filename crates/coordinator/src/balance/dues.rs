@@ -1,0 +1,84 @@
+//! The shares that would even out the load, as far as the machines' speeds explain the differences.
+
+use std::collections::BTreeMap;
+
+use super::usage::{Machines, Usage, usual};
+use crate::MachineId;
+
+/// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
+/// nothing, and too much holds everyone up.
+pub(super) const SLOW: f64 = 0.75;
+const SLACK: f64 = 0.9;
+/// Shares that are within this factor of each other are alike.
+pub(super) const ALIKE: f64 = 1.06;
+/// From this load on, workers count as busy.
+pub(super) const BUSY: f64 = 0.6;
+/// Every machine keeps some work, so that its speed stays known.
+const LEAST_SHARE: f64 = 0.05;
+
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    /// The share that a node of the machine should have, as a part of the usual one.
+    pub share: f64,
+    /// The load with which the machine would keep up with the others, on its present share.
+    load: f64,
+}
+
+/// New shares for each machine's nodes, and the part of the run's time that they would save.
+pub(super) struct Proposal {
+    pub shares: BTreeMap<MachineId, f64>,
+    pub gain: f64,
+}
+
+pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
+    let ratio = |above: f64, below: f64| (above > 0.0 && below > 0.0).then_some(above / below);
+    let usual_of = |part: &dyn Fn(&Usage) -> Option<f64>| usual(machines.values().map(part));
+    let core_speed = |usage: &Usage| ratio(usage.pace.work as f64, usage.pace.given as f64);
+    let (usual_speed, usual_core) = (usual_of(&|it| it.pace.speed()), usual_of(&core_speed));
+    let usual_capacity = usual_of(&|it| ratio(it.share, it.load));
+    // A slow machine holds its neighbours up first, and they may be most.
+    let best_headway = machines.values().map(|it| it.headway).fold(0.0, f64::max);
+    let is_idle = usual_of(&|it| Some(it.load)) < BUSY;
+    let due = |usage: &Usage| {
+        let speed = usage.pace.speed().map_or(1.0, |speed| speed / usual_speed);
+        // The others wait for a slow machine only once they are far ahead of it, and a shift reaches none of that stretch.
+        let falls_behind = speed < SLOW && usage.load > BUSY && best_headway > 0.0;
+        let load =
+            usage.load * if falls_behind { (best_headway / usage.headway).clamp(1.0, 1.0 / speed) } else { 1.0 };
+        // Kernels can suffer more from a slow core than the loop does, from a smaller cache or narrower vectors. Time without
+        // a core costs all alike.
+        let least = speed.min(1.0) * core_speed(usage).map_or(speed, |own| own / usual_core).min(1.0);
+        // A slow machine may have light work just now.
+        let most = if speed < SLOW { speed } else { speed.powi(2).max(1.0) };
+        let share = match ratio(usage.share, load).map_or(1.0, |own| own / usual_capacity).clamp(least, most) {
+            share @ ..SLOW => (share * SLACK).max(LEAST_SHARE),
+            // Cores that mostly wait run faster than they will under load, and some machines' much more so.
+            share if is_idle || are_alike(share, 1.0) => 1.0,
+            // Too much work on one machine holds all up, so a fast one gets only half of the extra share that it seems
+            // to merit.
+            share => share.min(share.sqrt()),
+        };
+        Due { share, load }
+    };
+    machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect()
+}
+
+pub(super) fn are_alike(share: f64, other: f64) -> bool {
+    (1.0 / ALIKE..=ALIKE).contains(&(share / other))
+}
+
+/// Each machine's share goes towards its due, by a factor within its `bounds`.
+pub(super) fn propose(machines: &Machines, bounds: impl Fn(MachineId) -> (f64, f64)) -> Proposal {
+    let dues = dues(machines);
+    let share = |(&machine, usage): (_, &Usage)| {
+        let (least, most) = bounds(machine);
+        (machine, dues[&machine].share.clamp(usage.share * least, usage.share * most))
+    };
+    let shares = BTreeMap::from_iter(machines.iter().map(share));
+    let old_total: f64 = machines.values().map(|usage| usage.share * usage.nodes).sum();
+    let new_total: f64 = machines.iter().map(|(machine, usage)| shares[machine] * usage.nodes).sum();
+    let new_load = |(machine, usage): (_, &Usage)| dues[machine].load / usage.share * shares[machine];
+    let old_peak = dues.values().map(|due| due.load).fold(0.0, f64::max);
+    let new_peak = machines.iter().map(new_load).fold(0.0, f64::max) * old_total / new_total;
+    Proposal { shares, gain: (old_peak - new_peak) / old_peak.max(1.0) }
+}

@@ -1,0 +1,96 @@
+//! For how long each machine's share has been wrong.
+//!
+//! Among many machines some other one is slow in every second, so the evidence against one must be its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::dues::{ALIKE, SLOW, dues};
+use super::usage::{Machines, Start};
+use crate::MachineId;
+
+/// One long window may be a single stall, so a spell must have shown in this many.
+const FEWEST_WINDOWS: u32 = 3;
+
+/// How a share is wrong. One that is far too large is too large as well, and has a spell of each kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    FarTooLarge,
+    TooLarge,
+    TooSmall,
+}
+
+impl Kind {
+    /// Whether it shows in a machine that is due this many times its share.
+    fn shows(self, factor: f64) -> bool {
+        match self {
+            Self::FarTooLarge => factor < SLOW,
+            Self::TooLarge => factor < 1.0 / ALIKE,
+            Self::TooSmall => factor > ALIKE,
+        }
+    }
+}
+
+/// A share has been wrong for most of the time since that was first seen.
+struct Spell {
+    /// The end of its first window, in the middle of which it may have begun.
+    start: Start,
+    /// In how many windows it has shown, for how long in all, and for how long it has not.
+    windows: u32,
+    shown: Duration,
+    hidden: Duration,
+    still_shows: bool,
+}
+
+/// The spells that have lasted for some time. The figures are those of the one that has shown least.
+pub(super) struct Evidence<'a> {
+    spells: BTreeMap<(MachineId, Kind), &'a Spell>,
+    /// All of them have lasted since then.
+    pub start: &'a Start,
+    pub shown: Duration,
+    pub hidden: Duration,
+}
+
+impl Evidence<'_> {
+    /// The least and the greatest factor by which it lets a machine's share change.
+    pub fn bounds(&self, machine: MachineId) -> (f64, f64) {
+        let has = |kind| self.spells.contains_key(&(machine, kind));
+        let mildly = if has(Kind::TooLarge) { SLOW } else { 1.0 };
+        (if has(Kind::FarTooLarge) { 0.0 } else { mildly }, if has(Kind::TooSmall) { f64::INFINITY } else { 1.0 })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Spells(BTreeMap<(MachineId, Kind), Spell>);
+
+impl Spells {
+    /// Takes in a window, which ends at `next`. It counts for neither side of a machine that it has no news of.
+    pub fn add(&mut self, window: &Machines, next: &Start) {
+        for ((&machine, usage), due) in window.iter().zip(dues(window).values()) {
+            let Some(lasted) = usage.news else { continue };
+            for kind in [Kind::FarTooLarge, Kind::TooLarge, Kind::TooSmall] {
+                if kind.shows(due.share / usage.share) {
+                    let (windows, shown, hidden) = Default::default();
+                    let new = || Spell { start: next.clone(), windows, shown, hidden, still_shows: true };
+                    let spell = self.0.entry((machine, kind)).or_insert_with(new);
+                    (spell.windows, spell.shown, spell.still_shows) = (spell.windows + 1, spell.shown + lasted, true);
+                } else if let Some(spell) = self.0.get_mut(&(machine, kind)) {
+                    (spell.hidden, spell.still_shows) = (spell.hidden + lasted, false);
+                }
+            }
+        }
+        self.0.retain(|_, spell| spell.hidden <= spell.shown);
+    }
+
+    /// The spells that still show, and have done so for `least`. A mild one needs `patience` in any case.
+    pub fn evidence(&self, least: Duration, patience: Duration) -> Option<Evidence<'_>> {
+        let counts = |(&key, spell): (&(MachineId, Kind), &Spell)| {
+            let least = if key.1 == Kind::FarTooLarge { least } else { least.max(patience) };
+            spell.still_shows && spell.windows >= FEWEST_WINDOWS && spell.shown >= least
+        };
+        let spells = BTreeMap::from_iter(self.0.iter().filter(|&it| counts(it)).map(|(&key, spell)| (key, spell)));
+        let start = spells.values().map(|spell| &spell.start).max_by_key(|start| start.at)?;
+        let &Spell { shown, hidden, .. } = *spells.values().min_by_key(|spell| spell.shown)?;
+        Some(Evidence { spells, start, shown, hidden })
+    }
+}
