@@ -43,8 +43,7 @@ pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
         let speed = usage.pace.speed().map_or(1.0, |speed| speed / usual_speed);
         // The others wait for a slow machine only once they are far ahead of it, and a shift reaches none of that stretch.
         let falls_behind = speed < SLOW && usage.load > BUSY && best_headway > 0.0;
-        let load =
-            usage.load * if falls_behind { (best_headway / usage.headway).clamp(1.0, 1.0 / speed) } else { 1.0 };
+        let load = usage.load * if falls_behind { (best_headway / usage.headway).clamp(1.0, 1.0 / speed) } else { 1.0 };
         // Kernels can suffer more from a slow core than the loop does, from a smaller cache or narrower vectors. Time without
         // a core costs all alike.
         let least = speed.min(1.0) * core_speed(usage).map_or(speed, |own| own / usual_core).min(1.0);
