@@ -99,3 +99,7 @@ The fall in CPU time includes changes to the kernel. Eight machines of four core
 - **A nearly dry member still counted for 3.7 s of work against the wettest one's 65,** and took 4.5 s. All members but three cost about as much together as the two heaviest.
 - **A slow node holds the others up** once they are two rounds ahead, until its share shrinks. A list has no way to read whichever value comes first, and a replay could not repeat that.
 - **Rain from rasters gives no guess of a member's weight,** so a forecast's members start as they are listed, and heavy ones may share a node until they show.
+
+## Questions for real machines
+
+A lease of eight cores can't stand in for several machines of eight. How long does the heaviest member of `outlook` at scale 16 take on 1, 2, 3 and 5 of them, and where do the rounds of legs wait?

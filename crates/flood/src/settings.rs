@@ -46,7 +46,7 @@ impl Settings {
 
         let rains = scenario.has_rain();
         let (rows, cols) = given.block.map_or_else(
-            || if rains { block_for_rain(grid, floods) } else { block_for_rivers(grid) },
+            || if rains { block_for_shared_rain(grid, floods) } else { block_for_rivers(grid) },
             |side| (side, side),
         );
         let block = [rows.min(grid.rows), cols.min(grid.cols).min(MOST_COLS)]
@@ -83,8 +83,8 @@ fn within(name: &str, value: f64, least: f64, most: f64) -> Result<()> {
 }
 
 /// Blocks are as large and as square as the cores allow, since each computes its halo too. A small grid is cut into a
-/// number of blocks that shares out evenly over the cores of one machine. Floods that share those need fewer each.
-fn block_for_rain(&Grid { rows, cols, .. }: &Grid, floods: usize) -> (usize, usize) {
+/// number of blocks that shares out evenly over the cores of one machine.
+fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
     const USUAL: (usize, usize) = (256, 256);
     const FEWEST_CELLS: usize = 20_000;
     const MOST_THREADS: usize = 32;
@@ -94,14 +94,24 @@ fn block_for_rain(&Grid { rows, cols, .. }: &Grid, floods: usize) -> (usize, usi
         // On a dozen machines, a worker needs a few blocks to have one ready while the others wait for rims.
         256.. => return USUAL,
         count @ MOST_THREADS.. => count.next_multiple_of(MOST_THREADS),
-        count => {
-            let alone = 1 << (rows * cols / FEWEST_CELLS).clamp(1, MOST_THREADS).ilog2();
-            count.max((2 * MOST_THREADS).div_ceil(floods)).next_power_of_two().min(alone)
-        }
+        _ => 1 << (rows * cols / FEWEST_CELLS).clamp(1, MOST_THREADS).ilog2(),
     };
     let cuts = (1..=count).filter(|&down| count.is_multiple_of(down));
     let blocks = cuts.map(|down| (rows.div_ceil(down), cols.div_ceil(count / down)));
     blocks.min_by_key(|(rows, cols)| rows + cols).expect("one divides every count")
+}
+
+/// Floods that share the cores need fewer blocks each, and a dry block costs little but its rims. See journal/legs.md.
+fn block_for_shared_rain(grid: &Grid, floods: usize) -> (usize, usize) {
+    const BLOCKS_FOR_ALL: usize = 64;
+    const MOST_ROWS: usize = 1024;
+    let (&Grid { rows, cols, .. }, alone) = (grid, block_for_rain(grid));
+    let count = BLOCKS_FOR_ALL.div_ceil(floods);
+    if floods == 1 || rows.div_ceil(alone.0) * cols.div_ceil(alone.1) <= count {
+        return alone;
+    }
+    let across = (count * cols / rows).isqrt().min(count).max(cols.div_ceil(MOST_COLS));
+    (rows.div_ceil(count.div_ceil(across).max(rows.div_ceil(MOST_ROWS))), cols.div_ceil(across))
 }
 
 /// A river wets few blocks, which have to be small to spread evenly over many nodes. A small grid needs few nodes, and is

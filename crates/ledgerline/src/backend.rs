@@ -105,6 +105,9 @@ pub(crate) trait Backend: Send {
         u64::MAX
     }
 
+    /// See [`Flow::need_memory`](crate::Flow::need_memory).
+    fn raise_memory(&mut self, _bytes: u64) {}
+
     /// A folder for large temporary files, if it has one.
     fn disk(&self) -> Option<&Path> {
         None

@@ -138,6 +138,10 @@ impl Backend for OnNode {
         Screen(Some(self.program.gauges()))
     }
 
+    fn raise_memory(&mut self, bytes: u64) {
+        self.program.raise_memory(bytes);
+    }
+
     fn memory(&self) -> u64 {
         self.program.launch().settings.memory
     }

@@ -317,6 +317,11 @@ impl Program {
         printing::unmix();
     }
 
+    /// Raises the bound on the tiles in memory to `bytes`, if it is lower.
+    pub fn raise_memory(&mut self, bytes: u64) {
+        self.process.lock().node.raise_memory(bytes);
+    }
+
     /// Waits for all of this node's tasks, and says how many there were.
     pub fn await_tasks(&mut self) -> usize {
         let found = self.process.found.lock();

@@ -167,6 +167,11 @@ impl<K: Named> Node<K> {
         self.engine.set_window(window);
     }
 
+    /// Raises the bound on the tiles in memory to `bytes`, if it is lower.
+    pub fn raise_memory(&mut self, bytes: u64) {
+        self.engine.raise_memory(bytes);
+    }
+
     /// The value of the `flow.read` whose wait has just ended.
     pub fn take_value(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.program.value)

@@ -47,6 +47,11 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         self.memory.held + self.memory.in_flight + bytes <= self.config.memory
     }
 
+    /// Raises the bound to `bytes`, if it is lower. That is safe at any time.
+    pub fn raise_memory(&mut self, bytes: u64) {
+        self.config.memory = self.config.memory.max(bytes);
+    }
+
     /// Sets `bytes` aside for the driver's own use, such as an audit, if they are free.
     pub fn borrow(&mut self, bytes: u64) -> bool {
         let free = self.schedule.staged.is_none() && self.has_room(bytes);

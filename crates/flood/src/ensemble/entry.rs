@@ -12,10 +12,14 @@ use crate::Model;
 use crate::solve::Unstable;
 use crate::watch::Kept;
 
+/// No task on a member needs more memory than so many of its states, even while one is on its way.
+const STATES_A_TASK: u64 = 3;
+
 pub struct Entry {
     place: usize,
     fingerprint: u64,
     pub course: Course,
+    pub lane: usize,
     /// A [`Status`].
     pub status: Tile<u8>,
     sights: Tile<u64>,
@@ -31,16 +35,37 @@ pub fn group(shares: &Shares, place: usize, node: usize) -> Group {
     shares.group(("member", place).fold(0), node)
 }
 
+/// A run that is resumed with less memory still has the states that were sized for more, and their tasks have to run.
+fn declare_state(flow: &mut Flow, tiles: &mut ScratchTiles, name: &str, bytes: u64, group: Group) -> Tile<u8> {
+    flow.need_memory(STATES_A_TASK * bytes);
+    flow.adding_to(tiles, |flow| flow.tile(name, bytes as usize, group))
+}
+
 impl Entry {
     /// Declares a member's tiles. Its sights are returned, since they may outlast it.
-    pub fn new(flow: &mut Flow, (place, model): (usize, &Model), group: Group) -> (Self, Kept) {
+    pub fn new(
+        flow: &mut Flow,
+        (place, model): (usize, &Model),
+        course: Course,
+        (lane, group): (usize, Group),
+    ) -> (Self, Kept) {
         let ([mut of_state, mut others], bytes) = (<[ScratchTiles; 2]>::default(), sizing::state_bytes(model));
         let status = flow.adding_to(&mut others, |flow| flow.tile(&model.own("status"), size_of::<Status>(), group));
-        let state = flow.adding_to(&mut of_state, |flow| flow.tile(&model.own("state"), bytes as usize, group));
-        let (sights, course) = (Kept::new(flow, model, group), Course::new(model, bytes));
+        let state = declare_state(flow, &mut of_state, &model.own("state"), bytes, group);
+        let sights = Kept::new(flow, model, group);
         let (fingerprint, tiles) = (model.fingerprint, [of_state, others]);
         (
-            Self { place, fingerprint, course, status, sights: sights.list, state, tiles, cache: Default::default() },
+            Self {
+                place,
+                fingerprint,
+                course,
+                lane,
+                status,
+                sights: sights.list,
+                state,
+                tiles,
+                cache: Default::default(),
+            },
             sights,
         )
     }
@@ -53,8 +78,7 @@ impl Entry {
     /// Gives its state a larger tile.
     pub fn grow(&mut self, flow: &mut Flow, name: &str, bytes: u64) {
         let (old, old_tiles, group) = (self.state, std::mem::take(&mut self.tiles[0]), flow.group(self.status));
-        self.state =
-            flow.adding_to(&mut self.tiles[0], |flow| flow.tile(&format!("{name}/state"), bytes as usize, group));
+        self.state = declare_state(flow, &mut self.tiles[0], &format!("{name}/state"), bytes, group);
         flow.task("make room", (old.read(), self.state.write()), |(old, new)| new[..old.len()].copy_from_slice(old));
         flow.discard(old_tiles);
     }
@@ -67,8 +91,9 @@ impl Entry {
         }
         let (common, place, target) = (Arc::clone(common), self.place, self.course.extend(work));
         let leg = Leg { common, place, target, nest: flow.nest(is_urgent), cache: self.cache.1.clone() };
-        let accesses = (self.status.update(), self.sights.update(), self.state.update());
-        flow.task_with("leg", (self.fingerprint, place, target), accesses, move |_, (status, sights, state)| {
+        // A node favours a task whose last input to come is large. It would then run one member's legs ahead of the rounds.
+        let accesses = (self.state.update(), self.sights.update(), self.status.update());
+        flow.task_with("leg", (self.fingerprint, place, target), accesses, move |_, (state, sights, status)| {
             leg.run(bytemuck::from_bytes_mut(status), sights, state).map_err(named(&leg.common.all.members[place].name))
         });
     }

@@ -117,7 +117,7 @@ impl Leg {
             let (mut own, tile) = match member.take() {
                 Some(started) => started,
                 None => {
-                    let (model, tile) = (all.member(self.place)?, flow.tile("sights", sights, 0));
+                    let (model, tile) = (self.common.member(self.place)?, flow.tile("sights", sights, 0));
                     let find = |_: &mut Flow, model: &_| sites.edges(all.members[self.place].site, model);
                     (Member::start(flow, tiles, model, tile, find)?, tile)
                 }

@@ -91,7 +91,7 @@ impl Member {
             let first = opening.first.read(flow)?;
             Ok((opening.start(flow, &first)?, first))
         })?;
-        let (progress, updates) = (Progress::of(&first, 0), first.tally.cell_updates);
+        let (progress, updates) = (Progress::of(&first, 0, 0), first.tally.cell_updates);
         Ok(Self { solve, progress, updates, glances, sights, glanced_at: 0 })
     }
 
@@ -100,22 +100,20 @@ impl Member {
         self.progress
     }
 
-    pub fn blocks_awake(&self) -> usize {
-        self.solve.basin.water.blocks_after(0).count()
-    }
-
     /// Adds a batch of steps, unless it has ended.
     pub fn advance(&mut self, flow: &mut Flow, tiles: &mut ScratchTiles) -> Result<bool> {
         let Self { solve, progress, updates, .. } = self;
         let position = flow.position();
         let note = |_: &mut Flow, survey: &Survey| {
             let before = std::mem::replace(updates, survey.tally.cell_updates);
-            *progress = Progress::of(survey, progress.work + UPDATE_NS * updates.saturating_sub(before));
+            *progress =
+                Progress::of(survey, progress.work + UPDATE_NS * updates.saturating_sub(before), progress.sweeps);
         };
         let Some(time_s) = apart(flow, tiles, |flow| solve.advance(flow, note))? else { return Ok(false) };
         let (rows, cols) = solve.model.settings.layout.block;
         let tasks = flow.position() - position;
         progress.work += tasks * (TASK_NS + BLOCK_CELL_NS * (rows * cols) as u64);
+        progress.sweeps += tasks / solve.basin.water.blocks_after(0).len().max(1) as u64;
         if progress.work >= self.glanced_at + WORK_A_GLANCE && self.glances.is_due(Period::of(&solve.model), time_s) {
             self.glanced_at = progress.work;
             flow.adding_to(tiles, |flow| self.glances.keep(flow, &solve.basin, time_s, self.sights));

@@ -1,215 +1,190 @@
-//! How long each leg is. It follows from the statuses and the width alone, so all nodes agree, however many they are.
+//! How long a round is, and how much of it each member asks for. It follows from the statuses and the recorded
+//! [sizes](super::sizing) alone, so all nodes agree.
 //!
-//! While members are waiting, a leg is at most as long as a core's share of a round. So a long member keeps a core busy,
-//! and does not hold up the short ones' rounds. After that, each leg is in proportion to the work that its member seems to
-//! have left, so that the heavy ones end together. But none is below a usual one, so light members end soon, and heavy ones
-//! show early. Work is in nanoseconds of one core.
+//! A member asks for one core, or for as many as it needs to end well before the run does. Work is in nanoseconds of one
+//! core, and a time is work over cores.
 
+use super::guess::Guess;
 use super::leg::Status;
 use super::rounds::LATE;
-use super::sizing::{MEMBERS_A_CORE, Machines, Sizes};
+use super::sizing::Sizes;
 use super::spread::Prospect;
 use crate::Model;
 use crate::watch::Period;
 
-/// A save waits for the legs that have begun, and a loss or a move for a few more.
-const USUAL_LEG: f64 = 250e6;
-/// The longest leg, in usual ones.
+/// The time of a round. A save waits for the legs that have begun, and a loss or a move for a few more.
+const USUAL_ROUND: f64 = 250e6;
+/// The longest and the shortest round, in usual ones.
 const LONGEST: f64 = 8.0;
+const SHORTEST: f64 = 1.0 / 16.0;
+/// Between those, the time left is cut into so many rounds. Longer ones let a node fall further behind unnoticed by the others.
+const ROUNDS_LEFT: f64 = 64.0;
 /// Each leg ends by copying its member's state, which takes a twentieth of this.
 const LEAST_WORK_A_BYTE: f64 = 4.0;
-/// No leg is shorter than this, in usual ones.
-const SHORTEST: f64 = 1.0 / 16.0;
-/// Light members' legs fill the nodes to this part of a round. The rest is for their uneven sums.
-const FILLED: f64 = 0.85;
-/// Moving a state takes about this long for each byte.
-const MOVE_A_BYTE: f64 = 8.0;
-/// What a move gains is counted for at most so many rounds.
-const ROUNDS_FORESEEN: f64 = 4.0;
+/// A member asks for so many times the cores with which it would end just as the run does.
+const MARGIN: f64 = 1.5;
+/// Beside other members, it keeps so many cores busy for each of its blocks.
+const CORES_A_BLOCK: f64 = 0.75;
+/// Moving a state holds its member up for about this long for each byte.
+pub const MOVE_A_BYTE: f64 = 6.0;
+/// In the ratio of the members' work to their guesses, a round counts this much less than the next.
+const AGEING: f64 = 0.7;
+
+/// The time of a usual round.
+pub fn usual_round(all: &Model) -> f64 {
+    all.leg_ns.unwrap_or(USUAL_ROUND)
+}
 
 /// Spreading members has to save at least this time.
 pub fn least_saving(all: &Model) -> f64 {
-    LONGEST * all.leg_ns.unwrap_or(USUAL_LEG)
+    LONGEST * usual_round(all)
 }
 
 /// How one member has got on.
 pub struct Course {
     period: Period,
     blocks: usize,
-    /// The work up to which its legs are in the list, and how many those are.
+    guess: Guess,
+    /// The work up to which its legs are in the list.
     target: u64,
-    listed: usize,
-    /// How many have been heard of, with its work, its share of the period and its state's size after the last.
-    heard: usize,
+    /// Its work, its sweeps, its share of the period and its state's size after the last that has been heard of.
     work: u64,
+    sweeps: u64,
     share: f64,
     bytes: u64,
     /// The work of the state in its tile.
     kept_work: u64,
-    /// The work that the whole period would take, at its latest pace.
-    pace: f64,
+    /// The work and the sweeps that the whole period would take at its latest pace, once it has one.
+    pace: Option<[f64; 2]>,
+}
+
+/// What a member needs.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// The work that it seems to have left after its last leg in the list.
+    pub left: f64,
+    /// What it may well have left, however little that is.
+    pub doubt: f64,
+    /// The least work that is worth a leg.
+    pub shortest: f64,
+    /// The most cores that it keeps busy.
+    pub cores: f64,
+    /// The time that a move would hold it up for.
+    pub move_cost: f64,
 }
 
 impl Course {
-    /// That of a member whose state may take so many bytes.
-    pub fn new(model: &Model, bytes: u64) -> Self {
-        let (period, blocks) = (Period::of(model), model.settings.layout.blocks().len());
-        Self { period, blocks, target: 0, listed: 0, heard: 0, work: 0, share: 0.0, bytes, kept_work: 0, pace: 0.0 }
-    }
-
     pub fn kept_work(&self) -> u64 {
         self.kept_work
     }
 
     /// Notes one more leg, and returns its target.
     pub fn extend(&mut self, work: u64) -> u64 {
-        (self.target, self.listed) = (self.target.max(self.work) + work, self.listed + 1);
+        self.target = self.target.max(self.work) + work;
         self.target
     }
 
-    fn shortest_leg(&self) -> f64 {
-        LEAST_WORK_A_BYTE * self.bytes as f64
+    /// The work that it seems to have left after the last leg that has been heard of.
+    fn unheard(&self) -> f64 {
+        self.pace.map_or(self.guess.work, |[pace, _]| (1.0 - self.share) * pace * self.guess.rise(self.share))
+    }
+
+    fn left(&self) -> f64 {
+        (self.unheard() - self.target.saturating_sub(self.work) as f64).max(0.0)
     }
 
     /// What it has before it, once a state of it has been kept.
     pub fn prospect(&self) -> Option<Prospect> {
-        Some(Prospect {
-            left: self.left().filter(|_| self.kept_work > 0)?,
-            bytes: self.bytes as f64,
-            blocks: self.blocks,
-        })
+        let ([_, sweeps], left) = (self.pace.filter(|_| self.kept_work > 0)?, self.left());
+        let sweeps = (1.0 - self.share) * sweeps * left / self.unheard().max(1.0);
+        Some(Prospect { left, sweeps, bytes: self.bytes as f64, blocks: self.blocks })
     }
 
-    /// The work that it seems to have left after its last leg in the list, once it has been heard of.
-    pub fn left(&self) -> Option<f64> {
-        (self.heard > 0)
-            .then(|| ((1.0 - self.share) * self.pace - self.target.saturating_sub(self.work) as f64).max(0.0))
-    }
-
-    /// What moving it would have to gain in each round, given the size of its tile and the length of its legs.
-    pub fn move_cost(&self, room: u64, leg: u64) -> f64 {
-        // A state that is not in its tile would be computed again.
-        let left = self.left().filter(|_| self.bytes <= room).unwrap_or(0.0);
-        MOVE_A_BYTE * room as f64 / (left / leg as f64).min(ROUNDS_FORESEEN)
-    }
-}
-
-/// The legs of one round.
-pub struct Plan {
-    least: f64,
-    most: f64,
-    /// The part of its work left that a member gets, between those.
-    part: f64,
-}
-
-/// A leg's length, and how much of that it will probably need.
-#[derive(Clone, Copy)]
-pub struct Length {
-    pub work: u64,
-    pub expected: f64,
-}
-
-/// A mean in which each round counts twice as much as the one before.
-#[derive(Clone, Copy, Default)]
-struct Mean {
-    sum: f64,
-    count: f64,
-}
-
-impl Mean {
-    fn add(&mut self, value: f64) {
-        (self.sum, self.count) = (self.sum + value, self.count + 1.0);
-    }
-
-    fn age(&mut self) {
-        if self.count > 1.0 {
-            (self.sum, self.count) = (self.sum / 2.0, self.count / 2.0);
+    /// Given the size of its state's tile.
+    pub fn need(&self, room: u64) -> Need {
+        Need {
+            left: self.left(),
+            doubt: self.unheard().max(self.work as f64),
+            shortest: LEAST_WORK_A_BYTE * self.bytes as f64,
+            cores: (CORES_A_BLOCK * self.blocks as f64).max(1.0),
+            // A state that is not in its tile would be computed again.
+            move_cost: if self.kept_work > 0 && self.bytes <= room { MOVE_A_BYTE * room as f64 } else { f64::INFINITY },
         }
     }
-
-    fn value(self) -> Option<f64> {
-        (self.count > 0.0).then(|| self.sum / self.count)
-    }
 }
 
-/// What the members so far say of those that have not been heard of.
-#[derive(Default)]
-pub struct Pacer {
+/// One round.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub time: f64,
+    /// The part of its work left that a member asks for.
+    pub part: f64,
     /// The length of all legs, if it is given.
+    pub given: Option<f64>,
+}
+
+pub struct Pacer {
     given: Option<f64>,
-    /// The work of a round.
-    rounds: Mean,
-    /// The work of a member's first legs, which are listed before any is heard of.
-    first_legs: [Mean; LATE + 1],
+    usual: f64,
+    /// The work that the latest members seemed to have when they were first heard of, and what had been guessed for them.
+    found: f64,
+    guessed: f64,
 }
 
 impl Pacer {
-    pub fn new(given: Option<f64>) -> Self {
-        Self { given, ..Self::default() }
+    pub fn new(all: &Model) -> Self {
+        Self { given: all.leg_ns, usual: usual_round(all), found: 1.0, guessed: 1.0 }
     }
 
-    /// Takes in a member's next status, and returns the work of that leg.
-    pub fn hear(&mut self, course: &mut Course, status: &Status) -> f64 {
-        let (work, share) = (status.progress.work, course.period.share(status.progress.time_s));
-        let done = work.saturating_sub(course.work) as f64;
+    /// What the members so far say of this much guessed work.
+    pub fn expect(&self, guessed: f64) -> f64 {
+        guessed * self.found / self.guessed
+    }
+
+    /// The course of a newcomer whose state may take so many bytes.
+    pub fn begin(&self, model: &Model, mut guess: Guess, bytes: u64) -> Course {
+        let (period, blocks) = (Period::of(model), model.settings.layout.blocks().len());
+        guess.work = self.expect(guess.work);
+        Course { period, blocks, guess, target: 0, work: 0, sweeps: 0, share: 0.0, bytes, kept_work: 0, pace: None }
+    }
+
+    /// Takes in the next status of a member for which this much was `guessed`, and returns the work of that leg.
+    pub fn hear(&mut self, course: &mut Course, guessed: f64, status: &Status) -> f64 {
+        let (progress, is_first) = (status.progress, course.pace.is_none());
+        let (done, share) = (progress.work.saturating_sub(course.work), course.period.share(progress.time_s));
         if share > course.share {
-            course.pace = done / (share - course.share);
+            let sweeps = progress.sweeps.saturating_sub(course.sweeps);
+            course.pace = Some([done, sweeps].map(|it| it as f64 / (share - course.share)));
         }
-        let last = if status.summary_bytes > 0 { LATE } else { course.heard };
-        for (leg, mean) in self.first_legs.iter_mut().enumerate().take(last + 1).skip(course.heard) {
-            mean.add(if leg == course.heard { done } else { 0.0 });
+        (course.work, course.sweeps, course.share) = (progress.work, progress.sweeps, share);
+        (course.bytes, course.kept_work) = (status.bytes, status.kept_work);
+        if is_first && course.pace.is_some() {
+            self.found += progress.work as f64 + if status.summary_bytes > 0 { 0.0 } else { course.unheard() };
+            self.guessed += guessed;
         }
-        (course.heard, course.work, course.share, course.bytes) = (course.heard + 1, work, share, status.bytes);
-        course.kept_work = status.kept_work;
-        done
+        done as f64
     }
 
-    /// Notes the work of a round that has been heard of.
-    pub fn end_round(&mut self, work: f64) {
-        self.first_legs.iter_mut().chain([&mut self.rounds]).for_each(Mean::age);
-        self.rounds.add(work);
-    }
-
-    /// Plans a round for the members that are running.
-    pub fn plan<'a>(&self, running: impl Iterator<Item = &'a Course> + Clone, others_wait: bool, sizes: Sizes) -> Plan {
-        let Sizes { width, machines, .. } = sizes;
-        let (mut all, mut heaviest, mut usual) = (0.0, 0.0_f64, USUAL_LEG);
-        for course in running.clone() {
-            let left = course.left().unwrap_or(0.0);
-            (all, heaviest, usual) = (all + left, heaviest.max(left), usual.max(course.shortest_leg()));
-        }
-        if others_wait {
-            let a_core = self.rounds.value().map_or(usual, |round| round / width.div_ceil(MEMBERS_A_CORE) as f64);
-            let most = a_core.clamp(SHORTEST * usual, LONGEST * usual);
-            return Plan { least: most.min(usual), most, part: 1.0 };
-        }
-        // Spreading waits for the legs in the list. So if it may come, none keeps its node's workers for longer than a usual one.
-        let longest = machines.map_or(LONGEST, |it| (it.workers as f64).clamp(2.0, LONGEST)) * usual;
-        // The last legs are short enough for their statuses to be of use.
-        let part = (2.0 * usual * width as f64 / all).min(longest / heaviest).min(1.0 / (LATE + 1) as f64);
-        // A round lasts as long as its longest leg takes on one node. Meanwhile the others get on with the light members,
-        // so that the heavy ones can then be spread.
-        let (legs, longest) = (running.map(|it| part * it.left().unwrap_or(0.0)), usual.max(part * heaviest));
-        let room = machines.map_or(0.0, |Machines { nodes, .. }| FILLED * longest * nodes as f64);
-        let lengths =
-            std::iter::successors(Some(usual), |least| Some(least * 1.2)).take_while(|&least| least <= longest);
-        let least = lengths.take_while(|&least| legs.clone().map(|leg| leg.max(least)).sum::<f64>() <= room).last();
-        Plan { least: least.unwrap_or(usual), most: longest, part }
-    }
-
-    /// A member's next leg.
-    pub fn leg(&self, plan: &Plan, course: &Course) -> Length {
-        let work = (plan.part * course.left().unwrap_or(0.0)).clamp(plan.least, plan.most).max(course.shortest_leg());
-        let work = self.given.unwrap_or(work);
-        let unheard = || self.first_legs[course.listed.min(LATE)].value().unwrap_or(work);
-        Length {
-            work: work as u64,
-            expected: course.left().map_or_else(unheard, |left| left.max(work / 4.0)).min(work),
+    /// Call it before a round is heard.
+    pub fn age(&mut self) {
+        if self.guessed > 1.0 {
+            (self.found, self.guessed) = (AGEING * self.found, AGEING * self.guessed);
         }
     }
 
-    /// The work that a newcomer's first leg will probably do.
-    pub fn first_leg(&self, plan: &Plan) -> f64 {
-        self.first_legs[0].value().unwrap_or(plan.least).max(1.0)
+    /// Plans a round for the members that are running. Those that wait have so much work, and the first of them this need.
+    pub fn plan(&self, running: &[Need], (waiting, next): (f64, Option<Need>), sizes: &Sizes) -> Plan {
+        let lanes = sizes.lanes();
+        let (cores, workers) = (lanes.iter().sum::<f64>(), lanes.iter().copied().fold(0.0, f64::max));
+        let needs = running.iter().chain(&next);
+        let longest = needs.clone().map(|it| it.left / it.cores.min(workers)).fold(1.0, f64::max);
+        let left = longest.max((waiting + running.iter().map(|it| it.left).sum::<f64>()) / cores);
+        let mut time = (left / ROUNDS_LEFT).clamp(self.usual, LONGEST * self.usual);
+        // A place is held until its member's status is read. So brief members can fill only a short round.
+        if let Some(next) = next {
+            time = time.min((next.left * sizes.width as f64 / (LATE + 1) as f64 / cores).max(SHORTEST * self.usual));
+        }
+        let time = self.given.unwrap_or(needs.map(|it| it.shortest).fold(time, f64::max));
+        Plan { time, part: MARGIN * time / left, given: self.given }
     }
 }

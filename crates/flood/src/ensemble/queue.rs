@@ -1,53 +1,67 @@
-//! The order in which members start. Those that look heavy go first, so that none is left to run on alone at the end.
-//! No result depends on it.
+//! The order in which members start, and their blocks. Those that look heavy go first, so that none is left to run on alone
+//! at the end. No result depends on it.
 
-use ledgerline_flood_io::{Field, Scenario};
-
+use super::guess::Guess;
+use super::sizing::Machines;
 use crate::Model;
+
+/// A flood of its own has the blocks that suit about so many cores.
+const CORES_ALONE: f64 = 16.0;
+/// A member may turn out to need so many times the cores that its guess gives it.
+const MARGIN: f64 = 1.5;
+/// With fewer cells than these for each worker of a node, a member's sweeps are too short to gain from more nodes.
+const CELLS_TO_SPREAD: usize = 1 << 19;
 
 pub struct Queue {
     /// The members' places, in their turns.
     pub order: Vec<usize>,
-    /// Each member's guessed part of all the work, by its place.
-    pub parts: Vec<f64>,
+    /// By their places.
+    pub guesses: Vec<Guess>,
+    /// The sum of their work.
+    pub work: f64,
+    /// The work of as many usual members as run at once, for each core.
+    work_a_core: f64,
+    /// The most cores that any member is likely to have.
+    most_cores: f64,
 }
 
 impl Queue {
-    pub fn new(all: &Model) -> Self {
-        let weights = Vec::from_iter(all.members.iter().map(|member| weight(&member.scenario)));
-        let (mut order, sum) = (Vec::from_iter(0..weights.len()), weights.iter().sum::<f64>());
+    pub fn new(all: &Model, guesses: Vec<Guess>, machines: Option<Machines>) -> Self {
+        let (mut order, work) = (Vec::from_iter(0..guesses.len()), guesses.iter().map(|it| it.work).sum::<f64>());
         // A group of `[reduce]` takes memory from its first member's end to its last one's, so those stay together.
         if all.scenario.reductions.is_empty() {
-            order.sort_by(|&a, &b| weights[b].total_cmp(&weights[a]));
+            order.sort_by(|&a, &b| guesses[b].work.total_cmp(&guesses[a].work));
             // The maps of those that end before the base case wait for it.
             order.sort_by_key(|&place| Some(place) != all.scenario.compare_to);
         }
-        Self { order, parts: weights.iter().map(|weight| weight / sum).collect() }
+        let at_once = all.scenario.members_at_once.unwrap_or(usize::MAX).min(order.len()) as f64;
+        let cores = machines.map_or(CORES_ALONE, |it| (it.nodes * it.workers) as f64);
+        let cells = all.scenario.terrain.grid().window().cells();
+        let one_node = machines.filter(|it| it.nodes == 1 || cells < CELLS_TO_SPREAD * it.workers);
+        let most_cores = one_node.map_or(cores, |it| it.workers as f64);
+        Self { work_a_core: work * at_once / order.len() as f64 / cores, most_cores, order, guesses, work }
     }
-}
 
-/// Steps shorten with the root of the water's depth. Rain from rasters is left out, since it would have to be read.
-fn weight(member: &Scenario) -> f64 {
-    let (end_s, grid) = (member.duration_s, member.terrain.grid());
-    let ends_s = member.rain.iter().skip(1).map(|spell| spell.from_s.min(end_s)).chain([end_s]);
-    let rain_m = member.rain.iter().zip(ends_s).map(|(spell, to_s)| match spell.m_s {
-        Field::Uniform(m_s) => m_s * (to_s - spell.from_s).max(0.0),
-        Field::Raster(_) => 0.0,
-    });
-    let inflow_m3: f64 = member.inflows.iter().map(|inflow| inflow.m3_s.integral(0.0, end_s).abs()).sum();
-    let depth_m = rain_m.sum::<f64>() + inflow_m3 / (grid.window().cells() as f64 * grid.cell_m() * grid.cell_m());
-    let start_s = member.continue_from.as_ref().map_or(0.0, |state| state.time_s());
-    (end_s - start_s).max(1.0) * (1.0 + (1e3 * depth_m).max(0.0).sqrt())
+    /// A member's guessed part of all the work.
+    pub fn part(&self, place: usize) -> f64 {
+        self.guesses[place].work / self.work
+    }
+
+    /// How many floods like a member would share the cores that suit a flood of its own.
+    pub fn floods(&self, place: usize) -> usize {
+        let cores = (MARGIN * self.guesses[place].work / self.work_a_core).min(self.most_cores);
+        (CORES_ALONE / cores).round().max(1.0) as usize
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_flood_io::{Grid, Member, Rain, Raster};
+    use ledgerline_flood_io::{Field, Grid, Member, Rain, Raster, Scenario};
 
     use super::*;
 
     #[test]
-    fn long_and_wet_members_go_first_and_like_ones_keep_their_order() {
+    fn long_and_wet_members_go_first_with_more_cores_and_like_ones_keep_their_order() {
         let mut all = Scenario::new(Raster::from_fn(Grid::new(8, 8, 1.0), |_| 0.0), 1.0);
         let member = |(duration_s, m_s)| {
             let mut scenario = all.clone();
@@ -55,6 +69,9 @@ mod tests {
             Member { name: String::new(), scenario, site: 0 }
         };
         all.members = [(600.0, 1e-6), (600.0, 1e-5), (600.0, 1e-6), (9000.0, 1e-6)].map(member).into();
-        assert_eq!(Queue::new(&Model::new(all).unwrap()).order, [3, 1, 0, 2]);
+        let all = Model::new(all).unwrap();
+        let queue = Queue::new(&all, Guess::of_each(&all, &[]), None);
+        assert_eq!(queue.order, [3, 1, 0, 2]);
+        assert!(queue.floods(3) == 1 && queue.floods(0) > 2 * queue.floods(1));
     }
 }

@@ -3,22 +3,21 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ledgerline::{Flow, Proposal, Result, ScratchTiles, Tile};
+use ledgerline::{Flow, Result, ScratchTiles, Tile};
 
-use super::Common;
 use super::dealing::{Dealer, Load};
 use super::entry::{self, Entry};
 use super::joint::Joint;
 use super::leg::Status;
-use super::pacing::{Pacer, least_saving};
+use super::pacing::{Course, Pacer};
 use super::piles::Output;
-use super::sizing::{self, Machines, Sizes};
+use super::sizing::{self, Machines, Sizer};
 use super::spread::{self, Turn};
+use super::{Common, pack};
+use crate::Model;
 
 /// A round is read once so many more are in the list. A node may get that far ahead of the slowest.
 pub const LATE: usize = 2;
-/// The sizes are chosen again after so many rounds, since the run may have other machines by then.
-const ROUNDS_A_CHOICE: u64 = 8;
 
 /// What a round leaves for a later one to wait for.
 #[derive(Default)]
@@ -33,7 +32,6 @@ struct Round {
     pack: Option<(Tile<u8>, ScratchTiles)>,
     /// The joint maps that it has begun.
     outputs: Vec<Output>,
-    proposal: Option<Proposal>,
 }
 
 /// The members that are left to be spread.
@@ -47,11 +45,13 @@ pub struct Left {
 struct Wave<'a, 'b> {
     common: &'a Arc<Common>,
     joint: &'a mut Joint<'b>,
-    sizes: Sizes,
+    sizer: Sizer,
     /// The members that get legs, by their places.
     running: BTreeMap<usize, Entry>,
-    /// Those that have not had their turn.
+    /// Those that have not had their turn, their guessed work, and the model of the first.
     waiting: &'a [usize],
+    waiting_work: f64,
+    next: Option<Model>,
     too_large: Vec<usize>,
     /// Whether the members that are running get no more legs, and are to be spread.
     is_closing: bool,
@@ -60,30 +60,36 @@ struct Wave<'a, 'b> {
 }
 
 /// Solves the members that suit legs, and returns the others.
-pub fn solve(flow: &mut Flow, common: &Arc<Common>, joint: &mut Joint, watch: &mut impl FnMut(f64)) -> Result<Left> {
-    let (first, waiting) = (Sizes::propose(flow, &common.all), &common.queue.order);
-    let (sizes, (running, too_large, dealer)) = (Sizes::chosen(flow, first)?, Default::default());
+pub fn solve(
+    flow: &mut Flow,
+    common: &Arc<Common>,
+    sizer: Sizer,
+    joint: &mut Joint,
+    watch: &mut impl FnMut(f64),
+) -> Result<Left> {
+    let (running, too_large, dealer) = Default::default();
     let mut wave = Wave {
         common,
         joint,
-        sizes,
+        sizer,
         running,
-        waiting,
+        waiting: &common.queue.order,
+        waiting_work: common.queue.work,
+        next: None,
         too_large,
         is_closing: false,
-        pacer: Pacer::new(common.all.leg_ns),
+        pacer: Pacer::new(&common.all),
         dealer,
     };
     let (mut unread, mut round) = (VecDeque::<Round>::new(), Round::default());
-    for number in 1.. {
-        if number % ROUNDS_A_CHOICE == 0 && wave.has_legs() {
-            round.proposal = Some(Sizes::propose(flow, &common.all));
-        }
+    loop {
         wave.is_closing |= wave.should_spread();
         wave.add_legs(flow, &mut round)?;
         unread.push_back(std::mem::replace(&mut round, Round { start: flow.position(), ..Round::default() }));
         if unread.len() > LATE {
+            let question = wave.has_legs().then(|| wave.sizer.ask(flow));
             wave.take(flow, unread.pop_front().expect("there are some"), &mut round)?;
+            question.map_or(Ok(()), |question| wave.sizer.follow(flow, question))?;
             watch(wave.joint.show(flow));
         }
         if wave.waiting.is_empty() && !wave.has_legs() && unread.iter().chain([&round]).all(Round::is_empty) {
@@ -94,13 +100,13 @@ pub fn solve(flow: &mut Flow, common: &Arc<Common>, joint: &mut Joint, watch: &m
     Ok(Left {
         too_large: wave.too_large,
         heavy,
-        machines: wave.sizes.machines.unwrap_or(Machines { nodes: 1, workers: 1 }),
+        machines: wave.sizer.sizes.machines.unwrap_or(Machines { nodes: 1, workers: 1 }),
     })
 }
 
 impl Round {
     fn is_empty(&self) -> bool {
-        self.pack.is_none() && self.ended.is_empty() && self.outputs.is_empty() && self.proposal.is_none()
+        self.pack.is_none() && self.ended.is_empty() && self.outputs.is_empty()
     }
 }
 
@@ -111,10 +117,10 @@ impl Wave<'_, '_> {
 
     /// Whether the last members would else run on while nodes are idle.
     fn should_spread(&self) -> bool {
-        let machines = self.sizes.machines.filter(|it| self.waiting.is_empty() && self.running.len() <= it.nodes);
+        let machines = self.sizer.sizes.machines.filter(|it| self.waiting.is_empty() && self.running.len() <= it.nodes);
         machines.is_some_and(|machines| {
             let members = self.running.values().map(|entry| entry.course.prospect()).collect::<Option<Vec<_>>>();
-            members.is_some_and(|members| spread::pays(machines, &members, least_saving(&self.common.all)))
+            members.is_some_and(|members| spread::pays(machines, &members, &self.common.all))
         })
     }
 
@@ -124,59 +130,73 @@ impl Wave<'_, '_> {
         self.joint.shown.withdraw(flow, place);
     }
 
-    /// Gives each member of the wave its next leg, and lets in as many more as it has room for.
+    /// The course of the first waiting member that suits legs. Its model is then the next.
+    fn peek(&mut self) -> Result<Option<Course>> {
+        while let Some(&place) = self.waiting.first() {
+            let model = self.next.take().map_or_else(|| self.common.member(place), Ok)?;
+            let bytes = sizing::state_bytes(&model);
+            if bytes <= self.sizer.sizes.most_bytes {
+                let course = self.pacer.begin(&model, self.common.queue.guesses[place], bytes);
+                self.next = Some(model);
+                return Ok(Some(course));
+            }
+            let place = self.pop();
+            self.too_large.push(place);
+        }
+        Ok(None)
+    }
+
+    /// Ends the wait of the first member, and returns its place.
+    fn pop(&mut self) -> usize {
+        let place = *self.waiting.split_off_first().expect("it is waiting");
+        let rest = self.waiting_work - self.common.queue.guesses[place].work;
+        self.waiting_work = if self.waiting.is_empty() { 0.0 } else { rest.max(0.0) };
+        place
+    }
+
+    /// Gives each member of the wave its next leg, and lets in as many more as the lanes have room for.
     fn add_legs(&mut self, flow: &mut Flow, round: &mut Round) -> Result<()> {
-        let (all, width, shares) = (&self.common.all, self.sizes.width, flow.shares());
-        let room = width.saturating_sub(self.running.len());
+        let (sizes, shares) = (self.sizer.sizes.clone(), flow.shares());
+        let (cores, group) = (sizes.lanes(), |place, lane| entry::group(&shares, place, sizes.node(&shares, lane)));
+        let running = self.running.iter().filter(|_| !self.is_closing);
+        let load = |entry: &Entry| Load { lane: entry.lane, need: entry.course.need(entry.room()) };
+        let (mut places, loads): (Vec<_>, Vec<_>) = running.map(|(&place, entry)| (place, load(entry))).unzip();
+        let next = self.peek()?.map(|course| course.need(0));
+        let (needs, waiting) = (Vec::from_iter(loads.iter().map(|it| it.need)), self.pacer.expect(self.waiting_work));
+        let mut deal = self.dealer.begin(&cores, self.pacer.plan(&needs, (waiting, next), &sizes), loads, waiting);
+
+        // If each can have a core, all start at once, so that one that is heavier than it looks shows early.
+        let are_the_last =
+            self.running.len() + self.waiting.len() <= sizes.width.min(cores.iter().sum::<f64>() as usize);
+        let room = sizes.width.saturating_sub(self.running.len());
         // A place is held until its member's status is read, so taking all at once would leave the next rounds empty.
-        let newcomers =
-            if self.waiting.len() <= room { self.waiting.len() } else { room.min(width.div_ceil(LATE + 1)) };
-        let plan = self.pacer.plan(
-            self.running.values().map(|entry| &entry.course),
-            self.waiting.len() > newcomers,
-            self.sizes,
-        );
-        let (mut legs, mut loads) = (Vec::new(), Vec::new());
-        for (&place, entry) in self.running.iter().filter(|_| !self.is_closing) {
-            let (leg, node) = (self.pacer.leg(&plan, &entry.course), flow.home(entry.status));
-            loads.push(Load { node, work: leg.expected, move_cost: entry.course.move_cost(entry.room(), leg.work) });
-            legs.push((place, leg));
-        }
-        let mut deal = self.dealer.begin(&shares, &mut loads, newcomers as f64 * self.pacer.first_leg(&plan));
-        for (&(place, _), load) in legs.iter().zip(&loads) {
-            if load.node != flow.home(self.running[&place].status) {
-                flow.place_by_shares(entry::group(&shares, place, load.node));
-            }
-        }
-        for &place in self.waiting.split_off(..newcomers).expect("so many are waiting") {
-            let model = all.member(place)?;
-            if sizing::state_bytes(&model) > self.sizes.most_bytes {
-                self.too_large.push(place);
-                continue;
-            }
-            let node = deal.admit(self.pacer.first_leg(&plan));
-            let (entry, sights) = Entry::new(flow, (place, &model), entry::group(&shares, place, node));
-            self.joint.shown.begin(place, &model, sights, self.common.queue.parts[place]);
-            legs.push((place, self.pacer.leg(&plan, &entry.course)));
+        for _ in 0..if self.waiting.len() <= room { room } else { room.min(sizes.width.div_ceil(LATE + 1)) } {
+            let Some(course) = self.peek()?.filter(|_| are_the_last || deal.has_room()) else { break };
+            let (model, place) = (self.next.take().expect("it has been looked at"), self.pop());
+            let lane = deal.admit(course.need(0), are_the_last);
+            let (entry, sights) = Entry::new(flow, (place, &model), course, (lane, group(place, lane)));
+            self.joint.shown.begin(place, &model, sights, self.common.queue.part(place));
             self.running.insert(place, entry);
+            places.push(place);
         }
 
+        let mut legs = Vec::from_iter(places.iter().zip(self.dealer.end(deal, !self.waiting.is_empty())));
         // A node starts its tasks in the list's order.
-        legs.sort_by_key(|(_, leg)| std::cmp::Reverse(leg.work));
-        let mut listed = Vec::new();
-        for &(place, leg) in &legs {
+        legs.sort_by_key(|(_, leg)| (!leg.is_urgent, std::cmp::Reverse(leg.work)));
+        for &(&place, ref leg) in &legs {
             let entry = self.running.get_mut(&place).expect("it has a leg");
-            let node = flow.home(entry.status);
-            entry.add_leg(flow, self.common, leg.work, leg.expected * f64::from(flow.workers()) > deal.load(node));
-            listed.push((node, leg.expected));
-            round.legs.push(place);
+            entry.lane = leg.lane;
+            if flow.home(entry.status) != sizes.node(&shares, leg.lane) {
+                flow.place_by_shares(group(place, leg.lane));
+            }
+            entry.add_leg(flow, self.common, leg.work, leg.is_urgent);
         }
-        self.dealer.listed(listed);
+        round.legs.clone_from(&places);
         if !legs.is_empty() {
             flow.release_nested_files();
         }
         let statuses = round.legs.iter().map(|place| self.running[place].status);
-        round.pack = pack(flow, statuses.chain(round.ended.iter().map(|&(.., summary)| summary)).collect());
+        round.pack = pack(flow, "statuses", statuses.chain(round.ended.iter().map(|&(.., summary)| summary)).collect());
         Ok(())
     }
 
@@ -189,16 +209,15 @@ impl Wave<'_, '_> {
         round.outputs.into_iter().try_for_each(|output| output.export(flow))?;
         let (statuses, mut summaries) = pack.split_at(round.legs.len() * size_of::<Status>());
         let statuses = statuses.chunks(size_of::<Status>()).map(bytemuck::pod_read_unaligned);
+        self.pacer.age();
         let done = round.legs.iter().zip(statuses).map(|(&place, status)| self.hear(flow, place, &status, next));
         let done = Vec::from_iter(done);
-        self.pacer.end_round(done.iter().sum());
-        self.dealer.heard(&flow.shares(), &done);
+        self.dealer.heard(&self.sizer.sizes.lanes(), &done);
         for (place, entry, summary) in round.ended {
             let summary = summaries.split_off(..summary.len()).expect("it was packed");
             let outcome = entry.end(flow, self.common, summary)?;
             next.outputs.extend(self.joint.add(flow, place, outcome));
         }
-        self.sizes = round.proposal.map_or(Ok(self.sizes), |proposal| Sizes::chosen(flow, proposal))?;
         Ok(())
     }
 
@@ -206,26 +225,18 @@ impl Wave<'_, '_> {
     fn hear(&mut self, flow: &mut Flow, place: usize, status: &Status, next: &mut Round) -> f64 {
         let Some(entry) = self.running.get_mut(&place) else { return 0.0 };
         let (name, has_ended) = (&self.common.all.members[place].name, status.summary_bytes > 0);
-        let done = self.pacer.hear(&mut entry.course, status);
+        let done = self.pacer.hear(&mut entry.course, self.common.queue.guesses[place].work, status);
+        let most_bytes = self.sizer.sizes.most_bytes;
         self.joint.shown.note(place, status.progress);
         if has_ended {
             let summary = entry.summary(flow, name, status.summary_bytes as usize);
             next.ended.extend(self.running.remove(&place).map(|entry| (place, entry, summary)));
-        } else if status.bytes > entry.room().max(self.sizes.most_bytes) {
+        } else if status.bytes > entry.room().max(most_bytes) {
             self.withdraw(flow, place);
             self.too_large.push(place);
         } else if status.bytes > entry.room() {
-            entry.grow(flow, name, (status.bytes + status.bytes / 4).min(self.sizes.most_bytes));
+            entry.grow(flow, name, (status.bytes + status.bytes / 4).min(most_bytes));
         }
         done
     }
-}
-
-/// Copies tiles into one, since every read costs all nodes a round trip.
-fn pack(flow: &mut Flow, parts: Vec<Tile<u8>>) -> Option<(Tile<u8>, ScratchTiles)> {
-    let (bytes, mut tiles) = (parts.iter().map(|part| part.len()).reduce(|a, b| a + b)?, ScratchTiles::default());
-    let pack = flow.adding_to(&mut tiles, |flow| flow.tile("statuses", bytes, 0));
-    let parts = Vec::from_iter(parts.iter().map(|part| part.read()));
-    flow.task("pack statuses", (parts, pack.fill()), |(parts, pack)| pack.copy_from_slice(&parts.concat()));
-    Some((pack, tiles))
 }

@@ -1,7 +1,7 @@
-//! How many members run at once, and which are spread. That depends on the machines, so it is a
+//! How many members run at once, in which lanes, and which are spread. That depends on the machines, so it is a
 //! [choice](Flow::choose) that is recorded with the run. A small ensemble gets the same one on any machines.
 
-use ledgerline::{Flow, Proposal, Result};
+use ledgerline::{Flow, Proposal, Result, Shares};
 
 use super::pacing::least_saving;
 use crate::Model;
@@ -10,7 +10,7 @@ use crate::Model;
 const LEAST_MEMBERS: usize = 32;
 const LEAST_CELLS: usize = 1 << 22;
 /// Each core adds so many members, or else cells. Those take about 400 MB.
-pub const MEMBERS_A_CORE: usize = 16;
+const MEMBERS_A_CORE: usize = 16;
 const CELLS_A_CORE: usize = 1 << 21;
 /// A member takes up to this many times its state: the tile, the live flow with its ground, and a save's copy.
 const STATES_A_MEMBER: u64 = 4;
@@ -21,14 +21,26 @@ const LEAST_BYTES: u64 = 1 << 14;
 /// A flood that is spread gains from one more core for each so many cells.
 pub const CELLS_A_SPREAD_CORE: usize = 1 << 15;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+/// A small ensemble has a lane of so many cores for each member of its wave, whatever the machines are.
+const USUAL_WORKERS: f64 = 8.0;
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct Sizes {
     /// The most members in a wave.
     pub width: usize,
     /// A member whose state is larger is spread. It is a power of two.
     pub most_bytes: u64,
-    /// The run's, if a member could gain from several of its nodes.
+    /// The run's, unless the ensemble is small.
     pub machines: Option<Machines>,
+    /// Those of their nodes, of which the best has 255.
+    speeds: Vec<u8>,
+}
+
+/// Keeps the recorded sizes in step with the run's machines.
+pub struct Sizer {
+    /// The fields that suit those.
+    best: u64,
+    pub sizes: Sizes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,35 +65,90 @@ pub fn least_width(all: &Model) -> usize {
     all.scenario.members_at_once.unwrap_or(usual).min(all.members.len())
 }
 
+/// Whether members that are guessed to have so much work are worth sizing for their machines.
+pub fn is_long(all: &Model, work: f64) -> bool {
+    work >= 4.0 * least_saving(all)
+}
+
+/// The nodes' speeds, if there are as many as those of the `machines`.
+fn speeds(shares: &Shares, machines: Option<Machines>) -> Vec<u8> {
+    let nodes = machines.map_or(0, |it| it.nodes);
+    let share = |node: usize| if nodes == shares.nodes() { shares.of_node(node) } else { 1.0 };
+    let best = (0..nodes).map(share).fold(0.0, f64::max);
+    (0..nodes).map(|node| (255.0 * share(node) / best).round().max(1.0) as u8).collect()
+}
+
+impl Sizer {
+    pub fn new(flow: &mut Flow, all: &Model, is_long: bool) -> Result<Self> {
+        let best = Sizes::best((flow.nodes(), flow.workers() as usize, flow.memory()), all, is_long).fields();
+        Ok(Self { best, sizes: Sizes::choose(flow, best)? })
+    }
+
+    /// Asks whether the run's machines, or their speeds, are no longer the recorded ones.
+    pub fn ask(&self, flow: &mut Flow) -> Proposal {
+        let Self { best, sizes } = self;
+        let has_news = *best != sizes.fields() || speeds(&flow.shares(), sizes.machines) != sizes.speeds;
+        flow.propose("other machines", has_news.into())
+    }
+
+    /// Waits for the answer, and chooses again if they are not.
+    pub fn follow(&mut self, flow: &mut Flow, question: Proposal) -> Result<()> {
+        if flow.chosen(question)? != 0 {
+            self.sizes = Sizes::choose(flow, self.best)?;
+        }
+        Ok(())
+    }
+}
+
 impl Sizes {
-    /// Proposes those for this run's machines.
-    pub fn propose(flow: &mut Flow, all: &Model) -> Proposal {
-        let Self { width, most_bytes, machines } =
-            Self::best((flow.nodes(), flow.workers() as usize, flow.memory()), all);
-        let [nodes, workers] = machines.map_or([0; 2], |it| [it.nodes, it.workers]);
-        let fields =
-            [width, most_bytes.ilog2() as usize, nodes, workers].map(|it| u16::try_from(it).unwrap_or(u16::MAX));
-        flow.propose("sizes", bytemuck::cast(fields))
+    fn fields(&self) -> u64 {
+        let [nodes, workers] = self.machines.map_or([0; 2], |it| [it.nodes, it.workers]);
+        let fields = [self.width, self.most_bytes.ilog2() as usize, nodes, workers];
+        bytemuck::cast(fields.map(|it| u16::try_from(it).unwrap_or(u16::MAX)))
     }
 
-    pub fn chosen(flow: &mut Flow, proposal: Proposal) -> Result<Self> {
-        let [width, power, nodes, workers] = bytemuck::cast::<_, [u16; 4]>(flow.chosen(proposal)?).map(usize::from);
-        Ok(Self { width, most_bytes: 1 << power, machines: (nodes > 0).then_some(Machines { nodes, workers }) })
+    fn choose(flow: &mut Flow, best: u64) -> Result<Self> {
+        let [width, power, nodes, workers] =
+            bytemuck::cast::<_, [u16; 4]>(flow.choose("sizes", best)?).map(usize::from);
+        let machines = (nodes > 0).then_some(Machines { nodes, workers });
+        // They are asked for only if they differ, since each word costs a read.
+        let mut speeds = speeds(&flow.shares(), machines);
+        if nodes > 1 && flow.choose("uneven", speeds.iter().any(|&speed| speed < u8::MAX).into())? != 0 {
+            speeds.resize(nodes.next_multiple_of(size_of::<u64>()), 0);
+            let words = speeds.as_chunks().0.iter().map(|&word| flow.propose("speeds", u64::from_le_bytes(word)));
+            let words = Vec::from_iter(words).into_iter().map(|word| flow.chosen(word).map(u64::to_le_bytes));
+            speeds = words.collect::<Result<Vec<_>>>()?.concat();
+            speeds.truncate(nodes);
+        } else {
+            speeds.fill(u8::MAX);
+        }
+        Ok(Self { width, most_bytes: 1 << power, machines, speeds })
     }
 
-    fn best((nodes, workers, memory): (usize, usize, u64), all: &Model) -> Self {
+    /// The cores of each lane.
+    pub fn lanes(&self) -> Vec<f64> {
+        let Some(Machines { workers, .. }) = self.machines else { return vec![USUAL_WORKERS; self.width] };
+        self.speeds.iter().map(|&speed| workers as f64 * f64::from(speed) / 255.0).collect()
+    }
+
+    /// The node of a lane. Nothing in the list depends on it.
+    pub fn node(&self, shares: &Shares, lane: usize) -> usize {
+        let nodes = shares.nodes();
+        if self.speeds.len() == nodes { lane } else { shares.node_at(((lane % nodes) as f64 + 0.5) / nodes as f64) }
+    }
+
+    fn best((nodes, workers, memory): (usize, usize, u64), all: &Model, is_long: bool) -> Self {
         let cores = nodes * workers;
         let wanted = (cores * CELLS_A_CORE / cells(all)).clamp(2 * nodes, cores * MEMBERS_A_CORE).max(least_width(all));
         // A few that were left over for the end would leave most cores idle.
         let wanted = if 2 * all.members.len() <= 3 * wanted { all.members.len() } else { wanted };
         let fitting = usize::try_from(memory / STATES_A_MEMBER / state_bytes(all)).unwrap_or(usize::MAX);
         let width = all.scenario.members_at_once.unwrap_or(wanted.min(fitting.max(1).saturating_mul(nodes)));
-        let is_long = all.own_effort().core_seconds as f64 * 1e9 >= 2.0 * workers as f64 * least_saving(all);
-        let is_large = all.scenario.terrain.grid().window().cells() >= 2 * workers * CELLS_A_SPREAD_CORE;
         Self {
             width: width.min(all.members.len()),
             most_bytes: 1 << (memory / STATES_A_MEMBER).clamp(1, MOST_BYTES).ilog2(),
-            machines: (nodes > 1 && is_long && is_large).then_some(Machines { nodes, workers }),
+            machines: is_long.then_some(Machines { nodes, workers }),
+            speeds: Vec::new(),
         }
     }
 }
@@ -102,7 +169,7 @@ mod tests {
     #[test]
     fn the_width_follows_the_cores_and_the_memory_but_a_small_ensemble_is_sized_alike_everywhere() {
         let machines = [(1, 1, u64::MAX), (2, 4, 16 << 30), (64, 8, 32 << 30), (2, 4, 1 << 30)];
-        let widths = |all: Model| machines.map(|machines| Sizes::best(machines, &all).width);
+        let widths = |all: Model| machines.map(|machines| Sizes::best(machines, &all, true).width);
         assert_eq!(widths(ensemble(300, 20)), [20; 4]);
         assert_eq!(widths(ensemble(100, 9000)), [32, 128, 9000, 128]);
         assert_eq!(widths(ensemble(2048, 400)), [2, 4, 256, 2]);

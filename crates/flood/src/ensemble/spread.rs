@@ -7,30 +7,37 @@ use ledgerline::{Flow, Result, ScratchTiles};
 use super::entry::Entry;
 use super::joint::Joint;
 use super::member::{Ended, Member};
+use super::pacing::{MOVE_A_BYTE, least_saving, usual_round};
 use super::sizing::{CELLS_A_SPREAD_CORE, Machines};
 use super::{Common, named};
+use crate::Model;
 use crate::effort::BYTES_A_CELL;
 use crate::solve::{self, Unstable};
 use crate::watch::Kept;
 
-/// On n nodes a flood is about n to this power times as fast as on one.
-const SCALING: f64 = 0.7;
+/// Spread over several nodes, a member keeps this part of their cores busy, apart from its waits.
+const BUSY: f64 = 0.85;
 /// Members are spread only if the run then seems to take this part of the time, or less.
 const WORTHWHILE: f64 = 0.8;
 /// With fewer blocks for each node, their loads can't be evened out.
 const BLOCKS_A_NODE: f64 = 3.0;
 /// A member that seems to have ended may still have this much work, and needs a part of the nodes for it.
 const LEAST_LEFT: f64 = 1e9;
-/// What each sweep of a spread member waits for its rims, in nanoseconds.
-const TRIP: f64 = 1.5e6;
-
-/// Taking a member to other nodes holds it up for so many nanoseconds for each byte of its state.
-const MOVE_A_BYTE: f64 = 15.0;
+/// Each sweep of a spread member waits for its rims and its slowest machine for this part of a usual round, which makes 7 ms.
+/// It also waits for its hottest block, whose task is so many times the mean. journal/legs.md has the measurements.
+const TRIP: f64 = 0.028;
+const HOTTEST: f64 = 3.0;
+/// All nodes wait for the members' surveys in turn. So a sweep of another costs it this part of a trip.
+const OTHERS_TRIP: f64 = 0.5;
+/// It is moved twice: out of its state, and to its blocks' nodes.
+const MOVES: f64 = 2.5;
 
 /// What a member has before it.
 #[derive(Clone, Copy, Debug)]
 pub struct Prospect {
     pub left: f64,
+    /// How many times its blocks will exchange their rims.
+    pub sweeps: f64,
     /// Its state's size, and how many blocks it may have.
     pub bytes: f64,
     pub blocks: usize,
@@ -44,16 +51,23 @@ impl Prospect {
     }
 }
 
-/// Whether the members that are left would end sooner if they were spread side by side, by at least the time `least`.
-pub fn pays(Machines { nodes, workers }: Machines, members: &[Prospect], least: f64) -> bool {
+/// Whether the members that are left would end sooner if they were spread side by side, by enough to be sure of it.
+pub fn pays(machines: Machines, members: &[Prospect], all: &Model) -> bool {
+    let [in_legs, spread] = times(machines, members, TRIP * usual_round(all));
+    spread < (WORTHWHILE * in_legs).min(in_legs - least_saving(all))
+}
+
+/// How long the members would take in legs, and how long if they were spread.
+fn times(Machines { nodes, workers }: Machines, members: &[Prospect], trip: f64) -> [f64; 2] {
     let all = members.iter().map(|it| it.left).sum::<f64>();
     let time = |it: &Prospect| {
-        let own = it.useful_nodes(workers).min(nodes as f64 * it.left / all);
-        it.left / own.min(libm::pow(own, SCALING)) / workers as f64 + MOVE_A_BYTE * it.bytes
+        let cores = it.useful_nodes(workers).min(nodes as f64 * it.left / all) * workers as f64;
+        let others = members.iter().map(|other| other.sweeps.min(it.sweeps)).sum::<f64>() - it.sweeps;
+        let waits = (it.sweeps + OTHERS_TRIP * others) * trip + HOTTEST * it.left / it.blocks as f64;
+        it.left / (BUSY * cores) + waits + MOVES * MOVE_A_BYTE * it.bytes
     };
     let in_legs = members.iter().map(|it| it.left).fold(all / nodes as f64, f64::max) / workers as f64;
-    members.iter().filter(|it| it.left > 0.0).map(time).fold(0.0, f64::max)
-        < (WORTHWHILE * in_legs).min(in_legs - least)
+    [in_legs, members.iter().filter(|it| it.left > 0.0).map(time).fold(0.0, f64::max)]
 }
 
 /// A member that is being spread.
@@ -118,11 +132,11 @@ impl Turn {
                 let model = common.all.spread_member(place)?;
                 let sights = Kept::new(flow, &model, 0.into());
                 let list = sights.list;
-                joint.shown.begin(place, &model, sights, common.queue.parts[place]);
+                joint.shown.begin(place, &model, sights, common.queue.part(place));
                 (Member::start(flow, tiles, model, list, solve::find_edges)?, None)
             }
             Stage::InLegs(entry) => entry.spread(flow, |flow, work| {
-                let model = common.all.member(place)?;
+                let model = common.member(place)?;
                 let (sights, site) = (Kept::new(flow, &model, 0.into()), common.all.members[place].site);
                 let mut member =
                     Member::start(flow, tiles, model, sights.list, |_, model| common.sites.edges(site, model))?;
@@ -130,12 +144,13 @@ impl Turn {
                 Ok((member, Some(sights)))
             })?,
             Stage::Started(mut member) => {
-                let (work, position) = (member.progress().work, flow.position());
+                let before = member.progress();
                 if !member.advance(flow, tiles)? {
                     return member.finish(flow, tiles, &common.cuts).map(Some);
                 }
-                let sweeps = (flow.position() - position) as f64 / member.blocks_awake() as f64;
-                self.until += (member.progress().work - work) as f64 / cores + sweeps * TRIP;
+                let after = member.progress();
+                self.until += (after.work - before.work) as f64 / cores
+                    + (after.sweeps - before.sweeps) as f64 * TRIP * usual_round(&common.all);
                 (*member, None)
             }
         };
@@ -150,15 +165,20 @@ impl Turn {
 mod tests {
     use super::*;
 
+    /// Whether members of so many cells, blocks and sweeps gain enough, with so many seconds of work left each.
+    fn gain(cells: f64, blocks: usize, sweeps: f64, left: &[f64]) -> bool {
+        let prospect = |left: &f64| Prospect { left: left * 1e9, sweeps, bytes: cells * BYTES_A_CELL, blocks };
+        let members = Vec::from_iter(left.iter().map(prospect));
+        let [in_legs, spread] = times(Machines { nodes: 16, workers: 8 }, &members, 7e6);
+        spread < WORTHWHILE * in_legs
+    }
+
     #[test]
-    fn the_last_members_are_spread_if_they_are_large_and_have_far_to_go() {
-        let pays = |bytes, blocks, left: &[f64]| {
-            let members = Vec::from_iter(left.iter().map(|left| Prospect { left: left * 1e9, bytes, blocks }));
-            pays(Machines { nodes: 16, workers: 8 }, &members, 2e9)
-        };
-        assert!(pays(2e8, 64, &[5.0, 200.0, 300.0]));
-        assert!(!pays(2e8, 64, &[300.0; 14]), "each has a node already");
-        assert!(!pays(1e7, 64, &[300.0]) && !pays(2e8, 2, &[300.0]), "it is too small");
-        assert!(!pays(2e8, 64, &[30.0]), "the move would take as long");
+    fn the_last_members_are_spread_if_they_are_large_and_their_sweeps_are_long() {
+        assert!(gain(8e6, 128, 3000.0, &[1500.0, 2000.0]));
+        assert!(!gain(3e6, 64, 2000.0, &[300.0, 300.0, 400.0]), "they would mostly wait for trips");
+        assert!(!gain(8e6, 128, 3000.0, &[2000.0; 14]), "each has a node already");
+        assert!(!gain(1e5, 128, 30.0, &[2000.0]) && !gain(8e6, 8, 3000.0, &[2000.0]), "it has too few cells or blocks");
+        assert!(!gain(8e6, 128, 50.0, &[60.0]), "the move would take as long");
     }
 }

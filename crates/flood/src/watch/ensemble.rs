@@ -18,13 +18,15 @@ use crate::survey::Survey;
 pub struct Progress {
     /// Its counted work.
     pub work: u64,
+    /// About how many times its blocks have exchanged their rims.
+    pub sweeps: u64,
     pub time_s: f64,
     ledger: Ledger,
 }
 
 impl Progress {
-    pub fn of(survey: &Survey, work: u64) -> Self {
-        Self { work, time_s: survey.time_s, ledger: Ledger::of(survey) }
+    pub fn of(survey: &Survey, work: u64, sweeps: u64) -> Self {
+        Self { work, sweeps, time_s: survey.time_s, ledger: Ledger::of(survey) }
     }
 }
 

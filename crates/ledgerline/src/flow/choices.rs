@@ -26,6 +26,14 @@ impl Flow {
         self.chosen(proposal)
     }
 
+    /// Says that a recorded choice has led to tasks that need so many bytes of tiles in memory at once. If the run has since
+    /// been resumed with less, this process exceeds its bound by as much as that takes, and does not fail.
+    pub fn need_memory(&mut self, bytes: u64) {
+        if bytes > self.memory() {
+            self.backend.raise_memory(bytes);
+        }
+    }
+
     /// The first half of [`Flow::choose`], for a program that can't wait for the task.
     pub fn propose(&mut self, name: &'static str, proposal: u64) -> Proposal {
         let mut tiles = ScratchTiles::default();
