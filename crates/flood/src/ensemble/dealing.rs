@@ -58,6 +58,14 @@ struct Lane {
     asked: f64,
     /// What they have left in all.
     left: f64,
+    /// How many of them ask for all its cores.
+    wholes: f64,
+}
+
+impl Lane {
+    fn spare(&self) -> f64 {
+        if self.is_open && self.wholes == 0.0 { self.room - self.asked } else { f64::MIN }
+    }
 }
 
 /// Takes the lanes' `ends` past a round that can't begin before `start`.
@@ -92,7 +100,14 @@ impl Dealer {
         let (last, best) = (greatest(ends.iter().copied()), greatest(cores.iter().copied()));
         let lane = |(&cores, end): (&f64, f64)| {
             let lead = (last - end.max(self.now())).min(plan.time);
-            Lane { cores, is_open: cores > CLOSED * best, room: cores * (plan.time + lead), asked: 0.0, left: 0.0 }
+            Lane {
+                cores,
+                is_open: cores > CLOSED * best,
+                room: cores * (plan.time + lead),
+                asked: 0.0,
+                left: 0.0,
+                wholes: 0.0,
+            }
         };
         let mut deal = Deal { plan, lanes: cores.iter().zip(ends).map(lane).collect(), loads: Vec::new() };
         let (staying, homeless): (Vec<_>, Vec<_>) =
@@ -157,6 +172,9 @@ impl Deal {
     fn count(&mut self, Load { lane, need }: Load, sign: f64) {
         let asked = expected(&need, self.leg(&self.lanes[lane], &need, 1.0));
         let lane = &mut self.lanes[lane];
+        // A newcomer would hold such a member back for long, for the sake of a short gap.
+        let is_whole = need.cores >= lane.cores && self.plan.part * need.left >= lane.cores * self.plan.time;
+        lane.wholes += if is_whole { sign } else { 0.0 };
         (lane.asked, lane.left) = (lane.asked + sign * asked, lane.left + sign * need.left);
     }
 
@@ -173,12 +191,12 @@ impl Deal {
 
     /// Whether a lane has room for a newcomer.
     pub fn has_room(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.is_open && lane.asked < lane.room)
+        self.lanes.iter().any(|lane| lane.spare() > 0.0)
     }
 
     /// Takes in a newcomer, and returns its lane. If it `is_of_the_last`, all that wait will be taken in this round.
     pub fn admit(&mut self, need: Need, is_of_the_last: bool) -> usize {
-        let lane = if is_of_the_last { self.soonest(need.left) } else { self.least(|lane| lane.asked - lane.room) };
+        let lane = if is_of_the_last { self.soonest(need.left) } else { self.least(|lane| -lane.spare()) };
         self.count(Load { lane, need }, 1.0);
         self.loads.push(Load { lane, need });
         lane

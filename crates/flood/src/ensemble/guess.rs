@@ -1,7 +1,7 @@
 //! What a member's rain and inflows say of its work, before it has taken a step. No result depends on it.
 
 use ledgerline::{Flow, Result};
-use ledgerline_flood_io::{Cell, Field, Scenario};
+use ledgerline_flood_io::{Cell, Field, Initial, Scenario};
 
 use super::{named, pack};
 use crate::Model;
@@ -13,8 +13,14 @@ const PARTS: usize = 16;
 const SAMPLES_A_SIDE: usize = 4;
 /// With more members, their rasters would all be fetched twice for little gain.
 pub const MOST_SAMPLED: usize = 1024;
-/// A second of a dry cell costs so many nanoseconds, over its side in metres. journal/legs.md has the fit.
-const DRY_WORK: f64 = 3.0;
+/// A cell's second costs so many nanoseconds over its side in metres if it is dry, and so many more if it is awash. It is half
+/// way there with so much recent water, which is forgotten over this time. journal/legs.md has the fit.
+const DRY_WORK: f64 = 1.5;
+const WET_WORK: f64 = 100.0;
+const HALF_WET_M: f64 = 0.01;
+const DRAINS_IN_S: f64 = 3600.0;
+/// Rasters that have not been sampled are taken to have this much rain, which is 5 mm an hour.
+const USUAL_M_S: f32 = 1.4e-6;
 
 /// The rates of a member's sampled rasters, in metres a second.
 pub type Rates = [f32; PARTS];
@@ -23,8 +29,8 @@ pub type Rates = [f32; PARTS];
 pub struct Guess {
     /// In nanoseconds of one core.
     pub work: f64,
-    /// How many times as dear as a dry second one is, with the water that has come by the end of each part.
-    wetness: [f64; PARTS],
+    /// The part of that in each part of its period.
+    parts: [f64; PARTS],
 }
 
 /// The places of the spells that are rasters.
@@ -34,14 +40,15 @@ fn rasters(member: &Scenario) -> Vec<usize> {
 }
 
 impl Guess {
-    /// One for each member. Rain from rasters is left out, unless there are `rates`.
+    /// One for each member. Their rasters have the usual rain, unless there are `rates`.
     pub fn of_each(all: &Model, rates: &[Rates]) -> Vec<Self> {
-        let dry_work = DRY_WORK * all.own_effort().memory as f64 / BYTES_A_CELL / all.cell_m();
-        let rates = rates.iter().chain(std::iter::repeat(&[0.0; PARTS]));
-        all.members.iter().zip(rates).map(|(member, rates)| Self::of(&member.scenario, rates, dry_work)).collect()
+        let cells = all.own_effort().memory as f64 / BYTES_A_CELL;
+        let rates = rates.iter().chain(std::iter::repeat(&[USUAL_M_S; PARTS]));
+        all.members.iter().zip(rates).map(|(member, rates)| Self::of(&member.scenario, rates, cells)).collect()
     }
 
-    fn of(member: &Scenario, rates: &Rates, dry_work: f64) -> Self {
+    /// For a member whose water may reach so many cells.
+    fn of(member: &Scenario, rates: &Rates, cells: f64) -> Self {
         let (grid, rasters) = (member.terrain.grid(), rasters(member));
         let (start_s, end_s) = (member.continue_from.as_ref().map_or(0.0, |it| it.time_s()), member.duration_s);
         let depth_m = |until_s: f64| {
@@ -56,19 +63,26 @@ impl Guess {
                 m_s * (to_s - spell.from_s).max(0.0)
             });
             let inflow_m3: f64 = member.inflows.iter().map(|inflow| inflow.m3_s.integral(0.0, until_s).abs()).sum();
-            rain_m.sum::<f64>() + inflow_m3 / (grid.window().cells() as f64 * grid.cell_m() * grid.cell_m())
+            rain_m.sum::<f64>() + inflow_m3 / (cells * grid.cell_m() * grid.cell_m())
         };
-        // More water wets more cells, and shortens the steps.
-        let wetness: [f64; PARTS] = std::array::from_fn(|part| {
-            let until_s = start_s + (end_s - start_s) * (part + 1) as f64 / PARTS as f64;
-            1.0 + libm::pow((1e3 * depth_m(until_s)).max(0.0), 0.75)
+        let has_lake = !member.levels.is_empty() || !matches!(member.initial, Initial::Dry);
+        let (part_s, mut before_m, mut recent_m) = ((end_s - start_s).max(1.0) / PARTS as f64, depth_m(start_s), 0.0);
+        let kept = libm::exp(-part_s / DRAINS_IN_S);
+        let costs: [f64; PARTS] = std::array::from_fn(|part| {
+            let after_m = depth_m(start_s + part_s * (part + 1) as f64);
+            let m_s = (after_m - std::mem::replace(&mut before_m, after_m)).max(0.0) / part_s;
+            recent_m = kept * recent_m + (1.0 - kept) * DRAINS_IN_S * m_s;
+            let wet_m = recent_m + if has_lake { HALF_WET_M } else { 0.0 };
+            DRY_WORK + WET_WORK * wet_m / (wet_m + HALF_WET_M)
         });
-        Self { work: (dry_work * (end_s - start_s) * wetness[PARTS - 1]).max(1.0), wetness }
+        let sum = costs.iter().sum::<f64>();
+        Self { work: (cells * part_s * sum / grid.cell_m()).max(1.0), parts: costs.map(|it| it / sum) }
     }
 
-    /// How many times as dear as now the member's seconds will be, once it has done this share of its period.
-    pub fn rise(&self, share: f64) -> f64 {
-        self.wetness[PARTS - 1] / self.wetness[((share * PARTS as f64) as usize).min(PARTS - 1)]
+    /// The work that comes after this share of the period.
+    pub fn after(&self, share: f64) -> f64 {
+        let later = |part: usize| ((part + 1) as f64 - share * PARTS as f64).clamp(0.0, 1.0);
+        self.work * self.parts.iter().enumerate().map(|(part, own)| own * later(part)).sum::<f64>()
     }
 }
 
@@ -134,8 +148,7 @@ mod tests {
         let [dry, wet] = Guess::of_each(&all, &sample(&mut Flow::sequential(None), &all).unwrap())[..] else {
             panic!()
         };
-        // That is 16 mm on average.
-        assert!((wet.work / dry.work - 9.0).abs() < 1e-3 && (wet.rise(0.5) - 9.0).abs() < 1e-3);
-        assert_eq!([wet.rise(1.0), dry.rise(0.0)], [1.0; 2]);
+        assert!(wet.work > 3.0 * dry.work && wet.after(0.75) > 0.8 * wet.work);
+        assert!((dry.after(0.7) / dry.work - 0.3).abs() < 1e-9 && wet.after(1.0) == 0.0);
     }
 }

@@ -15,9 +15,9 @@ use crate::{Model, maps};
 
 /// Work is counted in nanoseconds of a usual core, from the cells that were computed and the tasks that were listed.
 /// Only the members' balance depends on how right these are. journal/legs.md has the fit.
-const UPDATE_NS: u64 = 20;
+const UPDATE_NS: u64 = 24;
 const TASK_NS: u64 = 5_000;
-const BLOCK_CELL_NS: u64 = 4;
+const BLOCK_CELL_NS: u64 = 2;
 /// A member looks at its gauges and its map no more often than once in this much work.
 const WORK_A_GLANCE: u64 = 100_000_000;
 

@@ -27,6 +27,8 @@ const MARGIN: f64 = 1.5;
 const CORES_A_BLOCK: f64 = 0.75;
 /// Moving a state holds its member up for about this long for each byte.
 pub const MOVE_A_BYTE: f64 = 6.0;
+/// A guess counts for as much as this part of its work does, once that has been done.
+const TRUSTED: f64 = 0.1;
 /// In the ratio of the members' work to their guesses, a round counts this much less than the next.
 const AGEING: f64 = 0.7;
 
@@ -86,7 +88,10 @@ impl Course {
 
     /// The work that it seems to have left after the last leg that has been heard of.
     fn unheard(&self) -> f64 {
-        self.pace.map_or(self.guess.work, |[pace, _]| (1.0 - self.share) * pace * self.guess.rise(self.share))
+        // The guess knows of a storm to come, and the pace of one that the guess has missed.
+        let (later, trust) = (self.guess.after(self.share), TRUSTED * self.guess.work);
+        let by_guess = later * (trust + self.work as f64) / (trust + self.guess.work - later);
+        self.pace.map_or(by_guess, |[pace, _]| by_guess.max((1.0 - self.share) * pace))
     }
 
     fn left(&self) -> f64 {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ledgerline::private::{Nest, Nested};
 use ledgerline::{Arg, Flow, Result, bad_input};
+use ledgerline_flood_io::Field;
 use parking_lot::Mutex;
 
 use super::{Common, least_width, named};
@@ -26,6 +27,12 @@ type Found = Mutex<Option<Arc<Edges>>>;
 impl Sites {
     /// The edges of a model of this site. It adds no task, so a leg's list is the same whether or not they were known.
     pub fn edges(&self, site: u64, model: &Model) -> Result<Arc<Edges>> {
+        // The note on a river's outlet depends on the roughness.
+        let site = match model.scenario.manning {
+            _ if model.scenario.inflows.is_empty() => site,
+            Field::Uniform(manning) => manning.fold(site),
+            Field::Raster(_) => model.name().fold(site),
+        };
         let found = {
             let mut known = self.0.lock();
             let entry = known.iter().position(|(it, _)| *it == site).and_then(|at| known.remove(at));
@@ -66,4 +73,27 @@ fn check(Common { all, sites, .. }: &Common, nest: &Nest, place: usize) -> Resul
         // Each block holds the state to its ground as it takes its water from there.
         if model.resumed.is_some() { Basin::new(flow, &model)?.survey(flow).read(flow).map(drop) } else { Ok(()) }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_flood_io::Scenario;
+
+    use super::*;
+
+    #[test]
+    fn rivers_share_their_edges_only_if_they_are_as_rough() {
+        let folder = tempfile::tempdir().unwrap();
+        let keys = "terrain = { rows = 8, cols = 8, cell_m = 10 }\nduration_s = 5\nedges = 'closed'";
+        let matrix = "[matrix]\nn = { a.manning = 0.02, b.manning = 0.2, c.manning = 0.02 }";
+        let share = |more: &str| {
+            std::fs::write(folder.path().join("s.toml"), format!("{keys}\n{more}\n{matrix}")).unwrap();
+            let (all, sites) =
+                (Model::new(Scenario::open(&folder.path().join("s.toml")).unwrap()).unwrap(), Sites::default());
+            let [a, b, c] = [0, 1, 2].map(|at| sites.edges(all.members[at].site, &all.member(at).unwrap()).unwrap());
+            [b, c].map(|other| Arc::ptr_eq(&a, &other))
+        };
+        assert_eq!(share("rain_mm_h = 5"), [true, true]);
+        assert_eq!(share("inflow = [{ x = 35, y = 35, m3_s = 1 }]"), [false, true]);
+    }
 }
