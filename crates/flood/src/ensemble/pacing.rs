@@ -18,7 +18,7 @@ const USUAL_ROUND: f64 = 250e6;
 const LONGEST: f64 = 8.0;
 const SHORTEST: f64 = 1.0 / 16.0;
 /// Between those, the time left is cut into so many rounds. Longer ones let a node fall further behind unnoticed by the others.
-const ROUNDS_LEFT: f64 = 64.0;
+const ROUNDS_LEFT: f64 = 24.0;
 /// Each leg ends by copying its member's state, which takes a twentieth of this.
 const LEAST_WORK_A_BYTE: f64 = 4.0;
 /// A member asks for so many times the cores with which it would end just as the run does.

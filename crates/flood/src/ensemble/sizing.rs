@@ -10,7 +10,7 @@ use crate::Model;
 const LEAST_MEMBERS: usize = 32;
 const LEAST_CELLS: usize = 1 << 22;
 /// Each core adds so many members, or else cells. Those take about 400 MB.
-const MEMBERS_A_CORE: usize = 16;
+const MEMBERS_A_CORE: usize = 32;
 const CELLS_A_CORE: usize = 1 << 21;
 /// A member takes up to this many times its state: the tile, the live flow with its ground, and a save's copy.
 const STATES_A_MEMBER: u64 = 4;
@@ -171,7 +171,7 @@ mod tests {
         let machines = [(1, 1, u64::MAX), (2, 4, 16 << 30), (64, 8, 32 << 30), (2, 4, 1 << 30)];
         let widths = |all: Model| machines.map(|machines| Sizes::best(machines, &all, true).width);
         assert_eq!(widths(ensemble(300, 20)), [20; 4]);
-        assert_eq!(widths(ensemble(100, 9000)), [32, 128, 9000, 128]);
+        assert_eq!(widths(ensemble(100, 9000)), [32, 256, 9000, 256]);
         assert_eq!(widths(ensemble(2048, 400)), [2, 4, 256, 2]);
     }
 
