@@ -140,10 +140,10 @@ fn members_that_are_too_large_for_a_node_are_spread_and_leave_the_same_files() {
 #[test]
 fn a_resume_with_less_memory_than_a_members_state_leaves_the_same_files() {
     let scene = Scene::new();
-    let keys = "terrain = { seed = 1, rows = 300, cols = 300, cell_m = 20 }\nduration_s = 400\nsolver.block = 64";
+    let keys = "terrain = { seed = 1, rows = 400, cols = 400, cell_m = 20 }\nduration_s = 200\nsolver.block = 64";
     let storms = String::from_iter((0..4).map(|at| format!("n.n{at}.rain_mm_h = {}\n", 60 + 10 * at)));
     fs::write(scene.path("s.toml"), format!("{keys}\nmembers_at_once = 2\n[matrix]\n{storms}")).unwrap();
-    let (job, little) = ("./program braked-legs s.toml", "--nodes 2 --workers 1 --memory 4M");
+    let (job, little) = ("./program braked-legs s.toml", "--nodes 2 --workers 1 --memory 10M");
     let fresh = scene.run(little, job).complete();
     assert!(has_tile(&fresh, "n0/ground"), "no state fits");
     _ = fs::remove_dir_all(scene.path("state"));
@@ -154,6 +154,7 @@ fn a_resume_with_less_memory_than_a_members_state_leaves_the_same_files() {
     run.wait().failed(1, &["SIGINT"]);
     scene.release();
     let ended = scene.start(little, job).wait().says(0, &["going on from the saves"]).complete();
+    assert!(ended.count("peak_memory_bytes") > 10_000_000, "a state was larger than the bound");
     assert_eq!(flood_files(&ended), flood_files(&fresh));
     scene.ledgerline(&format!("verify out {job}")).says(0, &["verified"]);
 }
