@@ -41,8 +41,27 @@ worker's share of its node's round is *urgent*, and the workers of later legs ru
 
 ## Counted work
 
-Work is 20 ns for an update, and 5 µs plus 4 ns for each of a block's cells for a task. Least squares over 1,500 legs of the catalogue gave 22.6 ns and 149 µs for blocks of 32,000 cells, with 10% of
-scatter. The forecast's legs gave 28 to 30 ns and 260 to 270 µs for blocks of 57,000. My first guess, 12 ns and 10 ns a cell, counted a nearly dry member as a fifth of the wettest.
+Work is 24 ns for an update, and 5 µs plus 2 ns for each of a block's cells for a task. Least squares over whole members gave these, with a release build on one core:
+
+| members | blocks | ns for an update | ns for a block's cell |
+| --- | --- | --- | --- |
+| 200 events of the catalogue | 160 by 200 | 22.4 | 1.4 |
+| 40 larger ones | 400 by 252 | 19.0 | 3.8 |
+| `outlook` at scale 1 | 160 by 460 | 31.2 | 1.7 |
+
+With the earlier 20 and 4, a dry member of `outlook` took 0.38 of its count and the wettest 1.27.
+
+## Guessing a member's work
+
+A forecast's storm may come in its seventh hour, and until then its member looks dry. So tasks sample 16 cells of 16 of its rasters first, which took 0.1 s of a core for the forecast.
+
+| rule | what it did |
+| --- | --- |
+| the latest pace, times how much more rain is to come | counted the heaviest member as a quarter of what it was, since dry steps are also long. It was moved twice and then got company. 60 s on four machines of two cores, where its own work needs 44 |
+| the period times a power of all its rain | fits the forecast. On the catalogue, the work was from 0.09 to 10 times the guess: a cell can't get wetter than wet |
+| **a second costs more with the last hour's rain, up to a limit** | on the catalogue, the work is 0.8 of the guess for the heaviest events and 2.5 for the lightest. The ratio of those that have been heard of corrects the rest |
+
+What is left is the greater of the guess, corrected by the work so far, and the latest pace. Too much is the safer error.
 
 ## The list depends on the machines
 
@@ -52,14 +71,34 @@ needed no change. What is recorded is the decision, so a small ensemble has one 
 
 ## The lengths of legs
 
-| rule | what is wrong with it |
-| --- | --- |
-| all equal | a heavy member advances no faster than a light one, and runs on alone |
-| in proportion to the work left | all members pass through their simulated time together, so a storm in the seventh hour is found when most of the run is over |
-| **in proportion, but never below a usual leg** | light members end early, and heavy ones show early. The estimate is the latest pace times the time left, which is too high at a storm's peak |
+The first rule gave each member a leg in proportion to its work left, and a dealer then tried to pack those onto nodes. Two light legs on one node outlasted a heavy one on another, and a move costs more than
+a round. So on sixteen machines the heavy members' nodes waited for the light ones. And a slow node could only lose whole members.
 
-The first two rows are reasoning, and were not timed. The first wave on eight cores took 18 of the forecast's 24 members, and the six that were left over made it 85 s against the line's 71. A wave now takes
-all members if they are at most half as many again as its width.
+Now the legs fit the nodes. Each member has a *lane*, and each lane gets the work that its node does in a round. The lanes and their speeds are recorded choices, so the list may depend on them.
+
+- A member that needs a whole node to end in time gets no company. The others share out what is left, so light ones end early.
+- Only as many members start as fill the rounds. The rest take no memory and no room in saves.
+- A slow node's lane gets shorter legs as soon as its share has changed, and a parked one gets none.
+- A node ran one member's three listed legs before the others' first, since it favours a task whose large input has just been written. Its statuses then came three rounds late. A leg now writes its small tile last.
+- With rounds of a 64th of the time left, 1,000 events on eight nodes of one worker were in legs for 91% of the time, against 96% before. Each hiccup of half a second stopped all nodes. So it is a 24th.
+
+**Clocks are not used.** A node could report how long its legs took, and the lanes would then follow speeds within a round. But a leg that is computed again after a loss would report another time than the others have read.
+Shares are the one record of speeds that a replay repeats.
+
+## Blocks
+
+A wholly dry member of `outlook` at scale 16 took 26 s of one core in the 64 blocks of a flood of its own, and two thirds of that were rims and halos. The heaviest took 450 to 540 s there. So a member gets about four blocks for
+each core that its guess gives it, and at most those of one node unless it is large enough to spread. Fewer would not do for the heaviest, whose hottest block then sets the pace:
+
+| the heaviest member alone, on eight cores | 64 blocks | 30 | 20 |
+| --- | --- | --- | --- |
+| seconds, with a development build | 70 | 64 | 84 |
+| seconds in kernels | 535 | 446 | 513 |
+
+## A resume with less memory
+
+A state is one tile, sized for the memory that the run had. A resume must run the legs that are already in its list, so no later choice can help them. States in several tiles would not either, since a leg needs all at once.
+Starting the members again would need another list. So a node raises its bound to three times such a state, and later members are sized for the new bound. The live flow, which is as large, was never inside the bound.
 
 ## Spreading the last members
 
@@ -78,7 +117,21 @@ With adoption the same case took 47 s in a development build, whose kernel is a 
 | 18 to 25 | the light members have ended, and three rounds of heavy legs are still in the list | about 25% |
 | 25 to 46 | three members are spread. The move took 0.5 s | about 50% |
 
-So where spreading may come, the longest leg is now a usual one for each of a node's workers. That should shorten the second row to under 2 s. **It has not been timed.**
+### When it pays
+
+The first rule took a flood on n nodes to be n to the power 0.7 times as fast, and counted no trips. These are single runs of the heaviest member of `outlook` at scale 16 as a flood of its own, on real machines of 8 cores with a round trip of 2 ms.
+It has 3 million cells and 2,140 sweeps. Machines differed by a third.
+
+| side of a block | on one machine, s | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| 340 | 40 | | | | |
+| 252 by 188, its default | 54 | 53 | 54 | | 43 |
+| 128 | 52 | | | 29 | 33 |
+| 96 | | | | | 70 |
+| 64 | | | | | 53 |
+
+So five machines gain a quarter at best, and can lose. A sweep costs about 7 ms and three mean tasks more than its share of the work. In the ensemble, the legs had ended at 14 s, and the spread members took until 67.
+The rule now counts those waits, and half a trip for each sweep of the other members, whose surveys the same walk waits for. It no longer spreads these members. Their bound is then the heaviest one's own time on one machine.
 
 ## Figures
 
@@ -102,4 +155,4 @@ The fall in CPU time includes changes to the kernel. Eight machines of four core
 
 ## Questions for real machines
 
-A lease of eight cores can't stand in for several machines of eight. How long does the heaviest member of `outlook` at scale 16 take on 1, 2, 3 and 5 of them, and where do the rounds of legs wait?
+Do the heavy members' nodes stay busy from start to end on sixteen machines, and what share of 128 cores' time does a catalogue spend in legs?
