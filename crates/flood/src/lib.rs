@@ -171,8 +171,6 @@ pub struct Model {
     boundaries: Vec<OnceLock<Box<Boundary>>>,
     /// See [`Model::with_every_task_cut`].
     cuts_every_task: bool,
-    /// See [`Model::with_slowed_waves`].
-    slows_waves: bool,
     /// See [`Model::with_legs_of`].
     leg_ns: Option<f64>,
 }
@@ -225,7 +223,6 @@ impl Model {
             nearby: Nearby::of(&scenario, settings.layout),
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
             cuts_every_task: false,
-            slows_waves: false,
             leg_ns: None,
             level: Level::new(),
             scenario,
@@ -261,15 +258,6 @@ impl Model {
     /// Uses these vector instructions in place of the CPU's widest. The results have the same bits.
     pub fn with_level(self, level: Level) -> Self {
         Self { level, ..self }
-    }
-
-    /// Plans one flood's steps for [slowed waves](slowed). A town with a still lake then takes a quarter of the steps.
-    ///
-    /// It is off because long, narrow water can be 4 cm wrong, and a small seiche grows. Turn it on only to work on that
-    /// rule. See journal/light-steps-and-slowed-waves.md.
-    #[doc(hidden)]
-    pub fn with_slowed_waves(self) -> Self {
-        Self { slows_waves: true, ..self }
     }
 
     /// Cuts every task at several rows, as if idle workers took them over. The results have the same bits.

@@ -83,14 +83,12 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Takes in a sound survey, which came after so many steps.
-    pub fn take(&mut self, model: &Model, survey: &Survey, steps: usize) {
+    /// Takes in a sound survey, which came after so many steps, and asks for those that suit a signal.
+    pub fn take(&mut self, model: &Model, survey: &Survey, steps: usize, signal_m_s: f64) {
         let (looks, fastest) = (looks(model, survey.time_s), survey.tally.fastest);
         if looks == self.looks {
             return;
         }
-        let signal_m_s =
-            survey.tally.signal_m_s.max(survey.tally.slowed.wanted_m_s(model, model.settings.steps_per_batch));
         // Steps start as short as the deepest water's true waves need, and grow only gradually.
         let least_m_s = self.least_m_s.unwrap_or(signal_m_s).min(signal_m_s);
         let is_growing = signal_m_s == least_m_s && signal_m_s > LEAST_SIGNAL_M_S;

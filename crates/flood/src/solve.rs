@@ -189,7 +189,7 @@ impl Solve {
             }
             return Ok(Verdict::Broken);
         }
-        self.limits.take(&self.model, survey, clock.figures().steps);
+        self.limits.take(&self.model, survey, clock.figures().steps, clock.signal_m_s());
         self.follow(flow, survey);
         self.close_batch(flow).map(|()| Verdict::Sound)
     }

@@ -19,6 +19,9 @@ pub struct Memory {
     /// As of the last batch that was planned.
     pub(super) storm: Storm,
     pub(super) calm: Calm,
+    /// The least signal to which deep water may be [slowed](crate::slowed). It never falls: a seiche's surface is flat just when
+    /// its current is fastest, and inertia that was added then would pump it like a swing.
+    pub(super) slowest_m_s: f64,
 }
 
 impl Memory {
@@ -43,7 +46,7 @@ pub struct MemoryOfScheme9 {
 
 impl From<MemoryOfScheme9> for Memory {
     fn from(MemoryOfScheme9 { now_s, outlook, unseen, storm }: MemoryOfScheme9) -> Self {
-        Self { now_s, outlook, unseen, storm, calm: Calm::default() }
+        Self { now_s, outlook, unseen, storm, ..Self::default() }
     }
 }
 

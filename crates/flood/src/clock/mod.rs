@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::Model;
 use crate::solve::{Figures, Unstable};
 use crate::survey::Survey;
-use crate::tally::Fault;
+use crate::tally::{Fault, Tally};
 use calm::Calm;
 pub use calm::LONG_BATCH;
 pub use memory::{Memory, MemoryOfScheme2, MemoryOfScheme9};
@@ -229,12 +229,18 @@ impl Clock {
     /// Judges the oldest batch that has not been judged, by its survey. It is an error if no step can be short enough.
     pub fn judge(&mut self, survey: &Survey) -> Result<Verdict> {
         let (batch, storm) = self.unjudged[0];
-        let signal_m_s = survey.tally.signal_m_s.max(survey.tally.slowed.needed_m_s(&self.model, batch.steps));
+        let Tally { signal_m_s: unslowed_m_s, slowed, .. } = survey.tally;
+        let (signal_m_s, limit_m_s) = (unslowed_m_s.max(slowed.needed_m_s()), self.model.cell_m() / batch.dt_s());
         self.memory.learn(self.model.cell_m());
-        let limit_m_s = self.model.cell_m() / batch.dt_s();
+        // A batch whose steps were stable says rightly what its deep water needs, even if it is taken back for that.
+        let is_stable = unslowed_m_s <= limit_m_s;
+        if is_stable {
+            self.memory.slowest_m_s = self.memory.slowest_m_s.max(slowed.wanted_m_s());
+        }
         if signal_m_s > limit_m_s && limit_m_s < MOST_SIGNAL_M_S {
             let Range { start, end } = AFTER_BREAKING;
-            self.memory.outlook.remember(signal_m_s.clamp(start * limit_m_s, end * limit_m_s));
+            let most_m_s = if is_stable { f64::INFINITY } else { end * limit_m_s };
+            self.memory.outlook.remember(signal_m_s.clamp(start * limit_m_s, most_m_s));
             self.memory.calm = Calm::default();
             self.steps_redone += self.progress().at_stake;
             self.unjudged.clear();
@@ -252,8 +258,14 @@ impl Clock {
         if signal_m_s > NEAR_MISS * limit_m_s {
             self.restarts.alarm(self.progress());
         }
-        self.memory.unseen = Some(Sight::new(&self.model, batch, &survey.tally, self.memory.outlook.may_slow(storm)));
+        let slowest_m_s = if self.memory.outlook.may_slow(storm) { self.memory.slowest_m_s } else { f64::INFINITY };
+        self.memory.unseen = Some(Sight::new(batch, &survey.tally, slowest_m_s));
         Ok(Verdict::Sound)
+    }
+
+    /// The signal that the batch which has just been found sound asks of later ones.
+    pub fn signal_m_s(&self) -> f64 {
+        self.memory.unseen.as_ref().map_or(0.0, |sight| sight.signal_m_s)
     }
 
     /// The sound batches since the restart point.

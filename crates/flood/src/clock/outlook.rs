@@ -65,16 +65,16 @@ pub struct Sight {
     pub during_s: Range<f64>,
     /// How many steps it had.
     pub steps: usize,
-    signal_m_s: f64,
+    /// The signal to plan for.
+    pub signal_m_s: f64,
     /// The greatest depth at its end.
     deepest_m: f64,
 }
 
 impl Sight {
-    /// Of a batch, for plans that [`may_slow`](Outlook::may_slow) waves or not.
-    pub fn new(model: &Model, batch: Batch, tally: &Tally, may_slow: bool) -> Self {
-        let deep_m_s = if may_slow { tally.slowed.wanted_m_s(model, batch.steps) } else { tally.slowed.fastest_m_s() };
-        let signal_m_s = tally.signal_m_s.max(deep_m_s);
+    /// Of a batch, for plans that may slow its deep water to a signal.
+    pub fn new(batch: Batch, tally: &Tally, slowest_m_s: f64) -> Self {
+        let signal_m_s = tally.signal_m_s.max(tally.slowed.fastest_m_s().min(slowest_m_s));
         let deepest_m = tally.deepest_m;
         Self { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m }
     }

@@ -175,9 +175,11 @@ impl<'a, S: Simd> Depths<'a, S> {
             for col in cols {
                 let ([before, patch], steps) = (&*with_next(here, col - 1), first_wait(levels, col));
                 for_parts!(part, {
-                    let water = [patch[Field::Depth].get(simd, part), patch[Field::Gain].get(simd, part)];
-                    let velocities = sides(simd, part, [patch, before, &above[col]], VELOCITIES);
-                    extras[col][Extra::Head].set(simd, part, light::head(constants, water, &velocities, steps));
+                    let (depth, around) = (patch[Field::Depth].get(simd, part), [patch, before, &above[col]]);
+                    let volume = if constants.has_tables { extras[col][Extra::Volume].get(simd, part) } else { depth };
+                    let flows = [&sides(simd, part, around, VELOCITIES), &sides(simd, part, around, FLUXES)];
+                    let water = [depth, volume, patch[Field::Gain].get(simd, part)];
+                    extras[col][Extra::Head].set(simd, part, light::head(constants, water, flows, steps));
                 });
             }
         });
@@ -251,8 +253,6 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 patch[Field::Gain].set(simd, part, gain);
             });
             if deepest_m > self.constants.calm.deep_m {
-                (extras[Extra::FirstEastFlux], extras[Extra::FirstSouthFlux]) =
-                    (patch[Field::EastFlux], patch[Field::SouthFlux]);
                 deep.add(col);
             }
             hastes[col] = haste[0].greatest_bits();
@@ -270,7 +270,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             }
         }
         wholes.start(self.now.row, &whole_hastes, deep);
-        schedule.start(self.now.row, &hastes, wholes.eases(self.now.row));
+        schedule.start(self.now.row, &hastes);
     }
 
     /// Those of some patches that can't go on with light steps for as long again as they have.
@@ -306,12 +306,15 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             for_parts!(part, {
                 let since = patch[Field::Since].get(simd, part);
                 patch[Field::Since].set(simd, part, since.max(until));
-                let brought = sides(simd, part, [patch, before, above], FLUXES).net() + self.supplied(extras, part);
+                let fluxes = sides(simd, part, [patch, before, above], FLUXES);
+                let brought = fluxes.net() + self.supplied(extras, part);
                 let depth = self.take::<true>((patch, extras), (col, part), brought, (until - since).max(0.0));
                 let gain = since.under(f32::INFINITY).select(self.less_soil(extras, part, brought, depth), 0.0);
                 patch[Field::Gain].set(simd, part, gain);
                 let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
-                extras[Extra::Head].set(simd, part, light::head(constants, [depth, gain], &velocities, wait));
+                let volume = if Self::HAS_TABLES { extras[Extra::Volume].get(simd, part) } else { depth };
+                let head = light::head(constants, [depth, volume, gain], [&velocities, &fluxes], wait);
+                extras[Extra::Head].set(simd, part, head);
             });
         }
     }
@@ -333,13 +336,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
             let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
             let fading = &constants.fadings[if THEN == then::END { 0 } else { waits.of(col) }];
             let (is_slowed, mut signal) = (THEN == then::END && slowed.has(col), until.all(0.0));
-            let mut waving_m = if THEN == then::END { f32::INFINITY } else { constants.calm.deep_m };
-            let mut fall_m = 0.0;
-            if is_slowed {
-                let first = [&extras[Extra::FirstEastFlux], &extras[Extra::FirstSouthFlux]];
-                fall_m = constants.calm.fall_m(first, patch, deepest(simd, patch));
-                waving_m = constants.calm.waving_m(fall_m);
-            }
+            let waving_m = if THEN == then::END { f32::INFINITY } else { constants.calm.deep_m };
             let is_wavy = THEN == then::JUDGE && wholes.may_wait((now.row, col));
             let deepest_m = if is_wavy { deepest(simd, patch) } else { 0.0 };
             let mut haste = [until.all(0.0); 2];
@@ -354,7 +351,8 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
                 let leaving = self.leaving(col, [&velocities, &fluxes], old.max(depth));
                 if THEN == then::END || now.own.contains(&col) {
-                    fastest.note(is_inside, depth.min(waving_m), leaving, steps);
+                    let waving = if is_slowed { constants.calm.waving(depth, leaving) } else { depth.min(waving_m) };
+                    fastest.note(is_inside, waving, leaving, steps);
                     if is_slowed {
                         signal = signal.further(is_inside.select(pace::signal(leaving, pace::wave_speed(depth)), 0.0));
                     }
@@ -391,7 +389,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 }
             });
             if is_slowed {
-                left_out.add(f32::from_bits(signal.bits().reduce_max()), fall_m, now.step as u32);
+                left_out.add(f32::from_bits(signal.bits().reduce_max()), constants.calm.levels_m(patch));
             }
             let has_stirred = is_wavy && wholes.hear((now.row, col), haste[1].greatest_bits());
             if has_stirred || THEN == then::JUDGE && haste[0].bits().simd_ge(waits.least_news(col)).any_true() {

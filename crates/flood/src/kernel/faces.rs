@@ -99,6 +99,7 @@ pub struct Stage {
     pub spare: Cells,
     n2: Cells,
     old: Cells,
+    renewed: Cells,
 }
 
 impl Stage {
@@ -422,7 +423,7 @@ fn push<S: Simd>(
         for_parts!(part, {
             let relief = relief::<S, true>(simd, tables, (row, col, part), [extras, extras_below]);
             let pushed = pushed(simd, constants, (layers, part), (patch, [after, &below[col]], relief), (wait, kick));
-            stage!(simd, layers, part, pushed: velocity, lightness);
+            stage!(simd, layers, part, pushed: velocity, lightness, renewed);
         });
     }
 }
@@ -444,9 +445,10 @@ fn pushed<S: Simd>(
     let water = (&sill, pair(simd, part, patch, next, Field::Gain), inertia);
     let own = velocities(simd, patch, part);
     if !sill.deeper().over(constants.calm.deep_m).any() {
-        return momentum::push((own, advected), water, (kick, None));
+        return momentum::push(constants, (own, advected), water, (kick, None));
     }
-    let pushed = momentum::push((own, advected), water, (kick, Some(constants.calm.damping(&sill, water.1))));
+    let pushed =
+        momentum::push(constants, (own, advected), water, (kick, Some(constants.calm.damping(&sill, water.1))));
     constants.calm.slow(pushed, &sill, [own, staged!(simd, layers, part, across), pushed.lightness])
 }
 
@@ -468,6 +470,7 @@ fn drive<S: Simd, const HAS_TABLES: bool>(
                 Pushed {
                     velocity: staged!(simd, layers, part, velocity),
                     lightness: staged!(simd, layers, part, lightness),
+                    renewed: staged!(simd, layers, part, renewed),
                 }
             } else {
                 pushed(simd, constants, (layers, part), (patch, next, None), (wait, kick))
@@ -478,7 +481,7 @@ fn drive<S: Simd, const HAS_TABLES: bool>(
             let (driven, narrowed, n2) = momentum::drive(constants, (pushed, in_line), water, wait);
             stage!(simd, layers, part, driven: velocity, depth, most2, freed);
             if !HAS_TABLES {
-                stage!(simd, layers, part, pushed: lightness);
+                stage!(simd, layers, part, pushed: lightness, renewed);
             }
             if let Some(narrowed) = narrowed {
                 stage!(simd, layers, part, narrowed: width, spare);

@@ -8,7 +8,7 @@ use fearless_simd::prelude::*;
 use super::lanes::{Flags, Lanes};
 use super::mass::Sides;
 use super::momentum::{AHEAD, Driven, Friction, MARKS, Narrowed, Sill};
-use super::{Constants, FILM_M};
+use super::{Constants, FILM_M, U, V};
 use crate::GRAVITY;
 
 /// No depth changes by more from one whole step to the next.
@@ -27,7 +27,7 @@ const LEAST_VOLUME_M: f32 = 1e-6;
 /// What gives some faces their velocities in a light step: kept · velocity + pushed + pull · [`rise`].
 #[derive(Clone, Copy)]
 pub struct Tangent<S: Simd> {
-    /// The share of a velocity that friction leaves.
+    /// The share of a velocity that friction and advection leave.
     pub kept: Lanes<S, 2>,
     /// What eddies add, and the rest of the friction.
     pub pushed: Lanes<S, 2>,
@@ -36,22 +36,22 @@ pub struct Tangent<S: Simd> {
 }
 
 /// The velocity head of the water that enters some cells, plus what takes the slope ahead for a wait
-/// of some `steps`.
+/// of some `steps`. A `volume` differs from its `depth` only on sub-grid terrain.
 ///
 /// The velocity head is all of advection that a wave feels. If that were kept from the whole step too, waves would grow
 /// on any current. `bench/flood_stability.py` checks both.
 #[inline(always)]
 pub fn head<S: Simd>(
     constants: &Constants,
-    [depth, gain]: [Lanes<S>; 2],
-    velocities: &Sides<S>,
+    [depth, volume, gain]: [Lanes<S>; 3],
+    [velocities, fluxes]: [&Sides<S>; 2],
     steps: f32,
 ) -> Lanes<S> {
-    let Sides { west, east, north, south } = *velocities;
-    let (along, down) = (west.max(0.0) - east.min(0.0), north.max(0.0) - south.min(0.0));
+    let ([along, down], [brought, dropped]) = (velocities.entering(), fluxes.entering());
     let leaving = (along + down) - velocities.net();
-    // A stream that falls into a pond gives it no head.
-    let speed2 = along.mul_add(along, down * down).min(leaving * (leaving + leaving));
+    // A stream that falls into a pond brings only its own momentum. If that went by the pond's outflow, it would feed ripples.
+    let drawn = (brought + dropped) * constants.most_drawn / volume.max(FILM_M);
+    let speed2 = along.mul_add(along, down * down).min((along + down) * drawn);
     let ahead = leaving.mul_add(AHEAD * steps * steps * constants.spread, constants.calm.ahead(depth));
     speed2.mul_add((0.5 / GRAVITY) as f32, gain * ahead)
 }
@@ -80,15 +80,26 @@ pub fn rise<S: Simd>(sill: &Sill<S, 2>, heads: [Lanes<S, 2>; 2]) -> Lanes<S, 2> 
     sill.unrounded(sill.rise()) + (heads[1] - heads[0])
 }
 
+/// The share of some faces' own speed that advection leaves them in a wait of some `steps`, beyond what [heads](head) see to.
+/// They had some `velocities`, and a share of their water is `renewed`.
+///
+/// In an even current that share is its Courant number, and this is 1. But at a shore, a deep stream can renew a thin face's
+/// water in one step. If light steps repeated what that adds, they would overshoot the stream's speed many times.
+#[inline(always)]
+pub fn stayed<S: Simd>(constants: &Constants, [velocities, renewed]: [Lanes<S, 2>; 2], steps: f32) -> Lanes<S, 2> {
+    let speed = velocities.nth(U).abs() + velocities.nth(V).abs();
+    (speed.and(speed).mul_add(constants.spread * steps, 1.0) - renewed).min(1.0)
+}
+
 impl<S: Simd> Tangent<S> {
     /// That of a whole step which took some faces from an `old` velocity to a `new` one, under a [`rise`]. `gravity` is the
-    /// velocity that a metre of that gave before friction.
+    /// velocity that a metre of that gave before friction. It needs the share that has [`stayed`] too.
     #[inline(always)]
     pub fn new(
         constants: &Constants,
         (driven, friction, narrowed): (Driven<S, 2>, Friction<S, 2>, Option<Narrowed<S, 2>>),
         [old, new]: [Lanes<S, 2>; 2],
-        [rise, gravity]: [Lanes<S, 2>; 2],
+        [rise, gravity, stayed]: [Lanes<S, 2>; 3],
     ) -> Self {
         let speed = new.abs();
         let mut is_free = driven.depth.over(0.0) & speed.under(friction.fastest);
@@ -98,6 +109,7 @@ impl<S: Simd> Tangent<S> {
         let later = (new - old).abs().mul_add(WAITS_AHEAD, speed);
         let kept = is_free.select(old.all(0.5) / friction.drag.mul_add(later, friction.half), 1.0);
         let pull = is_free.select(kept * gravity, 0.0);
+        let kept = kept * is_free.select(stayed, 1.0);
         Self { kept, pull, pushed: is_free.select(new - pull.mul_add(rise, kept * old), 0.0) }
     }
 

@@ -33,6 +33,12 @@ impl<S: Simd> Sides<S> {
         (self.west - self.east) + (self.north - self.south)
     }
 
+    /// The flows that lead into the cells, along each axis.
+    #[inline(always)]
+    pub fn entering(&self) -> [Lanes<S>; 2] {
+        [self.west.max(0.0) - self.east.min(0.0), self.north.max(0.0) - self.south.min(0.0)]
+    }
+
     /// The sum of the flows that lead out of the cells.
     #[inline(always)]
     pub fn leaving(&self) -> Lanes<S> {

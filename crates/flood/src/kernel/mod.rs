@@ -123,6 +123,8 @@ struct Constants {
     drag: [f32; 4],
     /// The area of a cell.
     cell_m2: f64,
+    /// Its side.
+    cell_m: f32,
     /// g·Δx.
     stopping: f32,
     /// Δt / Δx, which turns a discharge per unit width into a change of depth.
@@ -175,6 +177,7 @@ impl Constants {
             kicks: from_fn(|steps| Kick::new(0.5 * steps as f32, (GRAVITY * dt_s / model.cell_m()) as f32)),
             drag: momentum::times(0.5 * friction),
             cell_m2: model.cell_m2(),
+            cell_m: model.cell_m() as f32,
             stopping: friction / spread,
             spread,
             least_carrying: 2.0 * FILM_M * spread,
@@ -189,7 +192,7 @@ impl Constants {
             rain: (work.uniform_rain_m_s * dt_s) as f32,
             n2: model.uniform_n2(),
             pace: Pace::new(model, work),
-            calm: Calm::new(model.cell_m(), dt_s, work.steps.len()),
+            calm: Calm::new(model.cell_m(), dt_s, work.steps.end == work.batch.steps),
             soil: model.scenario.soil.as_ref().map(|soil| soil.law),
             ever_rains: model.settings.rains,
             lines: Lines::of(&model.scenario),

@@ -27,6 +27,8 @@ pub const MOST_DRAWN: f32 = 2.0;
 /// The water's slope is taken this many steps ahead, times the water's own Courant number. Otherwise waves grow on any
 /// current that runs along the grid. `bench/flood_stability.py` shows that half or twice as much would not do.
 pub const AHEAD: f32 = 0.5;
+/// A fall drives water by at most a cell's side and this many times its own depth. A film that falls further is spray, and no jet.
+const MOST_DEPTHS_FALLEN: f32 = 400.0;
 /// A flow is at most this many times as fast as its part through one face, so that friction can't overflow.
 const MOST_SLANT: f32 = 1e4;
 /// On sub-grid terrain, a face takes at most this share of a cell's water in a wait. On a flat bed the Courant limit sees to that.
@@ -103,6 +105,8 @@ pub struct Pushed<S: Simd> {
     pub velocity: Lanes<S, 2>,
     /// The share of each force that acts, which is 1 except on sub-grid terrain and beside walls.
     pub lightness: Lanes<S, 2>,
+    /// The share of their water that has been replaced meanwhile.
+    pub renewed: Lanes<S, 2>,
 }
 
 /// What depends on the basic steps for which faces will keep their new flows.
@@ -407,6 +411,7 @@ pub fn advect<S: Simd, const N: usize>(
 /// on both sides. There may be `more` of a rise.
 #[inline(always)]
 pub fn push<S: Simd>(
+    constants: &Constants,
     (own, advected): (Lanes<S, 2>, Advected<S, 2>),
     (sill, gain, inertia): (&Sill<S, 2>, [Lanes<S, 2>; 2], Option<Inertia<S>>),
     (kick, more): (&Kick, Option<Lanes<S, 2>>),
@@ -416,7 +421,9 @@ pub fn push<S: Simd>(
     // However many steps it takes, a face can't gain more speed than its neighbours have.
     let per_volume = own.all(kick.steps) / volume.max(FILM_M).max(advected.entering * kick.filling);
     let gained = (gain[1] - gain[0]) * kick.ahead;
-    let rise = gained.mul_add((advected.entering * per_volume).min(1.0), sill.rise());
+    let renewed = (advected.entering * per_volume).min(1.0);
+    let most = sill.level[0].max(sill.level[1]).mul_add(MOST_DEPTHS_FALLEN, constants.cell_m);
+    let rise = gained.mul_add(renewed, sill.rise().abs().min(most).copysign(sill.rise()));
     let rise = if let Some(more) = more { sill.unrounded(rise) + more } else { sill.unrounded(rise) };
     let mut velocity = rise.mul_add(kick.gravity, advected.brought.mul_add(per_volume, own));
     let mut lightness = own.all(1.0);
@@ -424,7 +431,7 @@ pub fn push<S: Simd>(
         lightness = inertia.lightness;
         velocity = (velocity - own).mul_add(lightness, own);
     }
-    Pushed { velocity, lightness }
+    Pushed { velocity, lightness, renewed }
 }
 
 /// Finds what can flow the way that some faces are pushed. The depth that flows is that of the middle of the wait, by the
@@ -434,7 +441,7 @@ pub fn push<S: Simd>(
 #[inline(always)]
 pub fn drive<S: Simd>(
     constants: &Constants,
-    (Pushed { velocity, lightness }, in_line): (Pushed<S>, [Lanes<S, 2>; 2]),
+    (Pushed { velocity, lightness, .. }, in_line): (Pushed<S>, [Lanes<S, 2>; 2]),
     (sill, lead, relief): (&Sill<S, 2>, [Lanes<S, 2>; 2], Option<Relief<'_, S>>),
     wait: &Wait,
 ) -> (Driven<S, 2>, Option<Narrowed<S, 2>>, Lanes<S, 2>) {

@@ -63,16 +63,14 @@ impl Schedule {
     }
 
     /// Takes in the bits of the greatest [haste](super::pace::Pace::haste) in each patch of a row, at the cycle's start.
-    /// A patch that only waves quicken [`eases`](super::wholes::Wholes::eases) its neighbours, by up to two more levels.
     #[inline(always)]
-    pub fn start(&mut self, row: usize, hastes: &[u32; MOST], eases: &[u8; MOST]) {
+    pub fn start(&mut self, row: usize, hastes: &[u32; MOST]) {
         let ([above, here, below], slowest) =
             (self.rows[row - self.first - 1..].first_chunk_mut().expect("it has neighbours"), self.slowest);
         let mut asked = [ASLEEP; MOST + 2];
         for col in 0..MOST {
             let rank = here.ranks[col].min(if hastes[col] == 0 { ASLEEP } else { rank(hastes[col], slowest) });
-            let eased = if here.ranks[col] == 0 { 0 } else { eases[col].min(rank.max(1).saturating_add(2)).max(rank) };
-            (here.ranks[col], asked[col + 1]) = (rank, if rank == ASLEEP { ASLEEP } else { eased.min(slowest) });
+            (here.ranks[col], asked[col + 1]) = (rank, if rank == ASLEEP { ASLEEP } else { rank.min(slowest) });
         }
         for col in 0..MOST {
             quicken(&mut above.levels[0][col], asked[col + 1]);

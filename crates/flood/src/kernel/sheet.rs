@@ -90,10 +90,6 @@ pub enum Extra {
     Volume,
     /// Likewise its narrowness.
     Narrowness,
-    /// The flux of its east face at the task's start, if its patch is [deep](super::calm).
-    FirstEastFlux,
-    /// Likewise.
-    FirstSouthFlux,
     /// Its [head](super::light::head), if a light step needs that.
     Head,
     /// The fields of the [`Tangent`](super::light::Tangent) of its east face, if its patch takes light steps.

@@ -67,7 +67,7 @@ fn signal_beside_a_faster_patch(layer: usize, m_s: f32, step: usize) -> f64 {
         constants,
         tiles.ground.tables,
         work.walls,
-        wholes::Wholes::new(0..row + 1, CYCLE, false, false),
+        wholes::Wholes::new(0..row + 1, CYCLE, false),
     );
     depths.touch(&mut sheet.rows(row), due, &Moment { row, step, time_s: step as f64, poured: &[], own: col..col + 1 });
     depths.fastest.signal_m_s(10.0)

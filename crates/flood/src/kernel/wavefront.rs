@@ -89,7 +89,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
     ) -> Self {
         let (block, (down, across)) = (&work.block, sheet::patches(&work.block));
         let (tables, is_whole) = (tiles.ground.tables, place.north.is_none() && place.south.is_none());
-        let wholes = Wholes::new(bands.all.clone(), work.steps.len(), constants.pace.is_raining, constants.has_tables);
+        let wholes = Wholes::new(bands.all.clone(), work.steps.len(), constants.pace.is_raining);
         let step = |step| Step {
             time_s: work.batch.time_s(step),
             due: Default::default(),

@@ -25,9 +25,6 @@ pub struct Wholes {
     steps: usize,
     /// Under rain, deep patches are few and scattered, and their neighbours change quickly.
     is_raining: bool,
-    /// Sub-grid cells take no light steps, and ease no neighbour. That would save a river a quarter of its time, but gave a
-    /// rising shore speeds of 3 m/s for 0.1. Allow them once that is traced. See journal/light-steps-and-slowed-waves.md.
-    are_all_whole: bool,
     /// The row that the first of these is.
     first: usize,
     rows: Vec<Row>,
@@ -63,18 +60,17 @@ macro_rules! those {
 
 impl Wholes {
     /// For some rows of patches, and a cycle of some steps.
-    pub fn new(rows: Range<usize>, steps: usize, is_raining: bool, are_all_whole: bool) -> Self {
+    pub fn new(rows: Range<usize>, steps: usize, is_raining: bool) -> Self {
         let none = Cols::default();
         Self {
             steps,
             is_raining,
-            are_all_whole,
             first: rows.start,
             rows: vec![
                 Row {
                     levels: [0; _],
                     fit: none,
-                    barred: if are_all_whole { Cols(u128::MAX) } else { none },
+                    barred: none,
                     deep: none,
                     unslowed: none,
                     last: Lightly::default()
@@ -99,13 +95,6 @@ impl Wholes {
         let has_quickened = level(haste) < *slowest;
         *slowest = level(haste).min(*slowest);
         has_quickened
-    }
-
-    /// The levels that the patches of a row allow their neighbours, unless their own ranks are slower. Waves don't cross to
-    /// dry or shallow ground faster than its own level allows for, so only the rest of their haste counts.
-    #[inline(always)]
-    pub fn eases(&self, row: usize) -> &[u8; MOST] {
-        if self.is_raining || self.are_all_whole { &[0; MOST] } else { &self.rows[row - self.first].levels }
     }
 
     /// Leaves some patches only whole steps.

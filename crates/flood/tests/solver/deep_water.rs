@@ -38,15 +38,11 @@ fn quarry(duration_s: f64) -> Scenario {
     metered(scenario)
 }
 
-fn slowed(scenario: &Scenario) -> Model {
-    Model::new(scenario.clone()).unwrap().with_slowed_waves()
-}
-
 /// A run with slowed waves, and one with the steps that the lake's true waves need.
 fn slowed_and_true(mut scenario: Scenario) -> [Run; 2] {
     [None, Some(true_step_s())].map(|max_dt_s| {
         (scenario.solver.max_dt_s, scenario.solver.block) = (max_dt_s, None);
-        Run::try_model(slowed(&scenario)).unwrap()
+        Run::of(&scenario)
     })
 }
 
@@ -65,9 +61,14 @@ fn slowed_waves_and_light_steps_have_the_same_bits_at_every_cut() {
     let mut scenario = quarry(240.0);
     scenario.inflows = vec![inflow(25, 4, &[(100.0, 0.0), (160.0, 0.5)])];
     assert_same_at_every_cut(&scenario, &[], &[130.0]);
-    let run = Run::try_model(slowed(&scenario)).unwrap();
+    let run = Run::of(&scenario);
     scenario.solver.block = Some(28);
-    assert_same(&run, &Run::try_model(slowed(&scenario).with_every_task_cut()).unwrap(), &[], "slowed pieces");
+    assert_same(
+        &run,
+        &Run::try_model(Model::new(scenario.clone()).unwrap().with_every_task_cut()).unwrap(),
+        &[],
+        "slowed pieces",
+    );
     assert!(run.number("report.json", "steps") < 0.9 * scenario.duration_s / true_step_s());
 }
 
@@ -146,6 +147,101 @@ fn light_steps_feed_no_ripples_on_a_steep_bed() {
     let lake = run.map("depth.tif").into_iter().zip(bed).filter(|&(_, bed)| bed < -1.0);
     let height_m = rmse(Vec::from_iter(lake.map(|(depth, bed)| depth + bed)).into_iter());
     assert!(height_m < RIPPLE_M / 3.0_f64.sqrt(), "the ripples are {height_m} m high");
+}
+
+/// A run, and one with steps that are under a quarter as long.
+fn usual_and_short(mut scenario: Scenario) -> [Run; 2] {
+    [None, Some(0.2)].map(|alpha| {
+        scenario.solver.alpha = alpha;
+        Run::of(&scenario)
+    })
+}
+
+/// Light steps used to repeat all that a thin face's advection adds, and single cells were 0.13 and 0.5 m/s too fast.
+#[test]
+fn a_river_that_rises_up_its_banks_has_the_speeds_of_short_steps_at_its_shores() {
+    for side in [1, 2] {
+        let (folder, [rows, cols]) = (tempfile::tempdir().unwrap(), [40, 80].map(|cells| cells * side));
+        let bed = |at: usize| {
+            let [x, y] = [at % cols, at / cols].map(|pixel| (pixel as f64 + 0.5) / side as f64);
+            format!("{} ", 0.6 * ((y - 20.0 - 6.0 * (x / 8.0).sin()).abs() - 5.0).clamp(0.0, 6.0) - 0.005 * x)
+        };
+        let head = format!("ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {}\n", 5.0 / side as f64);
+        std::fs::write(folder.path().join("bed.asc"), head + &String::from_iter((0..rows * cols).map(bed))).unwrap();
+        let keys = format!(
+            "terrain = {{ files = 'bed.asc', cell_m = 5, subgrid = {} }}\nmanning = 0.025\nduration_s = 1500\n\
+             edges = 'closed'\ninflow = [{{ x = 12.5, y = 92.5, m3_s = [[0, 0], [1500, 200]] }}]\n\
+             boundary = [{{ edge = 'east', kind = 'free', slope = 0.001 }}]",
+            side > 1
+        );
+        std::fs::write(folder.path().join("s.toml"), keys).unwrap();
+        let runs = usual_and_short(Scenario::open(&folder.path().join("s.toml")).unwrap());
+        let [speeds, depths] = ["max_speed.tif", "max_depth.tif"].map(|map| runs.each_ref().map(|run| run.map(map)));
+        // Speeds count from 1 cm, so a cell that barely gets there has its whole speed or none.
+        let flooded = (0..rows * cols).filter(|&at| depths.iter().all(|depths| depths[at] > 0.015));
+        let excess_m_s = greatest(flooded.map(|at| speeds[0][at] - speeds[1][at]));
+        assert!(excess_m_s < 0.04 * side as f64, "{excess_m_s} m/s too fast in cells of {side}");
+    }
+}
+
+/// Ripples of 6 mm grew there while the shallows waited longer, and while a pond's head went by its outflow.
+#[test]
+fn no_ripples_grow_where_a_shallow_current_enters_a_lake() {
+    for ramp in [1.0, 9.0] {
+        let (grid, turned) = (Grid::new(4, 120, 5.0), Turned::each(120, 4, 5.0)[0]);
+        let depth = move |cell: Cell| 0.6 + (DEPTH_M + noise(cell)) * ((cell.col as f64 - 23.5) / ramp).clamp(0.0, 1.0);
+        let mut scenario = scenario(grid, 3000.0, move |cell| -depth(cell));
+        (scenario.initial, scenario.manning) = (Initial::Depth(Raster::from_fn(grid, depth)), Field::Uniform(0.02));
+        let m3_s = [(0.0, 0.0), (600.0, 3.0), (1200.0, 0.0), (1800.0, 3.0), (2400.0, 0.0)];
+        (scenario.inflows, scenario.levels) =
+            (vec![turned.across(7.5, &m3_s)], vec![turned.level(turned.end, &[(0.0, 0.0)])]);
+        scenario.solver.block = None;
+        let [usual, short] = usual_and_short(scenario);
+        let error_m = furthest(&usual, &short, "max_depth.tif");
+        assert!(error_m < 1e-3, "{error_m} m off on a ramp of {ramp} cells");
+    }
+}
+
+/// Its water comes in through shallows, so no source keeps its true waves. A rule that went by mean falls was 34 mm off.
+#[test]
+fn a_long_narrow_reservoir_is_slowed_only_while_it_is_nearly_flat() {
+    let turned = Turned::each(600, 4, CELL_M)[2];
+    let depth = |x: f64, _| 0.5 + (DEPTH_M - 0.5) * ((x - 48.0) / 20.0).clamp(0.0, 1.0);
+    for (m3_s, most_steps) in [(0.01, 0.5), (0.1, 1.0), (1.0, 1.0)] {
+        let mut scenario = turned.scenario(1200.0, 0.02, move |x, y| -depth(x, y));
+        (scenario.edges, scenario.initial) = (Edges::Closed, Initial::Depth(turned.raster(depth)));
+        scenario.inflows = vec![turned.across(3.0, &[(500.0, 0.0), (600.0, m3_s)])];
+        scenario.gauges = [100.0, 600.0, 1199.0].map(|x| gauge(turned.cell(x, 1.0))).into();
+        scenario.output_every_s = 2.0;
+        let [usual, short] = slowed_and_true(scenario);
+        let [ours, right] = [&usual, &short].map(|run| run.readings().concat());
+        let error_m = greatest(ours.iter().zip(right).map(|(ours, right)| (ours - right).abs()));
+        assert!(error_m.max(furthest(&usual, &short, "max_depth.tif")) < 3.5e-3, "{error_m} m off at {m3_s} m³/s");
+        assert!(
+            steps(&usual) < most_steps * steps(&short),
+            "{} steps of {} at {m3_s} m³/s",
+            steps(&usual),
+            steps(&short)
+        );
+    }
+}
+
+/// The greatest speed above a drop, and that below it.
+fn speeds_at_a_drop(height_m: f64, m2_s: f64) -> [f64; 2] {
+    let turned = Turned::each(80, 4, 1.0)[0];
+    let mut scenario = turned.scenario(300.0, 0.015, move |x, _| -0.002 * x - if x > 40.0 { height_m } else { 0.0 });
+    (scenario.inflows, scenario.maxima_from_s) =
+        (vec![turned.across(0.0, &[(0.0, 0.0), (60.0, 4.0 * m2_s)])], Some(280.0));
+    open_only(&mut scenario, turned.end);
+    let speed_m_s = turned.map(&Run::of(&scenario), "max_speed.tif");
+    [0..40, 40..80].map(|cells| greatest(cells.map(|x| speed_m_s(f64::from(x) + 0.5, 1.5))))
+}
+
+/// The film had 14 m/s at the brink, and set the step for a whole town. Rand's law gives 9.6 and 15.6 m/s at the toe.
+#[test]
+fn a_high_cliff_drives_a_film_less_than_a_river() {
+    let ([brink_m_s, toe_m_s], [_, river_m_s]) = (speeds_at_a_drop(28.0, 0.2), speeds_at_a_drop(28.0, 5.0));
+    assert!(brink_m_s < 10.0 && toe_m_s > 7.0 && river_m_s > 15.6, "{brink_m_s}, {toe_m_s} and {river_m_s} m/s");
 }
 
 /// Rand (1955) measured 5.9 m/s at the toe of such a drop. A rule that brakes falling water gave 3.2.

@@ -22,6 +22,8 @@ fn beside_a_well(
 ) -> Scenario {
     let ground = move |cell: Cell| match (cell.row, cell.col) {
         (0, 0) => (-well_m, well_m),
+        // A flat well would be slowed. With a second at another level, their patch keeps its true waves.
+        (0, 2) if well_m > 0.0 => (-well_m, 0.99 * well_m),
         (..WALL_ROWS, _) => (f64::NAN, 0.0),
         (row, col) => ground(Cell { row: row - WALL_ROWS, col }),
     };

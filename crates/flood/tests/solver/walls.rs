@@ -176,3 +176,20 @@ fn flooded_town() -> Scenario {
 fn walls_give_the_same_bits_however_a_flood_is_cut() {
     assert_same_at_every_cut(&flooded_town(), &[], &[47.0]);
 }
+
+/// Water from behind a stair used to have the face's own speed for nothing. A jet then drove itself to 39 m/s.
+#[test]
+fn water_settles_among_ragged_islands() {
+    let grid = Grid::new(40, 40, 2.0);
+    for seed in 0..6 {
+        let bed = move |cell: Cell| -> f64 {
+            if noise(Cell { row: cell.row + 100 * seed, ..cell }) > 0.65 { 4.0 } else { -4.0 }
+        };
+        let mut scenario = scenario(grid, 900.0, bed);
+        let depth = move |cell: Cell| (if cell.col < 20 { 0.4 } else { 0.0 } - bed(cell)).max(0.0);
+        (scenario.initial, scenario.manning) = (Initial::Depth(Raster::from_fn(grid, depth)), Field::Uniform(0.012));
+        (scenario.maxima_from_s, scenario.solver.block) = (Some(600.0), None);
+        let m_s = greatest(Run::of(&scenario).map("max_speed.tif"));
+        assert!(m_s < 0.3, "{m_s} m/s with seed {seed}");
+    }
+}

@@ -27,7 +27,8 @@ pub fn prepare<S: Simd, const HAS_TABLES: bool>(
     ([linear, walled], waits): ([Cols; 2], &Waits<'_>),
 ) {
     for (&Due { col, .. }, Staged { layers, .. }) in due.iter().zip(staged).filter(|(due, _)| linear.has(due.col)) {
-        let ([patch, after], gravity) = (&*with_next(here, col), constants.kicks[2 * waits.of(col)].gravity);
+        let ([patch, after], steps) = (&*with_next(here, col), waits.of(col));
+        let gravity = constants.kicks[2 * steps].gravity;
         for_parts!(part, {
             let (own, next) = (&extras[col], [&extras[col + 1], &extras_below[col]]);
             let rise =
@@ -37,7 +38,9 @@ pub fn prepare<S: Simd, const HAS_TABLES: bool>(
                 staged!(simd, layers, part, lightness),
             );
             let rubbed @ (driven, _, narrowed) = rubbed::<S, HAS_TABLES>(simd, layers, part);
-            let Tangent { kept, pushed, pull } = Tangent::new(constants, rubbed, speeds, [rise, lightness * gravity]);
+            let stayed = light::stayed(constants, [speeds[0], staged!(simd, layers, part, renewed)], steps as f32);
+            let Tangent { kept, pushed, pull } =
+                Tangent::new(constants, rubbed, speeds, [rise, lightness * gravity, stayed]);
             if let Some(narrowed) = narrowed {
                 let volumes = pair(simd, part, own, next, Extra::Volume);
                 let passing = light::passing(constants, (driven, narrowed), speeds[1].abs(), volumes);

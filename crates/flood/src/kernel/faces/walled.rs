@@ -38,15 +38,16 @@ pub fn resume<S: Simd, const HAS_TABLES: bool>(
 
 /// Changes the `flows` around the faces that `reach`, given their four `crosswise` velocities. Returns the speed across them.
 ///
-/// A shut face beside a wall says nothing of the current. So water from there has the face's own speed, and only the open
-/// crosswise faces count.
+/// A shut face beside a wall says nothing of the current. So only the open crosswise faces count, and water from there has
+/// the face's own speed, as far as the current beside it has that. Any more would cost it no fall, and a jet would drive itself.
 #[inline(always)]
 pub fn pass_over_shut<S: Simd>(reach: Flags<S>, flows: &mut Flows<S, 1>, crosswise: [[Lanes<S>; 2]; 2]) -> Lanes<S> {
     let (across, mut open) = (flows.across(), flows.own.all(0.0));
     for &velocity in crosswise.as_flattened() {
         open = open + velocity.equals(0.0).select(0.0, 0.25);
     }
-    flows.crosswise[0] = reach.select(flows.own, flows.crosswise[0]);
+    let beside = flows.parallel[2].abs().max(flows.parallel[3].abs());
+    flows.crosswise[0] = reach.select(flows.crosswise[0].abs().max(beside), flows.crosswise[0]);
     reach.select(across / open.max(0.25), across)
 }
 
@@ -73,7 +74,7 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
             let (advected, across) = ((own, Advected { brought, entering }), staged!(simd, layers, part, across));
             let is_deep = sill.deeper().over(constants.calm.deep_m).any();
             let damping = if is_deep { constants.calm.damping(&sill, water.1) } else { own.all(0.0) };
-            let mut pushed = momentum::push(advected, water, (kick, Some(damping)));
+            let mut pushed = momentum::push(constants, advected, water, (kick, Some(damping)));
             if is_deep {
                 let eased = if HAS_TABLES { pushed.lightness } else { own.all(1.0) };
                 pushed = constants.calm.slow(pushed, &sill, [own, across, eased]);
@@ -95,7 +96,7 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
             } else {
                 stage!(simd, layers, part, reaching: width);
             }
-            stage!(simd, layers, part, pushed: lightness);
+            stage!(simd, layers, part, pushed: lightness, renewed);
         });
     }
 }
