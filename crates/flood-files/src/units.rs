@@ -33,6 +33,10 @@ pub enum Dimension {
     Discharge,
     /// As in %.
     Share,
+    /// As in knots. Only the wind has such speeds, so they are never taken for rain's.
+    Wind,
+    /// As in degrees.
+    Bearing,
 }
 
 /// A unit of measurement.
@@ -72,6 +76,22 @@ impl Unit {
         let label = Label::read(rest);
         let unit = label.unit().filter(|_| label.words.is_empty())?;
         Some(Unit { size: factor * unit.size, ..unit })
+    }
+
+    /// A unit of the wind's speed or bearing.
+    pub fn of_wind(text: &str) -> Option<Unit> {
+        let size =
+            match &*words(text).concat().replace("meter", "metre").replace("metres", "metre").replace("second", "s") {
+                "deg" | "degs" | "degree" | "degrees" => {
+                    return Some(Unit { dimension: Dimension::Bearing, size: 1.0 });
+                }
+                "ms" | "ms1" | "mps" | "mpers" | "msec" | "mpersec" | "metrepers" | "metres1" => 1.0,
+                "kmh" | "kmh1" | "kph" | "kmperh" | "kmperhr" => 1.0 / 3.6,
+                "kn" | "kt" | "kts" | "knot" | "knots" => 1852.0 / 3600.0,
+                "mph" => 1609.344 / 3600.0,
+                _ => return None,
+            };
+        Some(Unit { dimension: Dimension::Wind, size })
     }
 
     /// Whether the two are the same, taking all kinds of foot for one.
@@ -123,6 +143,20 @@ impl Label {
         }
         label.has_spelt_factor |= label.has(FACTORS);
         label.units.dedup_by(|a, b| a.agrees_with(*b));
+        label
+    }
+
+    /// Likewise, for a heading of the wind.
+    pub fn of_wind(text: &str) -> Label {
+        let mut words = words(text);
+        let mut spans = (1..=3).rev().flat_map(|count| (count..=words.len()).map(move |end| end - count..end));
+        let Some((unit, span)) = spans.find_map(|span| Some((Unit::of_wind(&words[span.clone()].join(" "))?, span)))
+        else {
+            return Label::read(text);
+        };
+        words.drain(span);
+        let mut label = Label::read(&words.join(" "));
+        label.units.push(unit);
         label
     }
 

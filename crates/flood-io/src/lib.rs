@@ -20,9 +20,10 @@ pub use output::{
     ByEdge, Convert, Glance, Map, Observed, OpenStretch, PendingMaps, Plane, Planes, Readings, Rounding, Rows, Volume,
     ground_of_picture, sewer_peaks, snapshot_file, write_maps,
 };
+pub use raster::gridded::Blend;
 pub use raster::{Coarse, Field, Margins, Raster, Values};
 pub use scenario::{
-    Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
+    Air, Frames, LevelPoint, Trigger, Wind, Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
     LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Receptor, Receptors, Reduction, Region,
     Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir,
 };

@@ -94,6 +94,8 @@ pub struct Held {
     pub col: usize,
     /// The level boundary's place in the scenario.
     pub level: usize,
+    /// Where it is [between](ledgerline_flood_io::LevelBoundary::between) that one's series.
+    pub between: ([usize; 2], f64),
     /// Which of the cell's faces the water comes through.
     pub facing: Edge,
     /// The readings that its water counts in. See [`sections::of_outer_faces`].
@@ -102,6 +104,14 @@ pub struct Held {
     pub side: Edge,
     /// Its stretch's place in the block's tile of [`passed`] water, unless the cell is in the halo.
     pub passed: Option<usize>,
+}
+
+impl Held {
+    /// Its level, given that of each of its boundary's series.
+    pub fn level_m(&self, of_series: impl Fn(usize) -> f64) -> f64 {
+        let ([first, second], share) = self.between;
+        if share == 0.0 { of_series(first) } else { of_series(first) + share * (of_series(second) - of_series(first)) }
+    }
 }
 
 /// A face of the outline that is neither a plain wall nor a level's.
@@ -150,6 +160,7 @@ pub struct Boundary {
     pub walls: ground::walls::Found,
     pub cut: ground::Cut,
     pub footprint: Footprint,
+    pub air: crate::air::Samples,
 }
 
 impl Boundary {
@@ -192,6 +203,7 @@ impl Boundary {
             walls: Default::default(),
             cut: Default::default(),
             footprint: Default::default(),
+            air: Default::default(),
         }
     }
 
@@ -219,11 +231,20 @@ fn outline(model: &Model, block: &Block, ground: Ground<'_>) -> (ByRow<Held>, By
         let (row, col) = (at / block.stride, at % block.stride);
         let passed = owners.binary_search(&owner).ok().filter(|_| law.is_way_out() && ground::owns(block, row, col));
         if let Owner::Level(level) = owner {
-            levels.extend(
-                taken
-                    .insert(at)
-                    .then(|| (row, Held { col, level, facing, counted: counted(cell, facing), side, passed })),
-            );
+            levels.extend(taken.insert(at).then(|| {
+                (
+                    row,
+                    Held {
+                        col,
+                        level,
+                        between: model.scenario.levels[level].between(cell),
+                        facing,
+                        counted: counted(cell, facing),
+                        side,
+                        passed,
+                    },
+                )
+            }));
         } else if own.grown(block.halo - 1).index_of(cell).is_some() {
             let ((down, right), stride) = (edges::outward(facing), block.stride as isize);
             let has = |offset: isize| ground.bed[at.wrapping_add_signed(offset)] < OUTSIDE;

@@ -4,6 +4,7 @@
 
 mod contours;
 pub mod drowned;
+pub mod triggers;
 pub mod walls;
 
 use std::borrow::Cow;

@@ -2,6 +2,7 @@
 //!
 //! [`solve`] is the whole program. The crate's README has the scheme, and `docs/scenario.md` the scenario format.
 
+mod air;
 mod basin;
 mod boundary;
 mod clock;

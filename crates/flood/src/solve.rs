@@ -10,7 +10,7 @@ use crate::basin::Basin;
 use crate::clock::{Clock, Verdict};
 use crate::culverts::chains::Chains;
 use crate::edges::{self, Edges, Refusal};
-use crate::ground::drowned;
+use crate::ground::{drowned, triggers};
 use crate::limits::Limits;
 use crate::lookout::Lookout;
 use crate::pumps::Pumps;
@@ -76,6 +76,7 @@ pub struct Solve {
     recorder: Recorder,
     keeper: Keeper,
     limits: Limits,
+    breach_gauges: triggers::Gauges,
 }
 
 /// A flood whose first water is being put in.
@@ -94,8 +95,10 @@ pub fn settle(
     mut model: Model,
     find: impl FnOnce(&mut Flow, &Model) -> Result<Arc<Edges>>,
 ) -> Result<Arc<Model>> {
+    triggers::recall(&mut model.scenario)?;
     drowned::recall(&mut model.scenario)?;
-    let model = past::settle(flow, model, |flow, model| Ok(Model { edges: find(flow, &model)?, ..model }))?;
+    let mut model = past::settle(flow, model, |flow, model| Ok(Model { edges: find(flow, &model)?, ..model }))?;
+    triggers::rewind(&mut model);
     let model = Model { sewerage: Sewerage::lay(flow, &model)?, ..model };
     Ok(Arc::new(Model { chains: Chains::lay(flow, &model)?, pumps: Pumps::lay(flow, &model)?, ..model }))
 }
@@ -119,11 +122,13 @@ impl Opening {
             lookout: Lookout::new(&model),
             keeper: Keeper::new(&model),
             limits: Limits::default(),
+            breach_gauges: Default::default(),
             model,
             basin,
             recorder,
         };
         solve.follow(flow, first);
+        solve.breach_gauges.settle(flow, &solve.model, &solve.basin, solve.model.start_s())?;
         drowned::settle(flow, &solve.model, &solve.basin, solve.model.start_s())?;
         solve.clock.find_stops();
         solve.keeper.record(flow, &solve.basin, &solve.clock)?;
@@ -163,7 +168,12 @@ impl Solve {
         // or a restart point is made only of water that is known to be sound.
         let is_final = recorder.is_due(batch.end_s) || keeper.is_due(clock) || batch.end_s == model.scenario.duration_s;
         *is_restart_point = clock.wants_restart_point();
-        *late = usize::from(!is_final && !*is_restart_point && !drowned::is_due(&model.scenario, batch.end_s));
+        *late = usize::from(
+            !is_final
+                && !*is_restart_point
+                && !drowned::is_due(&model.scenario, batch.end_s)
+                && !triggers::any_waits(&model.scenario),
+        );
         self.close_batch(flow).map(|()| Some(survey))
     }
 
@@ -218,7 +228,9 @@ impl Solve {
     /// Records the newest batch, once no survey is due.
     fn close_batch(&mut self, flow: &mut Flow) -> Result<()> {
         if self.due().is_none() {
-            if drowned::settle(flow, &self.model, &self.basin, self.time_s())? {
+            let time_s = self.time_s();
+            let has_started = self.breach_gauges.settle(flow, &self.model, &self.basin, time_s)?;
+            if drowned::settle(flow, &self.model, &self.basin, time_s)? || has_started {
                 self.clock.find_stops();
             }
             self.recorder.record(flow, &mut self.basin, self.clock.memory().now_s)?;
@@ -252,6 +264,7 @@ impl Solve {
                 model.chains.notes.clone(),
                 model.pumps.notes.clone(),
                 model.sewerage.notes.clone(),
+                triggers::notes(&model.scenario),
                 drowned::notes(&model.scenario),
                 left,
                 model.edges.notes.clone(),

@@ -56,7 +56,7 @@ pub fn open(
     }
     // A level boundary's depth is there from the first step, which has to be short enough for it.
     for (row, held) in model.boundary(block, ground).levels.all() {
-        let level_m = model.scenario.levels[held.level].level_m.at(0.0);
+        let level_m = held.level_m(|series| model.scenario.levels[held.level].series(series).at(0.0));
         deepest_m = deepest_m.max(level_m - f64::from(ground.bed[row * block.stride + held.col]));
     }
     tally.signal_m_s = (2.0 * GRAVITY * deepest_m).sqrt();

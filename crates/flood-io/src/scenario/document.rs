@@ -35,6 +35,7 @@ pub(super) struct Keys {
     pub edges: Option<Edges>,
     pub rain_mm_h: Option<Spanned<Value>>,
     pub infiltration_mm_h: Option<Spanned<Value>>,
+    pub wind: Option<Spanned<Value>>,
     pub initial_level_m: Option<Number>,
     pub initial_fills: Option<Spanned<Fills>>,
     pub initial_depth: Option<Spanned<Value>>,
@@ -59,7 +60,7 @@ pub(super) struct Keys {
     #[serde(default)]
     pub inflow: Vec<Spanned<InflowKeys>>,
     #[serde(default)]
-    pub level: Vec<LevelKeys>,
+    pub level: Vec<Spanned<LevelKeys>>,
     #[serde(default)]
     pub gauge: Vec<GaugeKeys>,
     #[serde(default)]
@@ -159,7 +160,8 @@ pub(super) struct WeirKeys {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct BreachKeys {
-    pub time_s: f64,
+    pub time_s: Option<f64>,
+    pub level_m: Option<f64>,
     #[serde(default)]
     pub duration_s: f64,
     pub x: Option<f64>,

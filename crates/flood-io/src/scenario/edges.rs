@@ -5,6 +5,7 @@ use toml::{Spanned, Value};
 
 use super::document::{Document, Keys, Line, Number};
 use super::inputs::{Inputs, number};
+use super::level_points::{self, LevelPoint, PointKeys};
 use super::lines::plane::{distance, foot};
 use super::{Face, Scenario};
 use crate::table::{self, DISCHARGE, LEVEL};
@@ -68,8 +69,10 @@ pub struct Boundary {
 pub struct LevelBoundary {
     /// Where.
     pub stretch: Stretch,
-    /// The water's height, on the terrain's datum.
+    /// The water's height, on the terrain's datum. With `points`, it is the highest of theirs.
     pub level_m: Series,
+    /// The places along it whose levels are given, if it has no one level.
+    pub points: Vec<LevelPoint>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -99,7 +102,8 @@ pub(super) struct LevelKeys {
     from: Option<f64>,
     to: Option<f64>,
     line: Option<Line>,
-    level_m: Spanned<Value>,
+    level_m: Option<Spanned<Value>>,
+    points: Option<Spanned<Vec<PointKeys>>>,
 }
 
 /// The keys that say where a table is: `edge`, `from` and `to`, and `line`.
@@ -128,10 +132,18 @@ impl Scenario {
     pub(super) fn read_edges(&mut self, document: &Document, keys: &mut Keys, inputs: &mut Inputs) -> Result<()> {
         (self.edges, self.edges_are_stated) = (keys.edges.unwrap_or(self.edges), keys.edges.is_some());
         let grid = *self.terrain.grid();
-        for LevelKeys { edge, from, to, line, level_m } in &mut keys.level {
+        for table in &mut keys.level {
+            let at = Spanned::new(table.span(), ());
+            let LevelKeys { edge, from, to, line, level_m, points } = table.get_mut();
             let earlier = self.levels.iter().map(|other| &other.stretch);
-            let stretch = stretch(inputs, &grid, ("[[level]]", level_m), (edge, [*from, *to], line), earlier)?;
-            self.levels.push(LevelBoundary { stretch, level_m: inputs.series(level_m, &LEVEL)? });
+            let value = Spanned::new(level_m.as_ref().map_or(at.span(), Spanned::span), ());
+            let stretch = stretch(inputs, &grid, ("[[level]]", &value), (edge, [*from, *to], line), earlier)?;
+            let (points, level_m) = match (level_m, points) {
+                (Some(level_m), None) => (Vec::new(), inputs.series(level_m, &LEVEL)?),
+                (None, Some(points)) => level_points::read(inputs, &grid, points)?,
+                _ => return Err(document.error(&at, "a [[level]] needs either `level_m` or `points`")),
+            };
+            self.levels.push(LevelBoundary { stretch, level_m, points });
         }
         for BoundaryKeys { edge, from, to, line, kind, slope, rating } in &mut keys.boundary {
             let earlier = self.boundaries.iter().map(|other| &other.stretch);

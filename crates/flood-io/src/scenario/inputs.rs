@@ -7,6 +7,7 @@ mod periods;
 mod radar;
 mod rasters;
 mod rates;
+pub(super) mod wind;
 
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;

@@ -61,8 +61,13 @@ const CONTINUING_LOSS: Layer = Layer { key: "continuing_mm_h", ..RATE };
 const CURVE_NUMBER: Layer = Layer::new("cn", Measure::CurveNumber, r#""CN""#, [1.0, 100.0], 1.0);
 
 impl Inputs<'_> {
-    pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Soil> {
-        let (value, zero) = (at.get_ref(), Value::from(0));
+    /// The soil, and the seconds in which it recovers if it does.
+    pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<(Soil, Option<f64>)> {
+        let (value, zero) = (&mut at.get_ref().clone(), Value::from(0));
+        let recovery_h =
+            value.as_table_mut().filter(|keys| keys.contains_key("model")).and_then(|keys| keys.remove("recovery_h"));
+        let hours = |it: Value| self.document.within(at, "recovery_h", self.keys(at, &it, "recovery_h")?, 1.0..=1e5);
+        let (value, recovery_s) = (&*value, recovery_h.map(hours).transpose()?.map(|hours| 3600.0 * hours));
         let is_law = value.is_table() && !names_files(value) && value.get("classes").is_none();
         let (law, [a, b, c]) = match is_law.then(|| self.keys(at, value, RATE.key)).transpose()? {
             None => (SoilLaw::Rate, [(value.clone(), &RATE), (zero.clone(), &RATE), (zero, &RATE)]),
@@ -84,7 +89,7 @@ impl Inputs<'_> {
             }
         };
         let mut field = |(value, layer): (Value, &'static Layer)| self.field(at, &value, layer, terrain);
-        Ok(Soil { law, parameters: [field(a)?, field(b)?, field(c)?] })
+        Ok((Soil { law, parameters: [field(a)?, field(b)?, field(c)?] }, recovery_s))
     }
 
     pub fn manning(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Field> {

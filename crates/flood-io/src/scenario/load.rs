@@ -121,7 +121,15 @@ impl Scenario {
         if let Some(rain) = &keys.rain_mm_h {
             (self.rain, self.rain_times) = inputs.in_common_set(|inputs| inputs.rain(rain, &self.terrain))?;
         }
-        match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
+        if let Some(wind) = &keys.wind {
+            let (wind, requirements) = inputs.in_common_set(|inputs| inputs.wind(wind, &self.terrain))?;
+            self.wind = Some(wind);
+            inputs.requirements.extend(requirements);
+        }
+        let (soil, recovery_s) =
+            keys.infiltration_mm_h.as_ref().map(|it| inputs.soil(it, &self.terrain)).transpose()?.unzip();
+        self.soil_recovery_s = recovery_s.flatten();
+        match soil {
             Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..] }) => self.infiltration_m_s = m_s,
             soil => self.soil = soil,
         }

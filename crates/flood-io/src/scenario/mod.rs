@@ -11,6 +11,7 @@ mod first_depths;
 mod inputs;
 mod kept;
 mod layers;
+mod level_points;
 mod line_files;
 mod lines;
 mod load;
@@ -35,9 +36,11 @@ use std::sync::Arc;
 
 pub use culverts::Culvert;
 pub use edges::*;
+pub use inputs::wind::{Air, Frames, Wind};
 pub use kept::KeptState;
 use ledgerline_chunks::Extracts;
-pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Weir};
+pub use level_points::LevelPoint;
+pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Trigger, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
 pub use pools::{Depths, Region};
@@ -83,6 +86,10 @@ pub struct Scenario {
     pub infiltration_m_s: f64,
     /// Infiltration that varies, in place of that rate.
     pub soil: Option<Soil>,
+    /// The time with no water in which that soil dries wholly, if it ever does.
+    pub soil_recovery_s: Option<f64>,
+    /// The air over the water.
+    pub wind: Option<Wind>,
     /// The water that is there at time 0.
     pub initial: Initial,
     /// Which ground a first level fills, if the scenario says.
@@ -315,6 +322,8 @@ impl Scenario {
             rain: Vec::new(),
             infiltration_m_s: 0.0,
             soil: None,
+            soil_recovery_s: None,
+            wind: None,
             initial: Initial::Dry,
             initial_fills: None,
             continue_from: None,

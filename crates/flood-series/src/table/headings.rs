@@ -64,6 +64,24 @@ pub const OPENING: Quantity = Quantity {
     units: r#""share" or "%""#,
     names: "opening open gate share fraction percent pct",
 };
+/// The speed of the wind.
+pub const WIND_SPEED: Quantity = Quantity {
+    key: "speed_m_s",
+    unit: Unit { dimension: Dimension::Wind, size: 1.0 },
+    range: [0.0, 120.0],
+    noise: 1e-6,
+    units: r#""m/s", "km/h", "knots" or "mph""#,
+    names: "wind speed windspeed wspd",
+};
+/// Where it comes from.
+pub const BEARING: Quantity = Quantity {
+    key: "from_deg",
+    unit: Unit { dimension: Dimension::Bearing, size: 1.0 },
+    range: [0.0, 360.0],
+    noise: 1e-6,
+    units: r#""deg""#,
+    names: "wind from direction dir wdir",
+};
 
 /// Words that may stand beside a quantity's name without changing what it is.
 const NEUTRAL: &str = "value values in of water river sea total surface rate mean instantaneous \
@@ -135,7 +153,14 @@ impl Quantity {
         without_noise(value, self.noise)
     }
 
+    fn is_of_wind(&self) -> bool {
+        matches!(self.unit.dimension, Dimension::Wind | Dimension::Bearing)
+    }
+
     pub(super) fn label(&self, heading: &str) -> Label {
+        if self.is_of_wind() {
+            return Label::of_wind(heading);
+        }
         if self.unit == Unit::SHARE {
             let mut label = Label::read(heading);
             let is_share = label.has("share fraction");
@@ -206,7 +231,8 @@ impl Quantity {
                 None => Err(format!("can't tell the unit of the column {name}. Give one such as {choices}")),
             };
         };
-        match (Unit::given(text).filter(|unit| self.takes(*unit)), label.unit()) {
+        let given = if self.is_of_wind() { Unit::of_wind(text) } else { Unit::given(text) };
+        match (given.filter(|unit| self.takes(*unit)), label.unit()) {
             (None, _) => Err(format!("{text:.40?} is no unit of `{}`. Give one such as {choices}", self.key)),
             (Some(_), _) if label.has_factor() && !label.units.is_empty() && units::split_factor(text).is_none() => {
                 Err(format!("the heading {name} has a factor. Start the unit with one, as in \"1000 m3/s\" or \"1 m\""))

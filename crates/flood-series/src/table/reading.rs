@@ -93,6 +93,7 @@ impl Reading<'_> {
             Some(unit) => unit,
             // Percentages would be out of a share's range.
             None if quantity.unit == Unit::SHARE => Unit::SHARE,
+            None if quantity.unit == super::BEARING.unit => quantity.unit,
             // Agencies' records have dates, and come in all units.
             None if times.unit_s.is_none() => {
                 return Err(doubt(format!(

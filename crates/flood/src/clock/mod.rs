@@ -206,7 +206,7 @@ impl Clock {
             self.memory.learn(self.model.cell_m());
         }
         self.memory.storm = self.memory.storm.at(&self.model.scenario, now_s);
-        let may_be_long = self.memory.calm.plan();
+        let may_be_long = self.memory.calm.plan() && !crate::ground::triggers::any_waits(&self.model.scenario);
         let most = self.most_steps(may_be_long);
         let (left_s, dt_s) = (stop_s - now_s, self.longest_step(most, stop_s));
         // A flow that needs the shortest step is about to fail. One step shows where, before the nonsense spreads.

@@ -253,8 +253,8 @@ impl Outlook {
             (most_m3_s - seen_m3_s) * if inflow.cells.len() == 1 { share.sqrt() } else { share }
         });
         let rise_m2_s = rises_m3_s.fold(0.0, f64::max) / model.cell_m();
-        let rises_m =
-            scenario.levels.iter().map(|edge| edge.level_m.max(seen_s.end, end_s) - edge.level_m.at(seen_s.end));
+        let levels_m = scenario.levels.iter().flat_map(|it| (0..it.points.len().max(1)).map(|place| it.series(place)));
+        let rises_m = levels_m.map(|level_m| level_m.max(seen_s.end, end_s) - level_m.at(seen_s.end));
         let fed_m_s = libm::cbrt(cube(*signal_m_s) + cube(SOURCE) * GRAVITY * rise_m2_s);
         (fed_m_s * fed_m_s + RELEASE * RELEASE * 2.0 * GRAVITY * rises_m.fold(0.0, f64::max)).sqrt()
     }

@@ -29,7 +29,7 @@ impl Pace {
     fn of(breach: &Breach, is_slowed: bool) -> Option<Self> {
         let mean =
             |axis: usize| breach.bank.iter().map(|cut| cut.cell[axis] as f64).sum::<f64>() / breach.bank.len() as f64;
-        (!breach.bank.is_empty()).then(|| Self { start_s: breach.during_s.start, place: [0, 1].map(mean), is_slowed })
+        (!breach.bank.is_empty()).then(|| Self { start_s: breach.when_s().start, place: [0, 1].map(mean), is_slowed })
     }
 
     /// Those of the run that a scenario continues.
@@ -41,7 +41,7 @@ impl Pace {
         }
         let slowed: Vec<(f64, usize)> =
             postcard::from_bytes(&state.bytes(FILE_OF_SCHEME_7)?).map_err(|_| state.damaged(FILE_OF_SCHEME_7))?;
-        let key = |breach: &Breach| (breach.during_s.start, breach.stretches.first().map_or(0, |(weir, _)| *weir));
+        let key = |breach: &Breach| (breach.when_s().start, breach.stretches.first().map_or(0, |(weir, _)| *weir));
         // If its weir has moved in the list, only the start is left to go by.
         let has_moved = |kept: &(f64, usize)| scenario.breaches().all(|breach| key(breach) != *kept);
         let is_slowed =
@@ -65,7 +65,7 @@ pub fn recall(scenario: &mut Scenario) -> Result<()> {
         None => (0.0, Vec::new()),
     };
     for breach in scenario.weirs.iter_mut().flat_map(|weir| &mut weir.breach) {
-        let verdict = (breach.during_s.start < until_s).then(|| Pace::was_slowed(&kept, breach));
+        let verdict = (breach.when_s().start < until_s).then(|| Pace::was_slowed(&kept, breach));
         breach.drowning.iter_mut().for_each(|drowning| drowning.reset(verdict));
     }
     Ok(())
@@ -74,7 +74,7 @@ pub fn recall(scenario: &mut Scenario) -> Result<()> {
 /// The quick breaches that begin at a time, and whose pace is not known yet, with their places among all breaches.
 fn open_at(scenario: &Scenario, time_s: f64) -> impl Iterator<Item = (usize, &Breach)> {
     let is_open = |breach: &Breach| breach.drowning.as_ref().is_some_and(|it| it.verdict().is_none());
-    let begins = move |breach: &Breach| breach.during_s.start == time_s && time_s < scenario.duration_s;
+    let begins = move |breach: &Breach| breach.when_s().start == time_s && time_s < scenario.duration_s;
     scenario.breaches().enumerate().filter(move |(_, breach)| begins(breach) && is_open(breach))
 }
 
@@ -111,7 +111,7 @@ pub fn settle(flow: &mut Flow, model: &Model, basin: &Basin, time_s: f64) -> Res
 }
 
 fn is_slowed(breach: &Breach) -> bool {
-    breach.fall_s().end > breach.during_s.end
+    breach.fall_s().end > breach.when_s().end
 }
 
 /// Writes the list into the state if any breach was slowed, and returns its name there.

@@ -52,6 +52,7 @@ macro_rules! stage {
     }};
 }
 
+mod blown;
 mod lightly;
 mod walled;
 
@@ -240,6 +241,12 @@ impl<'a> Faces<'a> {
             let has_levels = constants.has_levels && hooks.is_some();
             if has_levels {
                 apart!(simd, hold(simd, rows.even(), staged));
+            }
+            if constants.gusts.are_some() {
+                apart!(
+                    simd,
+                    blown::blow::<S, HAS_TABLES>(simd, (constants, walls), (rows.even(), &self.tables, row), staged)
+                );
             }
             if HAS_TABLES {
                 by_side!(self.tables, PIXELS => {

@@ -39,6 +39,7 @@ mod openings;
 mod pace;
 pub mod pumps;
 pub mod records;
+mod recovery;
 mod resting;
 mod schedule;
 mod seams;
@@ -66,6 +67,7 @@ use ledgerline::grid::Block;
 use ledgerline_flood_io::{Field, SoilLaw};
 
 pub(crate) use crate::FILM_M;
+use crate::air::Gusts;
 use crate::boundary::Boundary;
 use crate::clock::Batch;
 use crate::ground::{self, Ground};
@@ -165,6 +167,7 @@ struct Constants {
     has_tables: bool,
     /// Whether levels hold any of the tile's cells.
     has_levels: bool,
+    gusts: Gusts,
 }
 
 impl Constants {
@@ -202,6 +205,7 @@ impl Constants {
             has_n2_map: !tiles.ground.n2.is_empty(),
             has_tables: tiles.ground.tables.are_some(),
             has_levels: !work.boundary.levels.is_empty(),
+            gusts: Gusts::default(),
         }
     }
 
@@ -304,6 +308,13 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     if steps.start == 0 {
         (tiles.tally.signal_m_s, tiles.tally.slowed) = Default::default();
     }
+    recovery::recover(
+        &model.scenario,
+        block,
+        &mut tiles,
+        batch.time_s(steps.start)..batch.time_s(steps.end),
+        uniform_rain_m_s,
+    );
     let rains = uniform_rain_m_s > 0.0 || tiles.rain.is_some();
     let due = sections::Due::of(model, batch, &steps);
     let (gains, drifts) = (tiles.gains, tiles.drifts);
@@ -315,7 +326,9 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
     }
     let pumps = Pumping::new(model, &work, &tiles);
     if rains || trade.is_any() || pumps.busy().next().is_some() || !is_at_rest(model, &work, &tiles) {
-        let constants = Constants::new(model, &work, &tiles);
+        let middle_s = batch.time_s(work.steps.start).midpoint(batch.time_s(work.steps.end));
+        let gusts = Gusts::new(model, (block, &boundary.air), middle_s, batch.dt_s())?;
+        let constants = Constants { gusts, ..Constants::new(model, &work, &tiles) };
         let (water, records) = (std::mem::take(&mut tiles.water), std::mem::take(&mut tiles.records));
         let (task, bands) = ((model, &work, &constants), Bands::new(block, constants.lines, water, records));
         let count =

@@ -30,8 +30,8 @@ pub struct Sources<'a> {
     shares: Vec<f64>,
     /// The volume of each inflow that reaches the tile, in each of the task's steps.
     inflows_m3: BTreeMap<usize, Vec<f64>>,
-    /// The height of each level that reaches the tile, after each of the task's steps.
-    levels_m: BTreeMap<usize, Vec<f64>>,
+    /// The height of each series of a level that reaches the tile, after each of the task's steps.
+    levels_m: BTreeMap<(usize, usize), Vec<f64>>,
 }
 
 impl<'a> Sources<'a> {
@@ -53,9 +53,11 @@ impl<'a> Sources<'a> {
             };
             inflows_m3.entry(inflow).or_insert_with(|| work.steps.clone().map(during).collect());
         }
-        for held in work.boundary.levels.items() {
-            let after = |step| model.scenario.levels[held.level].level_m.at(work.batch.time_s(step + 1));
-            levels_m.entry(held.level).or_insert_with(|| work.steps.clone().map(after).collect());
+        for (level, series) in
+            work.boundary.levels.items().iter().flat_map(|it| it.between.0.map(|series| (it.level, series)))
+        {
+            let after = |step| model.scenario.levels[level].series(series).at(work.batch.time_s(step + 1));
+            levels_m.entry((level, series)).or_insert_with(|| work.steps.clone().map(after).collect());
         }
         Self { model, work, shares, inflows_m3, levels_m }
     }
@@ -84,7 +86,8 @@ impl<'a> Sources<'a> {
         let Work { boundary, batch, steps, .. } = self.work;
         // The tile's first column has no west face, and is too far away to matter.
         for held in boundary.levels.row(row).iter().filter(|held| held.col > 0) {
-            let (level_m, col) = (self.levels_m[&held.level][step - steps.start], held.col);
+            let (level_m, col) =
+                (held.level_m(|series| self.levels_m[&(held.level, series)][step - steps.start]), held.col);
             let bed_m = f64::from(sheet.get(Field::Bed, row, col));
             let mut depth = (level_m - bed_m).max(0.0) as f32;
             let [old, _] = storage::in_sheet(tables, sheet, row, col);

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use ledgerline::grid::Block;
-use ledgerline_flood_io::{Breach, Face};
+use ledgerline_flood_io::{Breach, Face, Trigger};
 
 use super::bridges::{self, Span};
 use super::{FILM_M, U, V};
@@ -56,6 +56,7 @@ struct Part {
 /// What a breach does to a crest.
 struct Fall {
     during_s: Range<f64>,
+    trigger: Option<Trigger>,
     to_m: f64,
     /// Whether it leaves nothing of the weir, and so no gap that has a width.
     clears: bool,
@@ -91,7 +92,12 @@ impl Crest {
     fn fall(&self, breach: &Breach, is_whole: bool) -> Fall {
         let above_m = breach.crest_m.filter(|&crest_m| f64::from(crest_m as f32) > self.floor_m);
         let to_m = above_m.unwrap_or(self.floor_m).min(self.crest_m);
-        Fall { during_s: breach.during_s.clone(), to_m, clears: is_whole && above_m.is_none() }
+        Fall {
+            during_s: breach.during_s.clone(),
+            trigger: breach.trigger.clone(),
+            to_m,
+            clears: is_whole && above_m.is_none(),
+        }
     }
 }
 
@@ -194,7 +200,7 @@ impl Crest {
     pub fn limit(&self, (water, strips): (&Passing, impl Heights), time_s: f64, spread: f32, steps: f32) -> f32 {
         let (level_m, strips_m) = over_datum(water.beside, strips);
         let (each, ground_m) = (1.0 / strips_m.len() as f64, strips_m.clone().fold(f64::INFINITY, f64::min));
-        let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.during_s.end);
+        let is_cleared = |falls: &[Fall]| falls.iter().any(|fall| fall.clears && time_s >= fall.when_s().end);
         if self.crest_m <= ground_m || self.parts.iter().all(|part| is_cleared(&part.falls)) {
             return f32::INFINITY;
         }
@@ -252,7 +258,7 @@ impl Crest {
 
     /// The length and the height of each of its parts, for a flow that starts at a time and is kept for `wait_s`.
     fn crests(&self, time_s: f64, wait_s: f64) -> impl ExactSizeIterator<Item = (f64, f64)> + Clone {
-        let has_begun = self.parts.iter().flat_map(|part| &part.falls).any(|fall| time_s >= fall.during_s.start);
+        let has_begun = self.parts.iter().flat_map(|part| &part.falls).any(|fall| time_s >= fall.when_s().start);
         let parts = if has_begun { &self.parts } else { &self.intact };
         parts.iter().map(move |part| {
             let crests_m = part.falls.iter().map(|fall| fall.crest_m(part.crest_m, time_s, wait_s));
@@ -262,10 +268,15 @@ impl Crest {
 }
 
 impl Fall {
+    /// As [`Breach::when_s`].
+    fn when_s(&self) -> Range<f64> {
+        self.trigger.as_ref().and_then(Trigger::during_s).unwrap_or(self.during_s.clone())
+    }
+
     /// The crest for a flow that starts at a time and is kept for `wait_s`. One that is falling counts as it is halfway.
     fn crest_m(&self, from_m: f64, time_s: f64, wait_s: f64) -> f64 {
         let halfway_s = time_s + 0.5 * wait_s;
-        match self.during_s {
+        match self.when_s() {
             Range { start, .. } if time_s < start => from_m,
             Range { end, .. } if halfway_s >= end => self.to_m,
             Range { start, end } => self.to_m + (end - halfway_s) / (end - start) * (from_m - self.to_m),

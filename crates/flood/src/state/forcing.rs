@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ledgerline::{Arg, Result};
-use ledgerline_flood_io::{Boundary, Culvert, Field, Scenario, Series, Stretch, Weir};
+use ledgerline_flood_io::{Air, Boundary, Culvert, Field, Scenario, Series, Stretch, Weir};
 
 /// A hash of a value as it is printed.
 pub fn text(value: &dyn std::fmt::Debug) -> u64 {
@@ -15,6 +15,7 @@ pub fn text(value: &dyn std::fmt::Debug) -> u64 {
 pub fn parts(scenario: &Scenario, [terrain, manning, soil]: [u64; 3], end_s: f64) -> [u64; 7] {
     let law = text(&(scenario.soil.as_ref().map(|soil| soil.law), scenario.infiltration_m_s));
     let settings = text(&(scenario.solver.alpha, scenario.solver.max_dt_s));
+    let law = scenario.soil_recovery_s.into_iter().fold(law, |hash, it| it.fold(hash));
     [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), conduits(scenario), boundaries(scenario), settings]
 }
 
@@ -33,6 +34,12 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
         hash = (text(&soil.law), field(&soil.parameters[0])?, field(&soil.parameters[1])?, field(&soil.parameters[2])?)
             .fold(hash);
     }
+    hash = scenario.soil_recovery_s.into_iter().fold(hash, |hash, it| it.fold(hash));
+    if let Some(Air::Gridded(variables)) = scenario.wind.as_ref().map(|wind| &wind.air) {
+        for frame in variables.iter().flatten().flat_map(|frames| frames.during(start..end)) {
+            hash = frame.map(|(time_s, values)| (time_s, &values[..]).fold(hash))?;
+        }
+    }
     let (begun, later) = scenario.rain.split_at(scenario.rain.partition_point(|spell| spell.from_s <= start));
     hash = field(begun.last().map_or(&Field::Uniform(0.0), |spell| &spell.m_s))?.fold(hash);
     for spell in later.iter().take_while(|spell| spell.from_s < end) {
@@ -50,7 +57,7 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
     Ok(weirs(scenario, end, hash))
 }
 
-/// The series that work the structures. Each comes with what messages call it, and a hash of its place.
+/// The series that work the structures, and those of a sewer, of levels' points and of the wind. Each comes with what messages call it, and a hash of its place.
 pub fn controls(scenario: &Scenario) -> impl Iterator<Item = (String, u64, &Series)> {
     let culverts = scenario.culverts.iter().zip(1..);
     let gates = culverts.filter_map(|(it, number)| {
@@ -60,7 +67,22 @@ pub fn controls(scenario: &Scenario) -> impl Iterator<Item = (String, u64, &Seri
     let pumps =
         pumps.map(|(it, number)| (format!("[[pump]] number {number}"), text(&(it.intake, it.outlet)), &it.m3_s));
     let sewer = scenario.sewer.iter().flat_map(|sewer| &sewer.series);
-    gates.chain(pumps).chain(sewer.map(|(name, series)| (format!("the sewer's series {name:?}"), text(name), series)))
+    let sewer = sewer.map(|(name, series)| (format!("the sewer's series {name:?}"), text(name), series));
+    let points = scenario.levels.iter().zip(1..).flat_map(|(level, number)| {
+        level
+            .points
+            .iter()
+            .map(move |it| (format!("a point of [[level]] number {number}"), text(&it.place), &it.level_m))
+    });
+    let wind = scenario.wind.iter().flat_map(|wind| match &wind.air {
+        Air::Uniform { speed_m_s, from_deg } => vec![("speed_m_s", speed_m_s), ("from_deg", from_deg)],
+        Air::Gridded(_) => Vec::new(),
+    });
+    gates
+        .chain(pumps)
+        .chain(sewer)
+        .chain(points)
+        .chain(wind.map(|(key, series)| (format!("the wind's `{key}`"), key.fold(0), series)))
 }
 
 /// A hash of all that the scenario says of the outline, some of which may come from files beside its own.
@@ -82,11 +104,13 @@ fn boundaries(scenario: &Scenario) -> u64 {
         Stretch::Edge { edge, cells, .. } => format!("Boundary {{ edge: {edge:?}, cells: {cells:?}, kind: {kind:?} }}"),
         Stretch::Line(line) => format!("Boundary {{ line: {line:?}, kind: {kind:?} }}"),
     };
-    text(&format_args!(
+    let outline = text(&format_args!(
         "({:?}, [{}])",
         scenario.edges,
         Vec::from_iter(scenario.boundaries.iter().map(table)).join(", ")
-    ))
+    ));
+    // The air is a boundary too.
+    scenario.wind.iter().fold(outline, |hash, wind| text(&wind.drag).fold(hash))
 }
 
 /// A hash of the culverts, the pumps and the sewer, without their series. Their names move no water.
@@ -105,7 +129,12 @@ pub fn with_sewer(scenario: &Scenario, hash: u64) -> u64 {
 /// Folds the weirs up to a time, and the bridges, into a hash.
 fn weirs(scenario: &Scenario, end: f64, mut hash: u64) -> u64 {
     for Weir { faces, crest_m, steps, breach } in &scenario.weirs {
-        hash = text(&(faces, crest_m, breach.as_ref().filter(|breach| breach.during_s.start < end))).fold(hash);
+        hash = text(&(
+            faces,
+            crest_m,
+            breach.as_ref().filter(|breach| breach.trigger.is_some() || breach.during_s.start < end),
+        ))
+        .fold(hash);
         hash = steps.iter().fold(hash, |hash, step| step.fold(hash));
     }
     let bridges = scenario.bridges.iter().map(|it| {

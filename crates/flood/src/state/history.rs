@@ -94,6 +94,11 @@ impl History {
             let mut left = Vec::from_iter(kept);
             for (number, (place, points)) in (1..).zip(new) {
                 let own = left.iter().position(|kept| kept.0 == *place).map(|at| &left.remove(at).1);
+                // The highest of a level's points is no record. Those are compared below.
+                if table == "level" && !scenario.levels[number - 1].points.is_empty() {
+                    *points = own.map_or(points.clone(), |kept| spliced(kept, points, end_s));
+                    continue;
+                }
                 join(format!("[[{table}]] number {number}"), times[number - 1], own.or(absent.as_ref()), &all, points)?;
             }
         }
@@ -112,7 +117,7 @@ impl History {
         }
         join(RAIN.to_owned(), &scenario.rain_times, Some(&kept), &[&kept], rain)?;
         if controls.values().any(|left| !left.is_empty()) {
-            changed.push("a gate, a pump or a sewer's series that is gone".to_owned());
+            changed.push("a series that is gone, such as a gate's or a pump's".to_owned());
         }
 
         let series = scenario.inflows.iter_mut().map(|inflow| &mut inflow.m3_s);

@@ -71,6 +71,7 @@ impl Keeper {
         self.files.extend(basin.deepest.keep(flow, &self.model)?);
         self.files.extend(super::first_water::keep(flow, &self.model)?);
         self.files.extend(crate::ground::drowned::keep(flow, &self.model)?);
+        self.files.extend(crate::ground::triggers::keep(flow, &self.model)?);
         let (file, index) = KeptState::index(scenario, self.files);
         flow.write_file(&self.model.own(&file), index);
         Ok(())

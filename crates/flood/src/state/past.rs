@@ -70,7 +70,6 @@ pub fn settle(
     let pumps = model.scenario.pumps.iter().map(|it| (format!("pump {:?}", it.name), forcing::text(&it.intake)));
     let bridges = model.scenario.bridges.iter().map(|it| (format!("bridge {:?}", it.name), forcing::text(&it.place)));
     past.meters = gauges.chain(sections).chain(pumps).chain(bridges).collect();
-    past.breaches_s = model.scenario.breaches().map(|it| it.during_s.start).collect();
     past.snapshots_s = Some(model.scenario.snapshots_s.clone());
 
     let (mut changed, mut kept_edges) = (Vec::new(), None);
@@ -239,9 +238,11 @@ impl Past {
 
 /// Writes it into the state at the run's end, and returns the names of its files there.
 pub fn keep(flow: &mut Flow, model: &Arc<Model>, basin: &Basin) -> Result<[String; 2]> {
+    let past =
+        Past { breaches_s: model.scenario.breaches().map(|it| it.when_s().start).collect(), ..model.past.clone() };
     flow.write_file(
         &model.own(&KeptState::result_name(FILE)),
-        postcard::to_stdvec(&(&model.past, &model.past.snapshots_s, &model.past.history.controls))?,
+        postcard::to_stdvec(&(&past, &past.snapshots_s, &past.history.controls))?,
     );
     let depths =
         recorder::water_map(model, basin, KeptState::result_name(regraded::LEVEL), DEPTH, model.scenario.duration_s);

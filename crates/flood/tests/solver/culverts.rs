@@ -81,6 +81,7 @@ pub fn lakes(cell_m: f64, (down, along): (usize, usize), [first_m, second_m]: [f
     let mut scenario = scenario(grid, duration_s, move |cell| if is_dam(cell) { 20.0 } else { 0.0 });
     let depth_m = move |cell: Cell| if is_dam(cell) { 0.0 } else { [first_m, second_m][usize::from(cell.col > 10)] };
     let held = |edge, col, m| LevelBoundary {
+        points: Vec::new(),
         stretch: Stretch::of_cells(edge, Window::new(0, col, grid.rows, 1)),
         level_m: Series::new(vec![(0.0, m)]),
     };

@@ -67,6 +67,7 @@ fn hunters_wave_crosses_a_flat_bed() {
         let mut scenario = channel.scenario(0.0, n, end_s);
         let (first, last) = (channel.cell(0, 0), channel.cell(0, 2));
         scenario.levels.push(LevelBoundary {
+            points: Vec::new(),
             stretch: Stretch::of_cells(
                 channel.from,
                 Window::new(first.row, first.col, last.row - first.row + 1, last.col - first.col + 1),

@@ -176,7 +176,8 @@ fn deep_river(well_m: f64, duration_s: f64, m2_s: &[(f64, f64)]) -> Scenario {
     scenario.inflows = vec![inflow(WALL_ROWS, 0, &m3_s)];
     let cells = Window::new(WALL_ROWS, RIVER_SIZE[1] - 1, 1, 1);
     let level_m = Series::new(vec![(0.0, NORMAL_M - 5.99)]);
-    scenario.levels = vec![LevelBoundary { stretch: Stretch::of_cells(Edge::East, cells), level_m }];
+    scenario.levels =
+        vec![LevelBoundary { points: Vec::new(), stretch: Stretch::of_cells(Edge::East, cells), level_m }];
     scenario
 }
 

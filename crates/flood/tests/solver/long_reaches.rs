@@ -57,7 +57,11 @@ fn a_long_river_at_a_small_angle_to_the_grid_keeps_its_normal_depth() {
         let held = east.chain((0..cols - 1).map(|col| (io::Edge::South, Cell { row: rows - 1, col })));
         let level = |(edge, cell)| {
             let level_m = Series::new(vec![(0.0, bed(cell) + normal_m(1.0, slope))]);
-            io::LevelBoundary { stretch: Stretch::of_cells(edge, io::Window::around([cell])), level_m }
+            io::LevelBoundary {
+                points: Vec::new(),
+                stretch: Stretch::of_cells(edge, io::Window::around([cell])),
+                level_m,
+            }
         };
         scenario.levels = held.map(level).collect();
         let depths = Run::of(&scenario).map("depth.tif");

@@ -101,8 +101,11 @@ fn a_column_on_a_slope_gains_no_more_speed_than_its_fall_gives() {
 fn a_level_that_starts_high_above_dry_ground_is_a_release_too() {
     let mut scenario = plane(5.0, 0.0, 0.03);
     let level_m = Series::new(vec![(0.0, 10.0)]);
-    scenario.levels =
-        vec![LevelBoundary { stretch: Stretch::of_cells(Edge::West, Window::new(15, 0, 30, 1)), level_m }];
+    scenario.levels = vec![LevelBoundary {
+        points: Vec::new(),
+        stretch: Stretch::of_cells(Edge::West, Window::new(15, 0, 30, 1)),
+        level_m,
+    }];
     let run = Run::of(&scenario);
     assert!(greatest(run.map("max_speed.tif")) < front_m_s(10.0, 0.0));
     run.assert_balanced();

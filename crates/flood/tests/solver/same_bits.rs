@@ -15,8 +15,11 @@ pub fn storm() -> Scenario {
     scenario.initial = Initial::Depth(Raster::from_fn(grid, |cell| if cell.row > 60 { 0.5 } else { 0.0 }));
     scenario.inflows = vec![inflow(32, 15, &[(0.0, 0.0), (100.0, 80.0)]), inflow(31, 32, &[(0.0, 20.0)])];
     let level_m = Series::new(vec![(0.0, 1995.0), (300.0, 1993.0)]);
-    scenario.levels =
-        vec![LevelBoundary { stretch: Stretch::of_cells(Edge::East, Window::new(25, 89, 12, 1)), level_m }];
+    scenario.levels = vec![LevelBoundary {
+        points: Vec::new(),
+        stretch: Stretch::of_cells(Edge::East, Window::new(25, 89, 12, 1)),
+        level_m,
+    }];
     (scenario.edges, scenario.infiltration_m_s, scenario.output_every_s) = (Edges::Free, 1e-5, 70.0);
     scenario.boundaries = along(&scenario, &[Edge::East], Beyond::Free);
     scenario.boundaries.extend(along(&scenario, &[Edge::South, Edge::West], Beyond::Slope(0.001)));

@@ -5,32 +5,17 @@ use std::f64::consts::PI;
 use ledgerline_flood::io::KeptState;
 
 use crate::same_bits::{assert_same_at_every_cut, metered};
+use crate::site::Site;
 use crate::*;
 
 const FILES: [&str; 3] = ["sewer_levels.csv", "sewer_flows.csv", "sewer_peaks.csv"];
 const SI: &str = "[OPTIONS]\nFLOW_UNITS CMS\n";
 
-/// A scenario's files.
-struct Site(TempDir);
-
 impl Site {
-    fn new([rows, cols]: [usize; 2], cell_m: f64, bed: impl Fn(Cell) -> f64) -> Self {
-        let height = |row, col| Some(bed(Cell { row, col })).filter(|m| !m.is_nan()).unwrap_or(-9999.0).to_string();
-        let lines = (0..rows).map(|row| Vec::from_iter((0..cols).map(|col| height(row, col))).join(" ") + "\n");
-        let head =
-            format!("ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {cell_m}\nnodata_value -9999\n");
-        let site = Self(tempfile::tempdir().unwrap());
-        std::fs::write(site.0.path().join("bed.asc"), head + &String::from_iter(lines)).unwrap();
-        site
-    }
-
-    /// `keys` come before `[sewer]`, and name the terrain unless it is plain. `more` come in it.
+    /// `keys` come before `[sewer]`, and `more` in it.
     fn open(&self, keys: &str, more: &str, network: &str) -> ledgerline_flood::io::Result<Scenario> {
-        let terrain = if keys.contains("terrain") { "" } else { "terrain = 'bed.asc'" };
-        std::fs::write(self.0.path().join("net.inp"), format!("{SI}{network}")).unwrap();
-        std::fs::write(self.0.path().join("s.toml"), format!("{terrain}\n{keys}\n[sewer]\nswmm = 'net.inp'\n{more}"))
-            .unwrap();
-        Scenario::open(&self.0.path().join("s.toml"))
+        self.write("net.inp", format!("{SI}{network}"));
+        self.scenario(&format!("{keys}\n[sewer]\nswmm = 'net.inp'\n{more}"))
     }
 
     fn run(&self, keys: &str, more: &str, network: &str) -> Run {

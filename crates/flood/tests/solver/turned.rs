@@ -82,7 +82,7 @@ impl Turned {
     }
 
     pub fn level(self, edge: Edge, level_m: &[(f64, f64)]) -> LevelBoundary {
-        LevelBoundary { stretch: whole(&self.grid(), edge), level_m: Series::new(level_m.to_vec()) }
+        LevelBoundary { points: Vec::new(), stretch: whole(&self.grid(), edge), level_m: Series::new(level_m.to_vec()) }
     }
 
     pub fn boundary(self, edge: Edge, kind: Beyond) -> Boundary {

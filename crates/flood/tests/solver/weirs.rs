@@ -22,7 +22,14 @@ fn pool(turned: Turned, line: [[f64; 2]; 2], m3_s: f64, tail_m: f64) -> Scenario
 
 /// A breach of one weir, down to the ground.
 pub fn breach(weir: usize, along_m: Range<f64>, during_s: Range<f64>) -> Breach {
-    Breach { stretches: vec![(weir, along_m)], during_s, crest_m: None, bank: Vec::new(), drowning: None }
+    Breach {
+        stretches: vec![(weir, along_m)],
+        during_s,
+        crest_m: None,
+        bank: Vec::new(),
+        drowning: None,
+        trigger: None,
+    }
 }
 
 fn level_m(turned: Turned, scenario: &Scenario) -> f64 {

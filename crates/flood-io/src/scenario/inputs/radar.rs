@@ -19,7 +19,8 @@ use crate::table::{self, NO_START, PERIODS_S, RAIN, Record, Totals, Values, is_s
 use crate::units::{Dimension, Unit};
 use crate::{Error, Field, Grid, Raster, Result, Times, Window, files};
 
-const FILES: Kind = Kind { endings: &ENDINGS, is_whole: |path| files::is_folder(path) && Format::of(path).is_some() };
+pub(super) const FILES: Kind =
+    Kind { endings: &ENDINGS, is_whole: |path| files::is_folder(path) && Format::of(path).is_some() };
 /// A year of frames that are half a minute apart.
 const FRAMES_MAX: usize = 1 << 20;
 /// Metres a second in one millimetre an hour.
@@ -43,7 +44,7 @@ struct Keys {
 }
 
 /// When a frame is, with its file and its place in that.
-type Frame = (Stamp, (usize, usize));
+pub(super) type Frame = (Stamp, (usize, usize));
 
 /// Some files' variable over the terrain, which all members that name it share.
 #[derive(Clone)]
@@ -263,7 +264,7 @@ impl Inputs<'_> {
     }
 
     /// The times of all files' frames.
-    fn frames(&mut self, stack: &Arc<Stack>) -> Result<Arc<[Frame]>> {
+    pub(super) fn frames(&mut self, stack: &Arc<Stack>) -> Result<Arc<[Frame]>> {
         let own = Arc::clone(stack);
         let counts = self.of_each(&stack.paths, |_| 1, move |file| Ok(vec![own.frames(file)? as f64]))?.concat();
         if !(1.0..=FRAMES_MAX as f64).contains(&counts.iter().sum()) || counts.contains(&0.0) {
@@ -300,7 +301,7 @@ impl Inputs<'_> {
     }
 
     /// Every node opens every file, but needs only the run's chunks of a store. A node has them already.
-    fn remember_frames(&mut self, stack: &Stack, mut needed: BTreeMap<usize, Vec<usize>>) -> Result<()> {
+    pub(super) fn remember_frames(&mut self, stack: &Stack, mut needed: BTreeMap<usize, Vec<usize>>) -> Result<()> {
         for file in (0..stack.paths.len()).filter(|_| self.flow.is_none()).collect::<Vec<_>>() {
             let paths = stack.files(file, needed.remove(&file).unwrap_or_default().into_iter())?;
             stack.described_by.iter().filter(|_| file == 0).chain(&paths).for_each(|path| self.remember(path));

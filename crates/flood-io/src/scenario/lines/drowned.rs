@@ -61,6 +61,7 @@ impl Breach {
     /// When its bank starts to fall, and when that has fallen.
     pub fn fall_s(&self) -> Range<f64> {
         let drowning = self.drowning.as_ref().filter(|drowning| drowning.verdict() == Some(true));
-        self.during_s.start..drowning.map_or(self.during_s.end, |drowning| self.during_s.start + drowning.calm_s)
+        let Range { start, end } = self.when_s();
+        start..drowning.map_or(end, |drowning| start + drowning.calm_s)
     }
 }

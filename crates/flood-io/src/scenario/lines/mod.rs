@@ -12,6 +12,7 @@ mod levees;
 mod notches;
 mod openings;
 mod spans;
+mod triggers;
 mod weirs;
 
 pub(super) use ledgerline_flood_files::{faces, plane};
@@ -26,6 +27,7 @@ pub use notches::Cut;
 pub use openings::Opening;
 pub(super) use plane::{direction, distance};
 pub use spans::Share;
+pub use triggers::Trigger;
 
 use self::banks::Survey;
 use self::faces::Pass;
@@ -89,7 +91,7 @@ impl Weir {
 pub struct Breach {
     /// Each weir that it opens, by its place in the scenario, and where, by the lengths of that weir's faces.
     pub stretches: Vec<(usize, Range<f64>)>,
-    /// When the crest starts to fall, and when it has fallen.
+    /// When the crest starts to fall, and when it has fallen, unless it has a `trigger`. See [`Breach::when_s`].
     pub during_s: Range<f64>,
     /// The height that it falls to, or `None` for the ground.
     pub crest_m: Option<f64>,
@@ -97,6 +99,8 @@ pub struct Breach {
     pub bank: Vec<Cut>,
     /// What slows that notch if its bank is drowned.
     pub drowning: Option<Drowning>,
+    /// What starts it, if no time does.
+    pub trigger: Option<Trigger>,
 }
 
 /// Kept states hold a hash of this text, so it leaves out what follows from the other fields.
@@ -104,6 +108,9 @@ impl fmt::Debug for Breach {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut out = out.debug_struct("Breach");
         out.field("stretches", &self.stretches).field("during_s", &self.during_s);
+        if let Some(trigger) = &self.trigger {
+            out.field("level_m", &trigger.level_m);
+        }
         out.field("crest_m", &self.crest_m).field("bank", &self.bank).finish()
     }
 }

@@ -10,6 +10,7 @@ use super::gaps::{Network, Piece};
 use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::{Point, distance, foot, nearest};
+use super::triggers::{NEVER_S, Trigger};
 use super::{Breach, Cutter, Drowning, Laid, Weir, compartments, heights};
 use crate::Result;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
@@ -288,7 +289,13 @@ impl Scenario {
                 return Err(refuse(format!("has only part of its place. {fix}")));
             }
         };
-        let time_s = document.within(table, "time_s", keys.time_s, 0.0..=1e9)?;
+        let time_s = match (keys.time_s, keys.level_m) {
+            (Some(time_s), None) => document.within(table, "time_s", time_s, 0.0..=1e9)?,
+            (None, Some(level_m)) => {
+                document.within(table, "level_m", level_m, LEVEL.range[0]..=LEVEL.range[1]).and(Ok(NEVER_S))?
+            }
+            _ => return Err(refuse("needs either a `time_s` or a `level_m` at which it starts".to_owned())),
+        };
         let lasts_s = document.within(table, "duration_s", keys.duration_s, 0.0..=1e9)?;
         let top_m = gap.iter().map(|piece| piece.pass.crest_m).reduce(f64::max);
         let top_m = top_m.ok_or_else(|| refuse("parts no two cells. Widen it, or use smaller cells".to_owned()))?;
@@ -323,7 +330,18 @@ impl Scenario {
             *height_m -= banks.at(*cell)? - self.terrain.at(*cell)?;
         }
         let drowning = Drowning::of(&notch, &gap, &during_s, grid);
-        Ok(Breach { stretches, during_s, crest_m, bank: notch.cuts, drowning })
+        let trigger = keys.level_m.map(|level_m| Trigger::new(what, [level_m, lasts_s], (&gap, &notch), grid));
+        if let Some(Trigger { level_m, cells, .. }) = &trigger {
+            let beds_m: Vec<f64> = cells.iter().map(|&cell| self.terrain.at(cell)).collect::<Result<_>>()?;
+            if !beds_m.into_iter().any(|bed_m| level_m - bed_m >= Trigger::LEAST_DEPTH_M) {
+                let fix =
+                    "It is a height on the terrain's datum. If the weir stands on a bank, give the breach a `crest_m`";
+                return Err(refuse(format!(
+                    "has a `level_m` of {level_m}, which is not above the ground beside it. {fix}"
+                )));
+            }
+        }
+        Ok(Breach { stretches, during_s, crest_m, bank: notch.cuts, drowning, trigger })
     }
 }
 

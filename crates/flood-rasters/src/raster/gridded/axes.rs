@@ -122,6 +122,23 @@ impl Axis {
         Ok(Axis { edges, is_reversed, is_circular })
     }
 
+    /// The two pixels whose middles a coordinate is between, and the second one's share. Beyond the outermost, those hold.
+    pub fn between(&self, mut at: f64) -> ([usize; 2], f64) {
+        let (count, middle) = (self.edges.len() - 1, |pixel: usize| self.edges[pixel].midpoint(self.edges[pixel + 1]));
+        if self.is_circular {
+            at -= 360.0 * ((at - self.edges[0].midpoint(self.edges[count])) / 360.0).round();
+        }
+        let own = self.edges.partition_point(|edge| *edge <= at).clamp(1, count) - 1;
+        let mut other = if at < middle(own) { own.saturating_sub(1) } else { (own + 1).min(count - 1) };
+        let mut apart = middle(other) - middle(own);
+        if other == own && self.is_circular && self.edges[count] - self.edges[0] > 359.999 {
+            other = count - 1 - own;
+            apart = middle(other) - middle(own) + if own == 0 { -360.0 } else { 360.0 };
+        }
+        let share = if other == own || at.is_nan() { 0.0 } else { (at - middle(own)) / apart };
+        ([own, other].map(|pixel| if self.is_reversed { count - 1 - pixel } else { pixel }), share)
+    }
+
     /// The pixel at a coordinate, or else the nearest as an error. One on an edge belongs to the pixel above it if `goes_up`,
     /// as a point between two cells belongs to the eastern and the southern. `hint` is the last answer's place, which is
     /// likely to hold.

@@ -21,6 +21,7 @@ mod zarr;
 pub use calendars::Calendar;
 pub use dataset::{ENDINGS, Format};
 pub use field::Choice;
+pub use placing::Blend;
 pub use stack::Stack;
 pub use times::Stamp;
 pub use units::rain_unit;

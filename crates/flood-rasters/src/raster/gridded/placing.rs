@@ -39,7 +39,37 @@ pub(super) struct Placing {
     pub is_partial: bool,
 }
 
+/// A place between the centres of four pixels.
+#[derive(Clone, Copy)]
+pub struct Blend {
+    /// Their places in a window, by rows.
+    pixels: [[u32; 2]; 2],
+    /// The shares of the second column and of the second row.
+    shares: [f64; 2],
+}
+
+impl Blend {
+    /// The value there, given those of the window.
+    pub fn of(&self, values: &[f64]) -> f64 {
+        let mix = |[first, second]: [f64; 2], share: f64| first + share * (second - first);
+        mix(self.pixels.map(|row| mix(row.map(|at| values[at as usize]), self.shares[0])), self.shares[1])
+    }
+}
+
 impl Placing {
+    /// Those of some places of the terrain's grid, among [`Self::pixels`].
+    pub fn blends(&self, places: &[[f64; 2]]) -> Vec<Blend> {
+        let (grid, all) = (self.terrain.grid(), self.pixels);
+        let on_map = |&[col, row]: &[f64; 2]| (grid.west + col * grid.cell_width, grid.north - row * grid.cell_height);
+        let blend = |(x, y): Point| {
+            let [(cols, across), (rows, down)] = [self.axes[0].between(x), self.axes[1].between(y)];
+            let own = |at: usize, first: isize, count: usize| at.saturating_sub(first as usize).min(count - 1);
+            let place = |row, col| (own(row, all.row, all.rows) * all.cols + own(col, all.col, all.cols)) as u32;
+            Blend { pixels: rows.map(|row| cols.map(|col| place(row, col))), shares: [across, down] }
+        };
+        self.conversion.apply(places.iter().map(on_map)).into_iter().map(&self.last).map(blend).collect()
+    }
+
     pub fn new(field: &Field, terrain: &Raster) -> Result<Placing> {
         let (dataset, variable, grid) = (&field.dataset, field.variable(), *terrain.grid());
         let Coordinates { axes, swath, dimensions } = Coordinates::of(dataset, variable).expect("the field has them");

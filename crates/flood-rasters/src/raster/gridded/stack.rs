@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde_json::{Map, Value};
 
 use super::field::{Choice, Field};
-use super::placing::Placing;
+use super::placing::{Blend, Placing};
 use super::times::Stamp;
 use crate::raster::open_files::{CACHE_BYTES, Slot};
 use crate::{Cell, Error, Raster, Result, Window};
@@ -106,6 +106,11 @@ impl Stack {
     /// The pixel under each cell of a window of the terrain.
     pub fn under(&self, window: Window) -> Result<Vec<Cell>> {
         self.placing.under(window)
+    }
+
+    /// Where some places are among its [pixels](Self::pixels). They are in cells east and south of the terrain's north-west corner.
+    pub fn blends(&self, places: &[[f64; 2]]) -> Vec<Blend> {
+        self.placing.blends(places)
     }
 
     /// A frame's values in some pixels, in its own unit, with NaN for the missing. Packing with an offset can't store 0,
