@@ -86,6 +86,24 @@ fn so_has_one_on_subgrid_terrain() {
 }
 
 #[test]
+fn so_has_one_with_a_sewer_wind_and_a_breach_that_waits_for_its_level() {
+    let (scene, mut network) = (Scene::new(), "[OPTIONS]\nFLOW_UNITS CMS\n[OUTFALLS]\n12 60 FREE\n".to_owned());
+    for node in 0..12 {
+        let (invert_m, x) = (100 - 3 * node, 300 + 1400 * node);
+        network += &format!("[JUNCTIONS]\n{node} {invert_m} 9\n[COORDINATES]\n{node} {x} 3000\n");
+        network += &format!("[CONDUITS]\n{node} {node} {} 1400 0.013 0 0\n[XSECTIONS]\n{node} CIRCULAR 1\n", node + 1);
+    }
+    fs::write(scene.path("net.inp"), network).unwrap();
+    let keys = "sewer = { swmm = 'net.inp' }\nwind = { speed_m_s = 20, from_deg = 200 }";
+    let river = RIVER.replace("time_s = 1200", "level_m = 133").replace("10000", "4000");
+    fs::write(scene.path("river.toml"), format!("{keys}\n{river}")).unwrap();
+    assert_outlasts_a_loss(&scene, "river.toml", &[&FILES[..], &["sewer_flows.csv", "sewer_peaks.csv"]].concat());
+    let [report, volume] =
+        ["report.json", "volume.json"].map(|it| fs::read_to_string(scene.path("out").join(it)).unwrap());
+    assert!(report.contains("when the water reached 133 m") && volume.contains("sewer_outflow_m3"));
+}
+
+#[test]
 fn so_has_one_with_other_maps_and_snapshots() {
     let scene = Scene::new();
     let keys = "maps = ['time_of_peak_s', 'duration_s']\nsnapshots = ['level', 'velocity']\nmaxima_from_s = 1300";
