@@ -61,8 +61,7 @@ const CONTINUING_LOSS: Layer = Layer { key: "continuing_mm_h", ..RATE };
 const CURVE_NUMBER: Layer = Layer::new("cn", Measure::CurveNumber, r#""CN""#, [1.0, 100.0], 1.0);
 
 impl Inputs<'_> {
-    /// The soil, and the seconds in which it recovers if it does.
-    pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<(Soil, Option<f64>)> {
+    pub fn soil(&mut self, at: &Spanned<Value>, terrain: &Raster) -> Result<Soil> {
         let (value, zero) = (&mut at.get_ref().clone(), Value::from(0));
         let recovery_h =
             value.as_table_mut().filter(|keys| keys.contains_key("model")).and_then(|keys| keys.remove("recovery_h"));
@@ -89,7 +88,7 @@ impl Inputs<'_> {
             }
         };
         let mut field = |(value, layer): (Value, &'static Layer)| self.field(at, &value, layer, terrain);
-        Ok((Soil { law, parameters: [field(a)?, field(b)?, field(c)?] }, recovery_s))
+        Ok(Soil { law, parameters: [field(a)?, field(b)?, field(c)?], recovery_s })
     }
 
     pub fn manning(&mut self, value: &Spanned<Value>, terrain: &Raster) -> Result<Field> {

@@ -126,11 +126,8 @@ impl Scenario {
             self.wind = Some(wind);
             inputs.requirements.extend(requirements);
         }
-        let (soil, recovery_s) =
-            keys.infiltration_mm_h.as_ref().map(|it| inputs.soil(it, &self.terrain)).transpose()?.unzip();
-        self.soil_recovery_s = recovery_s.flatten();
-        match soil {
-            Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..] }) => self.infiltration_m_s = m_s,
+        match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
+            Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..], .. }) => self.infiltration_m_s = m_s,
             soil => self.soil = soil,
         }
         let level = document.optional("initial_level_m", &keys.initial_level_m, LEVEL.range[0]..=LEVEL.range[1])?;

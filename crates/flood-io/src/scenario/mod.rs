@@ -86,8 +86,6 @@ pub struct Scenario {
     pub infiltration_m_s: f64,
     /// Infiltration that varies, in place of that rate.
     pub soil: Option<Soil>,
-    /// The time with no water in which that soil dries wholly, if it ever does.
-    pub soil_recovery_s: Option<f64>,
     /// The air over the water.
     pub wind: Option<Wind>,
     /// The water that is there at time 0.
@@ -194,6 +192,8 @@ pub struct Soil {
     pub law: SoilLaw,
     /// The law's parameters. Those that it doesn't have are 0.
     pub parameters: [Field; 3],
+    /// The time with no water in which it dries wholly, if it ever does.
+    pub recovery_s: Option<f64>,
 }
 
 /// A law of infiltration.
@@ -322,7 +322,6 @@ impl Scenario {
             rain: Vec::new(),
             infiltration_m_s: 0.0,
             soil: None,
-            soil_recovery_s: None,
             wind: None,
             initial: Initial::Dry,
             initial_fills: None,

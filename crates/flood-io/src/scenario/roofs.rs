@@ -83,7 +83,7 @@ impl Roofs {
     /// Makes a scenario's soil take no water under these roofs, by the numbers that its law has for a sealed surface.
     pub fn seal(&self, scenario: &mut Scenario) {
         let rate = std::mem::take(&mut scenario.infiltration_m_s);
-        let uniform = Soil { law: SoilLaw::Rate, parameters: [rate, 0.0, 0.0].map(Field::Uniform) };
+        let uniform = Soil { law: SoilLaw::Rate, parameters: [rate, 0.0, 0.0].map(Field::Uniform), recovery_s: None };
         let Some(mut soil) = scenario.soil.take().or((rate > 0.0).then_some(uniform)) else { return };
         let sealed: &[f64] = match soil.law {
             SoilLaw::Rate | SoilLaw::GreenAmpt => &[0.0],

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use ledgerline::grid::Block;
-use ledgerline_flood_io::{Scenario, SoilLaw};
+use ledgerline_flood_io::{Scenario, Soil, SoilLaw};
 
 use super::soil::{self, SOAKED};
 use super::{DEPTH, FILM_M, Tiles};
@@ -47,7 +47,7 @@ fn dried(law: SoilLaw, [first, second, third]: [f64; 3], soaked: f64, share: f64
 
 /// Dries a tile's soil by the ticks in a period, given the rate of any rain that is uniform.
 pub fn recover(scenario: &Scenario, block: &Block, tiles: &mut Tiles<'_>, during_s: Range<f64>, rain_m_s: f64) {
-    let (Some(recovery_s), Some(soil)) = (scenario.soil_recovery_s, &scenario.soil) else { return };
+    let Some(soil @ &Soil { recovery_s: Some(recovery_s), .. }) = scenario.soil.as_ref() else { return };
     let ticks = |time_s: f64| (time_s * TICKS / recovery_s).floor();
     let share = (ticks(during_s.end) - ticks(during_s.start)) / TICKS;
     if share == 0.0 || rain_m_s > 0.0 {

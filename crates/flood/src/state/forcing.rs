@@ -15,7 +15,7 @@ pub fn text(value: &dyn std::fmt::Debug) -> u64 {
 pub fn parts(scenario: &Scenario, [terrain, manning, soil]: [u64; 3], end_s: f64) -> [u64; 7] {
     let law = text(&(scenario.soil.as_ref().map(|soil| soil.law), scenario.infiltration_m_s));
     let settings = text(&(scenario.solver.alpha, scenario.solver.max_dt_s));
-    let law = scenario.soil_recovery_s.into_iter().fold(law, |hash, it| it.fold(hash));
+    let law = scenario.soil.iter().flat_map(|soil| soil.recovery_s).fold(law, |hash, it| it.fold(hash));
     [terrain, manning, law.fold(soil), weirs(scenario, end_s, 0), conduits(scenario), boundaries(scenario), settings]
 }
 
@@ -34,7 +34,7 @@ pub fn hash(scenario: &Scenario, Range { start, end }: Range<f64>) -> Result<u64
         hash = (text(&soil.law), field(&soil.parameters[0])?, field(&soil.parameters[1])?, field(&soil.parameters[2])?)
             .fold(hash);
     }
-    hash = scenario.soil_recovery_s.into_iter().fold(hash, |hash, it| it.fold(hash));
+    hash = scenario.soil.iter().flat_map(|soil| soil.recovery_s).fold(hash, |hash, it| it.fold(hash));
     if let Some(Air::Gridded(variables)) = scenario.wind.as_ref().map(|wind| &wind.air) {
         for frame in variables.iter().flatten().flat_map(|frames| frames.during(start..end)) {
             hash = frame.map(|(time_s, values)| (time_s, &values[..]).fold(hash))?;

@@ -53,7 +53,7 @@ fn difference(runs: &[Run; 2], file: &str, cols: usize) -> f64 {
 fn sheet_flow_waits_and_keeps_its_depths_and_speeds() {
     const SIZE: [usize; 2] = [24, 48];
     let hillside = |cell: Cell| (0.3 * (cell.row as f64 - 11.5).abs() - 0.2 * cell.col as f64 + 0.2 * noise(cell), 0.0);
-    let soil = Soil { law: SoilLaw::GreenAmpt, parameters: [2e-6, 0.1, 0.3].map(Field::Uniform) };
+    let soil = Soil { recovery_s: None, law: SoilLaw::GreenAmpt, parameters: [2e-6, 0.1, 0.3].map(Field::Uniform) };
     let grounds = [(0.0, None), (5e-6, None), (0.0, Some(soil))];
     let cases = [(20.0, 3.0), (25.0, 4.0)].into_iter().flat_map(|well| grounds.clone().map(|ground| (well, ground)));
     for ((well_m, least_wait), (infiltration_m_s, soil)) in cases {

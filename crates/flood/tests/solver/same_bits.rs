@@ -36,7 +36,8 @@ pub fn lossy_storm() -> Scenario {
     let mut scenario = storm();
     let numbers = Field::Raster(Raster::from_fn(*scenario.terrain.grid(), |cell| 80.0 + 20.0 * noise(cell)));
     let parameters = [numbers, Field::Uniform(0.0), Field::Uniform(0.0)];
-    (scenario.soil, scenario.infiltration_m_s) = (Some(Soil { law: SoilLaw::CurveNumber, parameters }), 0.0);
+    (scenario.soil, scenario.infiltration_m_s) =
+        (Some(Soil { recovery_s: None, law: SoilLaw::CurveNumber, parameters }), 0.0);
     scenario
 }
 
@@ -47,7 +48,8 @@ pub fn river() -> Scenario {
     let mut scenario = scenario(Grid::new(330, 250, 10.0), 1500.0, bed);
     (scenario.edges, scenario.inflows) = (Edges::Free, vec![inflow(22, 3, &[(0.0, 300.0)])]);
     scenario.boundaries = along(&scenario, &[Edge::West], Beyond::Closed);
-    scenario.soil = Some(Soil { law: SoilLaw::Horton, parameters: [2e-5, 3e-6, 1e-3].map(Field::Uniform) });
+    scenario.soil =
+        Some(Soil { recovery_s: None, law: SoilLaw::Horton, parameters: [2e-5, 3e-6, 1e-3].map(Field::Uniform) });
     scenario
 }
 
@@ -82,8 +84,11 @@ pub fn surprise() -> Scenario {
     let faces = scenario.terrain.grid().faces_along(&[[280.0, 100.0], [310.0, 260.0]]);
     scenario.bridges = vec![bridges::bridge(faces, [1996.5, 1997.0], 0.5)];
     let conductivity = Field::Raster(Raster::from_fn(*scenario.terrain.grid(), |cell| 5e-6 * noise(cell)));
-    scenario.soil =
-        Some(Soil { law: SoilLaw::GreenAmpt, parameters: [conductivity, Field::Uniform(0.1), Field::Uniform(0.3)] });
+    scenario.soil = Some(Soil {
+        recovery_s: None,
+        law: SoilLaw::GreenAmpt,
+        parameters: [conductivity, Field::Uniform(0.1), Field::Uniform(0.3)],
+    });
     scenario
 }
 
@@ -260,7 +265,7 @@ fn soaking_in_rows_gives_the_bits_of_the_sheet() {
             rain(750.0, 20.0),
         ];
         scenario.infiltration_m_s = if soil.is_none() { 1e-5 } else { 0.0 };
-        scenario.soil = soil.map(|(law, parameters)| Soil { law, parameters });
+        scenario.soil = soil.map(|(law, parameters)| Soil { recovery_s: None, law, parameters });
         (scenario.edges, scenario.solver.block) = (Edges::Free, Some(36));
         scenario.maps.push(MapKind::TimeOfPeak);
         let in_rows = Run::of(&scenario);

@@ -49,8 +49,9 @@ fn a_burst_from_a_raster_peaks_as_in_short_steps() {
 
 #[test]
 fn a_burst_on_ground_that_soaks_peaks_as_in_short_steps() {
-    let horton = Soil { law: SoilLaw::Horton, parameters: [2e-5, 4e-6, 5e-3].map(Field::Uniform) };
-    let green_ampt = Soil { law: SoilLaw::GreenAmpt, parameters: [5e-7, 0.1, 0.3].map(Field::Uniform) };
+    let horton = Soil { recovery_s: None, law: SoilLaw::Horton, parameters: [2e-5, 4e-6, 5e-3].map(Field::Uniform) };
+    let green_ampt =
+        Soil { recovery_s: None, law: SoilLaw::GreenAmpt, parameters: [5e-7, 0.1, 0.3].map(Field::Uniform) };
     for (infiltration_m_s, soil) in [(1.2e-5, None), (0.0, Some(horton)), (0.0, Some(green_ampt))] {
         let mut scenario = catchment(Turned::each(40, 21, 10.0)[3], 0.05, 0.03);
         (scenario.infiltration_m_s, scenario.soil) = (infiltration_m_s, soil);

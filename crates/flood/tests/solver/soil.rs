@@ -9,7 +9,7 @@ const MM_H: f64 = 1.0 / 3.6e6;
 /// The depth that soaks into flat ground within a time.
 fn soaked_m(law: SoilLaw, parameters: [f64; 3], time_s: f64, wet: impl Fn(&mut Scenario)) -> f64 {
     let mut scenario = scenario(Grid::new(20, 40, 10.0), time_s, |_| 0.0);
-    scenario.soil = Some(Soil { law, parameters: parameters.map(Field::Uniform) });
+    scenario.soil = Some(Soil { recovery_s: None, law, parameters: parameters.map(Field::Uniform) });
     wet(&mut scenario);
     let run = Run::of(&scenario);
     assert_within(run.m3("stored") + run.m3("infiltration"), run.m3("initial") + run.m3("rain"), 1e-5);
@@ -46,7 +46,11 @@ fn each_cell_of_a_raster_takes_its_own_rate() {
     let grid = Grid::new(20, 40, 10.0);
     let mut scenario = scenario(grid, 3600.0, |cell| if (19..22).contains(&cell.col) { f64::NAN } else { 0.0 });
     let rates = Field::Raster(Raster::from_fn(grid, |cell| MM_H * if cell.col < 20 { 10.0 } else { 70.0 }));
-    scenario.soil = Some(Soil { law: SoilLaw::Rate, parameters: [rates, Field::Uniform(0.0), Field::Uniform(0.0)] });
+    scenario.soil = Some(Soil {
+        recovery_s: None,
+        law: SoilLaw::Rate,
+        parameters: [rates, Field::Uniform(0.0), Field::Uniform(0.0)],
+    });
     scenario.rain = vec![rain(0.0, 50.0)];
     let run = Run::of(&scenario);
     run.assert_balanced();
@@ -58,7 +62,7 @@ fn each_cell_of_a_raster_takes_its_own_rate() {
 fn both_laws_hold_in_steps_whose_water_is_under_the_last_bit_of_the_total() {
     let soaked_m = |law, parameters: [f64; 3], time_s| {
         let mut scenario = scenario(Grid::new(2, 2, 10.0), time_s, |_| 0.0);
-        scenario.soil = Some(Soil { law, parameters: parameters.map(Field::Uniform) });
+        scenario.soil = Some(Soil { recovery_s: None, law, parameters: parameters.map(Field::Uniform) });
         (scenario.initial, scenario.solver.max_dt_s) = (Initial::Level(0.2), Some(0.02));
         Run::of(&scenario).m3("infiltration") / 400.0
     };
@@ -99,8 +103,11 @@ fn a_hillside_with_losses_floods_as_it_does_under_the_rain_that_is_left() {
     let mut lossy = left.clone();
     left.rain = vec![rain(900.0, 50.0), rain(2400.0, 0.0)];
     lossy.rain = vec![rain(0.0, 60.0), rain(2400.0, 0.0)];
-    lossy.soil =
-        Some(Soil { law: SoilLaw::InitialContinuing, parameters: [0.015, 10.0 * MM_H, 0.0].map(Field::Uniform) });
+    lossy.soil = Some(Soil {
+        recovery_s: None,
+        law: SoilLaw::InitialContinuing,
+        parameters: [0.015, 10.0 * MM_H, 0.0].map(Field::Uniform),
+    });
     let (left, lossy) = (Run::of(&left), Run::of(&lossy));
     lossy.assert_balanced();
     for (found, right) in lossy.map("max_depth.tif").into_iter().zip(left.map("max_depth.tif")) {
