@@ -23,7 +23,8 @@ pub use output::{
 pub use raster::gridded::Blend;
 pub use raster::{Coarse, Field, Margins, Raster, Values};
 pub use scenario::{
-    Air, Frames, LevelPoint, Trigger, Wind, Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Gauge, Inflow, Initial, KeptState,
-    LevelBoundary, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Receptor, Receptors, Reduction, Region,
-    Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid, Weir,
+    Air, Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Frames, Gauge, Inflow, Initial,
+    KeptState, LevelBoundary, LevelPoint, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Receptor, Receptors,
+    Reduction, Region, Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid,
+    Trigger, Weir, Wind,
 };

@@ -25,7 +25,9 @@ use std::path::Path;
 pub use dates::Start;
 pub use datum::GIVE_AN_OFFSET;
 pub use gaps::{Record, Values, ask_period, is_short_hole, meets, must_be_wet_after};
-pub use headings::{BEARING, WIND_SPEED, DISCHARGE, LEVEL, OBSERVED_DISCHARGE, OBSERVED_LEVEL, OPENING, Quantity, RAIN};
+pub use headings::{
+    BEARING, DISCHARGE, LEVEL, OBSERVED_DISCHARGE, OBSERVED_LEVEL, OPENING, Quantity, RAIN, WIND_SPEED,
+};
 pub use points::{Point, check_times, check_values};
 use serde::Deserialize;
 use sheet::Sheet;
