@@ -7,8 +7,11 @@ use crate::*;
 /// The stress of 20 m/s with a drag of 0.002, over the density of water.
 const STRESS: f64 = 1.225e-3 * 0.002 * 400.0;
 
+/// A name, a unit, and the value by the hour, x and y.
+type Variable<'a> = (&'a str, &'a str, &'a dyn Fn(f64, f64, f64) -> f64);
+
 /// Writes a Zarr store with frames an hour apart, whose pixels are 1 km wide and span some kilometres from -1.5.
-fn air(site: &Site, (frames, km): (usize, usize), variables: &[(&str, &str, &dyn Fn(f64, f64, f64) -> f64)]) {
+fn air(site: &Site, (frames, km): (usize, usize), variables: &[Variable<'_>]) {
     let write = |name: &str, unit: &str, dimensions: &[&str], values: Vec<f64>| {
         let shape = Vec::from_iter(dimensions.iter().map(|&it| if it == "time" { frames } else { km }));
         let array = serde_json::json!({"zarr_format": 2, "shape": shape, "chunks": shape, "dtype": "<f8", "order": "C",
