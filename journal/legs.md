@@ -76,7 +76,7 @@ a round. So on sixteen machines the heavy members' nodes waited for the light on
 
 Now the legs fit the nodes. Each member has a *lane*, and each lane gets the work that its node does in a round. The lanes and their speeds are recorded choices, so the list may depend on them.
 
-- A member that needs a whole node to end in time gets no company. The others share out what is left, so light ones end early.
+- A member that needs a whole node to end in time gets no company. The others share out what is left.
 - Only as many members start as fill the rounds. The rest take no memory and no room in saves.
 - A slow node's lane gets shorter legs as soon as its share has changed, and a parked one gets none.
 - A node ran one member's three listed legs before the others' first, since it favours a task whose large input has just been written. Its statuses then came three rounds late. A leg now writes its small tile last.
@@ -144,15 +144,25 @@ The rule now counts those waits, and half a trip for each sweep of the other mem
 
 The fall in CPU time includes changes to the kernel. Eight machines of four cores, 5,000 events, 64 cores, separate runs for each member and Python were not timed.
 
+### With lanes
+
+These are single runs of b18cfdf9. The real machines were sixteen of 8 cores, and six of them lost over a fifth as much time to other tenants as they computed. On a seventeenth, which was also the client, c6fac59d took 356 s for `outlook` at scale 16.
+
+| case | seconds | in kernels | what holds it |
+| --- | --- | --- | --- |
+| `outlook` at scale 4, four local nodes of two workers | 45 | 78% | the heaviest member's node is busy throughout. Its maps were those of one node on stand-in machines |
+| `outlook` at scale 16, real machines, twice | 103 and 83, which is 3.5 and 4.3 times as fast | 16% | see below. It sent 0.3 GB of tiles, and 28 GB when it was spread |
+| 5,000 events of 280 by 350 cells, real machines | 84, and 109 from submit to verified | 58% | four nodes were always busy on the same counted work as the others, and no share changed |
+
+In the second run of the forecast, the heaviest member's node was busy for 67 s and waited for 14. **A light member can't use a whole node.** Its storm lies in one or two large blocks, and its legs of 16 s of counted work took 10 to 13 s on eight
+workers, in both runs. Those lanes are filled to 0.8, so that they end early. Filling a lane by its work left, down to an eighth, should win the 14 s where members are too small to be spread. **That has not been timed.**
+
 ## What stands in the way
 
-- **A spread member is in kernels for half of the time.** It keeps the 16 blocks of its legs, which is one for each core here, and its hottest block took up to 16 ms a task. One walk also
-  waits for the surveys of all three in turn. Overlapping their parts of the nodes would hide more, for more rims. That is untried.
+- **The heaviest member on one machine** is the forecast's bound: 67 s against 356, or 5.3 times. Nine times needs it on several machines at twice the speed of one, and the best that was measured is 1.4, in blocks of 128.
+  A member keeps the blocks of its legs when it is spread, so it would have to be cut again then, or be spread from its start.
+- **A slow node holds the others up until its share changes,** and in the catalogue's run none did. The lanes follow shares in the unit tests, but no run beside a slow or a lost machine has been timed.
+- **A lost node holds the others up** once they are two rounds ahead, which is at most 4 s.
 - **Legs and spread members don't run at the same time,** since a leg keeps a worker for far longer than a sweep may wait.
-- **A nearly dry member still counted for 3.7 s of work against the wettest one's 65,** and took 4.5 s. All members but three cost about as much together as the two heaviest.
-- **A slow node holds the others up** once they are two rounds ahead, until its share shrinks. A list has no way to read whichever value comes first, and a replay could not repeat that.
-- **Rain from rasters gives no guess of a member's weight,** so a forecast's members start as they are listed, and heavy ones may share a node until they show.
-
-## Questions for real machines
-
-Do the heavy members' nodes stay busy from start to end on sixteen machines, and what share of 128 cores' time does a catalogue spend in legs?
+- **A nearly dry member** took 0.46 s against the wettest one's 16.4 at scale 1, without its start and its maps. What is left of it is mostly rims.
+- **Each event of a catalogue is a site of its own,** since its duration differs. Its edges are then found twice, which is 13 ms of 200. The run's first task began 8 s after the submit, and its 30,000 files took 16 s to arrive.
