@@ -1,4 +1,4 @@
-"""Maps with their coordinates, as a Zarr store (version 2, uncompressed) with one chunk for each block."""
+"""Maps with their coordinates, as a Zarr store (version 2) with one chunk for each block."""
 
 import json
 import math
@@ -15,6 +15,7 @@ Field: TypeAlias = Grid | tuple[Grid, int]
 """A grid, or a grid with layers and the number of one."""
 
 _COORDINATES = ("x", "y", "time", "crs")
+_BLOSC = {"id": "blosc", "cname": "lz4", "clevel": 5, "shuffle": 1, "blocksize": 256 << 10}
 
 
 class Crs(Protocol):
@@ -57,6 +58,7 @@ class Dataset:
         self._final: dict[str, _Storage] = {}
         self._timed: dict[str, _Storage] = {}
         self._times: list[float] = []
+        self._is_compressed = False
 
     def export(self, /, **fields: Field) -> None:
         """Adds maps of (y, x), with the values that the fields have when the list ends, as `Flow.export` does."""
@@ -113,7 +115,7 @@ class Dataset:
     def _send(self, fields: Mapping[str, Field], step: str, when: str) -> None:
         for name, field in fields.items():
             grid, layer = field if isinstance(field, tuple) else (field, 0)
-            self._session.export_chunks(grid, layer, f"{self.folder}/{name}/{step}", when)
+            self._is_compressed = self._session.export_chunks(grid, layer, f"{self.folder}/{name}/{step}", when)
 
     def _finish(self) -> None:
         """Writes the coordinates and the metadata, once the number of times is known."""
@@ -121,7 +123,8 @@ class Dataset:
 
         def describe(name: str, axes: list[str], storage: _Storage, attributes: Mapping[str, object]) -> None:
             fill = "NaN" if np.dtype(storage.dtype).kind == "f" else None
-            plain = {"zarr_format": 2, "order": "C", "compressor": None, "filters": None, "fill_value": fill}
+            compressor = _BLOSC if self._is_compressed and name not in _COORDINATES else None
+            plain = {"zarr_format": 2, "order": "C", "compressor": compressor, "filters": None, "fill_value": fill}
             unit = {"units": self._units[name]} if name in self._units else {}
             documents[f"{name}/.zarray"] = {**storage._asdict(), **plain}
             documents[f"{name}/.zattrs"] = {"_ARRAY_DIMENSIONS": axes, **attributes, **unit}

@@ -10,7 +10,7 @@ from typing import Any, ClassVar, NamedTuple, Self, SupportsIndex, TypeAlias, ov
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _ending, _halos, _later, _outputs, _process, _script, _values
+from . import _ending, _halos, _later, _lazy, _outputs, _process, _script, _values
 from ._dataset import Crs, Dataset
 from ._kernel import Block
 from ._native import Array, Cell, Error, Grid, Placement, Session, Tile, Tiles
@@ -141,7 +141,8 @@ class Flow:
         """Declares a vector or a matrix, cut into tiles of the shape `tile`.
 
         It starts as zeros, as the value `init`, or as what `init(tile, block)` writes on each tile's owner. `block`
-        has the slices of the whole array that the tile holds.
+        has the slices of the whole array that the tile holds. Of an array that is not in memory, such as xarray's or
+        Zarr's, a node reads only its own tiles.
         """
         sizes = _sizes(shape)
         recipe = self._recipe(name, sizes, dtype, init)
@@ -168,7 +169,7 @@ class Flow:
         if len(sizes) not in (2, 3) or len(blocks) != 2 or sizes[:-2] == [1]:
             raise ValueError("a grid's shape is (rows, columns) or (2 or more layers, rows, columns)")
         *layers, rows, cols = sizes
-        inside = self._recipe(name, sizes, dtype, init, leading=len(layers))
+        inside = self._recipe(name, sizes, dtype, init, in_grid=(blocks, halo))
         if inside and callable(init):
             inside = inside._replace(function=_halos.by_blocks(inside.function, (rows, cols), blocks))
         what = f"the `boundary` of `{name}`"
@@ -209,6 +210,14 @@ class Flow:
         There is one cost for each, in any unit. They must be the same on every node, as for `place`.
         """
         self._session.balance(data, costs)
+
+    def discard(self, *data: Tile | Array | Grid) -> None:
+        """Frees tiles once the tasks so far have used them. They leave memory and the saves, and a later use fails.
+
+        What has been given to `export` stays. `export_now` and `snapshot` need no tile to stay.
+        """
+        for it in data:
+            self._session.discard(it)
 
     def read(self, data: Tile | Array | Grid) -> NDArray[Any]:
         """The current value, on every node, for loops and branches that depend on data.
@@ -282,13 +291,28 @@ class Flow:
         self._session.progress(share)
 
     def _recipe(
-        self, name: str, sizes: list[int], dtype: DTypeLike, init: ArrayLike | Recipe | None, leading: int = 0
+        self,
+        name: str,
+        sizes: list[int],
+        dtype: DTypeLike,
+        init: ArrayLike | Recipe | None,
+        in_grid: tuple[list[int], int] | None = None,
     ) -> _Code | None:
         if init is None:
             return None
         if callable(init):
             return _scripts_own(init, name)
-        what = f"the `init` of `{name}`"
+        what, leading = f"the `init` of `{name}`", len(sizes) - 2 if in_grid else 0
+        if _lazy.is_lazy(init, sizes):
+            reader = _lazy.Reader(what, init, _dtype(dtype), leading)
+            self._session.note_data(reader.checksum())
+
+            def read(tile: NDArray[Any], block: Block) -> None:
+                # A lone tile has no slices.
+                area = block or tuple(slice(0, size) for size in sizes)
+                return reader.fill_with_halo(tile, area, *in_grid) if in_grid else reader.fill(tile, area)
+
+            return _Code(read, number_of(read), pure=False)
         values = _values.fitting(what, init, _dtype(dtype))
         self._session.note_data(_values.checksum(values))
         # One number is cheap to keep, and then the tiles need no memory until they are used.

@@ -1,7 +1,7 @@
 """The first values of a grid's block with its halo."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from types import EllipsisType
 from typing import Any, TypeAlias
 
@@ -22,11 +22,7 @@ def by_blocks(init: _Recipe, shape: Sequence[int], block: Sequence[int]) -> _Rec
     """
 
     def fill(cells: NDArray[Any], area: _Area) -> Any:
-        spans = [
-            [slice(start, min(start + step, size)) for start in range(span.start // step * step, span.stop, step)]
-            for span, size, step in zip(area, shape, block, strict=True)
-        ]
-        for whole in itertools.product(*spans):
+        for whole in blocks_over(area, shape, block):
             made = np.zeros((*cells.shape[:-2], *(span.stop - span.start for span in whole)), cells.dtype)
             if (returned := init(made, whole)) is not None:
                 return returned
@@ -35,6 +31,22 @@ def by_blocks(init: _Recipe, shape: Sequence[int], block: Sequence[int]) -> _Rec
         return None
 
     return fill
+
+
+def blocks_over(area: _Area, shape: Sequence[int], block: Sequence[int]) -> Iterator[_Area]:
+    """The whole blocks that an area touches."""
+    spans = [
+        [slice(start, min(start + step, size)) for start in range(span.start // step * step, span.stop, step)]
+        for span, size, step in zip(area, shape, block, strict=True)
+    ]
+    return itertools.product(*spans)
+
+
+def rims(block: _Area, halo: int) -> list[_Area]:
+    """The four strips of a block that its neighbours' halos hold."""
+    rows, cols = block
+    down, across = ([slice(it.start, it.start + halo), slice(it.stop - halo, it.stop)] for it in block)
+    return [overlap(block, rim) for rim in [*((it, cols) for it in down), *((rows, it) for it in across)]]
 
 
 def overlap(one: _Area, other: _Area) -> _Area:

@@ -137,14 +137,14 @@ def test_a_sweep_reads_other_grids_with_their_present_halos():
 
 def test_a_grid_that_a_sweep_can_not_take_is_refused():
     @ll.kernel
-    def both(u: ll.Update, v: ll.Update):
+    def both(u: ll.Update, v: ll.Write):
         pass
 
     with ll.Flow() as flow:
         u, v = flow.grid("u", (8, 8), block=(2, 4)), flow.grid("v", (8, 8), block=(4, 2))
         with pytest.raises(ValueError, match="cut alike"):
             u.sweep(pull, u, v)
-        with pytest.raises(TypeError, match="two layers"):
+        with pytest.raises(TypeError, match="as a `Read` or an `Update`"):
             u.sweep(both, v)
         with pytest.raises(TypeError, match="only a sweep"):
             pull(flow.tile("t", 1), u, u)

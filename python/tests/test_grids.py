@@ -282,3 +282,99 @@ def test_a_sum_that_does_not_fit_its_type_fails(dtype):
         fill(wet[1])
         flow.read(wet.sum())
     assert first == dtype(100)
+
+
+SEVERAL_GRIDS = """
+    @ll.kernel(pure={pure})
+    def mix(u: ll.Update, v: ll.Update, w: ll.Update, step):
+        new = u[:-2, :-2] / 2 + v[2:, 2:], v[1:-1, :-2] / 2 - w[:-4, 2:-2], (w[4:, 4:] + u[2:, 1:-1]) // 2 + step
+        u[1:-1, 1:-1], v[1:-1, 1:-1], w[2:-2, 2:-2] = new
+
+    @ll.kernel(pure={pure})
+    def pull(u: ll.Read, v: ll.Update):
+        v[1:-1, 1:-1] += u[:-2, 2:] - v[2:, :-2] / 4
+
+    @ll.kernel(pure={pure})
+    def pour(u: ll.Read, v: ll.Update, at):
+        row, col = at
+        v[at] += u[row + 1, col + 1] + v[row + 1, col + 1]
+
+    values = np.arange(120.0).reshape(10, 12)
+    with ll.Flow() as flow:
+        u = flow.grid("u", values.shape, block={block}, init=values)
+        v = flow.grid("v", values.shape, block={block}, init=-values, boundary=3, placement=ll.Placement.block_cyclic())
+        w = flow.grid("w", values.shape, "i4", block={block}, halo=2, init=5)
+        for step in range(5):
+            u.cell(3, 3).visit(pour, v, u.cell(3, 3).index)
+            u.sweep(mix, v, w, step)
+            if step % 2:
+                v.sweep(mix, u, w, step)
+                u.sweep(pull, v)
+        for grid in u, v, w:
+            flow.export(grid)
+"""
+
+
+@pytest.mark.parametrize("pure", [False, True])
+def test_a_sweep_that_changes_several_grids_gives_what_one_block_does(scene, pure):
+    whole = scene.run("--sequential", scene.script(SEVERAL_GRIDS.format(pure=pure, block=12)), out="whole")
+    script = scene.script(SEVERAL_GRIDS.format(pure=pure, block=(4, 2)))
+    results = scene.run("--nodes", 4, script)
+    assert {name: results[name].tolist() for name in "uvw"} == {name: whole[name].tolist() for name in "uvw"}
+    assert len(np.unique(results["w"])) > 20
+    assert_same_bits(results, scene.run("--sequential", script, out="reference"))
+
+
+def test_discarded_tiles_leave_memory_and_cannot_be_used(scene):
+    script = scene.script("""
+        import sys
+
+        @ll.kernel
+        def grow(u: ll.Update, total: ll.Update):
+            u += 1
+            total += u[1, 1]
+
+        with ll.Flow() as flow:
+            total = flow.array("total", 2, tile=1)
+            for _ in range(20):
+                u, spare = flow.grid("u", (256, 512), block=256), flow.array("spare", (256, 512), tile=256)
+                u.sweep(grow, total)
+                grow.map(spare, total)
+                flow.read(total)
+                flow.discard(u, spare)
+            flow.export(total)
+            flow.discard(total)
+            if sys.argv[1:]:
+                u.sweep(grow, flow.array("more", 2, tile=1))
+    """)
+    results = scene.run("--nodes", 2, "--save-every", "never", script)
+    # Each node has made 21 MB of tiles.
+    assert results["total"].tolist() == [40, 40] and results.report["peak_memory_bytes"] < 5e6
+    assert_same_bits(results, scene.run("--sequential", script, out="reference"))
+    assert "its `discard`" in scene.fail("--nodes", 2, script, "again")
+
+
+@pytest.mark.parametrize("pure", [False, True])
+@pytest.mark.parametrize(
+    ("call", "place"),
+    [
+        ("u.sweep(check, ll.each(range(6)))", "u[:, 4:7, 0:4]"),
+        ("check.map(x, ll.each(range(6)))", "x[2:4, 0:3]"),
+        ("check(flow.tile('lone', 1, group=1), 3)", "lone"),
+    ],
+)
+def test_a_failed_task_names_its_block_and_the_line_that_called_it(scene, call, place, pure):
+    script = scene.script(f"""
+        @ll.kernel(pure={pure})
+        def check(tile: ll.Update, number):
+            assert number != 3
+
+        with ll.Flow() as flow:
+            u, x = flow.grid("u", (2, 7, 10), block=4), flow.array("x", (4, 9), tile=(2, 3))
+            check(x[0, 0], 0)
+            {call}
+            check(x[0, 1], 0)
+    """)
+    for way in ["--sequential"], ["--nodes", 2]:
+        error = scene.fail(*way, script)
+        assert f'(check) failed: on {place}, called from File "{script}", line 11:\nTraceback' in error

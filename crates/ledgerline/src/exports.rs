@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use foldhash::HashMap;
 use ledgerline_core::walk::Walk;
 use ledgerline_core::{Buffer, Digest, Name, NodeId, TileId};
-use ledgerline_results::{PartWriter, check_field_name, check_file_name, dump_file};
+use ledgerline_results::{ANY_SIZE, PartWriter, check_field_name, check_file_name, dump_file};
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -57,17 +57,53 @@ impl Rows {
     }
 
     /// A hash of their export.
-    pub(crate) fn fingerprint(self, tile: TileId, file: &str, offset: u64) -> u64 {
+    fn fingerprint(self, tile: TileId, file: &str, offset: u64) -> u64 {
         (tile, file, offset, self.start, self.count, self.bytes, self.stride, self.file_stride).fold(0)
     }
 
     /// Puts these rows of a tile's `value` in `file`, the first at `offset`.
-    pub(crate) fn deliver(self, value: &[u8], part: &PartWriter, file: &str, offset: u64) -> Result<()> {
+    fn deliver(self, value: &[u8], part: &PartWriter, file: &str, offset: u64) -> Result<()> {
         for row in 0..self.count {
             let bytes = &value[self.start + row * self.stride..][..self.bytes];
             part.piece(file, offset.saturating_add(row.saturating_mul(self.file_stride) as u64), bytes)?;
         }
         Ok(())
+    }
+}
+
+/// Makes a whole file of a tile's bytes, as a compressor does. It must give the same on every machine, and at least one byte.
+pub type Pack = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+
+/// What an export takes of its tile.
+#[derive(Clone)]
+pub(crate) enum Taken {
+    /// These rows, the first of which goes at this offset.
+    Rows(Rows, u64),
+    Packed(Pack),
+}
+
+impl Taken {
+    /// Where it goes. Of a packed file, only the first byte is known to be there.
+    pub fn place(&self) -> (Rows, u64) {
+        match *self {
+            Self::Rows(rows, offset) => (rows, offset),
+            Self::Packed(_) => (Rows::whole(0, ANY_SIZE as usize), 0),
+        }
+    }
+
+    /// A hash of the export.
+    pub fn fingerprint(&self, tile: TileId, file: &str) -> u64 {
+        let (rows, offset) = self.place();
+        let hash = rows.fingerprint(tile, file, offset);
+        if let Self::Packed(_) = self { "packed".fold(hash) } else { hash }
+    }
+
+    /// Puts it in `file`, from the tile's `value`.
+    pub fn deliver(&self, value: &[u8], part: &PartWriter, file: &str) -> Result<()> {
+        match self {
+            Self::Rows(rows, offset) => rows.deliver(value, part, file, *offset),
+            Self::Packed(pack) => Ok(part.piece(file, 0, &pack(value))?),
+        }
     }
 }
 
@@ -77,7 +113,7 @@ pub(crate) struct Exports {
     node: NodeId,
     /// The files that the program has named, whichever node writes them.
     names: BTreeSet<Arc<str>>,
-    tiles: HashMap<TileId, Vec<(Arc<str>, u64, Rows)>>,
+    tiles: HashMap<TileId, Vec<(Arc<str>, Taken)>>,
     /// The program's own files, each with its offset and its place in `contents`.
     files: Vec<(Arc<str>, u64, Range<u64>)>,
     contents: Arc<Mutex<Spool>>,
@@ -129,14 +165,12 @@ impl Exports {
         Ok(name)
     }
 
-    pub fn export(&mut self, walk: &mut Walk, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
-        let name = self.name(file)?;
-        let rows = Rows::of(walk, tile, rows, file)?;
-        let fingerprint = rows.fingerprint(tile, file, offset);
+    pub fn export(&mut self, walk: &mut Walk, tile: TileId, taken: Taken, file: &str) -> Result<()> {
+        let (name, (rows, offset), fingerprint) = (self.name(file)?, taken.place(), taken.fingerprint(tile, file));
         walk.note(fingerprint);
         self.fill(&name, offset, rows, fingerprint);
         if walk.delivers(tile) {
-            self.tiles.entry(tile).or_default().push((name, offset, rows));
+            self.tiles.entry(tile).or_default().push((name, taken));
         }
         Ok(())
     }
@@ -189,8 +223,8 @@ impl Exports {
     /// Writes one of this process's tiles.
     pub fn deliver_tile(&self, part: &PartWriter, name: Name, label: &str, value: &Buffer, dump: bool) -> Result<()> {
         part.tile(name.tile, label, name.version, value.stamp(), value.digest())?;
-        for (file, offset, rows) in self.tiles.get(&name.tile).into_iter().flatten() {
-            rows.deliver(value.bytes(), part, file, *offset)?;
+        for (file, taken) in self.tiles.get(&name.tile).into_iter().flatten() {
+            taken.deliver(value.bytes(), part, file)?;
         }
         if dump {
             part.piece(&dump_file(name.tile), 0, value.bytes())?;

@@ -23,7 +23,7 @@ use crate::backend::Backend;
 pub use crate::backend::{Shape, VariableLog, WaitWrapper};
 pub use crate::edition::{allow, edition};
 pub use crate::error::exit_code;
-pub use crate::exports::Rows;
+pub use crate::exports::{Pack, Rows};
 pub use crate::flow::compared::digest_of;
 use crate::kernel::FloatingPoint;
 pub use crate::kernel::{Foreign, Kernel};
@@ -150,6 +150,11 @@ impl Flow {
     /// Like [`Flow::export_raw`], for a tile that holds a rectangle of the file. The first row goes at `offset`.
     pub fn export_rows_raw(&mut self, tile: TileId, rows: Rows, file: &str, offset: u64) -> Result<()> {
         self.export_tile(tile, Some(rows), file, offset)
+    }
+
+    /// How many tiles have been declared, which is the next one's number.
+    pub fn tiles_raw(&self) -> TileId {
+        self.walk.tiles()
     }
 
     /// A tile's group.

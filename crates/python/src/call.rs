@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use smallvec::SmallVec;
 
+use crate::blame::{Caller, blame};
 use crate::compiled::{Compiled, Passed};
 use crate::grid::{Grid, Item, shape_and_strides};
 use crate::kinds::OwnCode;
@@ -27,8 +28,8 @@ pub enum Operand {
     List(Mode, Vec<Tile>),
     /// One tile for each task.
     Tiles(Mode, Tiles),
-    /// A grid that a sweep reads: one block with its halo for each task.
-    Blocks(Py<Grid>),
+    /// A further grid of a sweep: one block with its halo for each task.
+    Blocks(Mode, Py<Grid>),
     /// `None` in place of a tile.
     Absent,
     Value(Value),
@@ -67,7 +68,7 @@ impl Operand {
     #[inline]
     pub fn grid(&self) -> Option<&Grid> {
         match self {
-            Operand::Blocks(grid) => Some(grid.get()),
+            Operand::Blocks(_, grid) => Some(grid.get()),
             _ => None,
         }
     }
@@ -105,7 +106,7 @@ pub fn describe(operands: &[Operand], at: usize, mut hash: u64, accesses: &mut A
         match operand {
             Operand::Tile(mode, tile) => access(mode, tile.id()),
             Operand::Tiles(mode, tiles) => access(mode, tiles.family.first + tiles.indices[at]),
-            Operand::Blocks(grid) => access(&Mode::Read, grid.get().tiles[at]),
+            Operand::Blocks(mode, grid) => access(mode, grid.get().tiles[at]),
             Operand::List(mode, tiles) => {
                 tiles.iter().for_each(|tile| access(mode, tile.id()));
                 hash = tiles.len().fold(hash);
@@ -148,13 +149,17 @@ pub struct Cells<'a> {
 pub struct Call {
     pub body: Body,
     pub operands: Operands,
+    /// The grid that is swept or visited.
+    pub swept: Option<Py<Grid>>,
+    /// Where a pure kernel was called.
+    pub caller: Option<Caller>,
 }
 
 impl Call {
     /// Runs task `at`. `views` has one for each of its accesses.
     pub fn run(&self, at: usize, mut cells: Option<Cells>, views: &mut [View]) -> Result<(), String> {
         limit_this_thread()?;
-        self.run_body(at, cells.as_mut(), views)?;
+        self.run_body(at, cells.as_mut(), views).map_err(|error| blame(self, at, &error))?;
         if let Some(cells) = cells {
             cells.item.padding.clear(cells.bytes);
         }
@@ -163,7 +168,7 @@ impl Call {
             let (tiles, family) = operand.families();
             let families = tiles.iter().map(|tile| &*tile.family).chain(family);
             families.zip(&mut views).for_each(|(family, view)| family.padding.clear_in(view));
-            operand.grid().and_then(|_| views.next());
+            operand.grid().into_iter().zip(&mut views).for_each(|(grid, view)| grid.item.padding.clear_in(view));
         }
         Ok(())
     }
@@ -203,7 +208,7 @@ impl Call {
             Operand::Tiles(_, Tiles { family, indices }) => {
                 next(loan, &family.dtype, family.shape(indices[at] as usize), None)
             }
-            Operand::Blocks(grid) => {
+            Operand::Blocks(_, grid) => {
                 let (shape, strides) = shape_and_strides(&grid.get().layout.nth(at));
                 next(loan, &grid.get().item.dtype, shape, Some(&strides))
             }

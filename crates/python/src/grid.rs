@@ -1,11 +1,12 @@
 //! Grids with halos.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::bail;
 use ledgerline::grid::{self, Block, Layout};
-use ledgerline::raw::{Access, Mode, Rows, TileId, View, digest_of};
+use ledgerline::raw::{Access, Mode, TileId, View, digest_of};
 use ledgerline::{Arg, Flow, Placement, Pod, Result};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use parking_lot::Mutex;
@@ -46,7 +47,7 @@ fn fold_tiles(hash: u64, operand: &Operand) -> u64 {
         Operand::Tiles(mode, tiles) => {
             (1, *mode as u8, tiles.family.first, digest_of(bytemuck::cast_slice(&tiles.indices))).fold(hash)
         }
-        Operand::Blocks(grid) => (2, grid.get().tiles[0]).fold(hash),
+        Operand::Blocks(mode, grid) => (2 + i32::from(mode.is_output()), grid.get().tiles[0]).fold(hash),
         Operand::Absent | Operand::Value(_) | Operand::Each(_) | Operand::Whereabouts(_) => hash,
     }
 }
@@ -162,10 +163,12 @@ pub struct Grid {
     pub layout: Layout,
     /// The name that it was declared with.
     #[pyo3(get)]
-    name: String,
+    pub name: String,
     pub item: Arc<Item>,
     /// Each block's tile.
     pub tiles: Vec<TileId>,
+    /// Those and their rims.
+    pub all_tiles: Range<TileId>,
     /// Whether its cells have changed since its halos were filled.
     halos_are_old: AtomicBool,
     /// Locked only inside the walker's calls, so never contended.
@@ -184,10 +187,13 @@ impl Grid {
             16 => build::<[u64; 2]>(flow, &spec, &item),
             _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
         };
-        let inner = walker.patiently(py, |flow| flow.call_foreign(spec.recipe.foreign(), declare))?;
+        let (inner, all_tiles) = walker.patiently(py, |flow| {
+            let first = flow.tiles_raw();
+            Ok((flow.call_foreign(spec.recipe.foreign(), declare)?, first..flow.tiles_raw()))
+        })?;
         let (name, layout) = (spec.name.to_owned(), spec.layout);
         let tiles = layout.blocks().map(|block| inner.tile(&block)).collect();
-        Ok(Self { walker, layout, name, item, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
+        Ok(Self { walker, layout, name, item, tiles, all_tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
     }
 
     /// Checks that this grid's blocks cover the same cells as those of `swept`.
@@ -218,15 +224,21 @@ impl Grid {
     ) -> PyResult<()> {
         let (py, this, mut operands) = (args.py(), grid.get(), Operands::new());
         let reads = kernel.block_mode(this.item.dtype.bind(py))? == Mode::Read;
-        operands.extend(reads.then(|| Operand::Blocks(grid.clone().unbind())));
+        operands.extend(reads.then(|| Operand::Blocks(Mode::Read, grid.clone().unbind())));
         kernel.parse(args, keywords, Some(&this.layout), only.is_none(), &mut operands)?;
         kernel.walker(&operands, Some(&this.walker))?;
         operands.iter().filter_map(Operand::grid).try_for_each(|other| other.check_matches(this))?;
         let mut blocks = only.map_or(0..this.tiles.len(), |block| block.index..block.index + 1);
         let manner = kernel.pass_call(py, &operands, kernel.count(&operands, Some(blocks.len()))?)?;
-        let call = Arc::new(kernel.call(operands)?);
+        let call = Arc::new(Call { swept: Some(grid.clone().unbind()), ..kernel.call(operands)? });
         this.walker.patiently(py, |flow| {
-            call.operands.iter().filter_map(Operand::grid).for_each(|other| other.renew_halos(flow, only));
+            for operand in &call.operands {
+                let Operand::Blocks(mode, other) = operand else { continue };
+                // Until a grid's first sweep, nothing would mend a halo that one visit has written over.
+                other.get().halos_are_old.fetch_or(mode.is_output() && only.is_some(), Ordering::Relaxed);
+                other.get().renew_halos(flow, only);
+                other.get().halos_are_old.fetch_or(mode.is_output(), Ordering::Relaxed);
+            }
             this.halos_are_old.fetch_or(!reads, Ordering::Relaxed);
             flow.call_foreign(manner.code, |flow| {
                 match only {
@@ -240,23 +252,6 @@ impl Grid {
         manner.end_call(py, &this.walker)
     }
 
-    /// Exports a layer of each block to a file of its own, row by row. Smaller blocks are padded to the first's shape.
-    pub fn export_chunks(&self, flow: &mut Flow, layer: usize, size: usize, prefix: &str) -> Result<()> {
-        let (full, across) = (self.layout.nth(0), self.layout.counts().1);
-        for (block, tile) in self.layout.blocks().zip(&self.tiles) {
-            let file = format!("{prefix}{}.{}", block.index / across, block.index % across);
-            let (start, bytes, stride) = (block.at(layer, 0, 0) * size, block.cols * size, block.pitch() * size);
-            let rows = Rows { start, count: block.rows, bytes, stride, file_stride: full.cols * size };
-            flow.export_rows_raw(*tile, rows, &file, 0)?;
-            if (block.rows, block.cols) != (full.rows, full.cols) {
-                // Any byte in the last place gives the file its length. Readers ignore the padding.
-                let last = (full.rows * full.cols * size - 1) as u64;
-                flow.export_rows_raw(*tile, Rows::whole(start, 1), &file, last)?;
-            }
-        }
-        Ok(())
-    }
-
     pub fn export(&self, flow: &mut Flow, descr: &str, file: &str) -> Result<()> {
         self.inner.lock().export(flow, descr, file)
     }
@@ -266,8 +261,8 @@ impl Grid {
 impl Grid {
     /// Adds one task for each block. The kernel gets the block with its halo, then the arguments as in `Kernel.map`.
     ///
-    /// For a grid that is given as a `Read`, it gets the matching block with its halo. If its first parameter is a
-    /// `Read`, this grid is only read too.
+    /// For a grid that is given as a `Read` or an `Update`, it gets the matching block with its halo. If its first
+    /// parameter is a `Read`, this grid is only read.
     #[pyo3(signature = (kernel, /, *args, **keywords))]
     fn sweep(
         this: &Bound<Self>,

@@ -10,6 +10,7 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyTuple};
 
+use crate::blame::Caller;
 use crate::call::{Accesses, Body, Call, Operand, Operands, describe, give};
 use crate::compiled::{Compiled, Declared};
 use crate::grid::Grid;
@@ -155,8 +156,8 @@ impl Kernel {
             let arg = if parameter.is_block { None } else { args.next() };
             let operand = match (arg, parameter.mode) {
                 (None, _) => Operand::Absent,
-                (Some(arg), Some(Mode::Read)) if given > 0 && arg.is_instance_of::<Grid>() => {
-                    Operand::Blocks(arg.extract()?)
+                (Some(arg), Some(mode @ (Mode::Read | Mode::Update))) if given > 0 && arg.is_instance_of::<Grid>() => {
+                    Operand::Blocks(mode, arg.extract()?)
                 }
                 (Some(arg), Some(mode)) => self.tiles(index, mode, &arg, many)?,
                 (Some(arg), None) => self.value(index, &arg, many)?,
@@ -241,7 +242,8 @@ impl Kernel {
             Body::Python(prepare) if self.code.pure => Body::Python(Arc::new(Python::attach(|py| prepare.call0(py))?)),
             body => body.clone(),
         };
-        Ok(Call { body, operands })
+        let caller = self.code.pure.then(|| Python::attach(Caller::now)).flatten();
+        Ok(Call { body, operands, swept: None, caller })
     }
 
     #[inline]
@@ -258,11 +260,9 @@ impl Kernel {
             return if many { Ok(Operand::Tiles(mode, tiles)) } else { Err(self.wrong(index, why)) };
         }
         if arg.is_instance_of::<Grid>() {
-            return Err(self.wrong(
-                index,
-                "is given a grid, which only a sweep or a visit takes, as a `Read`. To change two values a cell in one sweep, \
-                                           give one grid two layers",
-            ));
+            return Err(
+                self.wrong(index, "is given a grid, which only a sweep or a visit takes, as a `Read` or an `Update`")
+            );
         }
         let is_list = arg.is_instance_of::<PyList>() || arg.is_instance_of::<PyTuple>();
         let tiles = arg.extract::<Vec<Bound<Tile>>>().ok().filter(|_| is_list && matches!(self.body, Body::Python(_)));

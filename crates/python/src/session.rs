@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::cell::Cell;
+use crate::chunks;
 use crate::grid::{Grid, GridSpec};
 use crate::padding::Padding;
 use crate::tiles::{Array, Cut, Family, Tile, block_key};
@@ -82,6 +83,12 @@ pub fn allow_pure_kernels() -> PyResult<()> {
 #[pyfunction]
 pub fn allow_flood_solver() -> PyResult<()> {
     allow(raw::Changed::FloodSolver)
+}
+
+/// Whether `init` reads an array that is not in memory tile by tile. Up to release 0.6.1 all of it entered the list's hash.
+#[pyfunction]
+pub fn reads_lazily() -> bool {
+    raw::edition() >= raw::Edition::OF_0_7
 }
 
 fn allow(part: raw::Changed) -> PyResult<()> {
@@ -354,6 +361,22 @@ impl Session {
         self.walker.quickly(|flow| flow.balance_raw(array, &costs))
     }
 
+    fn discard(&self, data: &Bound<PyAny>) -> PyResult<()> {
+        let (walker, tiles) = if let Ok(grid) = data.cast::<Grid>().map(Bound::get) {
+            (&grid.walker, grid.all_tiles.clone())
+        } else if let Ok(tile) = data.cast::<Tile>().map(Bound::get) {
+            (&tile.family.walker, tile.id()..tile.id() + 1)
+        } else {
+            let family = &data.cast::<Array>()?.get().family;
+            (&family.walker, family.first..family.first + family.len() as TileId)
+        };
+        self.own(walker)?;
+        self.walker.patiently(data.py(), |flow| {
+            flow.discard(tiles.into());
+            Ok(())
+        })
+    }
+
     fn read<'py>(&self, py: Python<'py>, tile: &Tile) -> PyResult<Bound<'py, PyBytes>> {
         let id = self.id_of_value(tile)?;
         Ok(PyBytes::new(py, &self.walker.patiently(py, |flow| flow.read_raw(id))?))
@@ -378,11 +401,12 @@ impl Session {
         export(&|flow| flow.export_npy_raw(array, descr, file))
     }
 
-    fn export_chunks(&self, py: Python, grid: &Grid, layer: usize, prefix: &str, when: &str) -> PyResult<()> {
+    /// Says whether they are compressed.
+    fn export_chunks(&self, py: Python, grid: &Grid, layer: usize, prefix: &str, when: &str) -> PyResult<bool> {
         self.own(&grid.walker)?;
         let size = grid.item.dtype.bind(py).itemsize();
-        let add = |flow: &mut Flow| grid.export_chunks(flow, layer, size, prefix);
-        self.walker.patiently(py, |flow| export_at(flow, when, add))
+        let add = |flow: &mut Flow| chunks::export(grid, flow, layer, size, prefix);
+        self.walker.patiently(py, |flow| export_at(flow, when, add)).map(|()| chunks::are_compressed())
     }
 
     fn note_data(&self, digest: u64) -> PyResult<()> {

@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 
 use crate::error::At;
 use crate::names::TRACE_SHARES;
-use crate::part::{PartEntry, PartReader, Span};
+use crate::part::{PartEntry, PartReader, Span, fill};
 use crate::{Error, Only, Result};
 
 const PART: &str = "a part of the results";
@@ -137,7 +137,7 @@ impl<P: Copy> Contents<P> {
     /// The size of one of those.
     pub fn size(&self, name: &str, has_all_parts: bool) -> Option<u64> {
         let file = self.files.get(name)?;
-        file.whole.map_or(has_all_parts, |bytes| bytes == file.filled).then_some(file.size)
+        file.whole.map_or(has_all_parts, |size| fill(file.filled, size)).then_some(file.size)
     }
 
     /// The pieces that have any of these bytes of a file, in order. The gaps between them are zeros.
@@ -222,6 +222,13 @@ mod tests {
         assert_eq!(contents(&parts[..2]).files(false).count(), 0);
         assert_eq!(contents(&parts[..2]).size("early", true), None);
         assert_eq!(Vec::from_iter(contents(&parts).files(false)), [("early", 4)]);
+    }
+
+    #[test]
+    fn an_early_file_of_any_size_is_there_once_its_one_part_is() {
+        let parts = [part(|it| it.whole("packed", crate::ANY_SIZE)), part(|it| it.piece("packed", 0, b"abc"))];
+        assert_eq!(contents(&parts[..1]).size("packed", true), None);
+        assert_eq!(contents(&parts).size("packed", false), Some(3));
     }
 
     #[test]

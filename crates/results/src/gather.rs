@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 
 use crate::error::At;
 use crate::names::check_piece_name;
-use crate::part::{PartEntry, PartReader, Span};
+use crate::part::{PartEntry, PartReader, Span, fill};
 use crate::report::check_part_field;
 use crate::staged::StagedFiles;
 use crate::{Checksum, Error, Report, Result, TileLine};
@@ -50,7 +50,7 @@ impl Gathered {
     /// Whether a file that was exported early has all its bytes. Its spans must have passed [`check_disjoint`].
     fn is_whole(&self, file: &str) -> bool {
         let bytes = |spans: &Vec<Piece>| spans.iter().map(|(span, _)| u64::from(span.bytes)).sum();
-        self.whole.get(file).is_some_and(|&wanted| self.files.get(file).map(bytes) == Some(wanted))
+        self.whole.get(file).zip(self.files.get(file)).is_some_and(|(&size, spans)| fill(bytes(spans), size))
     }
 }
 

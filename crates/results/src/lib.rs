@@ -48,7 +48,7 @@ pub use names::{
     dump_file, trace_share,
 };
 pub use only::Only;
-pub use part::{Found, PartWriter, Unpacked, check_part};
+pub use part::{ANY_SIZE, Found, PartWriter, Unpacked, check_part};
 pub use provenance::{FIRST_RELEASE, Provenance, RELEASE, START_ENV, Source, Start};
 pub use report::{ERROR_FIELD, Report, Status, check_field_name};
 pub use tiles::{TileLine, read_tiles};

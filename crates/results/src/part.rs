@@ -169,7 +169,7 @@ impl PartWriter {
         Ok(())
     }
 
-    /// Says that `file` is whole once its pieces, in this part or in others, have this many bytes.
+    /// Says that `file` is whole once its pieces, in this part or in others, have this many bytes. See also [`ANY_SIZE`].
     pub fn whole(&self, file: &str, bytes: u64) -> Result<()> {
         self.append(&PartEntry::Whole { file: file.into(), bytes }, &[])
     }
@@ -223,6 +223,14 @@ pub fn check_part(path: &Path, mut each: impl FnMut(Found)) -> Result<Vec<String
             _ => {}
         }
     }
+}
+
+/// The size to give [`PartWriter::whole`] for a file whose bytes are all in one part, and so are all there if any is.
+pub const ANY_SIZE: u64 = 1;
+
+/// Whether pieces of so many bytes make up a file that was said to have `size`.
+pub(crate) fn fill(bytes: u64, size: u64) -> bool {
+    bytes == size || (size == ANY_SIZE && bytes > 0)
 }
 
 /// A run's results in memory.

@@ -12,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use ledgerline_core::Position;
 use ledgerline_results::PartWriter;
 
+use crate::exports::Taken;
 use crate::raw::{Access, Kernel, Mode, Rows, Shape, TileId, View};
 use crate::{Arg, Flow, Group, Result};
 
@@ -159,15 +160,20 @@ impl Flow {
         Ok(())
     }
 
-    pub(super) fn export_tile_now(&mut self, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
-        let (name, rows) = (self.exports.name(file)?, Rows::of(&self.walk, tile, rows, file)?);
+    pub(super) fn export_tile_now(&mut self, tile: TileId, taken: Taken, file: &str) -> Result<()> {
+        let (name, (rows, offset)) = (self.exports.name(file)?, taken.place());
         self.exports.now.get_or_insert_default().entry(name.clone()).or_default().cover(offset, rows);
-        let fingerprint = rows.fingerprint(tile, file, offset);
+        let fingerprint = taken.fingerprint(tile, file);
         self.exports.fill(&name, offset, rows, self.walk.current(tile).version.fold(fingerprint));
         let group = *self.early.last_group.insert(self.group_raw(tile)?);
         self.early.groups.insert(group.id());
         self.export_task(fingerprint, Some(tile), group, move |parts, value| {
-            parts.write(&|part| rows.deliver(value, part, &name, offset))
+            // Other workers wait for the part, so it is not held while a file is packed.
+            let packed = if let Taken::Packed(pack) = &taken { Some(pack(value)) } else { None };
+            parts.write(&|part| match &packed {
+                Some(bytes) => Ok(part.piece(&name, 0, bytes)?),
+                None => taken.deliver(value, part, &name),
+            })
         })
     }
 

@@ -13,6 +13,12 @@ const NAME: &str = "discard";
 #[derive(Default)]
 pub struct ScratchTiles(Vec<Range<TileId>>);
 
+impl From<Range<TileId>> for ScratchTiles {
+    fn from(tiles: Range<TileId>) -> Self {
+        Self(vec![tiles])
+    }
+}
+
 impl ScratchTiles {
     fn has(&self, tile: TileId) -> bool {
         self.0.get(self.0.partition_point(|range| range.end <= tile)).is_some_and(|range| range.contains(&tile))

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use ledgerline_core::Name;
 use ledgerline_core::walk::Walk;
 
+use crate::exports::{Pack, Taken};
 use crate::raw::{Access, Kernel, Mode, Rows, Shape, TileId, View};
 use crate::{Arg, Flow, Result};
 
@@ -63,11 +64,22 @@ impl Flow {
 
     pub(crate) fn export_tile(&mut self, tile: TileId, rows: Option<Rows>, file: &str, offset: u64) -> Result<()> {
         self.scratch.check(tile)?;
+        self.take(tile, Taken::Rows(Rows::of(&self.walk, tile, rows, file)?, offset), file)
+    }
+
+    /// Makes what `pack` gives for a tile's bytes the result file `file`. Its owner does that, as it writes the results.
+    pub fn export_packed_raw(&mut self, tile: TileId, file: &str, pack: Pack) -> Result<()> {
+        self.scratch.check(tile)?;
+        Rows::of(&self.walk, tile, None, file)?;
+        self.take(tile, Taken::Packed(pack), file)
+    }
+
+    fn take(&mut self, tile: TileId, taken: Taken, file: &str) -> Result<()> {
         if self.exports.now.is_some() {
-            return self.export_tile_now(tile, rows, file, offset);
+            return self.export_tile_now(tile, taken, file);
         }
         let tile = if self.snapshots.copies.is_some() { self.copy_of(tile, file)? } else { tile };
-        self.exports.export(&mut self.walk, tile, rows, file, offset)?;
+        self.exports.export(&mut self.walk, tile, taken, file)?;
         self.snapshots.note(&self.walk, tile, file)
     }
 

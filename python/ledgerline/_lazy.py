@@ -1,0 +1,70 @@
+"""First values from an array that is not in memory: one of xarray, dask, Zarr, HDF5 or NetCDF."""
+
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _halos, _values
+from ._native import reads_lazily
+
+_PACKAGES = {"dask", "h5netcdf", "h5py", "netCDF4", "zarr"}
+# Every node reads so many items along each axis, at both ends, for the nodes to compare.
+_SAMPLE = 8
+
+_Area = tuple[slice, ...]
+
+
+def is_lazy(values: Any, shape: Sequence[int]) -> bool:
+    """Whether it has this shape, and a part of it can be read for less than the whole."""
+    package = type(values).__module__.partition(".")[0]
+    if package == "xarray":
+        if getattr(values, "_in_memory", True):
+            return False
+    elif package not in _PACKAGES:
+        return False
+    return [*getattr(values, "shape", ())] == [*shape] and reads_lazily() and not _needs_much_for_a_part(values)
+
+
+def _needs_much_for_a_part(values: Any) -> bool:
+    """Such as a dask array less its mean, which would be worked out again for each tile."""
+    if "dask" not in sys.modules or not sys.modules["dask"].is_dask_collection(values):
+        return False
+    array = values if hasattr(values, "npartitions") else values.data
+    first = (array.name, *[0] * array.ndim)
+    return len(array.dask.cull({first})) > max(array.npartitions, len(array.dask) // 4)
+
+
+class Reader:
+    """Reads only the areas that it is asked for."""
+
+    def __init__(self, what: str, values: Any, dtype: np.dtype[Any], leading: int) -> None:
+        self._what, self._values, self._dtype, self._leading = what, values, dtype, [slice(None)] * leading
+        self._rims: dict[tuple[int, int], list[tuple[_Area, NDArray[Any]]]] = {}
+
+    def checksum(self) -> int:
+        """Of its two corners."""
+        sizes = self._values.shape[len(self._leading) :]
+        firsts = tuple(slice(0, min(size, _SAMPLE)) for size in sizes)
+        lasts = tuple(slice(max(size - _SAMPLE, 0), size) for size in sizes)
+        return _values.checksum(np.stack([self._read(firsts), self._read(lasts)]))
+
+    def fill(self, tile: NDArray[Any], area: _Area) -> None:
+        _values.store(self._what, tile, self._read(area))
+
+    def fill_with_halo(self, cells: NDArray[Any], area: _Area, block: Sequence[int], halo: int) -> None:
+        """Each of a grid's blocks lies in eight halos. Its rims are kept for those, so it is read at most twice."""
+        for whole in _halos.blocks_over(area, self._values.shape[-2:], block):
+            shared, key = _halos.overlap(whole, area), (whole[0].start, whole[1].start)
+            known = (rim for rim in self._rims.get(key, ()) if _halos.overlap(rim[0], shared) == shared)
+            part, values = next(known, None) or (whole, self._read(whole))
+            _values.store(self._what, cells[_halos.relative(shared, area)], values[_halos.relative(shared, part)])
+            if key not in self._rims:
+                self._rims[key] = [
+                    (rim, values[_halos.relative(rim, whole)].copy()) for rim in _halos.rims(whole, halo)
+                ]
+
+    def _read(self, area: _Area) -> NDArray[Any]:
+        return _values.fitting(self._what, self._values[*self._leading, *area], self._dtype)
