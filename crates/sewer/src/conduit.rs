@@ -135,7 +135,12 @@ impl Conduit {
         let surfaces_m2 = [0, 1].map(|end| joints.shares[end] * heads[end].area_m2);
         let stirring_m2 = GRAVITY * area_m2.max(middle.area_m2) * per_length * dt_s * dt_s;
         let lightness = (MOST_STIRRED * surfaces_m2[0].min(surfaces_m2[1]) / stirring_m2).min(1.0);
-        let swelling_m2 = if flow.area_m2 > 0.0 { middle.area_m2 - f64::from(flow.area_m2) } else { 0.0 };
+        // The depth at a brink follows the flow itself, so its swelling would feed a swing.
+        let swelling_m2 = if flow.area_m2 > 0.0 && joints.falls == [false; 2] {
+            middle.area_m2 - f64::from(flow.area_m2)
+        } else {
+            0.0
+        };
         let pushed = GRAVITY * area_m2 * (levels_m[0] - levels_m[1])
             + advection * m_s * m_s * (ends[1].area_m2 - ends[0].area_m2);
         let driven_m3_s = old_m3_s + lightness * (dt_s * pushed * per_length + 2.0 * advection * m_s * swelling_m2);

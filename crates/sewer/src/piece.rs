@@ -13,8 +13,8 @@ use crate::sewer::{Excess, Sewer};
 use crate::tank::{self, Row};
 use crate::water::{Head, Store, Water};
 
-/// A level drives its links as it will be after this many more steps like the last.
-const AHEAD: f64 = 1.0;
+/// A node may gain this share of a step's inflow beyond what it has lately gained.
+const SURGE: f64 = 0.5;
 
 /// Equal steps from one time to another.
 #[derive(Debug, Clone, Copy)]
@@ -139,10 +139,8 @@ impl Piece {
     /// Takes the steps of a period, given the water that those [read](Self::reads). `watch` gets it after each, with that step's number.
     pub fn advance(&self, sewer: &Sewer, water: &mut Water, period: Period, mut watch: impl FnMut(usize, &Water)) {
         let (network, dt_s) = (&*sewer.network, period.dt_s());
-        let head = |(at, store): (usize, &Store)| {
-            self.head(sewer, at, store, self.surface(at, store.m3), [period.start_s, dt_s])
-        };
-        let mut heads = Vec::from_iter(water.nodes.iter().enumerate().map(head));
+        let head = |(at, store): (usize, &mut Store)| self.head(sewer, at, store, [period.start_s, dt_s]);
+        let mut heads = Vec::from_iter(water.nodes.iter_mut().enumerate().map(head));
         for step in 0..period.steps {
             let [nodes, links] = self.ring(period.steps - 1 - step);
             for ((way, flow), &number) in self.ways[..links].iter().zip(&mut water.links).zip(&self.links) {
@@ -166,7 +164,7 @@ impl Piece {
             let (middle_s, end_s) = (period.time_s(step) + 0.5 * dt_s, period.time_s(step + 1));
             let calendar = network.calendar(middle_s);
             for (at, (place, store)) in self.places[..nodes].iter().zip(&mut water.nodes).enumerate() {
-                let (mut net_m3_s, mut fed_m3_s) = (0.0, 0.0);
+                let (before_m3, mut net_m3_s, mut fed_m3_s) = (store.m3, 0.0, 0.0);
                 for &(link, inward) in &self.joined[place.links.start as usize..place.links.end as usize] {
                     let m3_s = f64::from(inward * water.links[link as usize].m3_s);
                     (net_m3_s, fed_m3_s) = (net_m3_s + m3_s, fed_m3_s + m3_s.max(0.0));
@@ -179,25 +177,23 @@ impl Piece {
                     store.cross(m3);
                     fed_m3_s += m3_s.max(0.0);
                 }
-                let surface = self.shed(at, store, dt_s);
+                self.shed(at, store, dt_s);
                 store.fed_m3_s = (fed_m3_s + f64::from(-store.traded_m3_s).max(0.0)) as f32;
-                store.rise_m = (surface[0] - heads[at].depth_m) as f32;
-                heads[at] = self.head(sewer, at, store, surface, [end_s, dt_s]);
+                store.gained_m3 = (store.m3 - before_m3) as f32;
+                heads[at] = self.head(sewer, at, store, [end_s, dt_s]);
                 store.peak_m = store.peak_m.max(heads[at].depth_m as f32);
             }
             watch(step, water);
         }
     }
 
-    /// Lets a node's excess go, or its street's water in. Returns its depth and area after that.
+    /// Lets a node's excess go, or its street's water in.
     #[inline]
-    fn shed(&self, at: usize, store: &mut Store, dt_s: f64) -> [f64; 2] {
-        let surface = self.surface(at, store.m3);
+    fn shed(&self, at: usize, store: &mut Store, dt_s: f64) {
         let m3 = match &self.places[at].excess {
             Excess::Outfall => {
                 let m3 = std::mem::take(&mut store.m3);
-                store.cross(-m3);
-                return surface;
+                return store.cross(-m3);
             }
             Excess::Lost(full_m3) => {
                 let m3 = (store.m3 - full_m3).max(0.0);
@@ -205,52 +201,49 @@ impl Piece {
                 m3
             }
             Excess::Street(rim) => {
-                let m3 = rim.trade(store, surface, dt_s);
+                let m3 = rim.trade(store, self.surface(at, store, store.m3).0, dt_s);
                 store.given_m3 += m3;
                 m3
             }
         };
         store.m3 -= m3;
         store.spilt_m3 += m3.max(0.0);
-        if m3 == 0.0 { surface } else { self.surface(at, store.m3) }
+    }
+
+    /// The depth and area of some volume in a node, and the row of its table that holds that.
+    #[inline]
+    fn surface(&self, at: usize, store: &Store, m3: f64) -> ([f64; 2], u32) {
+        let rows = &self.rows[self.places[at].rows.start as usize..self.places[at].rows.end as usize];
+        let row = tank::place(rows, m3, store.row as usize);
+        (rows[row].depth_and_area(m3), row as u32)
     }
 
     #[inline]
-    fn surface(&self, at: usize, m3: f64) -> [f64; 2] {
-        let rows = &self.places[at].rows;
-        tank::depth_and_area(&self.rows[rows.start as usize..rows.end as usize], m3)
-    }
-
-    #[inline]
-    fn head(
-        &self,
-        sewer: &Sewer,
-        at: usize,
-        store: &Store,
-        [depth_m, area_m2]: [f64; 2],
-        [time_s, dt_s]: [f64; 2],
-    ) -> Head {
-        let place = &self.places[at];
-        if let Excess::Outfall = place.excess {
+    fn head(&self, sewer: &Sewer, at: usize, store: &mut Store, [time_s, dt_s]: [f64; 2]) -> Head {
+        let Place { invert_m, excess, .. } = self.places[at];
+        if let Excess::Outfall = excess {
             let level_m = sewer.level_m(self.nodes[at], store, time_s);
-            let (depth_m, far) = (level_m - place.invert_m, f64::INFINITY);
+            let supply_m3_s = if level_m > invert_m { f64::INFINITY } else { 0.0 };
             return Head {
                 level_m,
                 ahead_m: level_m,
-                area_m2: far,
-                supply_m3_s: if depth_m > 0.0 { far } else { 0.0 },
-                depth_m,
-                m3: 0.0,
+                area_m2: f64::INFINITY,
+                supply_m3_s,
+                depth_m: level_m - invert_m,
             };
         }
-        let (level_m, supply_m3_s) = (place.invert_m + depth_m, (store.m3 / dt_s + f64::from(store.fed_m3_s)).max(0.0));
+        let (m3, gained_m3, fed_m3_s) = (store.m3, f64::from(store.gained_m3), f64::from(store.fed_m3_s));
+        let (depth_m, area_m2);
+        ([depth_m, area_m2], store.row) = self.surface(at, store, m3);
+        // Its area falls a hundredfold as its pipes fill, which may happen within the step.
+        let ([ahead_m, _], _) = self.surface(at, store, m3 + gained_m3);
+        let ([_, surged_m2], _) = self.surface(at, store, m3 + gained_m3.abs() + SURGE * fed_m3_s * dt_s);
         Head {
-            level_m,
-            ahead_m: level_m + AHEAD * f64::from(store.rise_m),
-            area_m2,
-            supply_m3_s,
+            level_m: invert_m + depth_m,
+            ahead_m: invert_m + ahead_m,
+            area_m2: area_m2.min(surged_m2),
+            supply_m3_s: (m3 / dt_s + fed_m3_s).max(0.0),
             depth_m,
-            m3: store.m3,
         }
     }
 }

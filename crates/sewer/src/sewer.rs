@@ -157,7 +157,11 @@ impl Sewer {
     pub fn level_m(&self, node: usize, store: &Store, time_s: f64) -> f64 {
         match self.excess[node] {
             Excess::Outfall => self.network.stage_m(&self.network.nodes[node], time_s),
-            _ => self.network.nodes[node].invert_m + tank::depth_and_area(&self.tables[node], store.m3)[0],
+            _ => {
+                self.network.nodes[node].invert_m
+                    + self.tables[node][tank::place(&self.tables[node], store.m3, store.row as usize)]
+                        .depth_and_area(store.m3)[0]
+            }
         }
     }
 }

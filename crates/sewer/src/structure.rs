@@ -57,8 +57,8 @@ pub enum Rating {
 pub enum Pumping {
     /// It passes on all that comes to its first node.
     Ideal,
-    StairsOfVolume(Curve),
-    StairsOfDepth(Curve),
+    /// By the depth.
+    Stairs(Curve),
     Lift(Curve),
     Depth(Curve),
 }
@@ -128,8 +128,7 @@ impl Structure {
             let [m3_s, stirred] = match rating {
                 _ if flow.is_off != 0 => return 0.0,
                 Pumping::Ideal => [heads[0].supply_m3_s, 0.0],
-                Pumping::StairsOfVolume(curve) => [curve.stair(heads[0].m3), 0.0],
-                Pumping::StairsOfDepth(curve) => [curve.stair(depth_m), 0.0],
+                Pumping::Stairs(curve) => [curve.stair(depth_m), 0.0],
                 Pumping::Lift(curve) => {
                     let [m3_s, slope] = curve.with_slope((heads[1].ahead_m - heads[0].ahead_m).max(0.0));
                     [m3_s, slope.abs() * per_m2[0].max(per_m2[1])]
@@ -151,7 +150,9 @@ impl Structure {
         let fall_m = up_m - down_m.max(0.0);
         let enough_m = if down_m > 0.0 { fall_m.max(LINEAR_M) } else { fall_m };
         let m2_s = self.m3_s([up_m, down_m.min(up_m - enough_m)], from == 0, has_flap) / enough_m;
-        let per_m2 = if down_m > 0.0 { per_m2[0].max(per_m2[1]) } else { per_m2[from] };
+        // Its own flow may drown it within the step.
+        let may_drown = down_m + (m2_s * fall_m).max(old_m3_s.abs()) * per_m2[1 - from] > 0.0;
+        let per_m2 = if may_drown { per_m2[0].max(per_m2[1]) } else { per_m2[from] };
         eased([1.0, -1.0][from] * m2_s * fall_m, old_m3_s, STEEPEST * m2_s * per_m2)
     }
 

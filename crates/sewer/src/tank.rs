@@ -79,7 +79,7 @@ pub fn table(node: &Node, reaches: &[Reach<'_>], network: &Network, pond: Option
         let pond_m2 = pond.filter(|(depth_m, _)| middle_m > *depth_m).map_or(0.0, |(_, m2)| m2);
         let is_surcharged = !has_slot && node.basin.is_none() && !reaches.is_empty() && middle_m > crown_m;
         let drowned_m2: f64 =
-            reaches.iter().filter(|_| has_slot || middle_m < crown_m).map(|it| it.drowned_m2(middle_m, has_slot)).sum();
+            reaches.iter().filter(|_| !is_surcharged).map(|it| it.drowned_m2(middle_m, has_slot)).sum();
         let area_m2 = ((piped_m3(high_m) - piped_m3(low_m)) / (high_m - low_m) + drowned_m2 + basin_m2 + pond_m2)
             .max(network.manhole_m2 * if is_surcharged { SURCHARGED } else { 1.0 });
         rows.push(Row { m3: m3 as f32, depth_m: low_m as f32, area_m2: area_m2 as f32 });
@@ -88,12 +88,23 @@ pub fn table(node: &Node, reaches: &[Reach<'_>], network: &Network, pond: Option
     rows
 }
 
-/// The depth of a volume, and the area of its surface. A node that is overdrawn has no depth.
+/// The place of the row that holds a volume. It looks first at the `likely` one.
 #[inline]
-pub fn depth_and_area(rows: &[Row], m3: f64) -> [f64; 2] {
-    let row = rows[rows.partition_point(|row| f64::from(row.m3) <= m3).saturating_sub(1)];
-    let area_m2 = f64::from(row.area_m2);
-    [(f64::from(row.depth_m) + (m3 - f64::from(row.m3)) / area_m2).max(0.0), area_m2]
+pub fn place(rows: &[Row], m3: f64, likely: usize) -> usize {
+    let is_reached = |row: &Row| f64::from(row.m3) <= m3;
+    if rows.get(likely).is_some_and(is_reached) && !rows.get(likely + 1).is_some_and(is_reached) {
+        return likely;
+    }
+    rows.partition_point(is_reached).saturating_sub(1)
+}
+
+impl Row {
+    /// The depth of a volume that it holds, and the area of its surface. A node that is overdrawn has no depth.
+    #[inline]
+    pub fn depth_and_area(&self, m3: f64) -> [f64; 2] {
+        let area_m2 = f64::from(self.area_m2);
+        [(f64::from(self.depth_m) + (m3 - f64::from(self.m3)) / area_m2).max(0.0), area_m2]
+    }
 }
 
 /// The volume at a depth.

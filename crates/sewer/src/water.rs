@@ -18,8 +18,8 @@ pub struct Store {
     pub spilt_m3: f64,
     /// Its greatest depth.
     pub peak_m: f32,
-    /// How far its level rose in the last step.
-    pub(crate) rise_m: f32,
+    /// What it gained in the last step.
+    pub(crate) gained_m3: f32,
     /// What flowed into it then.
     pub(crate) fed_m3_s: f32,
     /// What it gave its street then.
@@ -30,8 +30,8 @@ pub struct Store {
     pub(crate) street_m_s: f32,
     /// The area of that water. It is 0 until the street has been seen.
     pub(crate) street_m2: f32,
-    /// Fills the last word.
-    pub(crate) spare: f32,
+    /// The row of its table that it was last at, which only speeds the search.
+    pub(crate) row: u32,
 }
 
 impl Store {
@@ -99,10 +99,9 @@ pub(crate) struct Head {
     pub level_m: f64,
     /// The level a little ahead, which drives the flow. That damps the sloshing between neighbours.
     pub ahead_m: f64,
-    /// The area of its surface, which is infinite at an outfall.
+    /// The least area that its surface may have during the step, which is infinite at an outfall.
     pub area_m2: f64,
     /// The most that it can give.
     pub supply_m3_s: f64,
     pub depth_m: f64,
-    pub m3: f64,
 }

@@ -141,6 +141,30 @@ fn each_structure_passes_its_laws_flow() {
 }
 
 #[test]
+fn a_steady_flow_into_a_full_junction_does_not_swing() {
+    let weir =
+        "[STORAGE]\nt 1.1 9 0 FUNCTIONAL 0 0 200\n[WEIRS]\nw t a TRANSVERSE 0.3 1.7\n[XSECTIONS]\nw RECT_OPEN 0.8 2";
+    let feed = "[JUNCTIONS]\nt 1.15 9\n[CONDUITS]\nf t a 45 0.01 0 0\n[XSECTIONS]\nf CIRCULAR 0.6";
+    for (text, m3_s) in
+        [(pipe("CIRCULAR 1", 300.0, "FREE", 0.0) + weir, 1.7), (pipe("CIRCULAR 0.53", 450.0, "FREE", 0.0) + feed, 0.3)]
+    {
+        let text = format!("{text}\n[DWF]\nt FLOW {m3_s}");
+        let levels_m = [3000.0, 3001.5, 3010.0, 3023.0].map(|time_s| Routed::of(&text, time_s).level_m(0));
+        assert!(levels_m.iter().all(|level_m| (level_m - levels_m[0]).abs() < 0.02), "{levels_m:?} with {text}");
+    }
+}
+
+#[test]
+fn a_pump_that_goes_by_volume_has_a_junction_or_a_tank_for_its_well() {
+    // Its second stair begins at a quarter of the last volume.
+    for (well, depth_m) in [("[JUNCTIONS]\na 0 8", 2.0), ("[STORAGE]\na 0 8 0 FUNCTIONAL 0 0 5", 1.0)] {
+        let pump = "[PUMPS]\nc a b p\n[CURVES]\np PUMP1 5 0.01 20 0.03";
+        let text = format!("{SI}{well}\n[OUTFALLS]\nb 9 FREE\n{pump}\n[DWF]\na FLOW 0.02");
+        assert_within(Routed::of(&text, 1000.0).level_m(0), depth_m, 0.01);
+    }
+}
+
+#[test]
 fn a_pump_works_between_its_two_depths() {
     let text = format!(
         "{SI}[STORAGE]\na 0 9 0 TABULAR well\n[OUTFALLS]\nb 9 FREE\n[PUMPS]\nc a b p OFF 2 1\n\

@@ -7,7 +7,8 @@ use super::options::FOOT_M;
 use super::text::Row;
 use super::{Reader, Result};
 use crate::conduit::{Conduit, Pressed};
-use crate::network::{Kind, Link, Role};
+use crate::curve::Curve;
+use crate::network::{Kind, Link, Node, Role};
 use crate::structure::{Pumping, Rating, Structure, Weir};
 
 /// As in SWMM, a level conduit's normal flow is that of this fall.
@@ -19,6 +20,22 @@ const DUMMY: Structure = Structure::Pump { rating: Pumping::Ideal, switches_m: [
 
 /// For the words that describe a shape, its place in the network and the depth of its silt.
 type Shapes<'a> = HashMap<&'a [&'a str], (usize, f64)>;
+
+/// A pump's curve by the depth in its node, from that by volume. As in SWMM, a junction is a well that the last volume fills.
+fn by_depth(curve: Curve, node: &Node) -> Curve {
+    const SLICES: usize = 1000;
+    let (slice_m, mut m3) = (node.depth_m / SLICES as f64, 0.0);
+    let Some(basin) = &node.basin else { return curve.scaled([node.depth_m / curve.span().end().max(1e-9), 1.0]) };
+    let mut depths = Curve(vec![(0.0, 0.0)]);
+    for slice in 0..SLICES {
+        m3 += slice_m * basin.area_m2((slice as f64 + 0.5) * slice_m);
+        depths.0.push((m3, (slice + 1) as f64 * slice_m));
+    }
+    // A volume that it can't hold is never reached.
+    Curve(
+        curve.0.iter().map(|&(own_m3, m3_s)| (if own_m3 > m3 { f64::MAX } else { depths.at(own_m3) }, m3_s)).collect(),
+    )
+}
 
 impl<'a> Reader<'a> {
     pub(super) fn read_links(&mut self) -> Result<()> {
@@ -51,7 +68,7 @@ impl<'a> Reader<'a> {
                 "ORIFICE" => (self.orifice(row, section()?, &mut link)?, row.flag(6, "flap gate", false)?),
                 "WEIR" => (self.weir(row, section()?, &mut link)?, row.flag(6, "flap gate", false)?),
                 "OUTLET" => (0.0, self.outlet(row, &mut link)?),
-                _ => self.pump(row, &mut link).map(|()| (0.0, true))?,
+                _ => (0.0, true),
             };
             for (end, node) in ends.into_iter().enumerate() {
                 let node = &mut self.network.nodes[node];
@@ -63,6 +80,11 @@ impl<'a> Reader<'a> {
                 }
             }
             self.network.links.push(link);
+        }
+        // The nodes' depths are known now.
+        for row in self.rows("PUMP") {
+            let number = self.links.find(row, 0, "link")?;
+            self.network.links[number].kind = Kind::Structure(self.pump(row, self.network.links[number].ends[0])?);
         }
         Ok(())
     }
@@ -217,7 +239,7 @@ impl<'a> Reader<'a> {
         row.flag(if is_table { 6 } else { 7 }, "flap gate", false)
     }
 
-    fn pump(&self, row: &Row<'_>, link: &mut Link) -> Result<()> {
+    fn pump(&self, row: &Row<'_>, intake: usize) -> Result<Structure> {
         let (m, m3_s) = (self.options.m, self.options.m3_s);
         let is_on = row.given(4).map_or(Ok(true), |_| row.choice(4, "status", &[("ON", true), ("OFF", false)]))?;
         let switches_m @ [on_m, off_m] =
@@ -231,12 +253,11 @@ impl<'a> Reader<'a> {
             .transpose()?
         {
             None => Pumping::Ideal,
-            Some((curve, 0)) => Pumping::StairsOfVolume(curve.scaled([m * m * m, m3_s])),
-            Some((curve, 1)) => Pumping::StairsOfDepth(curve.scaled([m, m3_s])),
+            Some((curve, 0)) => Pumping::Stairs(by_depth(curve.scaled([m * m * m, m3_s]), &self.network.nodes[intake])),
+            Some((curve, 1)) => Pumping::Stairs(curve.scaled([m, m3_s])),
             Some((curve, 2)) => Pumping::Depth(curve.scaled([m, m3_s])),
             Some((curve, _)) => Pumping::Lift(curve.scaled([m, m3_s])),
         };
-        link.kind = Kind::Structure(Structure::Pump { rating, switches_m, starts_off: !is_on });
-        Ok(())
+        Ok(Structure::Pump { rating, switches_m, starts_off: !is_on })
     }
 }
