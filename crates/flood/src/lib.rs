@@ -7,6 +7,7 @@ mod basin;
 mod boundary;
 mod clock;
 mod culverts;
+mod cutting;
 mod dealer;
 mod drifts;
 mod edges;
@@ -86,6 +87,7 @@ pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
     if std::env::var_os(ledgerline::plan::PLAN_ENV).is_none() {
         opened.check_in(flow)?;
     }
+    cutting::choose(flow, &mut opened)?;
     let mut model = Model::new(opened)?.with_level(level_from_env()?);
     let text = io::read_input(scenario.as_ref())?;
     model.fingerprint = text.fold(model.fingerprint);
