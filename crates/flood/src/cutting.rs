@@ -10,9 +10,11 @@ use crate::kernel::SIDE;
 use crate::settings::Settings;
 
 /// With so many blocks for each, a machine's workers have inner ones to go on with while rims travel.
-const BLOCKS_A_WORKER: usize = 3;
+const BLOCKS_A_WORKER: usize = 4;
 /// A smaller block would spend more on its halo than its machine gains.
 const LEAST_SIDE: usize = 128;
+/// A smaller flood gains little from many machines, and has one list on any.
+const FEWEST_CELLS: usize = 1_000_000;
 /// The usual blocks stay unless they have this many times the cells.
 const WORTHWHILE: f64 = 1.5;
 
@@ -22,9 +24,9 @@ pub fn choose(flow: &mut Flow, scenario: &mut Scenario) -> Result<()> {
     if scenario.solver.block.is_some() || scenario.keep_state || !scenario.members.is_empty() {
         return Ok(());
     }
-    let layout = Settings::of(scenario, 1)?.layout;
-    // A flood that no machines would cut finer has one list on all of them.
-    if side(layout.cells, layout.block, usize::MAX).is_some() {
+    let Settings { layout, rains, .. } = Settings::of(scenario, 1)?;
+    // A river's blocks are small already.
+    if rains && layout.cells.0 * layout.cells.1 >= FEWEST_CELLS {
         let workers = if flow.nodes() > 1 { flow.nodes() * flow.workers() as usize } else { 1 };
         let chosen = flow.choose("block", side(layout.cells, layout.block, workers).unwrap_or(0) as u64)?;
         scenario.solver.block = (chosen > 0).then_some(chosen as usize);
@@ -48,8 +50,8 @@ mod tests {
     #[test]
     fn blocks_shrink_as_workers_grow_down_to_a_least_size() {
         let sides = |cells, usual| [1, 14, 56, 112, 448].map(|workers| side((cells, cells), usual, workers));
-        assert_eq!(sides(2048, (256, 256)), [None, None, Some(160), Some(128), Some(128)]);
-        assert_eq!(sides(10_240, (512, 256)), [None, None, None, None, Some(280)]);
+        assert_eq!(sides(2048, (256, 256)), [None, None, Some(140), Some(128), Some(128)]);
+        assert_eq!(sides(10_240, (512, 256)), [None, None, None, None, Some(244)]);
         assert_eq!(sides(512, (256, 64)), [None; 5]);
     }
 }

@@ -33,6 +33,7 @@ mod spare;
 mod start;
 mod team;
 mod trace;
+mod vigil;
 mod window;
 mod worker;
 

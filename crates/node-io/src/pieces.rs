@@ -18,6 +18,7 @@ use crate::lockstep::Rounds;
 use crate::printing::Voice;
 use crate::process::Process;
 use crate::team::Mates;
+use crate::vigil;
 use crate::worker::LONGEST_POLL;
 
 thread_local! {
@@ -191,7 +192,7 @@ impl Drop for Finisher<'_> {
         }
         let began = Instant::now();
         while offer.unfinished.load(Acquire) > 0 {
-            if began.elapsed() < LONGEST_POLL {
+            if began.elapsed() < vigil::OWN.extend(LONGEST_POLL, began) {
                 thread::yield_now();
                 (0..128).for_each(|_| std::hint::spin_loop());
             } else {

@@ -20,6 +20,7 @@ use crate::codec::{Frame, Inbox, Outbox};
 use crate::loss::LossMeter;
 use crate::packing::{History, Room};
 use crate::sharing::{Address, Loans};
+use crate::vigil;
 
 const SCRATCH_BYTES: usize = 128 << 10;
 /// How many reads one connection gets before the node hears of what has arrived.
@@ -175,6 +176,7 @@ impl Sockets {
 
     fn read(&mut self, token: Token) -> io::Result<()> {
         let Connection { peer, stream, inbox, hold, .. } = &mut self.connections[token];
+        let encrypted = stream.is_encrypted();
         let mut deliver = |frame| {
             let message = match frame {
                 Frame::Message(message) => message,
@@ -185,12 +187,14 @@ impl Sockets {
             };
             if let Message::Have(_, version, _) = &message {
                 hold.arrived(version.bytes().len());
+                if encrypted {
+                    vigil::OWN.renew(Instant::now());
+                }
             }
             self.events.push(LinkEvent::Received(*peer, token, message));
             Ok(())
         };
         // Epoll will name a plain socket again while it has more. What TLS has buffered must be drained now.
-        let encrypted = stream.is_encrypted();
         let mut reads = 1;
         while (inbox.read_from(stream, &mut self.scratch, &mut deliver)? && reads < READS_A_TURN) || encrypted {
             reads += 1;
