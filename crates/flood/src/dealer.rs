@@ -1,7 +1,7 @@
 //! Choosing the blocks' nodes. Each node has one compact patch, and the patches follow the water.
 
 use ledgerline::grid::{Block, Grid, Layout};
-use ledgerline::{Flow, Group};
+use ledgerline::{Flow, Group, Shares};
 use ledgerline_flood_io::Placement;
 
 use crate::Model;
@@ -33,6 +33,8 @@ pub struct Dealer {
     wait: usize,
     /// Whether a block has to wake.
     has_news: bool,
+    /// The nodes' shares at the last deal.
+    shares: Option<Shares>,
 }
 
 impl Dealer {
@@ -52,6 +54,7 @@ impl Dealer {
             usual_steps: model.settings.steps_per_batch,
             wait: 0,
             has_news: false,
+            shares: None,
         }
     }
 
@@ -79,7 +82,13 @@ impl Dealer {
 
     /// Moves blocks if that is due and pays, and returns those that have to wake, each with its group.
     pub fn deal(&mut self, flow: &mut Flow, water: &Grid<f32>) -> Vec<(Block, Group)> {
-        let has_news = std::mem::take(&mut self.has_news);
+        let (has_news, shares) = (std::mem::take(&mut self.has_news), Some(flow.shares()));
+        // A stray block ties its node to the slow machine that it came from, and to that one's neighbours.
+        if std::mem::replace(&mut self.shares, shares).is_some_and(|before| Some(before) != self.shares)
+            && matches!(self.placement, Placement::Compact)
+        {
+            water.tidy(flow, &self.costs);
+        }
         if self.wait > 0 && !has_news {
             return Vec::new();
         }

@@ -18,6 +18,8 @@ const WORTHWHILE: f64 = 0.95;
 const LEAST_PART: f64 = 0.125;
 /// New tiles join their neighbours' nodes while the busiest node's time is at most this multiple of an even deal's.
 const EVEN_ENOUGH: f64 = 1.1;
+/// Patches are ragged if they have this many times the rim of new ones.
+const RAGGED: f64 = 1.15;
 const REFUSED: &str = "the tiles can't be balanced";
 
 /// What new patches would gain, and what they would cost. Both figures are divided by the share of the node that they are of.
@@ -76,11 +78,36 @@ impl Flow {
         let next = Tiles { grid, cost: &|index| costs[index], shape }.owners_near(&shares, &now);
         let unmoved = longest(&shares, costs, |index| now(index).unwrap_or(next[index]));
         if longest(&shares, costs, |index| next[index]) < WORTHWHILE * unmoved {
-            let moves =
-                homes.iter().zip(&next).filter_map(|(home, &to)| Some((home.filter(|home| home.1 != to)?.0, to)));
-            moves.for_each(|(group, to)| self.walk.place(shares.group(group, to)));
+            self.move_all(&homes, &next);
         }
         Ok(next)
+    }
+
+    /// Moves the tiles to new patches if the present ones are ragged, however even their loads are.
+    pub(crate) fn tidy_tiles(
+        &mut self,
+        grid: [usize; 2],
+        shape: &dyn Fn(usize) -> (usize, usize),
+        tile: &dyn Fn(usize) -> Option<TileId>,
+        costs: &[f64],
+    ) -> Result<()> {
+        let total = check_count(costs.len(), "costs", grid).and_then(|()| total_cost(costs)).context(REFUSED)?;
+        let homes = self.homes((0..costs.len()).map(tile)).context(REFUSED)?;
+        let (tiles, now) = (Tiles { grid, cost: &|index| costs[index], shape }, |index: usize| Some(homes[index]?.1));
+        if total > 0.0 {
+            let next = tiles.owners_near(&self.shares(), &now);
+            let rim = |node: &dyn Fn(usize) -> Option<usize>| tiles.rim(&Vec::from_iter((0..costs.len()).map(node)));
+            if rim(&now) as f64 > RAGGED * rim(&|index| now(index).and(Some(next[index]))) as f64 {
+                self.move_all(&homes, &next);
+            }
+        }
+        Ok(())
+    }
+
+    fn move_all(&mut self, homes: &[Option<(u64, usize)>], next: &[usize]) {
+        let shares = self.shares();
+        let moves = homes.iter().zip(next).filter_map(|(home, &to)| Some((home.filter(|home| home.1 != to)?.0, to)));
+        moves.for_each(|(group, to)| self.walk.place(shares.group(group, to)));
     }
 
     /// Weighs the moves that [`Flow::balance_tiles`] would consider for `costs`, by what they would have saved of `work`.
@@ -293,6 +320,33 @@ mod tests {
             assert!(cut(1) + cut(SIDE) <= 5 * 5, "{} edges are cut at {reached}", cut(1) + cut(SIDE));
         }
         flow.check().unwrap();
+    }
+
+    #[test]
+    fn blocks_that_a_shift_has_strewn_are_gathered_into_patches_and_tidy_ones_stay() {
+        let (mut layout, mut weights) = (control::RunLayout::equal(64), [1.0; 64]);
+        [3, 12, 21, 30, 39, 48, 57].into_iter().for_each(|node| weights[node] = 0.4);
+        layout.shift(1, &control::RunLayout::weighted(&weights));
+        let walk = Walk::skipping_nothing(64).in_layout(&layout);
+        let mut flow = Flow::with(walk, 0, 64, Box::new(Sequential::without_kernels()));
+        let (grid, costs) = (Grid::new(&mut flow, "g", Layout::new(42, 42).block(1, 1), |_, _| 0_u8), [1.0; 42 * 42]);
+        let look = |flow: &Flow| {
+            let homes = Vec::from_iter(grid.blocks_after(0).map(|block| flow.home(grid.tile(&block).unwrap().0)));
+            let pairs = (0..homes.len()).flat_map(|at| sides([42; 2], at).map(move |side| (at, side)));
+            let neighbours = HashSet::from_iter(pairs.map(|(a, b)| (homes[a], homes[b])).filter(|(a, b)| a != b)).len();
+            (neighbours, longest(&flow.shares(), &costs, |at| homes[at]), homes)
+        };
+        let first = look(&flow);
+        grid.tidy(&mut flow, &costs);
+        assert_eq!(look(&flow), first);
+        let tile = flow.tile::<u8>("other", 1, 0);
+        flow.task("first", tile.write(), |_| ());
+        flow.walk.stop(&mut Batch::<()>::default());
+        let strewn = look(&flow);
+        grid.tidy(&mut flow, &costs);
+        let tidied = look(&flow);
+        println!("{:?}", [&first, &strewn, &tidied].map(|it| (it.0, it.1, differences(&it.2, &first.2))));
+        assert!(4 * tidied.0 < 3 * strewn.0 && tidied.1 <= 1.05 * strewn.1);
     }
 
     #[test]

@@ -90,7 +90,7 @@ impl Tiles<'_> {
     }
 
     /// The length of the rim between all patches.
-    fn rim(self, owners: &[Option<usize>]) -> usize {
+    pub fn rim(self, owners: &[Option<usize>]) -> usize {
         let is_cut =
             |a: usize, b: usize| owners[a].and(owners.get(b).copied().flatten()).is_some() && owners[a] != owners[b];
         let near = (0..owners.len()).filter(|&tile| [1, self.grid[1]].iter().any(|by| is_cut(tile, tile + by)));

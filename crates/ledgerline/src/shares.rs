@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::{Flow, Group};
 
 /// A share of the work for each node. A number of nodes converts to equal shares.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Shares {
     /// For each node, the sum of the shares before it. The total comes last.
     before: Vec<f64>,

@@ -190,6 +190,13 @@ impl<T: Pod> Grid<T> {
         flow.attempt(|flow| flow.balance_blocks_raw(self.layout, &|index| self.tile_id(index), costs));
     }
 
+    /// Like [`Grid::balance`], but it moves blocks if the nodes' patches are ragged, however even their loads are. Call it when
+    /// [`Flow::shares`] has changed: the blocks that a slow machine gives up are strewn over all the others.
+    pub fn tidy(&self, flow: &mut Flow, costs: &[f64]) {
+        let (shape, tile) = (|index| self.layout.shape(index), |index| self.tile_id(index));
+        flow.attempt(|flow| flow.tidy_tiles(self.layout.counts().into(), &shape, &tile, costs));
+    }
+
     /// Weighs a [`Grid::balance`] by `costs`, and moves nothing. The new patches are judged by how they would have shared out
     /// `work`, such as each block's costs summed over the last sweeps. Use it where a move costs as much as many sweeps.
     pub fn prospect(&self, flow: &mut Flow, costs: &[f64], work: &[f64]) -> Prospect {
