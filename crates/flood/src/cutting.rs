@@ -10,7 +10,7 @@ use crate::kernel::SIDE;
 use crate::settings::Settings;
 
 /// With so many blocks for each, a machine's workers have inner ones to go on with while rims travel.
-const BLOCKS_A_WORKER: usize = 4;
+const BLOCKS_A_WORKER: usize = 3;
 /// A smaller block would spend more on its halo than its machine gains.
 const LEAST_SIDE: usize = 128;
 /// A smaller flood gains little from many machines, and has one list on any.
@@ -50,8 +50,8 @@ mod tests {
     #[test]
     fn blocks_shrink_as_workers_grow_down_to_a_least_size() {
         let sides = |cells, usual| [1, 14, 56, 112, 448].map(|workers| side((cells, cells), usual, workers));
-        assert_eq!(sides(2048, (256, 256)), [None, None, Some(140), Some(128), Some(128)]);
-        assert_eq!(sides(10_240, (512, 256)), [None, None, None, None, Some(244)]);
+        assert_eq!(sides(2048, (256, 256)), [None, None, Some(160), Some(128), Some(128)]);
+        assert_eq!(sides(10_240, (512, 256)), [None, None, None, None, Some(280)]);
         assert_eq!(sides(512, (256, 64)), [None; 5]);
     }
 }
