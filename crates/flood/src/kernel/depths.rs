@@ -137,9 +137,16 @@ impl<'a, S: Simd> Depths<'a, S> {
         pass!(any_side; self, now, start(rows.even(), cols, (schedule, wholes)));
     }
 
-    /// Readies the patches that are `due` for their faces' step. Returns those for which that is a whole one.
+    /// Readies the patches that are `due` for their faces' step. Returns those for which that is a whole one. Some of the row's
+    /// may be [`still`](Self::pass_over_still).
     #[inline(always)]
-    pub fn step(&mut self, rows: &mut Rows<'_>, due: Cols, now: &Moment<'_>, schedule: &mut Schedule) -> Cols {
+    pub fn step(
+        &mut self,
+        rows: &mut Rows<'_>,
+        (due, still): (Cols, &mut Cols),
+        now: &Moment<'_>,
+        schedule: &mut Schedule,
+    ) -> Cols {
         let (simd, at, is_judged) = (self.simd, (now.row, now.step), now.step.is_multiple_of(PHASE));
         let mut light = self.wholes.light(simd, at, due, schedule);
         if is_judged && light.are_some() {
@@ -150,7 +157,12 @@ impl<'a, S: Simd> Depths<'a, S> {
         if light.are_some() {
             pass!(any_side; self, now, catch_up_lightly(rows.even(), light, schedule));
         }
-        match due - light {
+        let (tried, mut passed) = (due & *still, Cols::default());
+        if tried.are_some() && now.step > 0 && now.poured.is_empty() {
+            passed = self.pass_over_still(rows.even(), tried, now);
+            *still = *still - (tried - passed);
+        }
+        match due - light - passed {
             whole if !whole.are_some() => {}
             whole if now.step == 0 => self.foresee(rows, whole, now, schedule),
             whole if is_judged => self.catch_up::<{ then::JUDGE }>(rows, whole, now, schedule),
@@ -158,6 +170,38 @@ impl<'a, S: Simd> Depths<'a, S> {
         }
         self.wholes.settle(simd, at, [due, light], schedule);
         due - light
+    }
+
+    /// Catches up those of some patches that have no flow on any side, and at most a film. Returns them.
+    #[inline(always)]
+    fn pass_over_still(&mut self, Rows { above, here, .. }: Rows<'_>, cols: Cols, now: &Moment<'_>) -> Cols {
+        let (&mut Self { simd, constants, mut fastest, .. }, mut still) = (&mut *self, Cols::default());
+        let (none, until) = (Lanes::splat(simd, 0.0), Lanes::splat(simd, now.step as f32));
+        for col in cols {
+            let ([before, patch], mut flows, mut deepest) = (with_next(here, col - 1), none, none);
+            for_parts!(part, {
+                for fields in [VELOCITIES, FLUXES] {
+                    let Sides { west, east, north, south } = sides(simd, part, [patch, before, &above[col]], fields);
+                    flows = flows.further(west.further(east).further(north.further(south)));
+                }
+                deepest = deepest.further(patch[Field::Depth].get(simd, part));
+            });
+            if (flows.is_set() | !none.all(constants.still_m).reaches(deepest)).any() {
+                continue;
+            }
+            still.add(col);
+            for_parts!(part, {
+                let (since, depth) = (patch[Field::Since].get(simd, part), patch[Field::Depth].get(simd, part));
+                patch[Field::Since].set(simd, part, since.max(until));
+                patch[Field::Gain].set(simd, part, none);
+                patch[Field::Lead].set(simd, part, none);
+                if now.own.contains(&col) && depth.is_set().any() {
+                    fastest.note(since.under(f32::INFINITY), depth.min(constants.calm.deep_m), none, none);
+                }
+            });
+        }
+        self.fastest = fastest;
+        still
     }
 
     /// Finds the heads that a row's light steps have not, given the patches that are `due` in it, and those whose heads

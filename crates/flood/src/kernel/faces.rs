@@ -54,6 +54,7 @@ macro_rules! stage {
 
 mod blown;
 mod lightly;
+pub mod shut;
 mod walled;
 
 /// A patch that is due.

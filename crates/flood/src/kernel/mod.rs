@@ -215,6 +215,12 @@ impl Constants {
         self.soil.is_some() || self.soak > 0.0
     }
 
+    /// Whether a patch that no water flows to or from stays as it is, with its records, if it is no deeper than `still_m`.
+    #[inline(always)]
+    fn keeps_dry_ground(&self) -> bool {
+        !(self.rains_everywhere || self.has_rain_map || self.has_trade || self.has_tables || self.lines.are_timed())
+    }
+
     /// Whether a patch can [only soak](resting). A film must then be too thin to count as the flood's arrival.
     #[inline(always)]
     fn soaks_in_rows(&self) -> bool {

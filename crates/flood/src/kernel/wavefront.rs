@@ -59,6 +59,10 @@ pub struct Wavefront<'a, 't, 'w, S: Simd> {
     awake: Vec<Cols>,
     /// For each row, those that only soak.
     soaking: Vec<Cols>,
+    /// For each row, those that had no flow at the start, and whose faces have stayed shut.
+    shut: Vec<Cols>,
+    /// Likewise those whose depths nothing has changed.
+    still: Vec<Cols>,
     /// Those of the last row started that have water to flow, a velocity or rain.
     stirring: Cols,
     steps: Vec<Step>,
@@ -113,6 +117,8 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
             busy: Duration::ZERO,
             awake: vec![Cols::default(); down],
             soaking: vec![Cols::default(); down],
+            shut: vec![Cols::default(); down],
+            still: vec![Cols::default(); down],
             stirring: Cols::default(),
             steps: work.steps.clone().map(step).collect(),
             spare: Vec::with_capacity(across),
@@ -253,11 +259,18 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         }
         let resting::Found { stirring, soaking } = self.scan(row);
         self.soaking[row] = soaking;
+
         self.costs[row] += COST_OF_A_ROW + (soaking.number() / 2) as u32;
         // A patch's velocities also change the depths to its east and south.
         let (is_hooked, above) = (self.hooks.any_in(row), std::mem::replace(&mut self.stirring, stirring));
         let fed = if is_hooked { self.hooks.fed(row) } else { Cols::default() };
         self.awake[row] = stirring | stirring.eastward() | above | fed;
+        if !self.constants.has_tables {
+            self.shut[row] = cols - stirring;
+        }
+        if self.constants.keeps_dry_ground() {
+            self.still[row] = cols - stirring - fed;
+        }
         let (judged, resumed) = (self.awake[row] & cols, self.awake[row] & Cols(cols.0 | cols.0 >> 1));
         if !resumed.are_some() {
             return;
@@ -342,7 +355,10 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         }
         let (depths, rows, schedule) = (&mut self.depths, &mut self.sheet.rows(row), &mut self.schedule);
         let now = Moment { row, step, time_s: self.steps[step].time_s, poured: &self.hooks.poured, own };
-        let whole = if due.are_some() { apart!(self.simd, depths.step(rows, due, &now, schedule)) } else { due };
+        let mut whole = due;
+        if due.are_some() {
+            whole = apart!(self.simd, depths.step(rows, (due, &mut self.still[row]), &now, schedule));
+        }
         if step > 0 {
             depths.touch(rows, [due, above], &now);
         }
@@ -359,13 +375,18 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         if is_hooked && step > 0 {
             self.hooks.meter(row, step, &self.sheet, self.tiles);
         }
-        let (&Step { due: [due, above], ref listed, .. }, mut waits) =
-            (&self.steps[step], self.schedule.waits(row, step));
+        let (&mut Step { due: [due, above], ref mut listed, .. }, mut waits) =
+            (&mut self.steps[step], self.schedule.waits(row, step));
         if due.are_some() {
             let hooks = (is_hooked && self.hooks.limits(row)).then_some(&self.hooks);
-            let water = (&mut self.sheet, &mut waits);
-            let lightly = self.depths.wholes.of(row);
-            let whole = &listed[..(due - lightly.light).number()];
+            let (simd, lightly, tried) = (self.simd, self.depths.wholes.of(row), due & self.shut[row]);
+            let mut whole = due - lightly.light;
+            if tried.are_some() {
+                let (rows, listed) = (&mut self.sheet.rows(row), &mut listed[..whole.number()]);
+                let shut = apart!(simd, faces::shut::pass_over(simd, rows.even(), &mut waits, tried, listed));
+                (whole, self.shut[row]) = (whole - shut, self.shut[row] - (tried - shut));
+            }
+            let (water, whole) = ((&mut self.sheet, &mut waits), &listed[..whole.number()]);
             self.faces.update(self.simd, water, (row, step, whole, lightly), hooks, || self.coming.take_turn());
             self.costs[row] += (whole.len() + lightly.light.number() / LIGHT_IN_A_WHOLE) as u32 + COST_OF_A_ROW;
             let own = Cols::within(own);
