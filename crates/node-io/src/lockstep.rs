@@ -4,7 +4,6 @@
 //! is advanced by the worker of a part before it, and a single thread can take them all in turn. So is one whose worker has
 //! lost its core, or each step would wait for the scheduler.
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
@@ -23,12 +22,9 @@ const YIELD: Duration = Duration::from_millis(5);
 const NAP: Duration = Duration::from_micros(100);
 /// The work of a node's round is averaged over about this many rounds, since tasks come in any order.
 const ROUNDS: u64 = 16;
-/// A part's worker is late if it comes after this share of the time that all parts take.
-const LATE: f64 = 0.25;
-/// In a round in which workers were late the grain grows by this share, and otherwise it shrinks by the second.
-const COARSER: f64 = 0.02;
-const FINER: f64 = 0.004;
-const GRAINS: RangeInclusive<f64> = 0.1..=1.5;
+/// The most that a part should take, as a share of a round that kept all workers busy. Parts that outnumber the workers hold up
+/// the others, and each task's number is rounded up. See journal/cost-of-an-update.md.
+const GRAIN: f64 = 1.3;
 
 /// What a call has done with a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +51,6 @@ struct Crew<'a, P> {
     is_taken: Vec<AtomicBool>,
     has_panicked: AtomicBool,
     began: Instant,
-    /// When the last worker came, in nanoseconds from then.
-    last_came: AtomicU64,
 }
 
 /// Calls `advance` on each part until it is [done](Advance::Done). Inside a kernel, idle workers of its node take a part
@@ -82,10 +76,6 @@ pub fn in_lockstep<P: Send>(parts: &mut [P], advance: impl Fn(&mut P) -> Advance
     let Some(last) = crew.seats.len().checked_sub(1) else { return };
     let order = spread(last + 1);
     pieces::meanwhile(last, |piece| crew.work(order[piece + 1], &advance), || crew.work(0, &advance));
-    if let Some(mates) = Mates::of_this_thread() {
-        let was_late = crew.last_came.load(Relaxed) as f64 > LATE * crew.now() as f64;
-        mates.pieces().rounds.learn((last + 1) as f64 / mates.pieces().workers() as f64, was_late);
-    }
 }
 
 /// The numbers up to `count`, in an order whose every beginning is about evenly spread.
@@ -102,7 +92,6 @@ impl<'a, P> Crew<'a, P> {
             seats: parts.iter_mut().map(|part| Seat { part: Mutex::new(Some(part)), tried: 0.into() }).collect(),
             has_panicked: AtomicBool::new(false),
             began: Instant::now(),
-            last_came: AtomicU64::new(0),
         }
     }
 
@@ -111,7 +100,6 @@ impl<'a, P> Crew<'a, P> {
         let _alarm = Alarm(&self.has_panicked);
         let (count, mut moved_at) = (self.seats.len(), self.now());
         let others = || (own + 1..count).chain(0..own);
-        self.last_came.fetch_max(moved_at, Relaxed);
         let mut now = moved_at;
         while !self.has_panicked.load(Relaxed) {
             let before = now;
@@ -189,35 +177,6 @@ impl Drop for Alarm<'_> {
     }
 }
 
-/// What the threads that share work know of their [recurring](Recurring) tasks.
-pub(crate) struct Rounds {
-    /// The nanoseconds of all such tasks so far.
-    told: AtomicU64,
-    /// The bits of the most that a part should take, as a share of a round that kept all workers busy.
-    ///
-    /// Parts that outnumber the workers hold up the others, and too few leave workers idle. So do rounds that wait for other
-    /// machines. No task can know which it is, so the grain follows whether workers come.
-    grain: AtomicU64,
-}
-
-impl Default for Rounds {
-    fn default() -> Self {
-        Self { told: AtomicU64::new(0), grain: 1_f64.to_bits().into() }
-    }
-}
-
-impl Rounds {
-    fn grain(&self) -> f64 {
-        f64::from_bits(self.grain.load(Relaxed))
-    }
-
-    /// Takes in a task that has had some share of the workers.
-    fn learn(&self, share: f64, was_late: bool) {
-        let by = share * if was_late { COARSER } else { -FINER };
-        self.grain.store((self.grain() * (1.0 + by)).clamp(*GRAINS.start(), *GRAINS.end()).to_bits(), Relaxed);
-    }
-}
-
 /// A task that comes again in every round, such as one block's in a grid's sweeps. Keep one for each, in the process's memory.
 #[derive(Default)]
 pub struct Recurring {
@@ -230,17 +189,12 @@ pub struct Recurring {
 impl Recurring {
     /// Into how many parts [`in_lockstep`] the task should be cut, if one worker would take about this long.
     ///
-    /// That goes by its share of all such work since its last turn, and by whether workers have lately been idle.
+    /// That goes by its share of all such work since its last turn.
     pub fn parts(&self, work: Duration) -> usize {
         let Some(mates) = Mates::of_this_thread().filter(Mates::have_cores) else { return 1 };
         let (pieces, work) = (mates.pieces(), work.as_nanos() as u64);
-        let share = self.share(work, pieces.rounds.told.fetch_add(work, Relaxed) + work);
-        let parts =
-            ((pieces.workers() as f64 * share / pieces.rounds.grain()).ceil() as usize).clamp(1, pieces.workers());
-        if parts == 1 {
-            pieces.rounds.learn(share, pieces.idle_workers.load(Relaxed) == 0);
-        }
-        parts
+        let share = self.share(work, pieces.told.fetch_add(work, Relaxed) + work);
+        ((pieces.workers() as f64 * share / GRAIN).ceil() as usize).clamp(1, pieces.workers())
     }
 
     fn share(&self, work: u64, told: u64) -> f64 {

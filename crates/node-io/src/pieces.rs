@@ -14,7 +14,6 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::lockstep::Rounds;
 use crate::printing::Voice;
 use crate::process::Process;
 use crate::team::Mates;
@@ -86,7 +85,8 @@ pub(crate) struct Pieces {
     pub idle_workers: AtomicUsize,
     /// For each worker, the work that its kernel last said it could share.
     bids: Vec<Bid>,
-    pub rounds: Rounds,
+    /// The nanoseconds of all [recurring](crate::Recurring) tasks so far.
+    pub told: AtomicU64,
     /// The nanoseconds that workers have spent on pieces, and of which the node has not been told.
     pub helped: AtomicU64,
     /// How many of the workers that count as polling are running a piece.
