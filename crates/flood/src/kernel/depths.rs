@@ -94,19 +94,22 @@ macro_rules! any_side {
     }};
 }
 
-/// Calls a loop of the [`Pass`] that suits some [`Depths`] at a moment.
+/// Calls a loop of the [`Pass`] that suits some [`Depths`] at a moment. One that reads no roughness is plain with any.
 macro_rules! pass {
     ($depths:expr, $now:expr, $($call:tt)*) => {
         pass!(by_side; $depths, $now, $($call)*)
     };
-    ($by_side:ident; $depths:expr, $now:expr, $($call:tt)*) => {{
+    ($by_side:ident; $depths:expr, $now:expr, $($call:tt)*) => {
+        pass!($by_side, true; $depths, $now, $($call)*)
+    };
+    ($by_side:ident, $reads_roughness:literal; $depths:expr, $now:expr, $($call:tt)*) => {{
         let (simd, constants, roughness, now) = ($depths.simd, $depths.constants, &$depths.roughness, $now);
         let (tables, walled) = (&$depths.tables, $depths.walls.near(now.row));
         if tables.are_some() {
             $by_side!(tables, PIXELS => apart!(simd, {
                 Pass::<S, false, PIXELS> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*
             }))
-        } else if walled.are_some() || !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_trade || constants.has_n2_map || constants.lines.are_timed() {
+        } else if walled.are_some() || !now.poured.is_empty() || constants.soaks() || constants.has_rain_map || constants.has_trade || $reads_roughness && constants.has_n2_map || constants.lines.are_timed() {
             apart!(simd, Pass::<S, false, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*)
         } else {
             apart!(simd, Pass::<S, true, NONE> { simd, tables, constants, roughness: *roughness, now: now.clone(), walled }.$($call)*)
@@ -150,12 +153,12 @@ impl<'a, S: Simd> Depths<'a, S> {
         let (simd, at, is_judged) = (self.simd, (now.row, now.step), now.step.is_multiple_of(PHASE));
         let mut light = self.wholes.light(simd, at, due, schedule);
         if is_judged && light.are_some() {
-            let restless = pass!(any_side; self, now, restless(rows.even(), light));
+            let restless = pass!(any_side, false; self, now, restless(rows.even(), light));
             self.wholes.bar(now.row, restless);
             light = light - restless;
         }
         if light.are_some() {
-            pass!(any_side; self, now, catch_up_lightly(rows.even(), light, schedule));
+            pass!(any_side, false; self, now, catch_up_lightly(rows.even(), light, schedule));
         }
         let (tried, mut passed) = (due & *still, Cols::default());
         if tried.are_some() && now.step > 0 && now.poured.is_empty() {
@@ -251,7 +254,7 @@ impl<'a, S: Simd> Depths<'a, S> {
     pub fn touch(&mut self, rows: &mut Rows<'_>, [due, above]: [Cols; 2], now: &Moment<'_>) {
         let (beside, fastest) = ([due.eastward() - due, above - due], &mut self.fastest);
         if (beside[0] | beside[1]).are_some() {
-            pass!(self, now, touch(rows.even(), beside, fastest));
+            pass!(by_side, false; self, now, touch(rows.even(), beside, fastest));
         }
     }
 

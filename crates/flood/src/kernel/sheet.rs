@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut, Index, IndexMut};
+use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytemuck::{Pod, Zeroable};
@@ -165,7 +166,7 @@ pub struct Sheet {
     /// For each row, the patches that have been copied in. The others hold nonsense, and their water is at rest.
     pub loaded: Vec<Cols>,
     /// The patches of a row.
-    pub across: usize,
+    across: usize,
 }
 
 /// A row of patches, with the rows around it.
@@ -202,7 +203,7 @@ impl<T: Pod> Deref for Room<T> {
     #[inline(always)]
     fn deref(&self) -> &[T] {
         // SAFETY: `new` has made room for so many aligned `T`s, and any bits are one.
-        unsafe { std::slice::from_raw_parts(self.floats.as_ptr().add(self.start).cast(), self.count) }
+        unsafe { from_raw_parts(self.floats.as_ptr().add(self.start).cast(), self.count) }
     }
 }
 
@@ -210,7 +211,7 @@ impl<T: Pod> DerefMut for Room<T> {
     #[inline(always)]
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: likewise.
-        unsafe { std::slice::from_raw_parts_mut(self.floats.as_mut_ptr().add(self.start).cast(), self.count) }
+        unsafe { from_raw_parts_mut(self.floats.as_mut_ptr().add(self.start).cast(), self.count) }
     }
 }
 
@@ -260,6 +261,11 @@ impl Sheet {
         Self { patches, extras, starts, free: Vec::new(), loaded: vec![Cols::default(); down], across }
     }
 
+    /// The patches of a row.
+    pub fn across(&self) -> usize {
+        self.across
+    }
+
     /// Gives a row a place in the ring.
     #[inline(always)]
     pub fn admit(&mut self, row: usize) {
@@ -284,11 +290,20 @@ impl Sheet {
     /// A row of patches.
     #[inline(always)]
     pub fn rows(&mut self, row: usize) -> Rows<'_> {
-        let starts: [usize; 3] = *self.starts[row..].first_chunk().expect("it is in the tile");
-        let [above, here, below] = starts.map(|start| start..start + self.across);
-        let [extras, extras_below] = self.extras.get_disjoint_mut([here.clone(), below.clone()]).expect("rows differ");
-        let [above, here, below] = self.patches.get_disjoint_mut([above, here, below]).expect("rows differ");
-        Rows { above, here, below, extras, extras_below }
+        let ([above, here, below], len) = (*self.starts[row..].first_chunk().expect("it is in the tile"), self.across);
+        assert!(here != above && here != below);
+        let (patches, extras) = (self.patches.as_mut_ptr(), self.extras.as_mut_ptr());
+        // SAFETY: each start is a multiple of `across`, with a whole row after it in both rooms. So the rows that may be
+        // changed overlap no other.
+        unsafe {
+            Rows {
+                above: from_raw_parts(patches.add(above), len),
+                here: from_raw_parts_mut(patches.add(here), len),
+                below: from_raw_parts(patches.add(below), len),
+                extras: from_raw_parts_mut(extras.add(here), len),
+                extras_below: from_raw_parts(extras.add(below), len),
+            }
+        }
     }
 
     /// The place in the ring of a cell's patch. Its row and column are the tile's.
@@ -323,6 +338,7 @@ impl Sheet {
     }
 
     /// The depth that a cell gains from its faces in a step, rounded as in [`Sides::net`](super::mass::Sides::net).
+    #[inline(always)]
     pub fn net_flux(&self, row: usize, col: usize) -> f32 {
         (self.get(Field::EastFlux, row, col - 1) - self.get(Field::EastFlux, row, col))
             + (self.get(Field::SouthFlux, row - 1, col) - self.get(Field::SouthFlux, row, col))

@@ -171,14 +171,14 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
                 for (step, ((rows, cols), row)) in needed.iter().zip(&mut next).enumerate() {
                     while *row < passed {
                         let cols = (*row < rows.end).then_some(*cols);
-                        let is_needed = (rows.start..=rows.end).contains(row);
+                        let is_needed = (rows.start..=rows.end).contains(row) && self.is_near_water(*row);
                         if step.is_multiple_of(PHASE)
                             || is_needed && !self.is_idle(step, *row, cols.unwrap_or_default())
                         {
                             if *row + 1 == passed {
                                 break;
                             }
-                            if is_needed && self.is_near_water(*row) {
+                            if is_needed {
                                 self.step(step, *row, cols, *row > rows.start);
                             }
                         }
@@ -240,7 +240,7 @@ impl<'a, 't, 'w, S: Simd> Wavefront<'a, 't, 'w, S> {
         let (own, rows) = (&self.bands.own, grown(&self.bands.own, self.awake.len()));
         let start = if self.place.north.is_some() { own.start } else { rows.start };
         let end = if self.place.south.is_some() { own.end } else { rows.end };
-        (start..end, Cols::within(grown(&self.own_cols, self.sheet.across)))
+        (start..end, Cols::within(grown(&self.own_cols, self.sheet.across())))
     }
 
     /// Finds the patches of a row that may change by themselves.
