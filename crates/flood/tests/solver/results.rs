@@ -126,6 +126,15 @@ fn every_map_has_the_same_bits_in_any_blocks_and_vectors_and_in_a_continued_run(
     }
 }
 
+/// With maps of times, the kernel catches up every dry patch that is due.
+#[test]
+fn passing_over_dry_patches_changes_no_map() {
+    for soil in [river().soil, None] {
+        let plain = Scenario { soil, ..river() };
+        assert_among(&Run::of(&plain), &Run::of(&Scenario { maps: MapKind::ALL.to_vec(), ..plain.clone() }));
+    }
+}
+
 #[test]
 fn a_map_is_the_same_alone_and_only_its_records_are_kept() {
     let mut scenario = surprise();
