@@ -89,10 +89,8 @@ fn block_for_rain(&Grid { rows, cols, .. }: &Grid) -> (usize, usize) {
     const FEWEST_CELLS: usize = 20_000;
     const MOST_THREADS: usize = 32;
     let count = match (rows * cols).div_ceil(USUAL.0 * USUAL.1) {
-        // A task's rows stay in the cache however many they are, but not however long.
-        1024.. => return (2 * USUAL.0, USUAL.1),
-        // On a dozen machines, a worker needs a few blocks to have one ready while the others wait for rims.
-        256.. => return USUAL,
+        // A task's rows stay in the cache however many they are, but not however long. Many machines cut these finer.
+        256.. => return (2 * USUAL.0, USUAL.1),
         count @ MOST_THREADS.. => count.next_multiple_of(MOST_THREADS),
         _ => 1 << (rows * cols / FEWEST_CELLS).clamp(1, MOST_THREADS).ilog2(),
     };
