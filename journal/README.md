@@ -173,6 +173,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-rounds](flood-rounds.md) | a flood's time outside the kernel: idle workers, tasks in pieces, and quicker maps |
 | [flood-shared-rows](flood-shared-rows.md) | copying less in a task, and giving its lower rows to idle workers |
 | [flood-lockstep](flood-lockstep.md) | sharing a task in bands with no halos, larger blocks for small rivers, and one node for a flood |
+| [cost-of-an-update](cost-of-an-update.md) | why rivers lost on 32 cores, a fixed grain, dry patches, idle steps, and the time to compile |
 | [brief-peaks](brief-peaks.md) | why brief peaks keep their long steps |
 - [Losses that are taken from the rain](losses-from-rain.md)
 

@@ -41,7 +41,7 @@ One note goes back and forth on each seam. Open faces, culverts and the levels t
 - The test of equal bytes found one difference. The wavefront stored a row before the next row's last step had opened a face of it, in a cell outside the terrain. Nothing reads that value. It now stores one row later.
 - A band is a state machine that returns when it is stuck, so any number of threads can finish a task. A band whose worker has not come, or has lost its core, is taken by another.
 - The cuts go by counted updates, times the time that an update has lately taken in that band. A task is due its share of all the work that its node has seen since its last turn. The grain grows when workers come late, and shrinks otherwise.
-  So a node that waits for others cuts finer, with no knowledge of why it waits.
+  So a node that waits for others cuts finer, with no knowledge of why it waits. **That was wrong on a busy node,** and [the grain is now fixed](cost-of-an-update.md#the-river-nearly-every-task-was-cut).
 
 No layout depends on the machines.
 

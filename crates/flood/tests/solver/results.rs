@@ -130,8 +130,11 @@ fn every_map_has_the_same_bits_in_any_blocks_and_vectors_and_in_a_continued_run(
 #[test]
 fn passing_over_dry_patches_changes_no_map() {
     for soil in [river().soil, None] {
-        let plain = Scenario { soil, ..river() };
-        assert_among(&Run::of(&plain), &Run::of(&Scenario { maps: MapKind::ALL.to_vec(), ..plain.clone() }));
+        let mut scenario = river();
+        scenario.soil = soil;
+        let plain = Run::of(&scenario);
+        scenario.maps = MapKind::ALL.to_vec();
+        assert_among(&plain, &Run::of(&scenario));
     }
 }
 
