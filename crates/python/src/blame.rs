@@ -1,31 +1,33 @@
 //! What the error of a failed task says of it: which block it was on, and which line of the script added it.
 
 use ledgerline::grid::Block;
+use pyo3::intern;
 use pyo3::prelude::*;
 
 use crate::call::{Call, Operand};
 use crate::grid::Grid;
 use crate::tiles::{Cut, Family};
 
-/// A place in the script.
+/// A place in the script. Its line takes a search, which is left until a task has failed.
 pub struct Caller {
     code: Py<PyAny>,
-    line: i32,
+    instruction: usize,
 }
 
 impl Caller {
     /// Where this thread's Python code is, if it runs any.
     pub fn now(py: Python) -> Option<Self> {
-        // SAFETY: this thread holds the GIL. The frame is borrowed, and the reference to its code is a new one.
-        unsafe {
-            let frame = pyo3::ffi::PyEval_GetFrame().as_mut()?;
-            let code = Bound::from_owned_ptr(py, pyo3::ffi::PyFrame_GetCode(frame).cast()).unbind();
-            Some(Self { code, line: pyo3::ffi::PyFrame_GetLineNumber(frame) })
-        }
+        // SAFETY: this thread holds the GIL, and the call lends its frame or gives null.
+        let frame = unsafe { Bound::from_borrowed_ptr_or_opt(py, pyo3::ffi::PyEval_GetFrame().cast()) }?;
+        let instruction = frame.getattr(intern!(py, "f_lasti")).ok()?.extract().ok()?;
+        Some(Self { code: frame.getattr(intern!(py, "f_code")).ok()?.unbind(), instruction })
     }
 
     fn describe(&self, py: Python) -> Option<String> {
-        Some(format!("called from File \"{}\", line {}", self.code.getattr(py, "co_filename").ok()?, self.line))
+        let spans = self.code.bind(py).call_method0("co_lines").ok()?.try_iter().ok()?;
+        let mut spans = spans.filter_map(|span| span.ok()?.extract::<(usize, usize, u32)>().ok());
+        let (.., line) = spans.find(|&(start, end, _)| (start..end).contains(&self.instruction))?;
+        Some(format!("called from File \"{}\", line {line}", self.code.getattr(py, "co_filename").ok()?))
     }
 }
 

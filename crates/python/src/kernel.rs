@@ -238,11 +238,11 @@ impl Kernel {
     }
 
     pub fn call(&self, operands: Operands) -> PyResult<Call> {
-        let body = match &self.body {
-            Body::Python(prepare) if self.code.pure => Body::Python(Arc::new(Python::attach(|py| prepare.call0(py))?)),
-            body => body.clone(),
+        let for_later = |py: Python| match &self.body {
+            Body::Python(prepare) => PyResult::Ok((Body::Python(Arc::new(prepare.call0(py)?)), Caller::now(py))),
+            body => Ok((body.clone(), Caller::now(py))),
         };
-        let caller = self.code.pure.then(|| Python::attach(Caller::now)).flatten();
+        let (body, caller) = if self.code.pure { Python::attach(for_later)? } else { (self.body.clone(), None) };
         Ok(Call { body, operands, swept: None, caller })
     }
 
