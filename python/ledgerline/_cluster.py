@@ -188,6 +188,10 @@ class Run(Generic[_R]):
         """The end of one node's output, on each machine that has run it."""
         return dict(self._client.node_log(_tell, self.number, node))
 
+    def trace(self) -> list[dict[str, Any]]:
+        """The last events of a run that has `trace=True` and is not complete. As JSON, Perfetto opens them."""
+        return list(json.loads(self._client.timeline(_tell, self.number)))
+
     def cancel(self) -> None:
         """Stops the run, unless it has ended. Its saves stay."""
         self._client.cancel(_tell, self.number)

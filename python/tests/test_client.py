@@ -9,6 +9,7 @@ import re
 import signal
 import socket
 import threading
+import time
 import tomllib
 import typing
 from pathlib import Path
@@ -192,6 +193,50 @@ def test_mistakes_are_exceptions(cluster, scene, monkeypatch):
     monkeypatch.delenv("LEDGERLINE_CLUSTER")
     with pytest.raises(ValueError, match="LEDGERLINE_CLUSTER"):
         ll.Cluster()
+
+
+def test_a_failed_run_keeps_the_end_of_its_trace(cluster, scene):
+    script = scene.script("""
+        import sys
+
+        @ll.kernel
+        def step(x: ll.Update, other: ll.Read, number):
+            assert number != int(sys.argv[1])
+
+        with ll.Flow() as flow:
+            x = flow.array("x", 2, tile=1)
+            step(x[1], x[0], 1)
+            for number in range(2, 6001):
+                step(x[0], x[1], number)
+    """)
+    scene.fail("--nodes", 2, "--trace", script, 6000)
+    run = cluster.submit(script, 6000, nodes=2, trace=True)
+    with pytest.raises(ll.RunFailed, match="task 6000"):
+        run.wait()
+    here = json.loads(Path("out/.ledgerline-state/logs/trace.json").read_text())
+    for events in here, run.trace(), json.loads(scene.command("logs", run.number, "--trace")):
+        assert [it["args"]["task"] for it in events if it["name"] == "step" and it["pid"] == 0] == [*range(1001, 6001)]
+    run = cluster.submit(script, 0, nodes=2, trace=True)
+    assert len(json.loads((run.fetch("whole").folder / "trace.json").read_text())) > 6000
+    with pytest.raises(ValueError, match="a complete one has them in its results"):
+        run.trace()
+
+
+def test_the_trace_of_a_run_that_hangs_has_what_its_nodes_have_done(cluster, scene):
+    gate = scene.folder / "gate"
+    script = scene.script(
+        GATED.replace("        linger(x", '        flow.tile("first", 1, init=lambda tile: None)\n        linger(x')
+    )
+    run, deadline = (
+        cluster.submit(script, gate, output=gate, unwatched=True, nodes=1, trace=True),
+        time.monotonic() + PATIENCE,
+    )
+    events = []
+    while not events and time.monotonic() < deadline:
+        with contextlib.suppress(ValueError):
+            events = run.trace()
+    run.cancel()
+    assert [event["args"]["task"] for event in events if event["ph"] == "X"] == [0] and run.trace() == events
 
 
 def test_each_typed_option_is_the_commands(scene):

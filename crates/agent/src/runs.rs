@@ -422,6 +422,10 @@ impl Runs {
                 true => Ok(Answer::Held),
                 false => Ok(Answer::Torn("it is not there".into())),
             },
+            Ask::LastEvents(run) => {
+                let logs = self.logs(run);
+                Ok(Answer::Log(blocking(move || ledgerline_host::log::last_events(&logs)).await))
+            }
             Ask::Log(run, node) => {
                 let logs = self.logs(run);
                 blocking(move || ledgerline_host::log::read(&logs, node)).await.map(Answer::Log)

@@ -184,6 +184,7 @@ pub fn is_timely(request: &Request, quiet: Duration) -> bool {
         | R::Wait(..)
         | R::Log(..)
         | R::NodeLog(..)
+        | R::Timeline(..)
         | R::Results(..)
         | R::EarlyParts(..)
         | R::Witness(..)

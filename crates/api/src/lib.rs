@@ -92,6 +92,8 @@ pub enum Request {
     /// Has an agent make a new cluster, unless it knows of one. For an admin. Answered by [`Reply::Done`], or by
     /// [`Reply::Elsewhere`] if the agent may not vote.
     Found,
+    /// The end of the timeline of a run with `--trace` that is not complete. Answered by [`Reply::Timeline`].
+    Timeline(RunId),
 }
 
 /// An agent's reply.
@@ -147,6 +149,8 @@ pub enum Reply {
         /// Whether it has confirmed other work since. If not, it stops.
         goes_on: bool,
     },
+    /// The text of a `trace.json`.
+    Timeline(String),
 }
 
 /// Where a file is.

@@ -38,6 +38,14 @@ impl Tail {
 }
 
 impl Cluster {
+    /// The text of a `trace.json` with the latest events of a run that has `--trace` and is not complete.
+    pub async fn timeline(&mut self, id: RunId) -> Result<String> {
+        match self.call(&Request::Timeline(id)).await? {
+            Reply::Timeline(text) => Ok(text),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     /// For each machine that has run a node: its name, and the end of the node's output there.
     pub async fn node_log(&mut self, id: RunId, node: NodeId) -> Result<Vec<(String, String)>> {
         match self.call(&Request::NodeLog(id, node)).await? {

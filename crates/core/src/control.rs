@@ -84,6 +84,8 @@ pub struct Launch {
     pub borrowed_workers: u32,
     /// The device and inode of the pipe whose lines are shown as the run's, if the node has been given that.
     pub shown_pipe: Option<(u64, u64)>,
+    /// With [`Settings::trace`], the file in which the node keeps its latest events until it has delivered.
+    pub last_events: Option<PathBuf>,
     /// How to work.
     pub settings: Settings,
 }

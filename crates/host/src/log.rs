@@ -24,6 +24,7 @@ const MOST_BYTES: usize = 2 << 20;
 const QUOTED_BYTES: usize = 2000;
 /// The least time between two writes of the file.
 const PAUSE: Duration = Duration::from_millis(200);
+const EVENTS: &str = "events";
 const CUT: &[u8] = b"\n[output is left out here, to keep the log short]\n";
 
 pub(super) struct NodeLog {
@@ -123,6 +124,29 @@ pub fn read(logs: &Path, node: NodeId) -> io::Result<String> {
     let mut log = Vec::new();
     file.take(MOST_BYTES as u64).read_to_end(&mut log)?;
     Ok(String::from_utf8_lossy(&log).into())
+}
+
+/// Where a node with `--trace` keeps its latest events, as items of a JSON array, each after a comma.
+pub(super) fn events_file(logs: &Path, node: NodeId) -> PathBuf {
+    path(logs, node).with_extension(EVENTS)
+}
+
+/// Whether a file among the logs is such a one.
+pub fn is_events(file: &Path) -> bool {
+    file.extension().is_some_and(|it| it == EVENTS)
+}
+
+/// The events of all the nodes that have had the folder `logs`.
+pub fn last_events(logs: &Path) -> String {
+    let files = logs.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    let texts = files.filter(|file| is_events(file)).flat_map(std::fs::read_to_string);
+    // They are not synced, so a power cut may have left one unfinished.
+    texts.filter(|text| text.ends_with('}') && !text.contains('\0')).collect()
+}
+
+/// The text of a `trace.json` with these events.
+pub fn timeline(events: &str) -> String {
+    format!("[{}]", events.trim_start_matches(','))
 }
 
 #[cfg(test)]

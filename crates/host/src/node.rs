@@ -23,7 +23,7 @@ use tokio::net::unix::{ReadHalf, WriteHalf, pipe};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::log::NodeLog;
+use super::log::{self, NodeLog};
 use super::printout::Printout;
 use super::process::Machine;
 use super::questions::{is_question, vouch};
@@ -233,6 +233,7 @@ impl Node {
             cores: setup.cores,
             borrowed_workers: self.borrowed_workers,
             shown_pipe,
+            last_events: setup.settings.trace.then(|| log::events_file(&setup.logs, node)),
             settings: setup.settings.clone(),
         }
     }

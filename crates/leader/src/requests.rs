@@ -72,6 +72,7 @@ impl Leader {
             }
             Request::Log(id, from) => self.log(id, from),
             Request::NodeLog(id, node) => self.node_log(id, node).await,
+            Request::Timeline(id) => self.timeline(id).await,
             Request::Names(id, tiles) => self.tile_names(id, &tiles).await,
             Request::Results(id) => self.results(id),
             Request::EarlyParts(id) => self.early_parts(id),
@@ -199,6 +200,20 @@ impl Leader {
         let mut logs: Vec<_> = join_all(sessions.iter().map(tail)).await.into_iter().flatten().collect();
         logs.sort();
         Ok(Reply::NodeLog(logs))
+    }
+
+    async fn timeline(&self, id: RunId) -> Verdict {
+        let sessions: Vec<_> = self.with_run(id, |live, _, _| Ok(live.sessions().cloned().collect()))?;
+        let answers = join_all(sessions.iter().map(|session| session.ask(Ask::LastEvents(id)))).await;
+        let texts =
+            answers.into_iter().filter_map(|it| if let Some(Ok(Answer::Log(text))) = it { Some(text) } else { None });
+        match String::from_iter(texts) {
+            none if none.is_empty() => Err(format!(
+                "no machine that is up has events of run {id}. Only a run with --trace records them, and a complete one \
+                 has them in its results"
+            )),
+            events => Ok(Reply::Timeline(ledgerline_host::log::timeline(&events))),
+        }
     }
 
     fn results(&self, id: RunId) -> Verdict {

@@ -13,6 +13,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use ledgerline_coordinator::View;
 use ledgerline_files::{Lock, Made, about, create_private};
+use ledgerline_host::log::is_events;
+use ledgerline_results::TRACE_FILE;
 use tokio::net::UnixListener;
 use tokio::time::{Instant, sleep};
 
@@ -79,6 +81,7 @@ impl State {
     /// Starts the run, which has no conflict with its [saves](Self::saves).
     pub fn begin(&mut self, identity: &Identity) -> io::Result<()> {
         let _ = fs::remove_file(self.dir.join(LAST_STATUS));
+        entries(&self.logs(), "").filter(|file| is_events(file)).for_each(|file| _ = fs::remove_file(file));
         let saves = self.saves(identity);
         if !self.named {
             // The first release kept disks here that nothing could resume from.
@@ -122,12 +125,18 @@ impl State {
     }
 
     /// Removes what nobody can use again. Returns the folder of logs, if a node has printed anything worth keeping.
+    /// A run that is not complete leaves the end of its timeline there.
     pub fn close(self, complete: bool) -> Option<PathBuf> {
         let _ = fs::remove_file(self.dir.join(SOCKET));
         if let Some((saves, _)) = self.run.as_ref().filter(|_| complete) {
             saves.delete();
         }
         self.runs().filter(Saves::are_spent).for_each(|it| remove(&it));
+        let events = ledgerline_host::log::last_events(&self.logs());
+        let _ = match complete || events.is_empty() {
+            true => fs::remove_file(self.logs().join(TRACE_FILE)),
+            false => fs::write(self.logs().join(TRACE_FILE), ledgerline_host::log::timeline(&events)),
+        };
         let has_printed = entries(&self.logs(), "").any(|log| log.metadata().is_ok_and(|log| log.len() > 0));
         let keep = (self.named || !complete) && has_printed;
         if !keep {

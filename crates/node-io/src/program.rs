@@ -236,6 +236,7 @@ impl Program {
     /// Says how writing the results went. The node then serves the others until its agent ends it.
     pub fn delivered(&mut self, outcome: Result<(), impl Display>) {
         outcome.unwrap_or_else(|error| self.process.results_failed(error));
+        self.process.delete_last_events();
         printing::end();
         let wait = self.process.update(|state| state.node.delivered());
         self.wait_for(wait);
@@ -243,6 +244,7 @@ impl Program {
 
     /// Fails the run. It does not return.
     pub fn fail(&mut self, error: String, bad_input: bool) {
+        self.process.write_last_events();
         printing::end();
         let mut found = self.process.found.lock();
         let wait =

@@ -58,6 +58,9 @@ pub fn start(launch: Launch, control: UnixStream, listener: OwnedFd) -> (Walk, P
     let (walk, walker) = process.lock().node.begin_walk();
     printing::begin(process.launch.shown_pipe);
     process.spawn("pump", SMALL_STACK, || process.pump_for_ever());
+    if process.launch.last_events.is_some() {
+        process.spawn("trace", SMALL_STACK, || process.keep_last_events());
+    }
     if process.launch.cores == Cores::Spare {
         process.spawn("touch-ahead", SMALL_STACK, ledgerline_core::pool::touch_ahead);
     }

@@ -360,12 +360,17 @@ impl Process {
 
     fn run(&'static self, hand: &mut Hand, kernel: &Kernel, job: Job, audited: bool) -> Timed {
         let task = crash::number_of(job.writer);
-        let run = || match crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)) {
-            Ok(done) => done,
-            Err(Failure::Panic(error)) => self.kernel_failed(Report::Panicked { task, error }),
-            Err(Failure::NotDeterministic(error)) => self.kernel_failed(Report::NotDeterministic(error)),
-            Err(Failure::Final(error)) => self.kernel_failed(Report::Failed { error, bad_input: false }),
-            Err(Failure::BadInput(error)) => self.kernel_failed(Report::Failed { error, bad_input: true }),
+        let (row, began) = (hand.row, self.trace.as_ref().map(|trace| (trace, Instant::now())));
+        let run = || {
+            crash::blaming(task, kernel.name, || hand.runner.run(kernel, job, audited)).unwrap_or_else(|failure| {
+                began.inspect(|(trace, began)| trace.task(kernel.name, task, row, began.elapsed()));
+                self.kernel_failed(match failure {
+                    Failure::Panic(error) => Report::Panicked { task, error },
+                    Failure::NotDeterministic(error) => Report::NotDeterministic(error),
+                    Failure::Final(error) => Report::Failed { error, bad_input: false },
+                    Failure::BadInput(error) => Report::Failed { error, bad_input: true },
+                })
+            })
         };
         let (outputs, took, pace) = hand.meter.measure(hand.task_time.max(hand.longest / 64), run);
         if let Some(trace) = &self.trace {
@@ -375,6 +380,7 @@ impl Process {
     }
 
     pub(crate) fn kernel_failed(&'static self, report: Report) -> ! {
+        self.write_last_events();
         self.tell(Input::KernelFailed(report));
         unreachable!("the node exits when a kernel fails")
     }

@@ -115,6 +115,10 @@ impl Client {
         self.call(tell, None, async |cluster| cluster.node_log(run, node).await)
     }
 
+    fn timeline(&self, tell: Bound<PyAny>, run: RunId) -> PyResult<String> {
+        self.call(tell, None, async |cluster| cluster.timeline(run).await)
+    }
+
     fn cancel(&self, tell: Bound<PyAny>, run: RunId) -> PyResult<()> {
         self.call(tell, None, async |cluster| {
             let run = cluster.view(Request::Cancel(run)).await?;

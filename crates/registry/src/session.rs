@@ -226,6 +226,8 @@ pub enum Ask {
     TimeDisk,
     /// Time your link, by exchanging up to so many bytes with each of the agents at these addresses.
     TimeLink(Vec<SocketAddr>, u64),
+    /// The latest events of the run's nodes that have been here. Answered by [`Answer::Log`].
+    LastEvents(RunId),
 }
 
 /// What the leader is to hear of a part, beside the sizes that it gives of early exports.

@@ -24,6 +24,9 @@ pub(crate) struct Args {
     /// Show the end of this one node's output instead
     #[arg(long, value_name = "N", conflicts_with = "follow")]
     node: Option<NodeId>,
+    /// Print the end of its timeline instead, for Perfetto. The run must have --trace, and not be complete
+    #[arg(long, conflicts_with_all = ["follow", "node"])]
+    trace: bool,
     /// Print a JSON object a line
     #[arg(long)]
     json: bool,
@@ -33,7 +36,9 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args) -> Result<()> {
     let mut cluster = cluster(&args.connect, args.json)?;
-    if let Some(node) = args.node {
+    if args.trace {
+        return say(printable_lines(&cluster.timeline(args.run).await?)).map(drop);
+    } else if let Some(node) = args.node {
         return show_node(&mut cluster, args.run, node, args.json).await;
     }
     let mut tail = Tail::new(args.run);

@@ -61,6 +61,7 @@ fn launch(node: NodeId, incarnation: u32, dir: PathBuf, memory: u64) -> (Launch,
         cores,
         borrowed_workers: 0,
         shown_pipe: None,
+        last_events: None,
         settings,
     };
     (launch, Peer { node, incarnation, address: listener.local_addr().unwrap() }, listener)
