@@ -34,6 +34,8 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [python-safety](python-safety.md) | how a Python kernel could be silently wrong, and the first guards against it |
 | [python-maps](python-maps.md) | the format of maps with coordinates, and tasks on one block of a grid |
 | [python-environments](python-environments.md) | building a script's packages on each machine, and why nothing is resolved |
+| [python-client](python-client.md) | the command's client as a library, a dict's files, results on demand, and warm starts |
+| [python-arrays-and-errors](python-arrays-and-errors.md) | lazy first values, compressed datasets, where a task failed, and why uneven members are not dealt by idleness |
 | [floods-from-python](floods-from-python.md) | the solver as a function of arrays, in a run of its own inside the process |
 | [kernels-at-the-call](kernels-at-the-call.md) | why Python, C and Fortran kernels run when they are called, and what that costs |
 | [variables-that-differ](variables-that-differ.md) | catching a Python kernel that reads something that differs between nodes |

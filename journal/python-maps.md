@@ -19,7 +19,7 @@ a file, fixed when the script asks for it, so the format must hold plain little-
 | Zarr 2 | a block is a chunk, and the metadata is JSON | a file for each block, field and time |
 
 Only Zarr was built; the others were weighed on paper. Version 2 was chosen because GDAL 3.6, which Debian 12 has, predates
-the final version 3. Chunks are uncompressed, since their bytes go straight from the tile to the file. Speed was not measured.
+the final version 3. Chunks were uncompressed, since their bytes went straight from the tile to the file. [They are packed now](python-arrays-and-errors.md#compressed-datasets). Speed was not measured.
 
 Zarr's chunks all have one shape, so a block at the edge is padded. The gaps between its rows are holes, which the
 checksums already count as zeros. The owner writes one more byte at the end to give the file its length.
