@@ -50,7 +50,9 @@ impl Last {
         if newest == *written {
             return Ok(());
         }
-        let (events, draft) = (Vec::from(self.events.lock().clone()), path.with_extension("draft"));
+        // A node's understudy may have the same file.
+        let draft = path.with_extension(format!("draft-{}", std::process::id()));
+        let events = Vec::from(self.events.lock().clone());
         path.parent().map_or(Ok(()), ledgerline_files::create_private)?;
         fs::write(&draft, super::to_json(node, "the last events of node", &events, None))?;
         fs::rename(draft, path).map(|()| *written = newest)
