@@ -41,7 +41,7 @@ I expected noise to be slower. Likely it gains because a chunk is now one piece,
 ## Where a task failed
 
 An ordinary kernel runs within its call, so the script's frame is still there when it fails, and nothing need be kept. A pure kernel's call keeps its code and its instruction.
-The first version took the line at each call, and the GIL a second time, which made a sequential call of a pure kernel 4.8 µs for 4.1.
+The first version took the line at each call, and the GIL a second time, which made a sequential call of a pure kernel 4.8 µs for 4.1. In a later, quieter spell the present one took 2.4 to 2.7 µs for 2.2 to 2.4.
 
 ## The timeline of a run that fails
 
@@ -66,3 +66,6 @@ The aim was a map whose items go to whichever node is idle. A flood's ensemble l
 These verdicts are from reading, and none was tried. The second is the one to build. The first would need a rule that a restarted node takes the longest log of reads from its peers.
 
 Until then, `Placement.weighted` serves if the costs are known. If members release the GIL, as `ll.flood.run` does, a pure kernel on few nodes with many workers deals them as workers fall idle.
+
+One run each of 32 members that sleep for 24 s in all, the longest for 4.4 s, took 5.9 s on eight nodes, and 4.8 s with `Placement.weighted`. One node with eight workers took 6.6 s, since it takes them in the list's order.
+So on that draw, dealing by idleness alone would not have gained. Dask was not timed.
