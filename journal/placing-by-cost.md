@@ -55,3 +55,5 @@ A rim's median journey was 1.7 to 1.9 ms, against 1.4 for an empty packet and 0.
 
 A deep halo sends the same bytes a step, and halves the trips with 24 more cells. But the kernel takes one cycle at a time, and keeps records and a ledger only for a block's own cells. So a cut needs strips of its neighbours' cells as blocks of their own, whose
 ledgers are dropped, with the water that each cell carries as one more layer, and with copies of any culverts and pumps. Which strips there are follows the cuts, so the list would depend on the placement, and every move would have to be a recorded choice.
+
+[Rounds between machines](rounds-between-machines.md) has what real machines showed later.

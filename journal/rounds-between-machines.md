@@ -53,7 +53,7 @@ Two things of ours made that worse:
 | blocks of 104 in place of 128 | 9.4, 9.7 | 10.4, 12.6 |
 | 4 workers | 12.9 | 18.4 |
 
-The first pair in the first row is from the build with checks, and the last run with blocks of 128 wrote a trace. The bold rows are built. Workers [stay awake](../crates/node-io/src/vigil.rs) for 100 ms, and only while tiles come from other machines.
+The first pair in the first row is from the build with checks, and the last run with blocks of 128 wrote a trace. The bold rows are built, and the third came with [a fixed grain](cost-of-an-update.md). Workers [stay awake](../crates/node-io/src/vigil.rs) for 100 ms, and only while tiles come from other machines.
 
 **Sending rims ahead gained nothing.** A task that did nothing read each block's rims before a short batch's survey was read, which takes two of its five trips off the path. With nearly all batches short, on four stand-in machines,
 a storm took 5.4, 5.2 and 5.9 s without, and 5.4, 5.5 and 6.1 with. It had 64% more tasks. It was not kept.
@@ -80,3 +80,30 @@ A run with `keep_state` keeps the large ones, since a state lists its blocks.
 
 A shift deals a slow machine's blocks out to all the others, and the dealer left them there while the loads were even. Each such block ties its node to the slow machine. In a count for 64 nodes, of which seven fell to 40%,
 the pairs of nodes that exchange rims rose from 148 to 237. `Grid::tidy` brings them back to 146, and 301 of 1,764 blocks then differ from their first nodes, in place of 108. Its gain in time was not measured by itself.
+
+## The result
+
+This is the whole of `town` at scale 16 on sixteen real machines, with no option but `block` in the second column. The build has all of the above but the fixed grain, and slowed waves, which leave 49,742 steps of 133,700.
+The machines lost 0 to 13% of their time to other tenants, and one 41% during the first run. c6fac59d took 158 s on the client's machine, once, which was also submitting these runs. `verify` takes 0.2 s.
+
+| seconds from submit to fetched | chosen blocks of 128 | blocks of 256 |
+| --- | --- | --- |
+| three runs, and two between them | 51 with a trace, 38.7, 34.4 | 55.0, 50.1 |
+| times as fast as c6fac59d on one, where the goal is 6.5 | 3.1, 4.1, 4.6 | 2.9, 3.2 |
+
+Three last runs, with 16 nodes asked for, ran for 34.7 s with no saves, 33.9 s with 8 workers, and 29.5 s as usual. So saves cost less than the noise.
+
+**The city at scale 400 was not run.** It gets blocks of 280 on 64 machines. The town at scale 100 has as many cells on each of sixteen. Its first 3,307 steps, with the start, took 11.8, 15.0 and 14.3 s in blocks of 360,
+which have the cells of the city's old ones. They took 12.6 and 12.1 s in blocks of 256, and 14.0 and 12.4 in blocks of 216. That shows no more than that the choice does no harm.
+
+## What stands in the way
+
+**A round still takes 9 to 11 ms, and its kernels about 3.** In the traced run, rims' trips were 62% of the critical path, at 5.9 ms each, where the median one took 2.8 and the quickest 0.8. Tasks were 33%, and the survey's own trips 2%.
+A rim that is asked for late, behind a survey, counts among the rims' trips, so the survey's true share is greater. That run had 612 surveys in about 3,300 rounds, where long batches alone would have 390.
+
+1. **A noisy machine should have no blocks at all.** One that had been cut from 16 blocks to 2, or to 7, still had more of the critical path than any other. A smaller share shortens neither its tasks nor its trips.
+   A share never falls to nothing, so that the machine's speed stays known, and only a very slow machine is left. The trips in a trace show which machine it is, but the coordinator does not hear of them.
+2. **Each round has a trip on its path.** Only a deep halo would change that, and [it needs the kernel](placing-by-cost.md#what-bounds-a-round) to carry a neighbour's cells through two cycles. Workers on these machines are mostly idle, so its extra work would be affordable. It was not built.
+3. **Halos within a machine** cost blocks of 128 about two fifths on top of their own cells, by count. That bounds quiet machines, whose cores are in kernels for two thirds of the time.
+
+Rims that are computed first, packing outside the sockets' lock, and small messages that pass large ones were not built either. The inner blocks now do the first one's job. By the table above, the others could gain a few tenths of a millisecond of a trip.
