@@ -64,7 +64,7 @@ impl Pressed {
 #[derive(Clone, Copy)]
 pub struct Joints {
     pub sills_m: [f64; 2],
-    /// Its share of each node's surface.
+    /// Its share of each node's surface. All links of a node have the same, so a large weir slows no small pipe.
     pub shares: [f64; 2],
     /// Whether water can fall freely from each end.
     pub falls: [bool; 2],

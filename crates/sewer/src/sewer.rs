@@ -10,8 +10,6 @@ use crate::structure::Structure;
 use crate::tank::{self, Reach, Row};
 use crate::water::{Flow, Store, Water};
 
-/// A structure shares its nodes like a conduit of its area and this length.
-const STRUCTURE_M: f64 = 5.0;
 /// An opening that is to hold nothing back is this many times its node's pipes.
 const AMPLE: f64 = 4.0;
 
@@ -55,16 +53,14 @@ impl Sewer {
             link.ends.into_iter().enumerate().for_each(|(end, node)| links[node].push((number, end)));
         }
         let is_outfall = |node: usize| matches!(network.nodes[node].role, Role::Outlet | Role::Sea);
-        let size = |link: &Link| match &link.kind {
-            Kind::Conduit(conduit) => [network.shapes[conduit.shape].full().area_m2, conduit.length_m],
-            Kind::Structure(structure) => [structure.area_m2(), STRUCTURE_M],
+        let size_m2 = |link: &Link| match &link.kind {
+            Kind::Conduit(conduit) => network.shapes[conduit.shape].full().area_m2,
+            Kind::Structure(structure) => structure.area_m2(),
         };
-        let pull = |link: usize| size(&network.links[link])[0] / size(&network.links[link])[1];
-        let pulls = Vec::from_iter(links.iter().map(|own| own.iter().map(|&(link, _)| pull(link)).sum::<f64>()));
         let joints =
-            Vec::from_iter(network.links.iter().enumerate().map(|(number, link)| Joints {
+            Vec::from_iter(network.links.iter().map(|link| Joints {
                 sills_m: link.sills_m,
-                shares: link.ends.map(|node| pull(number) / pulls[node]),
+                shares: link.ends.map(|node| 1.0 / links[node].len() as f64),
                 falls: [0, 1].map(|end| {
                     is_outfall(link.ends[end]) || link.sills_m[end] > network.nodes[link.ends[end]].invert_m
                 }),
@@ -88,7 +84,7 @@ impl Sewer {
                 Excess::Street(Rim { height_m, length_m: 2.0 * (PI * area_m2).sqrt(), area_m2, lets_in })
             };
             let ample_m2 =
-                AMPLE * own.iter().map(|&(link, _)| size(&network.links[link])[0]).fold(opening_m2, |sum, m2| sum + m2);
+                AMPLE * own.iter().map(|&(link, _)| size_m2(&network.links[link])).fold(opening_m2, |sum, m2| sum + m2);
             let over = |ground_m: f64| (ground_m + FILM_M - node.invert_m).max(0.0);
             excess.push(match (node.role, top) {
                 (Role::Sea, _) | (Role::Outlet, Top::Away) => Excess::Outfall,

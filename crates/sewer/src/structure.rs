@@ -109,7 +109,7 @@ impl Weir {
 }
 
 impl Structure {
-    /// The area of its opening, by which it shares its nodes with other links.
+    /// The area of its opening. Pumps and outlets count as small ones.
     pub fn area_m2(&self) -> f64 {
         match self {
             Self::Orifice { areas_m2, .. } => areas_m2[0],

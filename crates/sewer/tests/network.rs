@@ -155,6 +155,21 @@ fn a_steady_flow_into_a_full_junction_does_not_swing() {
 }
 
 #[test]
+fn a_large_weir_does_not_slow_the_small_pipes_beside_it() {
+    let text = format!(
+        "{SI}[JUNCTIONS]\na 0 30 5\nb 0 30 5\n[OUTFALLS]\nin 0 FIXED 5.5\nout 0 FIXED 4.5\n\
+         [CONDUITS]\nc in a 90 0.01 0 0\nd b out 90 0.01 0 0\n[WEIRS]\nw a b TRANSVERSE 0 1.8\n\
+         [XSECTIONS]\nc CIRCULAR 0.4\nd CIRCULAR 0.4\nw RECT_OPEN 3 3"
+    );
+    // The water's own inertia takes about 30 s to reach the pipes' full flow.
+    assert_within(
+        Routed::of(&text, 180.0).m3_s(0),
+        PI * 0.04 * 0.1_f64.powf(2.0 / 3.0) / (0.01 * 180.0_f64.sqrt()),
+        0.02,
+    );
+}
+
+#[test]
 fn a_pump_that_goes_by_volume_has_a_junction_or_a_tank_for_its_well() {
     // Its second stair begins at a quarter of the last volume.
     for (well, depth_m) in [("[JUNCTIONS]\na 0 8", 2.0), ("[STORAGE]\na 0 8 0 FUNCTIONAL 0 0 5", 1.0)] {
