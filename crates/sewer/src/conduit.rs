@@ -129,7 +129,9 @@ impl Conduit {
             if !is_full && downhill * old_m3_s > 0.0 && levels_m[upper] >= levels_m[lower] { calm } else { 1.0 };
         let weighed = |of: fn(&Wet) -> f64| of(&ends[upper]) + weight * (of(&middle) - of(&ends[upper]));
         let (area_m2, radius23) = (weighed(|wet| wet.area_m2), weighed(|wet| wet.radius23));
-        let advection = if is_pressed { 0.0 } else { rules.advection.unwrap_or(calm) };
+        // It is explicit, so it also fades in a conduit that the water half crosses in a step.
+        let slow = (2.0 - 4.0 * m_s.abs() * dt_s * per_length).clamp(0.0, 1.0);
+        let advection = if is_pressed { 0.0 } else { slow * rules.advection.unwrap_or(calm) };
 
         // Inertia has no part in a steady flow, so a short conduit takes as much more as it needs to be stable.
         let surfaces_m2 = [0, 1].map(|end| joints.shares[end] * heads[end].area_m2);
