@@ -159,6 +159,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [polygons](polygons.md) | drawing polygons a window at a time, and the libraries that read them |
 | [culverts](culverts.md) | culverts as chains of cells that hold water and have momentum |
 | [pumps](pumps.md) | water that leaps between blocks, letting dry structures sleep, and what 5,000 cost |
+| [sewers](sewers.md) | SWMM's network in explicit steps, trading with the streets once a cycle, and how near SWMM it comes |
 | [wind-soil-and-breaches](wind-soil-and-breaches.md) | wind in a loop of its own, a wetness for each law of soil, and breaches that wait for a level |
 | [bridges-and-gates](bridges-and-gates.md) | their laws, where those differ from HEC-RAS, and chatter at a deck |
 | [bridges-as-steps](bridges-as-steps.md) | bridges at a slant, when a raster shows a width, and the law under a great fall |

@@ -201,7 +201,7 @@ impl Piece {
                 m3
             }
             Excess::Street(rim) => {
-                let m3 = rim.trade(store, self.surface(at, store, store.m3).0, dt_s);
+                let m3 = rim.trade(store, self.table(at), dt_s);
                 store.given_m3 += m3;
                 m3
             }
@@ -213,9 +213,16 @@ impl Piece {
     /// The depth and area of some volume in a node, and the row of its table that holds that.
     #[inline]
     fn surface(&self, at: usize, store: &Store, m3: f64) -> ([f64; 2], u32) {
-        let rows = &self.rows[self.places[at].rows.start as usize..self.places[at].rows.end as usize];
+        let rows = self.table(at);
         let row = tank::place(rows, m3, store.row as usize);
-        (rows[row].depth_and_area(m3), row as u32)
+        let [depth_m, area_m2] = rows[row].depth_and_area(m3);
+        // A node that is overdrawn has no depth.
+        ([depth_m.max(0.0), area_m2], row as u32)
+    }
+
+    #[inline]
+    fn table(&self, at: usize) -> &[tank::Row] {
+        &self.rows[self.places[at].rows.start as usize..self.places[at].rows.end as usize]
     }
 
     #[inline]

@@ -157,6 +157,7 @@ impl Sewer {
                 self.network.nodes[node].invert_m
                     + self.tables[node][tank::place(&self.tables[node], store.m3, store.row as usize)]
                         .depth_and_area(store.m3)[0]
+                        .max(0.0)
             }
         }
     }

@@ -4,6 +4,7 @@
 //! filling or emptying at the rate last seen. So a steady flow is the law's, and no pit is filled past the sewer's level.
 
 use crate::GRAVITY;
+use crate::tank::{self, Row};
 use crate::water::Store;
 
 /// The share of an opening that a drowned flow fills.
@@ -25,21 +26,34 @@ pub struct Rim {
 }
 
 impl Rim {
-    /// Takes a step, given the node's depth and area with all its other flows, and returns what it gives the street.
+    /// Takes a step after all the node's other flows, and returns what it gives the street.
+    ///
+    /// The law must hold in the row of the node's table that the step ends in. By the wide row under a crown, a node would
+    /// drink until it stood far over its street, and its pipe would lift water.
     #[inline]
-    pub fn trade(&self, store: &mut Store, [depth_m, area_m2]: [f64; 2], dt_s: f64) -> f64 {
+    pub fn trade(&self, store: &mut Store, rows: &[Row], dt_s: f64) -> f64 {
         let (before_m, street_m2) = (f64::from(store.street_m), f64::from(store.street_m2));
         let mut street_m = before_m + f64::from(store.street_m_s) * dt_s;
-        let (inside, outside) = ([depth_m - self.height_m, 1.0 / area_m2], [street_m - self.height_m, 1.0 / street_m2]);
-        let guess_m3 = f64::from(store.traded_m3_s) * dt_s;
-        let m3 = if street_m2 == 0.0 || inside[0].max(outside[0]) <= 0.0 {
-            0.0
-        } else if depth_m > street_m {
-            self.passed_m3(inside, outside, guess_m3, dt_s)
-        } else if self.lets_in {
-            -self.passed_m3(outside, inside, -guess_m3, dt_s)
-        } else {
-            0.0
+        let (outside, guess_m3) = ([street_m - self.height_m, 1.0 / street_m2], f64::from(store.traded_m3_s) * dt_s);
+        let (mut row, mut lowest, mut highest) = (tank::place(rows, store.m3, store.row as usize), 0, rows.len() - 1);
+        let m3 = loop {
+            let [depth_m, area_m2] = rows[row].depth_and_area(store.m3);
+            let inside = [depth_m - self.height_m, 1.0 / area_m2];
+            let m3 = if street_m2 == 0.0 || inside[0].max(outside[0]) <= 0.0 {
+                0.0
+            } else if depth_m > street_m {
+                self.passed_m3(inside, outside, guess_m3, dt_s)
+            } else if self.lets_in {
+                -self.passed_m3(outside, inside, -guess_m3, dt_s)
+            } else {
+                0.0
+            };
+            let ended = tank::place(rows, store.m3 - m3, row).clamp(lowest, highest);
+            if ended == row {
+                break m3;
+            }
+            (lowest, highest) = if ended > row { (row + 1, highest) } else { (lowest, row - 1) };
+            row = ended;
         };
         if m3 != 0.0 {
             street_m += m3 / street_m2;

@@ -99,11 +99,11 @@ pub fn place(rows: &[Row], m3: f64, likely: usize) -> usize {
 }
 
 impl Row {
-    /// The depth of a volume that it holds, and the area of its surface. A node that is overdrawn has no depth.
+    /// The depth of a volume and the area of its surface, as if this row had no ends.
     #[inline]
     pub fn depth_and_area(&self, m3: f64) -> [f64; 2] {
         let area_m2 = f64::from(self.area_m2);
-        [(f64::from(self.depth_m) + (m3 - f64::from(self.m3)) / area_m2).max(0.0), area_m2]
+        [f64::from(self.depth_m) + (m3 - f64::from(self.m3)) / area_m2, area_m2]
     }
 }
 

@@ -94,6 +94,12 @@ impl Scenario {
             scenario.use_subgrid(side);
             scenario.unfit_for_subgrid().map_or(Ok(()), |fault| Err(document.error(&keys.terrain, fault)))?;
         }
+        // Its grids are placed on the cells, and not on any pixels under those.
+        if let Some(wind) = &keys.wind {
+            let (wind, requirements) = inputs.in_common_set(|inputs| inputs.wind(wind, &scenario.terrain))?;
+            scenario.wind = Some(wind);
+            inputs.requirements.extend(requirements);
+        }
         scenario.read_edges(document, &mut keys, &mut inputs)?;
         scenario.layer_requirements = std::mem::take(&mut inputs.requirements);
         scenario.read_lines(document, &keys)?;
@@ -120,11 +126,6 @@ impl Scenario {
         }
         if let Some(rain) = &keys.rain_mm_h {
             (self.rain, self.rain_times) = inputs.in_common_set(|inputs| inputs.rain(rain, &self.terrain))?;
-        }
-        if let Some(wind) = &keys.wind {
-            let (wind, requirements) = inputs.in_common_set(|inputs| inputs.wind(wind, &self.terrain))?;
-            self.wind = Some(wind);
-            inputs.requirements.extend(requirements);
         }
         match keys.infiltration_mm_h.as_ref().map(|value| inputs.soil(value, &self.terrain)).transpose()? {
             Some(Soil { law: SoilLaw::Rate, parameters: [Field::Uniform(m_s), ..], .. }) => self.infiltration_m_s = m_s,

@@ -92,6 +92,9 @@ fn water_rises_under_low_pressure_as_an_inverse_barometer_and_gridded_wind_tilts
     let [east, north] = slopes(&pressed, |_| 0.0).map(|slope| slope * 1000.0 * GRAVITY / 100.0);
     assert!((east + 0.002).hypot(north - 0.001) < 5e-5, "{east} and {north} hPa/m");
     assert!(greatest(pressed.map("max_speed.tif")) < 0.003);
+    let subgrid = "terrain = { file = 'bed.asc', cell_m = 200, subgrid = true }";
+    let coarse = site.solve(&format!("{LAKE}{subgrid}\nwind = {{ file = 'air.zarr', pressure = 'msl' }}"));
+    assert_within(slopes(&coarse, |_| 0.0)[0] * 1000.0 * GRAVITY / 100.0, -0.002, 0.1);
     let blown = site.solve(&format!("{LAKE}wind = {{ file = 'air.zarr', east = 'u10', north = 'v10', drag = 0.002 }}"));
     let [east, north] = slopes(&blown, |_| 0.0).map(|it| it * GRAVITY * 4.0 / STRESS);
     assert!((east - 0.6).hypot(north + 0.8) < 0.03, "{east} {north}");

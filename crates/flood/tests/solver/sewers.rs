@@ -122,6 +122,33 @@ fn an_outfall_on_the_terrain_gives_its_water_to_its_cell_and_feels_the_level_the
     assert_within(full_pipe_m3_s(last(&drowned, FILES[0])[0] - lake_m), 0.2, 0.02);
 }
 
+#[test]
+fn a_pipe_between_two_ponds_levels_them_and_lifts_no_water() {
+    for (cell_m, size_m, far_end) in
+        [(1.0, 1.0, "[JUNCTIONS]\nb -2 2"), (2.0, 0.6, "[OUTFALLS]\nb -2 FREE"), (5.0, 2.0, "[JUNCTIONS]\nb -2 2")]
+    {
+        let site = Site::new([20, 41], cell_m, |cell| if cell.col == 20 { 9.0 } else { 0.0 });
+        let depths = Site::new([20, 41], cell_m, |cell| [1.0, 0.0, 0.5][(cell.col.cmp(&20) as i8 + 1) as usize]);
+        site.write("first.asc", std::fs::read(depths.0.path().join("bed.asc")).unwrap());
+        let [west, east, y] = [10.5, 30.5, 10.5].map(|cells| cells * cell_m);
+        let network = format!(
+            "[JUNCTIONS]\na -2 2\n{far_end}\n[CONDUITS]\nc a b 30 0.013 0 0\n[XSECTIONS]\nc CIRCULAR {size_m}\n\
+             [COORDINATES]\na {west} {y}\nb {east} {y}"
+        );
+        let keys = format!(
+            "duration_s = {}\nedges = 'closed'\ninitial_depth = 'first.asc'\noutput_every_s = 5",
+            900.0 * cell_m
+        );
+        let run = Run::of(&site.open(&keys, "", &network).unwrap());
+        let (depths, flows) = (run.map("depth.tif"), run.rows(FILES[1]));
+        assert!((depths[0] - depths[40]).abs() < 0.03, "{} and {} m in cells of {cell_m} m", depths[0], depths[40]);
+        // No more than half a metre of head can drive through the pipe with no losses.
+        let most_m3_s = PI / 4.0 * size_m * size_m * GRAVITY.sqrt();
+        let fastest_m3_s = greatest(flows[12..].iter().map(|row| row[1].abs()));
+        assert!(fastest_m3_s < most_m3_s, "{fastest_m3_s} m³/s in cells of {cell_m} m");
+    }
+}
+
 /// A comb of pipes under the [`valley`], too small for its storm. It has loops, a pipe of 1 m, two manholes in one cell, some
 /// on nodata, a tank off the terrain whose pump sends water far back, and a tide.
 fn comb() -> String {

@@ -3,7 +3,7 @@
 use crate::*;
 
 /// A scenario's files.
-pub struct Site(TempDir);
+pub struct Site(pub TempDir);
 
 impl Site {
     pub fn new([rows, cols]: [usize; 2], cell_m: f64, bed: impl Fn(Cell) -> f64) -> Self {
