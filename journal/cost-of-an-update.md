@@ -77,6 +77,9 @@ Seconds of `run` and `verify` on the EPYC, with processor seconds. The towns and
 
 On 8 of those vCPUs the MPI solver took 4.8 s for Missoula against our 2.3, and 20.0 s for the mirrored terrain against 12.9, before its taller blocks. **That is 2.1 and 1.5 times, and not the 3 that is asked for.** 0.6.0 had 2.2 and 1.7 there.
 
+The last build, fdee6d74, also has the taller blocks and slowed waves. It ran twice on 8 vCPUs of the busy Xeon. The mirrored terrain took 19.5 and 17.3 s, against 20.9 and 14.9 for 0.6.1 and 44.3 for the MPI solver, so **the taller blocks showed no gain there.**
+The 200 s of the large town took 10.7 and 8.2 s against 16.5 and 13.7, but in 2,027 steps against 4,675, which is not this page's doing.
+
 ## What lost
 
 The rows of the EPYC's processor seconds are from eight runs side by side, twice, whose twins differ by 5%.
