@@ -2,7 +2,8 @@
 //!
 //! More inertia changes a flow just as a pressure on its surface would. That pressure is a share of the water's own departure from
 //! flat. So the error of slowed water is about its *unevenness* or less: the range of its levels, whatever its length and shape.
-//! That is measured after each batch. See journal/light-steps-and-slowed-waves.md.
+//! That is measured after each batch. A wave may cross a trench in between, so it also counts how far a level moves in any task.
+//! See journal/light-steps-and-slowed-waves.md.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -10,6 +11,8 @@ use bytemuck::{Pod, Zeroable};
 const MOST_UNEVEN_M: f64 = 2.5e-3;
 /// A batch that has slowed water which is more uneven is taken back.
 const BREAKING_UNEVEN_M: f64 = 3.5e-3;
+/// A level that moves in one task counts as so many times that much unevenness. Waves cross about ten cells meanwhile.
+const SWINGS: f64 = 2.0;
 /// The signal of the slowest class. Each next one's is about a fifth faster.
 const LEAST_M_S: f32 = 4.0;
 /// Levels are counted in *ticks*, of which a metre has so many.
@@ -29,19 +32,21 @@ struct Class {
     levels: [u32; 4],
     /// The bits of their greatest signal.
     signal: u32,
+    /// Those of the furthest that any level has moved in one task.
+    swing: u32,
 }
 
 impl Slowed {
-    /// Takes in a patch with a true signal. At a batch's end it also has its lowest and highest level.
+    /// Takes in a patch with a true signal, whose levels have moved by up to a swing. At a batch's end it also has its lowest and highest level.
     #[inline(always)]
-    pub fn add(&mut self, signal_m_s: f32, levels_m: Option<[f32; 2]>) {
+    pub fn add(&mut self, signal_m_s: f32, swing_m: f32, levels_m: Option<[f32; 2]>) {
         let (signal, last) = (signal_m_s.to_bits(), self.0.len() - 1);
         let place = (signal.saturating_sub(LEAST_M_S.to_bits()) >> 21) as usize;
         let levels = levels_m.map_or(0, |levels_m| {
             let [low, high] = levels_m.map(|level_m| (level_m * TICKS).floor() as i32);
             (u128::MAX >> (u128::BITS - 1).saturating_sub(high.abs_diff(low))).rotate_left(low.cast_unsigned())
         });
-        self.0[place.min(last)].merge(Class { levels: bytemuck::cast(levels), signal });
+        self.0[place.min(last)].merge(Class { levels: bytemuck::cast(levels), signal, swing: swing_m.to_bits() });
     }
 
     /// Takes in other patches.
@@ -67,12 +72,13 @@ impl Slowed {
 
     /// The least signal to which all faster ones may be slowed, given the least that an unevenness `allows`.
     fn least_m_s(&self, allows: impl Fn(f64) -> f64) -> f64 {
-        let (mut levels, mut least_m_s) = (0_u128, 0.0);
+        let (mut levels, mut swing_m, mut least_m_s) = (0_u128, 0.0, 0.0);
         for class in self.0.iter().rev() {
             levels |= bytemuck::cast::<_, u128>(class.levels);
+            swing_m = f64::from(f32::from_bits(class.swing)).max(swing_m);
             // A flat lake has one bit, which counts for nothing.
             let uneven_m = f64::from((levels & levels.rotate_left(1)).count_ones()) / f64::from(TICKS);
-            least_m_s = allows(uneven_m).min(class.signal_m_s()).max(least_m_s);
+            least_m_s = allows(uneven_m.max(SWINGS * swing_m)).min(class.signal_m_s()).max(least_m_s);
         }
         least_m_s
     }
@@ -87,7 +93,7 @@ impl Class {
     #[inline(always)]
     fn merge(&mut self, other: Self) {
         self.levels.iter_mut().zip(other.levels).for_each(|(ours, theirs)| *ours |= theirs);
-        self.signal = self.signal.max(other.signal);
+        (self.signal, self.swing) = (self.signal.max(other.signal), self.swing.max(other.swing));
     }
 }
 
@@ -98,7 +104,7 @@ mod tests {
     /// Patches of one signal whose levels rise evenly from a lowest.
     fn lake(slowed: &mut Slowed, signal_m_s: f32, (low_m, rise_m): (f32, f32), patches: u16) {
         let level_m = |patch: u16| low_m + rise_m * f32::from(patch) / f32::from(patches);
-        (0..patches).for_each(|patch| slowed.add(signal_m_s, Some([level_m(patch), level_m(patch + 1)])));
+        (0..patches).for_each(|patch| slowed.add(signal_m_s, 0.0, Some([level_m(patch), level_m(patch + 1)])));
     }
 
     #[test]

@@ -258,7 +258,9 @@ impl Clock {
         if signal_m_s > NEAR_MISS * limit_m_s {
             self.restarts.alarm(self.progress());
         }
-        let slowest_m_s = if self.memory.outlook.may_slow(storm) { self.memory.slowest_m_s } else { f64::INFINITY };
+        // Wind drives gyres under a flat surface, and more inertia would delay them.
+        let may_slow = self.memory.outlook.may_slow(storm) && self.model.scenario.wind.is_none();
+        let slowest_m_s = if may_slow { self.memory.slowest_m_s } else { f64::INFINITY };
         self.memory.unseen = Some(Sight::new(batch, &survey.tally, slowest_m_s));
         Ok(Verdict::Sound)
     }

@@ -3,7 +3,7 @@
 //! A face whose waves are too fast for the step gets more inertia, and only as much as it needs. All forces are scaled alike,
 //! so no steady flow changes. But a flow then needs more of a fall to change.
 //!
-//! So each batch ends by measuring how uneven the deep water's surface is, and the clock [chooses steps](crate::slowed) by that.
+//! So tasks measure how uneven the deep water's surface is and how far it moves, and the clock [chooses steps](crate::slowed) by that.
 
 use fearless_simd::prelude::*;
 
@@ -50,6 +50,12 @@ impl Calm {
     #[inline(always)]
     pub fn waving<S: Simd>(&self, depth: Lanes<S>, leaving: Lanes<S>) -> Lanes<S> {
         leaving.over(MOST_CURRENT_M_S).select(depth, depth.min(self.deep_m))
+    }
+
+    /// How far the levels of the deep ones of some cells have moved in a task, given their first, greatest and last depths.
+    #[inline(always)]
+    pub fn swing<S: Simd>(&self, [first, peak, last]: [Lanes<S>; 3]) -> Lanes<S> {
+        last.over(self.deep_m).select(peak.max(first) - first.min(last), 0.0)
     }
 
     /// The lowest and the highest level of a patch's deep cells, if it has any and the task ends its batch.

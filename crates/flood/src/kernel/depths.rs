@@ -300,6 +300,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 patch[Field::Gain].set(simd, part, gain);
             });
             if deepest_m > self.constants.calm.deep_m {
+                extras[Extra::FirstDepth] = patch[Field::Depth];
                 deep.add(col);
             }
             hastes[col] = haste[0].greatest_bits();
@@ -382,7 +383,8 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
         for col in cols {
             let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
             let fading = &constants.fadings[if THEN == then::END { 0 } else { waits.of(col) }];
-            let (is_slowed, mut signal) = (THEN == then::END && slowed.has(col), until.all(0.0));
+            let (is_slowed, mut signal, mut swing) =
+                (THEN == then::END && slowed.has(col), until.all(0.0), until.all(0.0));
             let waving_m = if THEN == then::END { f32::INFINITY } else { constants.calm.deep_m };
             let is_wavy = THEN == then::JUDGE && wholes.may_wait((now.row, col));
             let deepest_m = if is_wavy { deepest(simd, patch) } else { 0.0 };
@@ -402,6 +404,9 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                     fastest.note(is_inside, waving, leaving, steps);
                     if is_slowed {
                         signal = signal.further(is_inside.select(pace::signal(leaving, pace::wave_speed(depth)), 0.0));
+                        let depths =
+                            [extras[Extra::FirstDepth].get(simd, part), patch[Field::Peak].get(simd, part), depth];
+                        swing = swing.further(is_inside.select(constants.calm.swing(depths), 0.0));
                     }
                     let middle = (patch[Field::Lead].get(simd, part) * 0.5).mul_add(steps, old);
                     let volume = if Self::HAS_TABLES { old_volume } else { middle };
@@ -436,7 +441,8 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 }
             });
             if is_slowed {
-                left_out.add(f32::from_bits(signal.bits().reduce_max()), constants.calm.levels_m(patch));
+                let [signal_m_s, swing_m] = [signal.greatest_bits(), swing.greatest_bits()].map(f32::from_bits);
+                left_out.add(signal_m_s, swing_m, constants.calm.levels_m(patch));
             }
             let has_stirred = is_wavy && wholes.hear((now.row, col), haste[1].greatest_bits());
             if has_stirred || THEN == then::JUDGE && haste[0].bits().simd_ge(waits.least_news(col)).any_true() {

@@ -91,6 +91,8 @@ pub enum Extra {
     Volume,
     /// Likewise its narrowness.
     Narrowness,
+    /// Its depth at the task's start, if its patch is [deep](super::calm).
+    FirstDepth,
     /// Its [head](super::light::head), if a light step needs that.
     Head,
     /// The fields of the [`Tangent`](super::light::Tangent) of its east face, if its patch takes light steps.

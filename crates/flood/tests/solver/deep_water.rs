@@ -226,6 +226,24 @@ fn a_long_narrow_reservoir_is_slowed_only_while_it_is_nearly_flat() {
     }
 }
 
+/// Slowed water reflects nothing, so no trace is left once the wave has passed. It was a decimetre off.
+#[test]
+fn a_wave_that_crosses_a_trench_between_two_batches_meets_its_true_depth() {
+    let turned = Turned::each(240, 4, CELL_M)[0];
+    for trench in [63.0..75.0, 63.0..65.0, 103.0..115.0, 143.0..147.0] {
+        let cells = trench.clone();
+        let depth = move |x: f64, _| if cells.contains(&(x / CELL_M)) { 15.0 } else { 1.0 };
+        let bed = depth.clone();
+        let mut scenario = turned.scenario(340.0, 0.02, move |x, y| -bed(x, y));
+        (scenario.edges, scenario.initial) = (Edges::Closed, Initial::Depth(turned.raster(depth)));
+        let hump = (0..=24).map(|k| (200.0 + 0.5 * f64::from(k), 0.2 * (PI * f64::from(k) / 24.0).sin().powi(2)));
+        scenario.levels = vec![turned.level(turned.start, &Vec::from_iter(hump))];
+        let [usual, short] = slowed_and_true(scenario);
+        let error_m = furthest(&usual, &short, "max_depth.tif");
+        assert!(error_m < 0.02, "{error_m} m off with a trench at {trench:?}");
+    }
+}
+
 /// The greatest speed above a drop, and that below it.
 fn speeds_at_a_drop(height_m: f64, m2_s: f64) -> [f64; 2] {
     let turned = Turned::each(80, 4, 1.0)[0];

@@ -1,5 +1,7 @@
 //! The loops for patches whose faces [reach](crate::kernel::walls) to walls. The plain loops pass over those.
 
+use std::f32::consts::SQRT_2;
+
 use fearless_simd::prelude::*;
 
 use super::{Staged, driven, pair, relief, roughness, set_flows, sill, velocities};
@@ -47,7 +49,10 @@ pub fn pass_over_shut<S: Simd>(reach: Flags<S>, flows: &mut Flows<S, 1>, crosswi
         open = open + velocity.equals(0.0).select(0.0, 0.25);
     }
     let beside = flows.parallel[2].abs().max(flows.parallel[3].abs());
-    flows.crosswise[0] = reach.select(flows.crosswise[0].abs().max(beside), flows.crosswise[0]);
+    let turning = flows.crosswise[0].abs().max(flows.crosswise[1].abs());
+    // A diagonal current is √2 times its part through a face. From about twice, jets grow in slits of one cell.
+    let around = beside.equals(0.0).select(turning * SQRT_2, turning.max(beside * SQRT_2));
+    flows.crosswise[0] = reach.select(around, flows.crosswise[0]);
     reach.select(across / open.max(0.25), across)
 }
 
