@@ -98,5 +98,6 @@ One node and three gave the same bytes. What more machines gain has not been tim
 ## What stands in the way
 
 - **Coarse floods.** The sewer takes two steps a second whatever the flood does. Under cells of 30 m a cycle lasts 80 s, and the sewer then needs 20 tasks and trips for it. A large network would cost far more than such a flood. Quiet pipes could take longer steps, as patches do.
+- **The lag of a cycle.** With a large pipe between two ponds, depths differ by up to 5 cm from a run with short steps, and the pipe's flow by up to 28% of its peak at moments.
 - **Traffic.** A task reads its neighbours' whole states, which are 88 bytes for each node and pipe. A tile of only the nodes near each side would send less.
 - **Real files.** Of those that were refused, most have control rules, street inlets or irregular sections.
