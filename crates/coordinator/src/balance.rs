@@ -14,7 +14,7 @@ mod usage;
 
 use std::time::Duration;
 
-use dues::{BUSY, Proposal, are_alike, propose};
+use dues::{BUSY, Proposal, are_alike, is_work, propose};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{RunLayout, Status};
 use spells::{Evidence, Spells};
@@ -180,7 +180,10 @@ fn layout_of(run: &Run, proposal: &Proposal) -> RunLayout {
 fn announce(run: &mut Run, proposal: &Proposal) {
     let mut changed: Vec<_> = proposal.shares.iter().filter(|(_, share)| !are_alike(**share, 1.0)).collect();
     changed.sort_by(|a, b| a.1.total_cmp(b.1));
-    let describe = |(&machine, share): (_, &f64)| format!("{:.0}% on {}", share * 100.0, run.hosts.name_of(machine));
+    let describe = |(&machine, &share): (_, &f64)| match run.hosts.name_of(machine) {
+        name if is_work(share) => format!("{:.0}% on {name}", share * 100.0),
+        name => format!("none on {name}"),
+    };
     run.log(match some_of(changed.into_iter().map(describe)) {
         shares if shares.is_empty() => "rebalancing: the machines are equally fast again".into(),
         shares => format!("rebalancing by the machines' speeds: of the usual share of tiles, a node gets {shares}"),

@@ -19,7 +19,7 @@ use crate::program::{Program, Step, name_of};
 use crate::world::{Pid, World};
 
 /// The words with which the coordinator logs each way of shifting work, and the name under which that is counted.
-const SHIFTS: [(&str, &str); 11] = [
+const SHIFTS: [(&str, &str); 12] = [
     ("go round the disk", "disks spared"),
     ("use the disk of", "disks tried again"),
     ("which has a slow disk", "machines emptied for a slow disk"),
@@ -27,6 +27,7 @@ const SHIFTS: [(&str, &str); 11] = [
     ("no save has been made for", "saves overdue"),
     ("get their shares back", "shares given back"),
     ("by the machines' speeds", "shares changed for a slow machine"),
+    ("gets none on", "machines given no work"),
     ("equally fast again", "shares made equal again"),
     ("is spread over all machines", "lost machines' work spread"),
     (", which has a slow processor", "machines left for a slow processor"),

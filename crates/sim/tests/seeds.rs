@@ -80,6 +80,7 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
     ];
     let tally = pass_and_reach(4000, Some(Focus::Speeds), &paths);
     assert!(paths.iter().all(|path| tally.get(path) >= 100), "{tally}");
+    assert!(tally.get("machines given no work") >= 10, "{tally}");
     // One seed in 35 takes this path, so the count is 114, give or take 11. That tells half that rate from chance.
     assert!(tally.get("shares made equal again") >= 75, "{tally}");
 }

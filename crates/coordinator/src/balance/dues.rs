@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::usage::{Machines, Usage, usual};
+use ledgerline_core::control::RunLayout;
+
+use super::usage::{Machines, Usage, computes, usual};
 use crate::MachineId;
 
 /// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
@@ -13,8 +15,12 @@ const SLACK: f64 = 0.9;
 pub(super) const ALIKE: f64 = 1.06;
 /// From this load on, workers count as busy.
 pub(super) const BUSY: f64 = 0.6;
-/// Every machine keeps some work, so that its speed stays known.
+/// A slow machine keeps some work, so that its speed stays known.
 const LEAST_SHARE: f64 = 0.05;
+/// The share of one that is to have none. A node with even less would count as parked.
+const NO_SHARE: f64 = 2.0 * RunLayout::LEAST_SHARE;
+/// The work of such machines may cost the others this part of the run's time.
+const DISPENSABLE: f64 = 0.1;
 
 #[derive(Clone, Copy)]
 pub(super) struct Due {
@@ -59,7 +65,36 @@ pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
         };
         Due { share, load }
     };
-    machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect()
+    let mut dues = machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect();
+    if is_bound_by_trips(machines) {
+        do_without_the_interrupted(machines, &mut dues);
+    }
+    dues
+}
+
+/// Whether even the busiest machine mostly waits, though kernels compute. Such a run goes at the pace of the machine that
+/// has its cores for the least time, however small its share: every exchange passes through it.
+fn is_bound_by_trips(machines: &Machines) -> bool {
+    computes(machines) && machines.values().all(|usage| usage.load < BUSY)
+}
+
+/// Gives no work to the machines that keep losing their cores, if the others can easily take it.
+fn do_without_the_interrupted(machines: &Machines, dues: &mut BTreeMap<MachineId, Due>) {
+    let least_given = usual(machines.values().map(Usage::given)) * SLOW;
+    let is_interrupted = |machine: &MachineId| machines[machine].given().is_some_and(|given| given < least_given);
+    let total = |interrupted| -> f64 {
+        let some = dues.iter().filter(|(machine, _)| is_interrupted(machine) == interrupted);
+        some.map(|(machine, due)| due.share * machines[machine].nodes).sum()
+    };
+    let peak = machines.values().map(|usage| usage.load).fold(0.0, f64::max);
+    if peak * total(true) < DISPENSABLE * total(false) {
+        dues.iter_mut().filter(|(machine, _)| is_interrupted(machine)).for_each(|(_, due)| due.share = NO_SHARE);
+    }
+}
+
+/// Whether a share is meant to bring any work.
+pub(super) fn is_work(share: f64) -> bool {
+    share > LEAST_SHARE / 2.0
 }
 
 pub(super) fn are_alike(share: f64, other: f64) -> bool {
@@ -79,5 +114,16 @@ pub(super) fn propose(machines: &Machines, bounds: impl Fn(MachineId) -> (f64, f
     let new_load = |(machine, usage): (_, &Usage)| dues[machine].load / usage.share * shares[machine];
     let old_peak = dues.values().map(|due| due.load).fold(0.0, f64::max);
     let new_peak = machines.iter().map(new_load).fold(0.0, f64::max) * old_total / new_total;
-    Proposal { shares, gain: (old_peak - new_peak) / old_peak.max(1.0) }
+    let mut gain = (old_peak - new_peak) / old_peak.max(1.0);
+    if is_bound_by_trips(machines) {
+        let pace = |share: &dyn Fn(MachineId) -> f64| {
+            let at_work = machines.iter().filter(|&(&machine, _)| is_work(share(machine)));
+            at_work.filter_map(|(_, usage)| usage.given()).fold(1.0, f64::min)
+        };
+        let by_trips = 1.0 - pace(&|machine| machines[&machine].share) / pace(&|machine| shares[&machine]);
+        if by_trips > 0.0 {
+            gain = by_trips + gain.min(0.0);
+        }
+    }
+    Proposal { shares, gain }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_core::control::{Pace, Status};
 use ledgerline_core::{NodeId, Position};
 
+use super::dues::{BUSY, is_work};
 use crate::run::Run;
 use crate::{MachineId, Time};
 
@@ -48,6 +49,13 @@ pub(super) struct Usage {
     pub pace: Pace,
     /// The time that its statuses cover, if they tell its pace. Otherwise that is the last one known.
     pub news: Option<Duration>,
+}
+
+impl Usage {
+    /// The part of their time in which its kernels had a core.
+    pub fn given(&self) -> Option<f64> {
+        (self.pace.nanos > 0).then(|| self.pace.part_given())
+    }
 }
 
 pub(super) type Machines = BTreeMap<MachineId, Usage>;
@@ -136,11 +144,15 @@ impl Meter {
             }
         }
         let usual_share = usual(machines.values().map(|usage| Some(usage.share / usage.nodes)));
+        let is_busy = usual(machines.values().map(|usage| Some(usage.load / usage.nodes))) > BUSY;
         for (machine, usage) in &mut machines {
             usage.share /= usage.nodes * usual_share;
             usage.load /= usage.nodes;
             usage.headway /= usage.nodes;
-            if usage.news.is_none() {
+            if usage.news.is_none() && is_busy && !is_work(usage.share) {
+                // Only work can show whether it has recovered, and the run can now use its cores.
+                usage.news = Some(run.now() - start.at);
+            } else if usage.news.is_none() {
                 usage.pace = self.last.get(machine).map(|last| last.pace).unwrap_or_default();
             }
         }
@@ -150,7 +162,7 @@ impl Meter {
 
 /// Whether the usual machine's kernels have a core for most of their time.
 pub(super) fn computes(machines: &Machines) -> bool {
-    usual(machines.values().map(|usage| (usage.pace.nanos > 0).then(|| usage.pace.part_given()))) >= COMPUTES
+    usual(machines.values().map(Usage::given)) >= COMPUTES
 }
 
 /// The upper median, which among two machines is the better one.

@@ -38,6 +38,8 @@ struct Race {
     length: Option<f64>,
     /// How many ticks a save takes, and has taken so far.
     save_ticks: (u32, u32),
+    /// The time that a round's messages take, beside a usual share's work. Such a round needs the cores of all that have work.
+    trips: f64,
 }
 
 impl Race {
@@ -45,7 +47,7 @@ impl Race {
         let mut stage = Stage::in_zones(nodes, machines, zones, |config| config.machines = 2);
         (0..machines).for_each(|machine| stage.happen(Event::Room(machine, 1)));
         stage.save(1);
-        Self { stage, done: 0.0, seen: 0, reports_every: 1, length: None, save_ticks: (0, 0) }
+        Self { stage, done: 0.0, seen: 0, reports_every: 1, length: None, save_ticks: (0, 0), trips: 0.0 }
     }
 
     /// Returns how many times as long that took as on sound machines. `conduct` takes a machine and the time.
@@ -63,13 +65,21 @@ impl Race {
         let shares = stage.layout().shares();
         let mean = shares.iter().sum::<f64>() / shares.len() as f64;
         let conducts = Vec::from_iter((0..stage.config.nodes).map(|node| conduct(stage.nodes[&node].machine)));
-        let times = Vec::from_iter(conducts.iter().zip(&shares).map(|(it, share)| it.work * share / mean / it.speed));
-        let slowest = times.iter().copied().fold(0.0, f64::max);
+        let work = |(it, &share): (&Conduct, &f64)| {
+            if self.trips > 0.0 && share < 0.02 { 0.0 } else { it.work * share / mean }
+        };
+        let works = Vec::from_iter(conducts.iter().zip(&shares).map(work));
+        let times = Vec::from_iter(works.iter().zip(&conducts).map(|(work, it)| work / it.speed));
+        let at_work = || works.iter().zip(&conducts).filter(|(work, _)| **work > 0.0);
+        let round = at_work().map(|it| it.0 + self.trips).fold(0.0, f64::max)
+            / at_work().map(|it| it.1.speed).fold(1.0, f64::min);
+        let slowest =
+            if self.trips > 0.0 { round / (1.0 + self.trips) } else { times.iter().copied().fold(0.0, f64::max) };
         stage.now += TICK;
         self.done += TICK.as_secs_f64() / slowest;
         let (position, ticks) = (100 + (self.done * 400.0) as u64, stage.now.div_duration_f64(TICK).round() as u64);
         for (node, (it, time)) in (0..).zip(conducts.into_iter().zip(times)) {
-            let nanos = TICK.as_nanos() as f64 * time / slowest;
+            let nanos = TICK.as_nanos() as f64 * time / slowest / (1.0 + self.trips);
             let (given, status) =
                 ((nanos * it.speed * it.awake) as u64, &mut stage.nodes.get_mut(&node).unwrap().status);
             status.pace += Pace { nanos: nanos as u64, given, work: given };
@@ -276,8 +286,8 @@ fn among_tenants(seed: u64) -> impl Fn(MachineId, f64) -> Conduct {
 
 #[test]
 fn bursts_of_other_tenants_change_no_share_and_make_nobody_sick() {
-    for seed in 0..4 {
-        let mut race = large_race();
+    for (seed, trips) in (0..6).zip([0.0, 2.0].into_iter().cycle()) {
+        let mut race = Race { trips, ..large_race() };
         race.go(10.0, |_, _| at(1.0));
         race.go(200.0, among_tenants(seed));
         assert_eq!((race.stage.view().shifts, race.found_sick()), (0, vec![]), "{seed}");
@@ -309,4 +319,22 @@ fn a_long_run_still_leaves_a_very_slow_machine_within_a_fiftieth_of_its_length()
     race.go(30.0, |_, _| at(1.0));
     race.go(12.0, only(2, 0.05));
     assert!(!race.uses(2) && race.found_sick() == [2]);
+}
+
+#[test]
+fn a_run_that_waits_for_trips_does_without_a_machine_that_keeps_losing_its_cores_until_it_needs_them() {
+    let mut race = Race { trips: 2.0, ..Race::new(8, 8, &[]) };
+    race.go(2.5, only(2, 0.55));
+    assert!(race.go(30.0, only(2, 0.55)) < 1.06 && race.stage.layout().share(2) < 0.01);
+    assert_eq!((race.stage.view().shifts, race.found_sick(), race.stage.incarnations()), (1, vec![], vec![0; 8]));
+    race.trips = 0.1;
+    race.go(15.0, |_, _| at(1.0));
+    assert!(race.stage.layout().is_equal());
+}
+
+#[test]
+fn it_keeps_such_machines_if_the_others_could_not_easily_take_their_work() {
+    let mut race = Race { trips: 1.0, ..Race::new(5, 5, &[]) };
+    race.go(30.0, |machine, _| at(if machine < 2 { 0.6 } else { 1.0 }));
+    assert!(race.stage.layout().shares().iter().all(|&share| share > 0.4));
 }
