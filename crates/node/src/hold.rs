@@ -40,6 +40,9 @@ impl<K: Named> Node<K> {
     pub(crate) fn release(&mut self, layout: RunLayout) {
         let start = self.start.as_mut().filter(|start| start.role == Role::Compute && start.layout.leads_to(&layout));
         if let Some(start) = start {
+            if start.layout != layout {
+                self.lead.shifted();
+            }
             (start.layout, self.hold.at) = (layout, None);
             self.report_status(self.status());
         }

@@ -19,6 +19,7 @@ mod disk;
 mod faults;
 mod hold;
 mod interface;
+mod lead;
 mod links;
 mod names;
 mod node;

@@ -12,6 +12,7 @@ use ledgerline_core::{Incarnation, NodeId, SaveId, TileId};
 use ledgerline_saves::{Caller, Store};
 
 use crate::hold::Hold;
+use crate::lead::Lead;
 use crate::links::Links;
 use crate::names::Names;
 use crate::outbox::Outbox;
@@ -36,6 +37,7 @@ pub struct Node<K> {
     pub(crate) is_paused: bool,
     pub(crate) program: Program,
     pub(crate) hold: Hold,
+    pub(crate) lead: Lead,
     pub(crate) names: Names,
     /// What is known of the program's variables, from this start and from the save that it began with.
     pub(crate) variables: Arc<BTreeMap<String, Variable>>,
@@ -67,6 +69,7 @@ impl<K: Named> Node<K> {
             is_paused: false,
             program: Program::new(),
             hold: Hold::default(),
+            lead: Lead::new(config.engine.window),
             names: Names::default(),
             variables: Arc::default(),
             workers: config.workers + config.borrowed_workers,

@@ -121,6 +121,7 @@ impl<K: Named> Node<K> {
             *filling = true;
             self.engine.fill();
         }
+        self.bound_lead(wait.as_ref());
         self.program.wait = wait.or(self.engine.window_is_full().then_some(Wait::Window));
     }
 
@@ -164,7 +165,8 @@ impl<K: Named> Node<K> {
 
     /// Changes how many unfinished tasks the walk may be ahead by. Any size is safe at any time.
     pub fn set_window(&mut self, window: usize) {
-        self.engine.set_window(window);
+        self.lead.allowed = window;
+        self.bound_lead(None);
     }
 
     /// Raises the bound on the tiles in memory to `bytes`, if it is lower.

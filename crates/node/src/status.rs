@@ -59,13 +59,20 @@ pub(crate) struct Reporting {
     probe: u64,
     last: Status,
     looks: u32,
+    /// How long it is from the last look to the next.
+    pause: Duration,
 }
 
 impl Reporting {
     pub fn new(gauges: Arc<Gauges>, out: &mut Outbox) -> Self {
         out.push(Action::Timer(STATUS_EVERY, Timer::Status));
         let (kernel_time, pace, price, last) = Default::default();
-        Self { looks: 0, gauges, kernel_time, pace, price, probe: 0, last }
+        Self { looks: 0, pause: STATUS_EVERY, gauges, kernel_time, pace, price, probe: 0, last }
+    }
+
+    /// Whether the program has said that it has got anywhere.
+    pub fn has_progress(&self) -> bool {
+        self.gauges.progress.load(Relaxed) > 1
     }
 }
 
@@ -86,11 +93,13 @@ impl<K: Named> Node<K> {
         }
         self.saves.look_at_disk(STATUS_EVERY);
         let status = self.status();
+        self.look_at_lead(self.reporting.pause, !status.waits_for.is_empty());
         let changed = status != self.reporting.last;
         if changed {
             self.report_status(status);
         }
-        self.out.push(Action::Timer(if changed { STATUS_EVERY } else { QUIET_STATUS_EVERY }, Timer::Status));
+        self.reporting.pause = if changed { STATUS_EVERY } else { QUIET_STATUS_EVERY };
+        self.out.push(Action::Timer(self.reporting.pause, Timer::Status));
     }
 
     pub(crate) fn report_readout(&mut self) {
