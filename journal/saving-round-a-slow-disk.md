@@ -39,7 +39,7 @@ The simulator slows all disks alike in some seeds, and fails if one is called si
 | ... and a commit ends the wait of a disk that took part in it | 0 in 5,000 |
 
 **Half of the others is not most.** Three disks all wrote 1 MB/s, and one had not yet come to its sync, so it looked a thousand times as fast. Both others were spared, all copies went to that one, and no save was made in 400 s.
-A disk is now spared only if more than half of the others have finished. Sparing is still not undone when the others turn out as slow.
+A disk is now spared only if more than half of the others have finished. Sparing ends at once if half of the others turn out as slow, unless that disk has been found sick.
 
 ## A slow link
 
@@ -70,9 +70,8 @@ two connections had to time out in turn. So a save that sends nothing for 2.5 s 
 
 ## What is left
 
-- In one of 4,000 fresh seeds (`--focus strain`, 920000936 at 643fd54e), a machine was to be left, and its node stayed for 20 s more, until the check ended the seed. No save committed meanwhile, and the run said so.
-  It is not traced. My guess is that the move waits for a copy of the committed save, which that disk holds up.
+- [On real machines](slow-among-many.md#on-real-machines), a slow link was left only after 28 s.
 - A link that is slow one way only is missed if the machine sends much the other way. Two machines can't tell which of them is slow.
 - A node's results and early exports still go through its own disk. If the disk turns slow in a run's last seconds, the run waits for it.
-- Real slow disks were not timed: the rig delays only syncs. The simulator also delays writes.
+- The rig delays only syncs. The simulator also delays writes, and one real slow disk has been timed.
 - [A slow flush on ZFS or NFS](slow-disks.md#a-write-waits-too) still counts as a hang. A second probe would wait behind the same flush.

@@ -25,22 +25,22 @@ reaches a second, which is about what leaving costs. By that rule no pattern of 
 On a starved host the controls are slow too. A long kernel is now measured while it runs, or a task of a second would hide a machine twenty times slow for twenty.
 
 **Remembering.** A time-out alone would let some run pay for each retry, so the leader tries the machine itself. But three passes 1.7 s apart let a machine back in that was slow in every other second, and the run that went back to it took
-15% longer than beside a dead one. Six passes, closer together, should stop that, and have not been timed.
+15% longer than beside a dead one. So it must now [pass every trial for 10 s](slow-among-many.md#three-smaller-faults).
 
 ## Mild slowness
 
 A shift now needs 1.5 s of evidence in place of 5, if the kernels compute and the run has lost half a second. A clean window no longer ends a streak. The busiest tenth of the machines are left out of the peak load, which replaces windows of
 up to 16 s among hundreds. In a scripted story, a tenth of 100 machines at half speed then cost under 1.15 times. On real processes that was not enough, and the traces showed why.
 
-**The changes in this table were tried, and are not in the code yet.** Commit 67b03d4e has them. Each figure is one or two runs with a machine at half speed, as a multiple of the time with no fault.
+These changes followed. Each figure is one or two runs with a machine at half speed, as a multiple of the time with no fault. The streak has since become [one spell for each machine](slow-among-many.md).
 
 | what holds the shift up | the change | without, with |
 | --- | --- | --- |
 | Until a save has been timed, it is taken to need 5 s | Price it by its bytes | a flood: 1.21, 1.16 |
-| In a ring the others run 5 s ahead before they wait, and all that has been walked | Count a slow machine's load as what it would need to keep up | a list: 1.27, 1.21. The first list was twice as long |
+| In a ring the others run 5 s ahead before they wait, and all that has been walked | Count a slow machine's load as what it would need to keep up with the fastest. Against the median it took 5 s, since its neighbours are held up at once | a list: 1.27, 1.21. The first list was twice as long |
 | With that, a second shift came while the slow node was still before the first | The last node must have passed it, and not node 0 | the list: 1.21, 1.10 |
 | Idle machines have no speed, and a window needs 20 tasks | The last speed stands, and long kernels end a window too | an ensemble: 1.98, 1.36 |
-| A script of pure kernels had walked four fifths of its run, and took 1.83 times as long | Bound the lead, as below | not shown |
+| A script of pure kernels had walked four fifths of its run, and took 1.83 times as long | Bound the lead, as below | a stencil: 1.69, 1.16 |
 
 ### The walk's lead
 
@@ -48,12 +48,18 @@ up to 16 s among hundreds. In a scripted story, a tenth of 100 machines at half 
 A list that needs more is short of tasks from the start, or has an idle worker that waits for no other node. So the trial's bound of a second grows after 0.5 s at first, and after 4 s once it has kept the workers busy.
 It is only for programs that report their progress, since the others' progress is known only from the walk's end.
 
-In its one timed run, a Rust stencil's workers were busy again 2 s after the shift. But a second machine was cut to 35% too, perhaps because the host was overloaded, and the run was unfinished after 1.8 times its usual time. So was a run that had left a machine twenty times slow, with the other workers busy for only two thirds of the time. The bound may be to blame for that, and its gain is unproved.
+Its first timed run was on an overloaded host, and showed nothing. These are single runs of the Rust `heat` on five machines, with one at half speed, in seconds:
+
+| a task takes | no fault | without the bound | with it |
+| --- | --- | --- | --- |
+| 0.2 ms | 39.8, and the same without the bound | 47.6 | 46.7 |
+| 0.6 ms | 32.4 | 37.7 | 35.3 |
+| 2.2 ms, so that the whole list fits the window | 17.8 | 30.1, with no shift | 20.7 |
 
 ### A slow machine's statuses are slow too
 
 With windows of half a second, a machine that ran a ninth of the time sent no status in every third one. It then looked idle, so the window showed no imbalance. A reshard needs that in four windows of five, and never came:
-a test's run went on for 198 s at a sixth of its pace. I first blamed the checkups, and a log of each window showed the cause. Now a window counts for neither side if a machine that the streak would relieve has no load in it.
+a test's run went on for 198 s at a sixth of its pace. I first blamed the checkups, and a log of each window showed the cause. Now a window counts for neither side of a machine that it has no news of.
 
 ## Measured
 

@@ -31,6 +31,8 @@ use crate::text::some_of;
 /// A wrong share is believed once it has shown for `Config::patience`. Sooner will do for a shift, if the kernels compute:
 /// once it has cost the run this part of that.
 const COSTLY: f64 = 0.1;
+/// A machine that has been slow for this part of the evidence's time is relieved too, if that gains more.
+const NEARLY: f64 = 0.5;
 /// A reshard can't be taken back cheaply, so it must have shown for this many times as long as it has not.
 const STEADY: u32 = 4;
 /// After this many times the evidence that a change needs, with none made, it needs half as much.
@@ -139,6 +141,11 @@ impl Balance {
     fn plan(&self, run: &Run, saves: &Saves, evidence: &Evidence) -> Option<Plan> {
         let (machines, lasted) = (self.meter.since(run, evidence.start), evidence.shown);
         let proposal = Some(propose(&machines, |it| evidence.bounds(it))).filter(|it| it.gain >= LEAST_GAIN)?;
+        // A second change would need twice the evidence, so machines that are nearly as well known come along.
+        let comes_along = |machine| self.spells.has_been_slow(machine, lasted.mul_f64(NEARLY));
+        let wider = propose(&machines, |it| if comes_along(it) { (0.0, 1.0) } else { evidence.bounds(it) });
+        let proposal =
+            Proposal { gain: proposal.gain, ..if wider.gain > proposal.gain + LEAST_GAIN { wider } else { proposal } };
         let (lost, needed) = (proposal.gain * lasted.as_secs_f64(), doubled(run.config.patience, self.changes));
         // What runs during a save is lost at a reshard's restart, so a fresh one is worth less than it seems.
         let unsaved = saves.unsaved_for(run.now());

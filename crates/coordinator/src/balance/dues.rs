@@ -44,15 +44,16 @@ pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
     let usual_capacity = usual_of(&|it| ratio(it.share, it.load));
     // A slow machine holds its neighbours up first, and they may be most.
     let best_headway = machines.values().map(|it| it.headway).fold(0.0, f64::max);
-    let is_idle = usual_of(&|it| Some(it.load)) < BUSY;
+    let (is_idle, computes) = (usual_of(&|it| Some(it.load)) < BUSY, computes(machines));
     let due = |usage: &Usage| {
         let speed = usage.pace.speed().map_or(1.0, |speed| speed / usual_speed);
         // The others wait for a slow machine only once they are far ahead of it, and a shift reaches none of that stretch.
         let falls_behind = speed < SLOW && usage.load > BUSY && best_headway > 0.0;
         let load = usage.load * if falls_behind { (best_headway / usage.headway).clamp(1.0, 1.0 / speed) } else { 1.0 };
         // Kernels can suffer more from a slow core than the loop does, from a smaller cache or narrower vectors. Time without
-        // a core costs all alike.
-        let least = speed.min(1.0) * core_speed(usage).map_or(speed, |own| own / usual_core).min(1.0);
+        // a core costs all alike, if they compute.
+        let core = core_speed(usage).filter(|_| computes).map_or(speed, |own| own / usual_core);
+        let least = speed.min(1.0) * core.min(1.0);
         // A slow machine may have light work just now.
         let most = if speed < SLOW { speed } else { speed.powi(2).max(1.0) };
         let share = match ratio(usage.share, load).map_or(1.0, |own| own / usual_capacity).clamp(least, most) {

@@ -82,6 +82,11 @@ impl Spells {
         self.0.retain(|_, spell| spell.hidden <= spell.shown);
     }
 
+    /// Whether a machine's share has been too large for this long, though perhaps not just now.
+    pub fn has_been_slow(&self, machine: MachineId, least: Duration) -> bool {
+        self.0.get(&(machine, Kind::TooLarge)).is_some_and(|spell| spell.shown >= least)
+    }
+
     /// The spells that still show, and have done so for `least`. A mild one needs `patience` in any case.
     pub fn evidence(&self, least: Duration, patience: Duration) -> Option<Evidence<'_>> {
         let counts = |(&key, spell): (&(MachineId, Kind), &Spell)| {

@@ -338,3 +338,15 @@ fn it_keeps_such_machines_if_the_others_could_not_easily_take_their_work() {
     race.go(30.0, |machine, _| at(if machine < 2 { 0.6 } else { 1.0 }));
     assert!(race.stage.layout().shares().iter().all(|&share| share > 0.4));
 }
+
+#[test]
+fn a_machine_that_turns_slow_just_after_another_is_relieved_by_the_same_shift() {
+    let mut race = Race::new(20, 20, &[]);
+    race.go(3.0, |machine, time| match machine {
+        3 => at(0.35),
+        13 if time > 0.55 => at(0.55),
+        _ => at(1.0),
+    });
+    let layout = race.stage.layout();
+    assert!(layout.share(3) < 0.35 && layout.share(13) < 0.65 && race.stage.view().shifts == 1, "{layout:?}");
+}
