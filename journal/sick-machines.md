@@ -25,7 +25,7 @@ reaches a second, which is about what leaving costs. By that rule no pattern of 
 On a starved host the controls are slow too. A long kernel is now measured while it runs, or a task of a second would hide a machine twenty times slow for twenty.
 
 **Remembering.** A time-out alone would let some run pay for each retry, so the leader tries the machine itself. But three passes 1.7 s apart let a machine back in that was slow in every other second, and the run that went back to it took
-15% longer than beside a dead one. So it must now [pass every trial for 10 s](slow-among-many.md#three-smaller-faults).
+15% longer than beside a dead one. So it must now [pass every trial for 10 s](slow-among-many.md#smaller-faults).
 
 ## Mild slowness
 

@@ -18,7 +18,7 @@ use dues::{BUSY, Proposal, are_alike, is_work, propose};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{RunLayout, Status};
 use spells::{Evidence, Spells};
-pub(crate) use usage::usual;
+pub(crate) use usage::{COMPUTES, usual};
 use usage::{Meter, computes};
 
 use crate::Time;

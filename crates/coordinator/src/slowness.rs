@@ -15,7 +15,7 @@ use std::time::Duration;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{CHECKUP_TIME, Order, Pace, Status};
 
-use crate::balance::usual;
+use crate::balance::{COMPUTES, usual};
 use crate::clock::doubled;
 use crate::payback::{bearable, uneven_shift};
 use crate::run::Run;
@@ -39,6 +39,9 @@ const LEAST_FORGIVEN: f64 = 0.05;
 const OF_UNSAVED: f64 = 0.1;
 /// A checkup is failed below this part of the slower control's speed. It must be failed twice, or by as much as twice.
 const FAILS_BELOW: f64 = 0.4;
+/// Where the usual kernel doesn't compute, all machines may be starved, and any can miss its turn. A failure then counts as
+/// no worse than this, so it takes three in a row.
+const DOUBTFUL_FAILURE: f64 = 0.5;
 /// A checkup that has no answer in this time shows nothing.
 const CHECKUP_LIMIT: Duration = CHECKUP_TIME.saturating_mul(15);
 /// The checkups that a machine has passed are forgotten once it has not been suspected for this long.
@@ -54,6 +57,7 @@ struct Reading {
     busy_micros: u64,
     pace: Pace,
     speed: Option<f64>,
+    part_given: f64,
     load: f64,
 }
 
@@ -115,7 +119,14 @@ impl Slowness {
     pub fn note(&mut self, run: &Run, node: NodeId, status: &Status) {
         let (at, busy_micros, pace) = (run.now(), status.counters.busy_micros, status.pace);
         let Some(machine) = run.machine_of(node) else { return };
-        let last = self.readings.entry(node).or_insert(Reading { at, busy_micros, pace, speed: None, load: 0.0 });
+        let last = self.readings.entry(node).or_insert(Reading {
+            at,
+            busy_micros,
+            pace,
+            speed: None,
+            part_given: 1.0,
+            load: 0.0,
+        });
         let sample = pace.since(last.pace);
         if Duration::from_nanos(sample.nanos) < LEAST_SAMPLE {
             return;
@@ -123,7 +134,14 @@ impl Slowness {
         let (crowding, passed) = (crowding(run, machine), (at - last.at).as_secs_f64());
         let busy = busy_micros.saturating_sub(last.busy_micros) as f64 / 1e6;
         let load = (busy / f64::from(run.config.workers) / passed.max(f64::MIN_POSITIVE)).min(1.0);
-        *last = Reading { at, busy_micros, pace, speed: sample.speed().map(|speed| speed * crowding), load };
+        *last = Reading {
+            at,
+            busy_micros,
+            pace,
+            speed: sample.speed().map(|speed| speed * crowding),
+            part_given: sample.part_given() * crowding,
+            load,
+        };
         let (speed, usual_load) = match self.usual {
             Some((usual, load)) => (last.speed.unwrap_or(0.0) / usual, load),
             None => (sample.part_given() * crowding, 0.0),
@@ -236,10 +254,14 @@ impl Slowness {
     fn judge(&mut self, run: &Run, Checkup { suspects, speeds, .. }: &Checkup) {
         let controls = speeds.iter().filter(|(machine, _)| !suspects.contains(machine));
         let slower = controls.filter_map(|(_, &(_, speed))| speed).min_by(f64::total_cmp);
+        let is_sound = |node: NodeId| run.machine_of(node).is_some_and(|machine| !suspects.contains(&machine));
+        let given = usual(self.readings.iter().map(|(&node, it)| is_sound(node).then_some(it.part_given)));
+        let worst = if given < COMPUTES { DOUBTFUL_FAILURE } else { 0.0 };
         for machine in suspects {
             let account = self.accounts.entry(*machine).or_default();
             let speed = speeds[machine].1.zip(slower).map(|(own, usual)| own / usual);
-            account.failures = speed.filter(|&it| it < FAILS_BELOW).map(|it| it * account.failures.unwrap_or(1.0));
+            let failure = speed.filter(|&it| it < FAILS_BELOW).map(|it| it.max(worst));
+            account.failures = failure.map(|it| it * account.failures.unwrap_or(1.0));
             if account.failures.is_none() {
                 account.spared_until = run.now() + doubled(run.config.patience / 20, account.passes);
                 // A burst may have ended just before the checkup, so the account stands. But it must not grow for ever.

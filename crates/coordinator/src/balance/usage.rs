@@ -15,7 +15,7 @@ use crate::{MachineId, Time};
 const WINDOWS: u32 = 10;
 /// Kernels compute if they have a core for this part of their time. Otherwise they wait, or all machines are starved, and
 /// speeds say less.
-const COMPUTES: f64 = 0.75;
+pub(crate) const COMPUTES: f64 = 0.75;
 /// A window of other kernels lasts until this many have ended for each worker.
 const TASKS_A_WINDOW: u64 = 4;
 

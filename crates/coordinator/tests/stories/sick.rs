@@ -342,11 +342,28 @@ fn it_keeps_such_machines_if_the_others_could_not_easily_take_their_work() {
 #[test]
 fn a_machine_that_turns_slow_just_after_another_is_relieved_by_the_same_shift() {
     let mut race = Race::new(20, 20, &[]);
+    race.go(1.0, |_, _| at(1.0));
     race.go(3.0, |machine, time| match machine {
         3 => at(0.35),
-        13 if time > 0.55 => at(0.55),
+        13 if time > 0.15 => at(0.55),
         _ => at(1.0),
     });
     let layout = race.stage.layout();
     assert!(layout.share(3) < 0.35 && layout.share(13) < 0.65 && race.stage.view().shifts == 1, "{layout:?}");
+}
+
+/// One machine's kernels sleep the most, and it has no core at every other checkup, or at all of them.
+#[test]
+fn beside_kernels_that_dont_compute_one_failed_checkup_makes_nobody_sick() {
+    for (passes_every_other, sick) in [(true, vec![]), (false, vec![2])] {
+        let mut race = Race::new(5, 5, &[]);
+        for _ in 0..200 {
+            let asked = race.stage.actions.iter().filter(|it| matches!(it, Action::Order(2, _, Order::CheckUp(_))));
+            let speed = if passes_every_other && asked.count() % 2 == 0 { 1.0 } else { 0.1 };
+            race.tick(|machine| {
+                if machine == 2 { Conduct { awake: 0.001, ..at(speed) } } else { Conduct { awake: 0.1, ..at(1.0) } }
+            });
+        }
+        assert_eq!(race.found_sick(), sick);
+    }
 }
