@@ -71,7 +71,7 @@ The timing of links missed that one. I guessed that the probe's handshake had fa
 - **A node stayed on a disk that the run was leaving** (seed 920000936, `--focus strain`). My guess had been a copy that the disk held up. In truth the run had paused for a last save before a reshard, no node is moved meanwhile, and that save needed the disk. Leaving now gives the reshard up.
 - **A machine was taken back between bursts.** It rested, and then passed three trials. Now it is tried twenty times over the whole of its 10 s. Healthy machines have one checkup for all of those, since each takes a core from their runs for 0.2 s.
 - **A test's sound machine was left,** once, on a host with eight threads to each core. Its kernels only slept, so their speed was noise, and a single bad checkup was enough for a verdict. Where the other kernels don't compute, it now takes three in a row.
-- **The simulator's longest test had not become slower,** though it took 315 s for 125. A thousand of its seeds need 87 processor seconds, against 75 in 0.6.1, so the rest was the other tests' load. It had 12,000 seeds only for a path that one in 250 took. One in 35 takes it now, so it has 4,000.
+- **The simulator's longest test had not become slower,** though it took 315 s for 125. A thousand of its seeds need 87 processor seconds, against 75 in 0.6.1, so the rest was the other tests' load. A third of that goes to checking each save on the disks, and the rest is spread thinly. I cut its 12,000 seeds to 4,000, since the rare path that they were for is now common. But that also meets fewer faults, so they are back.
 
 ## What is left
 

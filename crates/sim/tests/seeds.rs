@@ -78,11 +78,11 @@ fn long_seeds_pass_while_the_coordinator_shifts_their_work() {
         "shares given back",
         "machines emptied for a lossy link",
     ];
-    let tally = pass_and_reach(4000, Some(Focus::Speeds), &paths);
-    assert!(paths.iter().all(|path| tally.get(path) >= 100), "{tally}");
+    let tally = pass_and_reach(12_000, Some(Focus::Speeds), &paths);
+    assert!(paths.iter().all(|path| tally.get(path) >= 300), "{tally}");
     assert!(tally.get("machines given no work") >= 10, "{tally}");
-    // One seed in 35 takes this path, so the count is 114, give or take 11. That tells half that rate from chance.
-    assert!(tally.get("shares made equal again") >= 75, "{tally}");
+    // At least one seed in 35 takes this path, so the count is at least 340, give or take 19.
+    assert!(tally.get("shares made equal again") >= 225, "{tally}");
 }
 
 #[test]
