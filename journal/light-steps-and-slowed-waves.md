@@ -41,14 +41,53 @@ Switching it later does, whatever the amplitude. Ripples grew to 2 mm, against 0
 | no face without a velocity has a difference of level over 2 cm | at the instant when a dam goes, nothing has a gain yet. Ritter's solution was 75 mm off, and is 32 |
 | this is decided only at every fourth step | a choice for a whole patch carries news across it. At every step, that would need four times the halo |
 
-A patch used to make its neighbours at most one level slower, even dry ones. Beside a tidal channel, those took over half of all whole steps. Without rain, a patch whose haste is only its waves' now allows them two levels more.
+### Four false flows
 
-### Not in sub-grid cells
+A tester found single cells up to 1.4 m/s too fast in 7 of 117 random floods, and shores of sub-grid cells at 2.9 m/s for 0.1. The benches had passed, since they judge means and hydrographs.
+So [`flood_shores.py`](../bench/flood_shores.py) judges the worst cell, and [`flood_lakes.py`](../bench/flood_lakes.py) every reading. One build with a switch for each suspect then told the causes apart.
 
-A tester let a river rise up its bank in sub-grid cells. About 50 of 15,800 wet pixels, all at the shore just beyond a patch's edge, had greatest speeds of up to 2.9 m/s, where shorter steps and the solver before gave 0.1.
-Their depths were up to 30 mm too great, and their arrivals 155 s off. Plain cells were within 0.08 m/s. So sub-grid cells take no light steps, and ease no neighbour. I did not find which of the two was at fault. With that, the same river is within 0.08 m/s. It gives up the sub-grid river's gain below.
+My first 220 floods showed mostly two things that are no fault of light steps: a cell that barely reaches the 1 cm from which speeds count, and the first step in which a front wets a cell. The bench now leaves out the first.
 
-Among 117 random floods of plain cells, seven had one cell that was 0.5 to 1.4 m/s faster than with shorter steps or the solver before, which had one such flood. That may be the same fault, and is not traced.
+**Shores.** A deep stream can renew a thin face's water in one step, so a whole step just sets that face to the stream's speed. The tangent took that change for a force, and repeated it up to 15 times.
+Now `kept` is less by the share that is renewed, beyond the face's own Courant number. That excess is 0 in an even current, so the linear analysis stands.
+
+| m/s too fast in the worst cell of three rivers | | | |
+| --- | --- | --- | --- |
+| before | 0.63 | 0.40 | 0.56 |
+| no light steps | 0.02 | 0.01 | 0.01 |
+| no longer waits beside waves, which was the first suspect | 0.63 | 0.34 | 0.56 |
+| no velocity heads | 0.60 | 0.34 | 0.62 |
+| a face that is quickly renewed keeps its velocity | 0.50 | 0.04 | 0.03 |
+| **`kept` is less** | 0.04 | 0.02 | 0.02 |
+
+It was the sub-grid fault too: a river's 3.0 m/s fell to 0.15. In 60 sub-grid floods, the median worst cell is 0.04 m/s off with light steps and 0.03 without. So those cells take them again.
+
+**Two kinds of ripple** grew where a shallow current enters deep water. These are errors at a gauge, in mm:
+
+| | a seiche | a tide | pools |
+| --- | --- | --- | --- |
+| before | 12.6 | 44 | 8.0 |
+| a patch's neighbours are at most one level slower | 1.4 | 2.7 | 4.4 |
+| and a pond's head goes by its inflow | 1.3 | 0.5 | 0.8 |
+| 0.6.1 | 1.2 | 0.4 | 0.6 |
+
+Without rain, a patch that only waves quickened had allowed its neighbours two levels more. That was meant for dry banks, but wet shallows then resonated with it. It had saved `tide` nothing, `week` 2% and the lowland 6% of their updates, and is gone.
+And a cell's head had been capped by its *outflow*, so that a stream gives a pond none. A faster outflow then raised the head that drove it. The cap is now the momentum of the inflow.
+
+**A jet that drove itself** had nothing to do with steps, so no comparison with shorter ones could show it. I saw it only because I printed 0.6.1 beside them. A face that [reaches a wall](walls-and-banks.md) took water from behind a stair at its own speed.
+In a slit one cell wide, it so paid no velocity head to enter, and won one back on leaving. In 18 of 60 ragged basins that should have settled, speeds grew, up to 62 m/s. That water now has at most a multiple of the speed of the faces around.
+
+| multiple, in a slit | basins with a jet, of 60 | a bridge in such a slit, over its law |
+| --- | --- | --- |
+| 1 | 0 | 0.944 |
+| **√2** | not run | 0.954 |
+| 1.5 | 0 | 0.956 |
+| 2 | 3 | 0.968 |
+| 3 | 8 | 0.977 |
+
+So the margin is measured, and not proved. With 1, channels of plain cells moved by about 1% at most, and a sub-grid one went from 4.6% too deep to 6.2%. With √2 it has 4.6% again.
+
+**Still open,** and in 0.6.1 too: the first wetting of a cell under a sudden front, steep steps in sub-grid cells, and ripples in pools between sills (68 mm now, 48 unslowed, and 35 in 0.6.1). I have not traced the last. Waits beside a jump in depth are my guess.
 
 ## Slowed waves
 
@@ -76,7 +115,7 @@ Slowing had saved storms nothing: Missoula took 4,664 steps, against 4,651. So a
 
 **The price** is a broken batch when something reaches a lake that was slowed. A flood through a lake redid 936 of its 13,553 steps, and had redone none.
 
-### The rule is wrong, and is off
+### That rule was wrong
 
 A model that had written none of it tried the weak case. Its channels were 4 cells by 1,000, and their water came in through shallows, so that no source stood in the deep part. The solver before was within 0.9 mm of steps a third as long.
 
@@ -90,11 +129,40 @@ A model that had written none of it tried the weak case. Its channels were 4 cel
 Our own harbour had its level in the deepest water, so nothing was slowed there, and the test passed for the wrong reason. I see two causes. The root of the count is far less than a channel's length. And the step follows the wave's phase:
 the fall is least just when the current is fastest, so inertia is added at full speed and taken away later, which pumps the wave like a swing. A tighter estimate narrows that window, but does not shut it.
 
-So steps are planned for true waves, and `Model::with_slowed_waves` keeps the rule for tests. That gives up the town's four times fewer steps. Untried cures:
+Commit 13c741e8 has that rule.
 
-- Keep the momentum, and not the velocity, when a face's inertia changes. That would turn the pump into damping.
-- Let a run's slowing only ever lessen, once its deep water has shown a wave.
-- Divide the sum of falls by the root of the *still* patches alone, so that a channel that moves as a whole counts in full.
+### Measure the error instead
+
+More inertia acts as a pressure on the surface, which is a share of the water's own departure from flat. So the error is about the *range of levels* in the slowed water. That is the sum of the falls along every path, with no guess at length or shape.
+
+Lakes at different heights must not add their difference, and labelling them would take trips. So each deep patch sets the bits of its levels in a ring of 128 ticks of 0.12 mm. One lake's bits lie together, and the count of neighbouring bits is the sum of all lakes' ranges.
+An OR doesn't depend on blocks. The signal to plan for grows as the square of the range, and reaches the true one at 2.5 mm. It never falls again, which stops the pump.
+
+| worst error of a level in 20 long lakes of each kind, mm | seiche | tide | filling | surge | swing | pools | shower |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| true waves from 4 mm | | | 5.3 | 7.2 | 6.2 | | 6.5 |
+| from 2.5 mm, on other seeds | 2.5 | 3.2 | 2.4 | 3.5 | 6.1 | 2.6 | 2.1 |
+
+The blanks were spoilt by the ripples above, which is how I found those. A *swing* is an inflow at just the true seiche's period. Slowed water misses that resonance until it shows, so this error adds up, and the range doesn't bound it.
+
+A model that had written none of it then found two more holes:
+
+- **A wave crossed a trench between two batches' ends,** and left no trace, since slowed water reflects nothing. Greatest depths were 161 mm off. Now each task also measures how far any deep level has moved, and twice that counts as a range. That leaves 10 mm, where 0.6.1 has 6.
+  It also sees a trench of which each patch has only one cell. A trench further on was 30 mm off, but the wave is a bore by then, and with no trench at all both builds are 48 mm from shorter steps.
+- **Wind drives gyres under a flat surface,** and a ring canal's discharge was 95% low. So nothing is slowed under wind. The eddies of a slow jet are delayed likewise, by up to 0.02 m/s in the bench.
+
+On 105 further lakes, the bench then failed twice: by 68 mm in the pools above, and by 14 mm on a steep surge of 180 mm, where 0.6.1 has 13.
+
+| steps | before | now |
+| --- | --- | --- |
+| `town`, scale 1 | 133,500 | 32,328 |
+| `town`, scale 16 | 133,700 | 50,629 |
+| a crop of the largest town's cliff | 21,212 | 11,369 |
+
+None of those redid a step. At scale 16 the lake's range is 1.2 mm, and streams that fall 3 m off its rim set the step, at a true 5 m/s. At scale 400 I estimate several mm, so it should keep its true waves. That was not run.
+`week` is a river, whose scour hole has a slope and a current, so it gains little.
+
+**Why not more small steps for the deep patches alone?** A true wave crosses a halo of 21 cells in about 30 of today's steps, however the work is cut. So rounds could at most halve without a wider halo. It was not built.
 
 ## Cliffs
 
@@ -111,11 +179,24 @@ that is several cells wide.
 | a dam of 4 m, overtopped by 3 m²/s | 8.4 | 7.0 | 4.0 |
 | a spillway of 20 m at 2 in 1, 5 m²/s | about 20 | 17.3 | 11.9 |
 
-Hazard below a dam would have been far too low. No test had looked below the drop. Commit 9d62e0e4 has the rule. Braking only films of a few centimetres would still cure the large town, and is untried.
+Hazard below a dam would have been far too low. No test had looked below the drop. Commit 9d62e0e4 has the rule.
+
+**Only films are braked now.** A fall drives water by at most a cell's side and 400 times its own depth. These are speeds at the brink and at the toe, in m/s:
+
+| drop, and m²/s | Rand's toe | no limit | 200 depths | 100 depths |
+| --- | --- | --- | --- | --- |
+| 2 m, 0.2 | 4.6 | 5.0, 4.4 | the same | the same |
+| 7 m, 0.2 | 6.6 | 8.2, 6.6 | 7.8, 6.3 | 6.6, 5.5 |
+| 28 m, 0.2 | 9.6 | 14.2, 9.8 | 7.8, 6.3 | 6.6, 5.5 |
+| 28 m, 1 | 12.2 | 17.6, 16.1 | 13.7, 12.8 | 11.3, 10.7 |
+| 28 m, 5 | 15.6 | 19.4, 19.1 | the same | 19.1, 18.9 |
+| the crop's steps | | 19,103 | 10,268 | 9,594 |
+
+At 400 the crop takes 11,366 steps, and the third row's toe is still over 7 m/s. So it has a price: a film at the foot of a high cliff is up to a quarter slower than Rand's law, taken far beyond the drops that it was made for. Its speed at the brink was too high, and is less so.
 
 ## What each change gained
 
-These are single runs of early builds, on a busy machine, against the commit before. Counts of steps are exact. Processor seconds are good to about a fifth, except where both builds shared one core. None has the last rule for slowed waves.
+These are single runs of early builds, on a busy machine, against the commit before. Counts of steps are exact. Processor seconds are good to about a fifth, except where both builds shared one core. None has the last rules for slowed waves and cliffs.
 
 | change | flood | before | after |
 | --- | --- | --- | --- |

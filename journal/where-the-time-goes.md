@@ -102,7 +102,7 @@ The runs below are single ones. The maps of those three floods had the bytes of 
 ## What stands in the way
 
 **The small town waits for rims.** A round takes 12.5 ms, of which its kernels need 3 and a trip 1. The survey is off the path. But 64 blocks on 128 cores leave a machine no inner block to work on meanwhile, so its work, the packing and the trip add up.
-Machines were in kernels for 16 to 36% of the time, and each round waits for the busiest. It needs smaller blocks at the cuts or a deep halo there, and above all fewer steps: slowed waves gave a quarter as many, and [were wrong](light-steps-and-slowed-waves.md#the-rule-is-wrong-and-is-off).
+Machines were in kernels for 16 to 36% of the time, and each round waits for the busiest. It needs smaller blocks at the cuts or a deep halo there, and above all fewer steps: slowed waves gave a quarter as many, and [were wrong](light-steps-and-slowed-waves.md#that-rule-was-wrong).
 
 **The large town follows its slowest machine.** Each round waits for whichever machine has just lost its cores. Shares changed five times in the first five minutes, once to 5% for six machines, and one machine was left as sick. Not all of those can have been right, and I have not
 traced which were. The survey is back on the path, probably since the cliff's film keeps the signal from being calm. Its kernels alone would take the whole 200 s, with 239,000 steps.
