@@ -60,7 +60,7 @@ Now `kept` is less by the share that is renewed, beyond the face's own Courant n
 | a face that is quickly renewed keeps its velocity | 0.50 | 0.04 | 0.03 |
 | **`kept` is less** | 0.04 | 0.02 | 0.02 |
 
-It was the sub-grid fault too: a river's 3.0 m/s fell to 0.15. In 60 sub-grid floods, the median worst cell is 0.04 m/s off with light steps and 0.03 without. So those cells take them again.
+It was the sub-grid fault too: a river's 3.0 m/s fell to 0.15. In 60 sub-grid floods, the median worst cell is 0.04 m/s off with light steps and 0.03 without. So those cells take them again. A small sub-grid river then takes 7.7 processor seconds for 10.4, in one run of a development build. A release build of 0.6.1 takes 8.2.
 
 **Two kinds of ripple** grew where a shallow current enters deep water. These are errors at a gauge, in mm:
 
@@ -80,7 +80,7 @@ In a slit one cell wide, it so paid no velocity head to enter, and won one back 
 | multiple, in a slit | basins with a jet, of 60 | a bridge in such a slit, over its law |
 | --- | --- | --- |
 | 1 | 0 | 0.944 |
-| **√2** | not run | 0.954 |
+| **√2** | 0 | 0.954 |
 | 1.5 | 0 | 0.956 |
 | 2 | 3 | 0.968 |
 | 3 | 8 | 0.977 |
@@ -160,7 +160,7 @@ On 105 further lakes, the bench then failed twice: by 68 mm in the pools above, 
 | a crop of the largest town's cliff | 21,212 | 11,369 |
 
 None of those redid a step. At scale 16 the lake's range is 1.2 mm, and streams that fall 3 m off its rim set the step, at a true 5 m/s. At scale 400 I estimate several mm, so it should keep its true waves. That was not run.
-`week` is a river, whose scour hole has a slope and a current, so it gains little.
+`week` is a river, whose scour hole has a slope and a current, so it gains nothing.
 
 **Why not more small steps for the deep patches alone?** A true wave crosses a halo of 21 cells in about 30 of today's steps, however the work is cut. So rounds could at most halve without a wider halo. It was not built.
 
