@@ -247,7 +247,7 @@ mod tests {
     #[test]
     fn heavy_members_get_lanes_of_their_own_unless_moves_cost_more_or_newcomers_fill_the_gaps() {
         let members = [(0, 8e5), (0, 8e5), (1, 1e5), (2, 1e5), (2, 1e5)];
-        assert_eq!(deal(&[4.0; 3], &members, 10.0, 0.0).0[..2], [0, 1]);
+        assert_eq!(deal(&[4.0; 3], &members, 10.0, 0.0).0, [0, 1, 2, 2, 2]);
         for (move_cost, waiting) in [(1e6, 0.0), (10.0, 1e7)] {
             assert_eq!(deal(&[4.0; 3], &members, move_cost, waiting).0, members.map(|(lane, _)| lane));
         }

@@ -163,14 +163,16 @@ impl Turn {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_flood_io::{Grid, Raster, Scenario};
+
     use super::*;
 
     /// Whether members of so many cells, blocks and sweeps gain enough, with so many seconds of work left each.
     fn gain(cells: f64, blocks: usize, sweeps: f64, left: &[f64]) -> bool {
         let prospect = |left: &f64| Prospect { left: left * 1e9, sweeps, bytes: cells * BYTES_A_CELL, blocks };
         let members = Vec::from_iter(left.iter().map(prospect));
-        let [in_legs, spread] = times(Machines { nodes: 16, workers: 8 }, &members, 7e6);
-        spread < WORTHWHILE * in_legs
+        let all = Model::new(Scenario::new(Raster::from_fn(Grid::new(8, 8, 1.0), |_| 0.0), 1.0)).unwrap();
+        pays(Machines { nodes: 16, workers: 8 }, &members, &all)
     }
 
     #[test]
