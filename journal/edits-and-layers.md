@@ -34,5 +34,8 @@ They are a step on the terrain's raster, so each node edits only the windows tha
 **Narrow lines.** By centres alone, a line under a pixel wide leaves gaps, and a ditch under 1.41 pixels is dammed at each corner. I first meant to refuse such widths. But the right width then depends on the raster, which the user may change.
 So a line also takes each pixel that it passes through. That is a hexagon for each segment, the sweep of a pixel along it, and goes through the same painter as all polygons.
 
+**First depths rode on the edits.** A model that tested this raised a bank by 2 m in a still lake, and got 4.5 m/s: the lake's depths stood on top of the bank. I had taken the edited terrain for the bare one.
+Edits now count as buildings do, by [the same rule](first-depths-and-roofs.md#depths-under-a-building).
+
 **A design raster** goes through the terrain's own checks of units, datums and undeclared zeros. A design file filled with 0 around its site would otherwise dig a pit there in silence.
 It is sampled under each pixel's centre. A mean would be better for a much finer design, and is not built.

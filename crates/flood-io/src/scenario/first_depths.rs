@@ -178,7 +178,7 @@ fn spread(depths: &Raster, beds: &Raster, window: Window) -> Result<Vec<f64>> {
     Ok(spread)
 }
 
-/// Depths over the ground `after` a change, such as buildings make.
+/// Depths over the ground `after` a change, such as edits and buildings make.
 ///
 /// They came with the ground `before` it, unless they lie more level over the changed one, as those of an earlier run do.
 /// The water at the two ends of each changed run of a row tells which.

@@ -54,7 +54,7 @@ pub(super) struct Inputs<'a> {
     pub run: Run,
     /// The terrain's file, once it is open.
     pub ground: Option<Source>,
-    /// The terrain's own pixels, if its cells are means of those.
+    /// The terrain's own pixels before any edit, once it is open.
     pub pixels: Option<Raster>,
     /// The terrain's file has its heights in metres.
     pub is_in_metres: bool,

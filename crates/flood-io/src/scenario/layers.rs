@@ -133,7 +133,7 @@ impl Inputs<'_> {
         Ok(self.converted(value, (raster, pixels), cells, value_of, rule.to_owned()))
     }
 
-    /// Depths over `bare`, which is the terrain with no domain and no buildings.
+    /// Depths over `bare`, which is the terrain with no edits, no domain and no buildings.
     pub fn initial_depth(&mut self, value: &Spanned<Value>, terrain: &Raster, bare: &Raster) -> Result<Raster> {
         let Opened { raster, pixels, cells, convert, rule } =
             self.open_layer(value, value.get_ref(), &DEPTH, terrain)?;

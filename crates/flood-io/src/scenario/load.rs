@@ -60,11 +60,14 @@ impl Scenario {
         if !layers.is_empty() {
             keys = document.keys(layers.put_in(document, table))?;
         }
-        let terrain = match (inputs.edited(pixels, &keys.edit)?, &cells) {
-            (pixels, &Cells::Means(cell_m)) => inputs.in_cells(&keys.terrain, pixels, cell_m)?,
-            (pixels, _) => pixels,
+        let in_cells = |inputs: &Inputs, pixels: Raster| match cells {
+            Cells::Means(cell_m) => inputs.in_cells(&keys.terrain, pixels, cell_m),
+            Cells::Pixels | Cells::Subgrid(_) => Ok(pixels),
         };
-        let mut scenario = Scenario::new(terrain.clone(), duration_s);
+        inputs.pixels = Some(pixels.clone());
+        let edited = inputs.edited(pixels.clone(), &keys.edit)?;
+        let (terrain, mut scenario) =
+            (in_cells(&inputs, pixels)?, Scenario::new(in_cells(&inputs, edited)?, duration_s));
         if let Some(domain) = &keys.domain {
             scenario.unclipped_terrain = Some(scenario.terrain.clone());
             scenario.terrain = inputs.domain(domain, scenario.terrain)?;
@@ -82,13 +85,13 @@ impl Scenario {
         let earlier = inputs.notes.len();
         scenario.read_ground(document, &keys, &mut inputs, &terrain)?;
         scenario.notes_of_the_ground = earlier..inputs.notes.len();
-        if let Some(roofs) = &roofs {
-            roofs.seal(&mut scenario);
-            if let Initial::Depth(depths) = &mut scenario.initial
-                && inputs.first_roofs != scenario.roofs
-            {
-                *depths = first_depths::regraded(depths.clone(), terrain, scenario.terrain.clone());
-            }
+        roofs.iter().for_each(|roofs| roofs.seal(&mut scenario));
+        // A fingerprint of the roofs says nothing of edits under them.
+        scenario.roofs = scenario.roofs.filter(|_| keys.edit.is_empty());
+        if let Initial::Depth(depths) = &mut scenario.initial
+            && (!keys.edit.is_empty() || scenario.roofs.is_some_and(|own| inputs.first_roofs != Some(own)))
+        {
+            *depths = first_depths::regraded(depths.clone(), terrain, scenario.terrain.clone());
         }
         if let Cells::Subgrid(side) = cells {
             scenario.use_subgrid(side);
@@ -119,7 +122,7 @@ impl Scenario {
         Ok(scenario)
     }
 
-    /// The keys that apply to every cell. `bare` is the terrain with no domain and no buildings.
+    /// The keys that apply to every cell. `bare` is the terrain with no edits, no domain and no buildings.
     fn read_ground(&mut self, document: &Document, keys: &Keys, inputs: &mut Inputs, bare: &Raster) -> Result<()> {
         if let Some(manning) = &keys.manning {
             self.manning = inputs.manning(manning, &self.terrain)?;

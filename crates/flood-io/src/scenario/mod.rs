@@ -64,7 +64,7 @@ pub struct Scenario {
     /// The pixels under the cells, if the terrain is sub-grid. Each bed is then its cell's lowest pixel, and
     /// `unclipped_terrain`, `manning` and `initial` are on the pixels.
     pub subgrid: Option<Subgrid>,
-    /// A fingerprint of its `buildings`. A first depth that has it is over their roofs already.
+    /// A fingerprint of its `buildings`, unless it has edits. A first depth that has it is over their roofs already.
     pub roofs: Option<u64>,
     /// How long to simulate.
     pub duration_s: f64,

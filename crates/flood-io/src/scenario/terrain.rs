@@ -164,8 +164,7 @@ impl Inputs<'_> {
     }
 
     /// The terrain in cells that each have the mean of their pixels.
-    pub fn in_cells(&mut self, at: &Spanned<Value>, pixels: Raster, cell_m: f64) -> Result<Raster> {
-        self.pixels = Some(pixels.clone());
+    pub fn in_cells(&self, at: &Spanned<Value>, pixels: Raster, cell_m: f64) -> Result<Raster> {
         let grid = *pixels.grid();
         let pixel_m = grid.cell_width.max(grid.cell_height) * grid.unit_m;
         if cell_m < 0.999 * pixel_m {

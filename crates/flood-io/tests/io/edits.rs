@@ -1,6 +1,6 @@
 //! Edits of the ground.
 
-use ledgerline_flood_io::{Field, Raster, Scenario};
+use ledgerline_flood_io::{Field, Initial, Raster, Scenario};
 use serde_json::json;
 
 use crate::polygons::{CORNER, UTM, collection, open, site, square, star, whole};
@@ -133,6 +133,21 @@ fn each_member_adds_its_own_edits() {
         highest(format!("[matrix]\na = {{ no = {{}}, yes = {{ {more} }} }}\nb = {{ yes = {{ {more} }} }}")),
         [2.0, 3.0]
     );
+}
+
+#[test]
+fn first_depths_keep_their_level_over_an_edit_whichever_ground_they_came_with() {
+    let folder = with_squares().with_flat("deep.tif", 2.0, &placed(UTM, CORNER[0], CORNER[1]));
+    folder.run(&format!("ogr2ogr -a_srs {UTM} two.gpkg two.geojson"));
+    for (height_m, depth_m) in [(4.0, 0.0), (2.5, 0.5), (-1.0, 4.0)] {
+        folder.run(&format!("cp deep.tif own.tif; gdal_rasterize -q -burn {depth_m} -l two two.gpkg own.tif"));
+        for file in ["deep.tif", "own.tif"] {
+            let keys = format!("initial_depth = '{file}'\n[[edit]]\nshape = 'two.geojson'\nset_m = {height_m}");
+            let Initial::Depth(depths) = open(&folder, &keys).unwrap().initial else { panic!("it has no depths") };
+            let depths = whole(&Field::Raster(depths));
+            assert_eq!([depth_m, 2.0].map(|it| count(&depths, it)), [175, 1425], "{height_m} {file}");
+        }
+    }
 }
 
 #[test]

@@ -371,3 +371,14 @@ fn what_is_ambiguous_or_wrong_is_refused_by_line() {
         assert_refused(read(FLOW, csv, ""), words);
     }
 }
+
+#[test]
+fn observations_may_be_missing_but_a_marked_number_is_not_passed_over() {
+    let observed = |cell: &str| {
+        let folder = Folder::new().with("o.csv", format!("time_s,level_m\n0,1.2\n60,{cell}\n120,1.3\n"));
+        let scenario = folder.scenario("gauge = [{ name = 'g', x = 105, y = 215, observed = 'o.csv' }]");
+        scenario.map(|it| it.observed[0].series.points().len())
+    };
+    assert_eq!(["1.5", "", "NA", "-9999"].map(|cell| observed(cell).unwrap()), [3, 2, 2, 2]);
+    crate::assert_refused(observed("1.5*"), "line 3");
+}

@@ -244,7 +244,12 @@ impl Reading<'_> {
             None => blank_markers(&mut points, quantity, unit, is_dated),
         }
         if quantity.is_observed() && points.iter().any(|point| !point.value.is_nan()) {
-            points.retain(|point| !point.value.is_nan());
+            // A number with a mark, such as `1.5*`, may well be the peak, so it is refused below.
+            let rows = sheet.rows.iter().map(|row| (row.line, row.cell(column)));
+            let marked =
+                rows.filter(|(_, cell)| !numbers::is_number(cell) && cell.contains(|c: char| c.is_ascii_digit()));
+            let marked = std::collections::HashSet::<_>::from_iter(marked.map(|(line, _)| line));
+            points.retain(|point| !point.value.is_nan() || marked.contains(&point.line));
         }
         let is_totals = unit.dimension != quantity.unit.dimension;
         match self.totals(column) {
