@@ -170,7 +170,9 @@ fn a_command_that_leaves_a_run_unfinished_fails_the_job() {
 }
 
 /// A job's line that outlasts run 1 without a `wait`, which would copy its results.
-const UNTIL_COMPLETE: &str = r#"until ./ledgerline ps 1 --json | grep -q '"state":"complete'; do sleep 0.1; done"#;
+/// Each node has a `state` too, which is complete before the run is.
+const UNTIL_COMPLETE: &str = r#"until ./ledgerline ps 1 --json |
+    python3 -c 'import json, sys; sys.exit(json.load(sys.stdin)["state"] != "complete")'; do sleep 0.1; done"#;
 const TASKS: &str = "$4 == \"slurm-task\"";
 
 /// A job's line that signals those of its processes which this awk pattern picks.
