@@ -325,6 +325,24 @@ def test_a_sweep_that_changes_several_grids_gives_what_one_block_does(scene, pur
     assert_same_bits(results, scene.run("--sequential", script, out="reference"))
 
 
+def test_a_grid_of_many_blocks_can_be_discarded(scene):
+    script = scene.script("""
+        @ll.kernel
+        def grow(u: ll.Update):
+            u += 1
+
+        with ll.Flow() as flow:
+            u, v = (flow.grid(name, (24, 24), block=8) for name in "uv")
+            u.sweep(grow)
+            flow.discard(u)
+            v.sweep(grow)
+            flow.export(v)
+    """)
+    results = scene.run("--nodes", 3, script)
+    assert results["v"].sum() == 24 * 24
+    assert_same_bits(results, scene.run("--sequential", script, out="reference"))
+
+
 def test_discarded_tiles_leave_memory_and_cannot_be_used(scene):
     script = scene.script("""
         import sys

@@ -1,6 +1,5 @@
 //! Grids with halos.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -167,8 +166,6 @@ pub struct Grid {
     pub item: Arc<Item>,
     /// Each block's tile.
     pub tiles: Vec<TileId>,
-    /// Those and their rims.
-    pub all_tiles: Range<TileId>,
     /// Whether its cells have changed since its halos were filled.
     halos_are_old: AtomicBool,
     /// Locked only inside the walker's calls, so never contended.
@@ -187,13 +184,10 @@ impl Grid {
             16 => build::<[u64; 2]>(flow, &spec, &item),
             _ => bail!("a grid's items have 1, 2, 4, 8 or 16 bytes, not {size}; give it layers for several values"),
         };
-        let (inner, all_tiles) = walker.patiently(py, |flow| {
-            let first = flow.tiles_raw();
-            Ok((flow.call_foreign(spec.recipe.foreign(), declare)?, first..flow.tiles_raw()))
-        })?;
+        let inner = walker.patiently(py, |flow| flow.call_foreign(spec.recipe.foreign(), declare))?;
         let (name, layout) = (spec.name.to_owned(), spec.layout);
         let tiles = layout.blocks().map(|block| inner.tile(&block)).collect();
-        Ok(Self { walker, layout, name, item, tiles, all_tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
+        Ok(Self { walker, layout, name, item, tiles, halos_are_old: false.into(), inner: Mutex::new(inner) })
     }
 
     /// Checks that this grid's blocks cover the same cells as those of `swept`.

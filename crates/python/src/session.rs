@@ -363,16 +363,17 @@ impl Session {
 
     fn discard(&self, data: &Bound<PyAny>) -> PyResult<()> {
         let (walker, tiles) = if let Ok(grid) = data.cast::<Grid>().map(Bound::get) {
-            (&grid.walker, grid.all_tiles.clone())
+            // A block's rims are a set, which keeps its shape.
+            (&grid.walker, grid.tiles.clone())
         } else if let Ok(tile) = data.cast::<Tile>().map(Bound::get) {
-            (&tile.family.walker, tile.id()..tile.id() + 1)
+            (&tile.family.walker, vec![tile.id()])
         } else {
             let family = &data.cast::<Array>()?.get().family;
-            (&family.walker, family.first..family.first + family.len() as TileId)
+            (&family.walker, (family.first..).take(family.len()).collect())
         };
         self.own(walker)?;
         self.walker.patiently(data.py(), |flow| {
-            flow.discard(tiles.into());
+            tiles.iter().for_each(|&tile| flow.discard((tile..tile + 1).into()));
             Ok(())
         })
     }
