@@ -112,6 +112,8 @@ pub struct Config {
     pub notice: Duration,
     /// What the machine offers to runs.
     pub size: Size,
+    /// The kind of its GPUs.
+    pub gpu: ledgerline_gpu::Kind,
     /// How this agent acts while it leads.
     pub policy: Policy,
 }

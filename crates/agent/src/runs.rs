@@ -517,7 +517,14 @@ impl Runs {
                 } else {
                     Ok((copier(), Vec::new()))
                 };
-                let (exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
+                let (mut exec, pins) = laid_out.inspect_err(|_| drop(remove_tree(&files)))?;
+                // A node that has to go on where there is no GPU does the same tasks on the CPU.
+                exec.env.retain(|(name, _)| name != ledgerline_gpu::ENV);
+                let gpu = if agent.config.size.gpus > 0 { agent.config.gpu.name() } else { ledgerline_gpu::ABSENT };
+                match spec.options.gpu {
+                    true => exec.env.push((ledgerline_gpu::ENV.into(), gpu.into())),
+                    false => exec.unset.push(ledgerline_gpu::ENV.into()),
+                }
                 let watch = undeclared::watch(&spec.package, &exec, &pins, &agent.config.dir);
                 let reread =
                     Some(copies::reread(&spec.package, &files, &pins, exec.program.as_ref(), &agent.config.name));

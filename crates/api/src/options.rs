@@ -56,6 +56,9 @@ pub struct RunOptions {
     pub dump: bool,
     /// See [`Settings::trace`].
     pub trace: bool,
+    /// Whether each node has a GPU.
+    #[serde(default)]
+    pub gpu: bool,
 }
 
 /// Which runs a run goes before, and takes cores from.
@@ -71,24 +74,40 @@ pub enum Priority {
     High,
 }
 
-/// Cores, and memory for tiles.
+/// Cores, memory for tiles, and GPUs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Size {
     /// Cores.
     pub cores: u32,
     /// Bytes.
     pub memory: u64,
+    /// Cards.
+    #[serde(default)]
+    pub gpus: u32,
 }
 
 impl Size {
     /// Both together.
     pub fn plus(self, other: Self) -> Self {
-        Self { cores: self.cores.saturating_add(other.cores), memory: self.memory.saturating_add(other.memory) }
+        Self {
+            cores: self.cores.saturating_add(other.cores),
+            memory: self.memory.saturating_add(other.memory),
+            gpus: self.gpus.saturating_add(other.gpus),
+        }
     }
 
     /// What is left, if anything.
     pub fn minus(self, other: Self) -> Self {
-        Self { cores: self.cores.saturating_sub(other.cores), memory: self.memory.saturating_sub(other.memory) }
+        Self {
+            cores: self.cores.saturating_sub(other.cores),
+            memory: self.memory.saturating_sub(other.memory),
+            gpus: self.gpus.saturating_sub(other.gpus),
+        }
+    }
+
+    /// With no GPU.
+    pub fn new(cores: u32, memory: u64) -> Self {
+        Self { cores, memory, gpus: 0 }
     }
 
     /// The cores that this process may use, and the part of its memory that is [for tiles](Self::for_tiles).
@@ -97,7 +116,7 @@ impl Size {
         system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
         let limit = crate::cgroup::memory_limit().unwrap_or(u64::MAX);
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        Self { cores: cores as u32, memory: Self::for_tiles(system.total_memory().min(limit)) }
+        Self::new(cores as u32, Self::for_tiles(system.total_memory().min(limit)))
     }
 
     /// Three quarters of `memory`. Programs and buffers need the rest.
@@ -135,6 +154,11 @@ impl RunOptions {
             dump: self.dump,
             trace: self.trace,
         }
+    }
+
+    /// What a node with these settings takes of its machine.
+    pub fn node_size(&self, settings: &Settings) -> Size {
+        Size { cores: settings.workers, memory: settings.memory, gpus: self.gpu.into() }
     }
 
     /// How to coordinate nodes that have these settings.

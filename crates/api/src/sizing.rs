@@ -124,7 +124,7 @@ mod tests {
     const GIB: u64 = 1 << 30;
 
     fn fit(job: JobSize, machines: &[(usize, u32)], share: u32, workers: Option<u32>) -> (u16, u32) {
-        let each = |&(count, cores): &(usize, u32)| vec![Size { cores, memory: u64::from(cores) * GIB }; count];
+        let each = |&(count, cores): &(usize, u32)| vec![Size::new(cores, u64::from(cores) * GIB); count];
         let Shape { nodes, workers } = job.fit(&Vec::from_iter(machines.iter().flat_map(each)), share, 2, workers);
         (nodes, workers)
     }

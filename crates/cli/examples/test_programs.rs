@@ -52,6 +52,7 @@ fn main() -> ExitCode {
             ["braked-legs", scenario] => {
                 braked_flood(flow, scenario.as_ref(), |model| model.with_legs_of(Duration::from_millis(4)))?
             }
+            ["braked-gpu", scenario] => braked_flood(flow, scenario.as_ref(), |model| model.with_gpu(Some(gpu())))?,
             ["random" | "late", seed] => random(flow, seed.parse()?, None)?,
             ["paced", seed] => random(flow, seed.parse()?, Some(Duration::from_millis(8)))?,
             ["by-node-count", seed] => {
@@ -123,6 +124,18 @@ fn braked_flood(flow: &mut Flow, scenario: &Path, change: fn(Model) -> Model) ->
         while share > 0.8 && Path::new("brake").exists() {
             sleep(Duration::from_millis(20));
         }
+    })
+}
+
+/// The emulator. The first process to find the file `broken` deletes it, and gets kernels that make the driver fail.
+fn gpu() -> ledgerline_flood::Opener {
+    static IS_BROKEN: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    std::sync::Arc::new(|source| {
+        let mut source = source.clone();
+        if *IS_BROKEN.get_or_init(|| std::fs::remove_file("broken").is_ok()) {
+            source.text = source.text.replace("mul.lo.u32", "sub.u32");
+        }
+        ledgerline_gpu::Device::open(ledgerline_gpu::Kind::Emulated)?.queue(&source)
     })
 }
 

@@ -12,6 +12,7 @@ use ledgerline_agent::Config;
 use ledgerline_api::client::resolve;
 use ledgerline_api::options::Size;
 use ledgerline_api::store::Place;
+use ledgerline_gpu::Kind;
 use ledgerline_wire::credentials::{Credentials, Role};
 
 use crate::connect::{self, PORT};
@@ -71,6 +72,9 @@ pub struct Args {
     /// The memory to offer to runs' tiles [default: 3/4 of the machine's, or of its cgroup's limit]
     #[arg(long, value_name = "BYTES", value_parser = positive_bytes)]
     memory: Option<u64>,
+    /// The NVIDIA cards to offer to floods [default: all that it can see]
+    #[arg(long, value_name = "N")]
+    gpus: Option<u32>,
     #[command(flatten)]
     policy: Policy,
 }
@@ -152,7 +156,15 @@ async fn configure(args: Args) -> Result<Config> {
     }
     let host = gethostname::gethostname().to_string_lossy().into_owned();
     let (listen, advertise) = addresses(&args, &host).await?;
-    let machine = Size::of_this_machine();
+    let (machine, gpu) = (Size::of_this_machine(), Kind::from_env().map_err(bad_input)?.unwrap_or(Kind::Card));
+    let gpus = match args.gpus {
+        None => gpu.count().unwrap_or(0),
+        Some(gpus) if gpus == 0 || gpu == Kind::Emulated => gpus,
+        Some(gpus) => match gpu.count().map_err(|why| bad_input(format!("--gpus {gpus}: {why}")))? {
+            found if found < gpus => return Err(bad_input(format!("--gpus is {gpus}, and this machine has {found}"))),
+            _ => gpus,
+        },
+    };
     let Policy { voters, silence, replace_voter, keep_files, forget_after, anchor } = args.policy;
     let (silence, least_silence) = (silence.unwrap_or(SILENCE), silence.unwrap_or(LEAST_SILENCE));
     Ok(Config {
@@ -174,7 +186,8 @@ async fn configure(args: Args) -> Result<Config> {
         zone: args.zone.or_else(crate::cluster::zone_in_slurm),
         no_vote: args.no_vote,
         notice: args.notice.unwrap_or(signals::NOTICE),
-        size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory) },
+        size: Size { cores: args.cores.unwrap_or(machine.cores), memory: args.memory.unwrap_or(machine.memory), gpus },
+        gpu,
         policy: ledgerline_leader::Policy { voters, silence, least_silence, replace_voter, keep_files, forget_after },
     })
 }

@@ -1,5 +1,7 @@
 //! A flood that loses a node keeps its discharges, maxima, readings and ledger.
 
+#[path = "flood/gpu.rs"]
+mod gpu;
 mod support;
 
 use std::fs;

@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use ledgerline::grid::{Block, Grid};
 use ledgerline::{Flow, Group, Result, Tile};
-use ledgerline_flood_io::{Field, Initial, Window};
+use ledgerline_flood_io::{Initial, Window};
 
 use crate::clock::Batch;
 use crate::dealer::Dealer;
 use crate::drifts::Drifts;
 use crate::edges::Owner;
 use crate::gains::Gains;
+use crate::gpu::{self, Resident, Tiled};
 use crate::ground::Ground;
 use crate::kernel::culverts::Part;
 use crate::kernel::manholes::SewerTiles;
@@ -89,6 +90,8 @@ pub struct Basin {
     kept_s: f64,
     /// The places in the scenario of each block's gauges.
     gauged: BTreeMap<usize, Vec<usize>>,
+    /// If its water stays on a GPU.
+    resident: Option<Resident>,
 }
 
 impl Basin {
@@ -115,6 +118,7 @@ impl Basin {
             time_s: model.start_s(),
             kept_s: model.start_s(),
             gauged: BTreeMap::new(),
+            resident: gpu::is_used(model).then(|| Resident::new(flow, model)),
         };
         let gauged = scenario.gauges.iter().map(|gauge| layout.holding(gauge.cell.row, gauge.cell.col).index);
         gauged.clone().enumerate().for_each(|(gauge, index)| basin.gauged.entry(index).or_default().push(gauge));
@@ -173,6 +177,10 @@ impl Basin {
 
     /// Adds the tasks that take every block through a batch of steps.
     pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
+        self.time_s = batch.end_s;
+        if let Some(resident) = &mut self.resident {
+            return resident.advance(flow, batch);
+        }
         self.change_rain(flow, batch.spell(&self.model.scenario));
         for steps in batch.parts(kernel::CYCLE) {
             if steps.start.is_multiple_of(self.model.settings.steps_per_batch) {
@@ -242,11 +250,21 @@ impl Basin {
             self.pumps.swept();
         }
         self.dealer.count(batch.steps);
-        self.time_s = batch.end_s;
+    }
+
+    /// Brings the water, the records and the structures' tiles up to date. They lag only in a flood on a GPU.
+    pub fn settle(&mut self, flow: &mut Flow) {
+        self.resident.iter_mut().for_each(|resident| resident.settle(flow));
+    }
+
+    /// Whether they are.
+    pub fn is_settled(&self) -> bool {
+        self.resident.as_ref().is_none_or(Resident::is_settled)
     }
 
     /// Makes the water as it is now the restart point.
     pub fn keep(&mut self, flow: &mut Flow) {
+        self.settle(flow);
         let lines = Lines::of(&self.model.scenario);
         let [cells, tally] = ["kept water", "kept tally"].map(|kind| self.model.own(kind));
         for block in self.water.blocks_after(std::mem::replace(&mut self.kept_blocks, self.tallies.len())) {
@@ -273,6 +291,7 @@ impl Basin {
 
     /// Adds the tasks that go back to the restart point. Readings stay: later ones are written again.
     pub fn restore(&mut self, flow: &mut Flow) {
+        self.resident.iter_mut().for_each(Resident::forget);
         let model = Arc::clone(&self.model);
         let others = |block: &Block| {
             let tiles = awake(&self.companions, block);
@@ -376,7 +395,7 @@ impl Basin {
     fn wake_blocks(&mut self, flow: &mut Flow) {
         let kinds = KINDS.map(|kind| self.model.own(kind));
         for (block, group) in self.dealer.deal(flow, &self.water) {
-            self.wake(flow, block, group, &kinds);
+            self.wake(flow, block, self.resident.as_ref().map_or(group, Resident::group), &kinds);
         }
     }
 
@@ -388,7 +407,7 @@ impl Basin {
         self.water.add_with_halos(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));
         let model = Arc::clone(&self.model);
         let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
-        let gridded = scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)));
+        let gridded = stock::has_rain_rasters(scenario) && self.resident.is_none();
         let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
         let discharges = sections::meters(&self.model, &block).count() * self.model.gauge_times_s.len();
         let lines = Lines::of(scenario);
@@ -409,6 +428,23 @@ impl Basin {
         self.pipes.wake(flow, &block, group);
         self.passed.wake(flow, passed, &block, group);
         self.tallies.push(tiles.tally);
+        if let Some((resident, (water, _))) = self.resident.as_mut().zip(self.water.tile(&block)) {
+            let Companions { ground, records, tally, readings, discharges, .. } = tiles;
+            let (passed, culverts, pumps) =
+                (self.passed.tile(&block), self.culverts.tile(&block), self.pumps.tile(&block));
+            resident.wake(Tiled {
+                block,
+                ground,
+                water,
+                records,
+                tally,
+                readings,
+                discharges,
+                passed,
+                culverts,
+                pumps,
+            });
+        }
     }
 
     /// Loads a new spell's rates, where rain comes from rasters.

@@ -19,7 +19,7 @@ use crate::tally::Tally;
 use crate::{FILM_M, Model, passed};
 
 /// Things of one kind, by row.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ByRow<T> {
     items: Vec<T>,
     /// Where each row's things start, up to one past the last row that has any.

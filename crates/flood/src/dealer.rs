@@ -40,7 +40,9 @@ pub struct Dealer {
 impl Dealer {
     /// A dealer for the model's placement.
     pub fn new(model: &Model) -> Self {
-        let (layout, placement) = (model.settings.layout, model.settings.placement);
+        // On a GPU all blocks are in one group, and none is ever moved.
+        let placement = if crate::gpu::is_used(model) { Placement::Scattered } else { model.settings.placement };
+        let layout = model.settings.layout;
         let blocks = layout.blocks().len();
         let cells = layout.blocks().map(|Block { rows, halo, stride, .. }| ((rows + halo) * stride) as f64).collect();
         let (costs, work) = (vec![0.0; blocks], vec![0.0; blocks]);

@@ -96,7 +96,7 @@ fn owner(model: &Model, face: &Face) -> usize {
 }
 
 /// Finds a block's drifts from the samples of some others. One that is not among them is dry.
-fn fill(model: &Model, block: &Block, sampled: &[(&Block, &[Sample])], drifts: &mut [Drift]) {
+pub fn fill(model: &Model, block: &Block, sampled: &[(&Block, &[Sample])], drifts: &mut [Drift]) {
     for (number, places) in bridges::near(model, block) {
         let of_bridge = |&(block, samples): &(&Block, _)| {
             let (_, places) = bridges::near(model, block).find(|(other, _)| *other == number)?;

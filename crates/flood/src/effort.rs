@@ -32,6 +32,8 @@ pub struct Effort {
     pub memory: u64,
     /// About how many times its blocks exchange their rims. It is 0 for an ensemble, whose members wait for no other.
     pub rounds: u64,
+    /// How many floods it can solve at once.
+    pub floods: usize,
 }
 
 impl Model {
@@ -48,6 +50,7 @@ impl Model {
             };
             return Effort {
                 rounds: 0,
+                floods: at_once,
                 cores: of_most(at_once, |one| one.cores.min(CORES_A_MEMBER).into()).try_into().unwrap_or(u32::MAX),
                 core_seconds: sum(|one| one.core_seconds),
                 memory: of_most(crate::ensemble::least_width(self), |one| one.memory).saturating_mul(2),
@@ -68,6 +71,7 @@ impl Model {
         let cores = (cells / CELLS_A_CORE).ceil().min(seconds);
         Effort {
             rounds: (steps / CYCLE as f64).ceil() as u64,
+            floods: 1,
             cores: cores as u32,
             core_seconds: seconds as u64,
             memory: (cells * (BYTES_A_CELL + pixels * BYTES_A_PIXEL)) as u64,

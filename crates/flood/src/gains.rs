@@ -78,7 +78,7 @@ impl Gains {
 }
 
 /// Finds the gains from the depths, by their faces' places. It takes them in that order, so blocks change no bit.
-fn fill(model: &Model, depths: &BTreeMap<usize, f32>, gains: &mut [f64]) {
+pub fn fill(model: &Model, depths: &BTreeMap<usize, f32>, gains: &mut [f64]) {
     let mut stretches = vec![(Vec::new(), Vec::new()); model.edges.ratings.len()];
     for (place, face) in model.edges.faces.iter().enumerate() {
         if let Law::Rated { rating, face, bed_m } = face.law {

@@ -15,6 +15,7 @@ mod effort;
 mod ensemble;
 mod footprint;
 mod gains;
+mod gpu;
 mod ground;
 mod inlets;
 mod kernel;
@@ -59,6 +60,8 @@ use boundary::Boundary;
 use culverts::chains::Chains;
 use edges::{Edges, Owner};
 pub use effort::Effort;
+use gpu::Gpu;
+pub use gpu::Opener;
 use ground::Ground;
 use nearby::Nearby;
 use pumps::Pumps;
@@ -87,8 +90,9 @@ pub fn program(flow: &mut Flow, scenario: impl AsRef<Path>) -> Result<()> {
     if std::env::var_os(ledgerline::plan::PLAN_ENV).is_none() {
         opened.check_in(flow)?;
     }
+    let gpu = gpu::choose(flow, &mut opened)?;
     cutting::choose(flow, &mut opened)?;
-    let mut model = Model::new(opened)?.with_level(level_from_env()?);
+    let mut model = Model { gpu, ..Model::new(opened)?.with_level(level_from_env()?) };
     let text = io::read_input(scenario.as_ref())?;
     model.fingerprint = text.fold(model.fingerprint);
     solve(flow, model)
@@ -176,6 +180,7 @@ pub struct Model {
     cuts_every_task: bool,
     /// See [`Model::with_legs_of`].
     leg_ns: Option<f64>,
+    gpu: Gpu,
 }
 
 impl Model {
@@ -227,6 +232,7 @@ impl Model {
             boundaries: settings.layout.blocks().map(|_| OnceLock::new()).collect(),
             cuts_every_task: false,
             leg_ns: None,
+            gpu: Gpu::default(),
             level: Level::new(),
             scenario,
             settings,
@@ -250,7 +256,8 @@ impl Model {
         let io::Member { name, scenario, .. } = self.members[place].clone();
         let own = Model::among(scenario, floods).map_err(ensemble::named(&name))?;
         let fingerprint = self.fingerprint.fold(own.fingerprint);
-        Ok(Model { name: Some(name), fingerprint, level: self.level, cuts_every_task: self.cuts_every_task, ..own })
+        let (level, cuts_every_task, gpu) = (self.level, self.cuts_every_task, self.gpu.clone());
+        Ok(Model { name: Some(name), fingerprint, level, cuts_every_task, gpu, ..own })
     }
 
     /// The model of each member in turn, to look at.
@@ -272,6 +279,17 @@ impl Model {
     /// does after a move. The results have the same bits.
     pub fn with_legs_of(self, work: std::time::Duration) -> Self {
         Self { leg_ns: Some(work.as_nanos() as f64), ..self }
+    }
+
+    /// Gives it the list of a flood on a GPU, whose tasks use a device if they can open one, and else the CPU. The results
+    /// have the same bits.
+    pub fn with_gpu(self, opener: Option<Opener>) -> Self {
+        Self { gpu: Gpu { opener, is_offered: true, is_listed: true, was_offered: true, forgets: false }, ..self }
+    }
+
+    /// Has each of those tasks begin from its tiles, as it does after a loss.
+    pub fn with_forgetful_gpu(self, opener: Option<Opener>) -> Self {
+        Self { gpu: Gpu { opener, is_offered: true, is_listed: true, was_offered: true, forgets: true }, ..self }
     }
 
     fn boundary(&self, block: &Block, ground: Ground<'_>) -> &Boundary {

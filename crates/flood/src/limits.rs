@@ -35,6 +35,11 @@ fn looks(model: &Model, time_s: f64) -> u32 {
     (crate::watch::Period::of(model).share(time_s) * LOOKS) as u32
 }
 
+/// Whether one is due at the end of a batch.
+pub fn looks_after(model: &Model, batch: Batch) -> bool {
+    looks(model, batch.start_s) != looks(model, batch.end_s)
+}
+
 impl Fastest {
     fn signal_m_s(self) -> f32 {
         signals::of_cell(self.speed_m_s, self.depth_m)
@@ -43,7 +48,7 @@ impl Fastest {
     /// That of a block's water at the end of a batch, or a cell with no signal unless a look is due.
     pub fn look(model: &Model, block: &Block, water: &[f32], batch: Batch) -> Self {
         let mut fastest = Self::default();
-        if looks(model, batch.start_s) == looks(model, batch.end_s) {
+        if !looks_after(model, batch) {
             return fastest;
         }
         let (mut of_row, mut so_far) = (vec![0.0; block.stride], 0);

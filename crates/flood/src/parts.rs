@@ -184,6 +184,11 @@ impl<T: Pod + Send + Sync> Holders<T> {
         (near.map(|index| Some(self.holders.get(index)?.turns[self.turn].read())).collect(), own)
     }
 
+    /// A block's tile as it is now, if it holds any part.
+    pub fn tile(&self, block: &Block) -> Option<Tile<T>> {
+        Some(self.holders.get(&block.index)?.turns[self.turn])
+    }
+
     /// Which tiles are current, and how many holders are awake. A block's accesses depend on nothing else.
     pub fn key(&self) -> (usize, usize) {
         (self.turn, self.holders.len())

@@ -38,7 +38,8 @@ pub fn unpack(lines: Lines, block: &Block, copy: &[f32], water: &mut [f32], reco
     }
 }
 
-fn water_lines(block: &Block) -> impl Iterator<Item = Range<usize>> {
+/// Where a water tile has the block's own cells.
+pub fn water_lines(block: &Block) -> impl Iterator<Item = Range<usize>> {
     let starts =
         (0..block.rows as isize).flat_map(move |row| (0..block.layers).map(move |layer| block.at(layer, row, 0)));
     starts.map(|start| start..start + block.cols)

@@ -14,9 +14,9 @@ const BREAKING_UNEVEN_M: f64 = 3.5e-3;
 /// A level that moves in one task counts as so many times that much unevenness. Waves cross about ten cells meanwhile.
 const SWINGS: f64 = 2.0;
 /// The signal of the slowest class. Each next one's is about a fifth faster.
-const LEAST_M_S: f32 = 4.0;
+pub const LEAST_M_S: f32 = 4.0;
 /// Levels are counted in *ticks*, of which a metre has so many.
-const TICKS: f32 = 8192.0;
+pub const TICKS: f32 = 8192.0;
 
 /// What a batch's deep patches say, by their true signals. No bit depends on their order.
 #[repr(C)]
@@ -26,14 +26,14 @@ pub struct Slowed([Class; 12]);
 /// The patches with about one signal.
 #[repr(C)]
 #[derive(Debug, Clone, Copy, Default, Pod, Zeroable)]
-struct Class {
+pub struct Class {
     /// A ring of 128 ticks, with a bit for each that their surface has at the batch's end. One lake's bits lie together, so
     /// lakes at different levels need not be told apart.
-    levels: [u32; 4],
+    pub levels: [u32; 4],
     /// The bits of their greatest signal.
-    signal: u32,
+    pub signal: u32,
     /// Those of the furthest that any level has moved in one task.
-    swing: u32,
+    pub swing: u32,
 }
 
 impl Slowed {

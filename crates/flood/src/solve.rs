@@ -32,6 +32,8 @@ pub struct Figures {
     pub courant: f64,
     /// The cells computed, summed over the steps.
     pub cell_updates: u64,
+    /// Those that a GPU computed.
+    pub gpu_cell_updates: u64,
     /// Where water left, and whatever else the user should check.
     pub notes: Vec<String>,
 }
@@ -44,6 +46,7 @@ impl Figures {
         flow.report("courant", (self.courant * 1e3).round() / 1e3);
         flow.report("notes", self.notes);
         flow.report("cell_updates", self.cell_updates);
+        flow.report("gpu_cell_updates", self.gpu_cell_updates);
     }
 }
 
@@ -228,6 +231,9 @@ impl Solve {
     /// Records the newest batch, once no survey is due.
     fn close_batch(&mut self, flow: &mut Flow) -> Result<()> {
         if self.due().is_none() {
+            if self.late == 0 {
+                self.basin.settle(flow);
+            }
             let time_s = self.time_s();
             let has_started = self.breach_gauges.settle(flow, &self.model, &self.basin, time_s)?;
             if drowned::settle(flow, &self.model, &self.basin, time_s)? || has_started {
@@ -258,6 +264,7 @@ impl Solve {
         let left = edges::report::notes(model.scenario.terrain.grid(), tally.outflow_m3.map(Sum::value), &tally.left);
         let figures = Figures {
             cell_updates: tally.cell_updates,
+            gpu_cell_updates: tally.gpu_cell_updates,
             notes: [
                 model.scenario.notes.clone(),
                 model.past.notes.clone(),
@@ -269,6 +276,7 @@ impl Solve {
                 left,
                 model.edges.notes.clone(),
                 Vec::from_iter(limits.note(&model)),
+                Vec::from_iter(crate::gpu::note(&model, [tally.cell_updates, tally.gpu_cell_updates])),
             ]
             .concat(),
             ..clock.figures()

@@ -2,7 +2,7 @@
 
 use ledgerline::Result;
 use ledgerline::grid::Block;
-use ledgerline_flood_io::{Field, Initial};
+use ledgerline_flood_io::{Field, Initial, Scenario};
 
 use crate::ground::{self, Ground, OUTSIDE};
 use crate::kernel::records::{Line, Lines};
@@ -114,6 +114,11 @@ fn volume_m3(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], ti
     let volume = |row, col| f64::from(storage::of_cell(&ground.tables, row, col, depth(row, col))[0]);
     let lines = Lines::of(&model.scenario);
     sum_own(model, block, |row, col| volume(row, col) + f64::from(tile[lines.at(block, Line::Carry, row, col)]))
+}
+
+/// Whether blocks have tiles of rain.
+pub fn has_rain_rasters(scenario: &Scenario) -> bool {
+    scenario.rain.iter().any(|spell| matches!(spell.m_s, Field::Raster(_)))
 }
 
 /// The length of a block's rain tile. It has a rate for each cell, and then the greatest of those.

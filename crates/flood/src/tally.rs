@@ -42,6 +42,8 @@ pub struct Tally {
     /// The ways out that water has reached, as of the last time that it was measured.
     pub left: crate::edges::report::Parts,
     pub cell_updates: u64,
+    /// Those of them that a GPU made.
+    pub gpu_cell_updates: u64,
     /// The first row and column, and the numbers of rows and columns, of a rectangle that holds all of a block's water.
     pub wet: [i64; 4],
     /// The same for all that it has had in earlier tasks.
@@ -183,6 +185,7 @@ impl Tally {
             .zip(other.left.as_flattened())
             .for_each(|(ours, theirs)| *ours |= theirs);
         self.cell_updates += other.cell_updates;
+        self.gpu_cell_updates += other.gpu_cell_updates;
         if other.fault().is_some_and(|theirs| self.fault().is_none_or(|ours| theirs.comes_before(&ours))) {
             self.fault = other.fault;
         }

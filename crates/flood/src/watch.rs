@@ -63,7 +63,7 @@ impl Watch {
 
     /// Shows the gauges and the map, if they are due. The basin is at `time_s`.
     pub fn glance(&mut self, flow: &mut Flow, basin: &Basin, time_s: f64) {
-        if self.glances.is_due(self.period, time_s) {
+        if basin.is_settled() && self.glances.is_due(self.period, time_s) {
             let sights = self.glances.gather(flow, basin, time_s);
             self.board.show(flow, &self.glances.glance, sights, time_s);
         }

@@ -44,6 +44,8 @@ pub struct Job {
     pub requirements: Option<Requirements>,
     /// Where they are on this machine, once they are built.
     pub environment: Option<Arc<Environment>>,
+    /// The kind of GPU that it is to use, if an option has asked for one.
+    pub gpu: Option<ledgerline_gpu::Kind>,
 }
 
 impl Job {
@@ -52,6 +54,7 @@ impl Job {
         let python = self.environment.as_ref().map(|environment| environment.python());
         let mut command = ledgerline_host::command_under(python.as_deref(), &self.program);
         command.args(&self.args).envs(self.access.as_ref().map(|access| (ledgerline_chunks::ENV, access.to_env())));
+        command.envs(self.gpu.map(|kind| (ledgerline_gpu::ENV, kind.name())));
         command
     }
 
@@ -73,7 +76,7 @@ impl Job {
                 let effort = List::open(list)?.effort()?;
                 JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
             }
-            _ if let Some((_, Effort { cores, core_seconds, memory, rounds })) = self.flood => {
+            _ if let Some((_, Effort { cores, core_seconds, memory, rounds, .. })) = self.flood => {
                 JobSize { cores, core_seconds, memory, rounds, divisible: true, ..unknown }
             }
             _ => unknown,
@@ -127,6 +130,7 @@ pub fn prepare_with(words: &[OsString], scratch: &Path, check: impl Fn(&Scenario
                 flood: None,
                 requirements: None,
                 environment: None,
+                gpu: None,
             })
         }
     }
@@ -163,6 +167,7 @@ fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
         flood: None,
         requirements: None,
         environment: None,
+        gpu: None,
     })
 }
 

@@ -1,14 +1,18 @@
 //! The options that `run` and `submit` share.
 
+use std::ffi::OsString;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
 use ledgerline_api::options::{MAX_WORKERS, RunOptions};
 pub use ledgerline_client::connect::seconds;
+use ledgerline_client::exit::bad_input;
+use ledgerline_client::program::BuiltIn;
 use ledgerline_coordinator::SaveEvery;
 use ledgerline_core::NodeId;
 use ledgerline_core::names::MAX_NODES;
+use ledgerline_gpu::Kind;
 
 /// How a run is run. None of it changes the result.
 #[derive(clap::Args, Clone, Debug)]
@@ -57,6 +61,9 @@ pub struct Options {
     /// Also write a timeline of tasks and transfers that opens in Perfetto
     #[arg(long)]
     pub trace: bool,
+    /// Solve a flood on an NVIDIA GPU, with the same results. Each node gets a card
+    #[arg(long)]
+    pub gpu: bool,
 }
 
 /// Parses `--nodes`.
@@ -83,6 +90,14 @@ pub enum Balance {
 }
 
 impl Options {
+    /// The kind of GPU that a run is to have. `LEDGERLINE_GPU` implies `--gpu` for a flood, and means nothing to other jobs.
+    pub fn gpu(&self, words: &[OsString]) -> anyhow::Result<Option<Kind>> {
+        if words.first().and_then(|word| BuiltIn::named(word)) == Some(BuiltIn::Flood) {
+            return Ok(Kind::from_env().map_err(bad_input)?.or(self.gpu.then_some(Kind::Card)));
+        }
+        if self.gpu { Err(bad_input("--gpu is only for `flood SCENARIO`")) } else { Ok(None) }
+    }
+
     /// These options as a run stores them. Without `--nodes` it has the fewest nodes that hold each copy of a save.
     pub fn resolved(&self) -> RunOptions {
         RunOptions {
@@ -101,6 +116,7 @@ impl Options {
             audit: self.audit,
             dump: self.dump,
             trace: self.trace,
+            gpu: self.gpu,
         }
     }
 }

@@ -59,9 +59,13 @@ impl Order {
     pub fn pack(self, command: Option<PathBuf>, out: Option<PathBuf>, scratch: &Path) -> Result<Packed> {
         let Self { name, priority, declared, shared, python, variables, token, store, options, words } = self;
         let written = out.into_iter().chain(store.folder()).collect();
+        let gpu = options.gpu(&words)?.is_some();
         let parcel = Parcel { words, command, declared, shared, python, variables, written };
         let Contents { package, files, start, size, identity, notes } = parcel.pack(scratch)?;
-        let mut options = RunOptions { fit_to: options.nodes.is_none().then_some(size), ..options.resolved() };
+        let mut options = match gpu {
+            true => RunOptions { gpu, nodes: options.nodes.unwrap_or(1), ..options.resolved() },
+            false => RunOptions { fit_to: options.nodes.is_none().then_some(size), ..options.resolved() },
+        };
         options.roll_back |= package.has_shared_files();
         let submission = Submission {
             token: token.unwrap_or_else(|| format!("{:032x}", u128::from_le_bytes(random()))),

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use bytesize::ByteSize;
 use ledgerline_api::RunId;
 use ledgerline_api::options::{RunOptions, Size};
-use ledgerline_api::sizing::{Shape, memory_per_core};
+use ledgerline_api::sizing::{Shape, memory_per_core, usable};
 use ledgerline_coordinator::{MachineId, SaveEvery, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
@@ -94,9 +94,12 @@ impl Machines {
         let room = if self.up.is_empty() || !self.is_settled { &self.enrolled } else { &self.up };
         let machines = Vec::from_iter(room.values().copied());
         let share = machines.iter().copied().fold(Size::default(), Size::plus).cores / owners;
+        // A node with a GPU gets its card's share of the machine's cores, to read, to write and for structures.
+        let each_card = self.enrolled.values().filter_map(|&size| usable(size).checked_div(size.gpus));
+        let with_a_gpu = each_card.min().filter(|&cores| options.gpu && cores > 0);
         let shape = match options.fit_to {
             Some(job) => job.fit(&machines, share, options.copies, options.workers),
-            None => Shape { nodes: options.nodes, workers: options.workers.unwrap_or(1) },
+            None => Shape { nodes: options.nodes, workers: options.workers.or(with_a_gpu).unwrap_or(1) },
         };
         self.shaped(options, shape)
     }
@@ -104,7 +107,7 @@ impl Machines {
     fn shaped(&self, options: RunOptions, Shape { nodes, workers }: Shape) -> (RunOptions, Settings) {
         let options = RunOptions { nodes, ..options };
         let memory = self.memory_per_core.saturating_mul(workers.into());
-        let settings = options.settings(Size { cores: workers, memory });
+        let settings = options.settings(Size::new(workers, memory));
         (options, settings)
     }
 
@@ -147,6 +150,10 @@ impl Machines {
     pub fn check_fits(&self, demand: &Demand, options: &str) -> Result<(), String> {
         if could_start(demand, &self.enrolled) {
             return Ok(());
+        } else if demand.node_size.gpus > 0 && self.enrolled.values().all(|size| size.gpus == 0) {
+            return Err(
+                "the run could never start: no machine of the cluster offers a GPU. Submit it without --gpu".into()
+            );
         }
         Err(format!(
             "the run could never start. {}: lower {options}",
@@ -213,10 +220,11 @@ fn could_start(demand: &Demand, room: &Room) -> bool {
 
 /// What a run needs, beside the `room` that `there_are`.
 fn compare(demand: &Demand, there_are: &str, room: &Room) -> String {
-    let Size { cores, memory } = demand.node_size;
+    let Size { cores, memory, gpus } = demand.node_size;
     let total = room.values().copied().fold(Size::default(), Size::plus);
+    let [each, all] = if gpus > 0 { [", a GPU".into(), format!(", {} GPUs", total.gpus)] } else { Default::default() };
     format!(
-        "It has {} nodes, each with --workers {cores} and {}, and {there_are} {} machines, with {} cores and {} in all",
+        "It has {} nodes, each with --workers {cores}{each} and {}, and {there_are} {} machines, with {} cores{all} and {} in all",
         demand.nodes,
         ByteSize(memory),
         room.len(),
@@ -240,9 +248,5 @@ pub fn size_of(demand: &Demand, options: &RunOptions) -> (RunOptions, Settings) 
 
 /// What a run would ask for at another size.
 pub fn resized(demand: Demand, (options, settings): &(RunOptions, Settings)) -> Demand {
-    Demand {
-        nodes: options.nodes.into(),
-        node_size: Size { cores: settings.workers, memory: settings.memory },
-        ..demand
-    }
+    Demand { nodes: options.nodes.into(), node_size: options.node_size(settings), ..demand }
 }

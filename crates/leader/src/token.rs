@@ -110,6 +110,7 @@ mod tests {
             audit: 0.0,
             dump: false,
             trace: false,
+            gpu: false,
         };
         Job { options, package }
     }

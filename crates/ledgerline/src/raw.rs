@@ -13,7 +13,7 @@ pub use ledgerline_core::names::MAX_TILE_BYTES;
 pub use ledgerline_core::stamp::{GOLDEN, scramble};
 use ledgerline_core::walk::{Step, Walk, WalkError};
 pub use ledgerline_core::{Access, Mode, TileId};
-pub use ledgerline_node_io::kernel::waive_audit;
+pub use ledgerline_node_io::kernel::{failed_audit, waive_audit};
 pub use ledgerline_node_io::{OwnChild, printing};
 use parking_lot::Mutex;
 

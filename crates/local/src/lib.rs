@@ -139,7 +139,7 @@ impl Launcher {
         let (options, size) = (&request.options, Size::of_this_machine());
         let nodes = u32::from(options.nodes);
         let (record, disks) = state.record_and_disks();
-        let settings = options.settings(Size { cores: size.cores / nodes, memory: size.memory / u64::from(nodes) });
+        let settings = options.settings(Size::new(size.cores / nodes, size.memory / u64::from(nodes)));
         let resumed = load_record(&record, &notify).map(Record::resumed);
         let began = Instant::from_std(request.began);
         let machines = request.machines.min(options.copies.into()) as u8;

@@ -72,6 +72,11 @@ impl Saves {
         self.0.join(UNDECLARED)
     }
 
+    /// The file that is there if their run began on a GPU.
+    pub fn mark_of_a_gpu(&self) -> PathBuf {
+        self.0.join("gpu")
+    }
+
     fn identity(&self) -> Option<Identity> {
         disk::load(&self.0.join(IDENTITY)).unwrap_or_default()
     }

@@ -26,6 +26,11 @@ pub trait Outcome {
     fn blames_input(&self) -> bool {
         false
     }
+
+    /// Whether it is that of an audit inside the kernel.
+    fn has_failed_audit(&self) -> bool {
+        false
+    }
 }
 
 impl Outcome for () {
@@ -40,9 +45,21 @@ impl<E: Display + Any> Outcome for Result<(), E> {
     }
 
     fn blames_input(&self) -> bool {
-        let error = self.as_ref().err().and_then(|error| (error as &dyn Any).downcast_ref::<anyhow::Error>());
-        error.is_some_and(|error| error.is::<BadInput>())
+        error_of(self).is_some_and(|error| error.is::<BadInput>())
     }
+
+    fn has_failed_audit(&self) -> bool {
+        error_of(self).is_some_and(|error| matches!(error.downcast_ref(), Some(Failure::NotDeterministic(_))))
+    }
+}
+
+fn error_of<E: Any>(outcome: &Result<(), E>) -> Option<&anyhow::Error> {
+    outcome.as_ref().err().and_then(|error| (error as &dyn Any).downcast_ref())
+}
+
+/// The error of a kernel that audits itself, and has found a difference. The run ends as after any failed audit.
+pub fn failed_audit(message: String) -> anyhow::Error {
+    Failure::NotDeterministic(message).into()
 }
 
 /// An error that blames the program's input or arguments.
@@ -55,7 +72,7 @@ type Function = dyn Fn(&mut [View]) -> Result<(), Returned> + Send + Sync;
 /// An error that a kernel returned.
 struct Returned {
     message: String,
-    blames_input: bool,
+    failure: fn(String) -> Failure,
 }
 
 /// A function in another language, whose compiler doesn't keep it from reading or changing the program's variables.
@@ -90,8 +107,12 @@ impl Kernel {
     pub fn returning<R: Outcome>(name: &'static str, run: impl Fn(&mut [View]) -> R + Send + Sync + 'static) -> Self {
         let function = move |views: &mut [View]| {
             let outcome = run(views);
-            let blames_input = outcome.blames_input();
-            outcome.into_result().map_err(|message| Returned { message, blames_input })
+            let failure = match (outcome.blames_input(), outcome.has_failed_audit()) {
+                (true, _) => Failure::BadInput,
+                (_, true) => Failure::NotDeterministic,
+                _ => Failure::Final,
+            };
+            outcome.into_result().map_err(|message| Returned { message, failure })
         };
         Self { name, function: Arc::new(function), foreign: None, floats: FloatingPoint::DEFAULT }
     }
@@ -261,7 +282,7 @@ impl Runner {
                 true => Ok(()),
                 false => Err(Returned {
                     message: "it changed a tile that it may only read. Declare that access as an update".to_owned(),
-                    blames_input: false,
+                    failure: Failure::Final,
                 }),
             }
         };
@@ -288,8 +309,7 @@ impl Runner {
                     what()
                 )));
             }
-            Ok(Err(Returned { message, blames_input })) => {
-                let failure = if blames_input { Failure::BadInput } else { Failure::Final };
+            Ok(Err(Returned { message, failure })) => {
                 return Err(failure(format!("{} failed{when}: {message}", what())));
             }
             Err(panic) => return Err(Failure::Panic(format!("{} panicked{when}: {}", what(), panic_message(&*panic)))),

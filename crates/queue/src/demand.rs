@@ -68,13 +68,18 @@ impl Demand {
     /// How many of its nodes `size` can take.
     pub fn slots(&self, size: Size) -> u32 {
         let by_memory = size.memory / self.node_size.memory.max(1);
-        u64::from(size.cores / self.node_size.cores.max(1)).min(by_memory) as u32
+        let by_gpus = size.gpus.checked_div(self.node_size.gpus).unwrap_or(u32::MAX);
+        u64::from(by_gpus.min(size.cores / self.node_size.cores.max(1))).min(by_memory) as u32
     }
 
     /// What this many of its nodes take.
     pub fn share(&self, nodes: u32) -> Size {
-        let Size { cores, memory } = self.node_size;
-        Size { cores: cores.saturating_mul(nodes), memory: memory.saturating_mul(nodes.into()) }
+        let Size { cores, memory, gpus } = self.node_size;
+        Size {
+            cores: cores.saturating_mul(nodes),
+            memory: memory.saturating_mul(nodes.into()),
+            gpus: gpus.saturating_mul(nodes),
+        }
     }
 
     /// The fewest of the machines in `room` that it must span.
@@ -157,7 +162,7 @@ impl Demand {
     pub(crate) fn shaped(&self, Shape { nodes, workers }: Shape) -> Self {
         let Some(open) = self.open else { return self.clone() };
         let memory = open.memory.unwrap_or(open.memory_per_core.saturating_mul(workers.into()));
-        Self { nodes: nodes.into(), node_size: Size { cores: workers, memory }, ..self.clone() }
+        Self { nodes: nodes.into(), node_size: Size { cores: workers, memory, ..self.node_size }, ..self.clone() }
     }
 
     /// The fewest cores that would do for a run whose size is open: those that come with the memory for its tiles. One

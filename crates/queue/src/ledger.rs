@@ -72,7 +72,7 @@ impl<'a> Ledger<'a> {
     pub fn without_spares(&self, room: &Room) -> Room {
         let less = |((&id, &size), &all): ((_, &Size), &Size)| {
             let spare = if size.cores == all.cores { 0 } else { all.cores - usable(all) };
-            (id, size.minus(Size { cores: spare, memory: 0 }))
+            (id, size.minus(Size::new(spare, 0)))
         };
         room.iter().zip(self.situation.capacity.values()).map(less).collect()
     }
@@ -88,7 +88,7 @@ impl<'a> Ledger<'a> {
         demand.vacate(allotment, &mut self.taken);
         for id in allotment.keys() {
             let left = self.situation.capacity[id].minus(self.taken[id]);
-            let least = |free: &Size| Size { cores: free.cores.min(left.cores), memory: free.memory.min(left.memory) };
+            let least = |free: &Size| free.minus(free.minus(left));
             self.free.entry(*id).and_modify(|free| *free = least(free));
         }
         self.count();

@@ -21,7 +21,7 @@ struct Job {
 }
 
 fn demand(run: usize, job: &Job) -> Demand {
-    let node_size = Size { cores: 1, memory: 1 };
+    let node_size = Size::new(1, 1);
     Demand {
         run: run as u64,
         owner: job.owner.to_string(),
@@ -33,7 +33,7 @@ fn demand(run: usize, job: &Job) -> Demand {
 }
 
 fn machines(count: u64, cores: u32) -> Room {
-    (0..count).map(|id| (id, Size { cores, memory: cores.into() })).collect()
+    (0..count).map(|id| (id, Size::new(cores, cores.into()))).collect()
 }
 
 /// The tick at which each job starts, when runs go at an even pace. A tick is a second.
@@ -94,7 +94,7 @@ fn play(capacity: &Room, jobs: &[Job], left: impl Fn(&Job, u64) -> Option<u64>) 
 #[test]
 fn a_run_is_spread_and_respects_memory() {
     let run = demand(0, &Job { owner: 0, nodes: 5, arrives: 0, takes: 1 });
-    let room = |memory: [u64; 3]| (0..).zip(memory.map(|memory| Size { cores: 8, memory })).collect();
+    let room = |memory: [u64; 3]| (0..).zip(memory.map(|memory| Size::new(8, memory))).collect();
     assert_eq!(run.place(&room([8, 1, 8])), Some([(0, 2), (1, 1), (2, 2)].into()));
     assert_eq!(run.place(&room([2, 1, 1])), None);
     assert_eq!(run.place(&room([8, 0, 0])), None, "an owner would share its backup's machine");

@@ -111,6 +111,11 @@ impl Waits {
                 ),
                 _ => format!("it needs its share of the cores, and {are_free}"),
             });
+        } else if let cards = self.free.values().map(|it| it.gpus).sum::<u32>()
+            && cards < demand.share(demand.nodes).gpus
+        {
+            let are_free = if cards == 1 { "1 is free".into() } else { format!("{cards} are free") };
+            return Some(format!("it needs {}, and {are_free}", count(demand.nodes.into(), "GPU")));
         } else if demand.cores() > free {
             return Some(format!("it needs {}, and {are_free}", count(demand.cores(), "core")));
         } else if demand.fits(&self.free) {

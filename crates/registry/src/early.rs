@@ -59,8 +59,7 @@ mod tests {
         let (files, args, folder, env, python, provenance) = Default::default();
         let package =
             Package { files, args, folder, env, python, provenance, folders: Default::default(), chunk_files: None };
-        let spec =
-            Spec { settings: options.settings(Size { cores: 1, memory: 1 << 30 }), options, package, secret: [0; 32] };
+        let spec = Spec { settings: options.settings(Size::new(1, 1 << 30)), options, package, secret: [0; 32] };
         let (submitted, stage, log) = (std::time::UNIX_EPOCH, Stage::Queued, Log::default());
         let run = json!({
             "owner": "ana", "name": "", "spec": spec, "submitted": submitted, "stage": stage, "log": log, "kept": record,

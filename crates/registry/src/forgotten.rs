@@ -33,13 +33,13 @@ mod tests {
     fn an_old_count_is_kept_and_each_newcomer_takes_one_place_that_it_can_fill() {
         let mut old = serde_json::to_value(Registry::default()).unwrap();
         old["forgotten"] = 3.into();
-        old["forgotten_sizes"] = serde_json::json!({ "99": Size { cores: 4, memory: 1 } });
+        old["forgotten_sizes"] = serde_json::json!({ "99": Size::new(4, 1) });
         let mut registry: Registry = serde_json::from_value(old).unwrap();
         let cores = |registry: &Registry| Vec::from_iter(registry.forgotten_sizes.values().map(|it| it.cores));
         registry.apply(Change::Lead(7));
         assert_eq!(cores(&registry), [0, 0, 4]);
         for (name, offered, left) in [("a", 0, &[0, 4][..]), ("b", 2, &[0]), ("b", 2, &[0]), ("c", 2, &[])] {
-            let (address, size) = (([127, 0, 0, 1], 1).into(), Size { cores: offered, memory: 1 });
+            let (address, size) = (([127, 0, 0, 1], 1).into(), Size::new(offered, 1));
             let profile =
                 Profile { name: name.into(), address, size, boot: 0, release: None, zone: None, no_vote: true };
             registry.apply(Change::In(1, Edit::Enrol(profile)));

@@ -35,7 +35,7 @@ pub struct Spec {
 impl Spec {
     /// What each node takes of a machine.
     pub fn node_size(&self) -> Size {
-        Size { cores: self.settings.workers, memory: self.settings.memory }
+        self.options.node_size(&self.settings)
     }
 
     /// What a machine notes down to say that this early part is this run's, and no other's of the same number.

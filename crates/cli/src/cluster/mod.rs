@@ -165,7 +165,8 @@ fn row(machine: &MachineView) -> Vec<String> {
         (false, false) if machine.no_vote => "no vote",
         (false, false) => "",
     };
-    let cores = format!("{}/{}", machine.used.cores, machine.size.cores);
+    let gpus = (machine.size.gpus > 0).then(|| format!(", GPUs {}/{}", machine.used.gpus, machine.size.gpus));
+    let cores = format!("{}/{}{}", machine.used.cores, machine.size.cores, gpus.unwrap_or_default());
     let memory = format!("{} of {}", ByteSize(machine.used.memory), ByteSize(machine.size.memory));
     let disk = machine.disk_free.map_or("-".into(), |free| ByteSize(free).to_string());
     let (name, release) = (machine.name.clone(), machine.release.clone());

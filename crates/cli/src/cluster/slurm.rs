@@ -396,7 +396,7 @@ pub async fn task() -> Result<()> {
     let scratch = Scratch::new()?;
     let (folder, credentials) = (scratch.path().join("agent"), scratch.path().join("machine.pem"));
     Credentials::from_pem(&briefing.credentials)?.save(&credentials)?;
-    let Size { cores, memory } = allotted_size(briefing.memory.get(&name).copied());
+    let Size { cores, memory, .. } = allotted_size(briefing.memory.get(&name).copied());
     let mut agent = Command::new(std::env::current_exe()?);
     agent.arg("agent").arg("--dir").arg(&folder).arg("--credentials").arg(credentials);
     agent.arg("--bookmarks").arg(scratch.path());
@@ -469,5 +469,5 @@ fn allotted_size(mebibytes: Option<u64>) -> Size {
     let machine = Size::of_this_machine();
     let cores = variable("SLURM_CPUS_ON_NODE").ok().and_then(|cores| cores.parse().ok()).filter(|&cores| cores > 0);
     let cores = cores.unwrap_or(machine.cores);
-    Size { cores, memory: mebibytes.map_or(machine.memory, |all| machine.memory.min(Size::for_tiles(all << 20))) }
+    Size::new(cores, mebibytes.map_or(machine.memory, |all| machine.memory.min(Size::for_tiles(all << 20))))
 }

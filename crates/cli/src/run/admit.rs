@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use ledgerline_api::options::{RunOptions, Size};
 use ledgerline_api::sizing::{local_flood_nodes, local_nodes};
 use ledgerline_chunks::{Access, Commit, Origin};
+use ledgerline_core::names::MAX_NODES;
 use ledgerline_files::{Pin, in_parallel, is_object};
 use ledgerline_flood::io::Scenario;
 use ledgerline_results::{Folder, Start};
@@ -32,10 +33,14 @@ pub(super) struct Checked {
 
 /// Checks the command's input. It blocks, for as long as it takes to read the files.
 pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Checked> {
+    let gpu = args.options.gpu(&args.words)?;
+    let gpus = gpu.map(|kind| kind.count()).transpose();
+    let gpus = gpus.map_err(|why| bad_input(format!("--gpu needs an NVIDIA card, and {why}. Run it without --gpu")))?;
     let mut job = job::prepare_with(&args.words, scratch, |scenario| {
         check_room(scenario, args, scratch)?;
         scenario.check().map_err(bad_input)
     })?;
+    job.gpu = gpu;
     job.check_syntax()?;
     let own = Vec::from_iter([args.out.clone()].into_iter().chain(args.state.clone()));
     job.declare(&args.declared, &own)?;
@@ -61,10 +66,12 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
     let (nodes, machines) = match args.options.nodes {
         Some(nodes) => (nodes, args.machines.min(nodes)),
         // A keeper needs a machine of its own.
-        None if job.flood.is_some() => match local_flood_nodes(cores, args.machines) {
-            nodes if nodes < copies => (nodes, copies),
-            nodes => (nodes, args.machines),
-        },
+        None if job.flood.is_some() => {
+            match gpus.map_or(local_flood_nodes(cores, args.machines), |gpus| on_gpus(&job, gpus).max(args.machines)) {
+                nodes if nodes < copies => (nodes, copies),
+                nodes => (nodes, args.machines),
+            }
+        }
         None => (local_nodes(cores, job.is_single_threaded(), args.machines.max(copies)), args.machines),
     };
     match args.sequential {
@@ -72,6 +79,11 @@ pub(super) fn check(args: &Args, folder: &Folder, scratch: &Path) -> Result<Chec
         false => ledgerline_local::reserve_descriptors(nodes, job.built_in.is_none()).map_err(bad_input)?,
     }
     Ok(Checked { job, options: RunOptions { nodes, ..args.options.resolved() }, machines, pins, hashed, start })
+}
+
+/// A flood has one node, and an ensemble one for each card.
+fn on_gpus(job: &Job, gpus: u32) -> u16 {
+    job.flood.as_ref().map_or(1, |(_, effort)| effort.floods.min(gpus as usize).min(MAX_NODES) as u16)
 }
 
 /// Refuses a flood that surely can't fit, before its cells are read. Nodes keep on the disk what their memory can't hold.

@@ -75,7 +75,7 @@ pub struct Args {
 }
 
 fn this_machine() -> String {
-    let Size { cores, memory } = Size::of_this_machine();
+    let Size { cores, memory, .. } = Size::of_this_machine();
     format!("On this machine the nodes share {cores} cores and {} by default.\n{}", ByteSize(memory), exit::HELP)
 }
 
@@ -141,16 +141,25 @@ impl Launch {
     async fn on_nodes(&mut self, Chosen { saves, identity, watch }: Chosen) -> Result<()> {
         let Checked { job, options, machines, pins, .. } = &self.checked;
         let log = |line: &str| Progress::default().log(line);
-        if saves.exist() {
+        let (is_resumed, mut command) = (saves.exist(), job.command());
+        if is_resumed {
             log("going on from the saves of an interrupted run. --fresh would start anew");
         }
         self.state.begin(&identity)?;
+        // A flood keeps the list that it began with.
+        match (is_resumed, saves.mark_of_a_gpu().exists(), job.gpu) {
+            (false, _, Some(_)) => std::fs::write(saves.mark_of_a_gpu(), "")?,
+            (false, true, None) => std::fs::remove_file(saves.mark_of_a_gpu())?,
+            (true, true, None) => _ = command.env(ledgerline_gpu::ENV, ledgerline_gpu::ABSENT),
+            (true, false, Some(_)) => _ = command.env(ledgerline_gpu::ENV, ""),
+            _ => {}
+        }
         if options.nodes.max(*machines) == 1 && options.save_every != SaveEvery::Never {
             log("one node has no backup: it saves to its own disk only");
         }
         let request = Request {
             watch,
-            exec: Exec::of(&job.command()),
+            exec: Exec::of(&command),
             pins: pins.clone(),
             check_inputs: ledgerline_chunks::objects::check_unchanged,
             reads_by_chunk: job.reads_by_chunk(),

@@ -184,7 +184,11 @@ fn check_job(args: &Args, job: &Job, found: &Results, reference: &Path) -> Resul
 
 fn check_list(args: &Args, job: &Job, found: &Results, reference: &Path) -> Result<Findings> {
     let (dir, mut findings) = (&args.dir, Findings::default());
-    let command = reference_command(job, found.report.edition(), reference, dir, args.recompute)?;
+    let mut command = reference_command(job, found.report.edition(), reference, dir, args.recompute)?;
+    if job.flood.is_some() {
+        let had_gpu = found.tiles.first().is_some_and(|tile| tile.tile == ledgerline_gpu::FIRST_TILE);
+        command.env(ledgerline_gpu::ENV, if had_gpu { ledgerline_gpu::ABSENT } else { "" });
+    }
     let outputs = job.inputs.iter().filter(|path| inputs::is_listed_as_output(&found.report, path)).chain(&args.output);
     if args.in_place || job.built_in.is_some() {
         crate::alone::run_alone(job, &command, UPSHOT)?;

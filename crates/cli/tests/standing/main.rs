@@ -13,6 +13,7 @@ mod faults;
 mod founding;
 mod full_disks;
 mod gone_back;
+mod gpus;
 mod hosting;
 mod machines;
 mod network;

@@ -1,8 +1,8 @@
-//! How fast water leaves by an open face. Each law is a pure function of the water beside that face.
+//! How fast water leaves by an open face. Each law is a pure function of the water beside that face, for a CPU and a GPU alike.
 
+use ledgerline_gpu::Real;
 use serde::{Deserialize, Serialize};
 
-use super::rating::Rating;
 use crate::{FILM_M, GRAVITY};
 
 /// Water that arrives more slowly than this is no current, and draws nothing after it.
@@ -50,25 +50,25 @@ pub enum Law {
 
 /// The water beside an open face, and its ground.
 #[derive(Clone, Copy)]
-pub struct Beside {
+pub struct Beside<T = f32> {
     /// The depth of its cell.
-    pub depth: f32,
+    pub depth: T,
     /// That of the next cell inward.
-    pub inner_depth: f32,
+    pub inner_depth: T,
     /// The velocity between those two, positive outward.
-    pub arriving_m_s: f32,
+    pub arriving_m_s: T,
     /// The speed of the current along the edge.
-    pub passing_m_s: f32,
+    pub passing_m_s: T,
     /// Its mean velocity, positive clockwise.
-    pub along_m_s: f32,
+    pub along_m_s: T,
     /// What culverts bring into the cell, for each metre of its side.
-    pub piped_m2_s: f32,
+    pub piped_m2_s: T,
     /// The share of Manning's speed that it has, which is less than all just over the film.
-    pub freed: f32,
+    pub freed: T,
     /// The cell's roughness.
-    pub manning: f32,
+    pub manning: T,
     /// The cell's side.
-    pub cell_m: f32,
+    pub cell_m: T,
 }
 
 impl Law {
@@ -77,99 +77,103 @@ impl Law {
         !matches!(self, Law::Inlet(_))
     }
 
-    /// The face's velocity and its discharge for each metre, both positive outward.
+    /// The face's velocity and its discharge for each metre, both positive outward. `rated` gives the discharge that is its
+    /// share of a rating, by the fields of [`Law::Rated`].
     ///
     /// The next row reads the velocity, where a halo's last row knows nothing of the one before it. So the velocity goes
     /// by the water in line with the face alone. The discharge also goes by the current along the edge, so the next row
     /// must not read it: see `of_opening` in the kernel's `momentum`.
-    pub fn flow(self, water: Beside, ratings: &[Rating], gains: &[f64]) -> (f32, f32) {
+    pub fn flow<T: Real>(self, water: Beside<T>, rated: impl FnOnce((usize, usize, f32)) -> T) -> (T, T) {
         // Water that clings to the film follows the same law, with all its speeds less by one share.
-        let Beside { freed, depth, .. } = water;
+        let (Beside { freed, depth, .. }, none) = (water, T::of(0.0));
         let (arriving_m_s, passing_m_s) = (water.arriving_m_s / freed, water.passing_m_s / freed);
         let water = Beside { arriving_m_s, passing_m_s, along_m_s: water.along_m_s / freed, ..water };
-        let (in_line, leaving) = match self {
-            Law::Held => (0.0, 0.0),
-            Law::Inlet(slope) => (-water.uniform(slope).min(-water.arriving_m_s).max(0.0), 0.0),
-            Law::Lake(pool_m) => {
-                [water.in_line(), water].map(|it| it.drawn_m_s(it.over_m_s(pool_m), Some(f32::MAX))).into()
-            }
+        // Supercritical flow knows nothing of what lies ahead.
+        let is_supercritical = || arriving_m_s.reaches(critical(depth));
+        let (passing, both) = (|| [arriving_m_s; 2], [water.in_line(), water]);
+        let [in_line, leaving] = match self {
+            Law::Held => [none; 2],
+            Law::Inlet(slope) => [-water.uniform(T::of(slope)).min(-arriving_m_s).max(none), none],
+            Law::Lake(pool_m) => both.map(|it| it.drawn_m_s(it.over_m_s(T::of(pool_m)), T::of(f32::MAX))),
             Law::Rated { rating, face, bed_m } => {
-                let m_s = (gains[face] * ratings[rating].m2_s(bed_m.into(), depth.into())) as f32 / depth;
-                [m_s.min(critical(depth).max(water.arriving_m_s)); 2].into()
+                [(rated((rating, face, bed_m)) / depth).min(critical(depth).max(arriving_m_s)); 2]
             }
-            // Supercritical flow knows nothing of what lies ahead.
-            Law::Falling(..) | Law::Uniform { .. } | Law::Flat(_) if arriving_m_s >= critical(depth) => {
-                (arriving_m_s, arriving_m_s)
+            Law::Uniform { slope, normal, crest_m } => {
+                T::either(is_supercritical(), passing, || uniform(water, slope, normal, crest_m))
             }
-            Law::Uniform { slope, normal, crest_m } => uniform(water, slope, normal, crest_m),
-            Law::Falling(slope, pool_m) => [water.in_line(), water].map(|it| falling(it, slope, pool_m)).into(),
-            Law::Flat(fall_m) => [water.in_line(), water].map(|it| flat(it, fall_m)).into(),
+            Law::Falling(slope, pool_m) => {
+                T::either(is_supercritical(), passing, || both.map(|it| falling(it, T::of(slope), T::of(pool_m))))
+            }
+            Law::Flat(fall_m) => T::either(is_supercritical(), passing, || both.map(|it| flat(it, T::of(fall_m)))),
         };
         (freed * in_line, freed * leaving * depth)
     }
 }
 
-impl Beside {
+impl<T: Real> Beside<T> {
     fn in_line(self) -> Self {
-        Self { passing_m_s: f32::INFINITY, piped_m2_s: 0.0, ..self }
+        Self { passing_m_s: T::of(f32::INFINITY), piped_m2_s: T::of(0.0), ..self }
     }
 
     /// Manning's speed.
-    fn uniform(self, slope: f32) -> f32 {
-        libm::cbrtf(self.depth * self.depth) * slope.max(0.0).sqrt() / self.manning
+    fn uniform(self, slope: T) -> T {
+        (self.depth * self.depth).cbrt() * slope.max(T::of(0.0)).sqrt() / self.manning
     }
 
     /// The speed at which what has risen over a pool outside leaves, as a wave.
-    fn over_m_s(self, pool_m: f32) -> f32 {
-        (1.0 - (pool_m + FILM_M) / self.depth).max(0.0) * critical(self.depth)
+    fn over_m_s(self, pool_m: T) -> T {
+        (T::of(1.0) - (pool_m + FILM_M) / self.depth).max(T::of(0.0)) * critical(self.depth)
     }
 
     /// The speed at which it would leave if the cell kept its depth.
-    fn fed_m_s(self) -> f32 {
+    fn fed_m_s(self) -> T {
         self.arriving_m_s + self.piped_m2_s / self.depth
     }
 
     /// A free face lets out at most twice what arrives, so that a current along it stays inside. But behind a shut face,
     /// water arrives only as fast as one cell fills. So some may leave without a current, at up to `due_m_s`.
-    fn drawn_m_s(self, free_m_s: f32, due_m_s: Option<f32>) -> f32 {
-        let carried = if self.fed_m_s() < STILL_M_S { 0.0 } else { free_m_s.min(2.0 * self.fed_m_s()) };
-        carried.max(due_m_s.unwrap_or(0.0).min(free_m_s).min(UNCARRIED * critical(self.depth)))
+    fn drawn_m_s(self, free_m_s: T, due_m_s: T) -> T {
+        let carried = T::pick(self.fed_m_s().under(T::of(STILL_M_S)), T::of(0.0), free_m_s.min(self.fed_m_s() * 2.0));
+        carried.max(due_m_s.min(free_m_s).min(critical(self.depth) * UNCARRIED))
     }
 }
 
-fn critical(depth: f32) -> f32 {
-    (GRAVITY as f32 * depth).sqrt()
+fn critical<T: Real>(depth: T) -> T {
+    (depth * GRAVITY as f32).sqrt()
 }
 
 /// The cell's water has Manning's speed, and what it doesn't have along the outline crosses it. So the faces of a
 /// staircase, or of an edge that a river meets at a slant, pass what the true width would.
-fn uniform(water: Beside, slope: f32, normal: Option<[f32; 2]>, crest_m: f32) -> (f32, f32) {
-    let depth = water.depth + crest_m.abs().min(BED_FORMS * water.depth).copysign(crest_m);
+fn uniform<T: Real>(water: Beside<T>, slope: f32, normal: Option<[f32; 2]>, crest_m: f32) -> [T; 2] {
+    let [slope, crest_m, none] = [slope, crest_m, 0.0].map(T::of);
+    let depth = water.depth + crest_m.abs().min(water.depth * BED_FORMS).copysign(crest_m);
     let speed = (Beside { depth, ..water }.uniform(slope) * (depth / water.depth)).min(critical(water.depth));
-    let Some([cos, sin]) = normal else { return (speed, speed) };
+    let Some([cos, sin]) = normal else { return [speed; 2] };
     let along = water.along_m_s * cos - water.arriving_m_s * sin;
-    // In a broken batch the speed may be NaN, at which `clamp` would panic.
-    let along = if along.abs() > speed { speed.copysign(along) } else { along };
-    ((speed * cos).max(0.0), ((speed * speed - along * along).sqrt() * cos - along * sin).max(0.0))
+    let along = T::pick(along.abs().over(speed), speed.copysign(along), along);
+    [(speed * cos).max(none), ((speed * speed - along * along).sqrt() * cos - along * sin).max(none)]
 }
 
 /// Uniform flow down the bed.
-fn falling(water: Beside, slope: f32, pool_m: f32) -> f32 {
+fn falling<T: Real>(water: Beside<T>, slope: T, pool_m: T) -> T {
+    let [none, film_m] = [0.0, FILM_M].map(T::of);
     // Nothing can arrive in a ditch behind a bank or a weir.
-    let is_ditch = water.arriving_m_s == 0.0 && (water.inner_depth - water.depth).abs() > FILM_M;
+    let is_ditch = water.arriving_m_s.equals(none) & (water.inner_depth - water.depth).abs().over(film_m);
     // A film that has only just begun to move is not still, and may be about to run past.
-    let is_still = water.passing_m_s < STILL_M_S && water.depth >= 2.0 * FILM_M;
-    let is_due = water.fed_m_s() > water.passing_m_s || is_ditch || is_still;
+    let is_still = water.passing_m_s.under(T::of(STILL_M_S)) & water.depth.reaches(film_m * 2.0);
+    let is_due = water.fed_m_s().over(water.passing_m_s) | is_ditch | is_still;
     let free_m_s = water.uniform(slope).min(critical(water.depth));
-    water.drawn_m_s(free_m_s, is_due.then(|| if pool_m > 0.0 { water.over_m_s(pool_m) } else { free_m_s }))
+    let [due_m_s] = T::either(pool_m.over(none), || [water.over_m_s(pool_m)], || [free_m_s]);
+    water.drawn_m_s(free_m_s, T::pick(is_due, due_m_s, none))
 }
 
 /// Flow down the water's own slope, a little faster than it arrives, and at most critical.
-fn flat(water: Beside, fall_m: f32) -> f32 {
+fn flat<T: Real>(water: Beside<T>, fall_m: T) -> T {
     let fed_m_s = water.fed_m_s();
     let sloping = water.uniform((fall_m + (water.inner_depth - water.depth)) / water.cell_m);
-    let free_m_s = if fed_m_s < STILL_M_S { fed_m_s } else { sloping.max(FLAT_GAIN * fed_m_s) };
-    water.drawn_m_s(free_m_s.min(critical(water.depth)), (fed_m_s > water.passing_m_s).then_some(free_m_s))
+    let free_m_s = T::pick(fed_m_s.under(T::of(STILL_M_S)), fed_m_s, sloping.max(fed_m_s * FLAT_GAIN));
+    let due_m_s = T::pick(fed_m_s.over(water.passing_m_s), free_m_s, T::of(0.0));
+    water.drawn_m_s(free_m_s.min(critical(water.depth)), due_m_s)
 }
 
 #[cfg(test)]
@@ -190,7 +194,7 @@ mod tests {
                 manning: 0.03,
                 cell_m: 5.0,
             };
-            assert!(uniform(water, 0.001, Some([1.0, 0.0]), 0.0).1 >= 0.0);
+            assert!(uniform(water, 0.001, Some([1.0, 0.0]), 0.0)[1] >= 0.0);
         }
     }
 }

@@ -114,7 +114,8 @@ impl Member {
         let tasks = flow.position() - position;
         progress.work += tasks * (TASK_NS + BLOCK_CELL_NS * (rows * cols) as u64);
         progress.sweeps += tasks / solve.basin.water.blocks_after(0).len().max(1) as u64;
-        if progress.work >= self.glanced_at + WORK_A_GLANCE && self.glances.is_due(Period::of(&solve.model), time_s) {
+        let may_glance = progress.work >= self.glanced_at + WORK_A_GLANCE && solve.basin.is_settled();
+        if may_glance && self.glances.is_due(Period::of(&solve.model), time_s) {
             self.glanced_at = progress.work;
             flow.adding_to(tiles, |flow| self.glances.keep(flow, &solve.basin, time_s, self.sights));
         }

@@ -23,10 +23,12 @@ impl<'a> Outcomes<'a> {
         Self { members, sums: Figures::default(), notes: BTreeMap::new(), failed: BTreeMap::new() }
     }
 
-    pub fn solved(&mut self, place: usize, Figures { steps, steps_redone, courant, cell_updates, notes }: Figures) {
+    pub fn solved(&mut self, place: usize, figures: Figures) {
+        let Figures { steps, steps_redone, courant, cell_updates, gpu_cell_updates, notes } = figures;
         let all = &mut self.sums;
         (all.steps, all.steps_redone) = (all.steps + steps, all.steps_redone + steps_redone);
         (all.courant, all.cell_updates) = (all.courant.max(courant), all.cell_updates + cell_updates);
+        all.gpu_cell_updates += gpu_cell_updates;
         self.notes.insert(place, notes);
     }
 

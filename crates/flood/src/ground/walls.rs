@@ -22,7 +22,7 @@ use crate::subgrid::notches::Notches;
 use crate::{GRAVITY, Model, edges};
 
 /// The cells beyond a tile that are read.
-const MARGIN: usize = MOST_FACES + 4;
+pub const MARGIN: usize = MOST_FACES + 4;
 /// A *wall* is a step of over this height, and of so many times those just before and after it.
 const WALL_M: f32 = 0.5;
 const SHEER: f32 = 3.0;
@@ -97,7 +97,7 @@ fn inside(model: &Model, block: &Block) -> Window {
 }
 
 /// The least rise of a bank around a corner of cells with some side.
-fn steep_m(side_m: f64) -> f32 {
+pub fn steep_m(side_m: f64) -> f32 {
     BANK_M.max((STEEP * side_m) as f32)
 }
 

@@ -22,14 +22,15 @@ const LEAST_COURANT: f64 = 0.6;
 const SLOWED_COURANT: f64 = 0.97;
 
 /// What a task's steps mean for deep water.
-#[derive(Clone, Copy)]
+#[repr(C)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 pub struct Calm {
     /// The depth from which water is deep.
     pub deep_m: f32,
     /// The signal that a slowed face is left with.
     signal_m_s: f32,
-    /// Whether the task is its batch's last.
-    ends_batch: bool,
+    /// 1 if the task is its batch's last, and else 0.
+    pub ends_batch: u32,
     /// 1 over the depth from which still water is slowed.
     per_slowed_m: f32,
 }
@@ -41,7 +42,7 @@ impl Calm {
         Self {
             deep_m: ((LEAST_COURANT * limit_m_s) * (LEAST_COURANT * limit_m_s) / (2.0 * GRAVITY)) as f32,
             signal_m_s: (SLOWED_COURANT * limit_m_s) as f32,
-            ends_batch,
+            ends_batch: ends_batch.into(),
             per_slowed_m: (2.0 * GRAVITY / ((SLOWED_COURANT * limit_m_s) * (SLOWED_COURANT * limit_m_s))) as f32,
         }
     }
@@ -61,7 +62,7 @@ impl Calm {
     /// The lowest and the highest level of a patch's deep cells, if it has any and the task ends its batch.
     #[inline(always)]
     pub fn levels_m(&self, patch: &Patch) -> Option<[f32; 2]> {
-        if !self.ends_batch {
+        if self.ends_batch == 0 {
             return None;
         }
         let cells = patch[Field::Bed].0.iter().zip(&patch[Field::Depth].0);

@@ -9,7 +9,7 @@ use crate::tally::Tally;
 use crate::{GRAVITY, MOST_SPEED_M_S, ground};
 
 /// So many patches that only soak cost as much as one that is stored.
-const SOAKED_FOR_ONE: usize = 8;
+pub const SOAKED_FOR_ONE: usize = 8;
 /// So many light steps cost as much as a whole one.
 pub const LIGHT_IN_A_WHOLE: usize = 4;
 
@@ -17,13 +17,13 @@ pub const LIGHT_IN_A_WHOLE: usize = 4;
 #[derive(Default)]
 pub struct Count {
     /// The cells whose faces it has updated.
-    cells: u64,
+    pub cells: u64,
     /// The patches that took a light step for that.
     pub light: usize,
     /// For each row of patches, and each bit of a number, those whose count of cells outside the terrain has that bit.
     outside: Vec<[Cols; CELLS.ilog2() as usize + 1]>,
     /// The patches that it has stored.
-    stored: usize,
+    pub stored: usize,
     /// Their first and last row and column of cells.
     bounds: Option<[u32; 4]>,
     /// The bits of their greatest depth, by which a NaN is above every other.

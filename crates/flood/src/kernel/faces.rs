@@ -354,7 +354,7 @@ fn advect<'a, S: Simd, const HAS_TABLES: bool, const IS_WALLED: bool>(
                 let across = match reaches {
                     Some(reaches) if IS_WALLED => {
                         let (.., crosswise) = stencil(simd, ($part, $layer), (Field::velocity, 0), above, row, below);
-                        walled::pass_over_shut(reaches.reach(simd, $part, $layer), &mut flows, crosswise)
+                        super::walls::pass_over_shut(reaches.reach(simd, $part, $layer), &mut flows, crosswise)
                     }
                     _ => flows.across(),
                 };

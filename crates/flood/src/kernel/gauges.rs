@@ -16,10 +16,14 @@ pub struct Traces<'a> {
 impl<'a> Traces<'a> {
     /// Starts them from the water before the task.
     pub fn new(work: &'a Work<'a>, water: &[f32]) -> Self {
-        let depths = vec![Vec::new(); work.boundary.gauges.all().count()];
-        let mut traces = Self { work, depths };
+        let mut traces = Self::empty(work);
         traces.copy(water, 0);
         traces
+    }
+
+    /// With no depths yet.
+    pub fn empty(work: &'a Work<'a>) -> Self {
+        Self { work, depths: vec![Vec::new(); work.boundary.gauges.all().count()] }
     }
 
     /// Notes a gauge's depth once some of the task's steps have been taken.
@@ -38,10 +42,15 @@ impl<'a> Traces<'a> {
         }
     }
 
-    /// Writes the readings that fall within the task's steps. `readings` has all the times of one gauge after another.
+    /// Ends them with the water after the task, and [writes](Self::write) them.
     pub fn finish(mut self, model: &Model, water: &[f32], readings: &mut [f32]) {
+        self.copy(water, self.work.steps.len());
+        self.write(model, readings);
+    }
+
+    /// Writes the readings that fall within the task's steps. `readings` has all the times of one gauge after another.
+    pub fn write(self, model: &Model, readings: &mut [f32]) {
         let (Work { batch, steps, .. }, times_s) = (self.work, &model.gauge_times_s);
-        self.copy(water, steps.len());
         for (taken, step) in steps.clone().enumerate() {
             let (start_s, end_s) = (batch.time_s(step), batch.time_s(step + 1));
             for time in

@@ -41,6 +41,12 @@ fn emulated_mul_add<S: Simd>(value: S::f32s, factor: S::f32s, term: S::f32s) -> 
     value.mul_add_precise(factor, term)
 }
 
+/// A number that all lanes share, for arithmetic in a formula. On a [GPU](super::gpu) it is a register.
+#[inline(always)]
+pub fn uniform(value: f32) -> f32 {
+    value
+}
+
 /// Lanes, or one number for all of them.
 pub trait Operand<S: Simd, const N: usize>: Copy {
     /// One of its vectors.

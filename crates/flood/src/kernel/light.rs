@@ -5,7 +5,7 @@
 
 use fearless_simd::prelude::*;
 
-use super::lanes::{Flags, Lanes};
+use super::lanes::{Flags, Lanes, Operand, uniform};
 use super::mass::Sides;
 use super::momentum::{AHEAD, Driven, Friction, MARKS, Narrowed, Sill};
 use super::{Constants, FILM_M, U, V};
@@ -52,14 +52,14 @@ pub fn head<S: Simd>(
     // A stream that falls into a pond brings only its own momentum. If that went by the pond's outflow, it would feed ripples.
     let drawn = (brought + dropped) * constants.most_drawn / volume.max(FILM_M);
     let speed2 = along.mul_add(along, down * down).min((along + down) * drawn);
-    let ahead = leaving.mul_add(AHEAD * steps * steps * constants.spread, constants.calm.ahead(depth));
+    let ahead = leaving.mul_add(uniform(steps) * AHEAD * steps * constants.spread, constants.calm.ahead(depth));
     speed2.mul_add((0.5 / GRAVITY) as f32, gain * ahead)
 }
 
 /// The haste that a gain of 1 m gives whole steps, in a patch of some greatest depth.
 #[inline(always)]
-pub fn per_gain(deepest_m: f32) -> f32 {
-    1.0 / (deepest_m.max(FILM_M) * MOST_SHARE).min(MOST_RISE_M)
+pub fn per_gain<S: Simd>(deepest_m: f32) -> impl Operand<S, 1> {
+    uniform(1.0) / (uniform(deepest_m).max(FILM_M) * MOST_SHARE).min(MOST_RISE_M)
 }
 
 /// Which cells of some depths have just been let go: their level differs from that beyond a face which has no velocity yet.
@@ -88,7 +88,7 @@ pub fn rise<S: Simd>(sill: &Sill<S, 2>, heads: [Lanes<S, 2>; 2]) -> Lanes<S, 2> 
 #[inline(always)]
 pub fn stayed<S: Simd>(constants: &Constants, [velocities, renewed]: [Lanes<S, 2>; 2], steps: f32) -> Lanes<S, 2> {
     let speed = velocities.nth(U).abs() + velocities.nth(V).abs();
-    (speed.and(speed).mul_add(constants.spread * steps, 1.0) - renewed).min(1.0)
+    (speed.and(speed).mul_add(uniform(steps) * constants.spread, 1.0) - renewed).min(1.0)
 }
 
 impl<S: Simd> Tangent<S> {

@@ -26,6 +26,7 @@ pub struct SewerTiles<'a> {
 }
 
 /// One task's trade.
+#[derive(Default)]
 pub struct Trade<'a> {
     share: Option<&'a Share>,
     /// The columns of the cells that trade, each with the depth that it gains in a step.

@@ -74,7 +74,8 @@ pub fn add<S: Simd, const N: usize>(depth: Lanes<S, N>, change: Lanes<S, N>) -> 
 }
 
 /// What [`lead`] needs of a wait.
-#[derive(Clone, Copy)]
+#[repr(C)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 pub struct Fading {
     /// The share of the lead that goes for each unit of a step's Courant number of the flood.
     flood: f32,

@@ -14,6 +14,7 @@
 //! | the patches, and which are due | `bands`, `sheet`, `copy`, `resting`, `coming`, `schedule`, `wholes`, `cols` |
 //! | the loops over them, and their order | `depths`, `faces`, `wavefront` |
 //! | several workers on one task | `sharing`, `seams` |
+//! | the same formulas on a GPU, in loops that mirror these | `gpu` |
 //! | what the maps and the summary need | `records`, `times`, `signals` |
 //! | single cells and faces that need more | `hooks`, which calls the rest |
 
@@ -29,6 +30,7 @@ pub mod drifts;
 mod effort;
 mod faces;
 mod gauges;
+pub mod gpu;
 mod hooks;
 mod lanes;
 mod light;

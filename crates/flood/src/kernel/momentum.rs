@@ -16,7 +16,7 @@ use crate::GRAVITY;
 pub const ROUNDING: f32 = 2.4e-7;
 /// The last bit of a flux is set if its face gives its speed to the faces in line with it. Water under two films deep doesn't,
 /// since it clings to a bank for hours, and would make that rough. Marking a flux once saves each neighbour the test.
-const IN_LINE: u32 = 1;
+pub const IN_LINE: u32 = 1;
 /// The bit before says the same for the faces to each side.
 const ASIDE: u32 = 2;
 /// Both.
@@ -110,7 +110,8 @@ pub struct Pushed<S: Simd> {
 }
 
 /// What depends on the basic steps for which faces will keep their new flows.
-#[derive(Clone, Copy)]
+#[repr(C)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 pub struct Wait {
     /// Half of them.
     half: f32,
@@ -123,7 +124,8 @@ pub struct Wait {
 }
 
 /// What depends on the basic steps from the middle of the faces' last wait to the middle of that one.
-#[derive(Clone, Copy)]
+#[repr(C)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 pub struct Kick {
     /// Those steps.
     pub steps: f32,
@@ -517,29 +519,9 @@ pub fn times(factor: f32) -> [f32; 4] {
 
 /// depth^(−4/3), [`times`] a factor.
 #[inline(always)]
-fn power<S: Simd, const N: usize>(depth: Lanes<S, N>, cubic: &[f32; 4]) -> Lanes<S, N> {
+pub fn power<S: Simd, const N: usize>(depth: Lanes<S, N>, cubic: &[f32; 4]) -> Lanes<S, N> {
     let y = depth.bits_mul_add(-1.0 / 3.0, GUESS);
     let y2 = y * y;
     let t = (depth * y) * y2;
     (y2 * y2) * t.mul_add(cubic[0], cubic[1]).mul_add(t, cubic[2]).mul_add(t, cubic[3])
-}
-
-#[cfg(test)]
-mod tests {
-    use fearless_simd::{Level, dispatch};
-
-    use super::*;
-
-    fn power_of<S: Simd>(simd: S, h: f32) -> f32 {
-        power::<S, 1>(Lanes([S::f32s::splat(simd, h)]), &times(1.0)).0[0].as_slice()[0]
-    }
-
-    #[test]
-    fn the_power_is_close_from_a_film_to_an_ocean() {
-        for step in 0..20_000 {
-            let h = FILM_M * 1.000_85_f32.powi(step);
-            let got = dispatch!(Level::new(), simd => power_of(simd, h));
-            assert!((f64::from(got) / f64::from(h).powf(-4.0 / 3.0) - 1.0).abs() < 1e-4, "at {h} m");
-        }
-    }
 }

@@ -128,7 +128,11 @@ impl Open {
             manning: opening.manning,
             cell_m: model.cell_m() as f32,
         };
-        let flow = |beside| opening.law.flow(beside, &model.edges.ratings, gains);
+        let flow = |beside: Beside| {
+            opening.law.flow(beside, |(rating, face, bed_m)| {
+                (gains[face] * model.edges.ratings[rating].m2_s(bed_m.into(), beside.depth.into())) as f32
+            })
+        };
         let (m_s, flux) = if tables.are_some() {
             through_strips((sheet, tables), (opening, row), beside, [spread, wait], flow)
         } else {

@@ -40,13 +40,13 @@ pub struct Pace {
     /// Whether it may be raining, anywhere on the grid.
     pub is_raining: bool,
     /// Whether the rain has just changed.
-    has_turned: bool,
+    pub has_turned: bool,
     /// The haste of a signal of 1 m/s.
-    per_m_s: f32,
+    pub per_m_s: f32,
     /// That of a change that travels as fast in water that clings.
-    clinging: f32,
+    pub clinging: f32,
     /// That which a current of 1 m/s gives whole steps.
-    current: f32,
+    pub current: f32,
 }
 
 /// What the roughness of a vector of cells means for their waits.
@@ -115,7 +115,7 @@ impl Pace {
     /// The haste that a speed and a gain give whole steps, in a patch of some greatest depth.
     #[inline(always)]
     pub fn of_whole<S: Simd>(&self, [speed, gain]: [Lanes<S>; 2], deepest_m: f32) -> Lanes<S> {
-        (speed * self.current).further(gain.abs() * light::per_gain(deepest_m))
+        (speed * self.current).further(gain.abs() * light::per_gain::<S>(deepest_m))
     }
 
     /// The *haste* of some cells: they may wait for as many basic steps as 1 over it. It is 0 if nothing stirs. The second
@@ -152,9 +152,9 @@ impl Pace {
 #[derive(Clone, Copy)]
 pub struct Fastest<S: Simd> {
     /// That of any signal in a basic step.
-    step: Lanes<S>,
+    pub step: Lanes<S>,
     /// That of the water in a whole wait.
-    wait: Lanes<S>,
+    pub wait: Lanes<S>,
 }
 
 impl<S: Simd> Fastest<S> {

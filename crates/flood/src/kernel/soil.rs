@@ -7,7 +7,7 @@ use fearless_simd::prelude::*;
 use ledgerline::Arg;
 use ledgerline_flood_io::{Scenario, SoilLaw};
 
-use super::lanes::Lanes;
+use super::lanes::{Lanes, uniform};
 use super::slabs::Rowed;
 use super::vector::CELLS;
 use super::{Constants, LAYERS};
@@ -120,7 +120,7 @@ pub fn soak<S: Simd, const N: usize>(
         SoilLaw::InitialContinuing | SoilLaw::CurveNumber => soil.rain * steps,
     };
     let last_bit = soaked.power_of_two();
-    let more = (counted + last_bit * (f32::EPSILON * dither)).max(0.0);
+    let more = (counted + last_bit * (uniform(dither) * f32::EPSILON)).max(0.0);
     [taken, counted.over(0.0).select(soaked + more, soaked)]
 }
 
@@ -136,8 +136,13 @@ impl Soaked {
     /// The fine unit is that of a [`Sum`], and the coarse one so many bits more.
     const COARSER: u32 = 50;
     /// Adding one of these to a term rounds it to such a unit, and leaves it in the last bits.
-    const ROUNDERS: [f64; 2] = [Self::FINE * (1_u64 << Self::COARSER) as f64, Self::FINE];
+    pub const ROUNDERS: [f64; 2] = [Self::FINE * (1_u64 << Self::COARSER) as f64, Self::FINE];
     const FINE: f64 = (3_u64 << 51) as f64 / Sum::ONE;
+
+    /// From the sums of all terms' coarse and fine parts.
+    pub fn of_parts(sums: [i64; 2]) -> Self {
+        Self { parts: sums.map(|sum| std::array::from_fn(|lane| if lane == 0 { sum } else { 0 })) }
+    }
 
     /// Takes in the depths that a slab has `taken`.
     #[inline(always)]

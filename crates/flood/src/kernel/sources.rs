@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::sheet::{Field, Sheet};
 use super::{Work, openings, sections, storage, strips};
-use crate::boundary::Fed;
+use crate::boundary::{Fed, Held};
 use crate::ground;
 use crate::inlets::Spread;
 use crate::passed::{self, Depths};
@@ -86,10 +86,7 @@ impl<'a> Sources<'a> {
         let Work { boundary, batch, steps, .. } = self.work;
         // The tile's first column has no west face, and is too far away to matter.
         for held in boundary.levels.row(row).iter().filter(|held| held.col > 0) {
-            let (level_m, col) =
-                (held.level_m(|series| self.levels_m[&(held.level, series)][step - steps.start]), held.col);
-            let bed_m = f64::from(sheet.get(Field::Bed, row, col));
-            let mut depth = (level_m - bed_m).max(0.0) as f32;
+            let (mut depth, col) = (self.depth(held, step, sheet.get(Field::Bed, row, held.col)), held.col);
             let [old, _] = storage::in_sheet(tables, sheet, row, col);
             let unheld = f64::from(old) + f64::from(sheet.net_flux(row, col) + brought(col));
             // A bank between the outline and the cell's lowest pixel keeps a lower level out, and the cell's own water in.
@@ -108,15 +105,32 @@ impl<'a> Sources<'a> {
             }
             let imposed = storage::set_depth(tables, sheet, (row, col), depth);
             sheet.set(Field::Since, row, col, (step + 1 - steps.start) as f32);
-            let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
-            for &(place, sign) in &held.counted {
-                sections::add_one(self.model, self.work, step, place, sign * added_m3 / batch.dt_s(), readings);
-            }
-            if let Some(place) = held.passed {
-                passed::count(&mut passed[place], unheld - f64::from(imposed));
-                moved.inflow_m3 += added_m3.max(0.0);
-                moved.outflow_m3[held.side as usize] += -added_m3.min(0.0);
-            }
+            self.count(held, step, (imposed, unheld), (moved, passed, readings));
+        }
+    }
+
+    /// The depth that a level gives its cell after a step.
+    pub fn depth(&self, held: &Held, step: usize, bed_m: f32) -> f32 {
+        let level_m = held.level_m(|series| self.levels_m[&(held.level, series)][step - self.work.steps.start]);
+        (level_m - f64::from(bed_m)).max(0.0) as f32
+    }
+
+    /// Counts the water that it has added in that step, in which it `imposed` a volume on a cell that would have had another.
+    pub fn count(
+        &self,
+        held: &Held,
+        step: usize,
+        (imposed, unheld): (f32, f64),
+        (moved, passed, readings): (&mut Moved, &mut [Depths], &mut [i64]),
+    ) {
+        let added_m3 = (f64::from(imposed) - unheld) * self.model.cell_m2();
+        for &(place, sign) in &held.counted {
+            sections::add_one(self.model, self.work, step, place, sign * added_m3 / self.work.batch.dt_s(), readings);
+        }
+        if let Some(place) = held.passed {
+            passed::count(&mut passed[place], unheld - f64::from(imposed));
+            moved.inflow_m3 += added_m3.max(0.0);
+            moved.outflow_m3[held.side as usize] += -added_m3.min(0.0);
         }
     }
 }

@@ -82,3 +82,13 @@ fn a_cell_beside_a_faster_patch_has_its_step_and_its_wait_checked() {
         assert_eq!(signals.map(f64::round), [15.0, 5.0, 12.0]);
     }
 }
+
+#[test]
+fn the_power_is_close_from_a_film_to_an_ocean() {
+    for step in 0..20_000 {
+        let h = FILM_M * 1.000_85_f32.powi(step);
+        let got =
+            momentum::power(lanes::Lanes::splat(fearless_simd::Fallback::new(), h), &momentum::times(1.0)).lane(0);
+        assert!((f64::from(got) / f64::from(h).powf(-4.0 / 3.0) - 1.0).abs() < 1e-4, "at {h} m");
+    }
+}

@@ -4,6 +4,7 @@
 //! A uniform current along the bank then balances in every cell, so no stair has a change of speed to lose energy by.
 
 use std::collections::BTreeMap;
+use std::f32::consts::SQRT_2;
 
 use bytemuck::Zeroable;
 use fearless_simd::prelude::*;
@@ -11,7 +12,7 @@ use ledgerline::grid::{Block, prefetch};
 
 use super::cols::{Cols, MOST};
 use super::lanes::{Flags, Lanes};
-use super::momentum::{Inertia, Relief, Sill, Wait};
+use super::momentum::{Flows, Inertia, Relief, Sill, Wait};
 use super::vector::{Cells, SIDE};
 use super::{FILM_M, U, V, sheet};
 
@@ -173,6 +174,22 @@ pub(super) struct Reaching<S: Simd> {
 }
 
 impl Reaches {
+    /// How many values each cell has in it, without sub-grid terrain.
+    pub(super) const VALUES: usize = 16;
+
+    /// Those values, for a [GPU](super::gpu).
+    pub(super) fn values(&self) -> [Cells; Self::VALUES] {
+        let all = [&self.cells, &self.per_m, self.shapes.ends.as_flattened().as_flattened()].concat();
+        std::array::from_fn(|at| all[at])
+    }
+
+    /// From them.
+    #[allow(dead_code, reason = "only the GPU's copy of this file calls it")]
+    pub(super) fn of_values([a, b, c, d, ends @ ..]: [Cells; Self::VALUES]) -> Self {
+        let shapes = Box::new(Shapes { ends: bytemuck::cast(ends), ..Shapes::zeroed() });
+        Self { cells: [a, b], per_m: [c, d], lowest_m: 0.0, shapes }
+    }
+
     /// Which of a layer of a part's faces reach.
     #[inline(always)]
     pub(super) fn reach<S: Simd>(&self, simd: S, part: usize, layer: usize) -> Flags<S> {
@@ -249,6 +266,28 @@ impl Reaches {
 #[inline(always)]
 fn both<S: Simd>(simd: S, part: usize, layers: &[Cells; 2]) -> Lanes<S, 2> {
     layers[U].get(simd, part).and(layers[V].get(simd, part))
+}
+
+/// Changes the `flows` around the faces that `reach`, given their four `crosswise` velocities. Returns the speed across them.
+///
+/// A shut face beside a wall says nothing of the current. So only the open crosswise faces count, and water from there has
+/// the face's own speed, as far as the current beside it has that. Any more would cost it no fall, and a jet would drive itself.
+#[inline(always)]
+pub(super) fn pass_over_shut<S: Simd, const N: usize>(
+    reach: Flags<S, N>,
+    flows: &mut Flows<S, N>,
+    crosswise: [[Lanes<S, N>; 2]; 2],
+) -> Lanes<S, N> {
+    let (across, mut open) = (flows.across(), flows.own.all(0.0));
+    for &velocity in crosswise.as_flattened() {
+        open = open + velocity.equals(0.0).select(0.0, 0.25);
+    }
+    let beside = flows.parallel[2].abs().max(flows.parallel[3].abs());
+    let turning = flows.crosswise[0].abs().max(flows.crosswise[1].abs());
+    // A diagonal current is √2 times its part through a face. From about twice, jets grow in slits of one cell.
+    let around = beside.equals(0.0).select(turning * SQRT_2, turning.max(beside * SQRT_2));
+    flows.crosswise[0] = reach.select(around, flows.crosswise[0]);
+    reach.select(across / open.max(0.25), across)
 }
 
 /// The depth that friction goes by at faces that reach, given the `depth` over their sill. A drowned step has the mean of its

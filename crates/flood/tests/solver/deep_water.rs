@@ -25,7 +25,7 @@ fn furthest(one: &Run, other: &Run, map: &str) -> f64 {
 }
 
 /// A round lake with a steep, uneven bed, in a bowl.
-fn quarry(duration_s: f64) -> Scenario {
+pub fn quarry(duration_s: f64) -> Scenario {
     let grid = Grid::new(52, 60, CELL_M);
     let bed = |cell: Cell| {
         let out_m = CELL_M * (cell.row as f64 - 25.0).hypot(cell.col as f64 - 31.0);

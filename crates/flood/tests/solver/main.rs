@@ -12,6 +12,7 @@ mod dry_structures;
 mod edges;
 mod ensembles;
 mod gates;
+mod gpu;
 mod held_sections;
 mod known_answers;
 mod ledger;

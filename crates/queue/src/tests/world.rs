@@ -41,7 +41,7 @@ impl std::fmt::Debug for Job {
 impl Job {
     /// One of this many nodes of one core, which takes this long.
     pub fn fixed(owner: &str, nodes: u32, seconds: f64) -> Self {
-        let node_size = Size { cores: 1, memory: 1 };
+        let node_size = Size::new(1, 1);
         let demand = Demand { owner: owner.into(), nodes, node_size, spread: 2, ..Demand::default() };
         let (waits, busy, gauge, starts, stops, ended) = Default::default();
         Self { demand, arrives: 0.0, work: seconds * f64::from(nodes), waits, busy, gauge, starts, stops, ended }

@@ -1,13 +1,10 @@
 //! The loops for patches whose faces [reach](crate::kernel::walls) to walls. The plain loops pass over those.
 
-use std::f32::consts::SQRT_2;
-
 use fearless_simd::prelude::*;
 
 use super::{Staged, driven, pair, relief, roughness, set_flows, sill, velocities};
 use crate::kernel::cols::Cols;
-use crate::kernel::lanes::{Flags, Lanes};
-use crate::kernel::momentum::{self, Advected, Driven, Flows, Inertia, Narrowed};
+use crate::kernel::momentum::{self, Advected, Driven, Inertia, Narrowed};
 use crate::kernel::sheet::{Field, Rows, with_next};
 use crate::kernel::vector::for_parts;
 use crate::kernel::walls::{self, Reaching, Walls};
@@ -36,24 +33,6 @@ pub fn resume<S: Simd, const HAS_TABLES: bool>(
             set_flows(simd, patch, part, sill.resume(constants, own, relief, Some(width)));
         });
     }
-}
-
-/// Changes the `flows` around the faces that `reach`, given their four `crosswise` velocities. Returns the speed across them.
-///
-/// A shut face beside a wall says nothing of the current. So only the open crosswise faces count, and water from there has
-/// the face's own speed, as far as the current beside it has that. Any more would cost it no fall, and a jet would drive itself.
-#[inline(always)]
-pub fn pass_over_shut<S: Simd>(reach: Flags<S>, flows: &mut Flows<S, 1>, crosswise: [[Lanes<S>; 2]; 2]) -> Lanes<S> {
-    let (across, mut open) = (flows.across(), flows.own.all(0.0));
-    for &velocity in crosswise.as_flattened() {
-        open = open + velocity.equals(0.0).select(0.0, 0.25);
-    }
-    let beside = flows.parallel[2].abs().max(flows.parallel[3].abs());
-    let turning = flows.crosswise[0].abs().max(flows.crosswise[1].abs());
-    // A diagonal current is √2 times its part through a face. From about twice, jets grow in slits of one cell.
-    let around = beside.equals(0.0).select(turning * SQRT_2, turning.max(beside * SQRT_2));
-    flows.crosswise[0] = reach.select(around, flows.crosswise[0]);
-    reach.select(across / open.max(0.25), across)
 }
 
 #[inline(always)]
