@@ -66,6 +66,35 @@ Busy loops did no harm, probably since the guest's scheduler lets a waking threa
 
 The timing of links missed that one. I guessed that the probe's handshake had failed in a deep queue. But stand-ins with queues of 5 and 1,500 ms were both left within 3 s, so the cause is not known. The run stood still for seconds at a time, so the link may have been too idle to count as full.
 
+## The goals on stand-ins
+
+Five machines of one core ran the flood of [the earlier tables](sick-machines.md#measured), with the fault from the third second, or from the start for a disk or a link. The host ran three to eight threads for each of its other cores, so equal runs differed widely.
+Each figure is against the fault-free run of its round, which took 35.1 to 38.8 s, with 153 to 166 s in kernels. All runs that ended had the same results.
+
+| trouble | three runs | median | goal | seconds in kernels |
+| --- | --- | --- | --- | --- |
+| a dead machine | 1.26, 1.30, 1.44 | 1.30 | | 151 to 170 |
+| half speed | 1.16, 1.22, 1.49 | **1.22** | 1.2 | 166 to 226 |
+| half speed for 2 s in 4 | 1.11, 1.16, 1.32 | 1.16 | 1.2 | 155 to 193 |
+| 5 times slow | 1.34, 1.35, 1.42 | 1.35 | 1.43 | 160 to 164 |
+| 20 times slow for 1 s in 2 | 1.26, 1.39, 1.40 | 1.39 | 1.43 | 158 to 173 |
+| half speed, for a list of 27 to 31 s | 1.18, 1.20, 1.27 | 1.20 | 1.2 | 146 to 172 |
+
+On a quieter host, one run at half speed took 1.14 times as long, and one with the earlier rules 1.19.
+
+A second series had fault-free runs of 95.5, 26.7 and 36.9 s, so its own ratios say little. These are seconds, beside a dead machine's 45.8 to 52.7 above.
+
+| trouble | three runs | median |
+| --- | --- | --- |
+| 20 times slow | 47.4, 53.9, and unfinished after 100 | **53.9** |
+| a disk of 2 MB/s | 42.6, 45.8, 56.5 | 45.8 |
+| a link of 20 Mbit/s | 42.0, 46.6, 58.3 | 46.6 |
+
+The two worse runs at 20 times slow each had a second recovery, and three or four shifts. Their logs were not kept, and two more runs left the machine just once. It may have been given up as lost first, and have had its node back when it answered.
+
+**A tenth of 100 machines at half speed still misses its 1.15.** A ring of sleeping tasks took 96.2 s against 65.1, once. The first shift relieved only six of the ten, and by too little, since a sleeping kernel's speed is mostly noise.
+So machines with half the evidence now come along, and the load decides the share of such kernels again. That was not timed. Kernels that compute would need 100 cores.
+
 ## Smaller faults
 
 - **A node stayed on a disk that the run was leaving** (seed 920000936, `--focus strain`). My guess had been a copy that the disk held up. In truth the run had paused for a last save before a reshard, no node is moved meanwhile, and that save needed the disk. Leaving now gives the reshard up.
