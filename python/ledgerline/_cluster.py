@@ -131,8 +131,9 @@ class Run(Generic[_R]):
     def wait(self, timeout: float | None = None, *, progress: Progress = None) -> dict[str, Any]:
         """Returns the run's last status once it is complete. If it ends in any other way, it raises `RunFailed`.
 
-        After `timeout` seconds it raises `TimeoutError`. A notebook shows the run meanwhile, unless `progress` is
-        `False`. A function as `progress` gets the status instead, about once a second.
+        After `timeout` seconds it raises `TimeoutError`, though a cluster that is silent at the call gets its whole
+        patience. A notebook shows the run meanwhile, unless `progress` is `False`. A function as `progress` gets the
+        status instead, about once a second.
         """
         if timeout is not None and self.status()["ended"] is not None:
             timeout = None

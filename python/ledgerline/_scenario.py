@@ -21,6 +21,7 @@ from numpy.typing import ArrayLike, NDArray
 from ._dataset import Crs
 from ._kept import State
 from ._native import MemoryInput, flood_grid, is_flipped
+from ._values import with_mask
 
 # Under these keys, an array of rows and columns is a raster. Elsewhere it is a list of pairs or points.
 _RASTER_KEYS = {"terrain", "raster", "manning", "infiltration_mm_h", "initial_depth"}
@@ -63,7 +64,7 @@ def _quoted(text: str) -> str:
 def _cells(values: ArrayLike, keys: _Keys) -> NDArray[Any]:
     """The values in C's order, and in a type that the solver reads."""
     has_masked_rows = isinstance(values, list | tuple) and any(map(np.ma.isMaskedArray, values))
-    array = np.ma.array(values) if has_masked_rows else np.asanyarray(values)
+    array = np.ma.array(values) if has_masked_rows else with_mask(values)
     if array.ndim != 2 or not array.size or array.dtype.kind not in "biuf":
         raise ValueError(
             f"{_label(keys)} has {array.dtype} in the shape {array.shape}. Give rows and columns of numbers"

@@ -14,9 +14,15 @@ from numpy.typing import ArrayLike, NDArray
 _RUNS, _RUN = 64, 512
 
 
+def with_mask(given: Any) -> NDArray[Any]:
+    """The values as an array, with any mask. dask drops its mask when NumPy asks for its values."""
+    values: ArrayLike = given.compute() if hasattr(given, "__dask_graph__") else given
+    return np.asanyarray(values)
+
+
 def unmasked(what: str, given: ArrayLike) -> NDArray[Any]:
     """The values as a plain array. A tile has no mask, so it would hold whatever lies under one."""
-    values = np.asanyarray(given)
+    values = with_mask(given)
     if (hasattr(values, "mask") and np.ma.is_masked(values)) or _holds_masked(given):
         raise ValueError(f"{what} has masked items, and a tile has no mask. Say what they are, as in `.filled(np.nan)`")
     return np.asarray(values)

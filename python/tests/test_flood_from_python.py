@@ -7,6 +7,7 @@ import threading
 import tomllib
 from pathlib import Path
 
+import dask.array
 import ledgerline as ll
 import numpy as np
 import pytest
@@ -215,3 +216,11 @@ def test_a_plain_array_does_not_take_the_unit_of_the_terrains_heights():
 def test_a_list_of_masked_rows_keeps_its_mask():
     rows = list(np.ma.array(np.nan_to_num(HEIGHTS, nan=20), mask=np.isnan(HEIGHTS)))
     assert (np.isnan(ll.flood.run({**RAIN, "terrain": Raster(rows, 2)}).maps["depth"]) == np.isnan(HEIGHTS)).all()
+
+
+def test_a_dask_arrays_masked_cells_are_nodata_in_a_flood_and_refused_in_a_tile():
+    heights = dask.array.ma.masked_equal(dask.array.from_array(np.eye(4) + 1, 2), 2)
+    flood = ll.flood.run({"terrain": Raster(heights, 10), "duration_s": 1, "rain_mm_h": 10})
+    assert np.array_equal(np.isnan(flood.maps["depth"]), np.eye(4))
+    with pytest.raises(Exception, match="has masked items"), ll.Flow() as flow:
+        flow.read(flow.grid("g", (4, 4), block=2, init=heights))
