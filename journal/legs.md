@@ -155,7 +155,7 @@ These are single runs of b18cfdf9. The real machines were sixteen of 8 cores, an
 | 5,000 events of 280 by 350 cells, real machines | 84, and 109 from submit to verified | 58% | four nodes were always busy on the same counted work as the others, and no share changed |
 
 In the second run of the forecast, the heaviest member's node was busy for 67 s and waited for 14. **A light member can't use a whole node.** Its storm lies in one or two large blocks, and its legs of 16 s of counted work took 10 to 13 s on eight
-workers, in both runs. Those lanes are filled to 0.8, so that they end early. Filling a lane by its work left, down to an eighth, should win the 14 s where members are too small to be spread. **That has not been timed.**
+workers, in both runs. Those lanes are filled to 0.8, so that they end early. Filling a lane by its work left, down to an eighth, should win the 14 s where members are too small to be spread. **That has not been timed.** It is commit 744f3cad, which is in the history and not in the code.
 
 ## What stands in the way
 
