@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(Request::Submit(submission)) = framed(bytes) {
         let (options, package) = (&submission.options, &submission.package);
         if options.check().is_ok() {
-            options.config(&options.settings(Size { cores: 4, memory: 1 << 30 }));
+            options.config(&options.settings(Size::new(4, 1 << 30)));
         }
         if package.check().is_ok() {
             let paths = package.files.iter().map(|file| &file.path).chain([&package.folder]);
