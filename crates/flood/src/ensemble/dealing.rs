@@ -10,8 +10,9 @@ use super::pacing::{Need, Plan};
 
 /// A lane that has this part of the best one's cores, or less, gets no members.
 const CLOSED: f64 = 0.05;
-/// Counted work is never quite right, so the lanes that will end early are filled to this part. They then hold up no other.
-const FILLED: f64 = 0.8;
+/// Once none waits, a lane is filled so that it would end so many times as soon as the last. One that is slower than its
+/// share says then holds the others up only if it would end after them anyway.
+const SOONER: f64 = 1.1;
 /// A move has to take this part off the time left, besides its cost. The estimates of that time are no better.
 const WORTHWHILE: f64 = 0.1;
 /// A member that seems to have ended is taken to need this part of its leg.
@@ -128,7 +129,8 @@ impl Dealer {
         deal.loads.iter().for_each(|load| needs[load.lane].push(load.need));
         let last = greatest(deal.lanes.iter().map(|lane| lane.left / lane.cores)).max(1.0);
         let fills = Vec::from_iter(deal.lanes.iter().zip(&needs).map(|(lane, needs)| {
-            let usual = lane.cores * deal.plan.time * (lane.left / lane.cores / last).max(FILLED);
+            let usual =
+                lane.cores * deal.plan.time * (SOONER * lane.left / lane.cores / last).clamp(deal.plan.least_fill, 1.0);
             let room = if others_wait { lane.room } else { usual };
             let load = |stretch: f64| needs.iter().map(|it| expected(it, deal.leg(lane, it, stretch))).sum::<f64>();
             // The stretch is a power of two, found by halving.
@@ -161,7 +163,7 @@ impl Dealer {
 impl Deal {
     /// A member's leg, if it gets so many times what it asks for.
     fn leg(&self, lane: &Lane, need: &Need, stretch: f64) -> f64 {
-        let Plan { time, part, given } = self.plan;
+        let Plan { time, part, given, .. } = self.plan;
         // One that only seems to be near its end must not get a leg that would hold up the round.
         let most = (need.cores.min(lane.cores) * time).min((2.0 * need.left).max(time));
         let asked = (part * need.left).max(time).min(most);
@@ -230,7 +232,7 @@ impl Deal {
 mod tests {
     use super::*;
 
-    const PLAN: Plan = Plan { time: 1000.0, part: 0.01, given: None };
+    const PLAN: Plan = Plan { time: 1000.0, part: 0.01, given: None, least_fill: 0.25 };
 
     fn need(left: f64, move_cost: f64) -> Need {
         Need { left, doubt: left, shortest: 0.0, cores: 8.0, move_cost }
@@ -263,10 +265,10 @@ mod tests {
     }
 
     #[test]
-    fn light_members_fill_their_lanes_and_hold_up_no_heavy_one() {
+    fn light_members_leave_slack_in_their_lanes_and_hold_up_no_heavy_one() {
         let (_, legs) = deal(&[8.0; 3], &[(0, 9e5), (1, 5e4), (2, 5e4), (2, 5e4)], 10.0, 0.0);
         assert_eq!(legs[0], 8000);
-        assert!([legs[1], legs[2] + legs[3]].iter().all(|sum| (6000..=6400).contains(sum)), "{legs:?}");
+        assert!([legs[1], legs[2] + legs[3]].iter().all(|sum| (1900..=2000).contains(sum)), "{legs:?}");
     }
 
     #[test]

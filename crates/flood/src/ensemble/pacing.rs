@@ -25,6 +25,9 @@ const LEAST_WORK_A_BYTE: f64 = 4.0;
 const MARGIN: f64 = 1.5;
 /// Beside other members, it keeps so many cores busy for each of its blocks.
 const CORES_A_BLOCK: f64 = 0.75;
+/// The least part of a round that a lane's legs fill. It is greater if the heavy members may be spread once the others have ended.
+const LEAST_FILL: f64 = 0.125;
+const FILL_BEFORE_SPREADING: f64 = 0.8;
 /// Moving a state holds its member up for about this long for each byte.
 pub const MOVE_A_BYTE: f64 = 6.0;
 /// A guess counts for as much as this part of its work does, once that has been done.
@@ -124,6 +127,8 @@ pub struct Plan {
     pub time: f64,
     /// The part of its work left that a member asks for.
     pub part: f64,
+    /// The least part of it that a lane's legs fill.
+    pub least_fill: f64,
     /// The length of all legs, if it is given.
     pub given: Option<f64>,
 }
@@ -131,14 +136,16 @@ pub struct Plan {
 pub struct Pacer {
     given: Option<f64>,
     usual: f64,
+    least_fill: f64,
     /// The work that the latest members seemed to have when they were first heard of, and what had been guessed for them.
     found: f64,
     guessed: f64,
 }
 
 impl Pacer {
-    pub fn new(all: &Model) -> Self {
-        Self { given: all.leg_ns, usual: usual_round(all), found: 1.0, guessed: 1.0 }
+    pub fn new(all: &Model, may_spread: bool) -> Self {
+        let least_fill = if may_spread { FILL_BEFORE_SPREADING } else { LEAST_FILL };
+        Self { least_fill, given: all.leg_ns, usual: usual_round(all), found: 1.0, guessed: 1.0 }
     }
 
     /// What the members so far say of this much guessed work.
@@ -190,6 +197,6 @@ impl Pacer {
             time = time.min((next.left * sizes.width as f64 / (LATE + 1) as f64 / cores).max(SHORTEST * self.usual));
         }
         let time = self.given.unwrap_or(needs.map(|it| it.shortest).fold(time, f64::max));
-        Plan { time, part: MARGIN * time / left, given: self.given }
+        Plan { time, part: MARGIN * time / left, least_fill: self.least_fill, given: self.given }
     }
 }

@@ -23,6 +23,8 @@ pub struct Queue {
     work_a_core: f64,
     /// The most cores that any member is likely to have.
     most_cores: f64,
+    /// Whether the members are large enough to gain from several nodes.
+    pub may_spread: bool,
 }
 
 impl Queue {
@@ -39,7 +41,8 @@ impl Queue {
         let cells = all.scenario.terrain.grid().window().cells();
         let one_node = machines.filter(|it| it.nodes == 1 || cells < CELLS_TO_SPREAD * it.workers);
         let most_cores = one_node.map_or(cores, |it| it.workers as f64);
-        Self { work_a_core: work * at_once / order.len() as f64 / cores, most_cores, order, guesses, work }
+        let may_spread = machines.is_some() && one_node.is_none();
+        Self { may_spread, work_a_core: work * at_once / order.len() as f64 / cores, most_cores, order, guesses, work }
     }
 
     /// A member's guessed part of all the work.

@@ -78,7 +78,7 @@ pub fn solve(
         next: None,
         too_large,
         is_closing: false,
-        pacer: Pacer::new(&common.all),
+        pacer: Pacer::new(&common.all, common.queue.may_spread),
         dealer,
     };
     let (mut unread, mut round) = (VecDeque::<Round>::new(), Round::default());
