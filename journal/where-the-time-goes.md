@@ -101,19 +101,69 @@ The runs below are single ones. The maps of those three floods had the bytes of 
 | a disk is busy | 1% | not measured | | | |
 | GB of tiles sent, before packing | 1,457 | 73 | 4 | 28 | 0.7 |
 
+## With slowed waves and smaller blocks
+
+This is d748ab04, with [slowed waves](light-steps-and-slowed-waves.md), [blocks that follow the machines](rounds-between-machines.md#blocks-by-the-machines), [lanes](legs.md#the-lengths-of-legs) and [the new judging of slow machines](slow-among-many.md).
+**These are single runs of a release build without link-time optimization,** with no option but `--trace`. The machines were AMD with AVX2, as in the first table, where the city took 803 s. Its 683 s were on a faster kind, and no older build was timed on these.
+While the city stepped, 51 machines lost under 2% of their time to other tenants, and the worst two 10 and 11%.
+
+| | `town`, scale 400 | `outlook`, scale 16 |
+| --- | --- | --- |
+| machines offered, and kept | 64, 63, of which 62 had blocks | 64, 55, of which 24 had a member |
+| **seconds from submit to verified maps** | **490**, where the goal is 200 | **58** |
+| steps, and billions of updates | 174,912, 1,936 | 458,361, 30 |
+| the limit by arithmetic, on all machines | 11 | 0.2 |
+| the limit by trips | 11 | |
+| today's kernels on all machines, with no wait | 172 | 2.7 |
+| *when half, 90% and all of the machines had* | | |
+| begun their first task | 17.3, 17.4, 17.4 | 0.8, 0.8, 0.8 |
+| begun to step | 27.8, 27.9, 27.9 | 1.3, 1.5, 1.5 |
+| ended their last step | 476.4, 476.6, 476.6 | 7.0, 35.7, 56.9 |
+| packed their last map | 478.7, 478.7, 478.8 | 57.0, 57.0, 57.0 |
+| *the share of the kept cores' time* | | |
+| in steps | 37% | 6% |
+| in loading and maps | 2% | 0% |
+| a whole machine waits for rims | 6% | |
+| a whole machine waits for the survey | 21% | |
+| it waits for anything else | 2% | 8% |
+| some of its workers have no task, beside one that has, or it has none left | 33% | 86% |
+| in the system, which overlaps those | 7% | not measured |
+| a disk is busy | 1% | not measured |
+| GB of tiles sent, before packing | 996 | 0.3 |
+| GB of saves sent to backups | 108 | 1.4 |
+| GB on the wire, in all | 447 | not measured |
+
+The city's 28 s before its first step were 10 to check and upload 0.3 GB of files, 3 to start, 4.6 in the one task that finds the edges, and 10.5 to load the ground. After its last step, maps took 2 s, fetching 2.4 GB with the trace 7, and `verify` 4.
+
+**No healthy machine was taken for slow in this run.** Shares changed once, 34 s after the submit, and two machines then got no blocks. Other tenants were taking 72% of the time that each of them asked for.
+One of the two was left after 185 s, which restarted one idle node and did not slow the others visibly. The stated cause was its link, at 48 MB/s against 251. It still lacked three quarters of the time that it asked for, and a tunnel needs cores, so that was probably the true cause.
+The cluster took it back 64 s later, and no machine was sick at the end. The forecast had no shift.
+
+**Not measured:** the city with a lost machine, and with no trace. Neither flood's maps were compared with those of another run.
+
 ## What stands in the way
 
-**The small town waits for rims.** A round takes 12.5 ms, of which its kernels need 3 and a trip 1. The survey is off the path. But 64 blocks on 128 cores leave a machine no inner block to work on meanwhile, so its work, the packing and the trip add up.
-Machines were in kernels for 16 to 36% of the time, and each round waits for the busiest. It needs smaller blocks at the cuts or a deep halo there, and above all fewer steps: slowed waves gave a quarter as many, and [were wrong](light-steps-and-slowed-waves.md#that-rule-was-wrong).
+**The large town's kernels alone take the 200 s.** They need 88,000 core seconds, which is 203 s on the 434 workers that had blocks, since a machine keeps one core of eight free. Starting and ending take 41 s more. So no cure of waits can reach the goal on these machines.
+An update takes 114 cycles, where it took 170 in the first table, and [it has no hot spot](cost-of-an-update.md#what-stands-in-the-way).
 
-**The large town follows its slowest machine.** Each round waits for whichever machine has just lost its cores. Shares changed five times in the first five minutes, once to 5% for six machines, and one machine was left as sick. Not all of those can have been right, and I have not
-traced which were. The survey is back on the path, probably since the cliff's film keeps the signal from being calm. Its kernels alone would take the whole 200 s, with 239,000 steps.
+**A film still sets its step.** The run's note names one cell with under 5 cm of water, at up to 12.8 m/s, for about 75% of the steps. The steps fell from 239,000 to 175,000, but the lake's true waves need only 134,000.
+So slowed waves can't help here until falling films no longer set the step, and [braking those more](light-steps-and-slowed-waves.md#cliffs) makes the foot of a cliff too slow.
 
-**The forecast's tail is its spread members.** Its legs had done about half of all work by 12 s. The members that were left were then spread, and took 55 s for about 750 core seconds, with a ninth of the cores at work.
-If three such members had stayed in legs, on a machine each, they would have needed a little over 30 s. So spreading probably lost here: its rule counts no trips for the sweeps that are left. That is the first thing to try.
+**Its rounds take twice their work.** A round took 41 ms, of which the mean machine's workers needed 19 and the busiest one's 26. Waits for the survey are now the largest, but there were only 1,541 surveys, where long batches alone would have 1,367.
+So they are probably waits for whichever machine is behind. No one machine was that: in 45 looks at the status, none was named more than six times. Two causes are likely, and neither is proved, since the trace ends about a tenth into the steps:
 
-**The catalogue is too short to judge.** Its steps took 12 s, and machines waited for the rounds' statuses and for the list for a quarter of the time. Starting, fetching and verifying took 8 s more.
+- The busiest machine averaged 9.4 tasks of 19 ms in a round, on 7 workers. Such a task is too small to be shared in bands, and two in a row take 38 ms. Three more had as few blocks. Cutting dear blocks finer, or sharing a round's last tasks, is the first thing to try.
+- That machine and the third busiest lost 10 and 11% of their time to other tenants, and kept their shares. With 2a22fc6e, shares had changed five times in five minutes, and one machine was left as sick. Whether the judging is now too patient is not known.
+
+**The small town waits for rims.** With 2a22fc6e a round took 12.5 ms, of which its kernels need 3 and a trip 1. [Smaller blocks and workers that stay awake](rounds-between-machines.md#the-result) left 9 to 11 ms, and with slowed waves the flood took 34 and 39 s on sixteen machines, or 51 with a trace.
+The best is 4.6 times as fast as c6fac59d on one, where the goal is 6.5. Rims' trips were 62% of the critical path, which stays on the noisy machines. Such machines now get no blocks, but the small town was not timed with that. Only a deep halo would take the trip out of each round.
+
+**The forecast takes as long as its heaviest member on one machine.** Here 21 members had ended by 9 s, and the other three ended at 36, 49 and 57 s, while the rest of the machines were idle. The last one's workers were busy for 53 s.
+Members of this size are no longer spread, since [five machines gain a quarter at best](legs.md#when-it-pays). The goal of nine times needs that member twice as fast on several machines, and the best that was measured is 1.4, in smaller blocks than its legs have.
+The run also took 55 machines for 24 members, and 31 of them had no leg.
+
+**The catalogue waits for its slowest machines, and for its files.** [With lanes](legs.md#with-lanes), 5,000 events of 280 by 350 cells took 109 s on sixteen noisy machines, with 58% in kernels. Four nodes were always busy, and no share changed. The first task began after 8 s, and 30,000 files took 16 s to arrive.
 
 **The lowland gains from no second machine.** On one machine a round takes 2 ms, which is one round trip. The run found that out, and shrank from 15 nodes within 7 s.
 
-**Storms gained nothing on one machine.** [On 32 cores](../docs/performance.md#floods-on-one-machine), `county` is 9% slower than with c6fac59d, and `river` 19%. Walls and banks cost more than the cheaper copying has won back. The river's loss is not traced.
+**Storms gained little on one machine.** [On 32 cores](cost-of-an-update.md#where-it-stands), `county` is 1.0 to 1.1 times as fast as with c6fac59d, and near what its formulas allow. `river` had lost a fifth because nearly every task was cut, and is now 1.2 times as fast.
