@@ -80,6 +80,20 @@ On 8 of those vCPUs the MPI solver took 4.8 s for Missoula against our 2.3, and 
 The last build, fdee6d74, also has the taller blocks and slowed waves. It ran twice on 8 vCPUs of the busy Xeon. The mirrored terrain took 19.5 and 17.3 s, against 20.9 and 14.9 for 0.6.1 and 44.3 for the MPI solver, so **the taller blocks showed no gain there.**
 The 200 s of the large town took 10.7 and 8.2 s against 16.5 and 13.7, but in 2,027 steps against 4,675, which is not this page's doing.
 
+### With slowed waves
+
+[The manual](../docs/performance.md#floods-on-one-machine) has three alternating runs of f15f462c and 0.6.1 on 32 vCPUs. `town` at scale 4 is 2.46 times as fast, where the goal is 2.5, and Missoula is 5% slower. The host held up 0.6.1's first round, which gave none of the medians.
+Each build's three runs had one hash. The builds' greatest depths differ by this much:
+
+| flood | RMSE of wet cells, mm | worst, mm | cells over 5 cm |
+| --- | --- | --- | --- |
+| `town` | 2.5 | 57 | 3 of 380,000 |
+| `county` | 0.7 | 376 | 114 of 5.5 million |
+| Missoula | 3.7 | 277 | 248 of 287,000 |
+| the other seven | under 0.7 | 42 | 0 |
+
+Missoula's come from [its terraces](walls-and-banks.md#terrains-in-whole-metres). **`county`'s worst cells were not traced.** On a seventh as many cells the builds differ by at most 70 mm, and `alpha = 0.3` moves either one by 75 mm.
+
 ## What lost
 
 The rows of the EPYC's processor seconds are from eight runs side by side, twice, whose twins differ by 5%.

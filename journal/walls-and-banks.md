@@ -67,6 +67,22 @@ The last row is partly a compensation: it gives back what the mixing costs. The 
 The error goes as the lesser of a cell's rise and the depth, over g·n²·Δx. So a bank now counts only where that is over 15, for a depth of up to 2 m. I chose those two numbers knowing that they leave Malpasset's canyon out. Under them, a river is up to about 8% too deep.
 Gentle hills in cells of 15 m still passed for banks, and moved a shower's peak, so the floor must also be within 25 m.
 
+## Terrains in whole metres
+
+Beside 0.6.1, Missoula's greatest depths had moved by 2.4 mm RMSE, and by over 5 cm in 248 cells. I first suspected the longer steps, but `alpha = 0.2` moved either build by only 0.2 mm, and left the gap as it was.
+That terrain is in whole metres, and a terrace of 1 m on a plain meets the rule for a wall. With its heights times 0.49 the builds are 0.13 mm apart, and with 0.51 they are 1.0 mm apart.
+
+To see which is nearer the truth, I smoothed that terrain, and rounded it again. These are single runs:
+
+| greatest depths | RMSE, mm | cells over 5 cm |
+| --- | --- | --- |
+| 0.6.1 against now, on the smooth terrain | 0.08 | 0 |
+| the same on the rounded one | 5.0 | 1,262 |
+| 0.6.1 on the rounded one, against 0.6.1 on the smooth one | 68.5 | 55,341 |
+| now on the rounded one, against that | 68.0 | 55,115 |
+
+So the rounding's own error is fourteen times the rule's, and the rule doesn't add to it. It stays. The search for those walls may be why Missoula is 5% slower than with 0.6.1, but that was not profiled.
+
 ## Bends
 
 A model that did not write the rule ran a channel of ten cells between walls through three quarters of a circle. These are the percentages by which it is too deep near its head, where its depth has not quite settled:
