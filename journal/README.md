@@ -232,7 +232,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 ## Bugs
 
-Each page has the cause, the fix and the test. [The README](../README.md#known-issues) lists those that are open.
+Each page has the cause, the fix and the test. [The README](../docs/limits.md#known-issues) lists those that are open.
 
 - [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
 - [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)

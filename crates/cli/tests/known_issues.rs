@@ -1,4 +1,4 @@
-//! Holds the README's known issues to the tests that show them.
+//! Holds the known issues in docs/limits.md to the tests that show them.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -11,7 +11,7 @@ fn names(text: &str, starts: [&str; 2]) -> BTreeSet<String> {
 }
 
 #[test]
-fn the_readme_lists_exactly_the_tests_that_are_expected_to_fail() {
+fn the_docs_list_exactly_the_tests_that_are_expected_to_fail() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let entries = ["crates", "python", "checker"].into_iter().flat_map(|it| walkdir::WalkDir::new(root.join(it)));
     let mut tests = BTreeSet::new();
@@ -20,8 +20,8 @@ fn the_readme_lists_exactly_the_tests_that_are_expected_to_fail() {
             tests.extend(names(&fs::read_to_string(path).unwrap(), ["fn known_issue_", "def test_known_issue_"]));
         }
     }
-    let readme = fs::read_to_string(root.join("README.md")).unwrap();
-    let (_, issues) = readme.split_once("## Known issues").unwrap();
+    let page = fs::read_to_string(root.join("docs/limits.md")).unwrap();
+    let (_, issues) = page.split_once("## Known issues").unwrap();
     let listed = names(issues, ["`known_issue_", "`test_known_issue_"]);
     assert_eq!(Vec::from_iter(tests.symmetric_difference(&listed)), [""; 0], "each must be in both places");
 }
