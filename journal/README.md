@@ -125,7 +125,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [forty-modelers](forty-modelers.md) | where a crowded cluster's cores go, and one node for a small flood |
 | [witnesses](witnesses.md) | agents and clients that notice when the registry goes back in time |
 | [starved-cores](starved-cores.md) | keeping a leader when agents wait for cores |
-- [Opening results in place](results-in-place.md)
+| [results-in-place](results-in-place.md) | opening results where they lie, with no copy |
 
 ## The flood solver
 
@@ -180,7 +180,7 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 | [flood-lockstep](flood-lockstep.md) | sharing a task in bands with no halos, larger blocks for small rivers, and one node for a flood |
 | [cost-of-an-update](cost-of-an-update.md) | why rivers lost on 32 cores, a fixed grain, dry patches, idle steps, and the time to compile |
 | [brief-peaks](brief-peaks.md) | why brief peaks keep their long steps |
-- [Losses that are taken from the rain](losses-from-rain.md)
+| [losses-from-rain](losses-from-rain.md) | losses that are taken from the rain |
 
 ## A flood's inputs and maps
 
@@ -232,489 +232,22 @@ A page tells what was true when it was written. [The docs](../README.md#docs) ha
 
 ## Bugs
 
-Each page has the cause, the fix and the test. [The README](../docs/limits.md#known-issues) lists those that are open.
+Each page has the cause, the fix and the test. [The known issues](../docs/limits.md#known-issues) are those that are open.
 
-- [A backlog of runs blocked a repair for good](bug-a-backlog-blocked-a-repair.md)
-- [The search for water's ways took a breach too far and too early](bug-a-breach-opened-all-of-its-weir.md)
-- [Lost results were named up to 15 s late](bug-lost-results-were-named-late.md)
-- [A deleted save came back without its bytes](bug-a-deleted-save-came-back-hollow.md)
-- [A drowned bank that goes at once splashes](bug-a-drowned-bank-splashes.md)
-- [A factor in words was dropped from a heading](bug-a-factor-in-words-was-dropped.md)
-- [A film on soaking ground peaked by the length of a step](bug-a-film-on-soaking-ground.md)
-- [A steep river's own depths were taken for a lake](bug-a-hot-start-was-taken-for-a-lake.md)
-- [A kept state that no report vouched for](bug-a-kept-state-that-no-report-vouched-for.md)
-- [A killed node's unfinished line was shown twice](bug-a-killed-node-tore-its-line.md)
-- [A level poured in behind its dike, and missed a bay](bug-a-level-poured-in-behind-its-dike.md)
-- [A level held polders and rivers' flanks](bug-a-level-held-polders-and-flanks.md)
-- [A resume on fewer stand-in machines crashed](bug-a-resume-on-fewer-machines-crashed.md)
-- [A stopped run dropped its program's unfinished line](bug-a-stopped-run-dropped-its-last-line.md)
-- [A time limit missed what a program does after its flow](bug-a-time-limit-missed-what-follows-the-flow.md)
-- [A river between two levels was advised to leave sideways](bug-advice-for-two-levels-opened-a-flank.md)
-- [A valley's own side was taken for another valley](bug-a-valleys-side-taken-for-another.md)
-- [A culvert whose ends were swapped kept its old readings' sign](bug-a-swapped-culvert-kept-its-sign.md)
-- [A continued run refused a missing value in its past](bug-a-missing-value-in-the-past.md)
-- [A package changed, kept its version, and was mixed in](bug-a-package-changed-under-one-version.md)
-- [A rebuild lost a flood's saves](bug-a-rebuild-lost-a-floods-saves.md)
-- [A line lay a cell from where PROJ puts it](bug-a-seas-shift-placed-lines.md)
-- [A reduction's second total was discarded as scratch](bug-a-total-was-discarded-as-scratch.md)
-- [An added block was missing from its neighbours' halos](bug-added-block-is-missing-from-halos.md)
-- [An agent deleted the user's own `runs/7`](bug-agent-deletes-the-users-folders.md)
-- [Another column stood in for the flow or the time](bug-another-column-stands-in.md)
-- [ArcGIS's control points were passed over, or misapplied by our advice](bug-arcgis-control-points.md)
-- [Nodes did not compare the argument of `ll_declare_array`](bug-array-argument-is-not-compared.md)
-- [A file that arrived during a run was never noted](bug-arriving-file-was-never-noted.md)
-- [A run that the audit had failed completed when it was repeated](bug-audit-finding-was-forgotten.md)
-- [A bank let water out of a valley that enters the terrain](bug-banks-opened-valleys-that-enter.md)
-- [Failed saves moved the wrong node, or none](bug-blame-for-failed-saves.md)
-- [A breach at a bank's corner passed too little](bug-breach-at-a-corner.md)
-- [A breach cut its bank at time 0](bug-breach-cut-its-bank-at-time-0.md)
-- [Three kinds of cut-out building still let water out](bug-buildings-that-let-water-out.md)
-- [A global that one C kernel leaves for another passes unseen](bug-c-globals-pass-unseen.md)
-- [In C, a tile in the group of an array's tile had another home](bug-c-group-has-two-homes.md)
-- [A cached work array failed a correct run after a kill](bug-cached-work-array-failed-after-a-kill.md)
-- [A stale cache, or a cached draw, passed unseen](bug-caches-passed-unseen.md)
-- [A cancel raced with the lay-out of its run](bug-cancel-during-lay-out.md)
-- [Children outlived a supervisor that was killed](bug-children-outlive-a-killed-supervisor.md)
-- [New checks refused clean files](bug-clean-files-were-refused.md)
-- [Code in an argument, or behind a library's base class, was not checked](bug-code-in-arguments-and-subclasses.md)
-- [What a script later gave to a compiled object's field was not compared](bug-compiled-objects-later-fields.md)
-- [A complete run could never be fetched](bug-complete-run-with-overlapping-exports.md)
-- [Submissions and results were confirmed with too few copies](bug-confirmed-with-too-few-copies.md)
-- [A continued run mixed up culverts, and a narrowed one surged](bug-continued-culverts.md)
-- [A continued lake lost its wall](bug-continued-lake-loses-its-wall.md)
-- [A continued run dropped past rows, and kept quiet about other snapshots](bug-continued-rows-and-snapshots.md)
-- [A continued run trusted any `max_level.tif`](bug-continued-run-trusts-max-level.md)
-- [Copies counted without proof, and machines left with the last ones](bug-copies-counted-without-proof.md)
-- [A run kept the number of machines that the cluster had at its start](bug-copies-fixed-at-launch.md)
-- [A copy on a machine without cores blocked every resume](bug-copy-on-a-machine-without-python.md)
-- [A program that hung on a machine without cores stalled a resume](bug-program-hung-on-a-machine-without-cores.md)
-- [The Python of a machine without cores failed every resume](bug-python-of-a-machine-without-cores.md)
-- [A test of repairs took unsaved tasks for saved ones](bug-repair-test-counted-unsaved-tasks.md)
-- [Correct Python scripts were refused](bug-correct-scripts-were-refused.md)
-- [A new leader counted no copy as missing](bug-count-after-a-new-leader.md)
-- [A kernel that overflowed its stack was not named](bug-crashed-kernel-is-not-named.md)
-- [A cut-off agent served a revoked user](bug-cut-off-agent-serves-a-revoked-user.md)
-- [Under `run`, a damaged copy of an early export was never mended](bug-damaged-early-copy-under-run.md)
-- [Data that differed between nodes passed inside a work array or a factorization](bug-data-in-work-arrays-and-factorizations.md)
-- [Data that differed between nodes passed in a table with a work column](bug-data-in-work-tables.md)
-- [A dead disk went on counting as a copy](bug-dead-disk-counts-as-a-copy.md)
-- [A drain counted machines without cores, and stopped a run's saves](bug-drain-counted-machines-without-cores.md)
-- [A drain of the leader restarted all nodes](bug-drain-of-the-leader.md)
-- [`each` turned times into whole numbers](bug-each-turned-times-into-numbers.md)
-- [After a failure, a program's input was not where it was looked for](bug-earlier-results-hidden-after-a-failure.md)
-- [An early export of a changed input was kept](bug-early-export-of-a-changed-input.md)
-- [Early exports were less safe than the saves that cover them](bug-early-exports-and-their-saves.md)
-- [Early exports of an older package ended up in the new one's results](bug-early-exports-of-an-older-package.md)
-- [An edit of a file that the program had made was mixed in](bug-edit-of-a-generated-file-was-mixed-in.md)
-- [An ensemble's levels stood on the first member's ground](bug-ensemble-levels-on-the-first-members-ground.md)
-- [`submit` sent a password unasked](bug-executable-takes-a-password.md)
-- [An export that fell behind kept old versions in memory](bug-exports-fall-behind.md)
-- [A program that failed after its flow was complete](bug-failure-after-the-flow-passed.md)
-- [The restart's mark doubled a script's lines, and could be shown](bug-faults-of-the-restart-mark.md)
-- [`fetch` kept an early part that it had rejected](bug-fetch-kept-a-rejected-early-part.md)
-- [A run of fewer nodes than copies had too few copies](bug-fewer-nodes-than-copies.md)
-- [Figures on the page and in `ps` misled](bug-figures-on-the-page-mislead.md)
-- [`--rates=FILE` was no input](bug-file-after-an-equals-sign-was-no-input.md)
-- [The results folder deleted files by their names alone](bug-files-deleted-by-name-alone.md)
-- [The new rules for edges misfired](bug-first-rules-for-edges-misfired.md)
-- [First values that did not fit their type were changed](bug-first-values-that-do-not-fit.md)
-- [Zeros that were flagged as missing passed again](bug-flags-among-codes.md)
-- [Flags, stations in turn, stages and datums were passed over](bug-flags-stations-and-stages.md)
-- [A program's floating-point traps killed its nodes at saves](bug-floating-point-traps-kill-nodes.md)
-- [A kernel's forked child saw the parent's later writes](bug-forked-child-saw-later-writes.md)
-- [A reinstalled founder made a second cluster](bug-founder-makes-a-second-cluster.md)
-- [A free outlet latched shut](bug-free-outlet-latches-shut.md)
-- [One full disk held up a repair, a drain or a resume](bug-full-disks-hold-a-run.md)
-- [A full port range failed the run](bug-full-port-range.md)
-- [A river's wall dammed other valleys](bug-guessed-walls-dam-other-valleys.md)
-- [A healthy machine was emptied for packet loss](bug-healthy-machine-emptied.md)
-- [Holes in a record passed](bug-holes-in-records.md)
-- [Horton's infiltration never reached its final rate](bug-horton-never-reaches-its-final-rate.md)
-- [An input that was swapped and swapped back passed](bug-input-swapped-and-swapped-back.md)
-- [Correct kernels were refused for assigning to a name](bug-kernel-refused-for-a-name.md)
-- [Bad input that a kernel found exited with 1](bug-kernels-bad-input-exits-with-1.md)
-- [Kernels ran after `ll_close`](bug-kernels-run-after-close.md)
-- [Large inputs starved a run of saves](bug-large-inputs-starved-saves.md)
-- [Large maps were rounded unasked](bug-large-maps-rounded-unasked.md)
-- [A value that differed only in the last saved calls passed a resume](bug-last-saved-calls-were-not-compared.md)
-- [Less than half of the work is saved during an early recovery](bug-less-than-half-is-saved-in-a-recovery.md)
-- [A converted line could differ between processors](bug-lines-differed-between-processors.md)
-- [A doubled line measured nothing, and a line lay 336 m off](bug-lines-doubled-or-misplaced.md)
-- [Loaded results gave a later run's arrays](bug-load-gave-a-later-runs-arrays.md)
-- [`ll.load` listed arrays that the run had not exported](bug-load-listed-other-arrays.md)
-- [A long culvert under a small head carried too little](bug-long-culvert-under-a-small-head.md)
-- [Long steps raised a shower's peak by 28%](bug-long-steps-raise-peaks.md)
-- [With a damaged record, a resume mixed two versions of a package](bug-lost-record-forgets-packages.md)
-- [With a lost or old record, a run went backwards](bug-lost-record-goes-backwards.md)
-- [A working copy that went was never laid out again](bug-lost-working-copy-stopped-saves.md)
-- [Many small inputs refused a resume](bug-many-small-inputs-refused-a-resume.md)
-- [Markers of missing values passed in other units](bug-markers-in-other-units.md)
-- [A copy that had been cut short was deleted once it was mended](bug-mended-copy-was-deleted.md)
-- [More correct Python scripts were refused](bug-more-correct-scripts-were-refused.md)
-- [Three narrowed checks passed wrong results, and a reused solver was refused](bug-narrowed-checks-and-a-reused-solver.md)
-- [New addresses or names stopped the registry for good](bug-new-addresses-stop-the-registry.md)
-- [New checks on series misfired](bug-new-checks-on-series-misfired.md)
-- [A new keeper held every walk for ever](bug-new-keeper-held-the-walks.md)
-- [After one crash, no save committed for the rest of the run](bug-no-save-after-a-crash.md)
-- [Keepers and repairs ran out of ports](bug-nobody-counted-ports.md)
-- [Nodes ran on a machine with `--cores 0`](bug-nodes-on-a-machine-without-cores.md)
-- [One call of `np.empty` hid differing data in every work array](bug-np-empty-hid-differing-data.md)
-- [Numba froze values unseen, and a harmless one was refused](bug-numba-froze-unseen-values.md)
-- [An old record passed for the true one](bug-old-record-passes.md)
-- [Three faults with old records, in a million seeds](bug-old-records-in-a-million-seeds.md)
-- [Old versions piled up behind a slow reader](bug-old-versions-pile-up.md)
-- [A state of 0.2.0 took a moved `start` or a mistimed forecast](bug-oldest-states-took-any-clock.md)
-- [One token stood for two jobs](bug-one-token-two-jobs.md)
-- [One inflow without dates took the dates from all](bug-one-undated-inflow-undated-all.md)
-- [The launcher asked for too few open files](bug-open-files-were-miscounted.md)
-- [An option after a script's name was ignored](bug-options-after-a-script-were-ignored.md)
-- [Ledgerline's own mark refused a resume](bug-own-mark-refused-a-resume.md)
-- [Padding made equal tiles differ](bug-padding-in-tiles.md)
-- [A lost part without tasks blocked repairs and drains](bug-part-without-tasks.md)
-- [A continued run accepted a new breach in its past](bug-past-breach-is-not-refused.md)
-- [A path as a task's argument failed on a cluster](bug-path-as-an-argument.md)
-- [Telling a lake from a river at a free edge](bug-pools-at-free-edges.md)
-- [The preloaded library disturbed three more tools](bug-preloaded-library-disturbed-tools.md)
-- [Printed lines repeated or went missing after a resume](bug-printed-lines-after-a-resume.md)
-- [A Python grid's first halos were not its neighbours' cells](bug-python-first-halos.md)
-- [A stream made its pond slosh](bug-a-stream-made-its-pond-slosh.md)
-- [Rain just over the film peaked by the length of a step](bug-rain-just-over-the-film.md)
-- [Rain ponded in narrow gullies beside a river's mouth](bug-rain-ponded-in-narrow-gullies.md)
-- [A continued run missed another past in a large raster of rain](bug-rain-rasters-were-sampled.md)
-- [A raster's factor, feet, projection or spheroid was passed over](bug-raster-labels-passed-over.md)
-- [A program's read-only folder blocked `resume` and outlasted `rm`](bug-read-only-folder-outlasts-rm.md)
-- [The registry stopped on disks without inodes, or that root had filled](bug-registry-stops-on-a-full-disk.md)
-- [A second continuation forgot when raised ground had been flooded](bug-regraded-cells-forget-their-arrival.md)
-- [An earlier result that the user had removed came back](bug-removed-result-came-back.md)
-- [Removed variables stayed on a former voter](bug-removed-variables-stay-on-a-former-voter.md)
-- [A repair made the registry forget early exports that a save had](bug-repair-forgets-saved-exports.md)
-- [A replay hid a node's different call](bug-replay-hides-a-different-call.md)
-- [A report changed the numbers that it was given](bug-report-changed-numbers.md)
-- [A report field that only one node gave was dropped](bug-report-field-of-one-node.md)
-- [A reshard adopted the work of a node that had made another call](bug-reshard-adopts-diverged-work.md)
-- [After a reshard, a stop could leave out a tile's name](bug-reshard-forgets-names.md)
-- [A restart forgot what was known of a script's variables](bug-restart-forgot-variables.md)
-- [An agent that kept restarting stopped saves, or the whole run](bug-restarting-agent.md)
-- [Programs restored without their modes failed every run](bug-restored-files-without-modes.md)
-- [A restored sole voter led beside the real one](bug-restored-sole-voter-leads-again.md)
-- [Results were lost with the voters' disks](bug-results-were-lost-with-the-voters.md)
-- [A sole voter waits for a machine that has left](bug-sole-voter-waits-for-a-machine-that-left.md)
-- [A resume adopted work that was done on a changed input](bug-resume-adopts-a-changed-input.md)
-- [A resume missed a variable that was read through `environ`](bug-resume-missed-a-variable-in-environ.md)
-- [A resume mixed in files and variables with computed names](bug-resume-missed-computed-names.md)
-- [A resume missed inputs that it could have heard of](bug-resume-missed-what-it-could-have-heard.md)
-- [A run with first values could not change to or from one node](bug-resume-to-or-from-one-node.md)
-- [A resume took other work for its own](bug-resume-took-other-work-for-its-own.md)
-- [A resumed run waited for ever for a machine with slightly more memory](bug-resume-waits-for-a-smaller-machine.md)
-- [A run whose number was given out again never started](bug-reused-number-hangs-for-ever.md)
-- [`rm` beside `resume` wiped a live run](bug-rm-beside-resume.md)
-- [A roll-back compared the sound walk with the rotten one](bug-roll-back-kept-rotten-marks.md)
-- [A copy that could not be made held up a move for ever](bug-rot-held-up-a-move-for-ever.md)
-- [Rot late in a long log of reads outlived saves](bug-rot-late-in-a-log-of-reads.md)
-- [Rot on a machine that was then lost reached results and early exports](bug-rot-on-a-lost-machine.md)
-- [Rot in an input reached past the machine that had it](bug-rot-outlives-its-machine.md)
-- [Rot in a laid-out input gave a wrong result](bug-rotten-laid-out-input.md)
-- [Two folds of a Rust reduction shared one total](bug-rust-folds-share-a-total.md)
-- [The same command did not go on](bug-same-command-did-not-go-on.md)
-- [A report counted fewer kernel runs than tasks](bug-saved-tasks-not-counted.md)
-- [A run's saves were deleted for want of a record, or by another command](bug-saves-deleted-for-want-of-a-record.md)
-- [Saves counted with all copies on one machine](bug-saves-on-one-machine.md)
-- [Interrupted reshards each left a save on the disks](bug-saves-piled-up.md)
-- [A search gave up the committed save for good](bug-search-drops-the-committed-save.md)
-- [Emptied seeds can found a second cluster beside the first one's machines](bug-second-cluster-beside-survivors.md)
-- [A second flow deleted the earlier results](bug-second-flow-deleted-the-earlier-results.md)
-- [A second flow in a package was dropped](bug-second-flow-in-a-package.md)
-- [A section along a tidal edge read zero](bug-section-on-a-held-edge-reads-zero.md)
-- [A sequential run took another run's results for its own](bug-sequential-run-let-go-of-its-folder.md)
-- [Rows, rain and a stated unit were dropped from series](bug-series-rows-and-units-dropped.md)
-- [A changed shared input passed when the agents were restarted in turn](bug-shared-input-through-restarts.md)
-- [An object that an argument held twice reached the kernel as two](bug-shared-objects-in-an-argument.md)
-- [A result that was another's sidecar failed the next run](bug-sidecars-moved-twice.md)
-- [A drowned weir at a slant dammed a river](bug-slanting-drowned-weir-dams-a-river.md)
-- [A river that left at a slant was drawn down](bug-slanting-river-drawn-down-at-its-outlet.md)
-- [A save to a slow disk was abandoned after 120 s](bug-slow-save-abandoned.md)
-- [A Slurm job deleted results that nobody had fetched](bug-slurm-deleted-unfetched-results.md)
-- [A Slurm job succeeded although its run had failed](bug-slurm-job-hid-a-failed-run.md)
-- [A Slurm job left files in `/dev/shm`](bug-slurm-leaves-bookmarks.md)
-- [Small tiles took `--memory` once for each size](bug-small-tiles-escape-the-memory-bound.md)
-- [A snapshot in a loop repeated its first value](bug-snapshot-repeats-its-first-value.md)
-- [A stage above the ground was taken for a level](bug-stage-above-the-ground.md)
-- [The page showed old figures as true](bug-stale-page.md)
-- [A stop named only some of the lost tiles](bug-stop-names-only-some-tiles.md)
-- [`submit` misjudged a name and a count](bug-submit-misjudged-names-and-counts.md)
-- [Surplus copies of results stayed until `rm`](bug-surplus-copies-of-results.md)
-- [What tasks left in variables passed unseen](bug-tasks-changes-passed-unseen.md)
-- [Numbers were a thousand times off](bug-thousands-by-separators.md)
-- [Threads changed the last bits of a Python run](bug-threads-changed-the-bits.md)
-- [Whole TIFFs were called damaged, or read as zeros](bug-tiff-strips.md)
-- [A model's timer was taken for a slice's start](bug-timer-taken-for-a-slices-start.md)
-- [Times were read in whichever way met the run](bug-times-read-to-fit-the-run.md)
-- [The checks' reruns disturbed correct Python scripts](bug-trials-disturbed-the-script.md)
-- [True records were doubted, and any two absent machines then stopped the run](bug-true-records-were-doubted.md)
-- [`--trust-disk` did nothing for a moved folder](bug-trust-disk-ignores-a-moved-folder.md)
-- [Two `cluster up` at once could pick one port](bug-two-clusters-pick-one-port.md)
-- [Two old images vouched for each other](bug-two-images-vouch-for-each-other.md)
-- [Undeclared gaps became ground or water, even by our own advice](bug-undeclared-gaps-in-rasters.md)
-- [Undone reads stayed in the record](bug-undone-reads-stayed-in-the-record.md)
-- [Machines deleted runs that the registry did not know, and kept results that it had removed](bug-unknown-runs-were-deleted.md)
-- [Connections that proved nothing could use up an agent's descriptors](bug-unproved-connections-exhaust-an-agent.md)
-- [Files that were never read refused a resume](bug-unread-files-refused-a-resume.md)
-- [An unreadable copy was never replaced, and failed every run that needed it](bug-unreadable-copy-is-never-replaced.md)
-- [An unreadable copy outlasted `rm`](bug-unreadable-copy-outlasted-rm.md)
-- [An unreadable or damaged registry file kept a voter out](bug-unreadable-registry-file.md)
-- [Waves grew in a plain river](bug-unstable-uniform-river.md)
-- [A Python run went on through an upgrade, and mixed two releases' halos](bug-upgrade-mixed-two-releases-halos.md)
-- [A variable that differed between nodes passed behind a wrapper](bug-variable-behind-a-wrapper.md)
-- [Four more places hid a value that differed between nodes](bug-variables-were-not-followed.md)
-- [`verify` paired an argument with its namesake](bug-verify-paired-a-namesake.md)
-- [`verify --recompute` passed over extra files](bug-verify-passed-over-extra-files.md)
-- [`verify` passed what it had not checked](bug-verify-passed-what-it-had-not-checked.md)
-- [What tasks left in a very large array passed unseen](bug-very-large-arrays-were-not-tried.md)
-- [A drain gave the votes to dead machines](bug-votes-go-to-dead-machines.md)
-- [Free edges had walls and openings in the wrong places](bug-walls-and-openings-in-the-wrong-places.md)
-- [Four things grew without a bound](bug-what-grew-without-a-bound.md)
-- [Damage to two kinds of working copy passed](bug-working-copies-that-were-not-guarded.md)
-- [Undeclared zeros beside low land were ground](bug-zeros-beside-low-land.md)
-- [A zone, an origin and half of a first total were dropped](bug-zones-origins-and-first-totals.md)
-- [An origin of times was dropped, and a clean comment refused](bug-origins-beyond-three-words.md)
-- [A pasted key settled a doubt that nobody had seen](bug-a-pasted-key-settled-the-origin.md)
-- [A continued flood gave the wrong advice about a storm that was over](bug-a-storm-that-was-over-missed-the-run.md)
-- [A heading that had a unit was read in its key's unit](bug-headings-fell-back-to-the-keys-unit.md)
-- [Dates beside a `gmtoffset` column were read as UTC](bug-a-column-of-offsets-was-passed-over.md)
-- [A continued flood took a record that had stopped as dry weather](bug-continued-run-took-a-stale-record-as-dry.md)
-- [A raster's feet or scale were dropped if only its metadata had them](bug-raster-labels-in-metadata.md)
-- [A stated zone lost with no word](bug-zones-that-contradict.md)
-- [The judge's test met half a save](bug-the-judges-test-met-half-a-save.md)
-- [Half a line was shown after a full disk](bug-half-a-line-after-a-full-disk.md)
-- [A drain waited in silence, while new runs prolonged the wait](bug-a-drain-waited-in-silence.md)
-- [Two folders on a cluster were not what the program was promised](bug-folders-on-a-cluster.md)
-- [An old record passed for checked](bug-an-old-record-passed-for-checked.md)
-- [New voters were shown before they could outvote the old ones](bug-voters-were-shown-too-early.md)
-- [A notice just after an election cost work](bug-a-notice-just-after-an-election.md)
-- [A forecast's date was ignored](bug-a-forecasts-date-was-ignored.md)
-- [Nodes began work just before they were moved](bug-nodes-worked-just-before-a-move.md)
-- [A breach razed the next dike](bug-a-breach-razed-the-next-dike.md)
-- [A bridge's span was rounded to whole cells](bug-a-bridges-span-was-rounded-to-cells.md)
-- [A cell's row was taken for a layer](bug-a-cells-row-was-taken-for-a-layer.md)
-- [A cluster stopped before it had stored or handed over its work](bug-a-cluster-stopped-before-it-stored.md)
-- [A continued run lifted shallow water onto new ground](bug-a-continued-run-lifted-shallow-water.md)
-- [A culvert got only the part of its ditch that was in one sub-grid cell](bug-a-culvert-got-half-its-ditch.md)
-- [A culvert's two ends cut through its dike](bug-a-culverts-ends-cut-through-its-dike.md)
-- [A cut-off child's value was saved](bug-a-cut-off-childs-value-was-saved.md)
-- [A fetch that got nothing deleted the fetched snapshots](bug-a-failed-fetch-deleted-snapshots.md)
-- [A failed member cost the last complete results](bug-a-failed-member-cost-the-last-complete-results.md)
-- [A failed member gave exit code 0 in two places](bug-a-failed-member-gave-exit-code-0.md)
-- [A hair between a road and its bridge opened a whole cell](bug-a-hair-beside-a-bridge-leaked.md)
-- [A late request undid a later one](bug-a-late-request-undid-a-later-one.md)
-- [A leader whose entries never arrived](bug-a-leader-whose-entries-never-arrived.md)
-- [A lost snapshot cost the whole run](bug-a-lost-snapshot-cost-the-whole-run.md)
-- [A bit that flipped in memory replaced the good packed save](bug-a-packed-save-hid-a-flipped-bit.md)
-- [A piped argument reached only one node](bug-a-piped-argument-reached-one-node.md)
-- [A plain array was upside down on a terrain that starts in the south](bug-a-plain-array-was-upside-down.md)
-- [A program's own files were cut short on nodes](bug-a-programs-own-files-were-cut-short.md)
-- [A rate of gridded rain was read as a total](bug-a-rate-was-read-as-a-total.md)
-- [A rating of stages was read as levels](bug-a-rating-of-stages.md)
-- [A refused flood moved the results aside](bug-a-refused-flood-moved-the-results.md)
-- [A registry with two histories](bug-a-registry-with-two-histories.md)
-- [A replaced object was cut to its old length](bug-a-replaced-object-was-cut-to-its-old-length.md)
-- [A resume mixed two versions of a file](bug-a-resume-mixed-two-versions.md)
-- [A run moved its own inputs aside, or left old maps in place](bug-a-run-moved-its-own-inputs-aside.md)
-- [A script's exit code after its flow was ignored on nodes](bug-a-scripts-exit-code-was-ignored-on-nodes.md)
-- [A spin-up passed for the run](bug-a-spin-up-passed-for-the-run.md)
-- [A store made a notice miss its last save](bug-a-store-made-a-notice-miss-its-save.md)
-- [A stored save was ignored after a change of size](bug-a-stored-save-was-ignored-after-a-reshard.md)
-- [One bad read or one rotten upload cost all stored work](bug-a-stored-save-was-replaced-unchecked.md)
-- [A sub-grid channel at a slant was too deep](bug-a-subgrid-channel-at-a-slant-was-too-deep.md)
-- [A sub-grid snapshot is deeper than the greatest depth](bug-a-subgrid-snapshot-is-deeper-than-the-maximum.md)
-- [A tide got behind the levee that it ended on](bug-a-tide-got-behind-its-levee.md)
-- [A sea wall in a level's sub-grid cells vanished when it was topped](bug-a-topped-sea-wall-vanished.md)
-- [A VRT's labels lost to its tiles'](bug-a-vrts-labels-lost.md)
-- [An export that came of a different call was handed out](bug-an-export-of-a-different-call-was-handed-out.md)
-- [Another user's command deleted stored results](bug-another-user-deleted-stored-results.md)
-- [Buried bridges and weirs were accepted in sub-grid cells](bug-buried-structures-passed-in-subgrid-cells.md)
-- [`cancel`, `rm` and `wait` did not wait for the store](bug-commands-did-not-wait-for-the-store.md)
-- [A continued run forgot its start](bug-continued-run-forgot-its-start.md)
-- [A cut-off pair ran for ever, or was called a full disk](bug-cut-off-pair-runs-for-ever.md)
-- [A drain made a machine miss its notice](bug-drain-puts-off-a-notice.md)
-- [A false alarm failed a flood](bug-false-alarm-fails-a-flood.md)
-- [A finished run was thrown back to zero](bug-finished-run-thrown-back.md)
-- [`Grid::for_each` left old halos](bug-for-each-left-old-halos.md)
-- [Frames of rain fell at the wrong times](bug-frames-at-the-wrong-times.md)
-- [Gridded running totals lost rain, and markers fell as rain](bug-gridded-running-totals-lost-rain.md)
-- [Printed lines were doubled or lost](bug-lines-were-doubled-or-lost.md)
-- [A link that lost large packets hung a run](bug-link-that-loses-large-packets.md)
-- [Stops named no tile, too few, or safe ones](bug-missing-tiles-not-named.md)
-- [New shares were undone by a found save](bug-new-shares-undone.md)
-- [One machine that could not reach the inputs failed the run](bug-one-machine-without-the-inputs.md)
-- [Pinned packages were not the ones that ran](bug-pinned-packages-were-not-the-ones-that-ran.md)
-- [Pure kernels lost the program's rounding and traps, and the library tripped them](bug-pure-kernels-lost-rounding-and-traps.md)
-- [A pure kernel saw a value that the script set later, under another name](bug-pure-kernels-saw-later-values.md)
-- [Gridded rain landed up to 18 km from where PROJ puts it](bug-rain-on-old-datums.md)
-- [Dated records left out hours of a run](bug-records-left-out-hours-of-a-run.md)
-- [Stricter readers refused files that 0.6.0 read rightly](bug-regressions-in-the-readers.md)
-- [A resized run stalled with one machine down](bug-resized-run-stalls.md)
-- [Results that only salvage could give were lost](bug-results-that-only-salvage-could-give.md)
-- [`resume` trusted holders that had just died](bug-resume-trusted-holders-that-had-just-died.md)
-- [A shapefile's classes were garbled, and a large one aborted the command](bug-shapefiles-code-pages-and-sizes.md)
-- [Bridges at a slant passed less than their law](bug-slanting-bridges-passed-too-little.md)
-- [A reduction's sum of small whole numbers wrapped](bug-small-sums-wrapped.md)
-- [A sound record was doubted](bug-sound-record-doubted.md)
-- [Stores and groups were not read as their writers leave them](bug-stores-as-their-writers-leave-them.md)
-- [Runs waited for their stores for ever](bug-stores-waited-for-ever.md)
-- [Some tests raced a run's end](bug-tests-raced-a-runs-end.md)
-- [The first file spoke for all](bug-the-first-file-spoke-for-all.md)
-- [The speed beside a thin wall contradicted the hazard](bug-the-speed-beside-a-thin-wall-was-too-low.md)
-- [Three copies became two](bug-three-copies-became-two.md)
-- [True was no class in a GeoPackage](bug-true-was-no-class-in-a-geopackage.md)
-- [Two rotten copies were both deleted](bug-two-rotten-copies-were-both-deleted.md)
-- [Users' files went with the earlier results](bug-users-files-went-with-the-results.md)
-- [`verify` left a child, emptied a log and passed a new input](bug-verify-left-a-child-and-emptied-a-log.md)
-- [A run on one machine redid work when it spread out](bug-work-redone-on-one-machine.md)
-- [Zeros round a clip, or in a missing tile, were a sea](bug-zeros-round-a-clip-were-a-sea.md)
-- [30,000 inputs did not fit in a submission](bug-30000-inputs-did-not-fit.md)
-- [A bridge passes more than the published law](bug-a-bridge-passes-more-than-the-published-law.md)
-- [A resume on a cluster mixed two versions of a file](bug-a-clusters-resume-mixed-two-versions.md)
-- [A continued flood showed too little time left](bug-a-continued-flood-showed-too-little-time.md)
-- [A culvert in a ditch was refused for cutting a bank](bug-a-culvert-in-a-ditch-was-refused.md)
-- [A damaged copy of an input is blamed on the program](bug-a-damaged-input-is-blamed-on-the-program.md)
-- [A drain let a copy go that could have mended the other](bug-a-drain-let-a-damaged-copy-go.md)
-- [A run that had failed its audit was called resumable](bug-a-failed-audit-was-called-resumable.md)
-- [A few dated frames could begin hours into the run](bug-a-few-frames-began-late.md)
-- [Two kinds of array were misread in `ll.flood.run`](bug-a-floods-arrays-were-misread.md)
-- [A save that was only found on the disks had no roster](bug-a-found-save-had-no-roster.md)
-- [A hole beside the first or last frame passed](bug-a-hole-beside-an-outer-frame.md)
-- [A kernel kept a script's files open](bug-a-kernel-kept-a-scripts-files-open.md)
-- [A kernel's child's lines counted as the walk's](bug-a-kernels-childs-lines-were-the-walks.md)
-- [The deputy of a killed launcher could not keep a job's results](bug-a-launchers-deputy-failed.md)
-- [A line of the log decided whether a run could complete without its lost exports](bug-a-log-line-decided-on-losses.md)
-- [One lost export kept every later save from the store](bug-a-lost-export-stopped-all-storing.md)
-- [A mapped input in memory was changed and changed back](bug-a-mapped-input-in-memory.md)
-- [A new leader raised a false alarm](bug-a-new-leader-raised-a-false-alarm.md)
-- [A node that no disk took restarted without end](bug-a-node-restarted-without-end.md)
-- [A node stayed on a machine that couldn't reach its inputs](bug-a-node-stayed-cut-off-from-its-inputs.md)
-- [A notice that missed the launcher dropped a Slurm job's results](bug-a-notice-for-the-steps-dropped-results.md)
-- [A wrapper hid a program that was killed before its flow](bug-a-program-killed-before-its-flow.md)
-- [A pure task saw a passing value](bug-a-pure-task-saw-a-passing-value.md)
-- [A rebuilt package's data was mixed](bug-a-rebuilt-packages-data-was-mixed.md)
-- [A relay's hung disk slowed a flood to a crawl](bug-a-relays-hung-disk-slowed-a-flood.md)
-- [A replaced object was not named](bug-a-replaced-object-was-not-named.md)
-- [A reported NaN was `null`](bug-a-reported-nan-was-null.md)
-- [A resume counted as a recovery](bug-a-resume-counted-as-a-recovery.md)
-- [An exit code that the block returned was dropped](bug-a-returned-exit-code-was-dropped.md)
-- [A rewritten Zarr store stopped a resume](bug-a-rewritten-zarr-store-stopped-a-resume.md)
-- [After a partition was mended, a run waited for a store that it didn't need](bug-a-run-waited-for-a-needless-store.md)
-- [A run within a record's last period was refused](bug-a-run-within-the-last-period.md)
-- [A script's clean-up deleted its output](bug-a-scripts-clean-up-deleted-its-output.md)
-- [A plain array was turned over beside a file whose rows start in the south](bug-an-array-beside-a-south-up-file.md)
-- [Stale bytecode ran for modules in other folders](bug-stale-bytecode-in-other-folders.md)
-- [A static Fortran program crashed at its exit](bug-a-static-fortran-program-crashed.md)
-- [Wrapped scripts, C programs and `ll.flood.run` mixed two releases](bug-programs-mixed-two-releases.md)
-- [A trial left the first step in a kernel's own file](bug-a-trial-rewrote-a-kernels-file.md)
-- [A C program's threads held up its node](bug-a-c-programs-threads-held-up-its-node.md)
-- [Small numbers of different types had one digest](bug-small-numbers-had-one-digest.md)
-- [A pure kernel saw a later state of a `local`, or a later working folder](bug-pure-kernels-saw-a-later-local-or-folder.md)
-- [A trial's process id was another node's](bug-a-trials-process-id-was-another-nodes.md)
-- [A wrapper's last step looked killed](bug-a-last-step-looked-killed.md)
-- [The guesses at a script's end were wrong](bug-guesses-at-a-scripts-end.md)
-- [A script's saves of 0.6.0 were taken up](bug-a-scripts-saves-of-0-6-0-were-taken-up.md)
-- [A slow upload was deleted as it arrived](bug-a-slow-upload-was-deleted.md)
-- [A run that had stored nothing kept other commands from its store](bug-a-spent-claim-locked-a-store.md)
-- [A stale voter unseated a restored cluster](bug-a-stale-voter-unseated-a-restored-cluster.md)
-- [A store lost an audit's finding](bug-a-store-lost-an-audits-finding.md)
-- [A sub-grid bridge had the opening of its faces](bug-a-subgrid-bridge-opens-at-its-faces.md)
-- [A level missed a hidden bay, and flooded a polder through a notch](bug-a-level-missed-a-bay-and-held-a-notch.md)
-- [A breach opened the levee beside it](bug-a-breach-opened-the-levee-beside-it.md)
-- [A pond left by its valley's upper end](bug-a-pond-left-by-its-valleys-upper-end.md)
-- [A state with water in a notch that 0.6.0 cut too far was refused](bug-a-state-with-a-far-notch-was-refused.md)
-- [A sub-grid state listed a map that it lacked](bug-a-subgrid-state-listed-a-missing-map.md)
-- [An exit handler that called `_exit(0)` failed the run](bug-a-sudden-exit-failed-the-run.md)
-- [A suspended client gave up as it woke](bug-a-suspended-client-gave-up.md)
-- [A task on a block left old halos](bug-a-task-on-a-block-left-old-halos.md)
-- [A terrain too large for the machine hung or aborted](bug-a-terrain-too-large-for-the-machine.md)
-- [A wait for memory was blamed on cores](bug-a-wait-for-memory-was-blamed-on-cores.md)
-- [A change of node count with too few machines was `stalled`, and named no tile](bug-a-waiting-reshard-was-called-stalled.md)
-- [A run advised a new submission for an export that its store had](bug-advice-ignored-the-store.md)
-- [An edit after a cut-off publication was deleted](bug-an-edit-after-a-cut-off-publication.md)
-- [An empty pool of reclaimable machines refused runs](bug-an-empty-pool-refused-runs.md)
-- [An environment's build never ended](bug-an-environments-build-never-ended.md)
-- [An index in a variable took its row for a layer](bug-an-index-in-a-variable-took-its-row-for-a-layer.md)
-- [An old log stopped a resume](bug-an-old-log-stopped-a-resume.md)
-- [A run of a restored registry ignored its stored results](bug-an-old-registry-ignored-stored-results.md)
-- [Arguments from a program's own allocator had no bound](bug-an-own-allocator-had-no-bound.md)
-- [Another index's environment was reused](bug-another-indexs-environment-was-reused.md)
-- ["Any one zone may go" ignored machines without a zone](bug-any-zone-may-go-ignored-a-machine.md)
-- [Running totals that start again each day had no way in](bug-daily-running-totals.md)
-- [Rain missed a terrain whose datum has no direct shift](bug-datums-with-no-direct-shift.md)
-- [Land behind a low wall was taken for a berm](bug-land-behind-a-wall-was-a-berm.md)
-- [Levels in hours since the start did not have to cover the run](bug-levels-since-the-start-held.md)
-- [Stored results of 0.6.0 were refused](bug-stored-results-of-0-6-0-were-refused.md)
-- [`verify` put back another run's file](bug-verify-put-back-another-runs-file.md)
-- [A task list ran another build's command after an upgrade](bug-a-task-list-ran-another-builds-command.md)
-- [Pure kernels in packages went on from the saves of 0.6.0](bug-pure-kernels-in-packages-went-on-from-0-6-0.md)
-- [Floods that were queued under 0.6.0 fail at an upgrade](bug-queued-floods-fail-at-an-upgrade.md)
-- [A change in S3 that no node meets is no bug](a-change-that-no-node-meets.md)
-- [Another run's file failed a resumed script](bug-another-runs-file-failed-a-resumed-script.md)
-- [A resume missed what libraries and patterns find](bug-resume-missed-what-libraries-and-patterns-find.md)
-- [Undeclared zeros in a later tile were a pit](bug-zeros-in-a-later-tile-were-a-pit.md)
-- [Rain from after the run gave a dry flood](bug-rain-from-after-the-run-was-dry.md)
-- [A run deleted the results of another run in its subfolder](bug-a-run-deleted-the-results-of-a-run-in-its-subfolder.md)
-- [Two kinds of totals said too little of the run, and were solved](bug-totals-of-rain-that-missed-the-run.md)
-- [A polygon's long side was converted only at its ends](bug-long-sides-of-polygons.md)
-- [The US National Atlas was projected on an ellipsoid](bug-national-atlas-on-an-ellipsoid.md)
-- [Copies with neighbouring bad sectors did not mend each other](bug-neighbouring-damage-was-not-mended.md)
-- [Packed rain above a stale range was dry](bug-packed-rain-above-a-stale-range.md)
-- [Reordered weirs lost a breach's slow fall](bug-reordered-weirs-lost-a-breachs-pace.md)
-- [Results waited on a Slurm job's disks until its last 25 seconds](bug-results-waited-for-a-jobs-end.md)
-- [A resume missed a new file in a listed folder](bug-resume-missed-a-new-file.md)
-- [A resume missed a variable outside Python](bug-resume-missed-a-wrappers-variable.md)
-- [A resume missed an edit of a file that the program held open](bug-resume-missed-an-edit-of-an-open-file.md)
-- [A resume missed faraway files of compiled programs](bug-resume-missed-faraway-files.md)
-- [A resume took a rewritten input for an output](bug-resume-took-a-rewritten-input-for-an-output.md)
-- [Rough ground misled an outlet with no slope](bug-rough-ground-misled-an-outlet.md)
-- [Stale bytecode ran in place of a module](bug-stale-bytecode-ran.md)
-- [Fetching thousands of stored exports used up an agent's open files](bug-stored-exports-used-up-open-files.md)
-- [The first `resume` did not send a rotten input again](bug-the-first-resume-missed-rotten-inputs.md)
-- [The page showed untrue things](bug-the-page-showed-untrue-things.md)
-- [The "wettest member" was not the wettest](bug-the-wettest-member-was-not.md)
-- [Thin walls narrowed a sub-grid channel](bug-thin-walls-narrowed-a-subgrid-channel.md)
-- [Two clusters both accepted a run for one empty store](bug-two-clusters-took-one-empty-store.md)
-- [Two endings of a C program hung](bug-two-endings-of-a-c-program-hung.md)
-- [A password in errors, and variables on a machine that had left](bug-two-secrets-that-stayed.md)
-- [A unit among words was refused, and two refusals gave a wrong reason](bug-units-among-words.md)
-- [Unlike builds of one source were mixed](bug-unlike-builds-were-mixed.md)
-- [`verify` passed a damaged report](bug-verify-passed-a-damaged-report.md)
-- [`verify` rewrote an output folder](bug-verify-rewrote-an-output-folder.md)
-- [A continued run took yesterday's rain record](bug-yesterdays-rain-record.md)
-- [Undeclared zeros passed unseen, and a coast of cliffs was refused](bug-zeros-that-were-not-looked-at.md)
-- [A run went back although one machine might have had its save](bug-one-copy-destroyed-and-one-away.md)
-- [A returning machine's old folder cost the unsaved work](bug-an-old-folder-cost-the-unsaved-work.md)
-- [A damaged input was blamed on the program](bug-a-damaged-input-was-blamed-on-the-program.md)
-- [Machines on notice went with the only copies of a save](bug-a-repair-waited-for-a-dead-machine.md)
-- [A run that was queued at the backup started from zero](bug-a-queued-run-of-a-restored-registry.md)
-- [A slow save was not waited for, and three loose checks of the simulator](bug-a-move-did-not-wait-for-a-slow-save.md)
-- [A drain bounced a node off a machine that was cut off](bug-a-drain-bounced-off-a-cut-off-machine.md)
-- [A stored run was told to start again](bug-a-stored-run-was-told-to-start-again.md)
-- [A repair spent a notice on machines that were cut off](bug-a-repair-spent-a-notice-on-cut-off-machines.md)
-- [Copies with many bad sectors did not mend each other](bug-many-bad-sectors-were-not-mended.md)
-- [A run that was held back was "about to start"](bug-a-held-back-run-was-about-to-start.md)
-- [A machine that had left came back](bug-a-machine-that-had-left-came-back.md)
-- [A program was shrunk in the queue](bug-a-program-was-shrunk-in-the-queue.md)
-- [A purged log hid a restore from a client](bug-a-purged-log-hid-a-restore.md)
-- [A restored registry called a complete run lost](bug-a-restored-registry-called-a-complete-run-lost.md)
-- [A run that never saves passed a higher one](bug-a-run-that-never-saves-passed-a-higher-one.md)
-- [A Slurm job deleted results that it could not copy out](bug-a-slurm-job-deleted-results-that-it-could-not-copy.md)
-- [A Slurm job's spare copy kept its room after a `cd`](bug-a-spare-copy-kept-its-room-after-cd.md)
-- [A trial restore stopped the real cluster](bug-a-trial-restore-stopped-the-real-cluster.md)
-- [A wrapper's filter keeps the last lines](bug-a-wrappers-filter-keeps-the-last-lines.md)
-- [`cluster up` could not start a restored folder](bug-cluster-up-could-not-start-a-restored-folder.md)
-- [Inputs lay only on reclaimable machines](bug-inputs-lay-only-on-reclaimable-machines.md)
-- [Our own files changed input folders](bug-our-own-files-changed-input-folders.md)
-- [`ps` died where it could write no file](bug-ps-died-where-it-could-write-no-file.md)
-- [`rm` deleted a lost run of the same number](bug-rm-deleted-a-lost-run-of-the-same-number.md)
-- [Slurm's warning killed the cluster](bug-slurms-warning-killed-the-cluster.md)
-- [Four small faults of clusters](bug-small-untruths-of-clusters.md)
-- [A new Zarr array refused a resume](bug-a-new-zarr-array-refused-a-resume.md)
-- [A notice trusted a backup that had no copy](bug-a-notice-trusted-a-backup-that-had-no-copy.md)
-- [The page showed other readings than the tables](bug-the-page-showed-other-readings.md)
-- [Open bugs of clusters](open-bugs-of-clusters.md)
-- [Open bugs of programs and floods](open-bugs-of-programs-and-floods.md)
+| area | subject |
+| --- | --- |
+| [The solver](bugs/solver/README.md) | edges, levels, structures and time steps |
+| [A flood's inputs](bugs/inputs/README.md) | rasters, series, shapes and their units |
+| [Continuing a flood](bugs/continuing/README.md) | kept states, and runs that go on from them |
+| [Programs](bugs/programs/README.md) | Python, C and Rust, and the checks of their kernels |
+| [Resuming](bugs/resuming/README.md) | what a resume must notice, and what it must let pass |
+| [Saves and recovery](bugs/saves/README.md) | records, copies, repairs and damaged data |
+| [Outside stores](bugs/stores/README.md) | folders and buckets that outlast a cluster |
+| [Results and printed lines](bugs/results/README.md) | the results folder, `fetch`, `verify` and output |
+| [The registry](bugs/registry/README.md) | voters, elections, founding and restored disks |
+| [Clusters](bugs/clusters/README.md) | the queue, agents, drains, notices and Slurm |
+| [Status and the page](bugs/status/README.md) | `ps`, progress and the web page |
+| [Tests](bugs/tests/README.md) | tests that were wrong themselves |
+
+[Open bugs of clusters](open-bugs-of-clusters.md) and [of programs and floods](open-bugs-of-programs-and-floods.md) say why some stayed open.
+[A change in S3 that no node meets](a-change-that-no-node-meets.md) is no bug.

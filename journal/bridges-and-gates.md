@@ -8,7 +8,7 @@ A bridge could only be built as a culvert, which loses 1.5 velocity heads even w
 
 The laws have the forms of the HEC-RAS Hydraulic Reference Manual ("High Flow Computations" and "Hydraulic Computations Through Gated Spillways"), which
 takes the bridge's sluice equation from FHWA's *Hydraulics of Bridge Waterways*. Only excerpts of those pages were at hand. They confirm the forms and the deck's coefficient.
-The values 0.8, 0.5 to 0.7 for a gate, and 0.5 for a bridge's sluice are from memory of the manual. No result was compared with a run of HEC-RAS. [A later check](bug-a-bridge-passes-more-than-the-published-law.md) confirmed the bridge's values.
+The values 0.8, 0.5 to 0.7 for a gate, and 0.5 for a bridge's sluice are from memory of the manual. No result was compared with a run of HEC-RAS. [A later check](bugs/solver/a-bridge-passes-more-than-the-published-law.md) confirmed the bridge's values.
 
 ## A bridge is a weir with a hole under it
 

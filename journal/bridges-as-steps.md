@@ -11,7 +11,7 @@ Four known issues had two causes. A bridge was a cap on each face's flux, and it
 | a slanting span under a sub-grid cell | −40% |
 | a great fall | +20% against the highway manuals' sluice |
 
-A cap lets no water cross a face against the fall. But on a staircase, a current that is not square to the line has to. [Moving the opening between faces](bug-slanting-bridges-passed-too-little.md) only went part of the way.
+A cap lets no water cross a face against the fall. But on a staircase, a current that is not square to the line has to. [Moving the opening between faces](bugs/solver/slanting-bridges-passed-too-little.md) only went part of the way.
 
 ## The rule
 
@@ -96,7 +96,7 @@ With banks one cell wide, a channel of seven cells and a skew of 55°, the secti
 ## A great fall
 
 The Texas manual and HEC-RAS have two laws: a sluice with 0.5 while only the upstream side is under water, and an orifice with 0.8 once the tailwater is over the soffit.
-[An earlier check](bug-a-bridge-passes-more-than-the-published-law.md) read those values. This time I could open only the start of HEC-RAS's "High Flow Computations", and a vendor's
+[An earlier check](bugs/solver/a-bridge-passes-more-than-the-published-law.md) read those values. This time I could open only the start of HEC-RAS's "High Flow Computations", and a vendor's
 copy of its text, which gives the orifice for a bridge that is "flowing completely full". No measurement of a real bridge was compared.
 
 **The sluice now has 0.5.** The old 0.6 was a sharp gate's, and left the water upstream too low.

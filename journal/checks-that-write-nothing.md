@@ -2,7 +2,7 @@
 
 ## `verify`
 
-**The problem.** A verified program writes its own files again. `verify` [put old ones back](bug-verify-put-back-another-runs-file.md), by their times, and so could overwrite another run's new file. Overlays covered only the output folders,
+**The problem.** A verified program writes its own files again. `verify` [put old ones back](bugs/results/verify-put-back-another-runs-file.md), by their times, and so could overwrite another run's new file. Overlays covered only the output folders,
 so a rename into one failed, and the program was run again on the real folder.
 
 **The rule.** The program gets a mount namespace in which everything is read-only, and overlays take its changes. Nothing is ever put back. Where no overlay can be had, the program is not run, unless the user gives `--in-place`.
@@ -31,7 +31,7 @@ On a tmpfs a write through a mapping moves no time, so it can be undone unseen.
 
 | option | outcome |
 | --- | --- |
-| [A private copy](bug-a-mapped-input-in-memory.md) in a mount namespace | 90 lines, and it missed later mappings, folders and `--shared` |
+| [A private copy](bugs/resuming/a-mapped-input-in-memory.md) in a mount namespace | 90 lines, and it missed later mappings, folders and `--shared` |
 | A read lease, held for the run | A prototype saw old mappings and later writers. But it takes a descriptor for each file, and blocks a writer for 45 s unless a thread lets go |
 | **A lease for an instant at each check, and a watch that ends when a writer closes the file** | Chosen. A writer is either still there or has closed. Any of the user's processes can check both |
 

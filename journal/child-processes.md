@@ -46,5 +46,5 @@ The builds differ in more than the supervisor, so this shows only that the start
 
 ## What is left
 
-A supervisor that gets SIGKILL has [its own page](bug-children-outlive-a-killed-supervisor.md). Children that another service starts, as `docker run` does, are not
+A supervisor that gets SIGKILL has [its own page](bugs/clusters/children-outlive-a-killed-supervisor.md). Children that another service starts, as `docker run` does, are not
 descendants at all.

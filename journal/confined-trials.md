@@ -1,7 +1,7 @@
 # A trial runs in a confined fork
 
 A trial runs a task again, to see whether it depends on what other tasks have left. It ran in the script's own process, and then put things back.
-That bred [a skipped item in a loop](bug-trials-disturbed-the-script.md), [an old state in a kernel's file](bug-a-trial-rewrote-a-kernels-file.md) and [a false process id](bug-a-trials-process-id-was-another-nodes.md).
+That bred [a skipped item in a loop](bugs/programs/trials-disturbed-the-script.md), [an old state in a kernel's file](bugs/programs/a-trial-rewrote-a-kernels-file.md) and [a false process id](bugs/programs/a-trials-process-id-was-another-nodes.md).
 Two cases stayed open: a file that compiled code or a child wrote, and a deleted file that came back. Python hears of neither in time, so no way of putting back could close them.
 
 **The rule.** A trial runs in a fork that can change nothing outside itself. So nothing is put back.
@@ -31,7 +31,7 @@ Now a trial has no answer if a process fails that it has started by `os.system` 
 | An executor believes that it has idle threads. dask reads through one | Executors get new threads |
 | BLAS and OpenMP pools | A flow holds them to one thread, so the fork needs none |
 | Python seeds `random` anew | Its state is put back, or two forks would differ |
-| A node that has had a child [waits 5 s before each save, and dies of SIGTERM](bug-a-cut-off-childs-value-was-saved.md) | What the fork has used is taken off the node's count. A signal during a trial ends the fork, and is judged then |
+| A node that has had a child [waits 5 s before each save, and dies of SIGTERM](bugs/programs/a-cut-off-childs-value-was-saved.md) | What the fork has used is taken off the node's count. A signal during a trial ends the fork, and is judged then |
 | A killed fork dumps core into the user's folder | Its limit on cores is 1 byte, which also stops a dump to a pipe |
 
 A trial with no answer lets the kernel pass. To refuse instead would fail correct programs in Docker. Its price is that such a kernel is checked only by the audit and by `verify --recompute`.

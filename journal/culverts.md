@@ -57,7 +57,7 @@ Links follow faces, so a section counts the links under its own faces, and a clo
 ## What it costs
 
 A pit of one cell overshot by 10% to 50% of the fall in these cases, against 8% to 21% before. That is the surge of a barrel with
-momentum. A narrower pit can [overshoot by more than the whole fall](bug-long-culvert-under-a-small-head.md#pits-that-overshoot). A 100 m box whose tailwater was just under its roof passed 11% less than the bare formula, whose
+momentum. A narrower pit can [overshoot by more than the whole fall](bugs/solver/long-culvert-under-a-small-head.md#pits-that-overshoot). A 100 m box whose tailwater was just under its roof passed 11% less than the bare formula, whose
 friction jumps at the roof.
 
 ## Width

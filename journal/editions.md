@@ -1,7 +1,7 @@
 # One number for the rules that computed a result
 
 **Problem.** Python's `1` and `2.0` had one hash, and so had `4` and `True`, `3` and `""`, `200` and `np.uint8(200)`, and `0.1` and `np.float64(0.1)`. The last pair gives other bits when it multiplies a `float32`.
-Those hashes guard resumes and compare nodes. They [stayed wrong](bug-small-numbers-had-one-digest.md) because saves and reports hold them, and nothing told a process which kind to use.
+Those hashes guard resumes and compare nodes. They [stayed wrong](bugs/programs/small-numbers-had-one-digest.md) because saves and reports hold them, and nothing told a process which kind to use.
 
 Meanwhile four things each guessed at the age of a run's work: a note among a save's variables, a search of the script's text for `pure=`, a variable that `verify` set, and a comparison of releases in the fetch from a store. `salvage` had none, so it passed 0.6.0's pure kernels with no warning.
 
@@ -27,6 +27,6 @@ Other old results get a warning and exit code 0: most are right, and a job that 
 
 **What it costs.** A run that was queued under 0.6.0, saved under 0.6.1 and resumed under 0.7 counts as one of 0.6.0. Its saves may then be refused, and are kept.
 
-This supersedes [bug-programs-mixed-two-releases](bug-programs-mixed-two-releases.md) and [bug-a-scripts-saves-of-0-6-0-were-taken-up](bug-a-scripts-saves-of-0-6-0-were-taken-up.md).
+This supersedes [bug-programs-mixed-two-releases](bugs/resuming/programs-mixed-two-releases.md) and [bug-a-scripts-saves-of-0-6-0-were-taken-up](bugs/resuming/a-scripts-saves-of-0-6-0-were-taken-up.md).
 
 **Tests.** `test_unlike_arguments_have_unlike_hashes`, `test_results_of_0_6_1_are_verified_with_their_own_hash`, `test_saves_of_an_earlier_release_go_on_otherwise_with_their_own_hashes`, `a_scripts_saves_of_0_6_go_on_by_their_own_edition` and `earlier_results_are_salvaged_with_no_cluster_and_no_inputs_and_judged_as_a_fetch_does`.

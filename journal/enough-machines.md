@@ -37,4 +37,4 @@ Rot still excuses for as long as its folder is in use, since nothing may have re
 
 The new rule hung three of the first 40,000 seeds. In two, a run with `--save-every never` had to reshard, and I had exempted such runs from the
 stall. In the third a lost part without tasks stayed "short" until the next commit, the run would not spread until nothing was short, and
-it could not commit until it had spread. A tester met the same part in a repair ([bug-part-without-tasks](bug-part-without-tasks.md)).
+it could not commit until it had spread. A tester met the same part in a repair ([bug-part-without-tasks](bugs/saves/part-without-tasks.md)).

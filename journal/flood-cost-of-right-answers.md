@@ -1,6 +1,6 @@
 # What the flood's right answers cost
 
-Scheme 5 [is stable in a current](bug-unstable-uniform-river.md), and [lets fewer cells wait](bug-long-steps-raise-peaks.md). These are counts, on seed 1, so they don't
+Scheme 5 [is stable in a current](bugs/solver/unstable-uniform-river.md), and [lets fewer cells wait](bugs/solver/long-steps-raise-peaks.md). These are counts, on seed 1, so they don't
 depend on the machine.
 
 | flood | steps: 0.4.0 | scheme 5 | million updates: 0.4.0 | scheme 5 |

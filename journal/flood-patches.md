@@ -87,7 +87,7 @@ These are seconds of `run` alone, on a quiet machine of 32 vCPUs **with AVX2 onl
 The new build also has the other changes since 0.5.0, and new shapes of blocks. On one busy vCPU with AVX-512, against the commit before, a storm on a million cells took 15.3 s for 25.1, Missoula 11.2 for 18.2, and
 the small river 22.5 for 24.3. Those are single runs. **The aim was 3 times on storms and 2 on rivers, and that did not meet it.**
 
-The number of updates is the prototype's: 900 for each cell of its kind of storm, against 950. The rest of its gain went to halos, to the copy, to judging again, to [the rule for ponds](bug-a-stream-made-its-pond-slosh.md) and to hooks.
+The number of updates is the prototype's: 900 for each cell of its kind of storm, against 950. The rest of its gain went to halos, to the copy, to judging again, to [the rule for ponds](bugs/solver/a-stream-made-its-pond-slosh.md) and to hooks.
 
 On seed 77 of `bench/flood_accuracy.py`, the worst peak is 0.43% off where the old kernel's is 0.33%, and the worst depth RMSE is 0.07 mm against 0.10. Most peaks on soil and on rough ground are closer to short steps than before. Those on
 paving, in rivers and in coarse cells are further, by up to 0.12 points, and speeds under soil and radar rain by up to 0.004 m/s. All are under half of each limit.
@@ -126,7 +126,7 @@ waves is judged at its start, and is not checked again, since in a pit it goes b
 | 100 from seed 40,000, on the script's own hills | 0.5.0 | 0.40% | 16 | 7 | 64% |
 | | patches, likewise | 0.26% | 7 | 1 | 4.8% |
 
-Much of that gain is [the rule for ponds](bug-a-stream-made-its-pond-slosh.md). The worst map of depths is over ten times closer than 0.5.0's. The worst map of speeds is closer in the first sweep, and further in the others: 0.040 m/s RMSE against 0.028, and 0.022 against 0.013.
+Much of that gain is [the rule for ponds](bugs/solver/a-stream-made-its-pond-slosh.md). The worst map of depths is over ten times closer than 0.5.0's. The worst map of speeds is closer in the first sweep, and further in the others: 0.040 m/s RMSE against 0.028, and 0.022 against 0.013.
 
 ### The short steps were not short
 

@@ -116,7 +116,7 @@ The bridge was within 5 cm before strips took the ground in line.
 
 ## What remains
 
-- Ground behind a bank still stores its cell's water, and none of the other side's. It does [carry that side's flow](bug-thin-walls-narrowed-a-subgrid-channel.md).
+- Ground behind a bank still stores its cell's water, and none of the other side's. It does [carry that side's flow](bugs/solver/thin-walls-narrowed-a-subgrid-channel.md).
 - A pixel has its cell's times. High ground in a cell is flooded later and for less long than the maps say.
 - Every node reads a few pixels around each point and each line's end as it opens the scenario, and one task traces the pixels' outline to find slivers. Neither has been timed on a large cluster.
 - A continued run can't change the ground.

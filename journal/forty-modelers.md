@@ -33,7 +33,7 @@ The largest item was that each flood had two nodes on two machines, however smal
 
 ## One node for a small flood
 
-A run had two nodes so that its saves had two machines. Since [keepers](bug-fewer-nodes-than-copies.md) exist, that reason is gone. Seconds of `ledgerline run`,
+A run had two nodes so that its saves had two machines. Since [keepers](bugs/saves/fewer-nodes-than-copies.md) exist, that reason is gone. Seconds of `ledgerline run`,
 on as many CPUs as workers, on another machine with AVX-512:
 
 | nodes x workers | 1 x 1 | 2 x 1 | 1 x 2 | 2 x 2 | 1 x 4 |

@@ -45,4 +45,4 @@ A compiled `__exit__` does see the exception. SQLite's would roll back, which is
 | An executor's task waited for ever for `stop.set()` | Its thread keeps the script going, like any other |
 | A `finally` joins a thread whose stop was skipped, and hangs | Open. A minute's limit on clean-up would also fail a writer that is only slow |
 | A daemon's `queue.join()` is skipped | [The script now goes on for daemons](one-script-in-every-way.md#a-daemon-thread-was-cut-off), though it then hangs at the `join` of a viewer that never ends |
-| [Three faults of the guesses](bug-guesses-at-a-scripts-end.md) | The rule above |
+| [Three faults of the guesses](bugs/programs/guesses-at-a-scripts-end.md) | The rule above |

@@ -4,7 +4,7 @@ Four known issues were about printed lines. This page has the rule for each, and
 
 ## Lines whose author is unknown
 
-[Lines are known by their task](bug-lines-were-doubled-or-lost.md), and all bytes that came in no frame counted as the walk's. That was a guess. A pure kernel's child printed a line in ten saved tasks,
+[Lines are known by their task](bugs/results/lines-were-doubled-or-lost.md), and all bytes that came in no frame counted as the walk's. That was a guess. A pure kernel's child printed a line in ten saved tasks,
 so after a restart the next ten equal lines passed for repeats.
 
 | option | outcome |
@@ -28,7 +28,7 @@ So a million lines take 4,000 entries, and no line is lost. A line that is added
 
 ## A wrapper's filter
 
-`./model | sort` showed nothing, since `sort` was killed with its node. [The earlier page](bug-a-wrappers-filter-keeps-the-last-lines.md) found that nothing tells the host when a filter is done.
+`./model | sort` showed nothing, since `sort` was killed with its node. [The earlier page](bugs/results/a-wrappers-filter-keeps-the-last-lines.md) found that nothing tells the host when a filter is done.
 But the node can see it: `/proc` names the readers of its pipe, and theirs. It closes its output, and waits for them before its last report.
 
 Waiting for the pipe to close would have cost every such run its full 10 s, since the shell holds it. So would waiting for `tee` in `timeout 1h ./model | tee log`, where `timeout` holds the input open.

@@ -20,7 +20,7 @@ with no new code, and the spill file takes the old ones. The unfinished tail sta
 small: a version 1 cut is one whose tail is the whole log.
 
 Not writing the log again was not enough. Each save reads back what it reuses, which is quadratic too. Segments were for a time
-checked in turns, so that the reading grew with the logarithm of the log's length. That left [rot unmended](bug-rot-late-in-a-log-of-reads.md), and is gone.
+checked in turns, so that the reading grew with the logarithm of the log's length. That left [rot unmended](bugs/saves/rot-late-in-a-log-of-reads.md), and is gone.
 
 ## Arguments
 

@@ -39,7 +39,7 @@ The third kind never decides, since `snow_units=cm` would then scale a terrain. 
 
 ## Guesses that went
 
-- **A sea of zeros.** [`is_cut_off`](bug-zeros-beside-low-land.md) took zeros for nodata where land ended in a step. On cells of 30 m every dune is such a step, and the
+- **A sea of zeros.** [`is_cut_off`](bugs/inputs/zeros-beside-low-land.md) took zeros for nodata where land ended in a step. On cells of 30 m every dune is such a step, and the
   Copernicus DEM has such a sea. No shape tells a quay from a clip, so the test is deleted, and the README says that it can't be told.
 - **A number in a band's name.** Any word like `e015` or `0.5m` was a factor. A number is now one only beside a unit or a sign of multiplying.
 - **Rounding noise.** A rate of rain between -0.01 mm/h and 0 is 0. ERA5's packing leaves up to about 0.0005, and differences of 16-bit totals some more.

@@ -15,11 +15,11 @@ No fix was tried. A test would have to wait out those time-outs.
 
 ## A claim that outlives its run
 
-A model testing the operator's tools found this. [A claim with no work gives way](bug-a-spent-claim-locked-a-store.md) only if the registry shows that its run has ended, and `rm` deletes that record.
+A model testing the operator's tools found this. [A claim with no work gives way](bugs/stores/a-spent-claim-locked-a-store.md) only if the registry shows that its run has ended, and `rm` deletes that record.
 
 ## What 0.6.0 has left
 
-Models testing the upgrade found two. `cluster salvage --store` reads only which release computed the results, so it is silent where [`submit` exits with 1](bug-stored-results-of-0-6-0-were-refused.md).
+Models testing the upgrade found two. `cluster salvage --store` reads only which release computed the results, so it is silent where [`submit` exits with 1](bugs/stores/stored-results-of-0-6-0-were-refused.md).
 And a report of 0.6.0 has no `report_crc32`, so nothing shows that it is unedited.
 
 ## Names that come too late

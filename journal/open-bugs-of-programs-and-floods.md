@@ -8,8 +8,8 @@ Models that read the README's limits and the history found them. Each gives a wr
 | what happens | cause |
 | --- | --- |
 | Kernels' undeclared state differs between nodes | No node sees a C global or what a handle points to. [No check by samples can close this](undeclared-state.md) |
-| Undeclared zeros with a low, winding rim are a sea | [Their shape is that of a coast](bug-zeros-round-a-clip-were-a-sea.md) |
-| An outlet with no `slope` has a wrong depth below rough ground | [The slope is estimated from the bumps](bug-rough-ground-misled-an-outlet.md) |
+| Undeclared zeros with a low, winding rim are a sea | [Their shape is that of a coast](bugs/inputs/zeros-round-a-clip-were-a-sea.md) |
+| An outlet with no `slope` has a wrong depth below rough ground | [The slope is estimated from the bumps](bugs/solver/rough-ground-misled-an-outlet.md) |
 | A hydrograph's brief peak is up to 6% off | [Halving that error doubles the work](brief-peaks.md) |
 | A channel between walls at a slant is up to 13% too deep | [The stepped walls drag](channels-at-a-slant.md) |
 
@@ -24,7 +24,7 @@ Models found these while they tested the latest fixes. The causes come from read
 | --- | --- |
 | A hidden bay stays dry if none of its shore faces the level's edge, as in 0.6.0 | `shores::check` asks only about low shores that have such a face |
 | The printed lines of two hidden bays overlap | A line takes the faces within two cells of it, and so those across a narrow inlet |
-| A narrow bridge at a slant passes up to 23% too much. In 0.6.0 the same two were under 5% over | It takes [the mean of its walls nearby](bug-slanting-bridges-passed-too-little.md), which a pool or a wall's end can widen |
+| A narrow bridge at a slant passes up to 23% too much. In 0.6.0 the same two were under 5% over | It takes [the mean of its walls nearby](bugs/solver/slanting-bridges-passed-too-little.md), which a pool or a wall's end can widen |
 | A resume is refused for a new file whose path was only resolved | `Path.resolve()` calls `os.stat`, and one that fails counts as a look for the file |
 | A trial brings back a file that a later task has deleted | It puts back the files that it has changed, and leaves those that it has made |
 | `verify` leaves a program's temporary file behind | Probably its rename into the overlay fails, before `verify` tries again on the real folder. It has no test, since that needs namespaces |

@@ -3,8 +3,8 @@
 **The problem.** A run learnt that a machine was cut off by sending a node there, and waiting 6 s for it to hear nobody. That had three known issues. A notice of 25 s could run out on such tries, and saves went with the machines.
 A zone that joined behind a firewall stopped all saves. And a machine that lost only large packets stopped early exports, while no node saw a fault.
 
-Three earlier fixes had each changed the order or the pauses of those tries: [pauses that double](bug-a-drain-bounced-off-a-cut-off-machine.md), [machines without cores first](bug-a-repair-spent-a-notice-on-cut-off-machines.md), and
-[stopping earlier](bug-a-notice-trusted-a-backup-that-had-no-copy.md). None could help, since six tries take longer than a notice in any order.
+Three earlier fixes had each changed the order or the pauses of those tries: [pauses that double](bugs/clusters/a-drain-bounced-off-a-cut-off-machine.md), [machines without cores first](bugs/clusters/a-repair-spent-a-notice-on-cut-off-machines.md), and
+[stopping earlier](bugs/clusters/a-notice-trusted-a-backup-that-had-no-copy.md). None could help, since six tries take longer than a notice in any order.
 
 ## Options
 

@@ -278,4 +278,4 @@ down; a removed run's variables are erased; and two releases refuse each other.
 | A resumed run of six whole machines could never start once one was replaced by a machine with 3 KB less memory | Open. `ps` says so, and `resume` with fewer nodes gives the right maps. A node's memory should be settled again unless it was given |
 | `disks` 9300833665: after rot in every copy of a node's save, twice, and three lost records, the run stops and names the tile | Open. No value is wrong. A search had adopted a save of 22 tasks that never committed, and both its copies of a tile then rotted. That node's part of the committed save, of 15 tasks, was still whole, and the run did not go back to it |
 
-In the run of 600 nodes, one machine was emptied because its link seemed to lose packets. No loss had been set, and the link was not examined. [A likely cause](bug-healthy-machine-emptied.md) was found later.
+In the run of 600 nodes, one machine was emptied because its link seemed to lose packets. No loss had been set, and the link was not examined. [A likely cause](bugs/clusters/healthy-machine-emptied.md) was found later.

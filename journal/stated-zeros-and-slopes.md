@@ -1,7 +1,7 @@
 # What a raster can't say is stated: zeros, and an outlet's slope
 
-This replaces the rules of [zeros round a clip](bug-zeros-round-a-clip-were-a-sea.md), [zeros that were not looked at](bug-zeros-that-were-not-looked-at.md)
-and [rough ground at an outlet](bug-rough-ground-misled-an-outlet.md).
+This replaces the rules of [zeros round a clip](bugs/inputs/zeros-round-a-clip-were-a-sea.md), [zeros that were not looked at](bugs/inputs/zeros-that-were-not-looked-at.md)
+and [rough ground at an outlet](bugs/solver/rough-ground-misled-an-outlet.md).
 
 ## Zeros
 

@@ -43,7 +43,7 @@ of the run's secret, and an agent clears a folder with another mark. A lost run 
 ## Sizes
 
 A count that the cluster chose is fitted again when the run no longer fits the machines that are up, on `resume` and while it is
-queued, [unless it is a program that nobody resumed](bug-a-program-was-shrunk-in-the-queue.md). Keeping the node count and taking workers away would spare the reshard, but Python's nodes have one worker already.
+queued, [unless it is a program that nobody resumed](bugs/clusters/a-program-was-shrunk-in-the-queue.md). Keeping the node count and taking workers away would spare the reshard, but Python's nodes have one worker already.
 A run that still fits keeps its size, so that it restarts where its saves are.
 
 ## A wrong guess

@@ -1,6 +1,6 @@
 # Mending a file from the sums of its sectors
 
-**Problem.** Only a file's whole hash was known, so each place in which two damaged copies differed doubled [a search](bug-many-bad-sectors-were-not-mended.md). It gave up at ten or 14 places.
+**Problem.** Only a file's whole hash was known, so each place in which two damaged copies differed doubled [a search](bugs/saves/many-bad-sectors-were-not-mended.md). It gave up at ten or 14 places.
 
 **Decision.** Each copy has a CRC-32 of every 512 bytes beside it, which is 0.8% more. Where two copies differ, the sector that fits either machine's sum is right. The test mends 1,800 places in 1 MB.
 

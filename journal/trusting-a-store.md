@@ -51,8 +51,8 @@ The plan was a store for each run's results, in place of the spare copies, the m
 | --- | --- |
 | Every machine must reach the job's folder | Only the batch script's machine must |
 | `wait --out` writes the results twice, and needs room for them in the job's folder too | It writes them once |
-| At a job's end they must still be assembled within the notice, [which was too short](bug-results-waited-for-a-jobs-end.md), or be salvaged without their provenance | They are whole results, and are renamed |
-| With no room there, the machines must still [leave them behind](bug-a-slurm-job-deleted-results-that-it-could-not-copy.md), so the marker stays. The notes stay too, since they say which runs to fetch and which failures to report | The same |
+| At a job's end they must still be assembled within the notice, [which was too short](bugs/clusters/results-waited-for-a-jobs-end.md), or be salvaged without their provenance | They are whole results, and are renamed |
+| With no room there, the machines must still [leave them behind](bugs/clusters/a-slurm-job-deleted-results-that-it-could-not-copy.md), so the marker stays. The notes stay too, since they say which runs to fetch and which failures to report | The same |
 | `ps` shows `complete` only once they are stored | `ps` must make the copy too, and takes that long |
 
 **Tests.** `a_folders_read_back_comes_from_its_disk`, `a_server_that_ignores_conditional_writes_is_refused`, `a_leader_that_lacks_the_stores_mount_starts_no_run_from_zero` and `results_outlast_a_job_that_is_killed_as_soon_as_a_wait_has_ended`.

@@ -61,7 +61,7 @@ I checked both arguments again, with one new tool in mind: a seccomp filter can 
 | A kernel counts the lines of a child that SIGTERM has ended | A kernel that reads enough, and has `timeout` or a pool end its child with SIGTERM |
 
 Only the author knows which is meant, and the exit code is how the author says it. Any rule that fails the left column fails the right one.
-What can be had is built: [a mark](bug-a-program-killed-before-its-flow.md) for each program that loads Ledgerline, and [a wait of 5 s](bug-a-cut-off-childs-value-was-saved.md) after a child's end.
+What can be had is built: [a mark](bugs/programs/a-program-killed-before-its-flow.md) for each program that loads Ledgerline, and [a wait of 5 s](bugs/programs/a-cut-off-childs-value-was-saved.md) after a child's end.
 
 So all three are now [a program's promises](../docs/command.md#what-a-program-promises). The tests assert that a program which keeps them is safe:
 `a_wrapper_that_reports_a_failure_after_its_flow_leaves_no_results` and `test_a_kernel_that_checks_its_childs_exit_code_keeps_nothing_however_late_its_own_signal_is`.

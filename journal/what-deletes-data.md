@@ -10,8 +10,8 @@ What can't be read is never taken for absent. Paths are under `crates/`. Locks, 
 | `agent/src/runs.rs`, `claim` and `close` | deleted a run's saves when another run of its number began or completed | [sets them aside](../crates/agent/src/tenants.rs) until `rm`, and brings them back for their own run | `a_runs_saves_outlast_another_run_of_its_number` |
 | `local/src/state.rs`, `close` | deleted another run's folder if it could not be listed | leaves it | `another_runs_saves_stay_while_they_can_not_be_listed` |
 | `results/src/earlier.rs`, `delete` | deleted 0.1.0's results by name, edited or not | moves them to `ledgerline-replaced/` | `earlier_results_that_have_no_checksums_are_not_deleted` |
-| `leader/src/deletion.rs`, `expired` | deleted an upload under way | [spares it](bug-a-slow-upload-was-deleted.md) | see there |
-| `cli/src/scratch.rs` | swept credentials that a deputy needed | [shares the lock](bug-a-launchers-deputy-failed.md) | see there |
+| `leader/src/deletion.rs`, `expired` | deleted an upload under way | [spares it](bugs/clusters/a-slow-upload-was-deleted.md) | see there |
+| `cli/src/scratch.rs` | swept credentials that a deputy needed | [shares the lock](bugs/clusters/a-launchers-deputy-failed.md) | see there |
 
 ## Saves
 
@@ -40,7 +40,7 @@ What can't be read is never taken for absent. Paths are under `crates/`. Locks, 
 | `agent/src/python/environments.rs` | a Python environment | it is a cache |
 | `host/src/log.rs`, `registry/src/log.rs` | old lines of logs | their stated bounds |
 | `raft/src/file.rs` | the registry's old file | its successor is synced. A damaged one is copied aside, until an `rm` must erase it |
-| `cli/src/cluster/slurm.rs` | an agent's whole folder | the job ends, after [its results are copied out](bug-results-waited-for-a-jobs-end.md). If they can't be, the job fails |
+| `cli/src/cluster/slurm.rs` | an agent's whole folder | the job ends, after [its results are copied out](bugs/clusters/results-waited-for-a-jobs-end.md). If they can't be, the job fails |
 
 ## Stores
 

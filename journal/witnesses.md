@@ -25,9 +25,9 @@ in every request. A log *lacks* it if its own last such entry is earlier.
 | how it showed | cause | fix |
 | --- | --- | --- |
 | After a lost majority, one `--trust-disk` left no leader if the survivor lagged | Only the flagged member could give work up, and a member didn't notice that its own election had skipped the work | Any member's flag counts, and a member that lacks work looks again twice a second |
-| A restore drill elsewhere made its user's next command stop the healthy cluster | The copy's term is the clock's second, and so later | [Only its client is told](bug-a-trial-restore-stopped-the-real-cluster.md) |
+| A restore drill elsewhere made its user's next command stop the healthy cluster | The copy's term is the clock's second, and so later | [Only its client is told](bugs/registry/a-trial-restore-stopped-the-real-cluster.md) |
 | A restart of the agents forgot what a client had shown | It was only in memory | An agent that has no leader stores it |
-| After an `rm`, a client isn't told that its run's number is another's | The entry is purged, so the log can't tell | [Snapshots keep where each leader began](bug-a-purged-log-hid-a-restore.md) |
+| After an `rm`, a client isn't told that its run's number is another's | The entry is purged, so the log can't tell | [Snapshots keep where each leader began](bugs/registry/a-purged-log-hid-a-restore.md) |
 
 ## Costs
 

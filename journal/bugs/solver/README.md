@@ -1,0 +1,52 @@
+# Bugs: the solver
+
+- [A bank let water out of a valley that enters the terrain](banks-opened-valleys-that-enter.md)
+- [A breach at a bank's corner passed too little](breach-at-a-corner.md)
+- [A breach cut its bank at time 0](breach-cut-its-bank-at-time-0.md)
+- [A breach opened the levee beside it](a-breach-opened-the-levee-beside-it.md)
+- [A breach razed the next dike](a-breach-razed-the-next-dike.md)
+- [A bridge passes more than the published law](a-bridge-passes-more-than-the-published-law.md)
+- [A bridge's span was rounded to whole cells](a-bridges-span-was-rounded-to-cells.md)
+- [A culvert got only the part of its ditch that was in one sub-grid cell](a-culvert-got-half-its-ditch.md)
+- [A culvert in a ditch was refused for cutting a bank](a-culvert-in-a-ditch-was-refused.md)
+- [A culvert's two ends cut through its dike](a-culverts-ends-cut-through-its-dike.md)
+- [A drowned weir at a slant dammed a river](slanting-drowned-weir-dams-a-river.md)
+- [A false alarm failed a flood](false-alarm-fails-a-flood.md)
+- [A film on soaking ground peaked by the length of a step](a-film-on-soaking-ground.md)
+- [A free outlet latched shut](free-outlet-latches-shut.md)
+- [A hair between a road and its bridge opened a whole cell](a-hair-beside-a-bridge-leaked.md)
+- [A level held polders and rivers' flanks](a-level-held-polders-and-flanks.md)
+- [A level missed a hidden bay, and flooded a polder through a notch](a-level-missed-a-bay-and-held-a-notch.md)
+- [A level poured in behind its dike, and missed a bay](a-level-poured-in-behind-its-dike.md)
+- [A long culvert under a small head carried too little](long-culvert-under-a-small-head.md)
+- [A pond left by its valley's upper end](a-pond-left-by-its-valleys-upper-end.md)
+- [A river between two levels was advised to leave sideways](advice-for-two-levels-opened-a-flank.md)
+- [A river that left at a slant was drawn down](slanting-river-drawn-down-at-its-outlet.md)
+- [A river's wall dammed other valleys](guessed-walls-dam-other-valleys.md)
+- [A sea wall in a level's sub-grid cells vanished when it was topped](a-topped-sea-wall-vanished.md)
+- [A section along a tidal edge read zero](section-on-a-held-edge-reads-zero.md)
+- [A stream made its pond slosh](a-stream-made-its-pond-slosh.md)
+- [A sub-grid bridge had the opening of its faces](a-subgrid-bridge-opens-at-its-faces.md)
+- [A sub-grid channel at a slant was too deep](a-subgrid-channel-at-a-slant-was-too-deep.md)
+- [A sub-grid snapshot is deeper than the greatest depth](a-subgrid-snapshot-is-deeper-than-the-maximum.md)
+- [A tide got behind the levee that it ended on](a-tide-got-behind-its-levee.md)
+- [A valley's own side was taken for another valley](a-valleys-side-taken-for-another.md)
+- [An ensemble's levels stood on the first member's ground](ensemble-levels-on-the-first-members-ground.md)
+- [Bridges at a slant passed less than their law](slanting-bridges-passed-too-little.md)
+- [Buried bridges and weirs were accepted in sub-grid cells](buried-structures-passed-in-subgrid-cells.md)
+- [Free edges had walls and openings in the wrong places](walls-and-openings-in-the-wrong-places.md)
+- [Horton's infiltration never reached its final rate](horton-never-reaches-its-final-rate.md)
+- [Land behind a low wall was taken for a berm](land-behind-a-wall-was-a-berm.md)
+- [Large maps were rounded unasked](large-maps-rounded-unasked.md)
+- [Long steps raised a shower's peak by 28%](long-steps-raise-peaks.md)
+- [Rain just over the film peaked by the length of a step](rain-just-over-the-film.md)
+- [Rain ponded in narrow gullies beside a river's mouth](rain-ponded-in-narrow-gullies.md)
+- [Rough ground misled an outlet with no slope](rough-ground-misled-an-outlet.md)
+- [Telling a lake from a river at a free edge](pools-at-free-edges.md)
+- [The "wettest member" was not the wettest](the-wettest-member-was-not.md)
+- [The new rules for edges misfired](first-rules-for-edges-misfired.md)
+- [The search for water's ways took a breach too far and too early](a-breach-opened-all-of-its-weir.md)
+- [The speed beside a thin wall contradicted the hazard](the-speed-beside-a-thin-wall-was-too-low.md)
+- [Thin walls narrowed a sub-grid channel](thin-walls-narrowed-a-subgrid-channel.md)
+- [Three kinds of cut-out building still let water out](buildings-that-let-water-out.md)
+- [Waves grew in a plain river](unstable-uniform-river.md)
