@@ -9,7 +9,7 @@ from ._contents import is_own
 from ._script import outwards
 from ._source import first_line, names_in, nodes_around, tree_of
 
-# docs/python.md lists these. None of them looks at a file, so none can take earlier results for this run's.
+# crates/python/README.md lists these. None of them looks at a file, so none can take earlier results for this run's.
 _PRINTING = {"print", "debug", "info", "warning", "error", "time", "perf_counter", "monotonic", "now", "format"}
 _PRINTING |= {"str", "int", "float", "round", "len", "min", "max", "sum", "range", "getLogger", "sleep", "is_alive"}
 _SIGNALS = {"set", "clear", "put", "put_nowait", "notify", "notify_all", "release", "stop", "shutdown", "cancel"}
