@@ -1,7 +1,7 @@
 # The journal
 
 Each page is one design decision, one check or one bug: the problem, the options with their numbers, the choice, and the wrong guesses.
-A page tells what was true when it was written. [The docs](../README.md#docs) have today's behaviour and figures.
+A page tells what was true when it was written, and says at its top if a later one supersedes it. [The docs](../README.md#docs) have today's behaviour and figures.
 
 ## The runtime
 

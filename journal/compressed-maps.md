@@ -1,5 +1,7 @@
 # Compressed maps, and fetching them
 
+Partly superseded: [a later page](around-the-steps.md) replaces its cache and predictor.
+
 ## The problem
 
 Fetching took 45 of the 118 s of a flood of 629 million cells, and a river on 8,192 x 8,192 cells left 1.07 GB of maps that

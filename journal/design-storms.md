@@ -1,5 +1,7 @@
 # Design storms: waves, reduced maps, and members that fail
 
+Partly superseded: members now advance [in legs](legs.md), and no longer in waves.
+
 A design study crosses return periods, storm lengths and patterns, so it has hundreds of members. All of them were in memory and in every save until
 the run ended. 300 members of 77,000 cells took 2.7 GB on a node, and sent 17 GB of backups for 304 MB of results. One unstable member lost all the others.
 

@@ -1,5 +1,7 @@
 # Braking fast water to its energy
 
+Superseded by [the full equations](flood-full-equations.md).
+
 A 4 m column of water on flat 5 m cells at n = 0.03 completed with a peak of 35.5 m/s, where no front can pass 12.5.
 
 ## The cause

@@ -1,5 +1,7 @@
 # Edges that do what a modeler means
 
+Largely superseded by [boundaries that the scenario states](stated-boundaries.md).
+
 Free edges took their slope from two cells. A reach whose last cells were 3 cm higher ponded to 14.4 m, for 1.06. A still sea
 ran out of its sides at 7.6 m/s, and three quarters of a river left Missoula by the edge that it entered.
 

@@ -1,5 +1,7 @@
 # Ensembles of floods
 
+Superseded by [members that live on one node](legs.md).
+
 Twenty small floods as twenty runs each pay for a start, and none fills a cluster. As members of one list they can.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # The flood kernel: layout and speed
 
+Superseded by [the kernel on patches](flood-patches.md).
+
 ## The shape
 
 A step reaches two cells, and one face more to the west and north, so k steps need a halo of 2k + 1. I had planned 8

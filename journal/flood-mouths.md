@@ -1,5 +1,7 @@
 # A river's mouth is a rule, and any other inflow states its edges
 
+Largely superseded by [boundaries that the scenario states](stated-boundaries.md).
+
 ## The problem
 
 The [first rule](flood-edges.md#where-a-river-enters) guessed which edge an inflow within 1 km came from, by its peak, the

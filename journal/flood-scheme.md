@@ -1,5 +1,7 @@
 # The flood scheme: what had to change, and why
 
+Superseded by [the full equations](flood-full-equations.md).
+
 I started from the published local-inertial scheme with θ = 0.9, α = 0.5 and the outflow limiter, in 32-bit floats. It
 passed the lake, the rain on a plane and the mild slope at once, and failed two known answers.
 

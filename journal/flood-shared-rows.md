@@ -1,5 +1,7 @@
 # Copying less, and sharing a task's rows
 
+Partly superseded: workers now share a task [in bands with no halos](flood-lockstep.md).
+
 ## The problem
 
 After [the last work on a flood's rounds](flood-rounds.md), three floods still missed their least gain over 0.5.0: Missoula, and with AVX-512 on 8 vCPUs also `radar` and `small-river`. No change on this page alters a bit of any map.

@@ -1,5 +1,7 @@
 # Resuming is stated, and only the command completes a run
 
+Partly superseded: `--resume` is still stated, but `run` [watches what a program opens](hearing-what-a-program-opens.md) again.
+
 ## The problem
 
 Up to 0.5.0 the same command went on from its saves unasked. To make that safe, `run` tried to find out everything that a user's program had read: with a library

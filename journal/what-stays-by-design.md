@@ -8,7 +8,7 @@ a stall, and `--trust-disk` is the admin's word that no disk was put back.
 
 **Under Slurm, saves end with the job.** Slurm takes every machine's scratch folder at once, so each owner and its backup fail together, which is the brief's own
 exception. So it is with results that [nobody has waited for](trusting-a-store.md), [if Slurm ends the job with no notice](bugs/clusters/a-slurm-job-deleted-results-that-it-could-not-copy.md). [If the command ends first](bugs/clusters/slurm-deleted-unfetched-results.md), they are fetched. The saves of a run that it
-leaves unfinished or failed are not, since no later cluster can take a run over, and the job or the run's client then exits with an error. `known_issue_the_saves_of_a_run_that_a_job_leaves_unfinished_outlast_it` shows it.
+leaves unfinished or failed are not, since no later cluster can take a run over, and the job or the run's client then exits with an error. That part is superseded: [a store](outside-store.md) now carries the saves to the next job.
 
 **A node that Slurm marks down keeps its scratch folder** until the user's next job there, which sweeps it. We gave a task handlers for five signals and marked its node down: it was killed, and none had run. A helper that
 forked twice did survive to clean up under `proctrack/linuxproc`, but only by hiding from Slurm, which a job must not do and which cgroups prevent. A node that is really down runs nothing anyway.

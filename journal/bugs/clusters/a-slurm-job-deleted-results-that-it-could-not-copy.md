@@ -1,5 +1,7 @@
 # A Slurm job deleted results that it could not copy out
 
+Partly superseded: [results are now copied out before they are called complete](../../trusting-a-store.md).
+
 A known issue. If the notice ran out during the copy, or the job's folder had no room, each task deleted its agent's folder, and the complete results with it.
 
 **Fix.** While some results are on the cluster alone, a marker beside the spare copies says so. A task that ends meanwhile moves its agent's `logs` and `files` out of its scratch

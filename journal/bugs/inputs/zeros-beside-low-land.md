@@ -1,5 +1,7 @@
 # Undeclared zeros beside low land were ground
 
+Superseded: [the scenario now says what a patch of zeros is](../../stated-zeros-and-slopes.md).
+
 Left open by [an earlier fix](undeclared-gaps-in-rasters.md). A collar of zeros around land at 3 m was a sea. So was one around any catchment with a cell under 5 m.
 
 ## Cause

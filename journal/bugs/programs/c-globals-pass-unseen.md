@@ -1,5 +1,7 @@
 # A global that one C kernel leaves for another passes unseen
 
+Superseded: this is now [a promise of the program](../../undeclared-state.md).
+
 A known issue, shown by a model testing the C client. **It is still open.**
 
 **How it shows.** One kernel gathers a maximum in a global, and another divides by it. On four nodes the run completes with 1, 1, 1, 1, where the sequential run has 0.25, 0.5, 0.75, 1.

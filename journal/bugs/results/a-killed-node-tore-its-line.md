@@ -1,5 +1,7 @@
 # A killed node's unfinished line was shown twice
 
+Partly superseded by [lines without guesses](../../lines-without-guesses.md).
+
 **Found by** two tests that each failed once on a busy machine.
 
 **The first** saw `begun:` alone, and then in its whole line. A resume had found a later save on the disks, and had replaced a node that had just printed that word. The host passed on whatever a dead process had left

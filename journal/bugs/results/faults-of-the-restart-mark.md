@@ -1,5 +1,7 @@
 # The restart's mark doubled a script's lines, and could be shown
 
+Partly superseded by [lines without guesses](../../lines-without-guesses.md).
+
 Found by a model testing [the fix for kernels' equal lines](printed-lines-after-a-resume.md), which caused both. 0.4.0 had neither.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # `verify` left a child, emptied a log and passed a new input
 
+Partly superseded: [`verify` now throws away all that a program writes](../../checks-that-write-nothing.md), and puts nothing back.
+
 Found by models testing upkeep and the clients. The sequential run computed on after `verify` was killed. The program, run again, emptied its own log. A file that the run had not found was "verified".
 
 **Cause.** The child had no supervisor, and ran on the user's own paths. An argument's file that was no input of the run was taken for an output.

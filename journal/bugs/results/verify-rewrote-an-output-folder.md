@@ -1,5 +1,7 @@
 # `verify` rewrote an output folder
 
+Partly superseded: [`verify` now throws away all that a program writes](../../checks-that-write-nothing.md), and puts nothing back.
+
 **Found by** a model testing upkeep. A model reading the code added that a killed `verify` lost the copies of single files.
 
 **Cause.** Folders were not copied, since they may be huge. The copies lay in a scratch folder, which the next command deletes.

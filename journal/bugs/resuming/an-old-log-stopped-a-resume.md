@@ -1,5 +1,7 @@
 # An old log stopped a resume
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 **Found by** a model testing resumes. Fortran opened and closed it, and added to it later.
 
 **Cause.** Opening for update and closing made a file an input.

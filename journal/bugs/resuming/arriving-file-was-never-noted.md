@@ -1,5 +1,7 @@
 # A file that arrived during a run was never noted
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Found by a model testing the command. Later days' rain was written into the working folder as the run began, was read, and was revised before the resume. The result mixed both, with exit code 0.
 
 **Cause.** The watch can't tell who writes, and took the file for the program's log. The preloaded library knew better, but left watched files to the watch.

@@ -1,5 +1,7 @@
 # An edit of a file that the program had made was mixed in
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Found by a model testing the command. `prog rate.txt` reads that file, or works a rate out and writes it there if it is missing. So its first command never reads the file, and every later one does.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # Many small inputs refused a resume
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Found by a model testing the clients, in unreleased code. A script read 12,000 small files, and the same command was then refused: "files were opened faster than they could be noted".
 
 **Cause.** The thread that empties inotify's queue also hashed each small file, and the queue of 16,384 events overflowed.

@@ -1,5 +1,7 @@
 # Pure kernels in packages went on from the saves of 0.6.0
 
+Partly superseded by [one number for the rules that computed a result](../../editions.md).
+
 **Found by** a model reading [the earlier fix](a-scripts-saves-of-0-6-0-were-taken-up.md), which searched only a script's own files for pure kernels.
 
 **Cause.** The line that holds a run to this release was missing if the kernels came from an installed package or from `PYTHONPATH`. So 0.6.0's wrong values could be mixed with right ones.

@@ -1,5 +1,7 @@
 # A resume missed a variable that was read through `environ`
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Found by a model that tried [an earlier fix](same-command-did-not-go-on.md). A C program walks `environ` for `TEMP`. Stopped with `TEMP=1` and repeated with `TEMP=2`, it went on from its saves and gave 296 for 300, with exit code 0.
 
 **Cause.** A name that shells also set counted only if the program asked `getenv` for it. 0.4.0 compared every name that an executable holds, and so refused any resume from another terminal.

@@ -1,5 +1,7 @@
 # A resume missed a variable outside Python
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 **Found by** a model testing resumes. `RAIN_RATE` changed, and the run went on.
 
 **Cause.** Only Python told which variables it asked for.

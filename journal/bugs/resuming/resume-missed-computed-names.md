@@ -1,5 +1,7 @@
 # A resume mixed in files and variables with computed names
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 A known issue, shown by a model testing the known issues. A run was stopped, and went on from its saves with exit code 0 after any of these: a changed file outside
 the watched folders or in a hidden one, a file that the program had looked for and that had appeared since, a changed variable that only a library or a computed name asked for.
 

@@ -1,5 +1,7 @@
 # A resume missed inputs that it could have heard of
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Found by two models testing the preloaded library. Each case went on from its saves with exit code 0, and gave neither the old result nor the new. The tests are in
 crates/cli/tests/undeclared.rs, and each failed before.
 

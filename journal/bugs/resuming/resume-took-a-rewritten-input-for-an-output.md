@@ -1,5 +1,7 @@
 # A resume took a rewritten input for an output
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 **Found by** a model testing resumes. A program read a number and wrote the next one in its place.
 
 **Cause.** Any write within a second of a reading was excused, for the sake of libraries that look at an old output.

@@ -1,5 +1,7 @@
 # The same command did not go on
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Four ways, found by a model testing the command. 0.4.0 has them all, and each test failed before.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # Files that were never read refused a resume
 
+Superseded: the watch that this page mended has been replaced, with its tests, by [one that hears every file](../../hearing-what-a-program-opens.md).
+
 Found by a model testing the preloaded library, which had brought them in. `--resume` was the way out.
 
 **Fixed: a new file in a folder that SQLite synced or `flock` locked.** Any open of a folder had counted as a listing, for the sake of `find`. The library now hears `fdopendir` instead.

@@ -1,5 +1,7 @@
 # A level held polders and rivers' flanks
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** models testing floods on clipped terrains, after [the first rule](a-level-poured-in-behind-its-dike.md). The runs ended with code 0.
 
 **How it showed.** A `[[level]]` holds the first cells that are seen from its edge.

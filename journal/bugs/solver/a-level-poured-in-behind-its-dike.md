@@ -1,5 +1,7 @@
 # A level poured in behind its dike, and missed a bay
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** a model testing coasts. Both ended with code 0, and 0.4.0 has them.
 
 **How it showed.** On a terrain whose northern outline slants, a sea on the east stood 2 m deep in a polder behind a whole dike. Where the sea was nodata, a bay behind an island stayed dry.

@@ -1,5 +1,7 @@
 # A valley's own side was taken for another valley
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** a model testing floods, in 1 of 16 clipped rivers. 0.4.0 runs it.
 
 **How it showed.** In one smooth valley with a wavy clip, the run stopped for water "in another valley than the inflow's". No map was wrong.

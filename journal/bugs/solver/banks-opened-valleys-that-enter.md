@@ -1,5 +1,7 @@
 # A bank let water out of a valley that enters the terrain
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** models testing [the rules for edges](first-rules-for-edges-misfired.md). Both ended with code 0.
 
 | how it showed | cause | fix |

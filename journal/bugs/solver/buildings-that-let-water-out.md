@@ -1,5 +1,7 @@
 # Three kinds of cut-out building still let water out
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** a model that checked [the rule for buildings](walls-and-openings-in-the-wrong-places.md).
 
 **How it showed.** Of a river's 100 m³/s, 65 got past a building that joined a margin of nodata, 49 past one in the outlet, and 36 past one on flat ground. The runs ended with code 0.

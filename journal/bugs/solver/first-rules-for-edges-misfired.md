@@ -1,5 +1,7 @@
 # The new rules for edges misfired
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** a model that tested the fixes to [walls](walls-and-openings-in-the-wrong-places.md) and [pools](pools-at-free-edges.md). All ended with code 0.
 
 | how it showed | cause | fix |

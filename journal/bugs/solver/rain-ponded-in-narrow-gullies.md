@@ -1,5 +1,7 @@
 # Rain ponded in narrow gullies beside a river's mouth
 
+Superseded: the guess that this page mended has been replaced, with its tests, by [boundaries that the scenario states](../../stated-boundaries.md).
+
 **Found by** a model that checked [the stop for other valleys](guessed-walls-dam-other-valleys.md) on a river's wall.
 
 **How it showed.** A gully of four cells stood 1.26 m deep against the wall, for 0.06 m with a free `[[boundary]]`. The run ended with code 0.

@@ -1,5 +1,7 @@
 # Stored results of 0.6.0 were refused
 
+Partly superseded by [one number for the rules that computed a result](../../editions.md).
+
 **Found by** a model testing the operator's tools. After the upgrade, `submit --store` refused a complete flood's store as another program's. A script with pure kernels failed for "another Python environment".
 
 **Cause.** A store's identity has the solver's hash, and a script's software has a line for its pure kernels. Both rightly keep a *save* from going on. They kept results from being fetched too.
