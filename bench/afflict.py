@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Gives one of this machine's agents a fault, once the cluster's run under way has got so far.
 
-The cluster is the one that LEDGERLINE_CLUSTER and LEDGERLINE_CREDENTIALS name. It signals only that agent and its descendants.
+The cluster is the one that LEDGERLINE_CLUSTER and LEDGERLINE_CREDENTIALS name. Only that agent and its descendants
+get signals.
 
 slow    stops and wakes them in turn, until the run ends. It then prints the part of the time that they were awake
 notice  sends the agent SIGTERM

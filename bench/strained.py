@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a flood on stand-in machines in racks, with no fault and then with three in one run. The maps must be the same.
 
-A tenth of the machines are at half speed throughout, a rack gets notice, and a machine is lost at 80%. The seed chooses which.
+A tenth of the machines are at half speed throughout, a rack gets notice, and a machine is lost at 80%.
 Times mean something only if each machine has cores of its own. afflict.py causes the same faults on separate machines.
 """
 
