@@ -16,6 +16,10 @@ use crate::GRAVITY;
 const MOST_CURRENT_M_S: f32 = 0.25;
 /// The steps for which slowed water takes its levels ahead. That damps ripples of a few cells, and hardly any longer wave.
 const AHEAD: f32 = 0.15;
+/// A ripple whose period is three steps draws energy from an uneven bed, since the depth that flows turns with it. That takes a
+/// Courant number of √0.75. So levels are also taken ahead from this square of that number on, and by so many steps for each
+/// unit beyond. See journal/ripples-of-three-steps.md.
+const RINGING: [f64; 2] = [0.66, 0.07];
 /// Waves are never slowed below this Courant number. Water whose waves pass it is *deep*.
 const LEAST_COURANT: f64 = 0.6;
 /// The Courant number that a slowed face is left with.
@@ -33,6 +37,8 @@ pub struct Calm {
     pub ends_batch: u32,
     /// 1 over the depth from which still water is slowed.
     per_slowed_m: f32,
+    /// The steps that each metre of depth adds against [`RINGING`].
+    ringing_per_m: f32,
 }
 
 impl Calm {
@@ -44,6 +50,7 @@ impl Calm {
             signal_m_s: (SLOWED_COURANT * limit_m_s) as f32,
             ends_batch: ends_batch.into(),
             per_slowed_m: (2.0 * GRAVITY / ((SLOWED_COURANT * limit_m_s) * (SLOWED_COURANT * limit_m_s))) as f32,
+            ringing_per_m: (RINGING[1] * 2.0 * GRAVITY / (limit_m_s * limit_m_s)) as f32,
         }
     }
 
@@ -73,7 +80,8 @@ impl Calm {
     /// The steps for which the levels of cells of some depths are taken ahead, to damp their ripples.
     #[inline(always)]
     pub fn ahead<S: Simd, const N: usize>(&self, depth: Lanes<S, N>) -> Lanes<S, N> {
-        depth.mul_add(self.per_slowed_m, -1.0).max(0.0).min(AHEAD)
+        let ringing = depth.mul_add(self.ringing_per_m, -(RINGING[0] * RINGING[1]) as f32);
+        depth.mul_add(self.per_slowed_m, -1.0).max(ringing).max(0.0).min(AHEAD)
     }
 
     /// What that adds to the rise across some faces, given the `gain` on both sides.
@@ -94,7 +102,7 @@ impl Calm {
     ) -> Pushed<S> {
         let waves = (own.abs() + across.abs()).mul_add(-1.5, self.signal_m_s).max(0.0);
         let most_m = (waves * waves * (0.5 / GRAVITY) as f32).max(self.deep_m);
-        let stiff_m = (sill.waving() * eased).max(most_m) * self.ahead(sill.deeper()).mul_add(2.0, 1.0);
+        let stiff_m = (sill.waving() * eased * self.ahead(sill.deeper()).mul_add(2.0, 1.0)).max(most_m);
         let (is_slowed, share) = (stiff_m.over(most_m), most_m / stiff_m);
         Pushed {
             velocity: is_slowed.select((pushed.velocity - own).mul_add(share, own), pushed.velocity),
