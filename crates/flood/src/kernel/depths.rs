@@ -276,7 +276,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
         (schedule, wholes): (&mut Schedule, &mut Wholes),
     ) {
         let (simd, mut hastes, mut whole_hastes) = (self.simd, [0; MOST], [u32::MAX; MOST]);
-        let mut deep = Cols::default();
+        let (mut deep, mut surging) = (Cols::default(), Cols::default());
         for col in cols {
             let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
             let deepest_m = deepest(simd, patch);
@@ -298,6 +298,9 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 };
                 hasten(&mut haste, is_inside, self.constants.pace.haste(water, &self.roughness(extras, part)));
                 patch[Field::Gain].set(simd, part, gain);
+                if light::surges(gain).any() {
+                    surging.add(col);
+                }
             });
             if deepest_m > self.constants.calm.deep_m {
                 extras[Extra::FirstDepth] = patch[Field::Depth];
@@ -319,6 +322,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
         }
         wholes.start(self.now.row, &whole_hastes, deep);
         schedule.start(self.now.row, &hastes);
+        schedule.warn(self.now.row, 0, surging);
     }
 
     /// Those of some patches that can't go on with light steps for as long again as they have.
@@ -379,7 +383,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
         let (&Self { simd, constants, ref now, .. }, Rows { above, here, below, extras, .. }) = (self, rows);
         let (until, mut fastest, mut quickened) = (Lanes::splat(simd, now.step as f32), *so_far, Cols::default());
         let mut waits = schedule.waits(now.row, now.step);
-        let slowed = wholes.slowed(now.row);
+        let (slowed, mut surging) = (wholes.slowed(now.row), Cols::default());
         for col in cols {
             let ([before, patch, after], above, extras) = (around_mut(here, col), &above[col], &mut extras[col]);
             let fading = &constants.fadings[if THEN == then::END { 0 } else { waits.of(col) }];
@@ -434,6 +438,9 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                             deepest_m,
                         };
                         hasten(&mut haste, is_inside, constants.pace.haste(water, &roughness));
+                        if light::surges(gain).any() {
+                            surging.add(col);
+                        }
                     }
                     patch[Field::Gain].set(simd, part, gain);
                     let given = self.as_depth(extras, part, fluxes.leaving());
@@ -450,6 +457,9 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 waits = schedule.waits(now.row, now.step);
                 quickened.add(col);
             }
+        }
+        if surging.are_some() {
+            schedule.warn(now.row, now.step, surging);
         }
         *so_far = fastest;
         quickened

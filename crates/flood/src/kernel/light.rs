@@ -10,6 +10,7 @@ use super::mass::Sides;
 use super::momentum::{AHEAD, Driven, Friction, MARKS, Narrowed, Sill};
 use super::{Constants, FILM_M, U, V};
 use crate::GRAVITY;
+use crate::kernel::vector::SIDE;
 
 /// No depth changes by more from one whole step to the next.
 const MOST_RISE_M: f32 = 0.02;
@@ -60,6 +61,13 @@ pub fn head<S: Simd>(
 #[inline(always)]
 pub fn per_gain<S: Simd>(deepest_m: f32) -> impl Operand<S, 1> {
     uniform(1.0) / (uniform(deepest_m).max(FILM_M) * MOST_SHARE).min(MOST_RISE_M)
+}
+
+/// Which cells *surge*, given their gains. They are too restless for light steps at any phase, and so are the faces around them:
+/// one that is shut or limited would dam the water until its next whole step.
+#[inline(always)]
+pub fn surges<S: Simd>(gain: Lanes<S>) -> Flags<S> {
+    gain.abs().over(MOST_RISE_M / (2 * SIDE) as f32)
 }
 
 /// Which cells of some depths have just been let go: their level differs from that beyond a face which has no velocity yet.

@@ -40,10 +40,25 @@ pub struct Schedule {
 struct Row {
     /// For each phase, each patch's level. Until the row reaches that phase, it has only what neighbours have asked for.
     levels: [[u8; MOST]; CYCLE / PHASE + 1],
+    /// For each phase, the patches that have just heard of a [surge](super::light::surges) beyond their faces.
+    warned: [Cols; CYCLE / PHASE + 1],
     /// For each patch, the slowest level that it allows its neighbours. Its own is one faster, if there is one.
     ranks: [u8; MOST],
     /// For each patch, the step at which it last found new flows.
     last_due: [u8; MOST],
+}
+
+/// What a row's neighbours have asked of it for a phase.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    levels: [u8; MOST],
+    warned: Cols,
+}
+
+impl Default for Asked {
+    fn default() -> Self {
+        Self { levels: [ASLEEP; _], warned: Cols::default() }
+    }
 }
 
 /// The waits of a row's patches from one step on.
@@ -58,7 +73,7 @@ pub struct Waits<'a> {
 impl Schedule {
     /// For some rows of patches that are all asleep, and a cycle of some steps.
     pub fn new(rows: Range<usize>, steps: usize, slowest: u8) -> Self {
-        let asleep = Row { levels: [[ASLEEP; _]; _], ranks: [ASLEEP; _], last_due: [0; _] };
+        let asleep = Row { levels: [[ASLEEP; _]; _], warned: Default::default(), ranks: [ASLEEP; _], last_due: [0; _] };
         Self { steps, slowest, first: rows.start, rows: vec![asleep; rows.len()] }
     }
 
@@ -86,11 +101,24 @@ impl Schedule {
         let [above, here, below] = &mut self.rows[row - self.first - 1..][..3] else { unreachable!() };
         quicken(&mut here.ranks[col], rank);
         quicken(&mut here.levels[step / PHASE][col], rank.saturating_sub(1));
-        let (phase, asked) = (step / PHASE + usize::from(step > 0), rank.min(self.slowest));
+        let (phase, asked) = (heard_in(step), rank.min(self.slowest));
         quicken(&mut above.levels[phase][col], asked);
         quicken(&mut here.levels[phase][col - 1], asked);
         quicken(&mut here.levels[phase][col + 1], asked);
         quicken(&mut below.levels[phase][col], asked);
+    }
+
+    /// Takes in the patches of a row that surge at a step. Their west and north faces belong to their neighbours.
+    #[inline(always)]
+    pub fn warn(&mut self, row: usize, step: usize, surging: Cols) {
+        self.rows[row - self.first - 1].warned[heard_in(step)] |= surging;
+        self.rows[row - self.first].warned[heard_in(step)] |= Cols(surging.0 >> 1);
+    }
+
+    /// The patches of a row that have been warned so by a step.
+    #[inline(always)]
+    pub fn warned(&self, row: usize, step: usize) -> Cols {
+        self.rows[row - self.first].warned[..=step / PHASE].iter().fold(Cols::default(), |all, &some| all | some)
     }
 
     /// Makes a patch and its neighbours due at every step.
@@ -98,14 +126,17 @@ impl Schedule {
         self.hear((row, col), 0, f32::INFINITY.to_bits());
     }
 
-    /// The levels that a row has been asked to have in a phase.
-    pub fn asked(&self, row: usize, phase: usize) -> &[u8; MOST] {
-        &self.rows[row - self.first].levels[phase]
+    /// What a row has been asked for a phase.
+    pub fn asked(&self, row: usize, phase: usize) -> Asked {
+        let Row { levels, warned, .. } = &self.rows[row - self.first];
+        Asked { levels: levels[phase], warned: warned[phase] }
     }
 
-    /// Asks it for them.
-    pub fn ask(&mut self, row: usize, phase: usize, asked: &[u8; MOST]) {
-        self.rows[row - self.first].levels[phase].iter_mut().zip(asked).for_each(|(level, &to)| quicken(level, to));
+    /// Asks that of it.
+    pub fn ask(&mut self, row: usize, phase: usize, asked: &Asked) {
+        let Row { levels, warned, .. } = &mut self.rows[row - self.first];
+        levels[phase].iter_mut().zip(asked.levels).for_each(|(level, to)| quicken(level, to));
+        warned[phase] |= asked.warned;
     }
 
     /// Takes a row to a step, and finds the patches that are due there.
@@ -136,9 +167,15 @@ impl Schedule {
     /// The waits of those patches.
     #[inline(always)]
     pub fn waits(&mut self, row: usize, step: usize) -> Waits<'_> {
-        let Row { levels, ranks, last_due } = &mut self.rows[row - self.first];
+        let Row { levels, ranks, last_due, .. } = &mut self.rows[row - self.first];
         Waits { levels: &levels[step / PHASE], ranks, last_due, step, steps_left: self.steps - step }
     }
+}
+
+/// The phase from which a patch's neighbours know how it was judged at a step.
+#[inline(always)]
+fn heard_in(step: usize) -> usize {
+    step / PHASE + usize::from(step > 0)
 }
 
 /// The rank for the bits of a haste. One from a half up to 1 has rank 1, and a NaN rank 0.

@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use super::Constants;
-use super::cols::{Cols, MOST};
+use super::cols::Cols;
 use super::hooks::Across;
+use super::schedule::Asked;
 use super::sheet::Field::{self, Depth, East, EastFlux, Gain, Lead, South, SouthFlux};
 use super::sheet::{Extra, Rows};
 use super::vector::{Cells, Line, SIDE};
@@ -45,22 +46,17 @@ pub struct Seam {
 struct Apart<T>(T);
 
 /// What a band says of its row at the seam.
+#[derive(Default)]
 pub struct Note {
     /// The patches that are due. Their neighbours must be loaded.
     pub due: Cols,
-    /// The levels that it asks of the row across the seam, if it has just been judged.
-    pub asked: [u8; MOST],
+    /// What it asks of the row across the seam, if it has just been judged.
+    pub asked: Asked,
     /// The patches whose lines it has.
     pub cols: Cols,
     lines: Vec<Line>,
     /// What its hooks add.
     pub hooks: Across,
-}
-
-impl Default for Note {
-    fn default() -> Self {
-        Self { due: Cols::default(), asked: [0; _], cols: Cols::default(), lines: Vec::new(), hooks: Across::default() }
-    }
 }
 
 impl Seam {

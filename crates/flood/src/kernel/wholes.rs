@@ -131,7 +131,7 @@ impl Wholes {
         }
         // A tangent is for one length of wait.
         if step.is_multiple_of(PHASE) {
-            *fit = *fit & those!(simd, |first, now| first.simd_eq(now));
+            *fit = (*fit & those!(simd, |first, now| first.simd_eq(now))) - schedule.warned(row, step);
         }
         if !self.steps.is_multiple_of(CYCLE) {
             *fit = *fit - (due & those!(simd, |now| now.simd_gt((self.steps - step).ilog2() as u8)));
@@ -153,7 +153,7 @@ impl Wholes {
         if step == 0 {
             // Under rain, one light step for each whole one costs more than it saves.
             let gap = u8::from(self.is_raining);
-            *fit = (due & those!(simd, |whole, now| whole.simd_gt(now + gap))) - *barred;
+            *fit = (due & those!(simd, |whole, now| whole.simd_gt(now + gap))) - *barred - schedule.warned(row, step);
         } else if step.is_multiple_of(PHASE) && fit.are_some() {
             *fit = (*fit & those!(simd, |whole, first, now| (whole.simd_gt(now) & first.simd_eq(now)))) - *barred;
         }

@@ -1,13 +1,17 @@
 //! Maps on the pixels, from maps on the cells.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{Map, Plane, Planes, Subgrid, Window};
 
-use super::surface::{REACH, Surface};
+use super::surface::{self, Surface};
 use crate::{Model, survey};
+
+/// A pixel's values depend on cells up to this far from its own. That is the reach of its water, and one more for [`tamed`].
+const REACH: usize = surface::REACH + 1;
 
 /// What a map holds, and so how a pixel's value follows from its cell's.
 #[derive(Clone, Copy)]
@@ -107,6 +111,10 @@ fn paint(
     let channels = Vec::from_iter(
         (0..window.cells()).map(|at| (layers[0][at] > 0.0).then(|| Shares::of(own_depths.of(at), stored[at]))),
     );
+    let maps = rules.iter().zip(&layers[1..]);
+    let maps = Vec::from_iter(maps.map(|(&(quantity, dry), values)| {
+        (quantity, dry, tamed(quantity, (values, window.cols), &channels))
+    }));
     let (all, arrival_m) = (window.spans(own, window.cols).flatten(), model.scenario.arrival_depth_m as f32);
     for [cell, pixel, source] in all.flat_map(|at| (0..side * side).map(move |pixel| [at, pixel, at])).chain(borrowed) {
         let (row, col) = ((cell / window.cols).wrapping_sub(REACH), (cell % window.cols).wrapping_sub(REACH));
@@ -122,19 +130,38 @@ fn paint(
         let deeper = |a: usize, b: usize| if layers[0][b] > layers[0][a] { b } else { a };
         let source = if depth > most { around.fold(source, deeper) } else { source };
         let Some(shares) = channels[source].filter(|_| depth > 0.0) else { continue };
-        let flowing = depth.min(shares.deepest);
-        for (map, (&(quantity, dry), values)) in rules.iter().zip(&layers[1..]).enumerate() {
+        for (map, &(quantity, dry, ref values)) in maps.iter().enumerate() {
             pixels[map * len + to] = match quantity {
                 Quantity::Depth => depth,
-                Quantity::Velocity => values[source] * (flowing * shares.velocity2).sqrt(),
-                Quantity::Speed2 => values[source] * (flowing * shares.speed2),
-                Quantity::Hazard2 => values[source] * (flowing * flowing * flowing * shares.hazard2),
+                Quantity::Velocity | Quantity::Speed2 | Quantity::Hazard2 => values[source] * shares.at(quantity, depth),
                 Quantity::Time(from_m) if depth >= from_m => values[source],
                 Quantity::Time(_) => dry,
             };
         }
     }
     Ok(())
+}
+
+/// Some cells' `values` in rows of some `cols`, less what only their hidden water would make of a speed or a hazard.
+///
+/// A cell's discharge is put on the pixels that its water is seen to reach. Beside a thin wall that is right, and makes them as
+/// fast as the stream. But if rough ground hides all but a puddle, that would get any speed. So it goes only as far as
+/// the greatest value in the cells around.
+fn tamed<'a>(quantity: Quantity, (values, cols): (&'a [f32], usize), channels: &[Option<Shares>]) -> Cow<'a, [f32]> {
+    let mut tamed = Cow::from(values);
+    if !matches!(quantity, Quantity::Speed2 | Quantity::Hazard2) {
+        return tamed;
+    }
+    let greatest = |at: usize| channels[at].map_or(0.0, |shares| values[at] * shares.at(quantity, shares.deepest));
+    for at in cols + 1..values.len() - cols - 1 {
+        let Some(shares) = channels[at].filter(|shares| shares.speed2 > shares.velocity2) else { continue };
+        let around = [at - cols, at, at + cols].into_iter().flat_map(|at| at - 1..=at + 1).filter(|&other| other != at);
+        let (own, most) = (greatest(at), around.map(greatest).fold(0.0, f32::max));
+        if own > most {
+            tamed.to_mut()[at] *= (most / own).max(shares.velocity2 / shares.speed2);
+        }
+    }
+    tamed
 }
 
 /// How a cell's pixels share its flow.
@@ -156,5 +183,16 @@ impl Shares {
         let [velocity2, speed2, hazard2] =
             [depths.iter().sum(), stored, depths.len() as f32].map(|sum| (sum / flow) * (sum / flow));
         Self { deepest: depths.iter().copied().fold(0.0, f32::max), velocity2, speed2, hazard2 }
+    }
+
+    /// A quantity at a pixel of some depth, over its cell's.
+    fn at(&self, quantity: Quantity, depth: f32) -> f32 {
+        let flowing = depth.min(self.deepest);
+        match quantity {
+            Quantity::Velocity => (flowing * self.velocity2).sqrt(),
+            Quantity::Speed2 => flowing * self.speed2,
+            Quantity::Hazard2 => flowing * flowing * flowing * self.hazard2,
+            Quantity::Depth | Quantity::Time(_) => 1.0,
+        }
     }
 }

@@ -274,3 +274,28 @@ fn water_keeps_the_speed_that_it_gains_in_a_drop() {
     let toe_m_s = greatest((40..46).map(|x| 1.0 / depth_m(f64::from(x) + 0.5, 1.5)));
     assert_within(toe_m_s, 5.9, 0.25);
 }
+
+/// The pond's patch has the face of the sill. In light steps that stayed shut, and the pit rose 2 cm too high.
+#[test]
+fn a_pit_that_fills_suddenly_spills_into_a_still_pond_at_once() {
+    for (turned, shift_m) in Turned::each(48, 1, 10.0).into_iter().flat_map(|it| [0.0, 10.0].map(|by| (it, by))) {
+        let bed = move |x: f64, _| match x - shift_m {
+            ..150.0 => -4.0,
+            ..160.0 => 1.8,
+            ..170.0 => 0.0,
+            x => 2.0 + 0.02 * (x - 165.0),
+        };
+        let peak_m = |start_s: f64, max_dt_s| {
+            let mut scenario = turned.scenario(start_s + 120.0, 0.05, bed);
+            scenario.initial = Initial::Depth(turned.raster(move |x, y| (-bed(x, y)).max(0.0)));
+            (scenario.edges, scenario.solver.max_dt_s) = (Edges::Closed, Some(max_dt_s));
+            scenario.inflows = vec![turned.across(455.0, &[(start_s, 0.0), (start_s + 1.0, 50.0)])];
+            turned.map(&Run::of(&scenario), "max_depth.tif")(165.0 + shift_m, 5.0)
+        };
+        let right_m = peak_m(0.0, 0.05);
+        for start_s in [0.0, 1.0, 2.0, 3.0] {
+            let over_m = peak_m(start_s, 0.5) - right_m;
+            assert!(right_m > 2.5 && over_m < 0.008, "{over_m} m over {right_m} from {start_s} s, {turned:?}");
+        }
+    }
+}

@@ -60,6 +60,11 @@ fn hastes(s: &Scope, cell: Word, is_inside: Flags<Gpu>, water: Water<Gpu>) -> [W
     s.pace.haste(water, &s.roughness(cell)).map(|haste| s.greatest(is_inside.select(haste, 0.0).bits()))
 }
 
+/// What the gains of a patch's cells add to its state.
+fn surge(s: &Scope, gain: One) -> Word {
+    s.team.any(holds(light::surges(gain))).pick(state::SURGES, 0)
+}
+
 fn lead(s: &Scope, cell: Word, state: Word, water: [One; 3]) -> One {
     mass::lead(water, &s.roughness(cell), &item(of_task!(fadings), s.wait(state)))
 }
@@ -190,7 +195,7 @@ pub fn start(s: &Scope) {
             });
             array!(cells).at(cell, 4).on(2).store([gain.bits()]);
             let haste = kind.has(kind::IS_FED).pick(f32::INFINITY.to_bits(), haste);
-            let state = schedule::start(s, states[0], [haste, whole_haste[0]]);
+            let state = schedule::start(s, states[0], [haste, whole_haste[0]]) | surge(s, gain);
             let is_slowed =
                 holds(deepest_m.over(s.constants.calm.deep_m)) & !kind.has(kind::IS_LIMITED | kind::IS_OPENED);
             let state =
@@ -239,7 +244,7 @@ pub fn step(s: &Scope, judges: bool) {
                 let deepest_m = when(state.field(state::WHOLE).ne(0)).select(deepest(s, caught.old), 0.0);
                 let (rises, deepest_m) = (spot.rises(patch, caught.bed), deepest_m.bits().float().named());
                 let water = Water { depth, gain, velocities, leaving, rises, deepest_m };
-                state.set(schedule::hear(s, state, hastes(s, cell, caught.is_inside, water)));
+                state.set(schedule::hear(s, state, hastes(s, cell, caught.is_inside, water)) | surge(s, gain));
             }
             [lead(s, cell, state, [depth, gain, caught.fluxes.leaving()]), speed2, hazard2].map(One::bits)
         });

@@ -262,6 +262,8 @@ pub mod state {
     pub const IS_BARRED: u32 = 1 << 27;
     /// It was deep at the start, and its waves may be slowed.
     pub const IS_SLOWED: u32 = 1 << 28;
+    /// It has surged, which bars its neighbours to the west and north.
+    pub const SURGES: u32 = 1 << 29;
     /// That of a patch which has none of those.
     pub const BLANK: u32 = 0o7777;
 }

@@ -6,7 +6,7 @@ use ledgerline_gpu::ptx::{Mask, Team, Word};
 
 use super::memory::entry::{COPIES, NORTH_IS_DUE, SINCE, WEST_IS_DUE};
 use super::memory::state::{
-    ASKED, ASLEEP, COPY, FIRST, IS_AWAKE, IS_BARRED, IS_DUE, IS_FIT, IS_LIGHT, LAST_DUE, LEVEL, RANK, WHOLE,
+    ASKED, ASLEEP, COPY, FIRST, IS_AWAKE, IS_BARRED, IS_DUE, IS_FIT, IS_LIGHT, LAST_DUE, LEVEL, RANK, SURGES, WHOLE,
 };
 use super::patches::Scope;
 pub use crate::kernel::schedule::SLOWEST;
@@ -63,7 +63,7 @@ fn taken(s: &Scope, state: Word, when: When) -> Word {
         ((level + constant!(is_raining).bits()).lt(whole) & !state.has(IS_BARRED), None)
     } else {
         // A tangent is for one length of wait.
-        let is_fit = state.has(IS_FIT) & level.eq(state.field(FIRST)) & level.le(number!(slowest_fit));
+        let is_fit = state.has(IS_FIT) & !state.has(IS_BARRED) & level.eq(state.field(FIRST)) & level.le(number!(slowest_fit));
         (is_fit, Some(is_fit & number!(slowest_due).lt(whole)))
     };
     let state =
@@ -98,6 +98,9 @@ pub fn plan(s: &Scope, when: When) {
             let mut new = (own & !(IS_DUE | IS_LIGHT)).with(LEVEL, level);
             if when == When::First {
                 new = new.with(FIRST, level);
+            }
+            if when != When::Plain {
+                new = new | (state(down, 1) | state(down + 1, 0)).has(SURGES).pick(IS_BARRED, 0);
             }
             let new = is_due.pick(taken(s, new, when), new);
             is_real.then(|| array!(states).at(patch, 1).store([new]));

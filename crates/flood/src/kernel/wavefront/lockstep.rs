@@ -205,7 +205,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
         note.due = due;
         let read = above.widened() & self.sheet.loaded[first];
         note.put_northward(self.constants, self.sheet.rows(first), read);
-        stage.asks_for().into_iter().for_each(|phase| note.asked = *self.schedule.asked(ghost, phase));
+        stage.asks_for().into_iter().for_each(|phase| note.asked = self.schedule.asked(ghost, phase));
         self.hooks.put_northward(first, &self.sheet, &mut note.hooks);
     }
 
@@ -235,7 +235,7 @@ impl<S: Simd> Wavefront<'_, '_, '_, S> {
         }
         let changed = changed & self.sheet.loaded[last];
         note.put_southward(self.sheet.rows(last), changed);
-        stage.asks_for().into_iter().for_each(|phase| note.asked = *self.schedule.asked(ghost, phase));
+        stage.asks_for().into_iter().for_each(|phase| note.asked = self.schedule.asked(ghost, phase));
     }
 
     /// Loads what a note about a ghost needs.
