@@ -92,7 +92,7 @@ Each build's three runs had one hash. The builds' greatest depths differ by this
 | Missoula | 3.7 | 277 | 248 of 287,000 |
 | the other seven | under 0.7 | 42 | 0 |
 
-Missoula's come from [its terraces](walls-and-banks.md#terrains-in-whole-metres). **`county`'s worst cells were not traced.** On a seventh as many cells the builds differ by at most 70 mm, and `alpha = 0.3` moves either one by 75 mm.
+Missoula's come from [its terraces](walls-and-banks.md#terrains-in-whole-metres). `county`'s worst cells [were a fault of light steps](bugs/solver/light-steps-dammed-a-surge.md). On a seventh as many cells the builds differ by at most 70 mm, and `alpha = 0.3` moves either one by 75 mm.
 
 ## What lost
 

@@ -87,7 +87,7 @@ In a slit one cell wide, it so paid no velocity head to enter, and won one back 
 
 So the margin is measured, and not proved. With 1, channels of plain cells moved by about 1% at most, and a sub-grid one went from 4.6% too deep to 6.2%. With √2 it has 4.6% again.
 
-**Still open,** and in 0.6.1 too: the first wetting of a cell under a sudden front, steep steps in sub-grid cells, and ripples in pools between sills (68 mm now, 48 unslowed, and 35 in 0.6.1). I have not traced the last. Waits beside a jump in depth are my guess.
+**Still open,** and in 0.6.1 too: the first wetting of a cell under a sudden front, and steep steps in sub-grid cells. Ripples in pools between sills [had another cause](bugs/solver/ripples-of-three-steps.md), and so had [pits that rose too high](bugs/solver/light-steps-dammed-a-surge.md).
 
 ## Slowed waves
 

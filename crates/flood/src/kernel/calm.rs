@@ -18,7 +18,7 @@ const MOST_CURRENT_M_S: f32 = 0.25;
 const AHEAD: f32 = 0.15;
 /// A ripple whose period is three steps draws energy from an uneven bed, since the depth that flows turns with it. That takes a
 /// Courant number of √0.75. So levels are also taken ahead from this square of that number on, and by so many steps for each
-/// unit beyond. See journal/ripples-of-three-steps.md.
+/// unit beyond. See journal/bugs/solver/ripples-of-three-steps.md.
 const RINGING: [f64; 2] = [0.66, 0.07];
 /// Waves are never slowed below this Courant number. Water whose waves pass it is *deep*.
 const LEAST_COURANT: f64 = 0.6;
