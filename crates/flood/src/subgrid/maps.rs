@@ -112,9 +112,9 @@ fn paint(
         (0..window.cells()).map(|at| (layers[0][at] > 0.0).then(|| Shares::of(own_depths.of(at), stored[at]))),
     );
     let maps = rules.iter().zip(&layers[1..]);
-    let maps = Vec::from_iter(maps.map(|(&(quantity, dry), values)| {
-        (quantity, dry, tamed(quantity, (values, window.cols), &channels))
-    }));
+    let maps = Vec::from_iter(
+        maps.map(|(&(quantity, dry), values)| (quantity, dry, tamed(quantity, (values, window.cols), &channels))),
+    );
     let (all, arrival_m) = (window.spans(own, window.cols).flatten(), model.scenario.arrival_depth_m as f32);
     for [cell, pixel, source] in all.flat_map(|at| (0..side * side).map(move |pixel| [at, pixel, at])).chain(borrowed) {
         let (row, col) = ((cell / window.cols).wrapping_sub(REACH), (cell % window.cols).wrapping_sub(REACH));
@@ -133,7 +133,9 @@ fn paint(
         for (map, &(quantity, dry, ref values)) in maps.iter().enumerate() {
             pixels[map * len + to] = match quantity {
                 Quantity::Depth => depth,
-                Quantity::Velocity | Quantity::Speed2 | Quantity::Hazard2 => values[source] * shares.at(quantity, depth),
+                Quantity::Velocity | Quantity::Speed2 | Quantity::Hazard2 => {
+                    values[source] * shares.at(quantity, depth)
+                }
                 Quantity::Time(from_m) if depth >= from_m => values[source],
                 Quantity::Time(_) => dry,
             };

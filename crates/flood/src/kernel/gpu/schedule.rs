@@ -63,7 +63,8 @@ fn taken(s: &Scope, state: Word, when: When) -> Word {
         ((level + constant!(is_raining).bits()).lt(whole) & !state.has(IS_BARRED), None)
     } else {
         // A tangent is for one length of wait.
-        let is_fit = state.has(IS_FIT) & !state.has(IS_BARRED) & level.eq(state.field(FIRST)) & level.le(number!(slowest_fit));
+        let is_fit =
+            state.has(IS_FIT) & !state.has(IS_BARRED) & level.eq(state.field(FIRST)) & level.le(number!(slowest_fit));
         (is_fit, Some(is_fit & number!(slowest_due).lt(whole)))
     };
     let state =
