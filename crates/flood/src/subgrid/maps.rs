@@ -155,8 +155,8 @@ fn tamed<'a>(quantity: Quantity, (values, cols): (&'a [f32], usize), channels: &
         return tamed;
     }
     let greatest = |at: usize| channels[at].map_or(0.0, |shares| values[at] * shares.at(quantity, shares.deepest));
-    for at in cols + 1..values.len() - cols - 1 {
-        let Some(shares) = channels[at].filter(|shares| shares.speed2 > shares.velocity2) else { continue };
+    for (at, shares) in channels.iter().enumerate().take(values.len() - cols - 1).skip(cols + 1) {
+        let Some(shares) = shares.filter(|shares| shares.speed2 > shares.velocity2) else { continue };
         let around = [at - cols, at, at + cols].into_iter().flat_map(|at| at - 1..=at + 1).filter(|&other| other != at);
         let (own, most) = (greatest(at), around.map(greatest).fold(0.0, f32::max));
         if own > most {
