@@ -4,7 +4,7 @@ mod support;
 
 use std::fs;
 
-use support::{Scene, Status, signal};
+use support::{Scene, Status, signal, wait_for};
 
 const MANY: &str = "--nodes 3 --workers 8";
 
@@ -31,15 +31,45 @@ fn smaller_blocks_change_no_map_and_are_verified() {
     scene.ledgerline("verify out flood storm.toml").says(0, &["verified"]);
 }
 
-#[test]
-fn a_run_goes_on_in_its_smaller_blocks_on_one_node() {
-    // It would run for days, so it is still running when it has saved.
-    let (scene, mut saved) = (storm(1e8), 200);
+/// Starts a run that would take days on many workers, and has it go on from a save on one node. `look` sees it run there.
+fn shrink(scene: &Scene, mut look: impl FnMut()) {
+    let mut saved = 200;
     for (options, nodes) in [(MANY, 3), ("--nodes 1 --workers 4", 1)] {
         let mut run = scene.start(&format!("{options} --save-every 0.1"), "flood storm.toml");
         let has_saved = |now: &Status| now.state == "running" && now.nodes.len() == nodes && now.tasks_saved > saved;
         saved = run.until("a save", has_saved).tasks_saved;
+        if nodes == 1 {
+            look();
+        }
         signal(run.pid(), libc::SIGKILL);
         assert_eq!(run.output().contains("in place of 3"), nodes == 1);
     }
+}
+
+#[test]
+fn a_run_goes_on_in_its_smaller_blocks_on_one_node() {
+    shrink(&storm(1e8), || ());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_that_shrinks_to_one_node_gets_the_blocks_of_one() {
+    // The soil takes all the rain, so steps are cheap, and each lasts a second. One node has 32 blocks, and three have 64.
+    let (scene, duration_s) = (storm(1e7), 1e7);
+    let keys = fs::read_to_string(scene.path("storm.toml")).unwrap();
+    fs::write(scene.path("storm.toml"), keys + "\ninfiltration_mm_h = 400\n[solver]\nmax_dt_s = 1").unwrap();
+    let past = |least_rounds: f64| {
+        wait_for("more rounds", || {
+            let status = scene.command("status --state state --json").output().unwrap().stdout;
+            let status: serde_json::Value = serde_json::from_slice(&status).ok()?;
+            let rounds = status["progress"].as_f64()? * duration_s / 16.0;
+            (rounds > least_rounds).then_some((rounds, status["tasks_done"].as_f64()?))
+        })
+    };
+    shrink(&scene, || {
+        let first = past(0.0);
+        let last = past(first.0 + 400.0);
+        let tasks = (last.1 - first.1) / (last.0 - first.0);
+        assert!(tasks < 40.0, "known issue: a round has {tasks} tasks");
+    });
 }
