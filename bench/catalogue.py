@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 CELL_M = 20
+LONGEST_MINUTES = 72 * 60
 
 
 def terrain(dice: np.random.Generator, rows: int, cols: int) -> np.ndarray:
@@ -22,9 +23,9 @@ def terrain(dice: np.random.Generator, rows: int, cols: int) -> np.ndarray:
     return bed
 
 
-def event(dice: np.random.Generator, number: int) -> str:
+def event(dice: np.random.Generator, number: int, minutes: float) -> str:
     """Most are short showers. Lengths are log-normal and depths follow a power law, so a few are long and heavy."""
-    length_s = 60 * round(min(max(dice.lognormal(np.log(25), 1.0), 5), 1440))
+    length_s = 60 * round(min(max(dice.lognormal(np.log(minutes), 1.0), 5), LONGEST_MINUTES))
     peak_mm_h = min(8 * (1 + dice.pareto(1.6)), 150)
     rates = (peak_mm_h * dice.dirichlet(np.full(4, 2.0)) * 4).round(1)
     rain = [[length_s * part // 4, float(rate)] for part, rate in enumerate(rates)] + [[length_s, 0]]
@@ -36,6 +37,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--events", type=int, default=5000)
     parser.add_argument("--side", type=int, default=160, help="the terrain's rows; it has a quarter more columns")
+    parser.add_argument("--minutes", type=float, default=25, help="the median storm's length")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     dice, (rows, cols) = np.random.default_rng(options.seed), (options.side, options.side * 5 // 4)
@@ -43,7 +45,8 @@ def main() -> None:
     head = f"ncols {cols}\nnrows {rows}\nxllcorner 0\nyllcorner 0\ncellsize {CELL_M}"
     np.savetxt(options.folder / "bed.asc", terrain(dice, rows, cols), fmt="%.2f", header=head, comments="")
     keys = 'terrain = "bed.asc"\nmanning = 0.05\ninfiltration_mm_h = 4\nmaps = ["max_depth"]\n'
-    (options.folder / "scenario.toml").write_text(keys + "".join(event(dice, n) for n in range(options.events)))
+    events = (event(dice, number, options.minutes) for number in range(options.events))
+    (options.folder / "scenario.toml").write_text(keys + "".join(events))
 
 
 if __name__ == "__main__":
