@@ -13,7 +13,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::stand_in::StandIn;
-use crate::support::{Ended, Scene, signal, wait_for};
+use crate::support::{Ended, Scene, signal, throttled, wait_for};
 
 const PARTIAL: &str = "out/ledgerline-partial";
 const NAMED: [&str; 2] = ["1 of 2 members failed", "member \"wild\": the flow turned unstable"];
@@ -118,6 +118,27 @@ fn members_go_on_from_between_their_legs_after_a_loss_and_on_more_nodes_with_a_w
     assert_ne!(wide.report["list_hash"], reference.report["list_hash"]);
     assert_eq!(flood_files(&wide), flood_files(&reference));
     scene.ledgerline(&format!("verify --recompute out {job}")).says(0, &["verified"]);
+}
+
+#[test]
+fn members_that_have_not_started_go_past_a_slow_machine() {
+    let scene = Scene::new();
+    let storms = String::from_iter((0..64).map(|at| format!("n.n{at}.manning = 0.05\n")));
+    let keys = "terrain = { seed = 1, rows = 100, cols = 120, cell_m = 20 }\nduration_s = 3600\nrain_mm_h = 60";
+    fs::write(scene.path("s.toml"), format!("{keys}\nmaps = ['max_depth']\n[matrix]\n{storms}")).unwrap();
+    // The copies need the slow machine, so the run can't leave it.
+    let mut run = scene.start("--nodes 3 --workers 1 --machines 3 --copies 3", "flood s.toml");
+    let victim = run.until("the start", |now| now.state == "running").nodes[0].pid();
+    let ended = throttled(&[victim], || run.wait()).says(0, &["rebalancing"]).complete();
+    let node_of = |at: usize| {
+        let status = ended.tiles.iter().flatten().find(|it| it["tile"] == format!("n{at}/status"));
+        status.unwrap()["node"].as_u64().unwrap()
+    };
+    let counts = [0, 1, 2].map(|node| (32..64).filter(|&at| node_of(at) == node).count());
+    assert!(2 * counts[0] < counts[1].min(counts[2]), "{counts:?}");
+    let map = |folder: &str| fs::read(scene.path(&format!("out/{folder}max_depth.tif"))).unwrap();
+    assert!((1..64).all(|at| map(&format!("n{at}/")) == map("n0/")), "like members have like maps");
+    scene.ledgerline("verify out flood s.toml").says(0, &["verified"]);
 }
 
 #[test]

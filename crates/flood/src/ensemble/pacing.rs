@@ -19,6 +19,9 @@ const LONGEST: f64 = 8.0;
 const SHORTEST: f64 = 1.0 / 16.0;
 /// Between those, the time left is cut into so many rounds. Longer ones let a node fall further behind unnoticed by the others.
 const ROUNDS_LEFT: f64 = 24.0;
+/// Nor is a round longer than this part of all before it. A slow node shows in the first seconds, and nothing can take the legs
+/// off it that are in the list by then.
+const OF_THE_PAST: f64 = 1.0 / 8.0;
 /// Each leg ends by copying its member's state, which takes a twentieth of this.
 const LEAST_WORK_A_BYTE: f64 = 4.0;
 /// A member asks for so many times the cores with which it would end just as the run does.
@@ -131,6 +134,8 @@ pub struct Plan {
 pub struct Pacer {
     given: Option<f64>,
     usual: f64,
+    /// The time of all rounds so far.
+    past: f64,
     /// The work that the latest members seemed to have when they were first heard of, and what had been guessed for them.
     found: f64,
     guessed: f64,
@@ -138,7 +143,7 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(all: &Model) -> Self {
-        Self { given: all.leg_ns, usual: usual_round(all), found: 1.0, guessed: 1.0 }
+        Self { given: all.leg_ns, usual: usual_round(all), past: 0.0, found: 1.0, guessed: 1.0 }
     }
 
     /// What the members so far say of this much guessed work.
@@ -178,18 +183,36 @@ impl Pacer {
     }
 
     /// Plans a round for the members that are running. Those that wait have so much work, and the first of them this need.
-    pub fn plan(&self, running: &[Need], (waiting, next): (f64, Option<Need>), sizes: &Sizes) -> Plan {
+    pub fn plan(&mut self, running: &[Need], (waiting, next): (f64, Option<Need>), sizes: &Sizes) -> Plan {
         let lanes = sizes.lanes();
         let (cores, workers) = (lanes.iter().sum::<f64>(), lanes.iter().copied().fold(0.0, f64::max));
         let needs = running.iter().chain(&next);
         let longest = needs.clone().map(|it| it.left / it.cores.min(workers)).fold(1.0, f64::max);
         let left = longest.max((waiting + running.iter().map(|it| it.left).sum::<f64>()) / cores);
-        let mut time = (left / ROUNDS_LEFT).clamp(self.usual, LONGEST * self.usual);
+        let mut time = (left / ROUNDS_LEFT).min(self.past * OF_THE_PAST).clamp(self.usual, LONGEST * self.usual);
         // A place is held until its member's status is read. So brief members can fill only a short round.
         if let Some(next) = next {
             time = time.min((next.left * sizes.width as f64 / (LATE + 1) as f64 / cores).max(SHORTEST * self.usual));
         }
         let time = self.given.unwrap_or(needs.map(|it| it.shortest).fold(time, f64::max));
+        self.past += time;
         Plan { time, part: MARGIN * time / left, given: self.given }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::sizing::Machines;
+    use super::*;
+
+    #[test]
+    fn rounds_begin_short_so_that_little_is_listed_before_a_slow_node_shows() {
+        let mut pacer = Pacer { given: None, usual: USUAL_ROUND, past: 0.0, found: 1.0, guessed: 1.0 };
+        let sizes = Sizes::of_like(Machines { nodes: 4, workers: 2 });
+        let need = Need { left: 1e13, doubt: 1e13, shortest: 0.0, cores: 1.0, move_cost: 0.0 };
+        let times = Vec::from_iter((0..40).map(|_| pacer.plan(&[need; 8], (0.0, None), &sizes).time));
+        let after = |seconds: f64| (0..).find(|&at| times[..at].iter().sum::<f64>() >= seconds * 1e9).unwrap();
+        assert!(times[after(3.0)..][..=LATE].iter().sum::<f64>() < 1.5e9, "{times:?}");
+        assert_eq!(times[after(20.0)], LONGEST * USUAL_ROUND);
     }
 }

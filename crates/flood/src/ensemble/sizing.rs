@@ -21,6 +21,8 @@ const LEAST_BYTES: u64 = 1 << 14;
 /// A flood that is spread gains from one more core for each so many cells.
 pub const CELLS_A_SPREAD_CORE: usize = 1 << 15;
 
+/// The speed of the best node.
+const FULL_SPEED: u8 = u8::MAX;
 /// A small ensemble has a lane of so many cores for each member of its wave, whatever the machines are.
 const USUAL_WORKERS: f64 = 8.0;
 
@@ -32,7 +34,7 @@ pub struct Sizes {
     pub most_bytes: u64,
     /// The run's, unless the ensemble is small.
     pub machines: Option<Machines>,
-    /// Those of their nodes, of which the best has 255.
+    /// Those of their nodes, up to [`FULL_SPEED`].
     speeds: Vec<u8>,
 }
 
@@ -75,7 +77,7 @@ fn speeds(shares: &Shares, machines: Option<Machines>) -> Vec<u8> {
     let nodes = machines.map_or(0, |it| it.nodes);
     let share = |node: usize| if nodes == shares.nodes() { shares.of_node(node) } else { 1.0 };
     let best = (0..nodes).map(share).fold(0.0, f64::max);
-    (0..nodes).map(|node| (255.0 * share(node) / best).round().max(1.0) as u8).collect()
+    (0..nodes).map(|node| (f64::from(FULL_SPEED) * share(node) / best).round().max(1.0) as u8).collect()
 }
 
 impl Sizer {
@@ -84,23 +86,35 @@ impl Sizer {
         Ok(Self { best, sizes: Sizes::choose(flow, best)? })
     }
 
-    /// Asks whether the run's machines, or their speeds, are no longer the recorded ones.
+    /// Asks whether the run's machines are no longer the recorded ones, and for the speeds of those. It is one question, since
+    /// its task waits for a worker to end a leg, and all nodes wait for the answer.
     pub fn ask(&self, flow: &mut Flow) -> Proposal {
-        let Self { best, sizes } = self;
-        let has_news = *best != sizes.fields() || speeds(&flow.shares(), sizes.machines) != sizes.speeds;
-        flow.propose("other machines", has_news.into())
+        let are_others = u8::from(self.best != self.sizes.fields());
+        let speeds = speeds(&flow.shares(), self.sizes.machines);
+        flow.propose("machines", [are_others].into_iter().chain(speeds).collect())
     }
 
-    /// Waits for the answer, and chooses again if they are not.
+    /// Waits for the answer, and follows it.
     pub fn follow(&mut self, flow: &mut Flow, question: Proposal) -> Result<()> {
-        if flow.chosen(question)? != 0 {
-            self.sizes = Sizes::choose(flow, self.best)?;
+        match flow.chosen(question)?.split_first() {
+            Some((0, speeds)) => self.sizes.speeds = speeds.into(),
+            _ => self.sizes = Sizes::choose(flow, self.best)?,
         }
         Ok(())
     }
 }
 
 impl Sizes {
+    #[cfg(test)]
+    pub fn of_like(machines: Machines) -> Self {
+        Self {
+            width: usize::MAX,
+            most_bytes: MOST_BYTES,
+            machines: Some(machines),
+            speeds: vec![FULL_SPEED; machines.nodes],
+        }
+    }
+
     fn fields(&self) -> u64 {
         let [nodes, workers] = self.machines.map_or([0; 2], |it| [it.nodes, it.workers]);
         let fields = [self.width, self.most_bytes.ilog2() as usize, nodes, workers];
@@ -111,24 +125,15 @@ impl Sizes {
         let [width, power, nodes, workers] =
             bytemuck::cast::<_, [u16; 4]>(flow.choose("sizes", best)?).map(usize::from);
         let machines = (nodes > 0).then_some(Machines { nodes, workers });
-        // They are asked for only if they differ, since each word costs a read.
-        let mut speeds = speeds(&flow.shares(), machines);
-        if nodes > 1 && flow.choose("uneven", speeds.iter().any(|&speed| speed < u8::MAX).into())? != 0 {
-            speeds.resize(nodes.next_multiple_of(size_of::<u64>()), 0);
-            let words = speeds.as_chunks().0.iter().map(|&word| flow.propose("speeds", u64::from_le_bytes(word)));
-            let words = Vec::from_iter(words).into_iter().map(|word| flow.chosen(word).map(u64::to_le_bytes));
-            speeds = words.collect::<Result<Vec<_>>>()?.concat();
-            speeds.truncate(nodes);
-        } else {
-            speeds.fill(u8::MAX);
-        }
+        let speeds = machines.map(|_| flow.propose("speeds", speeds(&flow.shares(), machines)));
+        let speeds = speeds.map_or(Ok(Vec::new()), |proposal| flow.chosen(proposal))?;
         Ok(Self { width, most_bytes: 1 << power, machines, speeds })
     }
 
     /// The cores of each lane.
     pub fn lanes(&self) -> Vec<f64> {
         let Some(Machines { workers, .. }) = self.machines else { return vec![USUAL_WORKERS; self.width] };
-        self.speeds.iter().map(|&speed| workers as f64 * f64::from(speed) / 255.0).collect()
+        self.speeds.iter().map(|&speed| workers as f64 * f64::from(speed) / f64::from(FULL_SPEED)).collect()
     }
 
     /// The node of a lane. Nothing in the list depends on it.

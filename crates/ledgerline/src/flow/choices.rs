@@ -7,7 +7,7 @@ use crate::{Flow, Result, ScratchTiles, Tile};
 
 /// A choice whose task is in the list.
 #[must_use]
-pub struct Proposal(Tile<u64>, ScratchTiles);
+pub struct Proposal(Tile<u8>, ScratchTiles);
 
 impl Flow {
     /// Returns `proposal`, unless the run has already passed this call: then it returns what it did the first time.
@@ -22,8 +22,8 @@ impl Flow {
     /// # assert_eq!(parts, 2);
     /// ```
     pub fn choose(&mut self, name: &'static str, proposal: u64) -> Result<u64> {
-        let proposal = self.propose(name, proposal);
-        self.chosen(proposal)
+        let proposal = self.propose(name, proposal.to_le_bytes().into());
+        self.chosen(proposal).map(|bytes| bytemuck::pod_read_unaligned(&bytes))
     }
 
     /// Says that a recorded choice has led to tasks that need so many bytes of tiles in memory at once. If the run has since
@@ -34,18 +34,19 @@ impl Flow {
         }
     }
 
-    /// The first half of [`Flow::choose`], for a program that can't wait for the task.
-    pub fn propose(&mut self, name: &'static str, proposal: u64) -> Proposal {
+    /// The first half of [`Flow::choose`], for a program that can't wait for the task or has more to choose than a number.
+    /// Only the values of the bytes may depend on the machines, and not their count.
+    pub fn propose(&mut self, name: &'static str, proposal: Vec<u8>) -> Proposal {
         let mut tiles = ScratchTiles::default();
-        let tile = self.adding_to(&mut tiles, |flow| flow.tile(name, 1, 0));
-        self.task(name, tile.fill(), move |value: &mut [u64]| value[0] = proposal);
+        let tile = self.adding_to(&mut tiles, |flow| flow.tile(name, proposal.len(), 0));
+        self.task(name, tile.fill(), move |value: &mut [u8]| value.copy_from_slice(&proposal));
         Proposal(tile, tiles)
     }
 
     /// Its second half.
-    pub fn chosen(&mut self, Proposal(tile, tiles): Proposal) -> Result<u64> {
+    pub fn chosen(&mut self, Proposal(tile, tiles): Proposal) -> Result<Vec<u8>> {
         let value = self.read_by(tile.id(), |backend, walk| backend.read_choice(walk, tile.id()))?;
         self.discard(tiles);
-        Ok(bytemuck::pod_read_unaligned(&value))
+        Ok(value)
     }
 }
