@@ -47,11 +47,12 @@ fn files(ended: &Ended) -> Value {
 #[test]
 fn the_tiles_of_ten_times_the_members_take_no_more_memory() {
     let scene = Scene::new();
-    let [few, many] = [4, 40].map(|count| {
+    // With fewer, the run ends before as many groups' maps are under way as its rounds allow.
+    let [few, many] = [12, 120].map(|count| {
         write_study(&scene, count);
         scene.run("--nodes 1 --workers 2 --save-every never", "flood s.toml").complete().count("peak_memory_bytes")
     });
-    assert!(many < few * 3 / 2, "{few} and {many}");
+    assert!(many < few * 5 / 4, "{few} and {many}");
 }
 
 #[test]
