@@ -12,9 +12,11 @@
 
 The file's hash still has the last word, so the sums are only advice. They are not synced, a full disk may go without them, and they are made while the disk writes the file.
 
-**What stays of the search.** The one over BLAKE3's tree, for a file of any size, is gone. The small one remains for packing lists, which have no sums, for a file of up to 1 MiB that lacks them, and for a sector that is damaged in both copies. It tries ten places.
+**What stays of the search.** It serves packing lists, which have no sums, a sector that is damaged in both copies, and a file that 0.6 stored. That one gets its sums only at its first daily reading.
 
-**Cost.** A file that 0.6 stored gets its sums at its first daily reading, which begins ten minutes after the agent starts. Until then, and in `salvage` of 0.6's disks, only blank sectors are mended in a file over 1 MiB, where 0.6.1 also mended a few flipped bits.
-Making the sums as the agent starts would only shorten that wait. Sums need a sound copy, so they don't help two that are damaged already, or `salvage`.
+At first the search was kept only for files of up to 1 MiB, since each try hashed the whole file. That lost what 0.6.1 could mend: a few flipped bits in each copy of a large file, just after an upgrade or in `salvage`.
+Making sums as the agent starts would not have helped, since they need a sound copy. So a try again hashes only its new pieces of BLAKE3's tree, in 25 lines that share the rest with the small search. It parts 10 to 14 places, as 0.6.1 did.
 
-**Tests.** `copies_with_many_damaged_places_mend_each_other`, `a_copy_without_sums_gets_them_from_its_scrub_and_they_go_with_it`, and those in `mend.rs`.
+More places than that can't be told apart without sums: the file's hash is the only evidence, and each place doubles the tries. Near ones then count as one, which mends any damage that lies in so many stretches.
+
+**Tests.** `copies_with_many_damaged_places_mend_each_other`, `a_copy_without_sums_gets_them_from_its_scrub_and_they_go_with_it`, `copies_of_any_size_without_sums_mend_each_others_flipped_bits`, and those in `mend.rs`.

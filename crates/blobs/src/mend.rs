@@ -3,18 +3,22 @@
 //! Each copy has *sums* beside it: a CRC-32 of each sector, little-endian. They say which copy is right where the two
 //! differ. They are only advice, since the blob's hash has the last word, so they are never synced and may be missing.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use ledgerline_files::{Hashes, hash_piece};
+
 use crate::Blob;
-use crate::splices::{is_blank, splices};
+use crate::splices::{MOST_DISPUTES, chosen, differences, disputes, is_blank, patched, splices, with_blanks_filled};
 use crate::store::DAMAGED;
 
 const PIECE_BYTES: u64 = 256 << 10;
-/// A blob up to this size can do without sums, since each guess costs little.
-const GUESSED_BYTES: u64 = 1 << 20;
+/// A search merges about 2 to the power of this many pieces' hashes, unless its fewest tries take more.
+const SEARCH_BITS: usize = 22;
+const MOST_DISPUTES_OF_A_BLOB: usize = 14;
 /// What a bad sector costs.
 const PAGE_BYTES: usize = 4096;
 /// Damage often begins and ends at a multiple of this.
@@ -92,13 +96,36 @@ pub(crate) fn starts(blob: Blob) -> impl Iterator<Item = u64> {
 
 /// Writes `blob` if the two copies have all of it between them, and says whether they do. It blocks.
 pub(crate) fn splice(copies: [&Remains; 2], blob: Blob, to: &Path) -> io::Result<bool> {
-    if splice_by_sums(copies, blob, to)? {
-        return Ok(true);
-    } else if blob.bytes > GUESSED_BYTES {
-        return Ok(false);
-    }
-    let mut guesses = splices(copies.map(|copy| read(Some(&copy.bytes), 0, blob.bytes)));
-    guesses.find(|it| blake3::hash(it) == blob.hash).map_or(Ok(false), |whole| fs::write(to, whole).map(|()| true))
+    // A sound sector may be blank too.
+    Ok(splice_by_sums(copies, blob, to)? || search(copies, blob, true, to)? || search(copies, blob, false, to)?)
+}
+
+/// Does without sums, by trying either copy wherever they differ. BLAKE3 is a tree, so a try hashes only its new pieces.
+fn search(copies: [&Remains; 2], blob: Blob, fills_blanks: bool, to: &Path) -> io::Result<bool> {
+    let sides = |start| {
+        let sides = copies.map(|copy| copy.piece(blob, start));
+        if fills_blanks { with_blanks_filled(sides) } else { sides }
+    };
+    let most = SEARCH_BITS.saturating_sub((blob.bytes / PIECE_BYTES + 1).ilog2() as usize);
+    let differing = starts(blob).flat_map(|start| differences(start as usize, sides(start)));
+    let disputes = disputes(differing, most.clamp(MOST_DISPUTES, MOST_DISPUTES_OF_A_BLOB));
+    let parts = |start: u64, choice| chosen(&disputes, choice, start as usize..(start + PIECE_BYTES) as usize);
+    let mut known = HashMap::new();
+    let is_right = |&choice: &u32| {
+        if blob.bytes <= PIECE_BYTES {
+            return blake3::hash(&patched(sides(0), &parts(0, choice))) == blob.hash;
+        }
+        let hash = |start| {
+            let new = |(_, parts): &(u64, Vec<_>)| hash_piece(&patched(sides(start), parts), start);
+            *known.entry((start, parts(start, choice))).or_insert_with_key(new)
+        };
+        Hashes::merged(blob.bytes, starts(blob).map(hash).collect()).whole == blob.hash
+    };
+    let Some(choice) = (0..1 << disputes.len()).find(is_right) else { return Ok(false) };
+    let mut file = File::create(to)?;
+    starts(blob).try_for_each(|start| file.write_all(&patched(sides(start), &parts(start, choice))))?;
+    // An ailing disk may not give the same bytes twice.
+    Ok(Blob::of_path(to)? == blob)
 }
 
 fn splice_by_sums(copies: [&Remains; 2], blob: Blob, to: &Path) -> io::Result<bool> {
@@ -183,6 +210,16 @@ mod tests {
     fn both_copies_of_a_sector_may_be_damaged_but_not_at_one_byte() {
         assert!(is_mended(|file, copy| (0..100).for_each(|flip| file[flip * 5120 + copy * 7] ^= 1)));
         assert!(!is_mended(|file, copy| file[5000] ^= 1 << copy));
+    }
+
+    #[test]
+    fn without_sums_seven_bits_may_flip_in_each_copy_by_turns_beside_blanks() {
+        assert!(is_mended_with([false; 2], |file, copy| {
+            (0..7).for_each(|flip| file[flip * 100_000 + copy * 50_000] ^= 1);
+            (0..100).for_each(|sector| file[(1400 + 2 * sector + copy) * 512..][..512].fill(0));
+        }));
+        assert!(is_mended_with([false; 2], |file, copy| file[copy * (BLANK_FROM + 5000)] ^= 1));
+        assert!(!is_mended_with([false; 2], |file, copy| file[5000] ^= 1 << copy));
     }
 
     #[test]

@@ -1,11 +1,11 @@
-//! Guessing a few bytes from two damaged copies. Where they differ, one of them is right, so each choice is tried.
+//! Guessing bytes from two damaged copies. Where they differ, one of them is right, so each choice is tried.
 
 use std::ops::Range;
 
 use crate::mend::SECTOR_BYTES;
 
-/// Each dispute doubles the tries. Beyond this many, the nearest two count as one.
-const MOST_DISPUTES: usize = 10;
+/// Each dispute doubles the tries, and a try takes longer in a larger file. Beyond this many, the nearest two count as one.
+pub(crate) const MOST_DISPUTES: usize = 10;
 
 /// The ways to make a small file from two damaged copies, for a caller that can tell the right one.
 pub fn splices(mut copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
@@ -15,17 +15,30 @@ pub fn splices(mut copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
 }
 
 fn splices_of(copies: [Vec<u8>; 2]) -> impl Iterator<Item = Vec<u8>> {
-    let disputes = disputes((0..copies[0].len()).filter(|&at| copies[0][at] != copies[1][at]));
-    (0..1 << disputes.len()).map(move |choice| {
-        let mut file = copies[0].clone();
-        for (_, range) in disputes.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1) {
-            file[range.clone()].copy_from_slice(&copies[1][range.clone()]);
-        }
-        file
-    })
+    let disputes = disputes(differences(0, copies.clone()), MOST_DISPUTES);
+    (0..1 << disputes.len()).map(move |choice| patched(copies.clone(), &chosen(&disputes, choice, 0..usize::MAX)))
 }
 
-fn with_blanks_filled(mut copies: [Vec<u8>; 2]) -> [Vec<u8>; 2] {
+/// The bytes at which two pieces differ, if they begin at `start`.
+pub(crate) fn differences(start: usize, [first, second]: [Vec<u8>; 2]) -> impl Iterator<Item = usize> {
+    let length = if first == second { 0 } else { first.len() };
+    (0..length).filter(move |&at| first[at] != second[at]).map(move |at| start + at)
+}
+
+/// The parts of a `piece`, from its start, in which a `choice` believes the second copy. It has a bit for each dispute.
+pub(crate) fn chosen(disputes: &[Range<usize>], choice: u32, piece: Range<usize>) -> Vec<Range<usize>> {
+    let within = |at: usize| at.clamp(piece.start, piece.end) - piece.start;
+    let believed = disputes.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1);
+    believed.map(|(_, it)| within(it.start)..within(it.end)).filter(|it| !it.is_empty()).collect()
+}
+
+/// The first copy, with some parts of the second.
+pub(crate) fn patched([mut first, second]: [Vec<u8>; 2], parts: &[Range<usize>]) -> Vec<u8> {
+    parts.iter().for_each(|part| first[part.clone()].copy_from_slice(&second[part.clone()]));
+    first
+}
+
+pub(crate) fn with_blanks_filled(mut copies: [Vec<u8>; 2]) -> [Vec<u8>; 2] {
     let [firsts, seconds] = copies.each_mut().map(|copy| copy.chunks_mut(SECTOR_BYTES));
     for (first, second) in firsts.zip(seconds) {
         if is_blank(first) {
@@ -37,15 +50,15 @@ fn with_blanks_filled(mut copies: [Vec<u8>; 2]) -> [Vec<u8>; 2] {
     copies
 }
 
-/// The stretches, which have all the `differing` bytes.
-fn disputes(differing: impl Iterator<Item = usize>) -> Vec<Range<usize>> {
+/// At `most` so many stretches, which have all the `differing` bytes.
+pub(crate) fn disputes(differing: impl Iterator<Item = usize>, most: usize) -> Vec<Range<usize>> {
     let mut disputes = Vec::<Range<usize>>::new();
     for at in differing {
         match disputes.last_mut() {
             Some(last) if last.end == at && !at.is_multiple_of(SECTOR_BYTES) => last.end += 1,
             _ => disputes.push(at..at + 1),
         }
-        if disputes.len() > MOST_DISPUTES {
+        if disputes.len() > most {
             let next =
                 (1..disputes.len()).min_by_key(|&next| distance(disputes[next - 1].end - 1, disputes[next].start));
             let next = next.expect("there are several");

@@ -452,22 +452,22 @@ async fn a_copy_without_sums_gets_them_from_its_scrub_and_they_go_with_it() {
     assert!(!sums.exists());
 }
 
-/// Those of 0.6 have no sums until their first scrub. A file of 1 MiB is small enough for a search.
+/// Those of 0.6 have no sums until their first scrub.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_large_copies_without_sums_mend_each_others_flipped_bits() {
+fn copies_of_any_size_without_sums_mend_each_others_flipped_bits() {
     let is_mended = |bytes| {
         let (dir, sound) = (tempfile::tempdir().unwrap(), vec![2; bytes]);
         let blob = Blob { hash: blake3::hash(&sound).into(), bytes: bytes as u64 };
         let disks = [0, 1].map(|copy| {
             let (disk, mut damaged) = (dir.path().join(copy.to_string()), sound.clone());
             let path = Store::path_in(&disk, blob);
-            damaged[copy * 500_000] ^= 1;
+            (0..3).for_each(|flip| damaged[bytes / 6 * (2 * flip + copy)] ^= 1);
             fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, damaged)).unwrap();
             disk
         });
         Store::mend_in(&disks, blob, &dir.path().join("whole")).unwrap()
     };
-    assert!(is_mended(1 << 20));
-    assert!(is_mended(2 << 20), "known issue");
+    for bytes in [100, 256 << 10, (256 << 10) + 1, 2 << 20, 9_000_001] {
+        assert!(is_mended(bytes), "{bytes}");
+    }
 }
