@@ -18,7 +18,19 @@ The task that finds the edges does this, and every node gets the runs that stay 
 Weirs count as they stand at time 0, and sub-grid cells are joined by their sills. A hollow of under 16 cells and under a hectare is no polder: every rough shore has those. Only cells over 5 cm deep count for that.
 
 At first any culvert settled the doubt, so a shut gate or a pipe above the level let a polder fill unasked. Now only one that is open at time 0 does.
-A flap is the hard case. A polder that starts level with the sea behind a sluice is an ordinary set-up, and one that should start dry has the very same inputs. So that is filled with a note, and stays a known issue. Asking was tried on paper once more: the usual test of a tidal sluice is such a set-up, and would be refused.
+A flap is the hard case. A basin that starts level with the sea behind a sluice is an ordinary set-up, and a polder that should start dry may have the very same inputs. At first both were filled, with a note.
+
+| option | outcome |
+| --- | --- |
+| Ask behind every flap | It refuses the usual test of a tidal sluice, which 0.6.1 solves rightly |
+| Start the polder at the lowest ebb, as if it had drained | It changes that test's answer unasked, and still floods a pumped polder |
+| **Ask unless the scenario itself shows that the ground is never dry** | Chosen |
+
+Water behind a flap can't fall below the lowest level outside, unless a pump lifts it. So ground that lies wholly under the lowest ebb, with no pump, is wet in any state that the scenario can reach.
+It is filled only if the sea also falls below the first level, since a flap that never opens joins nothing. A steady sea, a surge from the lowest tide, land above the ebb and a pump are all asked.
+
+What is left is a polder whose pumps the scenario leaves out, with all its wetted land under the lowest ebb. Its inputs are those of the sluice's test, so no rule can part them. The note stays for it, and the manual lists it.
+
 With `"joined"`, only culverts that are open from the sea's side let water in.
 
 One node reads the whole terrain for this. `initial_fills = "all"` skips that.

@@ -42,7 +42,7 @@ So the burden is turned round. An outlet needs `slope`, unless one of three thin
 
 - Its floor is an even ramp: three quarters of it are within 0.1 m of their median line. The other quarter lets an embankment or a scour hole pass.
 - It falls by 1 in 100 or more, so the river leaves at about its critical depth even if the true slope is half that.
-- The river falls over 20 m from its inflow, and the floor's nearer half agrees with the whole within a factor of two. The outlet then bends only the last of the river.
+- It is remote, as below, and the floor's nearer half agrees with the whole within a factor of two.
 
 This also holds where a river leaves by `edges = "free"`, which was never asked before. Rain alone is never asked.
 
@@ -56,16 +56,19 @@ These are 40 valleys for each height of the bumps. The error is the greatest dif
 | 0.5 m | 0 | 7.5 cm | 40 | none |
 | 1 m | 9 | 13.7 cm | 40 | none |
 
-The third exception is a compromise, and stays a known issue: the last reach of such a river may still be a tenth off. Deleting `LONG_FALL_M` ends that, and makes nearly every real river state its slope.
-
-We looked for a rule in place of those 20 m:
+The third exception was at first a fall of 20 m from the inflow. That was a guess at "the outlet bends only the last of the river", and a waterfall fooled it: of 40 short valleys with bumps of 1 m below a fall of 25 m,
+only nine were asked. Eleven of the others were over 3 cm off, and the worst by 14 cm in 1.6 m.
 
 | option | outcome |
 | --- | --- |
-| Ask every uneven river | It refuses the usual set-up of the Clark Fork, whose bed is rougher than any of the bad valleys |
-| Ask if a gauge or a section is within the outlet's backwater | The maps cover that reach too, and that set-up has a section there |
-| Ask unless the river falls by ten times its depth | It has a reason, but it would stop asking every stream under 2 m deep that falls by less than 20 m |
-| Keep it, and say how far upstream the doubt goes | Chosen |
+| Ask every uneven river | It refuses the usual set-up of the Clark Fork, whose bed is rougher than any of the bad valleys, and nearly every real river that 0.6.1 solved |
+| Ask if a gauge or a section is within the outlet's backwater | That set-up has a section there. But a section gives a discharge, which the slope doesn't change |
+| Ask unless the river falls by ten times its depth | A waterfall fools that too |
+| **Ask unless the backwater is at most a tenth of the river, and reaches no gauge** | Chosen |
 
-The note gives 0.7 times the normal depth over the slope, which is Samuels' length of a backwater. Of 40 valleys with bumps of 1 m below a fall of 25 m, nine are asked.
-Eleven of the others are over 3 cm off, and the worst by 14 cm in 1.6 m. Those errors end within 120 m of the outlet, and the notes say 180 to 400 m. On the Clark Fork they say 470 to 640 m.
+The backwater is 0.7 times the normal depth over the slope, after Samuels. In the short valleys it is 180 to 400 m of 600, so all are asked. On the Clark Fork it is 470 to 1,710 m of 22 km, in cells of 31 to 247 m.
+I first chose a twentieth, which refused that river in its finest cells.
+This is what a modeller does with a boundary whose law is not known: put it far from all that matters.
+
+Within that length the depth still depends on ground beyond the raster, of which there is no evidence. [The best possible fit](bugs/solver/rough-ground-misled-an-outlet.md) was 2.5% off in a third of the valleys.
+So a note gives the length, and the manual lists it as a limit. On a river of 6 km, halving or doubling the true slope moves no depth above that length by 3 cm.

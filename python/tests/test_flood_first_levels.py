@@ -4,7 +4,7 @@ import tomllib
 
 import numpy as np
 import pytest
-from floods import CLOSED, attempt, cells, centres, is_refused, known_issue, on_array, solve, write_grid
+from floods import CLOSED, attempt, cells, centres, is_refused, on_array, solve, write_grid
 from ledgerline.flood import Raster, run
 
 SEA = {"level": [{"edge": "west", "level_m": 0.2}], "initial_level_m": 0.2}
@@ -82,19 +82,35 @@ def test_a_culvert_that_is_shut_or_above_the_level_leaves_a_polder_in_doubt(more
     assert is_refused(DOUBT, ground, 2, **SEA, culvert=[{"line": [[57, 61], [43, 61]], "diameter_m": 1, **more}])
 
 
-def behind_a_flap(**keys):
+def behind_a_flap(ebb_m, land_m=-1.5, **keys):
+    """A polder whose far half is at `land_m`, behind a sea that falls to `ebb_m`."""
+    behind, sea = coast(0, 50)[0], [{"edge": "west", "level_m": [[0, 0.2], [600, ebb_m], [1200, 2]]}]
+    ground = np.where(abs(behind) < 2, 4, np.where(behind > 40, land_m, -1.5))
     culvert = {"line": [[57, 61], [43, 61]], "diameter_m": 1, "flap": True}
-    return on_array(np.where(abs(coast(0, 50)[0]) < 2, 4, -1.5), 2, 1, **SEA, culvert=[culvert], **keys)
+    return on_array(ground, 2, 1, **{**SEA, "level": sea}, culvert=[culvert], **keys)
 
 
-def test_a_polder_that_was_filled_behind_a_flap_is_named():
-    assert "behind a culvert's flap, 1.70 m deep" in "".join(behind_a_flap().notes)
-    assert "flap" not in "".join(behind_a_flap(initial_fills="all").notes)
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"ebb_m": 0.2},
+        {"ebb_m": -2},
+        {"ebb_m": -1, "land_m": -0.5},
+        {"ebb_m": -1, "pump": [{"x": 99, "y": 61, "m3_s": 1}]},
+    ],
+    ids=["no ebb", "the ebb empties it", "the ebb bares its land", "a pump empties it"],
+)
+def test_a_polder_behind_a_flap_is_in_doubt_and_both_printed_lines_settle_it(keys):
+    with pytest.raises(ValueError, match="such as a polder behind a dike") as refused:
+        behind_a_flap(**keys)
+    lines = str(refused.value).split("\n\n")[1].splitlines()
+    joined, whole = (behind_a_flap(**keys, **tomllib.loads(line)).maps["max_depth"][:, 40:] for line in lines)
+    assert joined.max() == 0 and whole.min() > 0.6
 
 
-@known_issue
-def test_known_issue_a_first_level_fills_a_polder_behind_a_flap_unasked():
-    assert behind_a_flap().maps["max_depth"][:, 40:].max() == 0
+def test_a_tidal_basin_that_nothing_can_bare_is_filled_and_named():
+    assert "behind a culvert's flap, which no ebb can empty: 1.70 m deep" in "".join(behind_a_flap(-1).notes)
+    assert "flap" not in "".join(behind_a_flap(-1, initial_fills="all").notes)
 
 
 def test_members_and_a_continued_run_keep_their_own_polders():

@@ -170,16 +170,31 @@ def test_the_printed_slope_lets_a_rough_river_out(outlet):
 
 
 @pytest.mark.parametrize("seed", [2, 9, 28, 38])
-def test_a_river_that_falls_far_says_how_far_upstream_its_outlet_is_in_doubt(seed):
-    flood = rough_river(seed, 1, 60, fall_m=25)
+def test_a_fall_upstream_spares_no_rough_outlet_its_slope(seed):
+    with pytest.raises(ValueError, match="That slope sets the depth there"):
+        rough_river(seed, 1, 60, fall_m=25)
+
+
+def long_river(turns=0, gauge_m=None, **slope):
+    """One of 6 km, whose bed is uneven."""
+    x, y = centres(10, 300, 20)
+    valley = np.rot90(40 - 0.004 * x + 0.05 * abs(y - 100) + 0.3 * np.sin(x / 37), turns)
+    place = [lambda x, y: (x, y), lambda x, y: (200 - y, x)][turns]
+    gauges = [dict(zip("xy", place(6000 - gauge_m, 100), strict=True), name="a")] if gauge_m else []
+    outlet = {"edge": ["east", "north"][turns], "kind": "free", **slope}
+    inflow = {"line": [place(10, 60), place(10, 140)], "m3_s": 40}
+    return on_array(valley, 20, 14_400, inflow=[inflow], boundary=[outlet], gauge=gauges)
+
+
+@pytest.mark.parametrize("turns", range(2))
+def test_a_remote_outlet_needs_no_slope_and_says_how_far_upstream_that_matters(turns):
+    flood = long_river(turns, gauge_m=500)
     doubt_m = int(re.search(r"depths up to about (\d+) m upstream", "".join(flood.notes))[1])
-    errors_m = abs(flood.maps["depth"] - below_bumps(seed, 1, 60, fall_m=25, slope=0.004))
-    assert doubt_m < 450 and errors_m[:, : -doubt_m // 10].max() < 0.03 < errors_m.max()
-
-
-@known_issue
-def test_known_issue_rough_ground_misleads_the_outlet_of_a_river_that_falls_far():
-    assert abs(below_bumps(9, 1, 60, fall_m=25) - below_bumps(9, 1, 60, fall_m=25, slope=0.004)).max() < 0.03
+    for slope in 0.002, 0.008:
+        errors_m = np.rot90(abs(flood.maps["depth"] - long_river(turns, slope=slope).maps["depth"]), -turns)
+        assert doubt_m <= 300 and errors_m[:, : -doubt_m // 20].max() < 0.03 < errors_m.max()
+    with pytest.raises(ValueError, match="That slope sets the depth there"):
+        long_river(turns, gauge_m=100)
 
 
 @pytest.mark.parametrize("seed", [18, 39])

@@ -74,6 +74,11 @@ impl Series {
         self.max(0.0, f64::INFINITY)
     }
 
+    /// The least value, likewise.
+    pub fn trough(&self) -> f64 {
+        self.between(0.0, f64::INFINITY).iter().map(|point| point.1).fold(self.at(0.0), f64::min)
+    }
+
     fn first_after(&self, time_s: f64) -> usize {
         self.points.partition_point(|point| point.0 <= time_s)
     }

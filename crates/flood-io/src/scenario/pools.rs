@@ -92,11 +92,14 @@ pub struct Depths {
     pub deepest: Cell,
     /// That one's depth.
     pub depth_m: f64,
+    /// The least depth among those `cells`.
+    least_m: f64,
 }
 
 impl Depths {
     fn with(self, other: Depths) -> Depths {
-        Depths { cells: self.cells + other.cells, ..if other.depth_m > self.depth_m { other } else { self } }
+        let deeper = if other.depth_m > self.depth_m { other } else { self };
+        Depths { cells: self.cells + other.cells, least_m: self.least_m.min(other.least_m), ..deeper }
     }
 }
 
@@ -118,7 +121,8 @@ impl Square {
         let is_under = |at: usize, part: usize| sills[at][0] < level_m && sills[at][part] < level_m;
         for (at, cell) in own.each_cell().enumerate().filter(|(at, _)| is_under(*at, 0)) {
             let (depth_m, below) = (level_m - sills[at][0], at + own.cols);
-            let depths = Depths { cells: usize::from(depth_m > PUDDLE_M), deepest: cell, depth_m };
+            let (cells, least_m) = if depth_m > PUDDLE_M { (1, depth_m) } else { (0, f64::INFINITY) };
+            let depths = Depths { cells, deepest: cell, depth_m, least_m };
             let goes_on = cell.col > first.col && is_under(at - 1, 1);
             match square.runs.last_mut().filter(|_| goes_on) {
                 Some((run, sum)) => (run.cols.end, *sum) = (cell.col + 1, sum.with(depths)),
@@ -221,7 +225,9 @@ impl Scenario {
         Ok(pools.region(|pool| !joined.contains(pool)))
     }
 
-    /// The largest hollow among those that can't drain to the `held` cells either, and the largest of all.
+    /// The largest hollow among those that may be meant to be dry, and the largest of all.
+    ///
+    /// Only a tidal basin is not. The ebb drains it through a flap, and neither the lowest ebb nor a pump can bare any of it.
     pub fn hollows_apart(&self, level_m: f64, held: &[Cell]) -> Result<[Option<Depths>; 2]> {
         let (mut pools, cell_m) = (self.first_pools(level_m)?, self.terrain.grid().cell_m());
         for run in 0..pools.leaders.len() {
@@ -230,9 +236,12 @@ impl Scenario {
                 pools.depths[leader] = pools.depths[leader].with(pools.depths[run]);
             }
         }
-        Ok([false, true].map(|flaps_hold| {
-            let joined = self.joined(&mut pools, level_m, held, flaps_hold);
-            let apart = (0..pools.leaders.len()).filter(|run| pools.leaders[*run] == *run && !joined.contains(run));
+        let [mut basins, joined] = [false, true].map(|flaps_hold| self.joined(&mut pools, level_m, held, flaps_hold));
+        let pumped = pools.pools_of(&Vec::from_iter(self.pumps.iter().map(|pump| pump.intake)));
+        let ebb_m = self.levels.iter().map(|level| level_m - level.level_m.trough()).fold(0.0, f64::max);
+        basins.retain(|&pool| ebb_m > PUDDLE_M && pools.depths[pool].least_m > ebb_m && !pumped.contains(&pool));
+        Ok([&(&basins | &joined), &joined].map(|settled| {
+            let apart = (0..pools.leaders.len()).filter(|run| pools.leaders[*run] == *run && !settled.contains(run));
             let largest = apart.map(|pool| pools.depths[pool]).max_by_key(|depths| depths.cells);
             largest.filter(|it| it.cells >= HOLLOW_CELLS || it.cells as f64 * cell_m * cell_m >= HOLLOW_M2)
         }))

@@ -55,12 +55,23 @@ pub fn slope(site: &Site<'_>, foot: usize, reach: &Reach) -> String {
 
 /// Says that a `valley` took the slope of its reach. If its bed is uneven, it also says how far upstream that can matter.
 pub fn assumed_slope(site: &Site<'_>, foot: usize, valley: &[usize], reach: &Reach) -> Result<String> {
-    let (outline, scenario) = (&site.outline, site.scenario);
     let (place, slope) = (site.place(foot), words::slope(reach.slope));
     let note = format!("the outlet at {place} has no `slope`, so it took its bed's: {slope}");
+    Ok(match backwater_m(site, foot, valley, reach)?.filter(|_| !reach.is_plain) {
+        None => note,
+        Some(length_m) => format!(
+            "{note}. That bed is uneven, so the depths up to about {:.0} m upstream are in doubt. State the `slope` if those matter",
+            (length_m / 10.0).ceil() * 10.0
+        ),
+    })
+}
+
+/// How far upstream the outlet of a `valley` bends the river at the inflows' peaks, if there is a river and it falls.
+pub fn backwater_m(site: &Site<'_>, foot: usize, valley: &[usize], reach: &Reach) -> Result<Option<f64>> {
+    let (outline, scenario) = (&site.outline, site.scenario);
     let m3_s: f64 = scenario.inflows.iter().map(|inflow| inflow.m3_s.peak()).sum();
-    if reach.is_plain || m3_s <= 0.0 {
-        return Ok(note);
+    if reach.slope <= FLAT || m3_s <= 0.0 {
+        return Ok(None);
     }
     let manning = match &scenario.manning {
         Field::Uniform(manning) => *manning,
@@ -75,10 +86,7 @@ pub fn assumed_slope(site: &Site<'_>, foot: usize, valley: &[usize], reach: &Rea
     };
     let mut depths_m = (1..).map(|decimetres| 0.1 * f64::from(decimetres)).take_while(|&it| it < HIGHEST_RIVER_M);
     let depth_m = depths_m.find(|&it| carried_m3_s(it) >= m3_s).unwrap_or(HIGHEST_RIVER_M);
-    Ok(format!(
-        "{note}. That bed is uneven, so the depths up to about {:.0} m upstream are in doubt. State the `slope` if those matter",
-        (BACKWATER * depth_m / reach.slope / 10.0).ceil() * 10.0
-    ))
+    Ok(Some(BACKWATER * depth_m / reach.slope))
 }
 
 /// The lowest cell of the inflow that enters highest.

@@ -1,18 +1,18 @@
 //! What a scenario has to say about its edges. Each refusal has the lines that settle it.
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Depths, Edges, Initial, Stretch};
+use ledgerline_flood_io::{Beyond, Cell, Depths, Edges, Initial, Stretch};
 
 use super::claims::Owner;
 use super::compass::{centre, heading, name};
-use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site};
-use super::slopes::FLAT;
+use super::site::{HIGHEST_RIVER_M, LEVEL_M, Site, VALLEY_M};
+use super::slopes::{FLAT, Reach};
 use super::words::{self, refusal};
 use super::{advice, shores, slivers};
 use crate::inlets::Inlet;
 
-/// The outlet of a river that falls further than this bends only the last of it, so a rough slope will do.
-const LONG_FALL_M: f64 = 20.0;
+/// An outlet that bends no more than this share of its river is remote, as a modeller puts one whose law is not known.
+const REMOTE: f64 = 0.1;
 
 /// Refuses a scenario that leaves in doubt where water may leave, or what lies beyond. It returns notes for the summary.
 pub fn check(site: &Site<'_>) -> Result<Vec<String>> {
@@ -65,13 +65,13 @@ fn check_level(site: &Site<'_>, index: usize) -> Result<()> {
 }
 
 /// A first level beside a `[[level]]` may be meant for the sea alone, or for the land behind its dikes too.
-/// A polder that drains through a flap may well start as high as the sea, so that gets only a note.
+/// A tidal basin behind a flap is wet all over at any tide, so that is filled, and a note says so.
 fn check_first_level(site: &Site<'_>) -> Result<Option<String>> {
     let (scenario, held) = (site.scenario, site.held());
     let (&Initial::Level(level_m), None, false) = (&scenario.initial, scenario.initial_fills, held.is_empty()) else {
         return Ok(None);
     };
-    let [apart, behind_a_flap] = scenario.hollows_apart(level_m, &held)?.map(|hollow| {
+    let [apart, basin] = scenario.hollows_apart(level_m, &held)?.map(|hollow| {
         let Depths { deepest, depth_m, .. } = hollow?;
         Some(format!("{depth_m:.2} m deep at {}", words::point(site.grid(), centre(deepest))))
     });
@@ -82,10 +82,10 @@ fn check_first_level(site: &Site<'_>) -> Result<Option<String>> {
              fills it:\n\ninitial_fills = \"joined\"\ninitial_fills = \"all\""
         )));
     }
-    Ok(behind_a_flap.map(|hollow| {
+    Ok(basin.map(|hollow| {
         format!(
-            "`initial_level_m` also filled the ground behind a culvert's flap, {hollow}. `initial_fills = \"joined\"` \
-             leaves that dry"
+            "`initial_level_m` also filled a basin behind a culvert's flap, which no ebb can empty: {hollow}. \
+             `initial_fills = \"joined\"` leaves that dry"
         )
     }))
 }
@@ -162,8 +162,8 @@ fn check_still_water(site: &Site<'_>, owner: Owner) -> Result<()> {
     Ok(())
 }
 
-/// What lies beyond the terrain sets the depth at a river's outlet, so that needs a `slope` unless the bed leaves no doubt.
-/// The outlet is the lowest way out. Of several free ones that are as low, any will do.
+/// What lies beyond the terrain sets the depth at a river's outlet, so that needs a `slope` unless the bed leaves no doubt,
+/// or the outlet is remote. The outlet is the lowest way out. Of several free ones that are as low, any will do.
 fn check_slope(site: &Site<'_>) -> Result<()> {
     let (outline, low_m) = (&site.outline, site.lowest_open_m(|_| true) + LEVEL_M);
     let is_free = |at: usize| site.owners[at].beyond(site.scenario) == Some(&Beyond::Free);
@@ -177,7 +177,8 @@ fn check_slope(site: &Site<'_>) -> Result<()> {
             continue;
         };
         let (reach, fall_m) = (site.reach(foot, is_own)?, source_m - outline[foot].bed_m);
-        let is_shown = reach.is_plain || reach.is_steady && fall_m > LONG_FALL_M;
+        let is_shown =
+            reach.is_plain || reach.is_steady && is_remote(site, foot, &site.valley(foot, VALLEY_M, is_own), &reach)?;
         // A stretch that no table names is an outlet only if a river runs down to it.
         let is_outlet = !site.is_rest(foot) || fall_m > 0.0 && reach.slope > FLAT;
         if is_shown && reach.slope > FLAT {
@@ -204,4 +205,12 @@ fn check_slope(site: &Site<'_>) -> Result<()> {
         reach.length_m,
         advice::slope(site, *foot, reach)
     )))
+}
+
+/// Whether the water that an outlet backs up is a small part of its river, and reaches no gauge.
+fn is_remote(site: &Site<'_>, foot: usize, valley: &[usize], reach: &Reach) -> Result<bool> {
+    let Some(backwater_m) = advice::backwater_m(site, foot, valley, reach)? else { return Ok(false) };
+    let far_m = |cell: Cell| site.grid().cell_m() * centre(cell).distance(centre(site.outline[foot].cell));
+    let is_long = advice::highest_inflow(site).is_some_and(|inlet| backwater_m <= REMOTE * far_m(inlet.cell()));
+    Ok(is_long && site.scenario.gauges.iter().all(|gauge| far_m(gauge.cell) > backwater_m))
 }
