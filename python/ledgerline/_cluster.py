@@ -23,6 +23,8 @@ from ._scenario import Document
 _R = TypeVar("_R", covariant=True)
 Progress = bool | Callable[[dict[str, Any]], object] | None
 _POLL_SECONDS = 0.3
+# So that `wait(timeout=0)` can find that a run has ended.
+_FIRST_ANSWER_SECONDS = 5
 
 
 class Line(NamedTuple):
@@ -126,21 +128,25 @@ class Run(Generic[_R]):
 
     def status(self) -> dict[str, Any]:
         """What `ledgerline ps RUN --json` prints, such as "state", "fraction" and "exit_code"."""
-        return dict(json.loads(self._client.status(_tell, self.number)))
+        return dict(json.loads(self._client.status(_tell, self.number, None)))
 
     def wait(self, timeout: float | None = None, *, progress: Progress = None) -> dict[str, Any]:
         """Returns the run's last status once it is complete. If it ends in any other way, it raises `RunFailed`.
 
-        After `timeout` seconds it raises `TimeoutError`, though a cluster that is silent at the call gets its whole
-        patience. A notebook shows the run meanwhile, unless `progress` is `False`. A function as `progress` gets the
-        status instead, about once a second.
+        After `timeout` seconds it raises `TimeoutError`, though the cluster always has 5 s for its first answer. A
+        notebook shows the run meanwhile, unless `progress` is `False`. A function as `progress` gets the status
+        instead, about once a second.
         """
-        if timeout is not None and self.status()["ended"] is not None:
-            timeout = None
+        left, began = None, time.monotonic()
+        complaint = f"the cluster has not answered within {timeout} s. Run {self.number} may go on"
         try:
-            return self._conclude(lambda tell: self._client.wait(tell, self.number, None, timeout), progress)
+            if timeout is not None:
+                status = json.loads(self._client.status(_tell, self.number, max(timeout, _FIRST_ANSWER_SECONDS)))
+                left = timeout - (time.monotonic() - began) if status["ended"] is None else None
+            complaint = f"run {self.number} has not ended within {timeout} s, and goes on"
+            return self._conclude(lambda tell: self._client.wait(tell, self.number, None, left), progress)
         except TimeoutError as error:
-            error.args = error.args or (f"run {self.number} has not ended within {timeout} s, and goes on",)
+            error.args = error.args or (complaint,)
             raise
 
     def result(self, timeout: float | None = None, *, progress: Progress = None) -> _R:

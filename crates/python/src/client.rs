@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::error::ErrorKind;
@@ -79,13 +79,13 @@ impl Client {
         })
     }
 
-    fn status(&self, tell: Bound<PyAny>, run: RunId) -> PyResult<String> {
-        self.call(tell, None, async |cluster| Ok(to_json(&cluster.status(run).await?)))
+    fn status(&self, tell: Bound<PyAny>, run: RunId, seconds: Option<f64>) -> PyResult<String> {
+        self.call(tell, seconds, async |cluster| Ok(to_json(&cluster.status(run).await?)))
     }
 
     fn wait(&self, tell: Bound<PyAny>, run: RunId, out: Option<PathBuf>, seconds: Option<f64>) -> PyResult<()> {
         let out = out.map(Destination::parse).transpose().map_err(PyValueError::new_err)?;
-        self.call(tell, seconds.and_then(|it| Duration::try_from_secs_f64(it.max(0.0)).ok()), async |cluster| {
+        self.call(tell, seconds, async |cluster| {
             let view = cluster.view(Request::Run(run)).await?;
             cluster.wait(run, out.map(|out| out.hold()?.begin(&view)).transpose()?).await
         })
@@ -170,7 +170,7 @@ impl Client {
     fn call<T: Send>(
         &self,
         tell: Bound<PyAny>,
-        limit: Option<Duration>,
+        seconds: Option<f64>,
         work: impl AsyncFnOnce(&mut Cluster) -> Result<T> + Send,
     ) -> PyResult<T> {
         let (py, tell, began) = (tell.py(), tell.clone().unbind(), Instant::now());
@@ -182,7 +182,7 @@ impl Client {
                     tokio::time::sleep(SIGNALS_EVERY).await;
                     if let Some(error) = raised.take().or_else(|| Python::try_attach(|py| py.check_signals())?.err()) {
                         return error;
-                    } else if limit.is_some_and(|limit| began.elapsed() >= limit) {
+                    } else if seconds.is_some_and(|seconds| began.elapsed().as_secs_f64() >= seconds) {
                         return PyTimeoutError::new_err(());
                     }
                 }
