@@ -90,6 +90,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [cheap-losses](cheap-losses.md) | where the seconds of a loss go, and understudies against more nodes a machine |
 | [roster](roster.md) | keeping tiles' names in the record, so that a stop can name them |
 | [what-a-resume-can-not-know](what-a-resume-can-not-know.md) | the changes that inotify could not tell apart (superseded) |
+| [listings](listings.md) | how a resume tells an import's listing from a search, and sees new names on a cluster |
 | [hearing-what-a-program-opens](hearing-what-a-program-opens.md) | how a resume sees every file and variable, and what that costs |
 | [checks-that-write-nothing](checks-that-write-nothing.md) | `verify`'s overlay, inputs on a tmpfs, and the times and companions of shipped files |
 

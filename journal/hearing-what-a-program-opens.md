@@ -51,13 +51,12 @@ The tracer is the supervisor's first thread, since a parent and a tracer in one 
 | counts if the resumed program opens it | names that are only counted, and folders that only the saved tasks list |
 | counts if the program opened files with its ending there | the first file of its kind |
 | counts in either case, and always where the program opened nothing | a name of a new kind that is never opened, in a folder where others were, or beside the script. That gave a wrong total with exit code 0 |
-| **counts unless it is a log, or only imports have listed the folder** | a counted name that looks like a log, and a listing that looks like an import's |
+| **counts unless it is a log, or only imports have listed the folder** | a counted name that looks like a log |
 
 The price is that a new `notes.txt` stops a resume, if the program has searched its folder for `*.csv`. The refusal names the option that lets it go on.
 To exempt only the command's own output would refuse a job that prints through `tee`, and an array's other jobs. So numbers in a log's name are ignored, and three endings count as logs too.
 
-An import asks for a folder's time, opens it by its whole path and lists it. `glob`, `os.listdir`, shells and C programs don't ask first. `Path.glob` does before Python 3.13, so the module adds a call there.
-`os.path.isdir` and then `os.listdir` makes exactly an import's calls, and is a known issue. To count each process's second listing would catch it, but `importlib.metadata` lists all of Python's path again, and so most scripts would be held to every name.
+Which listings are imports' [is said by Python](listings.md), and that page has the rule on a cluster too.
 
 **Renames.** A rename first counted as a removal and a write, so both names were the program's own. A model testing this showed that `mv incoming rate` then takes a new input unseen. A name that the program has moved
 someone else's file away from must now stay free.
@@ -105,7 +104,6 @@ Each pair makes the same calls, so both are refused, and `--output` settles it.
 I had not expected the last to matter, and then most tests of resuming failed. They hold their programs back by a folder, which no earlier watch had counted. They now name it as an output.
 
 Still unseen are the network, the system's own files, the interpreter that a `#!` line names, and the time of a file whose bytes count.
-On a cluster a name that is only counted is still missed. A machine can't tell a stranger's new file from one that a node elsewhere has written since its last report, so the rule for listings would fail sound recoveries.
 A cluster compares only what the resumed program meets again, and its records of 0.6.1 have only the files that that release saw.
 
 ## What a tester found
@@ -114,4 +112,4 @@ About 60 small programs were tried, most of them through a kill and a resume. Al
 A changed file in it gave 397 for 200 or 400, with exit code 0. Now only Ledgerline's own subfolder is left out, as under `--out`.
 
 Two of the misses above gave that wrong total too: a name that is only counted in the working folder, and an input that is renamed before it is read. Both have been fixed since.
-A folder on `PYTHONPATH` that held only packages counted by all its names, so a new log there stopped a resume. It now counts as a folder with modules.
+A folder on `PYTHONPATH` that held only packages counted by all its names, so a new log there stopped a resume. Only imports list it, so it no longer counts.

@@ -46,6 +46,9 @@ That lost `sort`'s lines behind `timeout`, and the last 4 KiB of any filter that
 `grep -v` that has dropped ten lines and `sort` that holds them have both read all, written nothing, and sleep. The test's filter, `cat >/dev/null`, is even both. Feeding all lines again would double the whole log behind `tee` at each restart, and in its file too.
 Holding saves back until the filter has ended would leave a run behind `sort` with none. So the manual says to filter the command's output.
 
+What can be had is that the loss is never silent. A node 0 that goes on from a save, and finds a pipe in place of its own output, says in the run's log that lines may be missing.
+A filter that outlives a killed program loses nothing: it sees the end of its input, and the wrapper waits for it. `test_a_restart_behind_a_filter_says_that_lines_may_be_missing` has both cases.
+
 ## Withdrawn lines
 
 A line that a damaged input had made wrong stayed in the log, like a right one.
@@ -56,7 +59,19 @@ A line that a damaged input had made wrong stayed in the log, like a right one.
 | Delete the lines since the save, and forget that they were shown | Not built. `logs --follow` counts lines, and every lost machine would double right ones for it |
 | **Mark them, and take the mark off when sound work prints the same text** | Chosen |
 
-The log notes where node 0 sealed each save. Lines before that stand, since saved tasks never print again. A line can still be wrong and unmarked if another machine's copy rots after its own seal, and node 0 prints from that before it seals.
+The log notes where node 0 sealed each save. Lines before that stand, since saved tasks never print again.
+
+That alone left a wrong line unmarked, if another machine's copy rotted after its own seal, and node 0 printed from that before it sealed.
+
+| option | outcome |
+| --- | --- |
+| Have all machines check again once node 0 has sealed | Not built. Each save would read every input twice, and commit later |
+| Let only the lines from before the save was announced stand | Safe, since every check comes later. But the task that runs at the cut is saved, so nearly every lost machine would mark a right line for good |
+| **Let those stand, and the lines of the save's own tasks** | Chosen |
+
+All that a save holds was computed before each machine's check. Node 0 says up to which task its cut has no gap, and the seal lists the other lines since the announcement.
+A right line keeps the mark only if its task is saved beyond such a gap, or nobody knows its task. `test_a_line_is_withdrawn_if_a_copy_rots_between_two_machines_parts_of_a_save` forces that order.
+
 A terminal can take nothing back, so `run` and `wait` only say that lines are withdrawn.
 
 ## Output on full disks

@@ -25,7 +25,6 @@ from ._native import Array, Cell, Each, Error, Grid, Kernel, NoAnswer, Placement
 from ._results import Results, load
 
 _process.settle_threads()
-_process.tell_searches_from_imports()
 
 __all__ = [
     "Array",

@@ -6,7 +6,6 @@ import os
 import sys
 import traceback
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
 import threadpoolctl
@@ -38,17 +37,6 @@ def settle_threads() -> None:
     os.environ.update(dict.fromkeys(unset, "1"))
     if loaded := [_LIBRARIES[name] for name in unset if name in _LIBRARIES]:
         threadpoolctl.ThreadpoolController().select(internal_api=loaded).limit(limits=1)
-
-
-def tell_searches_from_imports() -> None:
-    """Before Python 3.13, `Path.glob` makes just the calls of an import. One more shows the watch that it is none."""
-
-    def scandir(folder: Path) -> Iterator[os.DirEntry[str]]:
-        os.access(folder, os.F_OK)
-        return os.scandir(folder)
-
-    if ON_NODE and sys.version_info < (3, 13):
-        Path._scandir = scandir  # type: ignore[attr-defined]
 
 
 @contextlib.contextmanager

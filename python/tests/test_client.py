@@ -23,6 +23,7 @@ from conftest import PATIENCE, ROOT, started
 from floods import assert_same_results
 from ledgerline._command import Options
 from ledgerline.flood import Raster
+from test_requirements import until
 
 ROW, COLUMN = np.mgrid[:40, :60]
 HEIGHTS = 20 - 0.02 * COLUMN + 0.03 * abs(ROW - 20)
@@ -173,6 +174,63 @@ def test_a_run_outlasts_a_time_out_and_an_interruption_and_can_be_cancelled_and_
     run.resume()
     assert run.result()["x"] == 7 and run.wait(timeout=0)["exit_code"] == 0
     assert "at the gate" in [line.text for line in run.logs()] and run.node_log(0)
+
+
+# A task holds node 0's part of a save back. Meanwhile a thread prints what the file `say` holds, once that is there.
+PRINTS_DURING_A_SAVE = """
+    import threading, time
+    from pathlib import Path
+
+    def when_there(name):
+        while not (path := Path('GATES', name)).exists():
+            time.sleep(0.02)
+        return path.read_text()
+
+    @ll.kernel
+    def linger(x: ll.Update, gate: str):
+        print("before", gate)
+        when_there(gate)
+        print("after", gate)
+
+    with ll.Flow() as flow:
+        threading.Thread(target=lambda: print(when_there("say")), daemon=True).start()
+        x, y = flow.tile("x", 1), flow.tile("y", 1, group=1)
+        linger(y, "save")
+        for gate in "go", "say", "end":
+            linger(x, gate)
+        flow.read(x)
+"""
+
+
+def test_a_line_is_withdrawn_if_a_copy_rots_between_two_machines_parts_of_a_save(cluster, settings, scene):
+    (gates := scene.folder / "gates").mkdir()
+    Path("rain").write_text("12 mm")
+    options = {"nodes": 2, "save_every": 0.2, "input": "rain", "unwatched": True, "audit": 0}
+    run = cluster.submit(scene.script(PRINTS_DURING_A_SAVE.replace("GATES", str(gates))), **options)
+    next(line for line in run.follow() if line.text == "before go")
+    machines = Path(settings["LEDGERLINE_CREDENTIALS"]).parent
+    (gates / "save").touch()
+    until(lambda: any(machines.glob(f"*/runs/{run.number}/node-1/saves/1.*.manifest")))
+    (copy,) = machines.glob(f"{run.status()['nodes'][1]['machine']}/runs/{run.number}/files/**/rain")
+    copy.chmod(0o600)
+    copy.write_text("92 mm")
+    (gates / "said").write_text("92 mm")
+    (gates / "said").rename(gates / "say")
+    next(line for line in run.follow() if line.text == "92 mm")
+    (gates / "go").touch()
+    with pytest.raises(ll.RunFailed, match="rain") as failure:
+        run.wait()
+    marks = {line.text: line.withdrawn for line in run.logs() if line.printed}
+    assert failure.value.status["tasks_saved"] == 2
+    assert marks["92 mm"] and marks["after say"] and not marks["before go"] and not marks["after go"]
+
+
+@pytest.mark.usefixtures("cluster")
+def test_a_timeout_holds_on_a_cluster_that_is_silent_at_the_call():
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        run = ll.Run(ll.Cluster(f"127.0.0.1:{silent.getsockname()[1]}", patience=PATIENCE), 1)
+        with pytest.raises(TimeoutError, match="has not answered within 1 s"):
+            run.wait(timeout=1)
 
 
 def test_mistakes_are_exceptions(cluster, scene, monkeypatch):

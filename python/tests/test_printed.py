@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import test_c_on_nodes
-from conftest import COMMAND, PATIENCE, compile_with, open_bug
+from conftest import COMMAND, PATIENCE, compile_with
 
 # Twenty tasks print the same line, as the walk does after each. Ten are saved, and node 0 dies after five more.
 STEP = f"""
@@ -146,13 +146,14 @@ def test_a_filter_ends_although_a_process_that_waits_for_the_program_holds_its_p
     assert not Path("after").exists()
 
 
-@open_bug
-def test_known_issue_a_filter_that_is_killed_with_its_node_loses_no_line(scene):
-    """The first filter passes nothing on, like a `sort` whose machine dies. Ten lines are those of saved tasks."""
-    line = "MODEL | if test -e killed; then cat; else cat >/dev/null; fi"
-    lines = set(lines_of(wrapped(scene, line), audit="0"))
-    assert "step 20" in lines and Path("killed").exists()
-    assert lines >= EVERY_STEP, "known issue"
+@pytest.mark.parametrize(("first", "shown_from"), [("cat >/dev/null", 16), ("sort", 1)])
+def test_a_restart_behind_a_filter_says_that_lines_may_be_missing(scene, first, shown_from):
+    """`cat >/dev/null` is like a `sort` whose machine dies. One that outlives the program loses nothing."""
+    program = wrapped(scene, f"MODEL | if test -e killed; then cat; else {first}; fi")
+    Path("step").write_text(STEP)
+    said = scene.command("run", "--nodes", 1, "--save-every", 1, "--audit", 0, "--out", "out", program)
+    assert "lines may be missing" in said and Path("killed").exists()
+    assert {f"step {step}" for step in range(shown_from, 21)} <= set(said.splitlines())
 
 
 def test_a_line_that_differs_after_a_restart_is_shown_however_long_the_log(scene):

@@ -2,11 +2,14 @@
 
 import json
 import os
+import re
+import shlex
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
-from conftest import COMMAND, PATIENCE, open_bug, started
+from conftest import COMMAND, PATIENCE, started
 from test_requirements import until
 from test_undeclared import RUN, SCRIPT, kill_after_a_save, killed, work
 
@@ -112,7 +115,13 @@ def resumed():
 
 
 @pytest.mark.parametrize(
-    "names", ["glob.glob('*.flag')", "Path(__file__).parent.glob('*.flag')", "os.listdir(os.getcwd())"]
+    "names",
+    [
+        "glob.glob('*.flag')",
+        "Path(__file__).parent.glob('*.flag')",
+        "os.path.isdir(here := os.getcwd()) and os.listdir(here)",
+        "subprocess.check_output(['ls', os.getcwd()])",
+    ],
 )
 def test_a_resume_sees_a_new_file_in_the_working_folder_that_is_only_counted(scene, names):
     Path("rain.csv").touch()
@@ -134,11 +143,23 @@ def test_a_new_file_beside_the_script_stops_no_resume_if_only_imports_have_looke
     assert "going on" in scene.command(*RUN, "model.py")
 
 
-@open_bug
-def test_known_issue_a_resume_takes_a_listing_for_an_imports(scene):
-    killed(scene, "here = os.getcwd()\nos.path.isdir(here) and len(os.listdir(here))")
+COUNTS = "import os; here = os.getcwd(); os.path.isdir(here) and len(os.listdir(here))"
+
+
+@pytest.mark.parametrize(
+    "lister",
+    [
+        [sys.executable, "-c", COUNTS],
+        [sys.executable, "-S", "-c", COUNTS],
+        ["sh", "-c", f"echo *; exec {sys.executable} -c pass"],
+    ],
+    ids=["at Python's start", "without Ledgerline", "before Python's start"],
+)
+def test_only_what_python_says_is_an_import_passes_for_one(scene, monkeypatch, lister):
+    monkeypatch.setenv("PYTHONPATH", str(Path.cwd()))
+    killed(scene, f"subprocess.run({lister}, check=True)")
     Path("b.flag").touch()
-    assert "b.flag" in resumed().stderr, "known issue"
+    assert is_refused_for(scene, "b.flag")
 
 
 def test_a_resume_sees_a_new_input_that_the_program_would_move_into_place(scene):
@@ -236,6 +257,10 @@ def save_more(run):
     until(has_saved_twice)
 
 
+def remedy_in(refusal):
+    return shlex.split(re.findall(r"add (--output .*?)(?:\. |$)", refusal, re.MULTILINE)[-1])
+
+
 def test_another_runs_changed_file_fails_no_resumed_script(scene, submit):
     for case in "ab":
         Path(f"../data/{case}.txt").write_text("1")
@@ -262,15 +287,15 @@ def test_a_resume_on_a_cluster_sees_a_new_file_of_the_kind_that_was_read(scene, 
     submit("for file in DATA.glob('*.csv'): file.read_text()")
     save_more(1)
     scene.command("cancel", 1)
-    Path("../data/notes.txt").write_text("1")
+    Path("../data/slurm-2.out").write_text("1")
     scene.command("resume", 1)
     save_more(1)
     scene.command("cancel", 1)
     Path("../data/b.csv").write_text("1")
     Path("brake").rmdir()
-    pattern = Path("../data/*.csv").resolve()
-    assert f"--output '{pattern}'" in scene.command("resume", 1, "--wait", code=1)
-    scene.command("resume", 1, "--wait", "--output", pattern)
+    refusal = scene.command("resume", 1, "--wait", code=1)
+    assert f"--output '{Path('../data/*.csv').resolve()}'" in refusal
+    scene.command("resume", 1, "--wait", *remedy_in(refusal))
 
 
 def test_a_cluster_resumes_on_the_users_word_if_it_could_not_keep_track(scene, submit):
@@ -350,12 +375,32 @@ def test_the_mounts_of_a_trial_stop_no_resume(scene, monkeypatch):
     assert "going on" in scene.command(*RUN, "model.py")
 
 
-@open_bug
-def test_known_issue_a_resume_on_a_cluster_misses_a_name_that_is_only_counted(scene, submit):
-    submit("len(list(DATA.glob('*.flag')))")
+@pytest.mark.parametrize(
+    ("prelude", "name"),
+    [("len(list(DATA.glob('*.flag')))", "b.flag"), ("for log in DATA.glob('*.out'): log.read_text()", "b.out")],
+)
+def test_a_resume_on_a_cluster_sees_a_name_that_is_only_counted_or_the_first_of_its_kind(scene, submit, prelude, name):
+    submit(prelude)
     save_more(1)
     scene.command("cancel", 1)
-    Path("../data/b.flag").touch()
+    (new := Path("../data", name)).touch()
+    refusal = scene.command("resume", 1, "--wait", code=1)
+    assert f"the list of the files in {Path('../data').resolve()}/" in refusal
+    new.unlink()
+    scene.command("resume", 1)
+    save_more(1)
+    scene.command("cancel", 1)
+    new.touch()
     Path("brake").rmdir()
-    done = subprocess.run([COMMAND, "resume", "1", "--wait"], capture_output=True, text=True, timeout=PATIENCE)
-    assert done.returncode, "known issue"
+    scene.command("resume", 1, "--wait", *remedy_in(refusal))
+
+
+def test_a_cluster_resumes_past_imports_and_the_programs_own_folders(scene, submit):
+    Path("../data/hydrology.py").touch()
+    scratch = "import shutil, tempfile\nPath(own := tempfile.mkdtemp(dir=DATA), 'a').touch()\nshutil.rmtree(own)"
+    submit(f"sys.path.append(str(DATA))\n__import__('hydro' + 'logy')\n{scratch}")
+    save_more(1)
+    scene.command("cancel", 1)
+    Path("../data/notes.txt").touch()
+    Path("brake").rmdir()
+    scene.command("resume", 1, "--wait")

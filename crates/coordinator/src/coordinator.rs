@@ -768,7 +768,7 @@ impl Coordinator {
             }
             Report::Terminated => {}
             // The node's own agent answers this.
-            Report::Sealing(_) | Report::Read(_) => {}
+            Report::Cut(_) | Report::Sealing(_) | Report::Read(_) => {}
             Report::Walked(end) => {
                 run.walks.ended(node, end).unwrap_or_else(|error| run.blame_program(error));
                 unconfirmed::confirm(run);

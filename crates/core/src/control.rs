@@ -476,6 +476,8 @@ pub enum Report {
     Read(Vec<FileRead>),
     /// The answer to [`Order::CheckUp`].
     CheckedUp(u64, Pace),
+    /// From node 0, before it seals a save: that has all of its tasks up to this number.
+    Cut(u64),
 }
 
 /// A file that a program has used without declaring it.
@@ -490,6 +492,8 @@ pub struct FileRead {
 impl FileRead {
     /// How many a run keeps track of.
     pub const MOST: usize = 256;
+    /// After a folder's path, this stands for the list of its names.
+    pub const ALL_NAMES: &str = "**";
 }
 
 /// What tells one version of a file from another.
@@ -507,4 +511,8 @@ pub enum FileVersion {
     Present,
     /// What was read there can't be compared.
     Unknown,
+    /// The hash of some names in a folder that the program has listed.
+    Names([u8; 32]),
+    /// The same for the names of logs, which count only once the program has opened one.
+    Logs([u8; 32]),
 }

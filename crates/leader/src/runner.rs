@@ -20,7 +20,6 @@ use ledgerline_host::drive::{self, Step};
 use ledgerline_queue::{Allotment, Demand};
 use ledgerline_registry::session::{Down, Opening, Presence, Sources, hold_among};
 use ledgerline_registry::store::StoreEdit;
-use ledgerline_registry::verdicts::Verdict;
 use ledgerline_registry::{Contents, Edit, Ending, Log, Registry, Spec, machine_id};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -323,6 +322,7 @@ impl Runner {
                         Ok(Event::Spawned(_, process)) if self.must_probe => {
                             self.stop_to_fetch(StoreEdit::Probed(process.software))
                         }
+                        Ok(Event::Report(node, Report::Cut(whole_to))) => self.printed.cut(node, whole_to),
                         Ok(Event::Report(_, Report::Sealing(_))) if self.coordinator.has_ended() => {}
                         Ok(Event::Report(node, Report::Sealing(save))) => self.seal(machine, node, save),
                         Ok(event) => self.gate.pass(event).into_iter().for_each(|event| self.handle(event)),
@@ -431,7 +431,7 @@ impl Runner {
 
     /// Saved tasks never print again, so node 0 may seal a save only once its lines are committed.
     fn seal(&mut self, machine: MachineId, node: Instance, save: u64) {
-        self.log.verdicts.push(Verdict::Sealed(SaveId { epoch: node.epoch, number: save }));
+        self.printed.seal(node, save, &mut self.log);
         self.commit_log();
         let (logged, session) = (OptionFuture::from(self.logging.clone()), self.sessions.get(&machine).cloned());
         let order = Down::Command(self.id, Command::Order(node, Order::Seal(save)));
@@ -450,6 +450,9 @@ impl Runner {
             match action.into() {
                 Step::To(machine, command) => self.command(machine, command),
                 Step::ToAll(command) => {
+                    if let Command::Broadcast(epoch, Order::Save(number)) = command {
+                        self.printed.announce(SaveId { epoch, number });
+                    }
                     let sessions = self.with_processes.iter().filter_map(|machine| self.sessions.get(machine));
                     sessions.for_each(|session| session.send(Down::Command(self.id, command.clone())));
                 }

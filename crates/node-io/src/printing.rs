@@ -34,10 +34,12 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_core::Digest;
+use ledgerline_core::control::Report;
 use ledgerline_core::control::printing::{FRAME_TEXT_BYTES, Frame, Kind};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fd::{BorrowedFd, OwnedFd};
+use rustix::fs::FileType;
 use rustix::io::Errno;
 
 use crate::kernel::Foreign;
@@ -164,9 +166,20 @@ pub(crate) fn begin(shown: Option<(u64, u64)>) {
 /// The program prints no more. Returns once a wrapper's filters have passed on what they can.
 pub(crate) fn end() {
     flush();
-    if let Some((_, pipe)) = SHOWN.get().and_then(|&(shown, _)| target().filter(|&it| it != shown)) {
-        filters::drain(pipe);
-    }
+    pipe_to_a_filter().into_iter().for_each(filters::drain);
+}
+
+/// For a node that has gone on from a save. Nothing shows what its predecessor's filters had passed on.
+pub(crate) fn note_on_filters() -> Option<Report> {
+    let note = "lines may be missing here: a wrapper's filter loses what it holds when its node stops, and saved tasks don't \
+                print again. Filter the command's output instead";
+    pipe_to_a_filter().map(|_| Report::Note(note.into()))
+}
+
+/// The inode of the pipe into which a wrapper has led the output that is shown, if it has.
+fn pipe_to_a_filter() -> Option<u64> {
+    let is_pipe = rustix::fs::fstat(STDOUT).is_ok_and(|out| FileType::from_raw_mode(out.st_mode).is_fifo());
+    SHOWN.get().and_then(|&(shown, _)| target().filter(|&it| is_pipe && it != shown)).map(|(_, pipe)| pipe)
 }
 
 /// Says that the program is in another language than Rust.

@@ -197,7 +197,12 @@ impl Process {
     #[inline(never)]
     fn carry_out(&'static self, state: &mut State, action: Action) {
         match action {
-            Action::Report(report) => self.agent.report(report),
+            Action::Report(report) => {
+                if matches!(report, Report::RestoredTiles(..)) {
+                    crate::printing::note_on_filters().into_iter().for_each(|note| self.agent.report(note));
+                }
+                self.agent.report(report);
+            }
             Action::Exit => self.agent.exit(),
             Action::Timer(after, timer) => self.agent.set_timer(after, timer),
             Action::WakeWalker => {

@@ -251,7 +251,10 @@ impl<K: Named> Node<K> {
             engine::Action::Load(pin, place) => self.out.push(Action::Disk(DiskJob::Unspill(pin, place))),
             // The run has gone on without it, and two processes must not both write a node's part of one save.
             engine::Action::Save { .. } if self.links.is_understudy() => self.out.push(Action::Exit),
-            engine::Action::Save { number, cut, items } => {
+            engine::Action::Save { number, cut, whole_to, items } => {
+                if self.config.engine.me == 0 {
+                    self.out.report(Report::Cut(whole_to));
+                }
                 self.out.report(self.names.list(Some(number), items.iter().map(|(item, _)| (item.name, item.bytes))));
                 let (layout, variables) = (Some(self.started().layout.clone()), self.variables.clone());
                 self.saves.write(number, Cut { layout, variables, ..cut }, items);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::records::{Backing, Key, Kind, State, Version};
+use super::records::{Backing, Key, Kind, State, Task, Version};
 use super::{Action, Config, Engine, Pin, Pinned};
 use crate::control::Start;
 use crate::manifest::{Cut, Entry, Manifest};
@@ -39,6 +39,7 @@ pub enum Content<S> {
 struct Open {
     number: u64,
     cut: Cut,
+    whole_to: u64,
     /// Its versions, all pinned, and whether their bytes are needed.
     versions: Vec<(Key, bool)>,
     unwritten: usize,
@@ -139,7 +140,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
         let mut keys = self.versions.select(|version| self.is_in_cut(version));
         keys.sort_by_cached_key(|&key| self.versions[key].successor.map_or(u64::MAX, |task| self.tasks[task].position));
         let log_segments = self.reads.log.segments();
-        let mut open = Open { number, cut, versions: Vec::with_capacity(keys.len()), unwritten: 0, log_segments };
+        let number_of = |task: &Task<K>| if let Kind::Kernel { number, .. } = task.kind { Some(number) } else { None };
+        let whole_to = self.tasks.unstarted().find_map(number_of).map_or(self.reached.tasks, |first| first - 1);
+        let mut open =
+            Open { number, cut, whole_to, versions: Vec::with_capacity(keys.len()), unwritten: 0, log_segments };
         for key in keys {
             let with_bytes = self.bytes_are_needed(&self.versions[key]);
             let version = &mut self.versions[key];
@@ -248,13 +252,14 @@ impl<K: Clone, S: Clone> Engine<K, S> {
     }
 
     fn close_cut(&mut self) {
-        let Some(Open { number, cut, versions, log_segments, .. }) = self.cuts.open.take_if(|open| open.unwritten == 0)
+        let Some(Open { number, cut, whole_to, versions, log_segments, .. }) =
+            self.cuts.open.take_if(|open| open.unwritten == 0)
         else {
             return;
         };
         let mut items: Vec<_> = versions.into_iter().map(|(key, with_bytes)| self.item(key, with_bytes)).collect();
         items.extend((0..log_segments).map(|index| (self.reads.log.item(index), None)));
-        self.actions.push_back(Action::Save { number, cut, items });
+        self.actions.push_back(Action::Save { number, cut, whole_to, items });
     }
 
     fn item(&mut self, key: Key, with_bytes: bool) -> (Item<S>, Option<Pin>) {

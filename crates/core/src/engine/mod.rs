@@ -101,6 +101,8 @@ pub enum Action<K, S> {
         number: u64,
         /// Its tasks.
         cut: Cut,
+        /// It has all of this node's tasks up to the one with this number.
+        whole_to: u64,
         /// Its versions. Release each pin as soon as its bytes are written: a task may be waiting to change them.
         items: Vec<(Item<S>, Option<Pin>)>,
     },

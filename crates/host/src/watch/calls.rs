@@ -34,7 +34,7 @@ pub(crate) enum Act {
     Remove,
     /// It gives the file another name, under which its bytes may be read.
     MoveAway,
-    /// It opens a folder by its whole path, as Python's imports do.
+    /// It opens a folder by its whole path.
     Enter,
     List,
 }

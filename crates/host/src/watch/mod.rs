@@ -3,6 +3,7 @@
 
 mod calls;
 mod notes;
+mod searches;
 mod sightings;
 mod signals;
 mod surroundings;
@@ -28,6 +29,7 @@ use self::calls::install;
 pub(crate) use self::calls::{Act, Use};
 pub use self::notes::Changes;
 use self::notes::{Bytes, Note, Notes};
+use self::searches::Searches;
 use self::sightings::{Found, Log, Sighting, Witness};
 pub(crate) use self::signals::Tracer;
 pub use self::surroundings::Surroundings;
@@ -98,6 +100,7 @@ struct State {
     /// What the supervisors have seen, once a node has started.
     log: Option<Log>,
     notes: Notes,
+    searches: Searches,
     is_stored: bool,
     /// Lists the files that have become the program's own since the notes were stored. What it has read since is in no
     /// saved work, so the user may still correct that.
@@ -219,10 +222,13 @@ impl Watcher {
                     self.note(state, path.as_ref(), act, makes, found);
                     continue;
                 }
-                Sighting::Listing { folder, names, is_search } => {
+                Sighting::Listing { folder, names, searcher } => {
                     let is_first = !notes.listings.contains_key(&folder);
                     notes.listings.entry(folder.clone()).or_insert(names);
-                    is_search && notes.searched.insert(folder) || is_first
+                    searcher.is_some_and(|thread| state.searches.add(&mut notes.searched, folder, thread)) || is_first
+                }
+                Sighting::Turn { thread, has_started_python } => {
+                    state.searches.turn(&mut notes.searched, thread, has_started_python)
                 }
                 Sighting::Command(name) => notes.commands.insert(name),
                 Sighting::Evasion(how) => notes.doubt.replace(how).is_none(),

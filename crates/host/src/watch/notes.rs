@@ -13,6 +13,7 @@ use ledgerline_files::{hash_file, resolved};
 use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
+use super::surroundings::holds_packages;
 
 const LOG_ENDINGS: [&str; 3] = ["log", "out", "err"];
 
@@ -109,6 +110,11 @@ fn hash_of(value: &impl Serialize) -> Hash {
     blake3::hash(&postcard::to_stdvec(value).expect("these types always serialise")).into()
 }
 
+fn is_like_a_log(name: &OsStr) -> bool {
+    name.as_bytes().starts_with(b".")
+        || LOG_ENDINGS.iter().any(|&log| Path::new(name).extension() == Some(log.as_ref()))
+}
+
 pub(super) fn names_in(folder: &Path) -> BTreeSet<OsString> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name()).collect()
 }
@@ -197,10 +203,6 @@ impl Notes {
     /// No call tells of a pattern. So that is any name but a log's, unless only imports have listed the folder. `logs` are
     /// the files that this command prints to.
     pub fn strangers(&self, around: &Surroundings, logs: &[PathBuf]) -> Vec<(PathBuf, bool)> {
-        let python_path = env::var_os("PYTHONPATH").unwrap_or_default();
-        let python_path = Vec::from_iter(env::split_paths(&python_path).map(|it| resolved(&it)));
-        let is_input = |path: &Path| self.files.get(path.as_os_str()).is_some_and(Note::is_input);
-        let is_read = |path: PathBuf| is_input(&path) || around.inputs.contains(&path);
         // Other tries of a job, and the other jobs of an array, have other numbers.
         let unnumbered =
             |path: &Path| Vec::from_iter(path.as_os_str().as_bytes().iter().copied().filter(|it| !it.is_ascii_digit()));
@@ -209,32 +211,35 @@ impl Notes {
         for (folder, then) in self.listings.iter().map(|(folder, then)| (Path::new(folder), then)) {
             let is_own = |name: &OsString| self.files.get(folder.join(name).as_os_str()).is_some_and(Note::is_own);
             let now = names_in(folder);
-            let opened = then.union(&now).filter(|name| is_input(&folder.join(name)));
+            let opened = then.union(&now).filter(|name| self.is_input(&folder.join(name)));
             let endings = BTreeSet::from_iter(opened.map(|name| Path::new(name).extension()));
-            let is_imported = |name: &OsString| {
-                let is_module = Path::new(name).extension().is_some_and(|it| it == "py" || it == "so");
-                is_read(if is_module { folder.join(name) } else { folder.join(name).join("__init__.py") })
-            };
-            let has_modules =
-                around.has_modules(folder) || python_path.iter().any(|it| it == folder) || then.iter().any(is_imported);
-            let is_searched = !has_modules || self.searched.contains(folder.as_os_str());
             for name in then.symmetric_difference(&now).filter(|name| !is_own(name)) {
                 let (path, ending) = (folder.join(name), Path::new(name).extension());
-                let is_like_a_log = (has_modules || !endings.is_empty())
-                    && (name.as_bytes().starts_with(b".")
-                        || ending.is_some_and(|it| LOG_ENDINGS.iter().any(|log| it == *log)));
+                let is_like_a_log = (around.gets_logs(folder) || !endings.is_empty()) && is_like_a_log(name);
                 let is_log = (is_like_a_log || logs.contains(&unnumbered(&path)))
                     && !(ending.is_some() && endings.contains(&ending));
-                strangers.extend((!around.leaves_out(&path)).then_some((path, is_searched && !is_log)));
+                strangers.extend((!around.leaves_out(&path)).then_some((path, self.is_searched(folder) && !is_log)));
             }
         }
         strangers
     }
 
+    fn is_input(&self, path: &Path) -> bool {
+        self.files.get(path.as_os_str()).is_some_and(Note::is_input)
+    }
+
+    fn is_searched(&self, folder: &Path) -> bool {
+        self.searched.contains(folder.as_os_str()) && !holds_packages(folder)
+    }
+
     /// Forgets the program's passing files.
     pub fn tidy(&mut self) {
         let was_listed = |path: &Path| Some(self.listings.get(path.parent()?.as_os_str())?.contains(path.file_name()?));
-        let is_wanted = |path: &Path| was_listed(path) == Some(true) || path.symlink_metadata().is_ok();
+        let is_wanted = |path: &Path| {
+            was_listed(path) == Some(true)
+                || self.listings.contains_key(path.as_os_str())
+                || path.symlink_metadata().is_ok()
+        };
         self.files.retain(|path, note| *note != Note::Removed || is_wanted(path.as_ref()));
     }
 
@@ -248,11 +253,22 @@ impl Notes {
                 kinds.entry(Path::new(folder).join("*").with_extension(ending)).or_default().insert(name);
             }
         }
-        let is_input = |file: PathBuf| self.files.get(file.as_os_str()).is_some_and(Note::is_input);
-        kinds
-            .retain(|kind, names| !around.leaves_out(kind) && names.iter().all(|it| is_input(kind.with_file_name(it))));
+        let is_read = |kind: &Path, name| self.is_input(&kind.with_file_name(name));
+        kinds.retain(|kind, names| !around.leaves_out(kind) && names.iter().all(|name| is_read(kind, *name)));
         let mut all = Vec::from_iter(self.doubt.iter().map(|_| read("/".as_ref(), FileVersion::Unknown)));
         all.extend(kinds.iter().map(|(kind, names)| read(kind, FileVersion::Contents(hash_of(names)))));
+        for (folder, names) in self.listings.iter().filter(|(folder, _)| self.is_searched(folder.as_ref())) {
+            let folder = Path::new(folder);
+            let is_own = folder.ancestors().any(|it| self.files.get(it.as_os_str()).is_some_and(Note::is_own));
+            let names = names.iter().filter(|name| !around.leaves_out(&folder.join(name)));
+            let (logs, others): (Vec<_>, Vec<_>) = names.partition(|name| is_like_a_log(name));
+            let reads_logs = logs.iter().any(|name| self.is_input(&folder.join(name)));
+            let of_logs = if reads_logs { FileVersion::Names } else { FileVersion::Logs }(hash_of(&logs));
+            let path = folder.join(FileRead::ALL_NAMES);
+            for (path, version) in [(path.join("logs"), of_logs), (path, FileVersion::Names(hash_of(&others)))] {
+                all.push(read(&path, if is_own { FileVersion::Any } else { version }));
+            }
+        }
         all.extend(self.files.iter().map(|(path, note)| read(path.as_ref(), note.version())));
         all.sort_by_key(|file| file.version == FileVersion::Any);
         let rest = all.split_off(all.len().min(FileRead::MOST));

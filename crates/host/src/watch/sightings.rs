@@ -30,13 +30,19 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const UNREAD_BYTES: u64 = 256 << 20;
 /// A supervisor looks at that, and forgets what it has seen, after this many sightings.
 const REMEMBERED: usize = 1 << 14;
+/// Python [looks for these names](../../../../python/_ledgerline_imports.py): once it has started, and in a folder that it
+/// is about to list for an import.
+const STARTED: &str = ".ledgerline-started";
+const IMPORT: &str = ".ledgerline-import";
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Sighting {
     /// How a path was just before a call that may make it.
     Path { path: OsString, act: Act, makes: bool, found: Option<Found> },
-    /// The names in a folder, and whether no import can have asked for them.
-    Listing { folder: OsString, names: BTreeSet<OsString>, is_search: bool },
+    /// The names in a folder, and the thread that has asked for them, unless that was for an import.
+    Listing { folder: OsString, names: BTreeSet<OsString>, searcher: Option<u32> },
+    /// A thread goes on to other code. What it has listed until now was for imports if it `has_started_python`.
+    Turn { thread: u32, has_started_python: bool },
     /// The name of a program that is run.
     Command(OsString),
     /// What the program has done to go unheard.
@@ -98,7 +104,7 @@ impl Log {
 /// How far a thread is through the calls by which Python lists a folder for an import.
 #[derive(PartialEq)]
 enum Step {
-    Measured(PathBuf),
+    Announced(PathBuf),
     Opened(PathBuf),
 }
 
@@ -115,7 +121,7 @@ pub(super) struct Witness {
     /// The records since the last change of a file, which need no repeating.
     told: HashSet<Vec<u8>>,
     count: usize,
-    listed: HashSet<(PathBuf, bool)>,
+    listed: HashSet<(PathBuf, Option<u32>)>,
     steps: HashMap<u32, Step>,
 }
 
@@ -136,6 +142,11 @@ impl Witness {
         if let Some(name) = used.path.file_name().filter(|_| act == Act::Run) {
             self.tell(&Sighting::Command(name.into()), false);
         }
+        if act == Act::Run || used.path.ends_with(STARTED) {
+            // What follows a turn is no repeat of what came before.
+            (self.told, self.listed) = Default::default();
+            self.tell(&Sighting::Turn { thread, has_started_python: act != Act::Run }, false);
+        }
         let path = used.real_path(|step| fs::read_link(step).ok().inspect(|_| self.see(step, Act::Find, false, false)));
         // A descriptor's link may lead to a file that has no name.
         if path.as_os_str().as_bytes().ends_with(b" (deleted)") {
@@ -147,22 +158,22 @@ impl Witness {
         self.follow(thread, path, act);
     }
 
-    /// An import asks for a folder's time, opens it by its whole path and lists it, with no call between.
+    /// An import says so, opens the folder and lists it, with no call between. Any other listing is a search.
     fn follow(&mut self, thread: u32, path: PathBuf, act: Act) {
         let next = match (self.steps.remove(&thread), act) {
-            (_, Act::Measure) => Some(Step::Measured(path)),
-            (Some(Step::Measured(last)), Act::Enter) if last == path => Some(Step::Opened(path)),
+            (_, Act::Find) if path.ends_with(IMPORT) => path.parent().map(|folder| Step::Announced(folder.into())),
+            (Some(Step::Announced(last)), Act::Enter | Act::Find) if last == path => Some(Step::Opened(path)),
             (last, Act::List) => {
-                let is_search = last != Some(Step::Opened(path.clone()));
-                if !self.around.leaves_out(&path) && self.listed.insert((path.clone(), is_search)) {
-                    self.tell(&Sighting::Listing { names: names_in(&path), folder: path.into(), is_search }, false);
+                let searcher = (last != Some(Step::Opened(path.clone()))).then_some(thread);
+                if !self.around.leaves_out(&path) && self.listed.insert((path.clone(), searcher)) {
+                    self.tell(&Sighting::Listing { names: names_in(&path), folder: path.into(), searcher }, false);
                 }
                 last
             }
             _ => None,
         };
-        if self.steps.len() >= REMEMBERED {
-            self.steps.clear();
+        if self.steps.len().max(self.listed.len()) >= REMEMBERED {
+            (self.steps, self.listed) = Default::default();
         }
         self.steps.extend(next.map(|next| (thread, next)));
     }

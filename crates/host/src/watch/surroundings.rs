@@ -91,9 +91,9 @@ impl Surroundings {
         is_the_systems(path) || path.ancestors().any(is_left_out)
     }
 
-    /// Whether Python lists a folder to find modules. Logs and other jobs' files arrive in these all the time.
-    pub(super) fn has_modules(&self, folder: &Path) -> bool {
-        folder == self.working_folder || self.program.parent() == Some(folder) || holds_packages(folder)
+    /// Whether the logs of other tries and other jobs may arrive in a folder.
+    pub(super) fn gets_logs(&self, folder: &Path) -> bool {
+        folder == self.working_folder || self.program.parent() == Some(folder)
     }
 }
 
@@ -104,7 +104,7 @@ fn is_the_systems(path: &Path) -> bool {
 }
 
 /// Python's own modules are in `lib/python3.N`, and the others in `site-packages`.
-fn holds_packages(folder: &Path) -> bool {
+pub(super) fn holds_packages(folder: &Path) -> bool {
     let name = folder.file_name().unwrap_or_default().as_bytes();
     matches!(name, b"site-packages" | b"dist-packages")
         || name.starts_with(b"python3.") && folder.parent().is_some_and(|it| it.ends_with("lib"))

@@ -158,7 +158,8 @@ impl Node {
     /// The next report, other than those that come by the clock.
     pub fn report(&self) -> Report {
         self.next(|report| {
-            (!matches!(report, Report::Status(_) | Report::Marks(_) | Report::Tiles(_))).then_some(report)
+            (!matches!(report, Report::Status(_) | Report::Marks(_) | Report::Tiles(_) | Report::Cut(_)))
+                .then_some(report)
         })
     }
 
