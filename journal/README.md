@@ -214,6 +214,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | page | subject |
 | --- | --- |
 | [what-stays-by-design](what-stays-by-design.md) | four limits that were examined as bugs |
+| [verdicts](verdicts.md) | each loss and wrong result of 0.6.1, with its test or why it has no fix |
 | [admitted-losses](admitted-losses.md) | each loss that 0.6.0 admitted, with its verdict |
 | [what-deletes-data](what-deletes-data.md) | every place that deletes or overwrites users' data |
 | [simulator](simulator.md) | its shape, the bugs that it found, and its long runs |
