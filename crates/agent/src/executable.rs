@@ -1,7 +1,7 @@
 //! The agent's own executable, which is also the program of every flood and task list that its build submits.
 //!
 //! So that file is never shipped. The agent copies it into its store when it is first wanted, and keeps it there.
-//! After an upgrade the copy is a file like any other.
+//! After an upgrade the copy is a file like any other, and the runs that were submitted with it go on under it.
 
 use std::io;
 use std::net::SocketAddr;

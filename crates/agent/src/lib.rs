@@ -44,6 +44,7 @@ use ledgerline_api::options::{Size, random};
 use ledgerline_api::witness::Witness;
 use ledgerline_api::{REQUEST_BYTES, Reply, Request};
 use ledgerline_blobs::Store;
+use ledgerline_core::protocol::Build;
 use ledgerline_files::{about, create_durably, remove_tree};
 use ledgerline_host::disk::{self, blocking};
 use ledgerline_leader::{Leader, Policy, log};
@@ -174,7 +175,9 @@ pub async fn run(
             address,
             size,
             boot: u64::from_le_bytes(random()),
-            release: Some(ledgerline_results::RELEASE.into()),
+            release: Some(Build::this().release.into()),
+            protocols: Some(Build::this().protocols),
+            python: blocking(python::own).await.filter(|it| it.to_str().is_some()).map(Into::into),
             zone: config.zone.clone(),
             no_vote: config.no_vote,
         },

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_api::options::Size;
-use ledgerline_api::package::{ByChunk, SEND_AGAIN};
+use ledgerline_api::package::{Provided, SEND_AGAIN};
 use ledgerline_api::{Reply, Request, RunId};
 use ledgerline_blobs::{Blob, Disk, Offer};
 use ledgerline_coordinator::{Instance, LatestReports, Process};
@@ -179,7 +179,7 @@ impl Runs {
         let prepare = self.prepare(run, spec.clone(), work, sources, turns.clone());
         // It stays listed: if the run is closed before that tidying is over, the next opening must wait for it too.
         let prepare = join_all(state.stopping.get(&run).cloned()).then(|_| prepare).boxed().shared();
-        let nodes = HostedNodes::new(self.machine.clone(), prepare, self.dir(run), sink);
+        let nodes = HostedNodes::new(self.machine.clone(), spec.package.protocol(), prepare, self.dir(run), sink);
         let (processes, output) = (HashMap::new(), Output::new(Instant::now().into_std()));
         let thinner = Thinner::new(hold, spec.options.config(&spec.settings).replay_budget);
         state.hosted.insert(
@@ -475,16 +475,20 @@ impl Runs {
         let (runs, machine) = (Arc::downgrade(self), self.machine.clone());
         let has_cores = agent.config.size.cores > 0;
         let prepare = async move {
-            let (mut by_chunk, mut services) = (None, JoinSet::new());
+            let (mut origin, mut services) = (None, JoinSet::new());
             if work == Work::Program && spec.package.chunk_files.is_some() {
-                let (runs, program) = (runs.clone(), spec.package.files[0].blob);
+                let runs = runs.clone();
                 let tell = move |news| runs.upgrade().into_iter().for_each(|runs| runs.hear_supply(run, &news));
                 let supply = Supply::new(agent.clone(), &spec.package, &sources, spec.options.stall_timeout, tell);
-                let origin;
-                (origin, services) = supply.serve()?;
-                by_chunk = Some(ByChunk { origin, is_agents_own: blocking(move || executable::is(program)).await });
+                (origin, services) = supply.serve().map(|(origin, services)| (Some(origin), services))?;
             }
-            let needs_copies = work == Work::Program && !by_chunk.as_ref().is_some_and(|it| it.is_agents_own);
+            let its_spec = spec.clone();
+            let (is_agents_own, earlier) = blocking(move || {
+                let package = &its_spec.package;
+                (package.runs_on_agents(executable::is), package.pythons.as_ref().and_then(python::Earlier::among))
+            })
+            .await;
+            let needs_copies = work == Work::Program && !(origin.is_some() && is_agents_own);
             let shipped = spec.package.unchecked_files().iter().filter(|file| !file.shared && needs_copies);
             let (relay, Sources { holders, route }) = (agent.store.relay(), sources);
             let fetches =
@@ -506,14 +510,15 @@ impl Runs {
                     }
                 });
             stream::iter(Vec::from_iter(fetches)).buffered(FETCHES_AT_ONCE).try_collect::<()>().await?;
-            let for_python = (agent.clone(), runs.clone(), spec.clone(), dir.join("files"));
+            let for_python = (agent.clone(), runs.clone(), spec.clone(), dir.join("files"), earlier.clone());
             let lay_out = move || {
                 create_durably(&dir).map_err(about(&dir))?;
                 claim(&dir, &logs, &spec.secret).map_err(about(&dir))?;
                 let files = dir.join("files");
                 // Inputs that don't fit must not keep the room that they did get.
                 let laid_out = if work == Work::Program {
-                    spec.package.lay_out(&files, &agent.store, by_chunk)
+                    let python = earlier.as_ref().map(|it| &*it.python);
+                    spec.package.lay_out(&files, &agent.store, Provided { origin, is_agents_own, python })
                 } else {
                     Ok((copier(), Vec::new()))
                 };
@@ -558,9 +563,9 @@ impl Runs {
                 .await
                 .unwrap_or(Err(Unready::Machine("the run has stopped".into())))?;
             if work == Work::Program && has_cores {
-                let (agent, runs, spec, files) = for_python;
+                let (agent, runs, spec, files, earlier) = for_python;
                 let tell = |line: String| runs.upgrade().into_iter().for_each(|runs| runs.say(run, line.clone()));
-                setup = python::equip(setup, (&spec.package, &files), (&agent, &machine), tell).await?;
+                setup = python::equip(setup, (&spec.package, &files), earlier, (&agent, &machine), tell).await?;
             }
             Ok(Arc::new(setup))
         };

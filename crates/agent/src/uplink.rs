@@ -117,7 +117,7 @@ async fn introduce(group: Group<Registry>, seeds: Vec<String>, voters: HashSet<S
 /// Obeys the leader until the link breaks, or until it is quiet and a leader answers elsewhere, whose address is
 /// returned. So the agent leaves a slow leader only once it has found another.
 async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::link::Link) -> io::Result<SocketAddr> {
-    let (mut from, to) = tokio::io::split(link);
+    let (protocol, (mut from, to)) = (link.protocol(), tokio::io::split(link));
     let (up, queue) = mpsc::unbounded_channel();
     let heard = Notify::new();
     let obey = async {
@@ -170,7 +170,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
     let mut told = 1;
     let news = || Some(starvation::stretch()).filter(|&now| std::mem::replace(&mut told, now) != now).map(Up::Starved);
     tokio::select! {
-        broken = session::speak(to, queue, news) => Err(broken.expect_err("this function holds a sender")),
+        broken = session::speak(protocol, to, queue, news) => Err(broken.expect_err("this function holds a sender")),
         broken = obey => broken,
         leader = watch => Ok(leader),
         never = agent.notice.tell(&up) => never,

@@ -4,7 +4,7 @@
 //! run's own and starts the program in the mirror of the submitter's working folder, so relative paths still work.
 //! A flood's inputs are not laid out. Its nodes [read them by chunk](ledgerline_chunks), from their agent.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
@@ -14,10 +14,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_chunks::{Access, Origin};
+use ledgerline_core::protocol::{Build, Protocol};
 pub use ledgerline_files::normalized;
 use ledgerline_files::{Pin, Tree, about, create_private, is_object, remove_tree};
 use ledgerline_host::{Code, Exec, Unready, is_python, set_variables};
-use ledgerline_results::{Provenance, RELEASE};
+use ledgerline_results::Provenance;
 use serde::{Deserialize, Serialize};
 
 /// The most files that a package may have: its program and 50,000 inputs, such as tiles with the files beside them.
@@ -56,14 +57,31 @@ pub struct Package {
     /// If the program reads its inputs by chunk: their catalog, and then their hash list.
     #[serde(default)]
     pub chunk_files: Option<[Input; 2]>,
+    /// The newest protocol that its program and the cluster both spoke at its submission. Releases up to 0.6 stored none.
+    #[serde(default)]
+    pub protocol: Option<Protocol>,
+    /// For a script without a `python`: those that the cluster had then.
+    #[serde(default)]
+    pub pythons: Option<Pythons>,
 }
 
-/// How a machine serves a program that reads its inputs by chunk.
-pub struct ByChunk {
-    /// Where its nodes ask for them.
-    pub origin: Origin,
-    /// Whether the program is the agent's own executable, and so needs no copy.
+/// Where a cluster's machines have one release's Python.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pythons {
+    /// The release.
+    pub release: String,
+    /// Each path that some machine has named.
+    pub paths: BTreeSet<PathBuf>,
+}
+
+/// What a machine has for a program, besides the files in its store.
+pub struct Provided<'a> {
+    /// Where its nodes ask for their inputs, if they read them by chunk.
+    pub origin: Option<Origin>,
+    /// Whether [the agent's own executable runs it](Package::runs_on_agents), so that it needs no copy.
     pub is_agents_own: bool,
+    /// The Python for a script, if it is neither the package's choice nor the agent's own.
+    pub python: Option<&'a Path>,
 }
 
 /// The folders of a [`Package`], with paths as [`normalized`] gives them.
@@ -199,15 +217,36 @@ impl Package {
         self.args.starts_with(&["program", which, "--"].map(|word| Arg::Text(word.into())))
     }
 
-    /// Refuses a flood that was submitted before an upgrade. Its command can't talk to today's agents.
+    /// The protocol that its nodes speak, from its submission to its end.
+    pub fn protocol(&self) -> Protocol {
+        self.protocol.unwrap_or(Protocol::FIRST).max(Build::this().protocols.oldest)
+    }
+
+    /// Whether the command that submitted it can still talk to this build's agents.
+    fn is_understood(&self) -> bool {
+        self.protocol.is_some_and(|it| Build::this().protocols.include(it))
+    }
+
+    /// Whether a machine runs its agent's executable for it. `is_same` says whether that is a given file.
+    ///
+    /// A task list's result does not depend on the build, so any build of its release will do. So will a later release,
+    /// once its own is no longer understood.
+    pub fn runs_on_agents(&self, is_same: impl FnOnce(Blob) -> bool) -> bool {
+        let is_list = self.is_built_in("tasks");
+        let any_will_do = self.provenance.release == Build::this().release || !self.is_understood();
+        is_list && any_will_do || (is_list || self.chunk_files.is_some()) && is_same(self.files[0].blob)
+    }
+
+    /// Refuses a flood whose command, which is its solver, can't talk to this build's agents.
     pub fn check_release(&self) -> Result<(), String> {
-        if !self.is_built_in("flood") || self.provenance.release == RELEASE {
+        if !self.is_built_in("flood") || self.is_understood() {
             return Ok(());
         }
         Err(format!(
-            "this flood was submitted with release {}, and runs only under that. If it has saved, {RELEASE} can neither \
+            "this flood was submitted with release {}, and runs only under that. If it has saved, {} can neither \
              continue those saves nor recompute them. They stay untouched until `rm`: submit the scenario again",
-            self.provenance.release
+            self.provenance.release,
+            Build::this().release
         ))
     }
 
@@ -217,21 +256,20 @@ impl Package {
     }
 
     /// Mirrors the [unchecked files](Self::unchecked_files) under `root`, from a store that holds the shipped ones.
-    pub fn lay_out(&self, root: &Path, store: &Store, by_chunk: Option<ByChunk>) -> Result<(Exec, Vec<Pin>), Unready> {
+    pub fn lay_out(&self, root: &Path, store: &Store, provided: Provided) -> Result<(Exec, Vec<Pin>), Unready> {
+        let Provided { origin, is_agents_own, python } = provided;
         self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
         let mirror = |path: &Path| Self::mirror(root, path);
         remove_tree(root).map_err(about(root))?;
         create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
         let (mut pins, mut program) = (Vec::new(), None);
-        // A task list's result does not depend on the build, so the agent's own executable runs it, also after an upgrade.
-        let runs_agent = self.is_built_in("tasks") || by_chunk.as_ref().is_some_and(|it| it.is_agents_own);
         for (index, file) in self.unchecked_files().iter().enumerate() {
             let place = mirror(&file.path);
             place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
             if file.shared {
                 std::os::unix::fs::symlink(&file.path, &place).map_err(about(&place))?;
                 pins.push(file.pin_shared().map_err(Unready::Run)?);
-            } else if index == 0 && runs_agent {
+            } else if index == 0 && is_agents_own {
                 let agent = format!("/proc/{}/exe", std::process::id());
                 std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
             } else if index == 0 && !is_python(&file.path) {
@@ -250,7 +288,7 @@ impl Package {
         }
         let argument = |arg: &Arg| match arg {
             Arg::Text(text) => text.clone(),
-            Arg::File(index) if by_chunk.is_some() => self.files[*index as usize].path.clone().into(),
+            Arg::File(index) if origin.is_some() => self.files[*index as usize].path.clone().into(),
             Arg::File(index) => mirror(&self.files[*index as usize].path).into(),
             Arg::Path(before, path) if path.is_relative() => [before, path.as_os_str()].join(OsStr::new("")),
             Arg::Path(before, path) => [before, root.as_os_str(), path.as_os_str()].join(OsStr::new("")),
@@ -259,15 +297,16 @@ impl Package {
             let why = "is not on every machine. --python must name a Python that they all have at that path";
             return Err(Unready::Run(format!("{} {why}", python.display())));
         }
-        let mut command = ledgerline_host::command_under(self.python.as_deref(), &mirror(&self.files[0].path));
+        let mut command =
+            ledgerline_host::command_under(self.python.as_deref().or(python), &mirror(&self.files[0].path));
         command.args(self.args.iter().map(argument)).envs(self.env.iter().cloned()).current_dir(mirror(&self.folder));
         command.env(MIRROR_ENV, root);
         for name in self.strays(pins.iter().map(Pin::path).chain([&*mirror(&self.files[0].path)]))? {
             command.env_remove(name);
         }
         pins.extend(program);
-        match by_chunk.zip(self.chunk_files.as_ref()) {
-            Some((ByChunk { origin, .. }, [catalog, _])) => {
+        match origin.zip(self.chunk_files.as_ref()) {
+            Some((origin, [catalog, _])) => {
                 command.env(ledgerline_chunks::ENV, Access { catalog: catalog.blob.into(), origin }.to_env());
                 self.check_shared_storage().map_err(Unready::Run)?;
             }

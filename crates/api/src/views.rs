@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use ledgerline_coordinator::{Ailment, Outcome, View};
 use ledgerline_core::NodeId;
+use ledgerline_core::protocol::Protocol;
 use ledgerline_results::Provenance;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -182,6 +183,8 @@ pub enum Standing {
 pub struct ClusterView {
     /// The machines that have not left, by name.
     pub machines: Vec<MachineView>,
+    /// The protocol that it is on. It moves to a newer one once all machines speak that.
+    pub protocol: Protocol,
     /// How many programs, inputs, and parts of saves and results are not known to have as many copies as the active
     /// machines could give them, or have fewer than two.
     pub short_of_copies: u64,
@@ -220,6 +223,8 @@ pub struct MachineView {
     pub address: SocketAddr,
     /// The release with which its agent last joined.
     pub release: String,
+    /// The newest protocol that this release speaks, unless it is from before 0.7.
+    pub newest_protocol: Option<Protocol>,
     /// The zone that it names.
     pub zone: Option<String>,
     /// Whether it may be reclaimed, and so gets no vote.

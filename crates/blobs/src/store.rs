@@ -478,7 +478,7 @@ impl Store {
                 Err(error) if error.kind() == ErrorKind::NotFound => return link.send(&Reply::Absent).await,
                 Err(error) => return link.send(&Reply::Failed(error.to_string())).await,
             };
-            let reply = [ledgerline_wire::frame::encode(&Reply::Go)?, bytes].concat();
+            let reply = [ledgerline_wire::frame::encode_in(link.protocol(), &Reply::Go)?, bytes].concat();
             within(IDLE_TIMEOUT, async { link.write_all(&reply).await.and(link.flush().await) }).await?;
             let Ok(next) = within(IDLE_TIMEOUT, link.recv(FRAME_LIMIT)).await else { return Ok(()) };
             request = next;

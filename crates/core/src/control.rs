@@ -3,6 +3,9 @@
 //! The agent starts the program with [`CONTROL_FD`] and [`LISTENER_FD`] open and [`NODE_ENV`] set, and sends a
 //! [`Launch`] and then [`Order`]s. The node answers with [`Report`]s, and exits at once when the socket closes.
 //! Every order and report is safe to repeat.
+//!
+//! The launch comes in the run's [protocol](crate::protocol), and the node speaks that to its agent and its peers. It
+//! stays the same when the cluster is upgraded.
 
 mod early;
 mod layout;

@@ -10,6 +10,7 @@ pub mod job;
 pub mod manifest;
 pub mod names;
 pub mod pool;
+pub mod protocol;
 pub mod rules;
 pub mod stamp;
 pub mod walk;

@@ -49,7 +49,7 @@ pub fn is_python(program: &Path) -> bool {
 
 /// The Python that `LEDGERLINE_PYTHON` names, or the one into which this command was installed, which has the matching
 /// module, or else the one on the `PATH`.
-fn python() -> PathBuf {
+pub fn python() -> PathBuf {
     static INSTALLER: OnceLock<Option<PathBuf>> = OnceLock::new();
     // pip puts this script beside the command and points it at its own Python, in an environment or not.
     let ask = || {

@@ -32,13 +32,14 @@ use ledgerline_coordinator::{self as coordinator, Instance, MachineId, Process};
 use ledgerline_core::Edition;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Cores, Order, Report, Settings};
+use ledgerline_core::protocol::Protocol;
 use ledgerline_files::Pin;
 use ledgerline_wire::frame;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-pub use exec::{Exec, command, command_under, is_python, settled_environment};
+pub use exec::{Exec, command, command_under, is_python, python, settled_environment};
 pub use ledgerline_core::control::printing::SUPERVISOR;
 pub use mentions::{Code, set_variables};
 pub use overlay::Overlays;
@@ -182,6 +183,7 @@ impl Event {
 /// One run's nodes on one machine. Dropping it kills them.
 pub struct HostedNodes {
     machine: Arc<Machine>,
+    protocol: Protocol,
     setup: Preparing,
     /// Whether a node has found that a copy which this setup laid out is gone.
     has_lost_copy: Arc<AtomicBool>,
@@ -218,10 +220,11 @@ pub fn folders(disks: &Path) -> Vec<NodeId> {
 }
 
 impl HostedNodes {
-    /// It has no nodes yet. Their folders go in `disks`.
-    pub fn new(machine: Arc<Machine>, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
+    /// It has no nodes yet. They are spoken to in `protocol`, and their folders go in `disks`.
+    pub fn new(machine: Arc<Machine>, protocol: Protocol, setup: Preparing, disks: PathBuf, sink: Sink) -> Self {
         Self {
             machine,
+            protocol,
             setup,
             has_lost_copy: Arc::default(),
             software: Arc::default(),
@@ -262,11 +265,11 @@ impl HostedNodes {
             }
             Command::Order(instance, ref order) => {
                 let alive = self.folders.get(&instance.node).and_then(|used| used.alive.as_ref());
-                send(alive.filter(|alive| alive.instance == instance), order);
+                send(self.protocol, alive.filter(|alive| alive.instance == instance), order);
             }
             Command::Broadcast(epoch, ref order) => {
                 let alive = self.folders.values().filter_map(|used| used.alive.as_ref());
-                send(alive.filter(|alive| alive.instance.epoch == epoch), order);
+                send(self.protocol, alive.filter(|alive| alive.instance.epoch == epoch), order);
             }
         }
     }
@@ -276,7 +279,7 @@ impl HostedNodes {
         let (kill, mut killed) = oneshot::channel();
         let (machine, setup, sink) = (self.machine.clone(), self.setup.clone(), self.sink.clone());
         let (dir, software) = (node_dir(&self.disks, instance.node), self.software.clone());
-        let has_lost_copy = self.has_lost_copy.clone();
+        let (has_lost_copy, protocol) = (self.has_lost_copy.clone(), self.protocol);
         self.reuse_folder(instance.node, Some(Alive { instance, orders, kill }), async move {
             let setup = tokio::select! {
                 biased;
@@ -297,6 +300,7 @@ impl HostedNodes {
                         instance,
                         borrowed_workers,
                         edition,
+                        protocol,
                         dir,
                         sink,
                     }
@@ -328,8 +332,8 @@ impl HostedNodes {
     }
 }
 
-fn send<'a>(to: impl IntoIterator<Item = &'a Alive>, order: &Order) {
-    let frame: Frame = frame::encode(order).expect("an order fits a frame").into();
+fn send<'a>(protocol: Protocol, to: impl IntoIterator<Item = &'a Alive>, order: &Order) {
+    let frame: Frame = frame::encode_in(protocol, order).expect("an order fits its run's frames").into();
     for alive in to {
         // The node may have died, which its own event reports.
         let _ = alive.orders.send(frame.clone());

@@ -49,6 +49,7 @@ pub(super) struct Node {
     pub instance: Instance,
     pub borrowed_workers: u32,
     pub edition: Edition,
+    pub protocol: frame::Protocol,
     pub dir: PathBuf,
     pub sink: Sink,
 }
@@ -206,7 +207,7 @@ impl Node {
         mut answers: mpsc::UnboundedReceiver<Order>,
         liveness: &Liveness,
     ) -> io::Result<()> {
-        frame::write_async(&mut to, &launch).await?;
+        frame::write_in(self.protocol, &mut to, &launch).await?;
         loop {
             let mut batch = Vec::new();
             tokio::select! {
@@ -214,8 +215,8 @@ impl Node {
                     0 => return Ok(()),
                     _ => to.write_all(&batch.concat()).await?,
                 },
-                Some(answer) = answers.recv() => frame::write_async(&mut to, &answer).await?,
-                question = liveness.ping() => frame::write_async(&mut to, &question).await?,
+                Some(answer) = answers.recv() => frame::write_in(self.protocol, &mut to, &answer).await?,
+                question = liveness.ping() => frame::write_in(self.protocol, &mut to, &question).await?,
             }
         }
     }

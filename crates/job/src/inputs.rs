@@ -10,9 +10,10 @@ use anyhow::Result;
 use ledgerline_agent::python::Requirements;
 use ledgerline_blobs::Blob;
 use ledgerline_chunks::objects::Object;
+use ledgerline_core::protocol::Build;
 use ledgerline_files::{Tree, about, follow_links, in_parallel, is_object, resolved, shown};
 use ledgerline_host::is_python;
-use ledgerline_results::{Provenance, RELEASE, Source, Start, path_in};
+use ledgerline_results::{Provenance, Source, Start, path_in};
 
 use crate::exit::bad_input;
 use crate::imports::{drop_stale_bytecode, modules_on_the_path, own_modules};
@@ -159,7 +160,8 @@ impl Job {
         }
         let command = words.iter().map(|word| word.to_string_lossy().into_owned()).collect();
         let requirements = self.requirements.as_ref().map(|it| it.path.display().to_string());
-        let mut provenance = Provenance { release: RELEASE.into(), command, requirements, ..Provenance::default() };
+        let release = Build::this().release.into();
+        let mut provenance = Provenance { release, command, requirements, ..Provenance::default() };
         let mut inputs = Vec::new();
         for Hashed { path, hash, tree } in list.iter().chain(hashed) {
             let place = absolute(path)?;

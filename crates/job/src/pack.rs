@@ -154,8 +154,19 @@ impl Parcel {
         let identity = job.identity(1, &self.words, &hashed, sent);
         // Its links are not followed: an environment's Python is a link to the system's.
         let python = self.python.as_deref().map(normalized).transpose()?;
-        let package =
-            Package { files, args, folder, env, python, provenance: start.provenance.clone(), folders, chunk_files };
+        let protocol = Some(ledgerline_core::protocol::Build::this().protocols.newest);
+        let package = Package {
+            files,
+            args,
+            folder,
+            env,
+            python,
+            provenance: start.provenance.clone(),
+            folders,
+            chunk_files,
+            protocol,
+            pythons: None,
+        };
         package.check().map_err(bad_input)?;
         Ok(Contents { package, files: local, start, size: job.size()?, identity, notes })
     }

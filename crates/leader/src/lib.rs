@@ -34,6 +34,7 @@ mod store;
 mod submit;
 mod tally;
 mod token;
+mod upgrade;
 mod voters;
 mod witnesses;
 mod zones;
@@ -203,7 +204,7 @@ impl Leader {
             Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick(), self.tend_upgrade()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");
@@ -212,7 +213,7 @@ impl Leader {
 
     /// Commits an edit. If that fails this leader steps down, and the caller is dropped.
     async fn commit(&self, edit: Edit) {
-        let change = Change::In(self.fencing_token, edit);
+        let change = self.for_all_machines(Change::In(self.fencing_token, edit));
         if Registry::confirms(&change) {
             self.hear_witnesses().await;
             self.until_anchor_is_met().await;

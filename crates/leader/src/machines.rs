@@ -336,6 +336,7 @@ impl Leader {
                     name: machine.profile.name.clone(),
                     address: machine.profile.address,
                     release: machine.profile.release.as_deref().unwrap_or(ledgerline_results::FIRST_RELEASE).into(),
+                    newest_protocol: machine.profile.protocols.map(|it| it.newest),
                     zone: machine.profile.zone.clone(),
                     no_vote: machine.profile.no_vote,
                     on_notice,
@@ -366,6 +367,7 @@ impl Leader {
             let saves_short: u64 = registry.runs.iter().map(parts_short).sum();
             let zones = live.zone_views(registry, &electorates);
             ClusterView {
+                protocol: registry.protocol(),
                 machines,
                 any_zone_may_go: !zones.is_empty() && zones.iter().all(|zone| zone.needed_for.is_none()),
                 zones,

@@ -102,11 +102,11 @@ impl Leader {
             asks,
             unanswered,
         });
-        let (from, to) = tokio::io::split(link);
+        let (protocol, (from, to)) = (link.protocol(), tokio::io::split(link));
         let mut told = None;
         let news = || self.group.confirmation().filter(|it| it.renew(&mut told)).map(Down::Confirmed);
         let result = tokio::select! {
-            result = session::speak(to, queue, news) => result,
+            result = session::speak(protocol, to, queue, news) => result,
             result = self.listen(from, &session) => result,
             () = session.ended.cancelled() => Ok(()),
         };
@@ -144,10 +144,12 @@ impl Leader {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         self.check_reach(id, &hello.profile).await?;
-        if enrolled.is_none_or(|it| it.profile != hello.profile) {
+        let speaks = || self.group.peek(|registry| registry.check_speaks(&hello.profile));
+        if speaks().is_ok() && enrolled.is_none_or(|it| it.profile != hello.profile) {
             self.commit(Edit::Enrol(hello.profile.clone())).await;
         }
-        Ok(Verdict::Welcome { cluster })
+        // The cluster may have moved on just before that commit.
+        Ok(speaks().map_or_else(Verdict::Refused, |()| Verdict::Welcome { cluster }))
     }
 
     async fn listen(self: &Arc<Self>, mut from: ReadHalf<Link>, session: &Arc<Session>) -> io::Result<()> {

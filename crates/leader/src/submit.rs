@@ -52,8 +52,8 @@ impl Leader {
             ));
         }
         let sources = submission.sources.clone();
-        let is_flood = submission.package.is_built_in("flood");
-        let application = submission.store.clone().map(|storing| self.application(storing, is_flood, owner, &token));
+        let application =
+            submission.store.clone().map(|storing| self.application(storing, &submission.package, owner, &token));
         let mut run = self.with(|live, registry| admit(live, registry, owner, submission))?;
         if let Some(application) = &application
             && let Err(error) = application.check(&run.spec.options).await
@@ -148,7 +148,8 @@ fn check(submission: &Submission) -> Result<(), String> {
 
 /// Settles what the submission leaves open, and refuses a run that could never start.
 fn admit(live: &Live, registry: &Registry, owner: &str, submission: Submission) -> Result<Run, String> {
-    let Submission { name, priority, options, package, .. } = submission;
+    let Submission { name, priority, options, mut package, .. } = submission;
+    registry.settle_release(&mut package);
     if priority == Priority::High && !registry.may_hurry(owner) {
         return Err(format!(
             "{owner} may not use --priority high: ask the cluster's admin for `ledgerline credentials allow-high {owner}`"

@@ -92,6 +92,8 @@ mod tests {
             python: None,
             folders: Default::default(),
             chunk_files: None,
+            protocol: None,
+            pythons: None,
             provenance: Provenance { release: release.into(), command: vec!["tasks".into()], ..Provenance::default() },
         };
         let options = RunOptions {

@@ -18,6 +18,7 @@ use ledgerline_coordinator::{
 };
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{self, Cores, Order, PART_FILE};
+use ledgerline_core::protocol::Build;
 use ledgerline_files::{about, create_durably};
 use ledgerline_results::{self as results, Folder, Report};
 use tokio::io::AsyncWriteExt;
@@ -177,7 +178,7 @@ impl Launcher {
             coordinator.handle(began.elapsed(), Event::MachineUp(machine));
             let machine = Machine::on_loopback()?;
             let sink = Arc::new(move |event| drop(sender.send((id, event))));
-            hosts.push(HostedNodes::new(Arc::new(machine), setup.clone(), dir, sink));
+            hosts.push(HostedNodes::new(Arc::new(machine), Build::this().protocols.newest, setup.clone(), dir, sink));
         }
         Ok(Self {
             coordinator,

@@ -33,7 +33,7 @@ pub fn join() -> Option<(Walk, Program, Courier)> {
     ONCE.call_once(|| sockets = Some((inherit(CONTROL_FD), inherit(LISTENER_FD))));
     let (control, listener) = sockets.expect("a program that runs on a cluster may open only one flow");
     let control = UnixStream::from(control);
-    let launch: Launch = frame::read(&mut &control, ORDER_LIMIT).unwrap_or_else(|error| {
+    let launch: Launch = frame::read_launch(&mut &control, ORDER_LIMIT).unwrap_or_else(|error| {
         eprintln!("error: can't join the run: {error}. Build the program with the cluster's version of Ledgerline");
         exit(1)
     });

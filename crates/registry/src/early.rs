@@ -57,8 +57,18 @@ mod tests {
         });
         let options: RunOptions = from_value(options).unwrap();
         let (files, args, folder, env, python, provenance) = Default::default();
-        let package =
-            Package { files, args, folder, env, python, provenance, folders: Default::default(), chunk_files: None };
+        let package = Package {
+            files,
+            args,
+            folder,
+            env,
+            python,
+            provenance,
+            folders: Default::default(),
+            chunk_files: None,
+            protocol: None,
+            pythons: None,
+        };
         let spec = Spec { settings: options.settings(Size::new(1, 1 << 30)), options, package, secret: [0; 32] };
         let (submitted, stage, log) = (std::time::UNIX_EPOCH, Stage::Queued, Log::default());
         let run = json!({

@@ -40,8 +40,17 @@ mod tests {
         assert_eq!(cores(&registry), [0, 0, 4]);
         for (name, offered, left) in [("a", 0, &[0, 4][..]), ("b", 2, &[0]), ("b", 2, &[0]), ("c", 2, &[])] {
             let (address, size) = (([127, 0, 0, 1], 1).into(), Size::new(offered, 1));
-            let profile =
-                Profile { name: name.into(), address, size, boot: 0, release: None, zone: None, no_vote: true };
+            let profile = Profile {
+                name: name.into(),
+                address,
+                size,
+                boot: 0,
+                release: None,
+                protocols: None,
+                python: None,
+                zone: None,
+                no_vote: true,
+            };
             registry.apply(Change::In(1, Edit::Enrol(profile)));
             assert_eq!(cores(&registry), left);
         }

@@ -1,6 +1,7 @@
 //! The cluster's replicated state: its machines and its runs. It never sees a task or a tile.
 //!
-//! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and nothing more.
+//! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and once a
+//! protocol is released, the mark of [the next](ledgerline_core::protocol).
 
 mod coverage;
 mod early;
@@ -10,6 +11,7 @@ mod log;
 mod run;
 pub mod session;
 pub mod store;
+mod upgrade;
 pub mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +25,7 @@ use ledgerline_blobs::Blob;
 use ledgerline_coordinator::{Ailment, Cause, MachineId, Outcome, Place, Record, State, View};
 use ledgerline_core::NodeId;
 use ledgerline_core::control::Settings;
+use ledgerline_core::protocol::Protocols;
 use ledgerline_queue::Allotment;
 use ledgerline_wire::credentials::Role;
 use serde::{Deserialize, Serialize};
@@ -31,6 +34,7 @@ pub use crate::coverage::Coverage;
 pub use crate::log::Log;
 pub use crate::run::{Contents, Ending, Removed, Run, Spec, Stage, receipt};
 use crate::session::Keep;
+pub use crate::upgrade::Adopted;
 
 /// How far removals fill [`Registry::removed_parts`] while some machine is off. Its copies of further parts go once it is
 /// back, like any file that no run needs.
@@ -46,6 +50,9 @@ pub struct Registry {
     pub cluster: u64,
     /// Counts leaders. A change made for an earlier one is ignored, however late it arrives.
     pub fencing_token: u64,
+    /// See [`Registry::protocol`].
+    #[serde(default)]
+    protocol: Adopted,
     /// Every machine that has ever joined, but for the reclaimed ones that have been forgotten.
     pub machines: BTreeMap<MachineId, Enrolled>,
     /// Every run that has not been removed.
@@ -112,6 +119,12 @@ pub struct Profile {
     /// Its agent's release. The first release stored none.
     #[serde(default)]
     pub release: Option<String>,
+    /// What its agent speaks. Releases up to 0.6 stored none.
+    #[serde(default)]
+    pub protocols: Option<Protocols>,
+    /// The Python that its agent runs scripts with.
+    #[serde(default)]
+    pub python: Option<std::path::PathBuf>,
     /// The zone that it names.
     #[serde(default)]
     pub zone: Option<String>,
@@ -214,6 +227,8 @@ pub enum Edit {
     MissedStarts(u64),
     /// Says which file the early part of this number is, if the run's record withholds it. It comes before [`Edit::EarlyPart`].
     WithheldPart(RunId, u64, Blob),
+    /// Moves the cluster on to this protocol, unless some machine lacks it.
+    Adopt(Adopted),
     /// What is wrong with a machine, or that it is well again.
     Sick(MachineId, Option<Ailment>),
 }
@@ -404,6 +419,7 @@ impl Registry {
                 parts.iter().for_each(|part| early.forget(part));
             }
             Edit::Store(id, edit) => self.runs.get_mut(&id)?.edit_store(edit)?,
+            Edit::Adopt(protocol) => self.adopt(protocol),
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::AllowHigh(name, true) => _ = self.high_priority.insert(name),
             Edit::AllowHigh(name, false) => _ = self.high_priority.remove(&name),

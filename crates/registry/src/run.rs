@@ -270,7 +270,7 @@ impl Run {
         let fetched = self.store.as_ref().filter(|store| store.stored.is_some()).map(|store| store.claim.release());
         match has_saves || !self.early_parts.is_empty() || self.may_have_lost_record {
             true => Edition::of_saves(fetched.unwrap_or(release)),
-            false => Edition::CURRENT,
+            false => self.spec.package.protocol().edition(),
         }
     }
 

@@ -279,6 +279,7 @@ pub fn hold_among(cores: u32) -> Option<Duration> {
 
 /// Sends what arrives in `queue`, in batches, until it closes or the link breaks. Each batch takes the `news` along.
 pub async fn speak<T: Serialize>(
+    protocol: frame::Protocol,
     mut to: WriteHalf<Link>,
     mut queue: mpsc::UnboundedReceiver<T>,
     mut news: impl FnMut() -> Option<T>,
@@ -286,7 +287,7 @@ pub async fn speak<T: Serialize>(
     let mut batch = Vec::new();
     while tokio::time::timeout(HEARTBEAT, queue.recv_many(&mut batch, BATCH)).await != Ok(0) {
         batch.extend(news());
-        frame::write_async(&mut to, &batch).await?;
+        frame::write_in(protocol, &mut to, &batch).await?;
         batch.clear();
     }
     Ok(())

@@ -34,6 +34,8 @@ pub struct Applicant {
     pub start: Start,
     /// Whether its program is the flood solver. It is given another solver's results of its scenario, and never its saves.
     pub is_flood: bool,
+    /// The release of the command that submits it, which need not be the leader's.
+    pub release: String,
     /// The cluster that it is submitted to.
     pub cluster: u64,
     /// The submissions there whose runs may yet store something. Its others have ended with nothing, or were removed.
@@ -89,7 +91,7 @@ impl Outside {
             owner: owner.clone(),
             finding: None,
             follows,
-            release: Some(env!("CARGO_PKG_VERSION").into()),
+            release: Some(applicant.release.clone()),
             cluster: Some(applicant.cluster),
         };
         let fresh = Admission { claim, may_write: true, has_work: false, manifests: Vec::new() };

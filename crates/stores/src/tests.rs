@@ -18,7 +18,17 @@ use crate::listing::Object;
 fn applicant(number: u8, start: Start) -> Applicant {
     let identity = Identity { program: [1; 32], args: [2; 32], inputs: [3; 32] };
     let (owner, busy) = ("ana".into(), Vec::from_iter((0..number).map(|it| [it; 32])));
-    Applicant { submission: [number; 32], identity, owner, admin: "admin", start, is_flood: false, cluster: 1, busy }
+    Applicant {
+        submission: [number; 32],
+        identity,
+        owner,
+        admin: "admin",
+        start,
+        is_flood: false,
+        release: "0.7.0".into(),
+        cluster: 1,
+        busy,
+    }
 }
 
 /// Does what a submission and its run do. Returns its claim, and whether there is work to go on from.

@@ -1,8 +1,8 @@
 //! Connections to an agent's one port: mutual TLS, then a frame that names the service, then the agent's verdict.
 //!
 //! A peer that doesn't offer Ledgerline's ALPN protocol, such as `curl` with a credentials file, sends no such frame
-//! and gets [`Service::Http`]. The protocol's name has the release in it, since any message may differ between two
-//! releases and still decode. All releases also share one name, under which the agent only says why it refuses.
+//! and gets [`Service::Http`]. Each [`Protocol`] has a name there, and a link gets the newest that both ends speak.
+//! All releases also share one name, under which the agent only says why it refuses.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -21,12 +21,11 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::credentials::{Credentials, Role};
+use crate::frame::{Build, Protocol};
 use crate::node::Switchboard;
 use crate::unproved::Unproved;
 use crate::{frame, socket, starvation, tls};
 
-const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const ALPN: &[u8] = concat!("ledgerline/", env!("CARGO_PKG_VERSION")).as_bytes();
 const ALPN_ANY_RELEASE: &[u8] = b"ledgerline";
 /// The version of the two frames that are sent under [`ALPN_ANY_RELEASE`]. It never changes.
 const ANY_RELEASE_FRAME: u8 = 2;
@@ -71,13 +70,31 @@ pub struct Link {
     // rustls reads 4 KiB at a time, so the buffer goes beneath it.
     stream: Box<TlsStream<BufReader<TcpStream>>>,
     peer: Role,
+    protocol: Protocol,
+}
+
+/// A protocol's name in TLS. Releases up to 0.6 had their own number there.
+fn alpn(protocol: Protocol) -> Vec<u8> {
+    format!("ledgerline/protocol-{}", protocol.0).into()
+}
+
+/// The names that this build offers, the best first.
+fn alpn_names() -> Vec<Vec<u8>> {
+    Build::this().protocols.newest_first().map(alpn).chain([ALPN_ANY_RELEASE.into()]).collect()
 }
 
 impl Link {
     fn new(stream: TlsStream<BufReader<TcpStream>>) -> io::Result<Self> {
         let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let peer = shown.and_then(Role::named_in).ok_or_else(|| refusal("the peer's certificate names no role"))?;
-        Ok(Self { stream: Box::new(stream), peer })
+        let (ours, name) = (Build::this().protocols, stream.get_ref().1.alpn_protocol());
+        let protocol = ours.newest_first().find(|&it| name == Some(&alpn(it))).unwrap_or(ours.oldest);
+        Ok(Self { stream: Box::new(stream), peer, protocol })
+    }
+
+    /// The protocol in which it sends.
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
     }
 
     /// Who is at the other end.
@@ -111,7 +128,7 @@ impl Link {
 
     /// Sends one frame.
     pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        frame::write_async(self, message).await
+        frame::write_in(self.protocol, self, message).await
     }
 
     /// Receives one frame of at most `limit` bytes. Cancelling it spoils the link.
@@ -119,8 +136,13 @@ impl Link {
         frame::read_async(self, limit).await
     }
 
-    fn protocol(&self) -> Option<&[u8]> {
-        self.stream.get_ref().1.alpn_protocol()
+    fn is_named(&self, name: &[u8]) -> bool {
+        self.stream.get_ref().1.alpn_protocol() == Some(name)
+    }
+
+    /// Whether its ends have a protocol in common.
+    fn has_agreed(&self) -> bool {
+        self.is_named(&alpn(self.protocol))
     }
 
     async fn send_to_any_release(&mut self, message: &impl Serialize) -> io::Result<()> {
@@ -132,7 +154,7 @@ impl Link {
 
     async fn recv_from_any_release<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         self.read_u8().await?;
-        frame::read_async(&mut [frame::VERSION].chain(self), OPENING_FRAME_LIMIT).await
+        frame::read_async(&mut [self.protocol.0].chain(self), OPENING_FRAME_LIMIT).await
     }
 
     /// Sends a request and receives its reply. After an error the link must be dropped.
@@ -169,7 +191,7 @@ impl Dialer {
     /// A dialer that shows these credentials.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
         let mut config = credentials.client_config()?;
-        config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec()];
+        config.alpn_protocols = alpn_names();
         Ok(Self(Arc::new(config).into()))
     }
 
@@ -178,12 +200,13 @@ impl Dialer {
         let dial = async {
             let socket = buffered(TcpStream::connect(address).await?)?;
             let mut link = Link::new(self.0.connect(tls::any_server(), socket).await.map_err(explain)?.into())?;
-            if link.protocol() != Some(ALPN) {
+            if !link.has_agreed() {
                 link.send_to_any_release(&service).await?;
                 // Only the first release admits a peer under that name.
                 let verdict: Result<(), String> = link.recv_from_any_release().await?;
-                let why = verdict.err().unwrap_or_else(|| another_release("0.1.0"));
-                return Err(refusal(&format!("{why}. This is {RELEASE}")));
+                let why = verdict.err().unwrap_or_else(|| "the cluster runs release 0.1.0 of Ledgerline".into());
+                let Build { release, protocols } = Build::this();
+                return Err(refusal(&format!("{why}. This is {release}, which speaks {protocols}")));
             }
             link.send(&service).await?;
             link.recv::<Result<(), String>>(OPENING_FRAME_LIMIT).await?.map_err(|why| refusal(&why))?;
@@ -218,7 +241,7 @@ where
     // A whole cluster may dial at once, and a dial that finds the queue full waits a second. The kernel caps this.
     socket2::SockRef::from(&listener).listen(i32::MAX)?;
     let mut config = credentials.server_config()?;
-    config.alpn_protocols = vec![ALPN.to_vec(), ALPN_ANY_RELEASE.to_vec(), b"http/1.1".to_vec()];
+    config.alpn_protocols = [alpn_names(), vec![b"http/1.1".to_vec()]].concat();
     let shared = Arc::new((TlsAcceptor::from(Arc::new(config)), nodes, handle));
     let (mut connections, mut unproved) = (JoinSet::new(), Unproved::new(1));
     // One more than the limit, for the connection that takes another's place. The next waits until that has closed.
@@ -254,24 +277,22 @@ async fn admit(acceptor: &TlsAcceptor, nodes: &Switchboard, socket: TcpStream) -
         return Ok(None);
     }
     let mut link = Link::new(acceptor.accept(buffered(socket)?).await?.into())?;
-    match link.protocol() {
-        Some(ALPN) => {}
-        Some(ALPN_ANY_RELEASE) => {
-            link.recv_from_any_release::<u8>().await?;
-            link.send_to_any_release(&Err::<(), _>(another_release(RELEASE))).await?;
-            return Err(refusal("the peer is of another release"));
-        }
-        _ => return Ok(Some((Service::Http, link))),
+    if link.is_named(ALPN_ANY_RELEASE) {
+        let Build { release, protocols } = Build::this();
+        let why = format!(
+            "the cluster runs release {release} of Ledgerline, and its commands and agents must speak {protocols}"
+        );
+        link.recv_from_any_release::<u8>().await?;
+        link.send_to_any_release(&Err::<(), _>(why + ", as that release does")).await?;
+        return Err(refusal("the peer is of another release"));
+    } else if !link.has_agreed() {
+        return Ok(Some((Service::Http, link)));
     }
     let service: Service = link.recv(OPENING_FRAME_LIMIT).await?;
     let verdict = service.admits(&link.peer);
     link.send(&verdict).await?;
     verdict.map_err(|why| refusal(&why))?;
     Ok(Some((service, link)))
-}
-
-fn another_release(cluster: &str) -> String {
-    format!("the cluster runs release {cluster} of Ledgerline, and its commands and agents must be of the same")
 }
 
 fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -320,6 +341,8 @@ impl AsyncWrite for Link {
 mod tests {
     use super::*;
 
+    const RELEASE: &str = Build::COMPILED.release;
+
     async fn listen() -> (Credentials, TcpListener, SocketAddr) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -331,7 +354,9 @@ mod tests {
         let (machine, listener, address) = listen().await;
         let mut config = machine.client_config().unwrap();
         tokio::spawn(async move { serve(listener, &machine, |_, _| async { Ok(()) }).await });
-        for offered in [&["ledgerline"][..], &["ledgerline/99.0.0", "ledgerline"]] {
+        for offered in
+            [&["ledgerline"][..], &["ledgerline/0.6.1", "ledgerline"], &["ledgerline/protocol-99", "ledgerline"]]
+        {
             config.alpn_protocols = offered.iter().map(|name| name.as_bytes().to_vec()).collect();
             let socket = TcpStream::connect(address).await.unwrap();
             let mut stream =

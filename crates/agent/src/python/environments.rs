@@ -14,7 +14,6 @@ use ledgerline_api::hash_value;
 use ledgerline_files::{about, create_private, if_present, remove_tree, sync};
 use ledgerline_host::disk::blocking;
 use ledgerline_host::{Exec, Machine, Supervised, Unready};
-use ledgerline_results::RELEASE;
 
 use super::Requirements;
 
@@ -73,7 +72,8 @@ impl Environments {
         let subject = format!("the Python environment of {}", requirements.path.display());
         let failure = |why: &str| format!("{name} can't build {subject}: {}", why.trim());
         let unready = |error: io::Error| Unready::Run(failure(&error.to_string()));
-        let about_base = ask(base, None, machine).await.map_err(unready)?;
+        let release = &requirements.release.clone();
+        let about_base = ask(base, release, None, machine).await.map_err(unready)?;
         let (contents, requirements) = blocking(move || requirements.hash().map(|hash| (hash, requirements))).await?;
         let hash = blake3::Hash::from(hash_value(&(contents, requirements.sources(), about_base, BUILDER)));
         let environment = loop {
@@ -82,7 +82,7 @@ impl Environments {
             let (all, ready) = (self.clone(), environment.dir.join(READY));
             if !ready.exists() {
                 break environment;
-            } else if ask(base, Some(&ready), machine).await.map_err(unready)?.ends_with(b"True\n") {
+            } else if ask(base, release, Some(&ready), machine).await.map_err(unready)?.ends_with(b"True\n") {
                 return Ok(environment);
             }
             tell(format!("on {name}, a file in {subject} has changed"));
@@ -95,7 +95,7 @@ impl Environments {
         let order = order.ok_or_else(|| Unready::Run(failure("a package's file has just changed. Try again")))?;
 
         tell(format!("{name} is building {subject}"));
-        let (began, exec) = (Instant::now(), Exec::of(builder(base).arg(order.path())));
+        let (began, exec) = (Instant::now(), Exec::of(builder(base, release).arg(order.path())));
         let status = Supervised::start(machine, exec).await?.wait().await?;
         if status.success() {
             tell(format!("{name} has built the Python environment, in {:.0} s", began.elapsed().as_secs_f64()));
@@ -133,16 +133,16 @@ impl Environments {
     }
 }
 
-fn builder(base: &Path) -> Command {
+fn builder(base: &Path, release: &str) -> Command {
     let mut command = Command::new(base);
     // This path works even after an upgrade has replaced the file.
-    command.args(["-P", "-c", BUILDER, RELEASE, &format!("/proc/{}/exe", std::process::id())]);
+    command.args(["-P", "-c", BUILDER, release, &format!("/proc/{}/exe", std::process::id())]);
     command
 }
 
 /// All that an environment takes from the Python under it, or else whether the one that is `ready` is sound.
-async fn ask(base: &Path, ready: Option<&Path>, machine: &Machine) -> io::Result<Vec<u8>> {
-    let mut command = tokio::process::Command::from(builder(base));
+async fn ask(base: &Path, release: &str, ready: Option<&Path>, machine: &Machine) -> io::Result<Vec<u8>> {
+    let mut command = tokio::process::Command::from(builder(base, release));
     command.args(ready).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let said = machine.spawn(command).await.map_err(about(base))?.wait_with_output().await?;
     let why = || format!("it is no working Python of 3.11 or later: {}", String::from_utf8_lossy(&said.stderr));

@@ -8,7 +8,7 @@ use ledgerline_blobs::Disk;
 use ledgerline_host::disk::blocking;
 use ledgerline_host::{Machine, Setup, Unready};
 
-use super::{Environments, Requirements};
+use super::{Earlier, Environments, Requirements};
 use crate::{Agent, folder};
 
 /// The least and the most time between two looks for environments that have expired.
@@ -22,12 +22,14 @@ fn environments(agent: &Agent) -> Environments {
 pub(crate) async fn equip(
     mut setup: Setup,
     (package, root): (&Package, &Path),
+    earlier: Option<Earlier>,
     (agent, machine): (&Agent, &Machine),
     tell: impl Fn(String),
 ) -> Result<Setup, Unready> {
     let Some(path) = package.provenance.requirements.clone() else { return Ok(setup) };
     let (root, folder, name) = (root.to_owned(), package.folder.clone(), &agent.config.name);
-    let requirements = blocking(move || Requirements::read(&root, &folder, path.as_ref())).await;
+    let release = earlier.map_or(ledgerline_results::RELEASE.into(), |it| it.release);
+    let requirements = blocking(move || Requirements::read_under(release, &root, &folder, path.as_ref())).await;
     let requirements = requirements.map_err(|error| Unready::Run(format!("on {name}, {error:#}")))?;
     let environment = environments(agent).get(requirements, setup.exec.program.as_ref(), (machine, name), tell).await?;
     setup.exec.program = environment.python().into();

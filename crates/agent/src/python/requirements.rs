@@ -28,6 +28,8 @@ const PASSED_ON: &str = "-i --index-url --extra-index-url --no-index --trusted-h
 pub struct Requirements {
     /// The file or folder, as [`normalized`] gives it.
     pub path: PathBuf,
+    /// The release of Ledgerline that goes with them.
+    pub(super) release: String,
     pub(super) lines: Lines,
     /// The files to install from. To pip, all that came from one folder lie in one, which has a number as its name.
     pub(super) archives: Vec<(String, PathBuf)>,
@@ -48,8 +50,13 @@ impl Requirements {
     /// Reads `path`, for a command whose working folder is `folder`. All files are [mirrored](Package::mirror) under
     /// `root`, which is `/` for the originals. It blocks.
     pub fn read(root: &Path, folder: &Path, path: &Path) -> Result<Self> {
+        Self::read_under(RELEASE.into(), root, folder, path)
+    }
+
+    /// The same for a script that runs under this release, which may be an earlier one.
+    pub(super) fn read_under(release: String, root: &Path, folder: &Path, path: &Path) -> Result<Self> {
         let path = normalized(&folder.join(path))?;
-        let found = Self { path: path.clone(), ..Self::default() };
+        let found = Self { path: path.clone(), release, ..Self::default() };
         let mut reader = Reader { root, folder, numbered: Vec::new(), found };
         if reader.place(&path).is_dir() { reader.wheels(&path) } else { reader.file(&path) }?;
         Ok(reader.found)
@@ -205,7 +212,7 @@ impl Reader<'_> {
         if !is_local && is_fixed {
             self.add(name, version, format!("{what} {rest}"))
         } else if is_ledgerline(name) {
-            check_release(version)
+            check_release(version, &self.found.release)
         } else if is_local {
             bail!("`{what}` names no wheel on this computer. {FREEZE}. If no index has the package, {MAKE_WHEEL}")
         } else {
@@ -218,7 +225,11 @@ impl Reader<'_> {
 
     fn add(&mut self, name: &str, version: Option<&str>, line: String) -> Result<()> {
         let Lines { packages, ledgerline, .. } = &mut self.found.lines;
-        let lines = if is_ledgerline(name) { check_release(version).map(|()| ledgerline)? } else { packages };
+        let lines = if is_ledgerline(name) {
+            check_release(version, &self.found.release).map(|()| ledgerline)?
+        } else {
+            packages
+        };
         lines.push(line.trim_end().into());
         Ok(())
     }
@@ -255,10 +266,10 @@ fn is_ledgerline(name: &str) -> bool {
     name.eq_ignore_ascii_case("ledgerline")
 }
 
-fn check_release(version: Option<&str>) -> Result<()> {
-    let Some(other) = version.filter(|version| *version != RELEASE) else { return Ok(()) };
+fn check_release(version: Option<&str>, release: &str) -> Result<()> {
+    let Some(other) = version.filter(|version| *version != release) else { return Ok(()) };
     bail!(
-        "it asks for ledgerline {other}, which can't run under release {RELEASE}. Leave it out: each machine has its own"
+        "it asks for ledgerline {other}, which can't run under release {release}. Leave it out: each machine has its own"
     )
 }
 

@@ -181,6 +181,12 @@ fn describe(view: &ClusterView) -> String {
     for (name, ailment) in view.machines.iter().filter_map(|machine| Some((&machine.name, machine.sick?))) {
         let _ = writeln!(text, "{name} has a {ailment}, and gets work last");
     }
+    if view.machines.iter().any(|it| it.newest_protocol > Some(view.protocol)) {
+        let behind = view.machines.iter().filter(|it| it.newest_protocol <= Some(view.protocol));
+        let names = Vec::from_iter(behind.map(|it| it.name.as_str()));
+        let _ =
+            (!names.is_empty()).then(|| writeln!(text, "an upgrade is under way, and waits for {}", names.join(", ")));
+    }
     if view.any_zone_may_go {
         text += "any one zone may go\n";
     }

@@ -247,6 +247,8 @@ fn submission(files: Vec<Input>, folder: &str) -> Request {
         provenance,
         folders: Default::default(),
         chunk_files: None,
+        protocol: None,
+        pythons: None,
     };
     let (token, name) = ("token".into(), "name".into());
     Request::Submit(

@@ -30,6 +30,7 @@ mod recount;
 mod refit;
 mod repair;
 mod resume;
+mod rolling;
 mod s3;
 mod s3_inputs;
 mod salvage;

@@ -256,6 +256,8 @@ async fn a_task_list_from_before_an_upgrade_runs_under_the_new_command_and_a_flo
             provenance,
             folders: Default::default(),
             chunk_files: None,
+            protocol: None,
+            pythons: None,
         };
         let submission = Submission {
             priority: Default::default(),

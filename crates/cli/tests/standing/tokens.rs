@@ -21,8 +21,18 @@ pub fn submission(scene: &Scene, files: &[&str]) -> Submission {
     };
     let (files, folder, (args, env, python, provenance)) =
         (files.iter().map(input).collect(), scene.path(""), Default::default());
-    let package =
-        Package { files, args, folder, env, python, provenance, folders: Default::default(), chunk_files: None };
+    let package = Package {
+        files,
+        args,
+        folder,
+        env,
+        python,
+        provenance,
+        folders: Default::default(),
+        chunk_files: None,
+        protocol: None,
+        pythons: None,
+    };
     Submission {
         token: "token".into(),
         name: "job".into(),

@@ -31,12 +31,20 @@ pub struct Application<'a> {
 
 impl Leader {
     /// A repeated submission has the same token, and so does not take the store from its own run.
-    pub(crate) fn application(&self, storing: Storing, is_flood: bool, owner: &str, token: &str) -> Application<'_> {
+    pub(crate) fn application(
+        &self,
+        storing: Storing,
+        package: &ledgerline_api::package::Package,
+        owner: &str,
+        token: &str,
+    ) -> Application<'_> {
         let cluster = self.group.peek(|registry| registry.cluster);
         let submission = blake3::hash(format!("{cluster}\n{owner}\n{token}").as_bytes()).into();
         let Storing { identity, start, .. } = storing;
         let (owner, busy) = (owner.into(), Vec::new());
-        let applicant = Applicant { submission, identity, owner, admin: ADMIN, start, is_flood, cluster, busy };
+        let (is_flood, release) = (package.is_built_in("flood"), package.provenance.release.clone());
+        let applicant =
+            Applicant { submission, identity, owner, admin: ADMIN, start, is_flood, release, cluster, busy };
         Application { leader: self, storing, applicant }
     }
 

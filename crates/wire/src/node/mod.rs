@@ -164,9 +164,12 @@ fn nonce() -> io::Result<Tag> {
     Ok(random.map_err(|_| io::Error::other("the system gave no random numbers"))?.expose())
 }
 
-/// The `role` keeps one step's tag from standing in for another's.
+/// The `role` keeps one step's tag from standing in for another's. An agent checks greetings too, whatever their run's protocol.
 fn mac(identity: &Identity, role: &str, message: &impl Serialize) -> io::Result<blake3::Hash> {
-    Ok(blake3::keyed_hash(&identity.secret, &frame::encode(&("ledgerline node", role, message))?))
+    Ok(blake3::keyed_hash(
+        &identity.secret,
+        &frame::encode_in(frame::Protocol::FIRST, &("ledgerline node", role, message))?,
+    ))
 }
 
 /// Comparing a [`blake3::Hash`] takes constant time.

@@ -47,7 +47,7 @@ impl Switchboard {
         let (greeting, tag): (Greeting, Tag) = loop {
             let count = socket.peek(&mut bytes).await?;
             // TLS begins with 22.
-            if bytes[0] != frame::VERSION {
+            if !frame::Build::this().protocols.include(frame::Protocol(bytes[0])) {
                 return Ok(Some(socket));
             }
             match frame::read(&mut &bytes[..count], HANDSHAKE_FRAME_LIMIT) {
