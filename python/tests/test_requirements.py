@@ -121,6 +121,11 @@ def environments():
     return sorted(Path("cluster").glob("*/environments/*"))
 
 
+def lose_an_environment():
+    """It goes in one step, since its agent would join in deleting a folder that is half gone."""
+    environments()[0].rename("lost-environment")
+
+
 def factor(out="out"):
     (total,) = set(ll.load(out)["y"].tolist())
     return total / 2000
@@ -357,7 +362,7 @@ def test_only_like_builds_of_one_source_share_a_run(scene, script, cluster, name
     submit = "submit", "--nodes", 2, "--out", "out", "--requirements", "requirements.txt", script
     scene.command(*submit)
     assert factor() == 2
-    shutil.rmtree(environments()[0])
+    lose_an_environment()
     Path("flags").write_text(other)
     said = scene.command(*submit, code=1)
     assert "friction from the file" in said and "pip wheel" in said
@@ -374,7 +379,7 @@ def test_two_uploads_of_one_version_are_not_mixed(scene, script, cluster, monkey
         Path("requirements.txt").write_text(f"--no-index\n--find-links {links}\nfriction==1.0\n")
         wheel("friction", "FACTOR = 2")
         scene.command(*submit)
-        shutil.rmtree(environments()[0])
+        lose_an_environment()
         wheel("friction", "FACTOR = 2", more={"friction.csv": "3"})
         assert "friction from the file" in scene.command(*submit, code=1)
         server.shutdown()
