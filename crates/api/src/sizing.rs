@@ -18,6 +18,8 @@ const LEAST_FIT: f64 = 0.85;
 /// A machine with this many bytes of tiles gets two nodes, if its run takes this many seconds and has this many workers
 /// there. When it is lost, two machines restore, replay and hand on its work. journal/short-recoveries.md has the figures.
 const PAIRED_FROM: (u64, u64, u32) = (192 << 20, 3, 4);
+/// A job of many parts takes the spare cores if it has so many seconds of work for each core.
+const WIDENED_FROM_S: u64 = 3;
 
 /// What a job can put to use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,9 @@ pub struct JobSize {
     /// About how many times it waits for messages if it is on several machines, or 0 if that is not known.
     #[serde(default)]
     pub rounds: u64,
+    /// If its work is in parts that each stay on one node and wait for no other: how many can run at once. Otherwise 0.
+    #[serde(default)]
+    pub parts: u32,
 }
 
 /// How a run is divided.
@@ -58,7 +63,7 @@ impl Shape {
 impl JobSize {
     /// For a program that can't say.
     pub const UNKNOWN: Self =
-        Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false, divisible: false, rounds: 0 };
+        Self { cores: 128, core_seconds: 0, memory: 0, single_threaded: false, divisible: false, rounds: 0, parts: 0 };
 
     /// The cores that it asks for: its `share` if it can use them, and more only if its tiles need the memory.
     pub fn wants(self, share: u32, memory_per_core: u64) -> u32 {
@@ -80,8 +85,16 @@ impl JobSize {
         };
         let most = if self.single_threaded { 1 } else { MOST_WORKERS };
         let largest = workers.or_else(|| (1..=most).rev().find(suits)).unwrap_or(1);
-        let nodes = wanted.div_ceil(largest).min(slots(largest).sum()).clamp(fewest, MAX_NODES as u32);
+        let useful = if self.parts > 0 { self.parts } else { u32::MAX };
+        let nodes = wanted.div_ceil(largest).min(slots(largest).sum()).min(useful).clamp(fewest, MAX_NODES as u32);
         Shape { nodes: nodes as u16, workers: workers.unwrap_or(wanted.div_ceil(nodes).min(largest)) }
+    }
+
+    /// `shape` with the spare cores too, if the job has a part for every core and is long. It waits for no messages.
+    pub fn widened(self, shape: Shape) -> Option<Shape> {
+        let wider = Shape { workers: shape.workers + shape.workers / (SPARE_ONE_IN - 1), ..shape };
+        let is_long = self.core_seconds >= WIDENED_FROM_S * u64::from(wider.cores());
+        (wider != shape && self.parts >= wider.cores() && is_long).then_some(wider)
     }
 
     /// Twice the nodes with half the workers, rounded up, if `shape` has at most one node on each of the `machines` and
@@ -150,6 +163,15 @@ mod tests {
         let (short, small) = (JobSize { core_seconds: 200, ..storm }, JobSize { memory: GIB, ..storm });
         assert_eq!([short, small, JobSize { divisible: false, ..storm }].map(|job| paired(job, 12, 7)), [None; 3]);
         assert_eq!([paired(storm, 12, 2), paired(storm, 16, 4), paired(storm, 2, 7)], [None; 3]);
+    }
+
+    #[test]
+    fn an_ensemble_gets_no_more_nodes_than_members_and_the_spare_cores_if_it_has_a_member_for_each() {
+        let of = |parts| JobSize { parts, core_seconds: 9000, ..using(16 * parts) };
+        assert_eq!([24, 5000].map(|parts| fit(of(parts), &[(64, 8)], u32::MAX, None)), [(24, 7), (64, 7)]);
+        let widened = |job: JobSize, workers| job.widened(Shape { nodes: 64, workers }).map(|it| it.workers);
+        assert_eq!([7, 14, 4].map(|workers| widened(of(5000), workers)), [Some(8), Some(16), None]);
+        assert_eq!([of(100), JobSize { core_seconds: 900, ..of(5000) }].map(|job| widened(job, 7)), [None; 2]);
     }
 
     #[test]

@@ -10,6 +10,8 @@ use crate::kernel::CYCLE;
 const CELLS_A_CORE: f64 = 8192.0;
 /// A member of an ensemble is on one node, which has no more workers than these.
 const CORES_A_MEMBER: u32 = 16;
+/// Those of a usual node.
+const USUAL_WORKERS: usize = 8;
 /// Of one core. Rain is about twice as fast as this, and a river half as fast.
 const UPDATES_A_SECOND: f64 = 3e8;
 /// The depth at which inflows are taken to spread.
@@ -34,6 +36,8 @@ pub struct Effort {
     pub rounds: u64,
     /// How many floods it can solve at once.
     pub floods: usize,
+    /// The same if they are members that are too small to gain from a second node, and otherwise 0.
+    pub parts: u32,
 }
 
 impl Model {
@@ -51,6 +55,7 @@ impl Model {
             return Effort {
                 rounds: 0,
                 floods: at_once,
+                parts: if crate::ensemble::may_spread(self, USUAL_WORKERS) { 0 } else { at_once as u32 },
                 cores: of_most(at_once, |one| one.cores.min(CORES_A_MEMBER).into()).try_into().unwrap_or(u32::MAX),
                 core_seconds: sum(|one| one.core_seconds),
                 memory: of_most(crate::ensemble::least_width(self), |one| one.memory).saturating_mul(2),
@@ -72,6 +77,7 @@ impl Model {
         Effort {
             rounds: (steps / CYCLE as f64).ceil() as u64,
             floods: 1,
+            parts: 0,
             cores: cores as u32,
             core_seconds: seconds as u64,
             memory: (cells * (BYTES_A_CELL + pixels * BYTES_A_PIXEL)) as u64,

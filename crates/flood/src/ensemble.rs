@@ -34,6 +34,7 @@ use self::guess::Guess;
 use self::joint::Joint;
 use self::member::Cuts;
 use self::queue::Queue;
+pub use self::queue::may_spread;
 use self::rounds::Left;
 use self::sites::Sites;
 use self::sizing::Sizer;

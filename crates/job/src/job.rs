@@ -76,8 +76,8 @@ impl Job {
                 let effort = List::open(list)?.effort()?;
                 JobSize { cores: effort.cores, core_seconds: effort.core_seconds, memory: effort.memory, ..unknown }
             }
-            _ if let Some((_, Effort { cores, core_seconds, memory, rounds, .. })) = self.flood => {
-                JobSize { cores, core_seconds, memory, rounds, divisible: true, ..unknown }
+            _ if let Some((_, Effort { cores, core_seconds, memory, rounds, parts, .. })) = self.flood => {
+                JobSize { cores, core_seconds, memory, rounds, parts, divisible: true, ..unknown }
             }
             _ => unknown,
         })

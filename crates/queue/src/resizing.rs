@@ -86,7 +86,7 @@ impl<'a> Round<'_, 'a> {
             let allotment = (demand.cores() <= *free_cores).then(|| demand.place(free))??;
             Some(Offer { demand: demand.clone(), allotment, after: None })
         };
-        if let Some(whole) = self.paired(demand).iter().chain([demand]).find_map(at_once) {
+        if let Some(whole) = self.with_spares(demand).iter().chain([demand]).find_map(at_once) {
             return Some(whole);
         }
         let (less, waited) = (self.cut_to(demand, free, *free_cores), self.waited(demand.run));
@@ -157,10 +157,11 @@ impl<'a> Round<'_, 'a> {
         demand.open.map_or(demand.cores(), |open| open.wants(self.share(&demand.owner).for_one as u64))
     }
 
-    /// Two nodes on each machine also take the cores that are otherwise left spare, so a run never waits for them.
-    fn paired(&self, demand: &Demand) -> Option<Demand> {
+    /// Wider nodes, or two on each machine, also take the cores that are otherwise left spare, so a run never waits for them.
+    fn with_spares(&self, demand: &Demand) -> Option<Demand> {
         let open = demand.open.filter(|open| open.workers.is_none())?;
-        Some(demand.shaped(open.job.paired(demand.shape(), self.situation.capacity.len())?))
+        let paired = || open.job.paired(demand.shape(), self.situation.capacity.len());
+        Some(demand.shaped(open.job.widened(demand.shape()).or_else(paired)?))
     }
 
     /// A run whose size is open, cut down to `room` and to at most these `cores`, if that would do for it.

@@ -56,7 +56,14 @@ pub(crate) fn resolve(ledger: &Ledger, priority: Priority) -> Resolved {
     let sized = |demand: &Demand| {
         let Some(open) = demand.open else { return Some(demand.clone()) };
         let cores = open.wants(if open.is_elastic { shares[&demand.owner].for_one as u64 } else { equal_share });
-        let key = (cores, open.scaling.is_some(), demand.spread, open.job.single_threaded, open.workers, open.memory);
+        let key = (
+            cores,
+            open.scaling.is_some(),
+            demand.spread,
+            (open.job.single_threaded, open.job.parts),
+            open.workers,
+            open.memory,
+        );
         let shape = shapes.entry(key).or_insert_with(|| Some(demand.fitted(capacity, cores)?.shape()));
         let sized = demand.shaped((*shape)?);
         // A run that has stopped keeps its size if the new one is hardly larger, which spares it a reshard.

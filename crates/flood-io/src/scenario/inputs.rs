@@ -262,6 +262,13 @@ impl<'a> Inputs<'a> {
         }
     }
 
+    /// Adds a requirement of a layer's cells, unless an earlier member has the layer too.
+    pub fn require_once(&mut self, key: &str, written: impl Display, requirement: Requirement) {
+        if self.shared.checked.insert(format!("required of {key} {written}")) {
+            self.requirements.push(requirement);
+        }
+    }
+
     /// Opens the rain of a spell that ends at `until_s`. No step reads one that is over before the run, so it is not checked.
     pub fn of_spell_until<T>(&mut self, until_s: f64, open: impl FnOnce(&mut Self) -> T) -> T {
         self.is_past = until_s <= self.run.from_s;

@@ -43,7 +43,8 @@ pub struct Member {
     pub name: String,
     /// The scenario with its keys.
     pub scenario: Scenario,
-    /// Members with the same number differ at most in their soil, their roughness and how much rain they get.
+    /// Members with the same number differ at most in their soil, their roughness and how much rain they get. If rain is all
+    /// that they get, their durations may differ too.
     pub site: u64,
 }
 
@@ -132,6 +133,12 @@ impl Scenario {
         }
     }
 
+    /// Whether it has water or breaches whose course may depend on its duration, other than its rain.
+    fn has_timed_lines(&self) -> bool {
+        let counts = [self.levels.len(), self.inflows.len(), self.boundaries.len(), self.weirs.len()];
+        counts != [0; 4] || self.continue_from.is_some()
+    }
+
     /// An earlier member of its site, but for what its own keys that are [`NOT_OF_THE_SITE`] give. The structures are checked there.
     fn on_site_of(self, twin: &Scenario) -> Scenario {
         let Scenario { rain, rain_times, soil, infiltration_m_s, manning, layer_requirements, checks, .. } = self;
@@ -160,13 +167,17 @@ impl Scenario {
             }
             let rate_per_year = take_rate(document, keys.get_mut())?;
             let of_the_site = keys.get_ref().iter().filter(|(key, _)| !NOT_OF_THE_SITE.contains(&&**key.get_ref()));
-            let site = of_the_site.fold(0, |hash, entry| format!("{entry:?}").as_str().fold(hash));
+            let (duration, others): (Vec<_>, Vec<_>) = of_the_site.partition(|(key, _)| key.get_ref() == "duration_s");
+            let hash = |hash, entry| format!("{entry:?}").as_str().fold(hash);
+            let timeless = others.into_iter().fold(0, hash);
+            let site = duration.into_iter().fold(timeless, hash);
             let first = *sites.entry(site).or_insert(members.len());
             let twin = members.get(first).map(|twin: &Member| &twin.scenario);
             LAID_ONCE.iter().filter(|_| twin.is_some()).for_each(|&key| drop(keys.get_mut().remove(key)));
             let own = Scenario::read(document, keys, (shared, flow.as_deref_mut()));
             let own = own.map_err(|error| error.in_member(&name))?;
             let scenario = Scenario { rate_per_year, ..twin.into_iter().fold(own, Scenario::on_site_of) };
+            let site = if scenario.has_timed_lines() { site } else { timeless };
             members.push(Member { site: scenario.has_rain().fold(site), scenario, name });
         }
         let mut seen = HashSet::new();

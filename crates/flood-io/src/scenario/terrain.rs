@@ -121,7 +121,11 @@ impl Inputs<'_> {
             pixels.prepared(move |raster, source| Ok(clear_of_fillers(in_metres(raster, source)?, source, to_m)))?;
         let (own, windows) = (terrain.clone(), pixels.windows());
         let empty = source.error("every cell is nodata. Check its nodata value, and the area that it was cut to");
-        self.requirements.push(Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty });
+        self.require_once(
+            key,
+            value.get_ref(),
+            Requirement { is_met: Arc::new(move || has_a_height(&own, &windows)), error: empty },
+        );
         let survey = (!self.all_declare_gaps(&keys.files, pixels)?).then(|| {
             let mut source = source.clone();
             source.declares_gaps = false;

@@ -16,6 +16,9 @@ const FILLED: f64 = 0.8;
 const WORTHWHILE: f64 = 0.1;
 /// A member that seems to have ended is taken to need this part of its leg.
 const DOUBTED: f64 = 1.0 / 6.0;
+/// A member's legs take this part of the time that its cores have, unless it needs more to end in time. Among hundreds, one's
+/// work is always dearer than it is counted, and at full pace that one would hold up every round.
+const EASY: f64 = 0.6;
 /// A leg is urgent if it is so many times one worker's share of its lane's round.
 const URGENT: f64 = 1.25;
 
@@ -159,21 +162,28 @@ impl Dealer {
 }
 
 impl Deal {
+    /// Whether a member asks for all of a lane's cores.
+    fn is_whole(&self, lane: &Lane, need: &Need) -> bool {
+        need.cores >= lane.cores && self.plan.part() * need.left >= lane.cores * self.plan.time
+    }
+
     /// A member's leg, if it gets so many times what it asks for.
     fn leg(&self, lane: &Lane, need: &Need, stretch: f64) -> f64 {
-        let Plan { time, part, given } = self.plan;
+        let Plan { time, left, given } = self.plan;
+        let least = if self.is_whole(lane, need) { need.cores } else { EASY * need.cores };
+        let cores = (need.left / left).clamp(least, need.cores).min(lane.cores);
         // One that only seems to be near its end must not get a leg that would hold up the round.
-        let most = (need.cores.min(lane.cores) * time).min((2.0 * need.left).max(time));
-        let asked = (part * need.left).max(time).min(most);
+        let most = (cores * time).min((2.0 * need.left).max(time));
+        let asked = (self.plan.part() * need.left).max(time).min(most);
         given.unwrap_or((stretch * asked).min(most).max(need.shortest.min(most)))
     }
 
     /// Adds a member to its lane's sums, or with -1 takes it out.
     fn count(&mut self, Load { lane, need }: Load, sign: f64) {
         let asked = expected(&need, self.leg(&self.lanes[lane], &need, 1.0));
-        let lane = &mut self.lanes[lane];
         // A newcomer would hold such a member back for long, for the sake of a short gap.
-        let is_whole = need.cores >= lane.cores && self.plan.part * need.left >= lane.cores * self.plan.time;
+        let is_whole = self.is_whole(&self.lanes[lane], &need);
+        let lane = &mut self.lanes[lane];
         lane.wholes += if is_whole { sign } else { 0.0 };
         (lane.asked, lane.left) = (lane.asked + sign * asked, lane.left + sign * need.left);
     }
@@ -230,7 +240,7 @@ impl Deal {
 mod tests {
     use super::*;
 
-    const PLAN: Plan = Plan { time: 1000.0, part: 0.01, given: None };
+    const PLAN: Plan = Plan { time: 1000.0, left: 1.5e5, given: None };
 
     fn need(left: f64, move_cost: f64) -> Need {
         Need { left, doubt: left, shortest: 0.0, cores: 8.0, move_cost }
@@ -265,8 +275,18 @@ mod tests {
     #[test]
     fn light_members_fill_their_lanes_and_hold_up_no_heavy_one() {
         let (_, legs) = deal(&[8.0; 3], &[(0, 9e5), (1, 5e4), (2, 5e4), (2, 5e4)], 10.0, 0.0);
-        assert_eq!(legs[0], 8000);
-        assert!([legs[1], legs[2] + legs[3]].iter().all(|sum| (6000..=6400).contains(sum)), "{legs:?}");
+        assert_eq!(legs[..2], [8000, 4800], "a light member has no need of its cores' full pace");
+        assert!((6000..=6400).contains(&(legs[2] + legs[3])), "{legs:?}");
+    }
+
+    #[test]
+    fn a_member_is_paced_below_what_its_cores_can_do_unless_the_run_would_wait_for_it() {
+        let leg = |left: f64| {
+            let (mut dealer, need) = (Dealer::default(), Need { cores: 1.0, ..need(left, 0.0) });
+            let deal = dealer.begin(&[4.0], PLAN, vec![Load { lane: 0, need }], 1e9);
+            dealer.end(deal, true)[0].work
+        };
+        assert_eq!([1e4, 1.2e5, 1.5e5].map(leg), [600, 800, 1000]);
     }
 
     #[test]

@@ -40,14 +40,19 @@ impl<'a> Joint<'a> {
         }
     }
 
-    /// Takes in the member at a place. Returns the joint maps that waited only for it.
-    pub fn add(&mut self, flow: &mut Flow, place: usize, outcome: Result<Ended, Unstable>) -> Vec<Output> {
+    /// Takes in the member at a place, for a heap of the envelope. Returns the joint maps that waited only for it.
+    pub fn add(
+        &mut self,
+        flow: &mut Flow,
+        (place, heap): (usize, usize),
+        outcome: Result<Ended, Unstable>,
+    ) -> Vec<Output> {
         self.shown.end(flow, place, outcome.is_ok());
         let [reduced, compared] = match outcome {
             Ok(Ended { figures, sheets: [depths, reduced, compared] }) => {
                 self.odds.iter_mut().for_each(|odds| odds.add(flow, place, &depths));
                 if let Some(cut) = &self.common.cuts.depths {
-                    self.envelope.add(flow, &self.common.all.members[place].scenario, cut, depths);
+                    self.envelope.add(flow, &self.common.all.members[place].scenario, cut, (depths, heap));
                 }
                 self.outcomes.solved(place, figures);
                 [Some(reduced), Some(compared)]

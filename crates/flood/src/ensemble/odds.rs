@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytemuck::{Pod, Zeroable};
-use ledgerline::{Flow, Result, Tile};
+use ledgerline::{Arg, Flow, Result, Tile};
 use ledgerline_flood_io::{Map, Plane, Rounding, write_maps};
 
 use super::sheet::{Corner, Cut, Sheet};
@@ -103,7 +103,8 @@ impl<'a> Odds<'a> {
     pub fn add(&mut self, flow: &mut Flow, place: usize, depths: &Sheet) {
         let (lists, rate) = (self.lists, rate(self.all, place));
         for (corner, tile) in depths.pieces().filter(|_| rate > 0) {
-            let group = flow.group(tile);
+            // Lists are large, so they lie on many nodes.
+            let group = ("odds", corner).fold(0);
             let new = || flow.tile(&format!("odds {},{}", corner.0, corner.1), lists.len * tile.len(), group);
             let piece = *self.pieces.entry(corner).or_insert_with(new);
             flow.task_with("add to odds", rate, (tile.read(), piece.update()), move |rate, (depths, piece)| {

@@ -125,10 +125,17 @@ impl Course {
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
     pub time: f64,
-    /// The part of its work left that a member asks for.
-    pub part: f64,
+    /// The time that the run seems to have left.
+    pub left: f64,
     /// The length of all legs, if it is given.
     pub given: Option<f64>,
+}
+
+impl Plan {
+    /// The part of its work left that a member asks for.
+    pub fn part(&self) -> f64 {
+        MARGIN * self.time / self.left
+    }
 }
 
 pub struct Pacer {
@@ -196,7 +203,7 @@ impl Pacer {
         }
         let time = self.given.unwrap_or(needs.map(|it| it.shortest).fold(time, f64::max));
         self.past += time;
-        Plan { time, part: MARGIN * time / left, given: self.given }
+        Plan { time, left, given: self.given }
     }
 }
 

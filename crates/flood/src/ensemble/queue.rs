@@ -12,6 +12,11 @@ const MARGIN: f64 = 1.5;
 /// With fewer cells than these for each worker of a node, a member's sweeps are too short to gain from more nodes.
 const CELLS_TO_SPREAD: usize = 1 << 19;
 
+/// Whether the members are large enough to gain from several nodes of so many workers.
+pub fn may_spread(all: &Model, workers: usize) -> bool {
+    all.scenario.terrain.grid().window().cells() >= CELLS_TO_SPREAD * workers
+}
+
 pub struct Queue {
     /// The members' places, in their turns.
     pub order: Vec<usize>,
@@ -36,8 +41,7 @@ impl Queue {
         }
         let at_once = all.scenario.members_at_once.unwrap_or(usize::MAX).min(order.len()) as f64;
         let cores = machines.map_or(CORES_ALONE, |it| (it.nodes * it.workers) as f64);
-        let cells = all.scenario.terrain.grid().window().cells();
-        let one_node = machines.filter(|it| it.nodes == 1 || cells < CELLS_TO_SPREAD * it.workers);
+        let one_node = machines.filter(|it| it.nodes == 1 || !may_spread(all, it.workers));
         let most_cores = one_node.map_or(cores, |it| it.workers as f64);
         Self { work_a_core: work * at_once / order.len() as f64 / cores, most_cores, order, guesses, work }
     }

@@ -215,8 +215,9 @@ impl Wave<'_, '_> {
         self.dealer.heard(&self.sizer.sizes.lanes(), &done);
         for (place, entry, summary) in round.ended {
             let summary = summaries.split_off(..summary.len()).expect("it was packed");
+            let heap = self.sizer.sizes.heap(entry.lane, self.common.all.members.len());
             let outcome = entry.end(flow, self.common, summary)?;
-            next.outputs.extend(self.joint.add(flow, place, outcome));
+            next.outputs.extend(self.joint.add(flow, (place, heap), outcome));
         }
         Ok(())
     }

@@ -82,6 +82,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn storms_of_other_durations_share_a_site_unless_a_river_or_a_sea_has_a_part() {
+        let folder = tempfile::tempdir().unwrap();
+        let keys = "terrain = { rows = 8, cols = 8, cell_m = 10 }\nedges = 'closed'\nrain_mm_h = 5";
+        let matrix = "[matrix]\nlength = { short.duration_s = 5, long.duration_s = 50 }";
+        let share = |more: &str| {
+            std::fs::write(folder.path().join("s.toml"), format!("{keys}\n{more}\n{matrix}")).unwrap();
+            let members = Scenario::open(&folder.path().join("s.toml")).unwrap().members;
+            assert_ne!(members[0].scenario.duration_s, members[1].scenario.duration_s);
+            members[0].site == members[1].site
+        };
+        assert!(share("") && !share("inflow = [{ x = 35, y = 35, m3_s = 1 }]"));
+    }
+
+    #[test]
     fn rivers_share_their_edges_only_if_they_are_as_rough() {
         let folder = tempfile::tempdir().unwrap();
         let keys = "terrain = { rows = 8, cols = 8, cell_m = 10 }\nduration_s = 5\nedges = 'closed'";

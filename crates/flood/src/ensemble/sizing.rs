@@ -21,6 +21,9 @@ const LEAST_BYTES: u64 = 1 << 14;
 /// A flood that is spread gains from one more core for each so many cells.
 pub const CELLS_A_SPREAD_CORE: usize = 1 << 15;
 
+/// With so many members for each node, each node adds up its own members' maps.
+const MEMBERS_A_HEAP: usize = 4;
+
 /// The speed of the best node.
 const FULL_SPEED: u8 = u8::MAX;
 /// A small ensemble has a lane of so many cores for each member of its wave, whatever the machines are.
@@ -134,6 +137,11 @@ impl Sizes {
     pub fn lanes(&self) -> Vec<f64> {
         let Some(Machines { workers, .. }) = self.machines else { return vec![USUAL_WORKERS; self.width] };
         self.speeds.iter().map(|&speed| workers as f64 * f64::from(speed) / f64::from(FULL_SPEED)).collect()
+    }
+
+    /// The heap of the envelope for a lane's members, of which there are so many in all lanes.
+    pub fn heap(&self, lane: usize, members: usize) -> usize {
+        if self.machines.is_some_and(|it| members >= MEMBERS_A_HEAP * it.nodes) { lane } else { 0 }
     }
 
     /// The node of a lane. Nothing in the list depends on it.

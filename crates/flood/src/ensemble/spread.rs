@@ -109,7 +109,7 @@ pub fn solve(
         if let Some(outcome) = outcome {
             let Turn { place, tiles, .. } = turns.remove(at);
             flow.discard(tiles);
-            joint.add(flow, place, outcome).into_iter().try_for_each(|output| output.export(flow))?;
+            joint.add(flow, (place, 0), outcome).into_iter().try_for_each(|output| output.export(flow))?;
         }
         watch(joint.show(flow));
     }
