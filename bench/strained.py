@@ -44,6 +44,7 @@ def solve(args: argparse.Namespace, faults: list[str], scratch: Path) -> tuple[S
         print(", ".join(f"{name}: {fault}" for name, fault, _ in victims) or "no fault", file=sys.stderr)
         timer, script = Timer(cluster.command, cluster.env), Path(__file__).with_name("afflict.py")
         line = [sys.executable, str(script), f"--command={cluster.command}"]
+        line += ["--turn-ms=10"] * (args.cores == 1)
         helpers = [
             subprocess.Popen([*line, fault, str(cluster.agents[name].pid), f"--at={at}"], env=timer.env, stdout=2)
             for name, fault, at in victims

@@ -14,9 +14,10 @@ mod usage;
 
 use std::time::Duration;
 
+pub(crate) use dues::SLOW;
 use dues::{BUSY, Proposal, are_alike, is_work, propose};
 use ledgerline_core::NodeId;
-use ledgerline_core::control::{RunLayout, Status};
+use ledgerline_core::control::{Pace, RunLayout, Status};
 use spells::{Evidence, Spells};
 pub(crate) use usage::{COMPUTES, usual};
 use usage::{Meter, computes};
@@ -70,6 +71,10 @@ impl Balance {
         self.meter.note(node, status, at);
     }
 
+    pub fn checked(&mut self, node: NodeId, round: u64, pace: Pace, at: Time) {
+        self.meter.checked(node, round, pace, at);
+    }
+
     pub fn node_restarted(&mut self, node: NodeId) {
         self.meter.forget(node);
         self.begin_again();
@@ -119,6 +124,7 @@ impl Balance {
         let (window, next) = self.meter.end_window(run)?;
         self.load = Some(window.values().map(|it| it.load * it.nodes).sum::<f64>() / f64::from(run.layout().nodes()));
         self.spells.add(&window, &next);
+        self.meter.check_on_the_idle(run);
         if self.changes > 0 && now >= self.changed_at + doubled(patience, self.changes) * CALM {
             (self.changes, self.changed_at) = (self.changes - 1, now);
         }

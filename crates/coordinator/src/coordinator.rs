@@ -755,7 +755,10 @@ impl Coordinator {
                 self.search.node_broken(run, node);
                 self.lacking_inputs.cut_off(run, instance, why);
             }
-            Report::CheckedUp(round, pace) => self.slowness.checked(run, node, round, pace),
+            Report::CheckedUp(round, pace) => {
+                self.slowness.checked(run, node, round, pace);
+                self.balance.checked(node, round, pace, run.now());
+            }
             Report::Note(line) => run.log(line),
             Report::Unchecked => run.leavers.unchecked(instance),
             Report::Terminated if run.nodes[node].may_have_run() && run.is_in_layout(node) => {

@@ -6,6 +6,8 @@ use std::mem::take;
 use ledgerline_core::NodeId;
 use ledgerline_core::stamp::scramble;
 
+use crate::balance::{SLOW, usual};
+use crate::hosts::Host;
 use crate::nodes::Phase;
 use crate::placement::{self, Home};
 use crate::run::{Change, Destination, Run};
@@ -229,6 +231,12 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     let has_to_name = run.record.save.is_some() && run.hosts.with_cores().next().is_none();
     // A keeper takes no room, so every run would choose the same machine for it. Runs with keepers draw lots instead.
     let lot = |id: MachineId| (run.keepers() > run.layout().nodes()).then(|| scramble(run.config.seed ^ id));
+    // The whole run waits for a replay, so it goes to no machine whose share shows it to be slow.
+    let usual_share = usual((0..run.layout().nodes()).map(|it| (!run.is_parked(it)).then(|| run.layout().share(it))));
+    let is_slow = |host: &Host| {
+        let shares = host.nodes.range(..run.layout().nodes()).map(|&it| run.layout().share(it));
+        shares.reduce(f64::max).is_some_and(|share| share < usual_share * SLOW)
+    };
     let best = run.hosts.connected().filter(|(_, host)| !host.has_no_cores || has_to_name).min_by_key(|&(id, host)| {
         let zone = run.hosts.place(id).zone;
         (
@@ -242,6 +250,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
             lot(id).filter(|_| !run.is_in_layout(node)),
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),
+            is_slow(host),
             own_zone.is_some_and(|own| own != zone),
             (host.overload(), !holders.contains(&id), partners.contains(&id), lot(id)),
         )

@@ -39,9 +39,11 @@ const LEAST_FORGIVEN: f64 = 0.05;
 const OF_UNSAVED: f64 = 0.1;
 /// A checkup is failed below this part of the slower control's speed. It must be failed twice, or by as much as twice.
 const FAILS_BELOW: f64 = 0.4;
-/// Where the usual kernel doesn't compute, all machines may be starved, and any can miss its turn. A failure then counts as
-/// no worse than this, so it takes three in a row.
+/// Unless other machines' kernels are seen to compute, all may be starved, and any can miss its turn. A failure then counts
+/// as no worse than this, so it takes three in a row.
 const DOUBTFUL_FAILURE: f64 = 0.5;
+/// A suspect's loop may share a core with its workers. So controls that have no kernels to run count as this much slower.
+const IDLE_CONTROL: f64 = 0.5;
 /// A checkup that has no answer in this time shows nothing.
 const CHECKUP_LIMIT: Duration = CHECKUP_TIME.saturating_mul(15);
 /// The checkups that a machine has passed are forgotten once it has not been suspected for this long.
@@ -253,10 +255,11 @@ impl Slowness {
 
     fn judge(&mut self, run: &Run, Checkup { suspects, speeds, .. }: &Checkup) {
         let controls = speeds.iter().filter(|(machine, _)| !suspects.contains(machine));
-        let slower = controls.filter_map(|(_, &(_, speed))| speed).min_by(f64::total_cmp);
+        let handicap = if self.usual.is_some() { 1.0 } else { IDLE_CONTROL };
+        let slower = controls.filter_map(|(_, &(_, speed))| Some(speed? * handicap)).min_by(f64::total_cmp);
         let is_sound = |node: NodeId| run.machine_of(node).is_some_and(|machine| !suspects.contains(&machine));
         let given = usual(self.readings.iter().map(|(&node, it)| is_sound(node).then_some(it.part_given)));
-        let worst = if given < COMPUTES { DOUBTFUL_FAILURE } else { 0.0 };
+        let worst = if given < COMPUTES || self.usual.is_none() { DOUBTFUL_FAILURE } else { 0.0 };
         for machine in suspects {
             let account = self.accounts.entry(*machine).or_default();
             let speed = speeds[machine].1.zip(slower).map(|(own, usual)| own / usual);

@@ -9,7 +9,7 @@ use crate::MachineId;
 
 /// A machine below this part of the usual share gets `SLACK` of its due. Too little work there costs the run next to
 /// nothing, and too much holds everyone up.
-pub(super) const SLOW: f64 = 0.75;
+pub(crate) const SLOW: f64 = 0.75;
 const SLACK: f64 = 0.9;
 /// Shares that are within this factor of each other are alike.
 pub(super) const ALIKE: f64 = 1.06;

@@ -11,6 +11,9 @@ use crate::MachineId;
 
 /// One long window may be a single stall, so a spell must have shown in this many.
 const FEWEST_WINDOWS: u32 = 3;
+/// A spell is taken to go on through a gap of its length divided by this. A run gains only if all its slow machines are
+/// relieved, and among ten of them some one looks well in nearly every window.
+const IN_GAPS: u32 = 4;
 
 /// How a share is wrong. One that is far too large is too large as well, and has a spell of each kind.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +42,8 @@ struct Spell {
     windows: u32,
     shown: Duration,
     hidden: Duration,
-    still_shows: bool,
+    /// For how long it has not shown of late.
+    gap: Duration,
 }
 
 /// The spells that have lasted for some time. The figures are those of the one that has shown least.
@@ -70,12 +74,12 @@ impl Spells {
             let Some(lasted) = usage.news else { continue };
             for kind in [Kind::FarTooLarge, Kind::TooLarge, Kind::TooSmall] {
                 if kind.shows(due.share / usage.share) {
-                    let (windows, shown, hidden) = Default::default();
-                    let new = || Spell { start: next.clone(), windows, shown, hidden, still_shows: true };
+                    let (windows, shown, hidden, gap) = Default::default();
+                    let new = || Spell { start: next.clone(), windows, shown, hidden, gap };
                     let spell = self.0.entry((machine, kind)).or_insert_with(new);
-                    (spell.windows, spell.shown, spell.still_shows) = (spell.windows + 1, spell.shown + lasted, true);
+                    (spell.windows, spell.shown, spell.gap) = (spell.windows + 1, spell.shown + lasted, Duration::ZERO);
                 } else if let Some(spell) = self.0.get_mut(&(machine, kind)) {
-                    (spell.hidden, spell.still_shows) = (spell.hidden + lasted, false);
+                    (spell.hidden, spell.gap) = (spell.hidden + lasted, spell.gap + lasted);
                 }
             }
         }
@@ -87,11 +91,11 @@ impl Spells {
         self.0.get(&(machine, Kind::TooLarge)).is_some_and(|spell| spell.shown >= least)
     }
 
-    /// The spells that still show, and have done so for `least`. A mild one needs `patience` in any case.
+    /// The spells that go on, and have shown for `least`. A mild one needs `patience` in any case.
     pub fn evidence(&self, least: Duration, patience: Duration) -> Option<Evidence<'_>> {
         let counts = |(&key, spell): (&(MachineId, Kind), &Spell)| {
             let least = if key.1 == Kind::FarTooLarge { least } else { least.max(patience) };
-            spell.still_shows && spell.windows >= FEWEST_WINDOWS && spell.shown >= least
+            spell.gap * IN_GAPS <= spell.shown && spell.windows >= FEWEST_WINDOWS && spell.shown >= least
         };
         let spells = BTreeMap::from_iter(self.0.iter().filter(|&it| counts(it)).map(|(&key, spell)| (key, spell)));
         let start = spells.values().map(|spell| &spell.start).max_by_key(|start| start.at)?;

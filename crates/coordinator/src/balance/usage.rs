@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_core::control::{Pace, Status};
+use ledgerline_core::control::{Order, Pace, Status};
 use ledgerline_core::{NodeId, Position};
 
-use super::dues::{BUSY, is_work};
+use super::dues::is_work;
 use crate::run::Run;
 use crate::{MachineId, Time};
 
@@ -18,6 +18,8 @@ const WINDOWS: u32 = 10;
 pub(crate) const COMPUTES: f64 = 0.75;
 /// A window of other kernels lasts until this many have ended for each worker.
 const TASKS_A_WINDOW: u64 = 4;
+/// A machine that has no work gets this many checkups in `Config::patience`, which show its speed in place of kernels.
+const CHECKUPS: u32 = 5;
 
 /// A node's counters at one time.
 #[derive(Clone, Copy)]
@@ -66,18 +68,46 @@ pub(super) struct Meter {
     window: Option<Start>,
     looked_at: Time,
     last: Machines,
+    /// The round and the time of the last checkups, and the sum of each node's.
+    checkup: (u64, Time),
+    checked: BTreeMap<NodeId, Pace>,
 }
 
 impl Meter {
     pub fn note(&mut self, node: NodeId, status: &Status, at: Time) {
-        let Status { counters, pace, prefix, .. } = *status;
+        let Status { counters, mut pace, prefix, .. } = *status;
+        pace += self.checked.get(&node).copied().unwrap_or_default();
         let (tasks, busy_micros) = (counters.tasks_executed, counters.busy_micros);
         self.latest.insert(node, Sample { at, tasks, busy_micros, pace, prefix });
+    }
+
+    pub fn checked(&mut self, node: NodeId, round: u64, pace: Pace, at: Time) {
+        if let Some(sample) = self.latest.get_mut(&node).filter(|_| round == self.checkup.0) {
+            *self.checked.entry(node).or_default() += pace;
+            sample.pace += pace;
+            sample.at = at;
+        }
+    }
+
+    /// Orders a checkup on each machine that has no work, if those are due.
+    pub fn check_on_the_idle(&mut self, run: &mut Run) {
+        let idle = self.last.iter().filter(|(_, usage)| !is_work(usage.share));
+        if run.now() < self.checkup.1 + run.config.patience / CHECKUPS || idle.clone().next().is_none() {
+            return;
+        }
+        self.checkup = (run.draw(), run.now());
+        for (&machine, _) in idle {
+            if let Some(&node) = run.hosts[machine].nodes.iter().find(|&&it| run.is_in_layout(it) && !run.is_parked(it))
+            {
+                run.order(node, Order::CheckUp(self.checkup.0));
+            }
+        }
     }
 
     /// Its counters begin again.
     pub fn forget(&mut self, node: NodeId) {
         self.latest.remove(&node);
+        self.checked.remove(&node);
     }
 
     /// Gives up the present window.
@@ -144,16 +174,14 @@ impl Meter {
             }
         }
         let usual_share = usual(machines.values().map(|usage| Some(usage.share / usage.nodes)));
-        let is_busy = usual(machines.values().map(|usage| Some(usage.load / usage.nodes))) > BUSY;
         for (machine, usage) in &mut machines {
             usage.share /= usage.nodes * usual_share;
             usage.load /= usage.nodes;
             usage.headway /= usage.nodes;
-            if usage.news.is_none() && is_busy && !is_work(usage.share) {
-                // Only work can show whether it has recovered, and the run can now use its cores.
-                usage.news = Some(run.now() - start.at);
-            } else if usage.news.is_none() {
+            if usage.news.is_none() {
                 usage.pace = self.last.get(machine).map(|last| last.pace).unwrap_or_default();
+                // Each checkup stands until the next.
+                usage.news = (!is_work(usage.share)).then(|| run.now() - start.at);
             }
         }
         machines

@@ -69,6 +69,8 @@ pub(crate) struct Speeds {
     timed_at: Option<Time>,
     in_vain: u32,
     load: f64,
+    /// Whether some link was then far slower than the usual one, or gave no figure, and yet was not found sick.
+    has_doubt: bool,
 }
 
 impl Speeds {
@@ -126,7 +128,7 @@ impl Speeds {
         let waits = most_sent > 0 && load < FULL_LOAD * (1.0 - 1.0 / sample.sent.len() as f64);
         let lags =
             saves.lag(run).is_some_and(|lag| lag >= patience / 4 && lag * 8 >= run.record.ran_for.unwrap_or_default());
-        let is_new = lags || load < self.load * FALLEN;
+        let is_new = lags || load < self.load * FALLEN || self.has_doubt;
         let pause = doubled(patience, if is_new { self.in_vain / 3 } else { self.in_vain }.min(6));
         let is_due = self.timed_at.is_none_or(|at| run.now() >= at + pause);
         ((waits || lags) && is_due).then(|| (most_sent as f64 / seconds * WORTH.as_secs_f64()) as u64)
@@ -173,6 +175,8 @@ impl Speeds {
             return self.begin(run, bytes * 4, earlier + 1, best);
         }
         self.in_vain += 1;
+        // A run that stands still for seconds at a time fills such a link only now and then.
+        self.has_doubt = machines.iter().any(|it| is_below(it, TIMES_SLOWER) && !sick.contains(&it));
         for &machine in sick {
             let evidence =
                 format!("it carries {}, and the others {}", rate(best[&machine].most as f64), rate(usual as f64));

@@ -186,6 +186,31 @@ fn a_run_of_one_node_leaves_a_very_slow_machine_too() {
     assert!(!race.uses(machine));
 }
 
+/// The host is starved, and a loop does better on a machine that has no worker beside it, or for a moment by luck.
+#[test]
+fn a_run_of_one_node_takes_idle_machines_for_no_proof_that_its_own_is_sick() {
+    for (usually, at_times) in [(0.7, 0.7), (0.25, 2.0)] {
+        let mut race = Race::new(1, 3, &[]);
+        let own = race.stage.nodes[&0].machine;
+        for _ in 0..200 {
+            let asked = race.stage.actions.iter().filter(|it| matches!(it, Action::Order(.., Order::CheckUp(_))));
+            let others = if asked.count() / 2 % 2 == 0 { usually } else { at_times };
+            race.tick(|machine| at(if machine == own { 0.24 } else { others }));
+        }
+        assert_eq!(race.found_sick(), [], "{usually}");
+    }
+}
+
+#[test]
+fn a_lost_node_is_not_replayed_on_a_slow_machine() {
+    for slow in 1..5 {
+        let mut race = Race::new(5, 5, &[]);
+        race.go(5.0, only(slow, 0.5));
+        race.stage.happen(Event::MachineLost(0));
+        assert_ne!(race.stage.nodes[&0].machine, slow);
+    }
+}
+
 #[test]
 fn a_lost_node_goes_to_a_machine_that_is_known_to_be_sick_only_for_the_sake_of_the_copies() {
     let mut race = Race::new(3, 4, &[]);
@@ -330,6 +355,42 @@ fn a_run_that_waits_for_trips_does_without_a_machine_that_keeps_losing_its_cores
     race.trips = 0.1;
     race.go(15.0, |_, _| at(1.0));
     assert!(race.stage.layout().is_equal());
+}
+
+#[test]
+fn such_a_machine_stays_without_work_for_as_long_as_its_checkups_are_slow() {
+    let mut race = Race { trips: 2.0, ..Race::new(20, 20, &[]) };
+    race.go(2.5, only(2, 0.55));
+    race.trips = 0.4;
+    assert!(race.go(60.0, only(2, 0.55)) < 1.06);
+    assert_eq!(race.stage.view().shifts, 1);
+}
+
+/// Each of them looks well for half a second in every three, and no two at once.
+#[test]
+fn slow_machines_are_relieved_together_though_some_one_looks_well_in_every_window() {
+    let mut race = Race::new(60, 60, &[]);
+    race.go(6.0, |machine, time| {
+        let is_slow = machine % 10 == 3 && (time * 2.0) as u64 % 6 != machine / 10;
+        at(if is_slow { 0.5 } else { 1.0 })
+    });
+    let layout = race.stage.layout();
+    assert!((3..60).step_by(10).all(|node| layout.share(node) < 0.7), "{layout:?}");
+    assert_eq!(race.stage.view().shifts, 1);
+}
+
+/// Its node is sent back untried. See journal/slow-among-many.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_machine_that_is_too_slow_to_answer_is_left_only_once() {
+    let mut race = Race::new(5, 5, &[]);
+    race.go(3.0, |_, _| at(1.0));
+    race.stage.happen(Event::MachineLost(2));
+    race.go(3.0, only(2, 0.05));
+    race.stage.happen(Event::MachineUp(Machine { id: 2, name: "m2".into(), share: 1, ..Machine::default() }));
+    race.go(30.0, only(2, 0.05));
+    assert!(!race.uses(2));
+    assert_eq!(race.stage.view().recoveries, 1, "known issue");
 }
 
 #[test]

@@ -194,6 +194,23 @@ fn nodes_leave_a_slow_link_that_the_run_fills_and_no_other() {
     assert!(!leaves(|_| (2, 2)), "all are slow");
 }
 
+/// The run always waits much, so its links have been timed in vain three times before one turns slow.
+#[test]
+fn a_slow_link_that_was_idle_when_it_was_timed_is_soon_timed_again() {
+    let mut stage = Stage::new(5, 5, |_| {});
+    let mut go_on = |load, link| {
+        stage.actions.clear();
+        let rounds = run_on_links(&mut stage, load, |machine| if machine == 2 { link } else { (2, 100) });
+        (rounds, stage.nodes.values().all(|node| node.machine != 2))
+    };
+    let mut rounds = 0;
+    while rounds < 3 {
+        rounds += go_on(0.4, (2, 100)).0;
+    }
+    while go_on(0.1, (0, 2)).0 == 0 {}
+    assert!((0..3).any(|_| go_on(0.1, (2, 2)).1));
+}
+
 #[test]
 fn the_links_of_a_busy_run_are_not_timed() {
     assert_eq!(run_on_links(&mut Stage::new(5, 5, |_| {}), 0.9, |_| (2, 2)), 0);
