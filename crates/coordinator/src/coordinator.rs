@@ -175,6 +175,7 @@ impl Coordinator {
             // The other half is for a move without that save.
             Event::MachineOnNotice(machine, left) => self.drain(machine, left / 2),
             Event::MachinesNeeded(machines) => self.machines_needed(machines),
+            Event::Voters(voters) => run.voters = voters,
             Event::Room(machine, nodes) => run.hosts.set_room(machine, nodes),
             Event::Clock(_) if run.repairs => {}
             Event::Clock(reading) => {

@@ -129,6 +129,21 @@ impl Run {
         self.nodes.ids().filter(|&node| self.has_part(node) && !is_safe(node)).count()
     }
 
+    /// Whether each part that `machine` may have is whole on a machine that stays.
+    pub fn has_handed_on(&self, machine: MachineId) -> bool {
+        let stays = |disk: NodeId| {
+            self.machine_of(disk).is_some_and(|it| self.hosts.is_connected(it) && !self.hosts[it].draining)
+        };
+        let is_safe = |node: NodeId| {
+            let (state, saved_on) = (&self.nodes[node], &self.assignment(node).saved_on);
+            match state.phase {
+                Phase::Running => stays(node) || !state.short_of_copies && self.disks_of(node).any(stays),
+                _ => !saved_on.is_empty() && !saved_on.contains(&machine),
+            }
+        };
+        self.nodes.ids().filter(|&node| self.has_part(node)).all(is_safe)
+    }
+
     /// The machines out of reach that may hold a save which the record doesn't know of.
     pub fn awaited_machines(&self) -> impl Iterator<Item = MachineId> {
         let only = self.record.first_save_on.as_ref();

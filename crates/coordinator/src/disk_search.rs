@@ -222,8 +222,12 @@ impl DiskSearch {
         let is_deserted = self.review.begin() && !run.nodes.ids().any(has_process);
         // Only a run that was at work when its record was last written can have gone on to a save by itself.
         let was_at_work = !take(&mut run.record.was_stopped) && !run.repairs && run.has_begun();
-        let hidden =
-            if is_deserted && was_at_work { self.machines_with_hidden_first_save(run) } else { BTreeSet::new() };
+        let may_be_old = !run.voters.have_lasted_since(&run.record.voters_at_start);
+        let hidden = if is_deserted && was_at_work && may_be_old {
+            self.machines_with_hidden_first_save(run)
+        } else {
+            BTreeSet::new()
+        };
         if !hidden.is_empty() {
             // A folder that is missing from a machine in reach may have been given up under a later record.
             let are_away = hidden.iter().all(|&machine| !run.hosts.is_connected(machine));

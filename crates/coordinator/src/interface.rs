@@ -109,6 +109,8 @@ pub enum Event {
     MachineOnNotice(MachineId, Duration),
     /// The cluster has gained or lost members, and this is now [`Config::machines`](crate::Config::machines).
     MachinesNeeded(u8),
+    /// These are now the registry's voters. A driver that has none never says so.
+    Voters(crate::Voters),
     /// How many of this run's nodes a machine has cores and memory for, beside other runs. Nodes that must move go
     /// where there is room, if they can. Without this a machine has room for its share.
     Room(MachineId, u32),

@@ -108,6 +108,9 @@ pub struct Record {
     pub(crate) edition: Option<Edition>,
     #[serde(default)]
     pub(crate) unconfirmed: crate::unconfirmed::Unconfirmed,
+    /// The registry's voters when the run last began to compute.
+    #[serde(default)]
+    pub(crate) voters_at_start: crate::Voters,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.

@@ -23,7 +23,7 @@ use crate::reach::Reach;
 use crate::record::{Assignment, add_counters};
 use crate::roster::{Roster, Tiles};
 use crate::walks::{Walks, fraction};
-use crate::{Action, Cause, Config, Instance, MachineId, Outcome, Record, Time};
+use crate::{Action, Cause, Config, Instance, MachineId, Outcome, Record, Time, Voters};
 
 /// Where a node is to restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +97,7 @@ pub(crate) struct Run {
     pub record: Record,
     pub outbox: Outbox,
     pub hosts: Hosts,
+    pub voters: Voters,
     pub reach: Reach,
     pub nodes: Nodes,
     pub leavers: Leavers,
@@ -138,6 +139,7 @@ impl Run {
             clock: Clock::new(now),
             outbox: Outbox::default(),
             hosts: Hosts::default(),
+            voters: Voters::default(),
             reach: Reach::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
             leavers: Leavers::new(&record),
@@ -231,6 +233,7 @@ impl Run {
     pub fn begin(&mut self) {
         if !self.has_begun() {
             self.record.ran_for = Some(Duration::ZERO);
+            self.record.voters_at_start = self.voters.clone();
             self.start_took = self.now() - self.taken_on;
             self.outbox.record_changed();
             self.note(Change::Began);

@@ -93,6 +93,9 @@ pub struct View {
     /// The edition of the rules that it computes by. Releases before 0.7 named none.
     #[serde(default)]
     pub rules_edition: Option<Edition>,
+    /// If it is a repair that waits for a missing part: the draining machines whose own parts are all on others too.
+    #[serde(skip)]
+    pub handed_on: Vec<MachineId>,
 }
 
 impl View {
@@ -160,7 +163,9 @@ pub(crate) fn of(run: &Run, saves: &Saves, stall: &Stall, collection: &Collectio
     machines.extend(run.leavers.awaited().map(|(_, machine)| machine));
     machines.sort_unstable();
     machines.dedup();
+    let draining = run.hosts.connected().filter(|(_, host)| host.draining && run.repairs && state == State::Stalled);
     View {
+        handed_on: draining.map(|(machine, _)| machine).filter(|&machine| run.has_handed_on(machine)).collect(),
         state,
         tasks_done: counters.tasks_done.max(run.outbox.tasks_saved),
         tasks_saved: run.outbox.tasks_saved,

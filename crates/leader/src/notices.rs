@@ -102,7 +102,7 @@ impl Live {
     }
 
     fn is_used(&self, machine: MachineId) -> bool {
-        self.runs.values().any(|run| run.uses(machine))
+        self.runs.values().any(|run| run.uses(machine) && !run.view.handed_on.contains(&machine))
     }
 
     fn note_whether_registry_goes(&self, voters: &[MachineId]) {

@@ -126,6 +126,7 @@ impl Live {
         run.kept.as_deref().filter(|record| record.save().is_some()).is_some_and(|record| {
             self.may_have_folder(id, record, machine)
                 && !self.has_failed_repair(id)
+                && !self.runs.get(&id).is_some_and(|repair| repair.view.handed_on.contains(&machine))
                 && self.parts_short(registry, id, run) > 0
                 && self.is_worth_repair(registry, record)
         })

@@ -409,6 +409,7 @@ impl Runner {
         let is_member = |it: &Registry, id| it.machines.get(&id).is_some_and(|it| it.standing != Standing::Left);
         self.leader.group.peek(|registry| self.coordinator.keep_members(|id| is_member(registry, id)));
         if !self.repairs {
+            self.handle(Event::Voters(self.leader.voters_now()));
             let copies = self.spec.options.copies.into();
             self.handle(Event::MachinesNeeded(self.leader.group.peek(|it| machines_needed(it, copies, false))));
         }

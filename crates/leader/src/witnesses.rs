@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_api::Reply;
+use ledgerline_coordinator::Voters;
 use ledgerline_wire::confirmation::Confirmation;
 use tokio::time::{Instant, sleep};
 
@@ -25,6 +26,12 @@ impl Leader {
             }
             sleep(CHECK_EVERY).await;
         }
+    }
+
+    pub(super) fn voters_now(&self) -> Voters {
+        let (voters, live) = (self.voters(), self.live.lock());
+        let boots = voters.iter().filter_map(|voter| Some(live.session(voter.id)?.profile.boot)).collect();
+        Voters { count: voters.len(), boots }
     }
 
     /// Answers a client that shows what was last confirmed to it. Unlike a machine, it may have talked to a copy of the cluster.

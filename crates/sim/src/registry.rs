@@ -49,6 +49,9 @@ impl World {
         let patient = record.is_none() || self.dice.one_in(2);
         let mut leader = Coordinator::new(config, record, self.time());
         (0..self.machines.len()).for_each(|index| leader.name_machine(index as u64, &format!("m{index}")));
+        // A record is lost or old only after the voters have restarted. They may have without that, too.
+        let boots = [self.history.records_lost.into()].into_iter().filter(|_| self.registry.term % 4 != 3).collect();
+        leader.handle(self.time(), coordinator::Event::Voters(coordinator::Voters { count: 1, boots }));
         self.registry.leader = Some(leader);
         self.sickness.known.clone().into_keys().for_each(|machine| self.tell_of_sickness(machine));
         for machine in 0..self.machines.len() {

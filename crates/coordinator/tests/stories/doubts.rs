@@ -535,16 +535,21 @@ fn a_machine_that_returns_with_an_unknown_folder_costs_work_only_if_that_may_hav
     }
 }
 
-/// The new leader can't tell this record from an old one, whose machines may hold a save.
+/// An old record looks the same, and its machines may hold a save. Only the voters can tell.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_loses_its_leader_and_all_machines_before_its_first_save_starts_again() {
-    let mut stage = Stage::new(2, 2, |_| {});
-    let record = stage.record.clone();
-    assert_eq!((stage.view().state, stage.announced()), (State::Running, None));
-    elect(&mut stage, record, 4, &[(2, &[]), (3, &[])]);
-    stage.wait(100);
-    assert_eq!(starts(&stage), [None], "known issue");
+fn a_run_that_loses_its_leader_and_all_machines_before_its_first_save_starts_again_if_most_voters_stayed_up() {
+    let voters = |boots: &[u64]| Event::Voters(Voters { count: 5, boots: boots.iter().copied().collect() });
+    for (boots, expected) in [(&[3, 4, 5][..], vec![None]), (&[4, 5, 6, 7], vec![]), (&[], vec![])] {
+        let mut stage = Stage::new(2, 0, |config| config.machines = 2);
+        stage.run.handle(stage.now, voters(&[1, 2, 3, 4, 5]));
+        stage.connect(2);
+        let record = stage.record.clone();
+        assert_eq!((stage.view().state, stage.announced()), (State::Running, None));
+        elect(&mut stage, record, 4, &[(2, &[]), (3, &[])]);
+        stage.happen(voters(boots));
+        stage.wait(100);
+        assert_eq!(starts(&stage), expected);
+    }
 }
 
 /// The later save was on m2, which has been emptied, and on m3.
