@@ -166,6 +166,8 @@ impl RunOptions {
         Config {
             workers: settings.workers,
             balance: !self.fixed_shares,
+            // An ensemble has no rounds, and its members are too large to be dealt evenly.
+            deals_its_work: self.fit_to.is_some_and(|job| job.divisible && job.rounds > 0),
             copies: self.copies,
             machines: self.copies,
             save_every: self.save_every,

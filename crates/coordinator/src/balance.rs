@@ -2,7 +2,8 @@
 //!
 //! A machine's share changes only if two measures agree. Its *speed* shows that it is slow whatever the program does,
 //! and its *load* shows that the run waits for it. Load alone would chase a program's own passing imbalance, and speed
-//! alone would act where nothing is to be gained. New shares must also [pay](crate::payback) for their change.
+//! alone would act where nothing is to be gained. Only under a program that deals its own work evenly does a load that stays
+//! high count by itself. New shares must also [pay](crate::payback) for their change.
 //!
 //! ```text
 //! statuses -> a window's usage -> each machine's due -> its spells -> the dues over those spells -> a change, if it pays
@@ -129,9 +130,9 @@ impl Balance {
             (self.changes, self.changed_at) = (self.changes - 1, now);
         }
         // Spells that are too young to be believed must not hold up older ones.
-        let first = self.spells.evidence(Duration::ZERO, patience).filter(|_| may_change);
+        let first = self.spells.evidence(Duration::ZERO, patience, self.changes).filter(|_| may_change);
         let Plan { proposal, layout, way, saves_first } =
-            std::iter::successors(first, |last| self.spells.evidence(last.shown * 3 / 2, patience))
+            std::iter::successors(first, |last| self.spells.evidence(last.shown * 3 / 2, patience, self.changes))
                 .find_map(|evidence| self.plan(run, saves, &evidence))?;
         self.begin_again();
         self.changed_at = now;

@@ -26,6 +26,8 @@ pub struct Config {
     pub workers: u32,
     /// Whether slow machines get less work, and those with lossy links none.
     pub balance: bool,
+    /// Whether the program keeps dealing its work by the shares, so that a load which stays high is not its own doing.
+    pub deals_its_work: bool,
     /// How many disks hold each save: 2, or 3 for a third copy.
     pub copies: u8,
     /// On how many different machines those disks must be. No save commits on fewer, and a run of fewer nodes gets
@@ -65,6 +67,7 @@ impl Config {
             nodes,
             workers: 1,
             balance: true,
+            deals_its_work: false,
             copies: 2,
             machines: 2,
             save_every: SaveEvery::Auto,

@@ -266,7 +266,9 @@ impl Slowness {
             let failure = speed.filter(|&it| it < FAILS_BELOW).map(|it| it.max(worst));
             account.failures = failure.map(|it| it * account.failures.unwrap_or(1.0));
             if account.failures.is_none() {
-                account.spared_until = run.now() + doubled(run.config.patience / 20, account.passes);
+                // The speeds of kernels that don't compute are mostly noise, and each checkup takes a core.
+                let pause = run.config.patience / if given < COMPUTES { 5 } else { 20 };
+                account.spared_until = run.now() + doubled(pause, account.passes);
                 // A burst may have ended just before the checkup, so the account stands. But it must not grow for ever.
                 account.lost = account.lost.min(run.config.patience.as_secs_f64() * SICK);
                 (account.passes, account.has_news) = (account.passes + 1, false);

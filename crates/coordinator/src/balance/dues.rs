@@ -21,11 +21,17 @@ const LEAST_SHARE: f64 = 0.05;
 const NO_SHARE: f64 = 2.0 * RunLayout::LEAST_SHARE;
 /// The work of such machines may cost the others this part of the run's time.
 const DISPENSABLE: f64 = 0.1;
+/// A busy machine with this many times the usual load is overloaded, unless most have so little that the work can't be even.
+const OVERLOADED: f64 = 1.3;
+/// Load alone takes a share no lower than the first of these. It then stays down while the machine can do less than the second.
+const BY_LOAD: (f64, f64) = (0.6, 0.85);
 
 #[derive(Clone, Copy)]
 pub(super) struct Due {
     /// The share that a node of the machine should have, as a part of the usual one.
     pub share: f64,
+    /// The same as far as its speed explains it, which is never less.
+    pub by_speed: f64,
     /// The load with which the machine would keep up with the others, on its present share.
     load: f64,
 }
@@ -44,7 +50,8 @@ pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
     let usual_capacity = usual_of(&|it| ratio(it.share, it.load));
     // A slow machine holds its neighbours up first, and they may be most.
     let best_headway = machines.values().map(|it| it.headway).fold(0.0, f64::max);
-    let (is_idle, computes) = (usual_of(&|it| Some(it.load)) < BUSY, computes(machines));
+    let usual_load = usual_of(&|it| Some(it.load));
+    let (is_idle, computes) = (usual_load < BUSY, computes(machines));
     let due = |usage: &Usage| {
         let speed = usage.pace.speed().map_or(1.0, |speed| speed / usual_speed);
         // The others wait for a slow machine only once they are far ahead of it, and a shift reaches none of that stretch.
@@ -56,7 +63,8 @@ pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
         let least = speed.min(1.0) * core.min(1.0);
         // A slow machine may have light work just now.
         let most = if speed < SLOW { speed } else { speed.powi(2).max(1.0) };
-        let share = match ratio(usage.share, load).map_or(1.0, |own| own / usual_capacity).clamp(least, most) {
+        let capacity = ratio(usage.share, load).map_or(1.0, |own| own / usual_capacity);
+        let by_speed = match capacity.clamp(least, most) {
             share @ ..SLOW => (share * SLACK).max(LEAST_SHARE),
             // Cores that mostly wait run faster than they will under load, and some machines' much more so.
             share if is_idle || are_alike(share, 1.0) => 1.0,
@@ -64,7 +72,11 @@ pub(super) fn dues(machines: &Machines) -> BTreeMap<MachineId, Due> {
             // to merit.
             share => share.min(share.sqrt()),
         };
-        Due { share, load }
+        // Other tenants that take a machine's caches or its memory's bandwidth slow the kernels, and not the loop.
+        let is_overloaded = load > BUSY.max(usual_load * OVERLOADED) && usual_load > BUSY / 2.0;
+        let is_relieved = usage.share < BY_LOAD.1 && capacity < BY_LOAD.1;
+        let goes_by_load = usage.is_dealt_work && computes && (is_overloaded || is_relieved);
+        Due { share: if goes_by_load { by_speed.min(capacity.max(BY_LOAD.0)) } else { by_speed }, by_speed, load }
     };
     let mut dues = machines.iter().map(|(&machine, usage)| (machine, due(usage))).collect();
     if is_bound_by_trips(machines) {
@@ -89,7 +101,9 @@ fn do_without_the_interrupted(machines: &Machines, dues: &mut BTreeMap<MachineId
     };
     let peak = machines.values().map(|usage| usage.load).fold(0.0, f64::max);
     if peak * total(true) < DISPENSABLE * total(false) {
-        dues.iter_mut().filter(|(machine, _)| is_interrupted(machine)).for_each(|(_, due)| due.share = NO_SHARE);
+        dues.iter_mut()
+            .filter(|(machine, _)| is_interrupted(machine))
+            .for_each(|(_, due)| (due.share, due.by_speed) = (NO_SHARE, NO_SHARE));
     }
 }
 

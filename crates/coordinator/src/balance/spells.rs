@@ -5,15 +5,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::dues::{ALIKE, SLOW, dues};
+use super::dues::{ALIKE, Due, SLOW, dues};
 use super::usage::{Machines, Start};
 use crate::MachineId;
+use crate::clock::doubled;
 
 /// One long window may be a single stall, so a spell must have shown in this many.
 const FEWEST_WINDOWS: u32 = 3;
 /// A spell is taken to go on through a gap of its length divided by this. A run gains only if all its slow machines are
 /// relieved, and among ten of them some one looks well in nearly every window.
 const IN_GAPS: u32 = 4;
+/// Load alone is believed after this many times `Config::patience`. By then a program has dealt out what was more work.
+const FOR_LOAD_ALONE: u32 = 4;
 
 /// How a share is wrong. One that is far too large is too large as well, and has a spell of each kind.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,15 +24,28 @@ enum Kind {
     FarTooLarge,
     TooLarge,
     TooSmall,
+    /// It is too large by the load, whatever the speed says.
+    Overloaded,
 }
 
 impl Kind {
-    /// Whether it shows in a machine that is due this many times its share.
-    fn shows(self, factor: f64) -> bool {
+    /// Whether it shows in a machine that has this share.
+    fn shows(self, share: f64, due: &Due) -> bool {
         match self {
-            Self::FarTooLarge => factor < SLOW,
-            Self::TooLarge => factor < 1.0 / ALIKE,
-            Self::TooSmall => factor > ALIKE,
+            Self::FarTooLarge => due.by_speed < share * SLOW,
+            Self::TooLarge => due.by_speed < share / ALIKE,
+            Self::TooSmall => due.share > share * ALIKE,
+            Self::Overloaded => due.share < share.min(due.by_speed) / ALIKE,
+        }
+    }
+
+    /// For how long it must have shown in any case, after so many changes of the shares.
+    fn needs(self, patience: Duration, changes: u32) -> Duration {
+        match self {
+            Self::FarTooLarge => Duration::ZERO,
+            Self::TooLarge | Self::TooSmall => patience,
+            // One dear block overloads whichever machine has it.
+            Self::Overloaded => doubled(patience * FOR_LOAD_ALONE, changes),
         }
     }
 }
@@ -60,7 +76,10 @@ impl Evidence<'_> {
     pub fn bounds(&self, machine: MachineId) -> (f64, f64) {
         let has = |kind| self.spells.contains_key(&(machine, kind));
         let mildly = if has(Kind::TooLarge) { SLOW } else { 1.0 };
-        (if has(Kind::FarTooLarge) { 0.0 } else { mildly }, if has(Kind::TooSmall) { f64::INFINITY } else { 1.0 })
+        (
+            if has(Kind::FarTooLarge) || has(Kind::Overloaded) { 0.0 } else { mildly },
+            if has(Kind::TooSmall) { f64::INFINITY } else { 1.0 },
+        )
     }
 }
 
@@ -72,8 +91,8 @@ impl Spells {
     pub fn add(&mut self, window: &Machines, next: &Start) {
         for ((&machine, usage), due) in window.iter().zip(dues(window).values()) {
             let Some(lasted) = usage.news else { continue };
-            for kind in [Kind::FarTooLarge, Kind::TooLarge, Kind::TooSmall] {
-                if kind.shows(due.share / usage.share) {
+            for kind in [Kind::FarTooLarge, Kind::TooLarge, Kind::TooSmall, Kind::Overloaded] {
+                if kind.shows(usage.share, due) {
                     let (windows, shown, hidden, gap) = Default::default();
                     let new = || Spell { start: next.clone(), windows, shown, hidden, gap };
                     let spell = self.0.entry((machine, kind)).or_insert_with(new);
@@ -91,10 +110,10 @@ impl Spells {
         self.0.get(&(machine, Kind::TooLarge)).is_some_and(|spell| spell.shown >= least)
     }
 
-    /// The spells that go on, and have shown for `least`. A mild one needs `patience` in any case.
-    pub fn evidence(&self, least: Duration, patience: Duration) -> Option<Evidence<'_>> {
+    /// The spells that go on, and have shown for `least`.
+    pub fn evidence(&self, least: Duration, patience: Duration, changes: u32) -> Option<Evidence<'_>> {
         let counts = |(&key, spell): (&(MachineId, Kind), &Spell)| {
-            let least = if key.1 == Kind::FarTooLarge { least } else { least.max(patience) };
+            let least = least.max(key.1.needs(patience, changes));
             spell.gap * IN_GAPS <= spell.shown && spell.windows >= FEWEST_WINDOWS && spell.shown >= least
         };
         let spells = BTreeMap::from_iter(self.0.iter().filter(|&it| counts(it)).map(|(&key, spell)| (key, spell)));

@@ -49,6 +49,8 @@ pub(super) struct Usage {
     /// How many of the list's positions its nodes got through in a second.
     pub headway: f64,
     pub pace: Pace,
+    /// See `Config::deals_its_work`.
+    pub is_dealt_work: bool,
     /// The time that its statuses cover, if they tell its pace. Otherwise that is the last one known.
     pub news: Option<Duration>,
 }
@@ -177,6 +179,7 @@ impl Meter {
         for (machine, usage) in &mut machines {
             usage.share /= usage.nodes * usual_share;
             usage.load /= usage.nodes;
+            usage.is_dealt_work = run.config.deals_its_work;
             usage.headway /= usage.nodes;
             if usage.news.is_none() {
                 usage.pace = self.last.get(machine).map(|last| last.pace).unwrap_or_default();

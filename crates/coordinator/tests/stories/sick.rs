@@ -44,7 +44,12 @@ struct Race {
 
 impl Race {
     fn new(nodes: NodeId, machines: u64, zones: &[u64]) -> Self {
-        let mut stage = Stage::in_zones(nodes, machines, zones, |config| config.machines = 2);
+        Self::with(nodes, machines, zones, false)
+    }
+
+    fn with(nodes: NodeId, machines: u64, zones: &[u64], deals_its_work: bool) -> Self {
+        let change = |config: &mut Config| (config.machines, config.deals_its_work) = (2, deals_its_work);
+        let mut stage = Stage::in_zones(nodes, machines, zones, change);
         (0..machines).for_each(|machine| stage.happen(Event::Room(machine, 1)));
         stage.save(1);
         Self { stage, done: 0.0, seen: 0, reports_every: 1, length: None, save_ticks: (0, 0), trips: 0.0 }
@@ -335,6 +340,36 @@ fn a_tenth_that_falls_to_half_speed_among_those_bursts_is_relieved_and_no_other(
             |(machine, share): (_, &f64)| if is_slow(machine) { (0.3..0.5).contains(share) } else { *share > 0.7 };
         assert!((0..).zip(&shares).all(is_right), "{seed}: {shares:?}");
         assert_eq!((race.stage.view().shifts, race.found_sick()), (1, vec![]), "{seed}");
+    }
+}
+
+/// A large flood, which evens out its work, and waits for trips a third of the time.
+fn large_flood() -> Race {
+    let Race { reports_every, length, save_ticks, .. } = large_race();
+    Race { reports_every, length, save_ticks, trips: 0.5, ..Race::with(64, 64, &[], true) }
+}
+
+#[test]
+fn a_flood_relieves_machines_whose_kernels_stay_slow_though_their_loops_are_not() {
+    let mut race = large_flood();
+    let crowded = |machine: MachineId, _| Conduct { work: if machine % 20 == 7 { 1.6 } else { 1.0 }, ..at(1.0) };
+    race.go(10.0, |_, _| at(1.0));
+    assert!(race.go(19.0, crowded) > 1.39);
+    race.go(11.0, crowded);
+    assert!(race.go(200.0, crowded) < 1.03);
+    assert_eq!((race.stage.view().shifts, race.found_sick()), (1, vec![]));
+}
+
+#[test]
+fn a_flood_changes_no_share_for_bursts_or_for_a_storm_that_passes_from_machine_to_machine() {
+    for seed in 0..3 {
+        let (mut race, tenants) = (large_flood(), among_tenants(seed));
+        race.go(10.0, |_, _| at(1.0));
+        race.go(200.0, |machine, time| Conduct {
+            work: if machine / 4 == (time / 15.0) as u64 { 2.0 } else { 1.0 },
+            ..tenants(machine, time)
+        });
+        assert_eq!((race.stage.view().shifts, race.found_sick()), (0, vec![]), "{seed}");
     }
 }
 
