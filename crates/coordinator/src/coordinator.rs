@@ -28,6 +28,7 @@ use crate::payback::Way;
 use crate::record::Assignment;
 use crate::recovery::Recovery;
 use crate::relocation::{self, Relocation};
+use crate::returns::Returns;
 use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
 use crate::shifts::Shifts;
@@ -65,6 +66,7 @@ pub struct Coordinator {
     partition: Partition,
     balance: Balance,
     slowness: Slowness,
+    returns: Returns,
     crowding: Crowding,
     lossy: LossyLinks,
     speeds: reach::Speeds,
@@ -105,6 +107,7 @@ impl Coordinator {
             partition: Partition::default(),
             balance: Balance::default(),
             slowness: Slowness::default(),
+            returns: Returns::default(),
             crowding: Crowding::default(),
             lossy: LossyLinks::default(),
             speeds: reach::Speeds::default(),
@@ -190,6 +193,10 @@ impl Coordinator {
                 self.speeds.hear(round, machine, speed);
                 run.clock.wake_at(now);
             }
+            Event::ProcessorTimed(machine, pace) => {
+                self.returns.hear(machine, pace);
+                run.clock.wake_at(now);
+            }
             Event::Spawned(machine, process) => self.spawned(machine, process),
             Event::Exited { instance, signalled, how, crash } => {
                 match run.is_current(instance) {
@@ -263,6 +270,7 @@ impl Coordinator {
                 false => this.deadlock.poll(&mut this.run),
             },
             |this| this.slowness.poll(&mut this.run, &mut this.saves),
+            |this| this.returns.poll(&mut this.run),
             |this| this.slow_disks.poll(&mut this.run, &mut this.saves),
             |this| this.speeds.poll(&mut this.run, &this.saves),
             |this| sick::leave(&mut this.run),
@@ -598,6 +606,9 @@ impl Coordinator {
         if arrival.was_away {
             self.stall.retry_now();
             self.search.retry_all_saves();
+        }
+        if arrival.was_away && !arrival.first_meeting && !machine.processes.is_empty() {
+            self.returns.machine_is_back(&mut self.run, machine.id);
         }
         for (process, latest) in machine.processes {
             let instance = process.instance;

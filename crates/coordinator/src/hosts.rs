@@ -37,6 +37,8 @@ pub(crate) struct Host {
     pub is_cut_off: bool,
     /// Whether saves [go round](crate::slow_disks) its disk.
     pub is_disk_spared: bool,
+    /// Whether it [is back](crate::returns) from a silence, and has yet to show its speed.
+    is_on_trial: bool,
     /// What is wrong with it, if it has been found [sick](crate::sick).
     pub ailment: Option<Ailment>,
     /// Whether it is sick, and the copies can do without it.
@@ -209,6 +211,10 @@ impl Hosts {
         self.entry(machine).is_cut_off = is_cut_off;
     }
 
+    pub fn set_on_trial(&mut self, machine: MachineId, is_on_trial: bool) {
+        self.entry(machine).is_on_trial = is_on_trial;
+    }
+
     pub fn set_disk_spared(&mut self, machine: MachineId, is_spared: bool) {
         self.entry(machine).is_disk_spared = is_spared;
     }
@@ -287,7 +293,7 @@ impl Hosts {
 
     /// Each machine that takes nodes, once for every node that it has free cores for.
     pub fn free_places(&self, now: Time) -> impl Iterator<Item = MachineId> {
-        let vacant = self.iter().filter(move |(_, host)| host.accepts_nodes(now));
+        let vacant = self.iter().filter(move |(_, host)| host.accepts_nodes(now) && !host.is_on_trial);
         vacant.flat_map(|(machine, host)| (host.nodes.len()..host.capacity()).map(move |_| machine))
     }
 

@@ -120,6 +120,8 @@ pub enum Event {
     Probed(u64, MachineId, Vec<MachineId>),
     /// The answer to [`Action::TimeLink`]: its round, its machine, and what that has measured, if anything.
     LinkTimed(u64, MachineId, Option<crate::LinkSpeed>),
+    /// The same for [`Action::TimeProcessor`].
+    ProcessorTimed(MachineId, Option<ledgerline_core::control::Pace>),
     /// The answer to [`Action::Spawn`]. It comes before the process's reports.
     Spawned(MachineId, Process),
     /// A process ended, could not be spawned, or was killed by its agent for a long silence.
@@ -207,6 +209,8 @@ pub enum Action {
         /// Tells the answer from a late one.
         round: u64,
     },
+    /// Have a machine's agent run the fixed loop, and answer [`Event::ProcessorTimed`].
+    TimeProcessor(MachineId),
     /// Lines that have been printed may have come of a damaged input. Those that are right will be printed again.
     Withdraw {
         /// The save whose lines stand.

@@ -53,6 +53,7 @@ mod reach;
 mod record;
 mod recovery;
 mod relocation;
+mod returns;
 mod roster;
 mod run;
 mod saves;

@@ -23,7 +23,7 @@ use crate::saves::Saves;
 use crate::{Ailment, MachineId, Time};
 
 /// Below this part of the usual speed a machine is very slow. Sound machines differ by up to a half.
-const VERY_SLOW: f64 = 0.3;
+pub(crate) const VERY_SLOW: f64 = 0.3;
 /// A speed is worked out from no less time in kernels than this.
 const LEAST_SAMPLE: Duration = Duration::from_millis(20);
 /// A machine whose workers have less than this part of the usual load holds nobody up.

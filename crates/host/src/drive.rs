@@ -23,6 +23,8 @@ pub enum Step {
     Probe(u64, MachineId, Vec<MachineId>),
     /// See [`Action::TimeLink`], whose round, machine, partners and bytes these are.
     TimeLink(u64, MachineId, Vec<MachineId>, u64),
+    /// See [`Action::TimeProcessor`].
+    TimeProcessor(MachineId),
     /// See [`Action::Withdraw`].
     Withdraw(Option<SaveId>, Instance),
     /// See [`Action::Sick`].
@@ -47,6 +49,7 @@ impl From<Action> for Step {
             Action::Keep(machine, instance, part) => Step::Keep(machine, instance, part),
             Action::Collect(parts) => Step::Collect(parts),
             Action::Probe { machine, targets, round } => Step::Probe(round, machine, targets),
+            Action::TimeProcessor(machine) => Step::TimeProcessor(machine),
             Action::TimeLink { machine, partners, bytes, round } => Step::TimeLink(round, machine, partners, bytes),
             Action::Withdraw { since, sound_from } => Step::Withdraw(since, sound_from),
             Action::Sick(machine, ailment) => Step::Sick(machine, ailment),

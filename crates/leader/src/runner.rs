@@ -478,6 +478,10 @@ impl Runner {
                     let timing = super::reach::time_link(&self.sessions, machine, &partners, bytes);
                     self.probes.push(timing.map(move |speed| Event::LinkTimed(round, machine, speed)).boxed());
                 }
+                Step::TimeProcessor(machine) => {
+                    let timing = super::sick::time_processor(self.sessions.get(&machine).cloned());
+                    self.probes.push(timing.map(move |pace| Event::ProcessorTimed(machine, pace)).boxed());
+                }
                 Step::Probe(round, machine, targets) => {
                     let probe = super::reach::probe(&self.sessions, machine, targets);
                     self.probes.push(probe.map(move |reached| Event::Probed(round, machine, reached)).boxed());

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use ledgerline_blobs::Disk;
 use ledgerline_coordinator::{Ailment, MachineId, Trials, needed_for_copies};
+use ledgerline_core::control::Pace;
 use ledgerline_registry::session::{Answer, Ask};
 use ledgerline_registry::{Edit, Registry};
 use parking_lot::Mutex;
@@ -36,6 +37,11 @@ pub struct Sick {
     pub machines: BTreeMap<MachineId, Ailment>,
     /// Those whose disks are being tried, since their agents have found them slow.
     suspects: BTreeSet<MachineId>,
+}
+
+pub(super) async fn time_processor(session: Option<Arc<Session>>) -> Option<Pace> {
+    let Answer::Pace(pace) = session?.ask(Ask::TimeProcessor).await?.ok()? else { return None };
+    Some(pace)
 }
 
 impl Live {

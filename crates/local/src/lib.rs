@@ -302,6 +302,9 @@ impl Launcher {
                     Step::TimeLink(round, machine, ..) => {
                         self.coordinator.handle(self.began.elapsed(), Event::LinkTimed(round, machine, None))
                     }
+                    Step::TimeProcessor(machine) => {
+                        self.coordinator.handle(self.began.elapsed(), Event::ProcessorTimed(machine, None))
+                    }
                     Step::Probe(round, machine, targets) => {
                         self.coordinator.handle(self.began.elapsed(), Event::Probed(round, machine, targets))
                     }

@@ -229,6 +229,7 @@ impl World {
             }
             Action::Probe { machine, targets, round } => self.probe(machine as usize, targets, round),
             Action::TimeLink { machine, partners, round, .. } => self.time_link(machine as usize, &partners, round),
+            Action::TimeProcessor(machine) => self.time_processor(machine as usize),
             Action::Withdraw { .. } => {}
             Action::Sick(machine, ailment) => self.remember_sick(machine, ailment),
             Action::Keep(..) => unreachable!("no simulated program exports early"),

@@ -7,7 +7,7 @@ use ledgerline_core::control::{CHECKUP_TIME, Pace};
 
 use crate::dice::{Micros, SECOND};
 use crate::registry::LeaderEvent;
-use crate::world::World;
+use crate::world::{Event, World};
 
 /// From this slowness on, a run that can do without the machine must leave it.
 const VERY_SLOW: f64 = 8.0;
@@ -31,6 +31,13 @@ impl World {
 
     pub fn check_up(&self, machine: usize) -> Pace {
         self.pace(machine, (CHECKUP_TIME.as_micros() as f64 / self.slowness(machine)) as Micros)
+    }
+
+    pub fn time_processor(&mut self, machine: usize) {
+        self.tally.note("processors timed at a machine's return");
+        let event = coordinator::Event::ProcessorTimed(machine as MachineId, Some(self.check_up(machine)));
+        let takes = CHECKUP_TIME.as_micros() as Micros + self.dice.delay(self.conditions.control);
+        self.clock.after(takes, Event::ToLeader { machine, session: self.machines[machine].session, event });
     }
 
     pub fn remember_sick(&mut self, machine: MachineId, ailment: Ailment) {

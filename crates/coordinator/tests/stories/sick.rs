@@ -99,9 +99,14 @@ impl Race {
         // The checkups that were ordered a tick ago.
         let seen = std::mem::replace(&mut self.seen, stage.actions.len());
         for action in Vec::from(&stage.actions[seen..]) {
-            if let Action::Order(machine, instance, Order::CheckUp(round)) = action {
+            let check_up = |machine| {
                 let given = (1000.0 * conduct(machine).speed) as u64;
-                stage.note(instance.node, Report::CheckedUp(round, Pace { nanos: 1000, given, work: given }));
+                Pace { nanos: 1000, given, work: given }
+            };
+            if let Action::Order(machine, instance, Order::CheckUp(round)) = action {
+                stage.note(instance.node, Report::CheckedUp(round, check_up(machine)));
+            } else if let Action::TimeProcessor(machine) = action {
+                stage.happen(Event::ProcessorTimed(machine, Some(check_up(machine))));
             }
         }
         stage.settle();
@@ -414,18 +419,19 @@ fn slow_machines_are_relieved_together_though_some_one_looks_well_in_every_windo
     assert_eq!(race.stage.view().shifts, 1);
 }
 
-/// Its node is sent back untried. See journal/slow-among-many.md.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_machine_that_is_too_slow_to_answer_is_left_only_once() {
-    let mut race = Race::new(5, 5, &[]);
-    race.go(3.0, |_, _| at(1.0));
-    race.stage.happen(Event::MachineLost(2));
-    race.go(3.0, only(2, 0.05));
-    race.stage.happen(Event::MachineUp(Machine { id: 2, name: "m2".into(), share: 1, ..Machine::default() }));
-    race.go(30.0, only(2, 0.05));
-    assert!(!race.uses(2));
-    assert_eq!(race.stage.view().recoveries, 1, "known issue");
+fn a_machine_that_was_only_silent_gets_its_node_back_unless_it_is_very_slow() {
+    for (speed, sick) in [(0.05, vec![2]), (0.5, vec![]), (1.0, vec![])] {
+        let mut race = Race::new(5, 5, &[]);
+        race.go(3.0, |_, _| at(1.0));
+        let processes = vec![(race.stage.nodes[&2].process.clone(), race.stage.nodes[&2].latest.clone())];
+        race.stage.happen(Event::MachineLost(2));
+        race.go(3.0, only(2, speed));
+        let machine = Machine { id: 2, name: "m2".into(), share: 1, processes, ..Machine::default() };
+        race.stage.happen(Event::MachineUp(machine));
+        race.go(30.0, only(2, speed));
+        assert_eq!((race.uses(2), race.found_sick(), race.stage.view().recoveries), (sick.is_empty(), sick, 1));
+    }
 }
 
 #[test]
