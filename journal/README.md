@@ -76,6 +76,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [shifting-shares](shifting-shares.md) | spreading a lost machine's work from a position onward, with no restart |
 | [shifting-lists](shifting-lists.md) | moving single tiles of a task list, with no restart |
 | [sick-machines](sick-machines.md) | leaving a very slow machine, relieving a slow one sooner, and remembering them |
+| [three-faults-at-once](three-faults-at-once.md) | slow machines, a rack on notice and a loss in one run; half a share or none; machines that are too slow to answer |
 | [slow-among-many](slow-among-many.md) | false alarms among many machines, and what other tenants cost a flood |
 | [short-recoveries](short-recoveries.md) | two nodes a machine, and the other changes that halved a late loss |
 | [times-of-a-run](times-of-a-run.md) | the time limit, the totals and the time left, across elections, stalls and resumes |

@@ -35,7 +35,9 @@
 - [A resumed run waited for ever for a machine with slightly more memory](resume-waits-for-a-smaller-machine.md)
 - [A run kept the number of machines that the cluster had at its start](copies-fixed-at-launch.md)
 - [A run that never saves passed a higher one](a-run-that-never-saves-passed-a-higher-one.md)
+- [A run without a save waited for its lost machines after an election](a-run-without-a-save-waited-after-an-election.md)
 - [A slow upload was deleted as it arrived](a-slow-upload-was-deleted.md)
+- [A stalled repair kept machines for all of their notice](a-stalled-repair-kept-machines-on-notice.md)
 - [A suspended client gave up as it woke](a-suspended-client-gave-up.md)
 - [A task list ran another build's command after an upgrade](a-task-list-ran-another-builds-command.md)
 - [An agent deleted the user's own `runs/7`](agent-deletes-the-users-folders.md)

@@ -24,3 +24,7 @@ Nothing that was saved is lost, and the share is back at the first save after th
 coordinator's README now says that a recovery is excepted. The test is `known_issue_half_of_the_work_stays_saved_during_an_early_recovery`.
 
 **Later.** A save can now [commit during a replay](../../saves-during-a-replay.md), so the pause for a replay ends when the rule of half calls for a save. What remains is the time until the lost node has its part again, in which no save can have all nodes.
+
+**A save without the lost node would not mend it.** The other nodes could save anew beside the lost node's old part. But a save counts only once each part has all its copies, and the lost machine took one copy of that part with it.
+Making that again takes the same bytes over the same link as the restore, which is the test's whole gap of 10 s. Only the next save's 2.3 s could overlap it, for the price of saves that span several numbers. That is on paper, and was not built.
+So the share can be held only by calling a part with one copy saved.
