@@ -1,6 +1,6 @@
 //! The machines' speeds and loads, from their nodes' counters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const WINDOWS: u32 = 10;
 pub(crate) const COMPUTES: f64 = 0.75;
 /// A window of other kernels lasts until this many have ended for each worker.
 const TASKS_A_WINDOW: u64 = 4;
+/// From this load on, a parked node takes cores from its host's own.
+const GUEST_AT_WORK: f64 = 0.1;
 /// A machine that has no work gets this many checkups in `Config::patience`, which show its speed in place of kernels.
 const CHECKUPS: u32 = 5;
 
@@ -151,17 +153,28 @@ impl Meter {
         samples.len() < self.latest.len() || self.latest.iter().map(ended).sum::<u64>() >= enough
     }
 
+    /// The machines on which a parked node still runs what was listed for it. That slowness is the run's own doing.
+    fn with_busy_guests(&self, run: &Run, start: &Start) -> BTreeSet<MachineId> {
+        let is_busy = |(old, new): (&Sample, &Sample)| {
+            let capacity = new.at.saturating_sub(old.at).as_micros() as f64 * f64::from(run.config.workers);
+            new.busy_micros.saturating_sub(old.busy_micros) as f64 > GUEST_AT_WORK * capacity
+        };
+        let parked = (0..run.layout().nodes()).filter(|&node| run.is_parked(node));
+        let busy = parked.filter(|node| start.samples.get(node).zip(self.latest.get(node)).is_some_and(is_busy));
+        busy.filter_map(|node| run.machine_of(node)).collect()
+    }
+
     /// A slow machine's statuses are slow too, and the agents of a large cluster hold them back. So a node that has not been
     /// heard is taken to go on as before, unless it has said that it is idle.
     pub fn since(&self, run: &Run, start: &Start) -> Machines {
-        let mut machines = Machines::new();
+        let (mut machines, shared) = (Machines::new(), self.with_busy_guests(run, start));
         for node in (0..run.layout().nodes()).filter(|&node| !run.is_parked(node)) {
             let Some(machine) = run.machine_of(node) else { continue };
             let usage = machines.entry(machine).or_default();
             usage.nodes += 1.0;
             usage.share += run.layout().share(node);
             let heard = start.samples.get(&node).zip(self.latest.get(&node)).filter(|(old, new)| new.at > old.at);
-            if let Some((old, new)) = heard {
+            if let Some((old, new)) = heard.filter(|_| !shared.contains(&machine)) {
                 let (span, pace) = (new.at - old.at, new.pace.since(old.pace));
                 let capacity = span.as_secs_f64() * 1e6 * f64::from(run.config.workers);
                 usage.load += new.busy_micros.saturating_sub(old.busy_micros) as f64 / capacity;
