@@ -90,6 +90,8 @@ impl Scenario {
         for (number, keys) in (1..).zip(&keys.bridge) {
             let names = (headings.unique("bridge", number, &keys.name), &*title("bridge", number, &keys.name));
             self.read_bridge(document, names, keys, (&crests, ends[..number - 1].as_flattened()))?;
+            let note = self.bridges[number - 1].opening.note(self.terrain.grid().cell_m(), self.subgrid.is_some());
+            inputs.notes.extend(note.map(|note| format!("{} {note}", title("bridge", number, &keys.name))));
         }
         Ok(())
     }

@@ -22,6 +22,8 @@ const POCKETED: f64 = 0.05;
 const STEEP: f64 = 0.25;
 /// A stated width may be so many of the raster's cells more than that shows.
 const MOST_HIDDEN: f64 = 2.0;
+/// A ragged gap loses little more head than a true one from so many cells across, and from so many sub-grid cells.
+const LEAST_CELLS: [f64; 2] = [3.0, 2.0];
 
 /// How all that lies between a bridge's soffit and the ground under its line differs from what its faces have.
 #[derive(Debug, Clone)]
@@ -36,12 +38,27 @@ pub struct Opening {
     pub stretch: f64,
     /// Its width, if the scenario states that.
     pub width_m: Option<f64>,
+    /// Its width, if it is a gap in the terrain whose walls are not just where the raster has them.
+    pub ragged_m: Option<f64>,
 }
 
 impl Default for Opening {
     /// One that is just what its faces have.
     fn default() -> Self {
-        Self { places: Vec::new(), m2: None, scale: 1.0, stretch: 1.0, width_m: None }
+        Self { places: Vec::new(), m2: None, scale: 1.0, stretch: 1.0, width_m: None, ragged_m: None }
+    }
+}
+
+impl Opening {
+    /// The rest of a sentence that says so, if cells of some side are too large for it.
+    pub(in crate::scenario) fn note(&self, cell_m: f64, is_subgrid: bool) -> Option<String> {
+        let least = LEAST_CELLS[usize::from(is_subgrid)];
+        let width_m = self.ragged_m.filter(|&width_m| width_m < least * cell_m)?;
+        Some(format!(
+            "stands in a gap of the terrain that is under {least} cells wide. The cells' corners hold water back there, so it \
+             may pass up to a fifth too little once it is drowned. Cells of {:.2} m would do, or draw the road as `[[weir]]`s",
+            (100.0 * width_m / least).floor() / 100.0
+        ))
     }
 }
 
@@ -127,6 +144,12 @@ impl Shown {
         Ok(())
     }
 
+    /// See [`Opening::ragged_m`].
+    fn ragged_m(&self, stated_m: Option<f64>) -> Option<f64> {
+        let is_ragged = self.doubt[0] > 0.0 || stated_m.is_some_and(|it| it > (1.0 + MOST_DOUBT) * self.own[0]);
+        is_ragged.then_some(stated_m.unwrap_or(self.own[0]))
+    }
+
     /// The factor that a stated width puts on the area, or else the rest of a sentence that refuses the bridge.
     fn factor(&self, stated_m: Option<f64>, cell_m: f64) -> Result<f64, String> {
         let ([width_m, m2], [doubt_m, doubt_m2]) = (self.own, self.doubt);
@@ -175,7 +198,8 @@ impl Scenario {
         }
         Ok(shown.factor(width_m, self.terrain.grid().cell_m()).map(|factor| {
             let [stretch, scale] = [0, 1].map(|at| shown.own[at] / shown.faces[at]);
-            Opening { places: shown.places, m2: None, scale: scale * factor, stretch, width_m }
+            let ragged_m = shown.ragged_m(width_m).filter(|_| !is_among_weirs);
+            Opening { places: shown.places, m2: None, scale: scale * factor, stretch, width_m, ragged_m }
         }))
     }
 
@@ -217,7 +241,13 @@ impl Scenario {
         if places.is_empty() || shown.own[0].min(shown.own[1]) <= 0.0 {
             return Ok(Ok(Opening::default()));
         }
-        let factor = shown.factor(width_m, pixels.grid().cell_m());
-        Ok(factor.map(|factor| Opening { places, m2: Some(factor * shown.own[1]), width_m, ..Opening::default() }))
+        let (factor, ragged_m) = (shown.factor(width_m, pixels.grid().cell_m()), shown.ragged_m(width_m));
+        Ok(factor.map(|factor| Opening {
+            places,
+            m2: Some(factor * shown.own[1]),
+            width_m,
+            ragged_m,
+            ..Opening::default()
+        }))
     }
 }
