@@ -151,6 +151,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [joined-ground](joined-ground.md) | first levels behind dikes, thin walls that shut a sea out, and notches at a cross bank |
 | [surveyed-lines](surveyed-lines.md) | heights that mean "none", and lines that run past the terrain |
 | [channels-at-a-slant](channels-at-a-slant.md) | a narrow channel's outlet, and the first attempts at its staircase walls |
+| [bends-and-tips](bends-and-tips.md) | arcs for bends, smooth channels among sub-grid cells, and why a narrow gap stays wrong |
 | [walls-and-banks](walls-and-banks.md) | faces that reach to the true line of a wall or a bank at a slant |
 | [flood-scheme](flood-scheme.md) | where the earlier, local-inertial scheme failed, and what changed |
 | [flood-brake](flood-brake.md) | why released water ran too fast, and the rule that braked it |

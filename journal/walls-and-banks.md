@@ -1,6 +1,6 @@
 # Faces reach to the true line of a wall or a bank
 
-This supersedes "The walls" in [a narrow channel at a slant](channels-at-a-slant.md).
+This supersedes "The walls" in [a narrow channel at a slant](channels-at-a-slant.md). [A later page](bends-and-tips.md) mends what this one leaves open in bends and among sub-grid cells.
 
 ## The problem
 

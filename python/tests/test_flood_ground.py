@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import rasterio
 from conftest import COMMAND, ROOT
-from floods import CLOSED, attempt, cells, centres, is_refused, known_issue, on_array, solve, write_grid
+from floods import CLOSED, attempt, cells, centres, is_refused, on_array, solve, write_grid
 from ledgerline.flood import Raster, run
 
 east, north = centres(60, 60, 1)
@@ -252,8 +252,7 @@ def test_a_gully_behind_a_ridge_and_a_river_of_nodata_drain_on_high_ground():
         assert np.nanmax(on_array(ground, 5, 3600, edges="free", rain_mm_h=100).maps["max_depth"][:, :8]) < 0.05
 
 
-@known_issue
-def test_known_issue_a_smooth_channel_is_too_deep_in_a_bend():
+def test_a_smooth_channel_has_mannings_depth_in_a_bend():
     """It is ten cells wide, and goes half way round a circle of eight widths. Manning's depth is 1 m."""
     x, y = centres(92, 180, 1)
     radius_m, along_m = np.hypot(x - 90.2, y), 80 * np.arctan2(y, x - 90.2)

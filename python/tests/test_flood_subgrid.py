@@ -1,14 +1,12 @@
 """Sub-grid cells beside banks and structures, against the same floods on the pixels."""
 
-import importlib
 import shutil
-from argparse import Namespace
 from pathlib import Path
 
 import ledgerline as ll
 import numpy as np
 import pytest
-from conftest import COMMAND, ROOT
+from conftest import ROOT
 from floods import attempt, cells, centres, known_issue, on_array, solve, write_grid
 
 east, north = centres(48, 160, 1)
@@ -227,30 +225,3 @@ def test_a_flood_with_no_map_of_levels_is_continued():
     )
     assert (second == whole).all()
     assert upgraded == pytest.approx(whole, abs=0.005)
-
-
-@pytest.fixture
-def too_deep(monkeypatch):
-    """In percent, for a channel of ten sub-grid cells at a slant."""
-    monkeypatch.syspath_prepend(ROOT / "bench")
-    slants = importlib.import_module("flood_slants")
-    for name, flow in slants.FLOWS.items():
-        monkeypatch.setitem(slants.FLOWS, name, flow._replace(length_m=200, duration_s=flow.duration_s // 4))
-    return lambda pixels, *case: slants.too_deep(Namespace(command=COMMAND, cells=10, pixels=pixels, noise_m=0), *case)
-
-
-@pytest.mark.parametrize(
-    "case", [(2, "walls", "concrete", 12), (4, "walls", "concrete", 27), (2, "walls", "chute", 68)]
-)
-def test_a_smooth_channel_between_slanting_walls_has_its_normal_depth(too_deep, case):
-    assert abs(too_deep(*case)) < 5
-
-
-def test_smooth_banks_at_a_slant_hold_little_water_back(too_deep):
-    assert abs(too_deep(2, "trapezoid", "concrete", 57)) < 15
-
-
-@known_issue
-@pytest.mark.parametrize("case", [(4, "walls", "chute", 30), (2, "trapezoid", "chute", 41)])
-def test_known_issue_a_chute_at_a_slant_is_too_deep_in_subgrid_cells(too_deep, case):
-    assert abs(too_deep(*case)) < 10

@@ -406,7 +406,7 @@ impl Basin {
         let model = Arc::clone(&self.model);
         self.water.add_with_halos(flow, block, group, move |water: &mut [f32]| stock::pour(&model, &block, water));
         let model = Arc::clone(&self.model);
-        let read_ground = move |tile: &mut [f32]| Ground::read(&model.scenario, &block, tile);
+        let read_ground = move |tile: &mut [f32]| Ground::read(&model, &block, tile);
         let gridded = stock::has_rain_rasters(scenario) && self.resident.is_none();
         let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
         let discharges = sections::meters(&self.model, &block).count() * self.model.gauge_times_s.len();

@@ -16,6 +16,7 @@ use ledgerline::grid::Block;
 use ledgerline_flood_io::{Field, Pixels, Scenario, Window};
 use parking_lot::Mutex;
 
+use crate::Model;
 use crate::subgrid::tables::{self, Form, Tables};
 
 /// The bed of nodata cells and of cells off the grid: a wall that no water tops.
@@ -127,8 +128,8 @@ impl<'a> Ground<'a> {
     }
 
     /// Fills a block's tile from the rasters.
-    pub fn read(scenario: &Scenario, block: &Block, tile: &mut [f32]) -> Result<()> {
-        let window = window(block);
+    pub fn read(model: &Model, block: &Block, tile: &mut [f32]) -> Result<()> {
+        let (scenario, window) = (&model.scenario, window(block));
         let (tile, tables) = tile.split_at_mut(Self::tables_in(block, tile).1);
         let (layers, soil) = tile.split_at_mut(tile.len() - Self::soil_len(block, tile));
         let (bed, n2) = layers.split_at_mut(window.cells());
@@ -136,7 +137,7 @@ impl<'a> Ground<'a> {
             *bed = self::bed(height);
         }
         if scenario.subgrid.is_some() {
-            tables::fill(scenario, (block, Window::new(0, 0, window.rows, window.cols), 0.0), bed, n2, tables)?;
+            tables::fill(model, (block, Window::new(0, 0, window.rows, window.cols), 0.0), bed, n2, tables)?;
         } else if !n2.is_empty() {
             for (n2, n) in n2.iter_mut().zip(scenario.manning.read(window)?) {
                 *n2 = if n.is_nan() { 1.0 } else { (n * n) as f32 };

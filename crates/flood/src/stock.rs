@@ -96,7 +96,7 @@ pub fn measure(
     tile: &[f32],
     tally: &mut Tally,
 ) -> Result<()> {
-    let stair = model.boundary(block, ground).notches.at(&model.scenario, block, ground, model.scenario.duration_s)?;
+    let stair = model.boundary(block, ground).notches.at(model, block, ground, model.scenario.duration_s)?;
     let tables = stair.as_ref().map_or(ground.tables, |stair| stair.tables(&model.scenario, block));
     tally.stored_m3 = volume_m3(model, block, Ground { tables, ..ground }, water, tile);
     note_ways_out(model, block, ground, tile, tally);

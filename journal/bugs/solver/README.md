@@ -28,6 +28,7 @@
 - [A stream made its pond slosh](a-stream-made-its-pond-slosh.md)
 - [A sub-grid bridge had the opening of its faces](a-subgrid-bridge-opens-at-its-faces.md)
 - [A sub-grid channel at a slant was too deep](a-subgrid-channel-at-a-slant-was-too-deep.md)
+- [A sub-grid outlet at a slant dammed its river](a-subgrid-outlet-at-a-slant-dammed-its-river.md)
 - [A sub-grid snapshot is deeper than the greatest depth](a-subgrid-snapshot-is-deeper-than-the-maximum.md)
 - [A tide got behind the levee that it ended on](a-tide-got-behind-its-levee.md)
 - [A valley's own side was taken for another valley](a-valleys-side-taken-for-another.md)

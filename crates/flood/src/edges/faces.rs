@@ -1,6 +1,6 @@
 //! The faces that are no plain walls, each with its law, as plain data.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use ledgerline::Result;
 use ledgerline_flood_io::{self as io, Beyond, Cell, Edge, Region, Scenario, Stretch, Window};
@@ -15,6 +15,7 @@ use super::slopes::{FILLED_M, FITTED_CELLS, FLAT, Reach, fitted};
 use super::words::refusal;
 use super::{advice, rises, rules};
 use crate::inlets::Inlet;
+use crate::subgrid::outlets;
 
 /// So many valleys of one stretch have their slopes measured.
 const MOST_VALLEYS: usize = 8;
@@ -195,13 +196,27 @@ fn uniform_laws(site: &Site<'_>, owner: Owner, slope: f64) -> Result<Laws> {
     {
         let Reach { downstream, width, crest_m, .. } = site.reach(foot, is_own)?;
         let crossing = |at: usize| heading(outline[at].facing).dot(downstream).max(0.0);
-        let cut: f64 = floor.iter().map(|&at| filled(at) * crossing(at)).sum();
+        let mut cut = 0.0;
+        for &at in &floor {
+            cut += filled_share(site, owner, at, filled(at))? * crossing(at);
+        }
+        let width = site.width_in_pixels(foot, downstream)?.unwrap_or(width);
         let is_channel = downstream.abs().min_element() > SLANT && (width - cut).abs() < WIDTH_DOUBT.min(cut);
         laws.extend(
             floor.into_iter().map(|at| law(at, is_channel.then(|| crossing(at) * width / cut), crest_m as f32)),
         );
     }
     Ok(laws)
+}
+
+/// The share of a face that is under water, which stands some share of [`FILLED_M`] over its cell's bed.
+fn filled_share(site: &Site<'_>, owner: Owner, index: usize, filled: f64) -> Result<f64> {
+    let Some(subgrid) = &site.scenario.subgrid else { return Ok(filled) };
+    let face = |at: usize| (site.outline[at].cell, site.outline[at].facing);
+    let near = (-STAIRS..=STAIRS).map(|by| site.outline.moved(index, by)).filter(|&at| site.owners[at] == owner);
+    let open = Vec::from_iter(BTreeSet::from_iter(near).into_iter().map(face));
+    let heights_m = outlets::strips((site.scenario, subgrid), &open, face(index))?;
+    Ok(heights_m.into_iter().map(|m| (filled - f64::from(m) / FILLED_M).max(0.0)).sum::<f64>() / subgrid.side as f64)
 }
 
 /// The law of a free face, from the beds inward of it. It is a wall if the terrain is only one cell deep.

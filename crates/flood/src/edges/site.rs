@@ -4,11 +4,11 @@ use std::borrow::Cow;
 use std::collections::{BTreeSet, HashSet};
 
 use ledgerline::Result;
-use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Fills, Grid, Initial, Region, Scenario};
+use ledgerline_flood_io::{Beyond, Cell, Edge, Edges, Fills, Grid, Initial, Region, Scenario, Subgrid, Window};
 
 use super::cells::Cells;
 use super::claims::{self, Owner};
-use super::compass::{ALL, centre, step};
+use super::compass::{ALL, Point, centre, step};
 use super::outline::Outline;
 use super::slopes::{Reach, fitted, mean};
 use super::{levees, words};
@@ -198,6 +198,16 @@ impl<'a> Site<'a> {
     pub fn reach(&self, foot: usize, passes: impl Fn(usize) -> bool) -> Result<Reach> {
         let outward = self.outline.normal(&self.valley(foot, 4.0 * LEVEL_M, passes));
         Reach::measure(&self.beds, self.grid().cell_m(), self.outline[foot].cell, outward)
+    }
+
+    /// Its [width](Reach::width) as the pixels of sub-grid terrain have it. Its cells are as low as their lowest.
+    pub fn width_in_pixels(&self, foot: usize, downstream: Point) -> Result<Option<f64>> {
+        let Some(Subgrid { side, pixels, .. }) = &self.scenario.subgrid else { return Ok(None) };
+        let own = Window::around([self.outline[foot].cell]).refined(*side);
+        let heights = pixels.read(own)?.into_iter().enumerate().filter(|(_, m)| !m.is_nan());
+        let Some((at, _)) = heights.min_by(|one, other| one.1.total_cmp(&other.1)) else { return Ok(None) };
+        let lowest = Cell { row: own.row as usize + at / side, col: own.col as usize + at % side };
+        Ok(Some(Reach::measure(&Cells::new(pixels), pixels.grid().cell_m(), lowest, downstream)?.width / *side as f64))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Finding the straight walls and banks that are at a slant to the grid, so that faces can [reach](crate::kernel::walls) them.
+//! Finding the walls and banks that are at a slant to the grid, so that faces can [reach](crate::kernel::walls) them.
 //!
 //! What a corner of cells gets follows from the ground within [`MARGIN`] of it, and the time. So it is the same in every block,
 //! and is never sent or saved.
@@ -68,7 +68,7 @@ impl Found {
             return Ok(Arc::clone(walls));
         }
         let (bed, stair) =
-            (ground.bed_at(scenario, block, time_s), Notches::default().at(scenario, block, ground, time_s)?);
+            (ground.bed_at(scenario, block, time_s), Notches::default().at(model, block, ground, time_s)?);
         let tables = stair.as_ref().map_or(ground.tables, |stair| stair.tables(scenario, block));
         let ground = (block, Ground { tables, ..ground.with_bed(&bed) });
         let steep_m = steep_m(model.cell_m());
@@ -114,25 +114,25 @@ fn rises(beds: &[f32], stride: usize, part: Window, steep_m: f32) -> impl Iterat
     })
 }
 
-/// Those of a tile that are on a straight wall or bank at a slant, given the `beds` of its cells or pixels with their margin.
+/// Those of a tile that are on a straight or bent wall or bank at a slant, given the `beds` of its cells or pixels with their margin.
 fn corners<'a>(
     model: &'a Model,
     (block, ground): (&'a Block, Ground<'a>),
     beds: &'a Beds,
 ) -> impl Iterator<Item = Corner> + 'a {
     let side = ground.tables.side().max(1);
-    let (part, steep_m) = (inside(model, block).refined(side), steep_m(model.cell_m() / side as f64));
-    let widest = ((WIDEST_BANK.1 * side as f64 / model.cell_m()) as i32).clamp(1, WIDEST_BANK.0);
+    let (part, steep_m) = (inside(model, block).refined(side), steep_m(model.cell_m()) / side as f32);
+    let widest = ((WIDEST_BANK.1 * side as f64 / model.cell_m()) as i32).clamp(1, WIDEST_BANK.0 * side as i32);
     let (uniform_n2, stopping) = (model.uniform_n2(), (GRAVITY * model.cell_m()) as f32);
     let n2 = move |at: Xy| {
-        let [col, row] = at.map(|place| (place as usize - MARGIN) / side);
+        let [col, row] = at.map(|place| (place as usize - beds.margin) / side);
         ground.n2.get(row * block.stride + col).copied().unwrap_or(uniform_n2)
     };
     let is_bank = move |at: Xy, rise_m: f32| {
         let least_n2 = || around(at).into_iter().filter(|&at| beds.at(at) < OUTSIDE).map(n2).fold(f32::MAX, f32::min);
         rise_m > steep_m && (rise_m * side as f32).min(ORDINARY_M) > SMOOTH * stopping * least_n2()
     };
-    let part = Window { row: part.row + MARGIN as isize, col: part.col + MARGIN as isize, ..part };
+    let part = Window { row: part.row + beds.margin as isize, col: part.col + beds.margin as isize, ..part };
     rises(&beds.values, beds.cols, part, steep_m).filter_map(move |(at, span)| {
         let bank = is_bank(at, span[1] - span[0]).then(|| bank(beds, at, span, widest)).flatten();
         let lines = bank.or_else(|| wall(beds, at, span).map(|line| [line; 2]))?;
@@ -165,17 +165,17 @@ fn read(model: &Model, (block, bed): (&Block, &[f32]), floors: &Floors) -> Resul
     for &(at, floor_m) in floors {
         values[at] = if values[at] < OUTSIDE { values[at].min(floor_m as f32) } else { OUTSIDE };
     }
-    Ok(Beds { values, cols: window.cols, open: open(model, block, 1) })
+    Ok(Beds { values, cols: window.cols, margin: MARGIN, side: 1, open: open(model, block, 0) })
 }
 
-/// The faces of the outline that are no walls, in a tile with its margin. A cell's is one of each of its pixels, if it has
-/// more than one along its `side`.
-fn open(model: &Model, block: &Block, side: usize) -> HashSet<[Xy; 2]> {
-    let window = tile(block).refined(side).grown(MARGIN);
-    let faces = model.edges.within(tile(block).grown(MARGIN)).flat_map(|face| {
-        let ((down, right), own) = (edges::outward(face.facing), Window::around([face.cell]).refined(side));
-        let pixels = own.row_range().flat_map(move |row| own.col_range().map(move |col| [col, row]));
-        pixels.map(move |[col, row]| [[col - window.col, row - window.row], [right, down]])
+/// The faces of the outline that are no walls, in a tile with its margin. Among pixels, nodata may begin in the cells
+/// `around` theirs.
+fn open(model: &Model, block: &Block, around: usize) -> HashSet<[Xy; 2]> {
+    let tile = tile(block);
+    let faces = model.edges.within(tile.grown(MARGIN)).flat_map(|face| {
+        let ((down, right), near) = (edges::outward(face.facing), Window::around([face.cell]).grown(around));
+        let cells = near.row_range().flat_map(move |row| near.col_range().map(move |col| [col, row]));
+        cells.map(move |[col, row]| [[col - tile.col, row - tile.row], [right, down]])
     });
     faces.map(|face| face.map(|pair| pair.map(|part| part as i32))).collect()
 }
@@ -208,7 +208,8 @@ fn bank(beds: &Beds, corner: Xy, span: [f32; 2], widest: i32) -> Option<[Line; 2
 /// The line of a wall at a corner.
 fn wall(beds: &Beds, corner: Xy, [low, high]: [f32; 2]) -> Option<Line> {
     let is_sheer = |side: Side| {
-        let [before, foot, top, after] = [-1, 0, 1, 2].map(|steps| beds.at(moved(side.cells()[0], side.up(), steps)));
+        let bed = |steps: i32| beds.at(moved(side.cells()[0], side.up(), steps));
+        let [before, foot, top, after] = [bed(-1), bed(0), bed(1), bed(2)];
         let after = if after < OUTSIDE { after } else { top };
         top - foot > WALL_M.max(SHEER * (foot - before).max(after - top))
     };
@@ -229,7 +230,7 @@ impl Corner {
             let from_m = beds.at(cells[0]).max(beds.at(cells[1]));
             let [lower, upper] = self.lines.map(|line| line.beyond(way).clamp(-f64::from(WIDTHS[1]), WIDTHS[1].into()));
             let per_m = (upper - lower) / (upper_m - lower_m);
-            let [col, row] = cells[0].min(cells[1]).map(|place| place as usize - MARGIN);
+            let [col, row] = cells[0].min(cells[1]).map(|place| place as usize - beds.margin);
             let (cells, rise_m) = ((lower + per_m * (f64::from(from_m) - lower_m)) as f32, self.span[1] - from_m);
             let end = End { from_m, cells, per_m: per_m as f32, rise_m };
             self.is_beside(from_m).then_some(((if way[0] == 0 { U } else { V }, row, col), end))

@@ -36,7 +36,7 @@ pub struct Span {
     soffit_m: f64,
     form_loss: f32,
     /// The length of its opening there, over the side of a cell.
-    open_length: f64,
+    pub open_length: f64,
     /// The height that water spills over.
     pub deck_m: f64,
     /// Its length there, over the side of a cell.

@@ -37,6 +37,10 @@ pub struct Sample {
     m2_s: f32,
     /// The velocity heads of the cells before and after it.
     heads_m: [f32; 2],
+    /// Those of the water that leaves them.
+    leaving_m: [f32; 2],
+    /// Its opening's share of the gap's wet section, over the side of a cell.
+    section_m: f32,
     /// What its law passes, over the speed that its fall gives.
     share_m: f32,
     /// How far that depends on the tailwater. Where it doesn't, the water turns square to the line, and has no drift.
@@ -49,7 +53,8 @@ pub struct Sample {
 pub struct Drift {
     /// Eastward or southward, over the side of a cell.
     pub m2_s: f32,
-    /// The mean velocity heads on the sides of the line that are before and after it.
+    /// The mean velocity heads on the sides of the line that are before and after it. That upstream includes what the water is
+    /// about to gain at the mouth of a gap.
     pub heads_m: [f32; 2],
     /// 1 if the bridge's water goes the way of the face's east or south, and -1 if back. It is less if that is not clear.
     pub way: f32,
@@ -131,7 +136,7 @@ pub fn sample(
     let (scenario, boundary) = (&model.scenario, model.boundary(block, ground));
     let bed = ground.bed_at(scenario, block, batch.start_s);
     let walls = boundary.walls.at(model, (block, ground), batch.start_s)?;
-    let stair = boundary.notches.at(scenario, block, ground, batch.start_s)?;
+    let stair = boundary.notches.at(model, block, ground, batch.start_s)?;
     let tables = stair.as_ref().map_or(ground.tables, |stair| stair.tables(scenario, block));
     let at = |layer: usize, (row, col): (usize, usize)| water[row * block.pitch() + layer * block.stride + col];
     // A cell's speed is that with which water comes into it. A shallow stream gives a pond little of its own.
@@ -139,6 +144,11 @@ pub fn sample(
         let coming = |m_s: f32, from| m_s.max(0.0) * (2.0 * at(DEPTH, from) / at(DEPTH, cell).max(FILM_M)).min(1.0);
         let east = coming(at(U, (row, col - 1)), (row, col - 1)).max(coming(-at(U, cell), (row, col + 1)));
         let south = coming(at(V, (row - 1, col)), (row - 1, col)).max(coming(-at(V, cell), (row + 1, col)));
+        (east * east + south * south) * (0.5 / GRAVITY) as f32
+    };
+    let leaving_m = |cell @ (row, col): (usize, usize)| {
+        let east = at(U, cell).max(-at(U, (row, col - 1))).max(0.0);
+        let south = at(V, cell).max(-at(V, (row - 1, col))).max(0.0);
         (east * east + south * south) * (0.5 / GRAVITY) as f32
     };
     samples.fill(Sample::zeroed());
@@ -154,7 +164,12 @@ pub fn sample(
             m2_s = m2_s.min(passage.volume * MOST_GIVEN * (model.cell_m() / batch.dt_s()) as f32);
         }
         let [share_m, drowned] = crest.share((beside, strips::heights(&tables, face)), heads_m, batch.start_s);
-        samples[span.place] = Sample { m2_s: m2_s.copysign(m_s), heads_m, share_m, drowned };
+        let level_m = (0..2).map(|side| beside[1][side] + (beside[0][side] - beside[0][1 - side]).min(0.0));
+        let (level_m, strips) = (level_m.fold(f32::MAX, f32::min), strips::heights(&tables, face));
+        let each = span.open_length as f32 / strips.len() as f32;
+        let section_m = strips.map(|height_m| (level_m - height_m).max(0.0) * each).sum();
+        let (m2_s, leaving_m) = (m2_s.copysign(m_s), cells.map(leaving_m));
+        samples[span.place] = Sample { m2_s, heads_m, leaving_m, section_m, share_m, drowned };
     }
     Ok(())
 }
@@ -170,8 +185,15 @@ pub fn share_out(Bridge { faces, opening, .. }: &Bridge, samples: &[Sample], dri
         let over = |sum: f64, weight: f64| if weight > 0.0 { (sum / weight) as f32 } else { 0.0 };
         // A face's `left` is 0 if the cell before it is on the line's left.
         let m_s = over(sum(&|it, left| it.drowned * [it.m2_s, -it.m2_s][left]), sum(&|it, _| it.drowned * it.share_m));
-        let heads_m =
-            [0, 1].map(|side| over(sum(&|it, left| it.share_m * it.heads_m[left ^ side]), sum(&|it, _| it.share_m)));
+        let mean = |term: &dyn Fn(&Sample, usize) -> f32| {
+            over(sum(&|it, left| it.share_m * term(it, left)), sum(&|it, _| it.share_m))
+        };
+        let mut heads_m = [0, 1].map(|side| mean(&|it, left| it.heads_m[left ^ side]));
+        // Faces at a gap's mouth are wider than the gap, so the water gains its speed only after them. The law includes that.
+        let gap_m_s = over(sum(&|it, left| [it.m2_s, -it.m2_s][left]), sum(&|it, _| it.section_m));
+        let tail = usize::from(gap_m_s > 0.0);
+        let gap_m = mean(&|it, left| it.leaving_m[left ^ tail]).min(gap_m_s * gap_m_s * (0.5 / GRAVITY) as f32);
+        heads_m[1 - tail] += mean(&|it, _| it.drowned) * (gap_m - heads_m[tail]).max(0.0);
         let way =
             over(sum(&|it, left| [it.m2_s, -it.m2_s][left]), sum(&|it, _| CLEAR * it.m2_s.abs())).clamp(-1.0, 1.0);
         for &place in piece {

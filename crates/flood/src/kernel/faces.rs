@@ -363,7 +363,11 @@ fn advect<'a, S: Simd, const HAS_TABLES: bool, const IS_WALLED: bool>(
                 } else {
                     pair(simd, $part, &row[1], [&row[2], &below[1]], Field::Depth)
                 };
-                let depths = [depths[0].nth($layer), depths[1].nth($layer)];
+                let mut depths = [depths[0].nth($layer), depths[1].nth($layer)];
+                if let Some(reaches) = reaches.filter(|_| IS_WALLED && HAS_TABLES) {
+                    let share = reaches.reach(simd, $part, $layer).select(depths[0].all(super::walls::NARROW), 1.0);
+                    depths = [depths[0] * share, depths[1] * share];
+                }
                 let stage = &mut staged.layers[$layer];
                 stage.in_line[0].set(simd, $part, flows.parallel[0]);
                 stage.in_line[1].set(simd, $part, flows.parallel[1]);

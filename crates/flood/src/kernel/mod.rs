@@ -299,7 +299,7 @@ pub fn advance(model: &Model, block: &Block, tiles: Tiles<'_>, batch: Batch, ste
         );
     }
     let times_s = [if steps.start == 0 { batch.start_s } else { batch.end_s }, batch.end_s];
-    let stair = boundary.notches.step(&model.scenario, block, tiles.ground, times_s, (tiles.water, tiles.records))?;
+    let stair = boundary.notches.step(model, block, tiles.ground, times_s, (tiles.water, tiles.records))?;
     let tables = stair.as_ref().map_or(tiles.ground.tables, |stair| stair.tables(&model.scenario, block));
     let mut tiles = Tiles { ground: Ground { tables, ..tiles.ground.with_bed(bed) }, ..tiles };
     let uniform_m_s = match batch.spell(&model.scenario).map(|spell| &model.scenario.rain[spell].m_s) {

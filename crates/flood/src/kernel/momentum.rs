@@ -35,6 +35,9 @@ const MOST_SLANT: f32 = 1e4;
 pub const MOST_GIVEN: f32 = 0.6;
 /// Likewise, the square of the greatest Courant number that the waves between two cells may have.
 const MOST_STIFF: f32 = 0.81;
+/// Likewise, where the level falls by less than this share of the depth, the rest counts as energy. Such a face is no crest, and
+/// a stream that gained nothing from its bed's slope could never pass critical flow.
+const GENTLE: f32 = 0.05;
 /// A speed that is as good as none, and can be divided by.
 const LEAST_SPEED_M_S: f32 = 1e-18;
 /// A float's bits are nearly its logarithm. A third of those of a depth h, taken from this, gives y ≈ h^(−1/3).
@@ -454,7 +457,10 @@ pub fn drive<S: Simd>(
     // No more passes a rise of the bed than critical flow with the energy of the water that comes to it. Any face of
     // sub-grid terrain may be a rise or a narrowing.
     let behind = forward.select(in_line[0], in_line[1]);
-    let energy = (behind * behind).mul_add((0.5 / GRAVITY) as f32, head);
+    let mut energy = (behind * behind).mul_add((0.5 / GRAVITY) as f32, head);
+    if relief.is_some() {
+        energy = energy + head.mul_add(GENTLE, -sill.rise().abs()).max(0.0);
+    }
     let mut most2 = critical2(constants, energy);
     if relief.is_none() {
         most2 = (sill.step * velocity).over(0.0).select(most2, f32::INFINITY);

@@ -25,6 +25,9 @@ const STIFFEST: f32 = 1.5;
 const DROWNED: f32 = 4.0;
 /// The shares of the higher level between which the lower one comes to show that a face is no crest.
 const NO_CREST: [f32; 2] = [0.7, 0.9];
+/// Among sub-grid cells, a face beside a wall has a small flux because it is narrow, and not because it is a shallow stream.
+/// So it gives its speed as if the cells held only this share of their water.
+pub(super) const NARROW: f32 = 0.25;
 /// An area that is as good as none, and can be divided by.
 const LEAST_AREA_M: f32 = 1e-6;
 /// A gain that is as good as none, and still marks a face as one that reaches.
@@ -303,4 +306,12 @@ pub(super) fn rubbed<S: Simd>(sill: &Sill<S, 2>, depth: Lanes<S, 2>) -> Lanes<S,
 pub(super) fn approach2<S: Simd>(sill: &Sill<S, 2>, whole2: Lanes<S, 2>) -> Lanes<S, 2> {
     let [lower, higher] = sill.levels();
     whole2 * ((lower / higher.max(FILM_M) - NO_CREST[0]) * (1.0 / (NO_CREST[1] - NO_CREST[0]))).max(0.0).min(1.0)
+}
+
+/// That speed among sub-grid cells, if the face behind is shut. It holds even where the level falls as over a crest, since a
+/// face that has dammed the stream looks like one.
+#[inline(always)]
+pub(super) fn approach_sideways<S: Simd>(sill: &Sill<S, 2>, whole2: Lanes<S, 2>) -> Lanes<S, 2> {
+    let [lower, higher] = sill.levels();
+    whole2.sqrt() * (lower * DROWNED / higher.max(FILM_M)).min(1.0)
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use ledgerline::Result;
 use ledgerline_flood_io::{Field, Pixels, Raster, Scenario, Window};
 
+use super::outlets::Outlets;
 use crate::ground::OUTSIDE;
 use crate::kernel::U;
 
@@ -30,6 +31,7 @@ pub struct Band {
     passes: Pixels,
     /// Manning's n, if it varies.
     manning: Option<Pixels>,
+    outlets: Outlets,
 }
 
 /// A strip that one face gives to the next.
@@ -64,7 +66,23 @@ impl Band {
             Field::Uniform(_) => None,
         };
         let wall_m = (WALL * pixels.grid().cell_m()) as f32;
-        Ok(Self { side, cols: cells.cols, wall_m, beds, floors, lowest, heights, passes, manning })
+        Ok(Self {
+            side,
+            cols: cells.cols,
+            wall_m,
+            beds,
+            floors,
+            lowest,
+            heights,
+            passes,
+            manning,
+            outlets: Outlets::default(),
+        })
+    }
+
+    /// The same, once it knows the outlets of its cells.
+    pub fn with(self, outlets: Outlets) -> Self {
+        Self { outlets, ..self }
     }
 
     /// A cell's mean heights. `sorted` is room for its pixels.
@@ -96,6 +114,14 @@ impl Band {
             let Some(beside) = self.beside(layer, cells, line) else { continue };
             let [a, b] = beside.map(|(cell, pixel)| self.passes.of(cell)[pixel]);
             (*strip, sill) = (over_bed(self.strip(layer, line, beside, a.max(b))), sill.min(a.max(b) - bed));
+        }
+        // At an outlet, the face goes on over nodata as it was at its last pixel.
+        for is_last in [false, true].into_iter().filter(|&is_last| self.outlets.ends(layer, cells[1], is_last)) {
+            let lines = (0..side).map(|step| if is_last { side - 1 - step } else { step });
+            let is_shut = |&line: &usize| self.beside(layer, cells, line).is_none();
+            if let Some(last) = lines.clone().find(|line| !is_shut(line)) {
+                lines.take_while(is_shut).for_each(|line| strips[line] = strips[last]);
+            }
         }
         for others in [cells.map(|cell| cell - aside), cells.map(|cell| cell + aside)] {
             gained.extend(self.lent(layer, others, cells).into_iter().map(|lent| over_bed(lent.strip)));
@@ -149,6 +175,7 @@ impl Band {
         let (cells, steps) = (beside.map(|(cell, _)| cell), self.steps(layer));
         let manning = self.manning.as_ref().map(|values| beside.map(|(cell, pixel)| values.of(cell)[pixel]));
         let top = if cells[0] == cells[1] { pass } else { self.on_the_way(cells, line, steps, pass) };
+        let top = if top >= OUTSIDE && cells.iter().any(|&cell| self.outlets.touch(cell)) { pass } else { top };
         [top, manning.map_or(1.0, |[n, m]| (2.0 / (n * n + m * m)).sqrt())]
     }
 

@@ -10,5 +10,6 @@ pub mod deepest;
 pub mod maps;
 pub mod notches;
 pub mod openings;
+pub mod outlets;
 mod surface;
 pub mod tables;

@@ -12,6 +12,7 @@ use ledgerline_flood_io::{Cell, Scenario, Window};
 use parking_lot::Mutex;
 
 use super::tables::{self, Form, Tables};
+use crate::Model;
 use crate::ground::{self, Ground};
 use crate::kernel::records::{Line, Lines};
 use crate::kernel::{DEPTH, storage};
@@ -29,14 +30,8 @@ pub struct Notches(Mutex<Option<Arc<Stair>>>);
 
 impl Notches {
     /// The stair of the moments before a time, if the terrain is sub-grid and any breach has cut the tile by then.
-    pub fn at(
-        &self,
-        scenario: &Scenario,
-        block: &Block,
-        ground: Ground<'_>,
-        time_s: f64,
-    ) -> Result<Option<Arc<Stair>>> {
-        let mut floors = BTreeMap::new();
+    pub fn at(&self, model: &Model, block: &Block, ground: Ground<'_>, time_s: f64) -> Result<Option<Arc<Stair>>> {
+        let (scenario, mut floors) = (&model.scenario, BTreeMap::new());
         for (at, floor_m) in scenario.subgrid.iter().flat_map(|_| scenario.notch_floors(ground::window(block), time_s))
         {
             floors.entry(at).and_modify(|other_m| *other_m = floor_m.min(*other_m)).or_insert(floor_m);
@@ -48,7 +43,7 @@ impl Notches {
         if last.as_ref().is_none_or(|last| last.floors != floors) {
             let cut = Window::around(floors.keys().map(|at| Cell { row: at / block.stride, col: at % block.stride }));
             let (mut values, bed) = (ground.tables.copy(), ground.bed_at(scenario, block, time_s));
-            tables::fill(scenario, (block, cut.grown(1), time_s), &bed, &mut [], &mut values)?;
+            tables::fill(model, (block, cut.grown(1), time_s), &bed, &mut [], &mut values)?;
             *last = Some(Arc::new(Stair { floors, values }));
         }
         Ok(last.clone())
@@ -57,14 +52,14 @@ impl Notches {
     /// Goes from the stair of one time to that of another, which it returns. The water spreads over each floor that falls.
     pub fn step(
         &self,
-        scenario: &Scenario,
+        model: &Model,
         block: &Block,
         ground: Ground<'_>,
         [from_s, to_s]: [f64; 2],
         (water, records): (&mut [f32], &mut [f32]),
     ) -> Result<Option<Arc<Stair>>> {
-        let last = self.at(scenario, block, ground, from_s)?;
-        let Some(next) = self.at(scenario, block, ground, to_s)? else { return Ok(None) };
+        let (scenario, last) = (&model.scenario, self.at(model, block, ground, from_s)?);
+        let Some(next) = self.at(model, block, ground, to_s)? else { return Ok(None) };
         let before = last.as_ref().map_or(ground.tables, |last| last.tables(scenario, block));
         let (after, lines) = (next.tables(scenario, block), Lines::of(scenario));
         let falls =

@@ -21,6 +21,8 @@ use ledgerline::grid::{Block, prefetch};
 use ledgerline_flood_io::{Field, Scenario, Subgrid, Window};
 
 use super::band::Band;
+use super::outlets::Outlets;
+use crate::Model;
 use crate::ground::{self, OUTSIDE};
 use crate::kernel::{SIDE, U, V};
 
@@ -148,7 +150,7 @@ impl<'a> Tables<'a> {
 /// Fills a block's `tables` from the pixels as they are at a time, given its cells' beds. It does a `part` of the tile, by
 /// the tile's rows and columns. If the roughness varies, `n2` gets each cell's mean, unless it is empty.
 pub fn fill(
-    scenario: &Scenario,
+    model @ Model { scenario, .. }: &Model,
     (block, part, time_s): (&Block, Window, f64),
     bed: &[f32],
     n2: &mut [f32],
@@ -172,7 +174,7 @@ pub fn fill(
         if (0..cells.cells()).filter_map(bed).all(|bed| bed == OUTSIDE) {
             continue;
         }
-        let band = Band::read(scenario, (&pixels, side), cells, bed)?;
+        let band = Band::read(scenario, (&pixels, side), cells, bed)?.with(Outlets::of(model, cells)?);
         for cell in cells.spans(filled, cells.cols).flatten() {
             let (row, col) = place(cell).expect("it is in the tile");
             let table: &mut [Entry] = &mut tables[(row / SIDE * (tile.cols / SIDE) + col / SIDE) * form.entries()..];

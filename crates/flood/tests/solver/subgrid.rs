@@ -403,3 +403,20 @@ fn walls_and_smooth_banks_have_the_same_bits_in_any_blocks_and_heed_no_later_bre
         assert_same(&site.run(side, &later), &site.run(side, &never), &[], "a later breach");
     }
 }
+
+#[test]
+fn a_bend_and_an_outlet_through_nodata_have_the_same_bits_however_the_flood_is_cut() {
+    for (side, degrees) in [(2, 25.0), (4, 139.0), (8, 302.0)] {
+        let site = Site::new(degrees, |[u, v]| match v - u * u / 700.0 {
+            _ if u > 80.0 => f64::NAN,
+            ..-35.0 => 54.0,
+            aside => 50.0 - 0.004 * u + (0.3 * (aside - 15.0)).clamp(0.0, 4.0),
+        });
+        let keys = "duration_s = 90\nmanning = 0.012\n".to_owned()
+            + &site.line("inflow", &[[-60.0, -16.0], [-60.0, 16.0]], "m3_s = [[0, 0], [20, 300]]")
+            + &site.line("boundary", &[[80.0, -50.0], [80.0, 60.0]], "kind = 'free'\nslope = 0.004")
+            + &site.line("section", &[[40.0, -60.0], [30.0, 60.0]], "name = 's'")
+            + &site.point("gauge", [50.0, 3.0], "");
+        assert!(assert_same_at_every_cut(&site.open(side, &keys).unwrap(), &[], &[50.0]).m3("outflow") > 1000.0);
+    }
+}

@@ -63,10 +63,15 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
                 let eased = if HAS_TABLES { pushed.lightness } else { own.all(1.0) };
                 pushed = constants.calm.slow(pushed, &sill, [own, across, eased]);
             }
-            let approach = reach.select(walls::approach2(&sill, across.mul_add(across, own * own)).sqrt(), 0.0);
+            let whole2 = across.mul_add(across, own * own);
+            let approach = reach.select(walls::approach2(&sill, whole2).sqrt(), 0.0);
             let [behind, ahead] = [staged!(simd, layers, part, in_line[0]), staged!(simd, layers, part, in_line[1])];
-            let in_line = [behind.abs().max(approach), ahead.abs().max(approach)];
-            if !HAS_TABLES {
+            let mut in_line = [behind.abs().max(approach), ahead.abs().max(approach)];
+            if HAS_TABLES {
+                let sideways = reach.select(walls::approach_sideways(&sill, whole2), 0.0);
+                in_line =
+                    [behind.equals(0.0).select(sideways, in_line[0]), ahead.equals(0.0).select(sideways, in_line[1])];
+            } else {
                 sill = sill.flattened(reach);
             }
             let water = (&sill, pair(simd, part, patch, next, Field::Lead), relief);

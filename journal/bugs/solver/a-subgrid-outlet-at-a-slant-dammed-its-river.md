@@ -1,0 +1,29 @@
+# A sub-grid outlet at a slant dammed its river
+
+A concrete channel of ten cells left through nodata at 41° to the grid, with a stated `slope`. In cells of 4 pixels it stood 2.42 m deep for 1.5 m. A chute had a hydraulic jump 100 m above its outlet.
+
+It hid behind [the channel's own error](../../bends-and-tips.md). The bench measures the friction between two reaches, which a backwater doesn't change. Once that error was gone, the chutes' figures jumped about with no pattern, and a picture of the depths showed the jump.
+
+## Cause
+
+A cell is inside if any of its pixels is. Water leaves only by faces between such a cell and one that is wholly nodata. So where the pixels' outline cut a corner off a cell whose neighbours were both inside, that nodata was a wall. On a diagonal that is up to half of the outlet.
+
+## Fix
+
+A face that ends on an open outline, within eight cells of a stair, goes on over its nodata, with the height of its last pixel. So no strip is lower than the face's sill was, and no bank leaks round its end.
+At first every face that ended on such an outline did. A rating on cells that are one pixel long then stood 9 cm high for 5. With only the faces at the stairs themselves, channels stayed up to 12% too deep.
+The cells' storage stays, and the search for walls passes over that nodata. Filling the pixels from their nearest neighbours was not built, since a thin levee's end could be pinched off.
+
+The correction of a walled outlet's width also went by cells, which are as low as their lowest pixel. Now it compares the strips with the channel's mean width in pixels.
+
+| percent too deep near the outlet, at 2, 4 and 8 pixels | before | faces go on | and the width is the pixels' |
+| --- | --- | --- | --- |
+| walls at 8° | 2, 2, 15 | −3, −4, 1 | 0, 1, 1 |
+| walls at 41° | 27, 63, 62 | 1, 5, 8 | 5, 2, 4 |
+| a trapezoid at 25° | 21, 16, 42 | 1, 1, 0 | 1, 1, 0 |
+
+With no correction of the width, walls were up to 9% too deep.
+
+## Tests
+
+`test_a_channel_at_a_slant_has_its_normal_depth_in_subgrid_cells_down_to_its_outlet`, and `a_bend_and_an_outlet_through_nodata_have_the_same_bits_however_the_flood_is_cut`.

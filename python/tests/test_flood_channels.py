@@ -1,0 +1,83 @@
+"""Smooth channels that bend or are at a slant, against Manning's depth, and gaps that need smaller cells."""
+
+import importlib
+import json
+from argparse import Namespace
+
+import numpy as np
+import pytest
+from conftest import COMMAND, ROOT
+from floods import CLOSED, solve, write_grid
+
+
+@pytest.fixture
+def too_deep(monkeypatch):
+    """In percent, for a channel in cells of some pixels. Its angle also sets where it lies among the cells."""
+    monkeypatch.syspath_prepend(ROOT / "bench")
+    slants = importlib.import_module("flood_slants")
+
+    def errors(pixels, shape, name, *course, length_m=200):
+        flow = slants.FLOWS[name]
+        duration_s = flow.duration_s * length_m // 800
+        monkeypatch.setitem(slants.FLOWS, name, flow._replace(length_m=length_m, duration_s=duration_s))
+        return slants.too_deep(Namespace(command=COMMAND, cells=10, pixels=pixels, noise_m=0), shape, name, *course)
+
+    return errors
+
+
+@pytest.mark.parametrize(("degrees", "widths"), [(0, 8), (-20, 8), (115, 8), (-25, 16), (200, 16), (-15, 32), (80, 64)])
+def test_a_channel_between_walls_has_its_normal_depth_in_a_bend(too_deep, degrees, widths):
+    """A gentle bend has few stairs, so it has to be long to show their mean."""
+    assert abs(too_deep(1, "walls", "concrete", degrees, widths, length_m=max(200, 8 * widths)).if_long) < 5
+
+
+@pytest.mark.parametrize(("pixels", "degrees", "widths"), [(1, 30, 8), (1, -15, 16), (1, 170, 32), (2, 60, 8)])
+def test_a_channel_between_banks_has_its_normal_depth_in_a_bend(too_deep, pixels, degrees, widths):
+    assert abs(too_deep(pixels, "trapezoid", "concrete", degrees, widths).if_long) < 10
+
+
+@pytest.mark.parametrize("degrees", [27, 44])
+def test_walls_whose_stairs_nearly_repeat_hold_no_water_back(too_deep, degrees):
+    assert abs(too_deep(1, "walls", "concrete", degrees, length_m=500).if_long) < 5
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        (2, "walls", "concrete", 12),
+        (4, "walls", "concrete", 27),
+        (8, "walls", "concrete", 131),
+        (2, "walls", "chute", 68),
+        (4, "walls", "chute", 30),
+        (8, "walls", "chute", 200),
+        (2, "trapezoid", "concrete", 57),
+        (4, "trapezoid", "concrete", 295),
+        (2, "trapezoid", "chute", 41),
+        (8, "trapezoid", "chute", 110),
+        (4, "parabola", "chute", 330),
+    ],
+)
+def test_a_channel_at_a_slant_has_its_normal_depth_in_subgrid_cells_down_to_its_outlet(too_deep, case):
+    errors = too_deep(*case)
+    assert abs(errors.if_long) < 5
+    assert abs(errors.at_outlet) < 10
+
+
+@pytest.mark.parametrize(
+    ("degrees", "pixels", "span_m", "cell_m"),
+    [(-12, 4, 3, "1.50"), (31, 1, 2, "0.66"), (31, 2, 5, None), (-40, 1, 4, None), (0, 4, 2, None)],
+)
+def test_a_note_names_a_bridge_whose_slanting_gap_needs_smaller_cells(degrees, pixels, span_m, cell_m):
+    turn = np.exp(1j * np.radians(degrees))
+
+    def ground(x, y):
+        place = (x - 24 + 1j * (y - 24)) / turn
+        return 10 + 4 * ((abs(place.real) < 8) & (abs(place.imag) > span_m / 2))
+
+    write_grid(48, 48, 1, ground)
+    line = [[24 + float(it.real), 24 + float(it.imag)] for it in (-9j * turn, 9j * turn)]
+    subgrid = f"terrain = {{ file = 'dem.asc', cell_m = {pixels}, subgrid = true }}\nedges = 'closed'\n"
+    keys = f"initial_level_m = 12\n[[bridge]]\nline = {line}\nsoffit_m = 11\ndeck_m = 14\nwidth_m = {span_m}"
+    report = json.loads((solve("out", 1, (subgrid if pixels > 1 else CLOSED) + keys) / "report.json").read_text())
+    notes = [note for note in report.get("notes", []) if "stands in a gap" in note]
+    assert [f"Cells of {cell_m} m would do" in note and "bridge" in note for note in notes] == [True] * bool(cell_m)
