@@ -74,6 +74,7 @@ impl Recovery<'_> {
     /// Returns once the disk is proven.
     pub async fn prove_disk(&self) -> io::Result<()> {
         let (mut last_verdict, mut since, mut explained) = (Verdict::Wait, Instant::now(), false);
+        let mut has_seen_power_cut = false;
         loop {
             let answers = self.ask().await;
             if answers.may_give_up(self.config.trust_disk) {
@@ -81,11 +82,22 @@ impl Recovery<'_> {
                 self.network.evidence.send_modify(|evidence| evidence.given_up = answers.owed);
                 continue;
             }
-            let verdict = answers.verdict(self.config.trust_disk);
+            let after_power_cut = has_seen_power_cut || answers.show_a_power_cut();
+            let verdict = answers.verdict(self.config.trust_disk, after_power_cut);
+            // The others count as proven once their own grace is over, which may be before this member's.
+            has_seen_power_cut |= after_power_cut && verdict != Verdict::Wait;
             if verdict != last_verdict {
                 (last_verdict, since) = (verdict, Instant::now());
             }
-            self.explain((verdict == Verdict::Wait).then(|| answers.advice(self.config.trust_disk)));
+            self.explain(match verdict {
+                Verdict::Wait => Some(answers.advice(self.config.trust_disk)),
+                Verdict::KeepId(GRACE) if !answers.silent.is_empty() => Some(format!(
+                    "the registry gives the agents at [{}] some {} s to answer, and then goes on without them",
+                    answers.silent.join(", "),
+                    GRACE.as_secs()
+                )),
+                _ => None,
+            });
             let id = match verdict {
                 Verdict::KeepId(wait) if since.elapsed() >= wait * stretch() => Some(answers.own.id),
                 Verdict::NewId => Some(random_id()?),
@@ -328,7 +340,15 @@ impl Answers {
         self.membership.voter_ids().any(|id| id == self.own.id)
     }
 
-    fn verdict(&self, trust_disk: bool) -> Verdict {
+    /// Whether no voter that answers has kept its memory, or has an empty disk.
+    fn show_a_power_cut(&self) -> bool {
+        let has_stayed_up = |member: &Member| self.heard.get(&member.id).is_some_and(|it| it.1.trust == Trust::Proven);
+        !self.membership.voter_ids().filter_map(|id| self.membership.get_node(&id)).any(has_stayed_up)
+    }
+
+    /// Any disk that is in doubt may be an old image. But after a power cut all are in doubt, and only one is taken to
+    /// have forgotten anything. journal/power-cuts.md says why no rule can allow for more there.
+    fn verdict(&self, trust_disk: bool, after_power_cut: bool) -> Verdict {
         use Trust::{InDoubt, Proven, Unsound, Vouched};
         let configs = || self.membership.get_joint_config().iter();
         // Whether every majority includes a disk that has answered and is up to date, if this many of those in doubt
@@ -340,6 +360,10 @@ impl Answers {
             })
         };
         let is_dispensable = configs().all(|voters| 2 * self.count(voters, &[Proven]) > voters.len());
+        let images = match self.membership.voter_ids().filter(|&id| self.trust(id) == Some(Unsound)).count() {
+            unsound @ 0..=1 if after_power_cut => 1 - unsound,
+            _ => usize::MAX,
+        };
         // Without witnesses the membership itself may be old, and a seed may know of a newer one.
         let is_complete =
             self.all_members_answered() && (is_witnessed_despite(1) || trust_disk || self.silent.is_empty());
@@ -354,7 +378,7 @@ impl Answers {
         } else if is_dispensable {
             // The silent voter may still count on a promise of the old id's. A new id has made none.
             Verdict::NewId
-        } else if is_witnessed_despite(usize::MAX) {
+        } else if is_witnessed_despite(images) {
             Verdict::KeepId(GRACE)
         } else {
             Verdict::Wait
@@ -376,53 +400,4 @@ impl Answers {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// One letter for each voter, of which the first is asking: `p` proven, `v` vouched for, `d` in doubt, `u` unsound,
-    /// `e` emptied, `-` silent. A `?` at the end is a silent seed.
-    fn answers(letters: &str) -> Answers {
-        let address = Member::default().address;
-        let summary = |(machine, letter)| {
-            let (id, trust) = match letter {
-                'p' => (machine, Trust::Proven),
-                'e' => (machine + 100, Trust::Proven),
-                'v' => (machine, Trust::Vouched),
-                'd' => (machine, Trust::InDoubt),
-                'u' => (machine, Trust::Unsound),
-                _ => return None,
-            };
-            Some((machine, (address, Summary { machine, id, trust, ..Summary::default() })))
-        };
-        let heard: BTreeMap<_, _> = (0..).zip(letters.chars()).filter_map(summary).collect();
-        let voters = 0..letters.trim_end_matches('?').len() as u64;
-        let nodes: BTreeMap<_, _> = voters.map(|id| (id, Member { id, address })).collect();
-        let silent = vec![address.to_string(); letters.matches(['-', '?']).count()];
-        Answers { own: heard[&0].1.clone(), heard, membership: Membership::new(None, nodes.into()), silent, owed: None }
-    }
-
-    #[test]
-    fn no_majority_rests_on_disks_that_may_be_old() {
-        let cases: [(Verdict, &[&str]); 6] = [
-            (Verdict::KeepId(Duration::ZERO), &["upp", "uup", "ddd", "ddd?", "dde", "de"]),
-            (Verdict::KeepId(LISTEN), &["d", "v?"]),
-            (Verdict::KeepId(GRACE), &["u", "vp-", "vv-", "vvvd-", "vppd-"]),
-            (Verdict::NewId, &["uppp-", "dppp-"]),
-            (Verdict::Wait, &["d?", "dde?", "d--", "up-", "dp-", "dd-", "de-", "upp--", "dpp--", "uupp-", "uddd-"]),
-            (Verdict::Wait, &["dddd-", "ddpp-"]),
-        ];
-        for (verdict, all) in cases {
-            all.iter().for_each(|letters| assert_eq!(answers(letters).verdict(false), verdict, "{letters}"));
-        }
-    }
-
-    #[test]
-    fn an_empty_disk_stands_in_only_for_a_majority_that_is_gone_for_good() {
-        for letters in ["epp", "ep-", "e-", "eeppp", "eeep-", "pe"] {
-            assert_eq!(answers(letters).vacancy(), None, "{letters}");
-        }
-        for (letters, is_safe) in [("ep", true), ("eepp", true), ("eep", false), ("eeepp", false)] {
-            assert_eq!(answers(letters).vacancy(), Some(Vacancy { id: 0, is_safe }), "{letters}");
-        }
-    }
-}
+mod tests;

@@ -170,6 +170,46 @@ impl Trial {
         }
     }
 
+    /// In each wave five voters lose power amid other faults. One stays away and one has an old disk, and the four must
+    /// confirm more.
+    async fn power_cuts(&self, seed: u64, count: usize) {
+        use Fault::*;
+        let mut rng = Rng::with_seed(seed);
+        let mut machines = Vec::from_iter(0..MACHINES);
+        self.wanted_voters.replace(Vec::from_iter(0..5));
+        self.mend().await;
+        for wave in 0..count {
+            let before = self.wanted_voters.borrow().clone();
+            let old = rng.choice(before).unwrap();
+            let image = fs::read(self.cluster.file(old)).unwrap();
+            // The image may be from before a change of voters.
+            rng.shuffle(&mut machines);
+            let mut voters = machines[..5].to_vec();
+            voters.sort_unstable();
+            self.wanted_voters.replace(voters.clone());
+            self.mend().await;
+            // Two fall behind, so that the last commits have a bare majority.
+            let others = Vec::from_iter(machines[..5].iter().copied().filter(|&id| id != old));
+            for &id in &others[..2] {
+                self.inflict(rng.choice([Stop, Isolate, Heal]).unwrap(), id, &[], &mut rng).await;
+            }
+            sleep(Duration::from_millis(rng.choice([0, 30, 200, 3000]).unwrap())).await;
+            let gone = rng.choice([others[2], others[3], others[0]]).unwrap();
+            println!("seed {seed}, wave {wave}: of {voters:?}, {old} is old and {gone} is gone");
+            join_all((0..MACHINES).map(|id| self.stop(id))).await;
+            (0..MACHINES).for_each(|id| self.cluster.reboot(id));
+            fs::write(self.cluster.file(old), image).unwrap();
+            self.cluster.cuts.send_modify(|cuts| cuts.clear());
+            let before = self.confirmed.borrow().len();
+            for id in machines.iter().copied().filter(|&id| id != gone) {
+                self.start(id).await;
+                sleep(Duration::from_millis(rng.choice([0, 0, 200, 1000]).unwrap())).await;
+            }
+            eventually(async || (self.confirmed.borrow().len() > before + 3).then_some(())).await;
+            self.mend().await;
+        }
+    }
+
     async fn check(&self) {
         let read = async || self.cluster.group(self.cluster.leader().await).read(|list| list.0.clone()).await.ok();
         let copies = Vec::from_iter((0..MACHINES).map(|id| self.cluster.group(id).peek(|list| list.0.clone())));
@@ -185,29 +225,40 @@ impl Trial {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run(seed: u64, waves: usize) {
+async fn run(seed: u64, waves: usize, only_power_cuts: bool) {
     let (cluster, wanted_voters) = (Cluster::new(MACHINES, 1).await, RefCell::new(vec![0]));
     let trial = Trial { cluster, confirmed: RefCell::default(), proposed: Cell::new(0), wanted_voters };
     let load = join_all((0..MACHINES).map(async |id| tokio::join!(trial.client(id), trial.admin(id))));
+    let faults =
+        async { if only_power_cuts { trial.power_cuts(seed, waves).await } else { trial.waves(seed, waves).await } };
     tokio::select! {
         _ = load => unreachable!(),
         // The limit only turns a hang into a failure.
-        ended = timeout(Duration::from_secs(200) * waves as u32, trial.waves(seed, waves)) => ended.unwrap(),
+        ended = timeout(Duration::from_secs(200) * waves as u32, faults) => ended.unwrap(),
     }
     trial.check().await;
     let (items, terms) = (trial.confirmed.borrow().len(), trial.cluster.leaders.lock().len());
     println!("seed {seed} passed, with {items} confirmed items and {terms} leaders");
 }
 
-#[test]
-fn there_is_one_leader_a_term_and_no_confirmed_item_is_lost() {
-    let seeds = env::var("RAFT_SEEDS").unwrap_or("0..6".into());
+fn run_seeds(seeds: &str, waves: usize, only_power_cuts: bool) {
+    let seeds = env::var("RAFT_SEEDS").unwrap_or(seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let waves = env::var("RAFT_WAVES").map_or(4, |waves| waves.parse().unwrap());
+    let waves = env::var("RAFT_WAVES").map_or(waves, |waves| waves.parse().unwrap());
     std::thread::scope(|scope| {
         for seed in first.parse().unwrap()..end.parse().unwrap() {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn_scoped(scope, move || run(seed, waves)).unwrap();
+            thread.spawn_scoped(scope, move || run(seed, waves, only_power_cuts)).unwrap();
         }
     });
+}
+
+#[test]
+fn there_is_one_leader_a_term_and_no_confirmed_item_is_lost() {
+    run_seeds("0..6", 4, false);
+}
+
+#[test]
+fn after_a_power_cut_four_of_five_go_on_and_no_confirmed_item_is_lost() {
+    run_seeds("0..3", 2, true);
 }

@@ -2,6 +2,7 @@
 
 mod faults;
 mod images;
+mod power_cuts;
 mod support;
 mod upsets;
 
