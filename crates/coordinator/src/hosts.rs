@@ -44,6 +44,8 @@ pub(crate) struct Host {
     /// Whether it is sick, and the copies can do without it.
     pub is_shunned: bool,
     avoided_until: Time,
+    /// Whether it is avoided because a save did not fit there.
+    lacked_room: bool,
     /// When it is tried again, if the run's copies need it.
     pub retry_at: Time,
     retries: u32,
@@ -59,6 +61,11 @@ impl Host {
 
     pub fn is_avoided(&self, now: Time) -> bool {
         self.is_cut_off || now < self.avoided_until
+    }
+
+    /// Whether its disk is full, or at least too full for this run.
+    pub fn is_full(&self, now: Time) -> bool {
+        self.ailment == Some(Ailment::FullDisk) || self.lacked_room && now < self.avoided_until
     }
 
     /// Whether its admin wants no nodes on it.
@@ -173,7 +180,12 @@ impl Hosts {
         let host = self.entry(machine);
         // Each try costs the work since the last save, so the pauses must grow until the run can end in one.
         host.retry_at = now + FIRST_RETRY * (1 << host.retries.min(20));
-        host.avoided_until = host.retry_at.max(now + AVOIDED_FOR);
+        (host.avoided_until, host.lacked_room) = (host.retry_at.max(now + AVOIDED_FOR), false);
+    }
+
+    /// Says that a machine has just been avoided for want of room.
+    pub fn note_lack_of_room(&mut self, machine: MachineId) {
+        self.entry(machine).lacked_room = true;
     }
 
     /// Says what is wrong with a machine and until when, or that it is well.

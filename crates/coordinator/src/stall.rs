@@ -11,7 +11,7 @@ use crate::missing::{self, Answer, Missing};
 use crate::nodes::Phase;
 use crate::partition::Partition;
 use crate::run::{Destination, Run};
-use crate::text::out_of_reach;
+use crate::text::{out_of_reach, some_of};
 use crate::{MachineId, Time, reach};
 
 /// The wait before the first new try. It doubles after each one that found no other folder to look in.
@@ -196,7 +196,9 @@ impl Stall {
             (self.reason(run, search, partition).unwrap_or_default(), run.config.stall_timeout.as_secs_f64());
         let error = format!("gave up after {waited} s: {why}");
         match self.missing_tiles(run, partition) {
-            tiles if tiles.is_empty() && self.lacks_only_machines(run) => run.fail(error),
+            tiles if tiles.is_empty() && (self.lacks_only_machines(run) || self.lacks_only_room(run)) => {
+                run.fail(error)
+            }
             tiles => run.fail_for_tiles(error, tiles),
         }
     }
@@ -205,8 +207,28 @@ impl Stall {
         !self.lacks.is_empty() || !self.stranded.is_empty()
     }
 
+    /// The machines that are up and were given this node's part, but have been left for their full disks, and have yet to be
+    /// searched. With any, the part is not missing.
+    fn on_full_disks(&self, run: &Run, node: NodeId) -> Vec<MachineId> {
+        let (Some(Lack { tried, .. }), part) = (self.lacks.get(&node), run.assignment(node)) else { return Vec::new() };
+        let is_unsearched = |machine: MachineId| {
+            let mut disks = part.holders.iter().copied().chain([node]);
+            tried.iter().all(|&(_, other)| other != machine)
+                || disks
+                    .any(|disk| !tried.contains(&(disk, machine)) && run.hosts.folders_of(disk).any(|it| it == machine))
+        };
+        let is_full = |machine: MachineId| run.hosts.is_connected(machine) && run.hosts[machine].is_full(run.now());
+        part.saved_on.iter().copied().filter(|&machine| is_full(machine) && is_unsearched(machine)).collect()
+    }
+
+    fn lacks_only_room(&self, run: &Run) -> bool {
+        let is_there = |&node: &NodeId| !self.on_full_disks(run, node).is_empty();
+        self.stranded.is_empty() && !self.lacks.is_empty() && self.lacks.keys().all(is_there)
+    }
+
     fn missing_parts(&self, run: &Run) -> Missing {
-        let nodes = BTreeSet::from_iter(self.lacks.keys().chain(&self.stranded));
+        let missing = self.lacks.keys().filter(|&&node| self.on_full_disks(run, node).is_empty());
+        let nodes = BTreeSet::from_iter(missing.chain(&self.stranded));
         Missing::parts(run, nodes.into_iter().map(|node| (*node, self.lacks.get(node).map(|lack| &lack.answer))))
     }
 
@@ -230,6 +252,10 @@ impl Stall {
         if self.lacks_only_machines(run) {
             let tiles = out_of_reach(&self.missing_tiles(run, partition));
             Some(format!("{tiles}no machine is left to run the nodes. Bring one back"))
+        } else if self.lacks_only_room(run) {
+            let machines = BTreeSet::from_iter(self.lacks.keys().flat_map(|&node| self.on_full_disks(run, node)));
+            let names = some_of(machines.into_iter().map(|machine| run.hosts.name_of(machine)));
+            Some(format!("its save is on {names}, whose disks are too full to go on from it. Free some space there"))
         } else if self.misses_parts() {
             Some(self.missing_parts(run).describe(run))
         } else {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{DiskFailure, Obstacle};
 
+use crate::hosts::Host;
 use crate::relocation::move_some;
 use crate::run::{Change, Destination, Run};
 use crate::text::out_of_reach;
@@ -74,8 +75,11 @@ impl Trouble {
         self.machines.get(&run.machine_of(node)).is_some_and(|&since| run.now() >= since + run.config.patience)
     }
 
-    fn may_move(&self, run: &Run, node: NodeId) -> bool {
-        run.now() < self.since + limit(run) * MOVING_LIMITS && run.has_elsewhere(node)
+    fn may_move(&self, run: &Run, node: NodeId, failure: &DiskFailure) -> bool {
+        // From one full disk to the next, a node would only leave its save behind.
+        let has_room = |(id, host): (MachineId, &Host)| Some(id) != run.machine_of(node) && !host.is_full(run.now());
+        let may_help = failure.obstacle != Obstacle::Full || run.hosts.with_cores().any(has_room);
+        run.now() < self.since + limit(run) * MOVING_LIMITS && run.has_elsewhere(node) && may_help
     }
 
     fn leave_machine_of(&mut self, run: &mut Run, node: NodeId) {
@@ -83,9 +87,13 @@ impl Trouble {
         run.avoid_machine_of(node);
     }
 
-    fn move_off_disk(&mut self, run: &mut Run, node: NodeId) {
+    fn move_off_disk(&mut self, run: &mut Run, failure: &DiskFailure) {
+        let node = failure.disk;
         run.log(format!("moving {}, whose disk takes no saves", run.describe(node)));
         self.leave_machine_of(run, node);
+        if let Some(machine) = run.machine_of(node).filter(|_| failure.obstacle == Obstacle::Full) {
+            run.hosts.note_lack_of_room(machine);
+        }
         run.restart(node, Destination::Elsewhere);
     }
 
@@ -107,7 +115,7 @@ impl Trouble {
         let suspect = if is_cut_off && breaks(writer) > breaks(disk) { writer } else { disk };
         let (is_overdue, deadline) = (self.is_overdue(run, suspect), self.since + limit(run));
         let has_moved_enough = is_cut_off && now >= deadline.max(self.since + run.config.patience * CUT_OFF_PATIENCE);
-        let moves = is_overdue && self.may_move(run, suspect) && !has_moved_enough;
+        let moves = is_overdue && self.may_move(run, suspect, failure) && !has_moved_enough;
         if moves && is_cut_off {
             run.log(format!("moving {} and any others there, which saves can't reach or leave", run.describe(suspect)));
             self.leave_machine_of(run, suspect);
@@ -115,7 +123,7 @@ impl Trouble {
             let moves = Vec::from_iter([suspect].into_iter().chain(there).map(|node| (node, Destination::Elsewhere)));
             move_some(run, moves);
         } else if moves {
-            self.move_off_disk(run, disk);
+            self.move_off_disk(run, failure);
         } else if now >= self.since + run.config.patience
             && run.is_resharding()
             && run.record.saved_layout.nodes() == run.config.nodes
@@ -155,8 +163,8 @@ impl Trouble {
         if !self.is_overdue(run, disk) || is_copying {
             return;
         }
-        if self.may_move(run, disk) {
-            self.move_off_disk(run, disk);
+        if self.may_move(run, disk, failure) {
+            self.move_off_disk(run, failure);
         } else if run.repairs {
             run.fail(describe(run, failure));
         }

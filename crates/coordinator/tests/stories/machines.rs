@@ -84,6 +84,39 @@ fn with_nowhere_to_go_a_node_is_restarted_once_unless_its_disk_is_only_full() {
 }
 
 #[test]
+fn no_node_moves_from_one_full_disk_to_another() {
+    let mut stage = Stage::new(2, 2, |config| config.stall_timeout = Duration::from_secs(30));
+    stage.happen(machine(7, &[]));
+    stage.save(5);
+    [0, 1, 7].into_iter().for_each(|id| stage.happen(Event::MachineSick(id, Some(Ailment::FullDisk))));
+    while stage.view().state != State::Failed {
+        stage.work(1);
+        stage.wait(2);
+        stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(1)));
+    }
+    assert_eq!(stage.incarnations(), [0, 0]);
+    stage.assert_failed(1, &["Free some space"]);
+}
+
+#[test]
+fn a_save_on_a_full_disk_is_not_missing() {
+    let mut stage = Stage::new(2, 2, |config| config.stall_timeout = Duration::from_secs(30));
+    [7, 8].into_iter().for_each(|id| stage.happen(machine(id, &[])));
+    stage.save(5);
+    stage.happen(Event::MachineSick(0, Some(Ailment::FullDisk)));
+    stage.refusals.insert(0, Report::Broken("the disk is full".into()));
+    stage.doomed = vec![0, 1];
+    stage.kill(0, None);
+    stage.happen(Event::MachineLost(1));
+    while stage.view().state != State::Failed {
+        assert_eq!(stage.view().missing_tiles, [""; 0]);
+        stage.wait(1);
+    }
+    stage.assert_failed(1, &["its save is on m0", "too full"]);
+    assert!(!stage.actions.iter().any(|it| matches!(it, Action::Log(line) if line.contains("missing"))));
+}
+
+#[test]
 fn a_save_that_a_node_is_still_writing_to_a_slow_disk_is_not_given_up() {
     let mut stage = Stage::new(2, 2, |_| {});
     stage.work(5);
