@@ -102,6 +102,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [agents](agents.md) | what counts as silence, the leader's load, and machines that are half alive |
 | [forgetful-voters](forgetful-voters.md) | keeping Raft safe when a voter's disk comes back empty or old |
 | [disk-identities](disk-identities.md) | two leaders after a wipe, a Raft id for each disk, and seeded faults |
+| [power-cuts](power-cuts.md) | four of five voters going on unaided, what that gives up, and the proof for each count |
 | [founding](founding.md) | emptied disks that hung a cluster, or founded a second |
 | [founding-is-an-act](founding-is-an-act.md) | `cluster init`, and a `--found` that works once |
 | [anchor](anchor.md) | a place outside the cluster that shows a restored registry what it lacks |
@@ -117,6 +118,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [spreading-files](spreading-files.md) | getting one file to 150 machines along a tree |
 | [claims-on-parts](claims-on-parts.md) | every place where a cluster deletes, and on what evidence |
 | [lost-files](lost-files.md) | copies of inputs and results, and when they count as lost |
+| [sharing-the-disks](sharing-the-disks.md) | a limit that follows the free room, quotas, an age with no clock, and nodes that outgrow the memory |
 | [full-disks](full-disks.md) | capped logs, the registry's reserve, and which run a full disk fails |
 | [child-processes](child-processes.md) | a supervisor for each node, against groups, namespaces and searches |
 | [revoking](revoking.md) | shutting a modeler out by name |

@@ -10,6 +10,7 @@ mod dock;
 mod executable;
 mod folder;
 mod founding;
+mod memory;
 mod notice;
 mod output;
 mod packing;
@@ -203,6 +204,7 @@ pub async fn run(
         result = Box::pin(agent.take_part(&runs)) => result,
         () = notice::serve(&agent, &runs, notice, leave) => Ok(()),
         never = runs.guard_disk() => never,
+        never = runs.guard_memory() => never,
         never = python::expire_for_ever(&agent) => never,
         never = scrub::for_ever(&agent) => never,
     };

@@ -66,6 +66,11 @@ pub fn culprit(workplaces: &[Workplace], machine: &str) -> Option<(RunId, String
     Some((place.run, why))
 }
 
+/// What a folder takes of its disk. It blocks.
+pub fn bytes_in(root: &Path) -> u64 {
+    size_of(root).bytes
+}
+
 fn size_of(root: &Path) -> Room {
     let (mut room, mut folders) = (Room::default(), vec![root.to_owned()]);
     while let Some(folder) = folders.pop() {

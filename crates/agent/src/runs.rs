@@ -1,5 +1,6 @@
 //! The runs that have nodes or folders on this machine.
 
+mod footprints;
 mod undeclared;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -62,6 +63,8 @@ struct State {
     closed: HashSet<RunId>,
     /// The tidying after a run, which must be over before its number is laid out again.
     stopping: HashMap<RunId, Shared<BoxFuture<'static, ()>>>,
+    /// What the processes of each run took when they were last measured.
+    memory: HashMap<RunId, u64>,
     uplink: Option<mpsc::UnboundedSender<Up>>,
     /// When its last session ended, if one has.
     alone_since: Option<Instant>,

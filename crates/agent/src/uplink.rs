@@ -153,12 +153,12 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
     let measure = async {
         let mut told = None;
         loop {
-            sleep(room::CHECK_EVERY).await;
             let is_news = |disk: &Disk| told.is_none_or(|told: u64| told.abs_diff(disk.free) > told / 16);
             if let Some(disk) = agent.disk().await.ok().filter(is_news) {
                 told = Some(disk.free);
                 let _ = up.send(Up::Room(disk));
             }
+            sleep(room::CHECK_EVERY).await;
         }
     };
     let complain = async {
@@ -176,6 +176,7 @@ async fn converse(agent: &Arc<Agent>, runs: &Arc<Runs>, link: ledgerline_wire::l
         never = agent.notice.tell(&up) => never,
         never = list => never,
         never = measure => never,
+        never = runs.tell_footprints(&up) => never,
         never = complain => never,
     }
 }

@@ -172,6 +172,7 @@ pub fn is_timely(request: &Request, quiet: Duration) -> bool {
         | R::Stand(..)
         | R::Revoke(..)
         | R::Found
+        | R::Limit(..)
         | R::AllowHigh(..) => quiet < TIMELY,
         // These change nothing, or only once. A submission may take long to arrive.
         R::Leader

@@ -4,6 +4,7 @@ mod cgroup;
 pub mod client;
 pub mod delivery;
 pub mod holders;
+pub mod limits;
 pub mod options;
 pub mod package;
 pub mod packing;
@@ -94,6 +95,8 @@ pub enum Request {
     Found,
     /// The end of the timeline of a run with `--trace` that is not complete. Answered by [`Reply::Timeline`].
     Timeline(RunId),
+    /// Sets or lifts a quota, or the age of results. For an admin. Answered by [`Reply::Done`].
+    Limit(limits::Limit),
 }
 
 /// An agent's reply.

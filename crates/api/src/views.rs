@@ -1,7 +1,8 @@
 //! Runs, machines and the cluster as people see them.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use ledgerline_coordinator::{Ailment, Outcome, View};
 use ledgerline_core::NodeId;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::RunId;
+use crate::limits::{Footprint, Limits};
 use crate::options::{Priority, Size};
 use crate::store::StoreView;
 
@@ -57,6 +59,10 @@ pub struct RunView {
     pub notes: Vec<String>,
     /// Its store outside the cluster, if it has one.
     pub store: Option<StoreView>,
+    /// What it takes of all machines, with its files' copies.
+    pub footprint: Footprint,
+    /// For how much longer it is kept, if it is complete and the admin has set an age.
+    pub kept_for: Option<Duration>,
     /// Where it stands, or last stood.
     pub view: View,
 }
@@ -106,6 +112,9 @@ impl RunView {
             ("results_stored", json!(store.is_some_and(|store| store.has_results))),
             ("store_error", json!(store.and_then(|store| store.error.as_ref()))),
             ("store_delete_error", json!(store.and_then(|store| store.undeleted.as_ref()))),
+            ("disk_bytes", json!(self.footprint.disk)),
+            ("memory_bytes", json!(self.footprint.memory)),
+            ("kept_for_seconds", json!(self.kept_for.map(|time| time.as_secs_f64()))),
             ("resumable", json!(self.resumable)),
             ("submitted", json!(unix_seconds(self.submitted))),
             ("started", json!(self.started.map(unix_seconds))),
@@ -196,6 +205,10 @@ pub struct ClusterView {
     pub revoked: Vec<String>,
     /// The modelers who may use the high priority.
     pub high_priority: Vec<String>,
+    /// The bytes that each user's results, inputs and saves take, with their copies.
+    pub held: BTreeMap<String, u64>,
+    /// What the admin has set.
+    pub limits: Limits,
     /// How many leaders the registry has had.
     #[serde(rename = "reign")]
     pub leaders: u64,

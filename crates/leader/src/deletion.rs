@@ -66,6 +66,11 @@ impl Spared {
         self.unneeded_since.remove(&blob);
     }
 
+    /// The files that go as soon as their room is needed.
+    pub fn cached(&self) -> impl Iterator<Item = Blob> {
+        self.unneeded_since.keys().copied()
+    }
+
     pub fn expect(&mut self, blobs: &[Blob]) {
         self.expected.extend(blobs.iter().map(|&blob| (blob, Instant::now())));
     }

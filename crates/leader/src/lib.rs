@@ -8,6 +8,7 @@ mod anchor;
 mod collection;
 mod copying;
 mod deletion;
+mod disks;
 mod drain;
 mod early;
 mod files;
@@ -132,6 +133,7 @@ struct Live {
     /// What the runs take of each machine. It is a cache, cleared on every change.
     used: OnceCell<Room>,
     files: Files,
+    holdings: disks::Holdings,
     sick: sick::Sick,
     repairs: Repairs,
     proofs: HashMap<RunId, Proof>,
@@ -186,6 +188,7 @@ impl Leader {
             return Ok(None);
         }
         leader.review_sick();
+        leader.with(Live::survey_disks);
         leader.launch_started();
         log(format_args!("leading the registry, with fencing token {fencing_token}"));
         Ok(Some(leader))
@@ -204,7 +207,7 @@ impl Leader {
             Err(crash) = files => return Err(crash.into()),
             () = self.over.cancelled() => false,
             _ = status.wait_for(|status| !status.leading) => false,
-            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick(), self.tend_upgrade()) } => false,
+            _ = async { tokio::join!(self.tend_voters(), self.tend_leavers(), self.tend_notices(), self.tend_stores(), self.tend_anchor(), self.tend_sick(), self.tend_upgrade(), self.tend_disks()) } => false,
             () = self.watch_machines() => true,
         };
         log("no longer leading");

@@ -374,6 +374,8 @@ impl Leader {
                 short_of_copies: live.short_of_copies(registry).len() as u64 + saves_short,
                 revoked: registry.revoked.0.iter().cloned().collect(),
                 high_priority: registry.high_priority.iter().cloned().collect(),
+                held: live.holdings.by_user(),
+                limits: registry.limits.clone(),
                 leaders: self.fencing_token,
                 load,
             }

@@ -95,6 +95,7 @@ impl Leader {
             Request::Move(id, node, incarnation) => self.move_node(role, id, node, incarnation),
             Request::Stand(name, standing) => self.set_standing(role, &name, standing).await,
             Request::AllowHigh(name, is_allowed) => self.allow_high(role, name, is_allowed).await,
+            Request::Limit(limit) => self.set_limit(role, limit).await,
             Request::Revoke(name, revoked) => self.revoke(role, name, revoked).await,
         }
     }
@@ -139,12 +140,13 @@ impl Leader {
     async fn runs(&self) -> Vec<RunView> {
         let (reasons, mut views) = (self.with(|live, registry| live.reasons(registry)), Vec::<RunView>::new());
         loop {
-            let more = self.with(|live, registry| {
-                let next = registry.runs.range(views.last().map_or(0, |last| last.id + 1)..).take(LISTED_AT_ONCE);
-                Vec::from_iter(
-                    next.map(|(&id, run)| live.view_with(registry, id, run, false, || reasons.of(registry, id, run))),
-                )
-            });
+            let more =
+                self.with(|live, registry| {
+                    let next = registry.runs.range(views.last().map_or(0, |last| last.id + 1)..).take(LISTED_AT_ONCE);
+                    Vec::from_iter(next.map(|(&id, run)| {
+                        live.view_with(registry, id, run, false, || reasons.of(live, registry, id, run))
+                    }))
+                });
             if more.is_empty() {
                 return views;
             }
@@ -261,7 +263,7 @@ impl Leader {
         }
     }
 
-    async fn remove(&self, role: &Role, id: RunId) -> Verdict {
+    pub(super) async fn remove(&self, role: &Role, id: RunId) -> Verdict {
         let not_ended = || format!("run {id} has not ended: cancel it first, or wait for it");
         let is_unknown =
             |registry: &Registry| (1..=registry.last_run).contains(&id) && !registry.runs.contains_key(&id);
@@ -342,7 +344,7 @@ impl Leader {
 
 impl Live {
     pub(super) fn run_view(&self, registry: &Registry, id: RunId, run: &Run, whole: bool) -> RunView {
-        self.view_with(registry, id, run, whole, || self.reasons(registry).of(registry, id, run))
+        self.view_with(registry, id, run, whole, || self.reasons(registry).of(self, registry, id, run))
     }
 
     /// `why` says why it waits, if it does.
@@ -389,6 +391,8 @@ impl Live {
             inputs_lost: None,
             notes: ending.filter(|_| whole).and_then(|it| Some(it.contents.first()?.notes.clone())).unwrap_or_default(),
             store: self.store_view(id, run),
+            footprint: self.holdings.footprint(id, run),
+            kept_for: registry.time_left(id),
             view,
         };
         self.show_losses(registry, run, &mut shown);

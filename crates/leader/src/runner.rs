@@ -78,6 +78,8 @@ pub enum Input {
     StopIsOverdue,
     /// Stop at once, and join the queue again. The text is for the run's log.
     Requeue(String),
+    /// Stop at once, and fail with this error. The saves stay.
+    Fail(String),
 }
 
 impl Active {
@@ -148,6 +150,7 @@ pub fn launch(
         is_moving,
         gives_way: false,
         is_cancelled: false,
+        failure: None,
         has_store: run.store.is_some(),
         must_probe: !repairs && run.store.as_ref().is_some_and(|store| store.must_probe),
         before_fetch: None,
@@ -211,6 +214,8 @@ struct Runner {
     /// Whether it joins the queue again once it has stopped, unless its user has cancelled it.
     gives_way: bool,
     is_cancelled: bool,
+    /// Why the leader has stopped it for good, if it has.
+    failure: Option<String>,
     has_store: bool,
     must_probe: bool,
     /// What to commit, if it gives way so as to fetch from its store.
@@ -350,6 +355,10 @@ impl Runner {
             Input::Requeue(why) => {
                 self.gives_way = true;
                 self.note(why);
+                self.handle(Event::Cancel);
+            }
+            Input::Fail(error) => {
+                self.failure.get_or_insert(error);
                 self.handle(Event::Cancel);
             }
             Input::StopIsOverdue => {
@@ -625,6 +634,10 @@ impl Runner {
         self.note_copies(&mut self.leader.live.lock(), &view);
         if self.repairs {
             return self.leader.repair_ended(self.id, &outcome);
+        }
+        if let Some(error) = self.failure.take().filter(|_| outcome == Outcome::Cancelled && !self.is_cancelled) {
+            (outcome, self.gives_way) =
+                (Outcome::Failed { error, cause: Cause::Other, missing_tiles: Vec::new() }, false);
         }
         OptionFuture::from(self.logging.take()).await;
         let fetches = matches!(self.before_fetch, Some(StoreEdit::MustFetch(_)));

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use ledgerline_api::RunId;
 use ledgerline_api::options::Size;
 use ledgerline_coordinator::{MachineId, Record, SaveEvery};
-use ledgerline_queue::{Allotment, Decision, Demand, Queue, Room, Running, Situation, Waits};
+use ledgerline_queue::{Allotment, Budget, Decision, Demand, Queue, Room, Running, Situation, Waits};
 use ledgerline_registry::session::{Down, Presence};
 use ledgerline_registry::{Edit, Registry, Run, Spec, Stage};
 use tokio::task::JoinError;
@@ -45,13 +45,15 @@ pub fn demand(id: RunId, run: &Run) -> Demand {
 pub struct Reasons {
     machines: Machines,
     waits: Waits,
+    budget: Budget,
     for_stores: HashMap<RunId, String>,
 }
 
 impl Reasons {
-    pub fn of(&self, registry: &Registry, id: RunId, run: &Run) -> String {
+    pub(super) fn of(&self, live: &Live, registry: &Registry, id: RunId, run: &Run) -> String {
         let demand = self.machines.demand(registry, id, run);
         let own = self.for_stores.get(&id).cloned().or_else(|| self.machines.why_too_large(&demand));
+        let own = own.or_else(|| live.holdings.objection(&self.budget, id, run));
         own.unwrap_or_else(|| self.waits.explain(&demand))
     }
 }
@@ -129,6 +131,8 @@ impl Live {
             registry.runs.iter().filter(|(id, run)| matches!(run.stage, Stage::Queued) && !held.contains_key(id));
         let queued =
             queued.filter(|&(&id, run)| self.under_way(id).is_none() && !self.is_handing_on(registry, id, run));
+        let budget = self.holdings.budget(registry);
+        let queued = queued.filter(|&(&id, run)| self.holdings.objection(&budget, id, run).is_none());
         let sent_back = queued.clone().filter(|(_, run)| run.started.is_some()).map(|(&id, _)| id).collect();
         let (waiting, specs) =
             queued.map(|(&id, run)| (machines.demand(registry, id, run), (id, run.spec.clone()))).unzip();
@@ -140,7 +144,8 @@ impl Live {
     pub(super) fn reasons(&self, registry: &Registry) -> Reasons {
         let machines = self.machines(registry);
         let waits = Waits::new(&machines.up, &self.running(registry, &machines), self.intent.clone());
-        Reasons { machines, waits, for_stores: self.awaiting_stores().map(|(id, why)| (id, why.clone())).collect() }
+        let for_stores = self.awaiting_stores().map(|(id, why)| (id, why.clone())).collect();
+        Reasons { machines, waits, budget: self.holdings.budget(registry), for_stores }
     }
 
     /// The handle of a run that has a coordinator, other than for a repair.
@@ -235,6 +240,11 @@ impl Leader {
                     .is_some_and(|it| matches!(it.stage, Stage::Queued) && Arc::ptr_eq(&it.spec, &specs[id]))
             };
             starts.retain(|(demand, _)| is_unchanged(&demand.run));
+            if !starts.is_empty() {
+                // Each fits the disks by itself, but they may not together.
+                let mut budget = live.holdings.budget(registry);
+                starts.retain(|(it, _)| live.holdings.admit(&mut budget, it.run, &registry.runs[&it.run]));
+            }
             refits.retain(|(run, _)| is_unchanged(run));
         });
         if starts.is_empty() && refits.is_empty() {

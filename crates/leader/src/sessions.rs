@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use ledgerline_api::limits::Footprint;
 use ledgerline_api::{REQUEST_BYTES, RunId, Standing};
 use ledgerline_coordinator::{MachineId, Place};
 use ledgerline_registry::session::{self, Answer, Ask, Down, Hello, Keep, Listing, Presence, Up, Verdict};
@@ -35,6 +36,8 @@ pub struct Session {
     pub ended: CancellationToken,
     /// The runs whose packing lists the machine may have, or has been asked to keep.
     pub packing_lists: Mutex<HashMap<RunId, Listed>>,
+    /// What each run takes of the machine.
+    pub footprints: Mutex<HashMap<RunId, Footprint>>,
     /// The runs of which the machine may have a process or a folder: those of its inventory, and those that it has been
     /// given something of since. Only these machines need hear when a run starts or stops.
     runs: Mutex<HashSet<RunId>>,
@@ -84,7 +87,7 @@ impl Leader {
             return Ok(());
         }
         let (down, queue) = mpsc::unbounded_channel();
-        let (notice, packing_lists, runs, sent, asks, unanswered) = Default::default();
+        let (notice, packing_lists, footprints, runs, sent, asks, unanswered) = Default::default();
         let (place, profile) = (hello.profile.place(), hello.profile);
         let (id, ended) = (place.machine, self.over.child_token());
         let round_trip = link.round_trip();
@@ -96,6 +99,7 @@ impl Leader {
             notice,
             ended,
             packing_lists,
+            footprints,
             runs,
             down,
             sent,
@@ -186,6 +190,8 @@ impl Leader {
                     Up::Starved(stretch) => _ = live.members.entry(session.id).and_modify(|it| it.stretch = stretch),
                     Up::SlowSync => self.suspect_disk(live, session.id),
                     Up::Room(disk) => live.files.measured(session.id, disk),
+                    Up::Footprint(run, Footprint { disk: 0, memory: 0 }) => _ = session.footprints.lock().remove(&run),
+                    Up::Footprint(run, footprint) => _ = session.footprints.lock().insert(run, footprint),
                     Up::Fetched(blob) => live.files.confirmed(session.id, blob),
                     Up::StoreAway(run, url, why) => self.await_input(live, run, url, why),
                     Up::Files(files) => {

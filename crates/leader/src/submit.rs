@@ -71,6 +71,7 @@ impl Leader {
         } else if let Some(file) = misfit(0, |disk| disk.free) {
             return Ok(Reply::Later(format!("no two machines have room for {file}: `ledgerline rm` frees some")));
         }
+        self.with(|live, registry| live.check_room(registry, &run))?;
         let blobs = run.needs();
         let pinned = match self.take_inputs(&blobs, run.copies(), &sources).await {
             Ok(pinned) => pinned,

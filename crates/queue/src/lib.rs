@@ -5,6 +5,7 @@
 //! and growing differ only in what the run is given next.
 
 mod demand;
+mod disks;
 mod forecast;
 mod ledger;
 mod order;
@@ -22,6 +23,7 @@ use ledgerline_api::RunId;
 use ledgerline_api::options::Priority;
 
 pub use self::demand::{Allotment, Demand, Open, Room};
+pub use self::disks::{Budget, Disks, Survey, Tenant};
 pub use self::forecast::Pace;
 use self::ledger::Ledger;
 use self::order::Level;

@@ -8,6 +8,7 @@ use super::order::PATIENCE;
 use super::*;
 
 mod changes;
+mod disks;
 mod scaling;
 mod world;
 

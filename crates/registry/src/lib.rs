@@ -3,6 +3,7 @@
 //! It is stored by field name. A field that is added to any type in it needs `#[serde(default)]`, and once a
 //! protocol is released, the mark of [the next](ledgerline_core::protocol).
 
+mod ages;
 mod coverage;
 mod early;
 mod forgotten;
@@ -17,8 +18,9 @@ pub mod verdicts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use ledgerline_api::limits::{Limit, Limits};
 use ledgerline_api::options::{Priority, RunOptions, Size};
 use ledgerline_api::{Line, RunId, Standing};
 use ledgerline_blobs::Blob;
@@ -89,6 +91,12 @@ pub struct Registry {
     /// The machines that have been found sick, and have not passed their trials since.
     #[serde(default)]
     pub sick: BTreeMap<MachineId, Ailment>,
+    /// The admin's quotas, and the age of results.
+    #[serde(default)]
+    pub limits: Limits,
+    /// For how long each complete run has been kept since that age was set.
+    #[serde(default)]
+    ages: BTreeMap<RunId, Duration>,
 }
 
 /// The modelers whose credentials are no longer accepted.
@@ -231,6 +239,10 @@ pub enum Edit {
     Adopt(Adopted),
     /// What is wrong with a machine, or that it is well again.
     Sick(MachineId, Option<Ailment>),
+    /// Sets or lifts a limit.
+    Limit(Limit),
+    /// The complete runs have been kept for this much longer.
+    Aged(Duration),
 }
 
 impl Registry {
@@ -420,6 +432,8 @@ impl Registry {
             }
             Edit::Store(id, edit) => self.runs.get_mut(&id)?.edit_store(edit)?,
             Edit::Adopt(protocol) => self.adopt(protocol),
+            Edit::Limit(limit) => self.limit(limit),
+            Edit::Aged(span) => self.age_by(span),
             Edit::SkipTo(id) => self.last_run = self.last_run.max(id),
             Edit::AllowHigh(name, true) => _ = self.high_priority.insert(name),
             Edit::AllowHigh(name, false) => _ = self.high_priority.remove(&name),
@@ -471,7 +485,7 @@ impl ledgerline_raft::Machine for Registry {
         matches!(
             edit,
             Submit(..) | Resume(..) | End(..) | Remove(_) | RemoveUnknown(_) | Stand(..) | Revoke(..) | AllowHigh(..)
-        )
+        ) || matches!(edit, Edit::Limit(_))
     }
 
     /// A run holds its variables' values.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::RunId;
+use ledgerline_api::limits::Footprint;
 use ledgerline_blobs::{Blob, Disk};
 use ledgerline_coordinator::{Age, Instance, LatestReports, Process, Reading};
 use ledgerline_core::control::Pace;
@@ -127,6 +128,8 @@ pub enum Up {
     Starved(u32),
     /// It has waited long for a sync, though its disk had little else to write.
     SlowSync,
+    /// What a run's folder and processes take of it, whenever that has changed much.
+    Footprint(RunId, Footprint),
 }
 
 /// From the leader.

@@ -1,5 +1,7 @@
 # Two old images vouched for each other
 
+Since 0.7 this fix holds unless all four voters that answer have rebooted: see [power cuts](power-cuts.md).
+
 **Found by** the models that wrote the registry, who listed it as a limit. With two of five voters put back from images and a third silent, a confirmed submission was lost.
 
 **Cause.** Recovery allowed for one old image among the disks in doubt, so that five voters could go on after a power cut with one of them dead.

@@ -1,8 +1,9 @@
 //! `ledgerline ps`: the cluster's runs.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use indicatif::FormattedDuration;
 use ledgerline_api::{RunId, RunView};
 use ledgerline_client::store;
@@ -45,7 +46,15 @@ fn describe(run: RunView) -> String {
     // A run that was resumed or has given way has saves while it is in the queue.
     let saved = (run.view.tasks_saved > 0).then(|| format!("\n\n{} saved", text::count(run.view.tasks_saved, "task")));
     let store = run.store.as_ref().map(|store| format!("\n\n{}", store::describe(store)));
-    table(&[run]) + &details.or(saved).unwrap_or_default() + &store.unwrap_or_default()
+    let takes = takes(&run);
+    table(&[run]) + &details.or(saved).unwrap_or_default() + &store.unwrap_or_default() + &takes
+}
+
+fn takes(RunView { footprint, kept_for, .. }: &RunView) -> String {
+    let memory = (footprint.memory > 0).then(|| format!(" and {} of memory", ByteSize(footprint.memory)));
+    let about = |left: Duration| indicatif::HumanDuration(left).to_string();
+    let kept = kept_for.map(|left| format!(", and is removed in about {}", about(left)));
+    format!("\n\nit takes {} of the disks{}", ByteSize(footprint.disk), memory.or(kept).unwrap_or_default())
 }
 
 fn table(runs: &[RunView]) -> String {

@@ -1,6 +1,7 @@
 //! `ledgerline cluster`: starting a cluster on this machine or under Slurm, and looking after a cluster's machines.
 
 mod init;
+mod limits;
 mod salvage;
 mod slurm;
 mod up;
@@ -55,6 +56,10 @@ pub enum Command {
     Undrain(Target),
     /// Drain a machine and stop its agent, or forget one that is gone for good.
     Leave(Target),
+    /// Limit the bytes that each user may hold. It deletes nothing, and stops no run that is under way.
+    Quota(limits::Quota),
+    /// Have complete runs removed after some time. Runs that can be resumed always stay.
+    KeepResults(limits::KeepResults),
     /// Get complete runs' results from agents' folders, when all voters' disks are lost, or from a store.
     Salvage(salvage::Args),
 }
@@ -85,6 +90,8 @@ pub fn run(command: Command) -> Result<()> {
             }
             Command::Drain(target) => stand(target, Standing::Draining, "is empty, and takes no work").await,
             Command::Undrain(target) => stand(target, Standing::Active, "takes work again").await,
+            Command::Quota(args) => limits::quota(args).await,
+            Command::KeepResults(args) => limits::keep_results(args).await,
             Command::Salvage(args) => salvage::run(args).await,
             Command::Leave(target) => {
                 stand(target, Standing::Leaving, "has left the cluster. Take it out of every agent's --join").await
@@ -206,6 +213,7 @@ fn describe(view: &ClusterView) -> String {
     if !view.revoked.is_empty() {
         let _ = writeln!(text, "revoked: {}", view.revoked.join(", "));
     }
+    text += &limits::describe(view);
     let load = view.load;
     let _ = write!(
         text,

@@ -8,7 +8,7 @@ use crate::support::{List, MIB, Scene, SmallDisks, Task, size_of_tree, wait_for}
 
 const DISK: u64 = 64 * MIB;
 
-fn small_cluster(scene: &Scene) -> (StandIn<'_>, SmallDisks<'_>) {
+pub fn small_cluster(scene: &Scene) -> (StandIn<'_>, SmallDisks<'_>) {
     let disks = SmallDisks::new(scene, &["cluster/m0", "cluster/m1", "cluster/m2"], DISK);
     (StandIn::up_within(scene, &disks.enter(), "--machines 3 --cores 4"), disks)
 }
@@ -21,7 +21,7 @@ pub fn fill(disks: &SmallDisks, machine: usize) {
 }
 
 /// Tiles of `mib` MiB in all, which three nodes keep rewriting, each in turn.
-fn large(mib: u64, rounds: usize) -> List {
+pub fn large(mib: u64, rounds: usize) -> List {
     let mut list = List::default();
     let tiles = Vec::from_iter((0..mib).map(|group| list.tile(MIB, group)));
     for &tile in (0..rounds).flat_map(|_| &tiles) {

@@ -31,6 +31,7 @@ mod refit;
 mod repair;
 mod resume;
 mod rolling;
+mod room;
 mod s3;
 mod s3_inputs;
 mod salvage;
