@@ -66,19 +66,26 @@ pub fn culprit(workplaces: &[Workplace], machine: &str) -> Option<(RunId, String
     Some((place.run, why))
 }
 
-/// What a folder takes of its disk. It blocks.
+/// What a folder takes of its disk, without the files that it shares with the machine's store. It blocks.
 pub fn bytes_in(root: &Path) -> u64 {
-    size_of(root).bytes
+    let mut bytes = 0;
+    walk(root, |found| bytes += if found.is_dir() || found.nlink() == 1 { found.blocks() * 512 } else { 0 });
+    bytes
 }
 
 fn size_of(root: &Path) -> Room {
-    let (mut room, mut folders) = (Room::default(), vec![root.to_owned()]);
+    let mut room = Room::default();
+    walk(root, |found| room = Room { bytes: room.bytes + found.blocks() * 512, files: room.files + 1 });
+    room
+}
+
+fn walk(root: &Path, mut count: impl FnMut(&fs::Metadata)) {
+    let mut folders = vec![root.to_owned()];
     while let Some(folder) = folders.pop() {
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
             let Ok(found) = entry.metadata() else { continue };
-            room = Room { bytes: room.bytes + found.blocks() * 512, files: room.files + 1 };
+            count(&found);
             folders.extend(found.is_dir().then(|| entry.path()));
         }
     }
-    room
 }
