@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn only_a_node_far_beyond_its_memory_is_stopped_and_only_on_a_machine_that_runs_out() {
         let stopped = |gib: &[(u64, u64)], is_scarce| {
-            let instance = Instance::default();
+            let instance = Instance { epoch: 0, node: 0, incarnation: 0 };
             let node = |(run, &(asked, takes))| Node { run, instance, pid: 0, asked: asked << 30, takes: takes << 30 };
             hog(&Vec::from_iter((0..).zip(gib).map(node)), 12 << 30, is_scarce).map(|node| node.run)
         };

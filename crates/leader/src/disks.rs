@@ -87,11 +87,16 @@ fn has_room(run: &Run) -> bool {
     run.started.is_some() && run.ending().is_none()
 }
 
-/// The files that the cluster keeps for a run. The built-in programs are nobody's.
-fn own_files(run: &Run) -> impl Iterator<Item = Blob> {
+/// A built-in program is nobody's. As a rule it is the agents' own executable, which takes no more room and never goes.
+pub fn built_in_program(run: &Run) -> Option<Blob> {
     let package = &run.spec.package;
     let is_built_in = ["flood", "tasks"].iter().any(|which| package.is_built_in(which));
-    let built_in = package.files.first().map(|file| file.blob).filter(|_| is_built_in);
+    package.files.first().map(|file| file.blob).filter(|_| is_built_in)
+}
+
+/// The files that the cluster keeps for a run alone.
+fn own_files(run: &Run) -> impl Iterator<Item = Blob> {
+    let built_in = built_in_program(run);
     run.needs().into_iter().filter(move |&blob| Some(blob) != built_in)
 }
 
@@ -122,7 +127,8 @@ impl Live {
     /// What each disk that takes saves has free, and their size in all. Nothing is known until all have said.
     fn room(&self, registry: &Registry) -> (Vec<u64>, u64) {
         let mut cached = HashMap::<MachineId, u64>::new();
-        for blob in self.spared.cached() {
+        let built_in = HashSet::<Blob>::from_iter(registry.runs.values().filter_map(built_in_program));
+        for blob in self.spared.cached().filter(|blob| !built_in.contains(blob)) {
             self.files.holders(blob).for_each(|id| *cached.entry(id).or_default() += blob.bytes);
         }
         let disks = self.working(registry).filter(|it| it.profile.size.cores > 0).map(|it| {

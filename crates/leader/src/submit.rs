@@ -16,7 +16,7 @@ use ledgerline_registry::{Edit, Log, Registry, Run, Spec, Stage};
 use super::copying::Uncopied;
 use super::files::{AT_ONCE, COPIES, Pinned, machines_with_cores};
 use super::token::Job;
-use super::{Leader, Live, drain, sizes, store};
+use super::{Leader, Live, disks, drain, sizes, store};
 
 const TEXT_BYTES: usize = 200;
 /// The most runs that one owner may have in the queue. The registry holds them all in memory.
@@ -68,7 +68,7 @@ impl Leader {
         // The program comes first, and can't be given in another way.
         if let Some(file) = misfit(1, |disk| disk.total) {
             return Err(format!("no two machines have a disk that could hold {file}: give it with --shared"));
-        } else if let Some(file) = misfit(0, |disk| disk.free) {
+        } else if let Some(file) = misfit(disks::built_in_program(&run).is_some().into(), |disk| disk.free) {
             return Ok(Reply::Later(format!("no two machines have room for {file}: `ledgerline rm` frees some")));
         }
         self.with(|live, registry| live.check_room(registry, &run))?;

@@ -1,6 +1,6 @@
 # Two old images vouched for each other
 
-Since 0.7 this fix holds unless all four voters that answer have rebooted: see [power cuts](power-cuts.md).
+Since 0.7 this fix holds unless all four voters that answer have rebooted: see [power cuts](../../power-cuts.md).
 
 **Found by** the models that wrote the registry, who listed it as a limit. With two of five voters put back from images and a third silent, a confirmed submission was lost.
 
