@@ -88,9 +88,9 @@ fn no_node_moves_from_one_full_disk_to_another() {
     let mut stage = Stage::new(2, 2, |config| config.stall_timeout = Duration::from_secs(30));
     stage.happen(machine(7, &[]));
     stage.save(5);
-    [0, 1, 7].into_iter().for_each(|id| stage.happen(Event::MachineSick(id, Some(Ailment::FullDisk))));
-    while stage.view().state != State::Failed {
-        stage.work(1);
+    [7, 0, 1].into_iter().for_each(|id| stage.happen(Event::MachineSick(id, Some(Ailment::FullDisk))));
+    for tasks in 6..60 {
+        stage.work(tasks);
         stage.wait(2);
         stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(1)));
     }
@@ -99,21 +99,21 @@ fn no_node_moves_from_one_full_disk_to_another() {
 }
 
 #[test]
-fn a_save_on_a_full_disk_is_not_missing() {
+fn a_save_on_a_full_disk_is_not_missing_until_that_has_been_searched() {
     let mut stage = Stage::new(2, 2, |config| config.stall_timeout = Duration::from_secs(30));
-    [7, 8].into_iter().for_each(|id| stage.happen(machine(id, &[])));
+    stage.happen(machine(7, &[]));
     stage.save(5);
     stage.happen(Event::MachineSick(0, Some(Ailment::FullDisk)));
-    stage.refusals.insert(0, Report::Broken("the disk is full".into()));
-    stage.doomed = vec![0, 1];
-    stage.kill(0, None);
-    stage.happen(Event::MachineLost(1));
-    while stage.view().state != State::Failed {
-        assert_eq!(stage.view().missing_tiles, [""; 0]);
-        stage.wait(1);
-    }
-    stage.assert_failed(1, &["its save is on m0", "too full"]);
-    assert!(!stage.actions.iter().any(|it| matches!(it, Action::Log(line) if line.contains("missing"))));
+    stage.say(0, Report::Broken("the disk is full".into()));
+    stage.doomed = vec![0];
+    stage.say(0, Report::Broken("the disk is full".into()));
+    let stall = stage.actions.iter().find_map(|action| match action {
+        Action::Log(line) => line.strip_prefix("stalled: "),
+        _ => None,
+    });
+    assert!(stall.unwrap().starts_with("its save is on m0, whose disks are too full"), "{stall:?}");
+    stage.wait(60);
+    stage.assert_failed(3, &["tiles depth-0 are missing"]);
 }
 
 #[test]
