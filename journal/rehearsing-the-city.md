@@ -71,3 +71,18 @@ Measured times can't steer the dealer, though they would cure wrong costs and sl
 | the ground | 10.5 | All nodes read their strips from two machines |
 | `fetch` | 7 | 2.4 GB, with the trace, at the speed of the link |
 | `verify` | 4 | It takes 1.1 s without the walk of 15 million tasks |
+
+## Many agents, and three million tasks
+
+These are three runs in turn of c6fac59d and 88cf0005, on 32 quiet cores.
+
+| | c6fac59d | 88cf0005 |
+| --- | --- | --- |
+| `fennmoor size=16384` on 600 nodes, saving every 2 s: seconds | 17.2 to 17.9 | 16.6 to 17.6 |
+| its processor seconds | 456 to 485 | 432 to 458 |
+| 1,000 agents form a cluster | 2.1 to 2.8 | 2.6 to 2.7 |
+| they run 25 rounds of tasks that sleep for a second, on 400 nodes | 28.0 to 28.4 | 28.4 to 28.6 |
+| the processor seconds of all, by the middle of that run | 158 to 187 | 404 to 410 |
+| a lost leader is replaced | 2.2 to 2.3 | 2.3 to 2.4 |
+
+I blamed the processor time on workers that stay awake, and letting them sleep changed nothing. A profile has 92% of it in checkups. Kernels that sleep look slow, so machines are tried again and again until their rests have doubled a few times.
