@@ -1,6 +1,6 @@
 //! A run's inputs as one process sees them: the files of the catalog, and no others.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
@@ -25,6 +25,8 @@ const REQUESTS_AT_ONCE: usize = 4;
 const SPANS_A_THREAD_MIN: usize = 8;
 /// A smaller file has fewer chunks than a large run has machines.
 const SHARED_OUT_BYTES_MIN: u64 = 1 << 20;
+/// The most of a machine's disk that [`Input::bring_whole`] takes for a run.
+const BROUGHT_BYTES_MAX: u64 = 1 << 30;
 
 type Chunk = Arc<[u8]>;
 
@@ -38,6 +40,8 @@ pub struct Inputs {
     program: ThreadId,
     /// The files of [`Input::mark_common`].
     common: Mutex<HashSet<Hash>>,
+    /// Those of [`Input::bring_whole`], with their sizes.
+    brought: Mutex<HashMap<Hash, u64>>,
 }
 
 /// One of a run's inputs, or its hash list.
@@ -60,7 +64,7 @@ impl Inputs {
         });
         let catalog = Catalog::decode(&bytes.map_err(about(path))?)?;
         let (kept, program) = (LruCache::new(KEPT_CHUNKS).into(), thread::current().id());
-        Ok(Self { catalog, getter, kept, program, common: Mutex::default() })
+        Ok(Self { catalog, getter, kept, program, common: Mutex::default(), brought: Mutex::default() })
     }
 
     /// Where a path led when the run began.
@@ -117,6 +121,21 @@ impl Inputs {
         let real = self.real(folder);
         let names = BTreeSet::from_iter(self.all_in(&real).filter_map(|it| it.strip_prefix(&real).ok()?.iter().next()));
         names.into_iter().map(|name| (name.into(), self.file(&real.join(name)).is_none())).collect()
+    }
+}
+
+impl Input<'static> {
+    /// Has its machine fetch it whole, unless it is small or too much has been fetched so. Reads go on meanwhile, and use that copy once
+    /// it is there. Every node has to call it, since their machines pass the file on to each other.
+    pub fn bring_whole(self) {
+        let (mut brought, bytes) = (self.inputs.brought.lock(), self.bytes());
+        if matches!(self.inputs.getter.origin, Origin::Agent(_))
+            && (SHARED_OUT_BYTES_MIN..=BROUGHT_BYTES_MAX - brought.values().sum::<u64>()).contains(&bytes)
+            && brought.insert(self.contents().hash, bytes).is_none()
+        {
+            // If either fails, it is still read in parts.
+            drop(thread::Builder::new().spawn(move || self.read_through().get(0, 1, false)));
+        }
     }
 }
 

@@ -160,6 +160,11 @@ pub fn mark_common(path: &Path) {
     INPUTS.iter().filter_map(|inputs| inputs.file(path)).for_each(|input| input.mark_common());
 }
 
+/// Says that all nodes read large parts of a file. See [`Input::bring_whole`].
+pub fn bring_whole(path: &Path) {
+    INPUTS.iter().filter_map(|inputs| inputs.file(path)).for_each(Input::bring_whole);
+}
+
 /// Whether an input is a file.
 pub fn is_file(path: &Path) -> bool {
     let look = || if is_object(path) { Object::open(path).is_ok() } else { path.is_file() };

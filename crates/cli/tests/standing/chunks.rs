@@ -20,9 +20,13 @@ const POND: &str =
 
 /// A bumpy slope, as a GeoTIFF of one strip.
 pub fn terrain() -> Vec<u8> {
+    terrain_of(SIDE, SIDE)
+}
+
+fn terrain_of(rows: u32, cols: u32) -> Vec<u8> {
     let place = [10.0, 10.0, 0.0, 0.0, 0.0, 0.0, 500_000.0, 5_000_000.0, 0.0f64];
     let (doubles, pixels) = (8 + 2 + 11 * 12 + 4, 8 + 2 + 11 * 12 + 4 + 72);
-    let longs = [(256, SIDE), (257, SIDE), (273, pixels), (278, SIDE), (279, SIDE * SIDE * 4)];
+    let longs = [(256, cols), (257, rows), (273, pixels), (278, rows), (279, rows * cols * 4)];
     let shorts = [(258, 32), (259, 1), (262, 1), (339, 3)];
     let mut tags = vec![(33550u16, 12u16, 3u32, doubles), (33922, 12, 6, doubles + 24)];
     tags.extend(
@@ -35,8 +39,8 @@ pub fn terrain() -> Vec<u8> {
     }
     file.extend([0; 4].into_iter().chain(place.into_iter().flat_map(f64::to_le_bytes)));
     let height =
-        |cell: u32| 100.0 + (cell / SIDE) as f32 * 0.05 + (cell.wrapping_mul(2_654_435_761) >> 24) as f32 * 0.002;
-    file.extend((0..SIDE * SIDE).flat_map(|cell| height(cell).to_le_bytes()));
+        |cell: u32| 100.0 + (cell / cols) as f32 * 0.05 + (cell.wrapping_mul(2_654_435_761) >> 24) as f32 * 0.002;
+    file.extend((0..rows * cols).flat_map(|cell| height(cell).to_le_bytes()));
     file
 }
 
@@ -103,6 +107,21 @@ fn only_its_holders_have_a_terrain_and_a_lost_machine_rolls_nobody_back() {
     assert_eq!(ended.values(), reference.values());
     assert!(ended.count("recoveries") > 0);
     assert_eq!(cluster.json("ana", "ps 1 --json")["roll_backs"], 0);
+}
+
+#[test]
+fn every_machine_of_a_flood_gets_a_wide_terrain_in_strips_until_the_run_is_removed() {
+    let scene = Scene::new();
+    let cluster = StandIn::up(&scene, "--machines 4 --cores 1");
+    fs::write(scene.path("dem.tif"), terrain_of(640, 2048)).unwrap();
+    let keys = "terrain = 'dem.tif'\nduration_s = 1e8\noutput_every_s = 1e6\nrain_mm_h = 50\nedges = 'closed'";
+    fs::write(scene.path("storm.toml"), keys).unwrap();
+    cluster.json("ana", "submit --nodes 4 flood storm.toml");
+    wait_for("a copy on each machine", || (holders(&scene, &cluster).len() == 4).then_some(()));
+    cluster.ask("ana", "cancel 1").says(0, &[]);
+    until(&cluster, 1, |now| now.state == "cancelled");
+    cluster.ask("ana", "rm 1").says(0, &[]);
+    wait_for("no copy", || holders(&scene, &cluster).is_empty().then_some(()));
 }
 
 #[test]

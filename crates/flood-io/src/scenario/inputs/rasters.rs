@@ -17,6 +17,10 @@ use crate::scenario::fillers::Meaning;
 use crate::scenario::terrain::DESIGN;
 use crate::{Grid, Raster, Result, Window};
 
+/// A block of a raster in strips needs the whole width of its rows, and needs them again wherever it moves. From this width on, the
+/// file's few holders can't serve that to all machines. See journal/rehearsing-the-city.md.
+const WIDE_COLS: usize = 2048;
+
 pub(super) const TILES: Kind = Kind { endings: &["tif", "tiff", "asc"], is_whole: |_| false };
 
 /// How a key names a raster.
@@ -137,6 +141,9 @@ impl Inputs<'_> {
             [path] if vrt::is_one(path) => self.vrt(path, &sidecars)?,
             [path] => {
                 let (raster, source) = Raster::open_with_source(path)?;
+                if source.is_in_rows && raster.grid().cols >= WIDE_COLS && key != crate::table::RAIN.key {
+                    crate::files::bring_whole(path);
+                }
                 read.extend(source.sidecars.iter().cloned());
                 return Ok((Pixels::File(raster, Arc::new(source)), read));
             }
