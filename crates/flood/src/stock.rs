@@ -26,6 +26,9 @@ pub fn pour(Model { scenario, resumed, edges, .. }: &Model, block: &Block, water
         (_, None) => return Ok(()),
         (_, Some(raster)) => {
             let mut depths = raster.read(ground::window(block))?;
+            if !depths.iter().any(|&depth| depth > 0.0) {
+                return Ok(());
+            }
             let beds = ground::heights(scenario, block)?;
             depths.iter_mut().zip(beds).filter(|(_, bed)| bed.is_nan()).for_each(|(depth, _)| *depth = 0.0);
             depths

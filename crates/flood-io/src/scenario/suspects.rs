@@ -85,10 +85,15 @@ fn is_held_as_depths(depths: &Raster, terrain: &Raster) -> Result<bool> {
 pub(super) fn are_levels(depths: &Raster, terrain: &Raster) -> Result<bool> {
     let (mut has_shore, mut has_water, mut is_low) = (false, false, false);
     let (mut least_wet_m, mut lowest_dry_m) = (f64::INFINITY, f64::INFINITY);
+    // The terrain is slow to read, and mostly the first water settles the question.
+    let mut dry = Vec::new();
     for part in depths.parts(usize::MAX) {
-        for (value, height) in
-            depths.read(part)?.into_iter().zip(terrain.read(part)?).filter(|(_, height)| !height.is_nan())
-        {
+        let values = depths.read(part)?;
+        if values.iter().all(|&value| value == 0.0) {
+            dry.push(part);
+            continue;
+        }
+        for (value, height) in values.into_iter().zip(terrain.read(part)?).filter(|(_, height)| !height.is_nan()) {
             // Some programs write the ground's height as the level of a dry cell.
             if value == 0.0 || (value - height).abs() < 1e-3 {
                 lowest_dry_m = lowest_dry_m.min(height);
@@ -103,6 +108,9 @@ pub(super) fn are_levels(depths: &Raster, terrain: &Raster) -> Result<bool> {
             has_water |= value - height > SHORE_M;
             is_low |= height < HIGH_GROUND_M;
         }
+    }
+    for part in dry.into_iter().filter(|_| has_shore && has_water && is_low) {
+        lowest_dry_m = terrain.read(part)?.into_iter().fold(lowest_dry_m, f64::min);
     }
     let is_held_by_the_ground = lowest_dry_m.is_finite() && lowest_dry_m >= least_wet_m - 0.1;
     Ok(has_shore && has_water && (!is_low || is_held_by_the_ground) && !is_held_as_depths(depths, terrain)?)
