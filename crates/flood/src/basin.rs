@@ -86,6 +86,8 @@ pub struct Basin {
     surveyor: Surveyor,
     spell: Option<usize>,
     time_s: f64,
+    /// Whether the last batch ended with a part of a cycle.
+    had_short_tasks: bool,
     /// The time of the restart point.
     kept_s: f64,
     /// The places in the scenario of each block's gauges.
@@ -116,6 +118,7 @@ impl Basin {
             surveyor: Surveyor::new("survey", model),
             spell: None,
             time_s: model.start_s(),
+            had_short_tasks: false,
             kept_s: model.start_s(),
             gauged: BTreeMap::new(),
             resident: gpu::is_used(model).then(|| Resident::new(flow, model)),
@@ -177,7 +180,7 @@ impl Basin {
 
     /// Adds the tasks that take every block through a batch of steps.
     pub fn advance(&mut self, flow: &mut Flow, batch: Batch) {
-        self.time_s = batch.end_s;
+        (self.time_s, self.had_short_tasks) = (batch.end_s, !batch.steps.is_multiple_of(kernel::CYCLE));
         if let Some(resident) = &mut self.resident {
             return resident.advance(flow, batch);
         }
@@ -323,7 +326,9 @@ impl Basin {
 
     /// Adds the tasks that survey the water as it is now.
     pub fn survey(&mut self, flow: &mut Flow) -> Pending {
-        self.surveyor.gather(flow, &self.tallies, self.time_s)
+        let mut survey = self.surveyor.gather(flow, &self.tallies, self.time_s);
+        survey.follows_short_tasks = self.had_short_tasks;
+        survey
     }
 
     /// Adds the tasks that measure the stored water, and survey it. The sums don't depend on when blocks woke.

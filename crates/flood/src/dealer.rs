@@ -9,6 +9,8 @@ use crate::survey::Survey;
 
 /// What a dry block costs, as a share of one whose cells all take every step. journal/placing-by-cost.md has the measurements.
 const DRY_LOAD: f64 = 0.03;
+/// Loads are taken from short tasks once so many surveys in a row have had no others.
+const SHORT_SURVEYS: usize = 8;
 /// New patches are considered after this many usual batches, or sooner if blocks wake and the nodes' loads are uneven.
 const BATCHES_A_CUT: usize = 16;
 /// Sending a block's tiles to another machine takes as long as a node needs for this many steps of such a block, and so does
@@ -33,6 +35,10 @@ pub struct Dealer {
     wait: usize,
     /// Whether a block has to wake.
     has_news: bool,
+    /// Whether the flood has rain.
+    rains: bool,
+    /// How many surveys in a row have come after short tasks.
+    short_surveys: usize,
     /// The nodes' shares at the last deal.
     shares: Option<Shares>,
 }
@@ -56,6 +62,8 @@ impl Dealer {
             usual_steps: model.settings.steps_per_batch,
             wait: 0,
             has_news: false,
+            rains: model.settings.rains,
+            short_surveys: 0,
             shares: None,
         }
     }
@@ -74,12 +82,19 @@ impl Dealer {
 
     /// Takes the blocks' loads from a new survey.
     pub fn observe(&mut self, survey: &Survey) {
-        for block in 0..self.costs.len() {
+        self.short_surveys = if survey.follows_short_tasks { self.short_surveys + 1 } else { 0 };
+        // A few short tasks come before each change of rain. Loading and storing are most of those, so all blocks look alike.
+        let is_passing = (1..SHORT_SURVEYS).contains(&self.short_surveys);
+        for block in (0..self.costs.len()).filter(|_| !is_passing) {
             if self.costs[block] > 0.0 {
                 self.costs[block] = self.cost(block, 0.0);
             }
         }
-        survey.near().for_each(|(block, load)| self.expect(block, load));
+        for (block, load) in survey.near() {
+            if !is_passing || self.costs[block] == 0.0 {
+                self.expect(block, load);
+            }
+        }
     }
 
     /// Moves blocks if that is due and pays, and returns those that have to wake, each with its group.
@@ -118,6 +133,8 @@ impl Dealer {
     }
 
     fn cost(&self, block: usize, load: f64) -> f64 {
-        (DRY_LOAD + load) * self.cells[block]
+        // Under rain, a block stores all its patches. Its load counts that at twice its cost, and no dry one is left to pass over.
+        let load = if self.rains { (DRY_LOAD + load / 2.0).max(load - DRY_LOAD) } else { DRY_LOAD + load };
+        load * self.cells[block]
     }
 }

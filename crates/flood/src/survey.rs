@@ -28,6 +28,8 @@ pub struct Survey {
     pub time_s: f64,
     /// All the blocks' figures, merged.
     pub tally: Tally,
+    /// Whether the blocks' last tasks had fewer steps than a cycle.
+    pub follows_short_tasks: bool,
     /// For each block, [`WET`] plus its load in [`LOAD_STEPS`], or less if it has had no water.
     marks: Vec<u8>,
     /// The least mark of a block that water can reach within two usual batches.
@@ -64,6 +66,8 @@ pub struct Pending {
     tile: Tile<u64>,
     /// As in [`Survey`].
     near: u8,
+    /// Likewise.
+    pub follows_short_tasks: bool,
 }
 
 impl Pending {
@@ -74,7 +78,8 @@ impl Pending {
 
     fn survey(&self, words: &mut [u64]) -> Survey {
         let (tally, marks) = split(words);
-        Survey { time_s: self.time_s, tally: *tally, marks: bytemuck::cast_slice(marks).to_vec(), near: self.near }
+        let Self { time_s, near, follows_short_tasks, .. } = *self;
+        Survey { time_s, tally: *tally, follows_short_tasks, marks: bytemuck::cast_slice(marks).to_vec(), near }
     }
 }
 
@@ -136,7 +141,7 @@ impl Surveyor {
             merge(Some(&model), children, words);
         });
         self.surveys += 1;
-        Pending { time_s, tile, near: mark(2 * self.model.settings.steps_per_batch) }
+        Pending { time_s, tile, near: mark(2 * self.model.settings.steps_per_batch), follows_short_tasks: false }
     }
 }
 
