@@ -44,6 +44,8 @@ const FAILS_BELOW: f64 = 0.4;
 const DOUBTFUL_FAILURE: f64 = 0.5;
 /// A suspect's loop may share a core with its workers. So controls that have no kernels to run count as this much slower.
 const IDLE_CONTROL: f64 = 0.5;
+/// Kernels that have a core for less than this part of their time sleep. Even a starved host gives more.
+const ASLEEP: f64 = 0.02;
 /// A checkup that has no answer in this time shows nothing.
 const CHECKUP_LIMIT: Duration = CHECKUP_TIME.saturating_mul(15);
 /// The checkups that a machine has passed are forgotten once it has not been suspected for this long.
@@ -266,8 +268,8 @@ impl Slowness {
             let failure = speed.filter(|&it| it < FAILS_BELOW).map(|it| it.max(worst));
             account.failures = failure.map(|it| it * account.failures.unwrap_or(1.0));
             if account.failures.is_none() {
-                // The speeds of kernels that don't compute are mostly noise, and each checkup takes a core.
-                let pause = run.config.patience / if given < COMPUTES { 5 } else { 20 };
+                // The speeds of kernels that only sleep are mostly noise, and each checkup takes a core.
+                let pause = run.config.patience / if given < ASLEEP { 5 } else { 20 };
                 account.spared_until = run.now() + doubled(pause, account.passes);
                 // A burst may have ended just before the checkup, so the account stands. But it must not grow for ever.
                 account.lost = account.lost.min(run.config.patience.as_secs_f64() * SICK);

@@ -211,6 +211,23 @@ fn a_run_of_one_node_takes_idle_machines_for_no_proof_that_its_own_is_sick() {
     }
 }
 
+/// Its list has seconds of work left for it after the shift.
+#[test]
+fn a_machine_is_not_taken_for_slow_while_a_parked_node_works_on_its_cores() {
+    let mut race = Race::new(5, 5, &[]);
+    race.go(3.0, |_, _| at(1.0));
+    race.stage.happen(Event::MachineLost(0));
+    race.go(1.0, |_, _| at(1.0));
+    let (host, parked) = (race.stage.nodes[&0].machine, race.stage.layout());
+    for _ in 0..60 {
+        race.stage.nodes.get_mut(&0).unwrap().status.counters.busy_micros += TICK.as_micros() as u64;
+        race.go(0.1, only(host, 0.5));
+    }
+    assert_eq!((race.stage.layout(), race.stage.view().shifts), (parked, 1));
+    race.go(6.0, only(host, 0.5));
+    assert_eq!(race.stage.view().shifts, 2);
+}
+
 #[test]
 fn a_lost_node_is_not_replayed_on_a_slow_machine() {
     for slow in 1..5 {
