@@ -1,5 +1,7 @@
 # Telling a slow machine from noise, among many
 
+[A later page](three-faults-at-once.md) has newer figures. It explains the hundred machines' 1.48, the slow link and the second recovery.
+
 ## The problem
 
 On 64 real machines, most of which lost 2 to 10% of their time to other tenants, [a large flood](where-the-time-goes.md#what-stands-in-the-way) changed its shares five times in five minutes, and left one machine as sick. No trace of its windows was kept.

@@ -18,6 +18,16 @@ The first machine, which led, was on notice in three of them, lost in three, and
 [afflict.py](../bench/afflict.py) holds a machine at half speed by stopping and waking its processes every 4 ms. **On a machine of one core that is worse than it looks.** The worker takes each turn, and the agent's threads
 waited for the core for 300 ms in each second, at a fifth of the speed. Such a machine missed its heartbeats, and was given up as lost in two of three runs even at half speed. With three cores that never happened in six runs.
 
+On a host that ran nothing else, 30 machines of one core in 15 racks solved `town` at scale 49 for 1,600 s, with no option. Three were slow, two got notice, and one was lost. These are seconds from submit to verified maps, with those in kernels.
+
+| round | no fault | the three faults | times as long |
+| --- | --- | --- | --- |
+| 1, on a disturbed host | 92.0, 1,710 | 110, 1,705 | 1.20 |
+| 2 | 72.1, 1,337 | 80.7, 1,297 | 1.12 |
+| 3 | 66.9, 1,192 | 78.3, 1,237 | 1.17 |
+
+The missing cores alone make 1.11. No share changed without a fault, and just once for each fault. All maps were the same.
+
 ## Half a share, or none?
 
 I expected that a slow machine would hold up each round whatever its share, since its tasks stay long, and that none would be better. Ten stand-in machines of three cores ran `town` at scale 49 for 800 s, on a host that ran nothing else. One was at half speed from the start.
@@ -41,6 +51,7 @@ Each of these has a scripted story. None was timed by itself on real processes.
 | A spell counted only if it showed in the very last window. But a shift gains nothing unless it relieves all the slow machines, and among ten some one always looks well | A spell goes on through a gap of a quarter of its length |
 | A machine with no work got its whole share back as soon as the run was busy, however slow it still was | It runs the fixed loop once a second, which stands in for its kernels |
 | A lost node could replay on a slow machine, while all waited | Those come last |
+| A machine that had just taken in a node was cut to 40% under an ensemble, since that node still ran what was listed for it | No machine is judged while a parked node works there |
 | [On real machines](rehearsing-the-city.md), a few had kernels 1.4 to 1.8 times as slow for minutes, and the loop did not show it | See below |
 
 ### Load alone
@@ -53,7 +64,7 @@ A storm that stays for 15 s on each machine changes no share.
 
 ## The second recovery
 
-A machine that was 20 times slow was given up as lost, answered again, got its node back at the next commit, and was lost or left once more. That happened in three runs of three, which took 1.28 to 1.31 times as long as beside a dead machine.
+A machine that was 20 times slow was given up as lost, answered again, got its node back at the next commit, and was lost or left once more. With turns of 4 ms that happened in three runs of three, which took 1.28 to 1.31 times as long as beside a dead machine.
 
 | option | |
 | --- | --- |
@@ -62,12 +73,38 @@ A machine that was 20 times slow was given up as lost, answered again, got its n
 | A checkup by the node, after its move | The move itself took up to 7 s there |
 | **Have its agent run the loop, beside another machine's** | Chosen. It takes 0.2 s, and only machines that come back with their old processes need it |
 
+Only a story shows that this mends it. The runs below had one recovery each, but with turns of 10 ms, after which the machine may never have been silent.
+
+## The goals on stand-ins
+
+Five machines of one core ran the flood of [the earlier tables](slow-among-many.md#the-goals-on-stand-ins), with several such clusters side by side on a quiet host. With no fault it took 49.7, 35.5 and 34.3 s, and with a dead machine 61.4, 46.3 and 44.6.
+The last three rows ran a minute after the others. All results were right.
+
+| trouble | seconds | the median, against its round's | goal |
+| --- | --- | --- | --- |
+| half speed | 58.1, 42.3, 41.7 | 1.19 of no fault, and at worst 1.22 | 1.2 |
+| 5 times slow | 65.1, 45.9, 47.6 | 1.06 of a dead one | 1.1 |
+| 20 times slow | 61.8, 46.7, 50.1 | 1.01 of a dead one, and at worst 1.12 | 1.1 |
+| a disk of 2 MB/s | 47.6, 42.1, 43.9, with 10 saves each | 0.91 of a dead one | 1.1 |
+| a link of 20 Mbit/s | 48.1, 44.6, 47.0 | 0.96 of a dead one | 1.1 |
+| one goes every 10 s, on links of 200 Mbit/s | 86.2, 87.6, 79.8 | 2.33 of no fault, and at worst 2.47 | 2.5 |
+
+Half speed is met by less than the runs differ, and no change here was aimed at it. Of its 7 s, 4.4 are the missing half of a core and the slack in its share.
+
 ## A hundred machines
 
 The figure of 1.48 was the rig's. It gave its agents `--silence 30`, and a run's patience is at least the silence. So windows lasted 3 s, and the evidence needed 30 s. I first blamed the noise in the speeds of kernels that sleep,
 and a log of the windows showed their length at once. With that rig a quiet host gave 1.49, 1.54 and 1.61.
 
-With the default silence, on a busy host, the ring took 53.0 s against 42.3, once. The shift came after 7 s, and was in force 7 s later.
+With the default silence, the ring took 52.1, 52.1 and 52.2 s against 41.9 to 42.3. **That is 1.24 times, and still misses 1.15.** One shift relieved all ten. Today's changes made no difference to it in one pair of runs. The 10 s go as follows:
+
+| | seconds |
+| --- | --- |
+| the evidence. Kernels that sleep need 5 s of it, and the slow machines set the pace for 7 s | 3.5 |
+| the shift comes into force 7 s later. The walks lead by 64 tasks, and their next common stop is up to ten of the ring's steps further | 3.5 |
+| the ten get 28% of a share, where 45% is due. A sleeping kernel's speed may be squared, and a node that falls behind counts as busier than it is | 3 |
+
+The first two don't grow with the run. Believing such kernels sooner would take a program's own longer sleeps for a slow machine, which is just how this rig makes its slow machines.
 
 ## A slow link
 
