@@ -115,3 +115,13 @@ That fits the 28 s on real machines, though their log was not kept. A link that 
 
 In a test under heavy load, a run of one node left two sound machines. The suspect's loop shared a core with its own worker, while the controls had no work, and with no other kernels to go by, two failures were enough.
 Idle controls now count as half as fast, and it takes three in a row.
+
+## A verdict that never came
+
+The test of a very slow machine once waited in vain, on a host with about ten busy threads to each core. It wakes its victim for 5 ms in every 45, and a thread that has slept goes first. So I throttled one busy loop in that way among others, on four cores:
+
+| busy threads to a core | 1 | 2 | 3 | 5 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| its processor time, as a part of the others' | 0.19 | 0.23 | 0.30 | 0.49 | 0.75 |
+
+From about four on, the victim is not very slow, and no verdict is due. The test passed twice beside two busy loops to each core, and had not ended after 150 s beside seven. It is unchanged, so it needs a host that is not starved.
