@@ -29,7 +29,7 @@ use calm::Calm;
 pub use calm::LONG_BATCH;
 pub use memory::{Memory, MemoryOfScheme2, MemoryOfScheme9};
 pub use outlook::LEAST_SIGNAL_M_S;
-use outlook::{Outlook, Sight, Storm};
+use outlook::{Outlook, Storm};
 use restarts::{Progress, Restarts};
 
 /// No flood has a signal this fast, so a step that is too long even for it is not shortened again.
@@ -261,7 +261,7 @@ impl Clock {
         // Wind drives gyres under a flat surface, and more inertia would delay them.
         let may_slow = self.memory.outlook.may_slow(storm) && self.model.scenario.wind.is_none();
         let slowest_m_s = if may_slow { self.memory.slowest_m_s } else { f64::INFINITY };
-        self.memory.unseen = Some(Sight::new(batch, &survey.tally, slowest_m_s));
+        self.memory.unseen = Some(self.memory.outlook.see(batch, &survey.tally, [limit_m_s, slowest_m_s]));
         Ok(Verdict::Sound)
     }
 

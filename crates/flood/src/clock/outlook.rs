@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Batch;
 use crate::inlets::Spread;
-use crate::kernel::FILM_M;
+use crate::kernel::{FILM_M, calm};
 use crate::tally::Tally;
 use crate::{GRAVITY, Model};
 
@@ -72,13 +72,6 @@ pub struct Sight {
 }
 
 impl Sight {
-    /// Of a batch, for plans that may slow its deep water to a signal.
-    pub fn new(batch: Batch, tally: &Tally, slowest_m_s: f64) -> Self {
-        let signal_m_s = tally.signal_m_s.max(tally.slowed.fastest_m_s().min(slowest_m_s));
-        let deepest_m = tally.deepest_m;
-        Self { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m }
-    }
-
     /// From the signal alone, which is then taken to be a wave's.
     pub fn of_signal(during_s: Range<f64>, steps: usize, signal_m_s: f64) -> Self {
         Self { during_s, steps, signal_m_s, deepest_m: signal_m_s * signal_m_s / (2.0 * GRAVITY) }
@@ -143,6 +136,15 @@ impl Outlook {
     /// From one batch, and what is left of the earlier ones.
     pub fn after(seen: Sight, growth_m_s2: f64, remembered_m_s: f64) -> Self {
         Self { high_m_s: seen.signal_m_s, high_s: seen.during_s.end, seen, growth_m_s2, remembered_m_s }
+    }
+
+    /// What the next batch shows, given the signal that would have broken it, and that to which plans may slow its deep water.
+    pub fn see(&self, batch: Batch, tally: &Tally, [limit_m_s, slowest_m_s]: [f64; 2]) -> Sight {
+        // Deep water reports more as steps shorten. If that counted as growth, it would shorten them again.
+        let is_echo = tally.slowed.fastest_m_s() > 0.0 && tally.signal_m_s <= calm::echo_m_s(limit_m_s);
+        let unslowed_m_s = if is_echo { tally.signal_m_s.min(self.seen.signal_m_s) } else { tally.signal_m_s };
+        let signal_m_s = unslowed_m_s.max(tally.slowed.fastest_m_s().min(slowest_m_s));
+        Sight { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m: tally.deepest_m }
     }
 
     /// Takes in the next batch.

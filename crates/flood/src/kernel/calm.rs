@@ -41,6 +41,11 @@ pub struct Calm {
     ringing_per_m: f32,
 }
 
+/// The most that still water can report for being deep, in steps that some signal would break. That says nothing of the water.
+pub fn echo_m_s(limit_m_s: f64) -> f64 {
+    LEAST_COURANT * limit_m_s + 1.5 * f64::from(MOST_CURRENT_M_S)
+}
+
 impl Calm {
     /// For some steps of one length.
     pub fn new(cell_m: f64, dt_s: f64, ends_batch: bool) -> Self {

@@ -20,7 +20,7 @@
 
 mod bands;
 pub mod bridges;
-mod calm;
+pub mod calm;
 mod cols;
 mod coming;
 mod copy;
@@ -29,6 +29,7 @@ mod depths;
 pub mod drifts;
 mod effort;
 mod faces;
+mod films;
 mod gauges;
 pub mod gpu;
 mod hooks;

@@ -11,6 +11,7 @@ mod design_storms;
 mod dry_structures;
 mod edges;
 mod ensembles;
+mod falls;
 mod gates;
 mod gpu;
 mod held_sections;
