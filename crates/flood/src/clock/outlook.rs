@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Batch;
 use crate::inlets::Spread;
-use crate::kernel::{FILM_M, calm};
+use crate::kernel::{FILM_M, echo_m_s};
 use crate::tally::Tally;
 use crate::{GRAVITY, Model};
 
@@ -141,7 +141,7 @@ impl Outlook {
     /// What the next batch shows, given the signal that would have broken it, and that to which plans may slow its deep water.
     pub fn see(&self, batch: Batch, tally: &Tally, [limit_m_s, slowest_m_s]: [f64; 2]) -> Sight {
         // Deep water reports more as steps shorten. If that counted as growth, it would shorten them again.
-        let is_echo = tally.slowed.fastest_m_s() > 0.0 && tally.signal_m_s <= calm::echo_m_s(limit_m_s);
+        let is_echo = tally.slowed.fastest_m_s() > 0.0 && tally.signal_m_s <= echo_m_s(limit_m_s);
         let unslowed_m_s = if is_echo { tally.signal_m_s.min(self.seen.signal_m_s) } else { tally.signal_m_s };
         let signal_m_s = unslowed_m_s.max(tally.slowed.fastest_m_s().min(slowest_m_s));
         Sight { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m: tally.deepest_m }

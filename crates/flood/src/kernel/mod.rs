@@ -20,7 +20,7 @@
 
 mod bands;
 pub mod bridges;
-pub mod calm;
+mod calm;
 mod cols;
 mod coming;
 mod copy;
@@ -82,6 +82,7 @@ use crate::tally::{Fault, Moved, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
 use bands::Bands;
 use calm::Calm;
+pub use calm::echo_m_s;
 use culverts::Barrels;
 use drifts::Drift;
 pub use effort::locate;
