@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Batch;
 use crate::inlets::Spread;
-use crate::kernel::{FILM_M, echo_m_s};
+use crate::kernel::{FILM_M, RINGING_COURANT, echo_m_s};
 use crate::tally::Tally;
 use crate::{GRAVITY, Model};
 
@@ -147,6 +147,13 @@ impl Outlook {
         Sight { during_s: batch.start_s..batch.end_s, steps: batch.steps, signal_m_s, deepest_m: tally.deepest_m }
     }
 
+    /// The signal that keeps the deepest water's ripples from ringing, if it is planned for its true waves.
+    fn unringing_m_s(&self, model: &Model) -> f64 {
+        let wave_m_s = self.seen.true_wave_m_s();
+        let is_true = self.seen.signal_m_s > RINGING_COURANT / model.settings.alpha * wave_m_s;
+        if is_true { model.settings.alpha / RINGING_COURANT * wave_m_s } else { 0.0 }
+    }
+
     /// Takes in the next batch.
     pub fn learn(&mut self, sight: Sight, cell_m: f64) {
         let [fading, slowing] = FADING.map(|share| libm::pow(share, sight.steps as f64 / STEPS_A_FADING));
@@ -198,7 +205,7 @@ impl Outlook {
         if self.high_m_s < FILM_SIGNAL_M_S && (storm.is_raster || film_m >= f64::from(FILM_M)) {
             expected_m_s = expected_m_s.max(FIRST_FLOW_M_S);
         }
-        expected_m_s.max(self.fed_m_s(model, end)).max(LEAST_SIGNAL_M_S)
+        expected_m_s.max(self.fed_m_s(model, end)).max(self.unringing_m_s(model)).max(LEAST_SIGNAL_M_S)
     }
 
     /// Whether the signal may well leap during a period: as the inflows or levels surge, as a storm's currents do, or as

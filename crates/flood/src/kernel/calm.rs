@@ -17,9 +17,10 @@ const MOST_CURRENT_M_S: f32 = 0.25;
 /// The steps for which slowed water takes its levels ahead. That damps ripples of a few cells, and hardly any longer wave.
 const AHEAD: f32 = 0.15;
 /// A ripple whose period is three steps draws energy from an uneven bed, since the depth that flows turns with it. That takes a
-/// Courant number of √0.75. So levels are also taken ahead from this square of that number on, and by so many steps for each
-/// unit beyond. See journal/bugs/solver/ripples-of-three-steps.md.
-const RINGING: [f64; 2] = [0.66, 0.07];
+/// Courant number of √0.75, so true waves are planned for at most this one. See journal/bugs/solver/ripples-of-three-steps.md.
+pub const RINGING_COURANT: f64 = 0.862;
+/// Water that passes it takes its levels so many steps ahead, for each unit by which the square does.
+const RINGING_AHEAD: f64 = 0.17;
 /// Waves are never slowed below this Courant number. Water whose waves pass it is *deep*.
 const LEAST_COURANT: f64 = 0.6;
 /// The Courant number that a slowed face is left with.
@@ -37,7 +38,7 @@ pub struct Calm {
     pub ends_batch: u32,
     /// 1 over the depth from which still water is slowed.
     per_slowed_m: f32,
-    /// The steps that each metre of depth adds against [`RINGING`].
+    /// The steps that each metre of depth adds against [ringing](RINGING_COURANT).
     ringing_per_m: f32,
 }
 
@@ -55,7 +56,7 @@ impl Calm {
             signal_m_s: (SLOWED_COURANT * limit_m_s) as f32,
             ends_batch: ends_batch.into(),
             per_slowed_m: (2.0 * GRAVITY / ((SLOWED_COURANT * limit_m_s) * (SLOWED_COURANT * limit_m_s))) as f32,
-            ringing_per_m: (RINGING[1] * 2.0 * GRAVITY / (limit_m_s * limit_m_s)) as f32,
+            ringing_per_m: (RINGING_AHEAD * 2.0 * GRAVITY / (limit_m_s * limit_m_s)) as f32,
         }
     }
 
@@ -85,7 +86,7 @@ impl Calm {
     /// The steps for which the levels of cells of some depths are taken ahead, to damp their ripples.
     #[inline(always)]
     pub fn ahead<S: Simd, const N: usize>(&self, depth: Lanes<S, N>) -> Lanes<S, N> {
-        let ringing = depth.mul_add(self.ringing_per_m, -(RINGING[0] * RINGING[1]) as f32);
+        let ringing = depth.mul_add(self.ringing_per_m, -(RINGING_COURANT * RINGING_COURANT * RINGING_AHEAD) as f32);
         depth.mul_add(self.per_slowed_m, -1.0).max(ringing).max(0.0).min(AHEAD)
     }
 

@@ -82,7 +82,7 @@ use crate::tally::{Fault, Moved, Tally};
 use crate::{GRAVITY, MOST_SPEED_M_S, Model, stock};
 use bands::Bands;
 use calm::Calm;
-pub use calm::echo_m_s;
+pub use calm::{RINGING_COURANT, echo_m_s};
 use culverts::Barrels;
 use drifts::Drift;
 pub use effort::locate;

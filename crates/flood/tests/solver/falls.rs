@@ -31,7 +31,10 @@ fn a_falling_film_has_the_depths_and_speeds_of_short_steps_in_long_ones() {
         let short = Run::of(&scenario);
         usual.assert_balanced();
         for (map, most) in [("depth.tif", 0.002), ("max_depth.tif", 0.01), ("max_speed.tif", 0.3)] {
-            let off = greatest(usual.map(map).iter().zip(short.map(map)).map(|(ours, right)| (ours - right).abs()));
+            let errors = usual.map(map).into_iter().zip(short.map(map)).map(|(ours, right)| (ours - right).abs());
+            // Speeds count from a depth of 1 cm, so a cell that barely gets there has its whole speed or none.
+            let counted = errors.zip(short.map("max_depth.tif")).filter(|(_, m)| map != "max_speed.tif" || *m > 0.012);
+            let off = greatest(counted.map(|(error, _)| error));
             assert!(off < most, "{map} is {off} off at a slant of {slant}");
         }
         // Unslowed, its flood could cross at most 0.9 cells in a step, which makes up for the time before it comes.
