@@ -23,7 +23,11 @@ TRUE_M_S = 60
 def fall(shore: Shore) -> tuple[str, str]:
     """A sheet of water, which swells and ebbs, goes over a drop at any angle. Returns its scenario, and what it is."""
     (x, y), dice = shore.mesh(), shore.dice
-    turn, drop_m, run = dice.choice([0, dice.uniform(-0.7, 0.7)]), shore.between(5, 40), dice.choice([0.01, 0.01, 3, 15])
+    turn, drop_m, run = (
+        dice.choice([0, dice.uniform(-0.7, 0.7)]),
+        shore.between(5, 40),
+        dice.choice([0.01, 0.01, 3, 15]),
+    )
     beyond = (x - COLS / 2) * np.cos(turn) + (y - ROWS / 2) * np.sin(turn)
     slopes = shore.cell_m * (0.012 * x + shore.between(0.005, 0.1) * np.maximum(beyond, 0))
     bed = shore.between(0.002, 0.03) * shore.bumps(10) - slopes - drop_m * np.clip(beyond / run, 0, 1)

@@ -23,14 +23,15 @@ A model of a few lines, with only those fluxes and the slope, shows the same in 
 
 ## Fix
 
-Slowed water already took its levels ahead, which damps short waves far more than long ones. That now starts at a Courant number of 0.81, and is 0.01 steps at 0.9. Seed 5059 is then within 1 mm, and the worst of 15 such lakes has 1.1.
-No steady flow changes. A wave that is 50 cells long loses 0.25% in each period, and only in the deepest fifth of the water's range.
+Still water's true waves are now planned for a Courant number of at most 0.862. That costs 4% more steps where such water sets them, and no accuracy.
+Water that is slowed can pass that number. It takes its levels ahead, which damps short waves far more than long ones.
 
 | other cure | why not |
 | --- | --- |
-| an `alpha` of 0.85 | 6% more steps for every flood |
+| that damping from 0.81 on, with the steps as they were | It was my first fix, in dff6c26b, and cost no step. But on fresh seeds two steep surges were 4.4 and 6.9 mm off, where they had been 0.7 and 1.7, and the limit is 4 |
+| damping only the smallest ripples | a pool that was once stirred hard could go on ringing |
 | one depth for both directions in slow water | it changes steady flows, and costs every light step more |
-| damping by the step in the bed | flat lakes would keep all their waves, but a light step would have to read four more vectors |
+| damping by the step in the bed | a light step would have to read four more vectors |
 
 Seed 5078 had been counted with this, but is something else. A steep surge of 180 mm breaks into wiggles of a few cells, whose phase at a gauge depends on the step. All three builds are 13 to 34 mm from the shortest steps there, at any step. Its greatest depths are within 6 mm.
 
