@@ -25,11 +25,6 @@ const ROUNDS: u64 = 16;
 /// The most that a part should take, as a share of a round that kept all workers busy. Parts that outnumber the workers hold up
 /// the others, and each task's number is rounded up. See journal/cost-of-an-update.md.
 const GRAIN: f64 = 1.3;
-/// The same for a long task of a node that waits for other machines. Its round is that task and a trip, or two such tasks if it
-/// has one more than workers. See journal/rehearsing-the-city.md.
-const FINE_GRAIN: f64 = 0.6;
-/// A shorter task would lose more to the gaps of a noisy machine, which stop all of its parts.
-const LONG_TASK: Duration = Duration::from_millis(8);
 
 /// What a call has done with a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -197,10 +192,9 @@ impl Recurring {
     /// That goes by its share of all such work since its last turn.
     pub fn parts(&self, work: Duration) -> usize {
         let Some(mates) = Mates::of_this_thread().filter(Mates::have_cores) else { return 1 };
-        let (pieces, nanos) = (mates.pieces(), work.as_nanos() as u64);
-        let share = self.share(nanos, pieces.told.fetch_add(nanos, Relaxed) + nanos);
-        let waits_for_trips = matches!(mates, Mates::Node(_)) && vigil::OWN.lasts(Instant::now());
-        parts(work, pieces.workers() as f64 * share, waits_for_trips).min(pieces.workers()).max(1)
+        let (pieces, work) = (mates.pieces(), work.as_nanos() as u64);
+        let share = self.share(work, pieces.told.fetch_add(work, Relaxed) + work);
+        ((pieces.workers() as f64 * share / GRAIN).ceil() as usize).clamp(1, pieces.workers())
     }
 
     fn share(&self, work: u64, told: u64) -> f64 {
@@ -213,13 +207,6 @@ impl Recurring {
         self.rounds.store(rounds, Relaxed);
         ((work * ROUNDS) as f64 / rounds.max(1) as f64).min(1.0)
     }
-}
-
-/// The parts of some `work`, which takes one worker as long as so many `rounds` take all of them.
-fn parts(work: Duration, rounds: f64, waits_for_trips: bool) -> usize {
-    let fine =
-        if waits_for_trips { (rounds / FINE_GRAIN).min(2.0 * work.div_duration_f64(LONG_TASK).floor()) } else { 0.0 };
-    (rounds / GRAIN).max(fine).ceil() as usize
 }
 
 #[cfg(test)]
@@ -262,15 +249,6 @@ mod tests {
             scope.spawn(|| crew.work(0, advance));
             assert!(catch_unwind(AssertUnwindSafe(|| crew.work(1, advance))).is_err());
         });
-    }
-
-    #[test]
-    fn only_a_long_task_that_waits_for_trips_is_cut_though_it_fits_in_a_round() {
-        let cut = |waits| {
-            [(17, 1.0), (4, 1.0), (17, 0.5), (4, 3.0)]
-                .map(|(ms, rounds)| parts(Duration::from_millis(ms), rounds, waits))
-        };
-        assert_eq!([false, true].map(cut), [[1, 1, 1, 3], [2, 1, 1, 3]]);
     }
 
     #[test]

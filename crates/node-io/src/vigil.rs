@@ -27,14 +27,9 @@ impl Vigil {
         self.ends.store(self.clock(now + VIGIL), Relaxed);
     }
 
-    /// Whether tiles have lately come from other machines.
-    pub fn lasts(&self, now: Instant) -> bool {
-        self.clock(now) < self.ends.load(Relaxed)
-    }
-
     /// How long a thread should wait awake, which would otherwise do so for the `usual` time.
     pub fn extend(&self, usual: Duration, now: Instant) -> Duration {
-        if self.lasts(now) { VIGIL } else { usual }
+        if self.clock(now) < self.ends.load(Relaxed) { VIGIL } else { usual }
     }
 
     fn clock(&self, moment: Instant) -> u64 {
