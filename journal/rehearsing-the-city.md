@@ -38,7 +38,7 @@ These are from the model, in ms, after the storm. The lake's blocks take 17 ms a
 | 2.9, by the fit | 20.1 | 27.3 | 21.9 | 27.1 |
 | 3.4, which is right | 17.6 | 25.0 | 20.7 | 28.3 |
 
-So right costs gain a sixth, and bands for tasks that fill most of a round gain as much again. But slow machines take most of that back, unless their shares fall.
+So right costs should gain a sixth, and bands for tasks that fill most of a round as much again, though [they did not](#what-was-built). Slow machines take most of that back, unless their shares fall.
 
 ## The dealer
 
@@ -71,6 +71,32 @@ Measured times can't steer the dealer, though they would cure wrong costs and sl
 | the ground | 10.5 | All nodes read their strips from two machines |
 | `fetch` | 7 | 2.4 GB, with the trace, at the speed of the link |
 | `verify` | 4 | It takes 1.1 s without the walk of 15 million tasks |
+
+## What was built
+
+The host was busy throughout, so equal runs differ by up to a third. Stand-in machines are 2.5 ms apart, with 800 Mbit/s between each pair. The runs of each row took turns, and those on stand-ins gave one machine's maps.
+
+| change | measured on | before | after |
+| --- | --- | --- | --- |
+| **`submit` reads no terrain under dry land** | the city, to three agents | 10.6, 9.6, 9.1 s | 3.5, 3.4, 3.3 |
+| **every machine fetches a wide raster in strips whole,** and dry blocks read no terrain for their first water | `town` at scale 100 on eight stand-ins of one core: to the first step | 6.0, 6.4 s | 5.3, 5.1 |
+| | of which the edges | 2.4, 2.6 | 1.5, 1.4 |
+| **the dealer passes over short tasks, and has the fitted costs under rain** | the first 520 s of `town` at scale 16, on four stand-ins of two cores, with the other changes | 14.2, 16.0, 18.0 s | 13.7, 17.6, 17.3 |
+| two bands for a task of over 8 ms that fills 60% of a round (fb0ef1ac) | its first 420 s in nine blocks, on two stand-ins of four cores | 25.4, 21.7, 19.1 s | 29.2, 24.8, 27.1 |
+
+**The strips.** Machines pass the file on to each other, while the nodes go on reading parts of it from its holders. So the fetch overlaps with finding the edges, and a slow disk holds nothing up. It costs each machine the file's size on its disk, up to 1 GiB for a run.
+Stand-ins have a link for each pair, so their holders are no bottleneck, and they show only a part of the gain. What it spares a move was not timed. A tile with the terrain around each block would have cured the moves alone, and changed the list.
+
+**The dealer's costs show no gain on that small flood,** and no loss. They stand on the fit and the model of the rounds. The model of the dealer, whose lake is cheaper, gains nothing from them in all.
+
+**The bands were taken back.** Their time in kernels rose as much as the run's, and the share of the cores' time that was useful stayed at two thirds. The model had given two bands 58% of a task's time each, and helpers that come at once. The host's noise may have hidden a gain, so real machines might judge otherwise.
+
+## What stands in the way
+
+1. **The kernels alone need 203 s,** with the steps that a film on a cliff forces. Nothing here changes that.
+2. **Machines that turn 1.6 times slow for minutes** hold a round at 27 ms, where the work is 17. Only their shares can cure it, and a shift still lets `Grid::tidy` move a third of all blocks.
+3. **A move stops all for about a second.** Its tiles go unpacked, and 2.2 of a block's 5.8 MB are the ground, which never changes and could go ahead.
+4. A lake's block takes as long as a whole round should. Blocks are still of one size.
 
 ## Many agents, and three million tasks
 
