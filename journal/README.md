@@ -174,6 +174,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [continuing-checked](continuing-checked.md) | checking that a continued run is one longer run |
 | [flood-ensembles](flood-ensembles.md) | many floods in one list, and where their blocks go |
 | [legs](legs.md) | members that live on one node, flows inside tasks, and spreading the last members |
+| [catalogue-at-scale](catalogue-at-scale.md) | 5,000 events beside slow and lost machines, and what kept their cores idle |
 | [gpu](gpu.md) | a flood whose water stays on a card, with formulas that are written once |
 | [design-storms](design-storms.md) | members in waves, their reduced maps, and those that fail |
 | [flood-patches](flood-patches.md) | the kernel on patches of 4 by 4 cells |

@@ -159,10 +159,9 @@ workers, in both runs. Those lanes are filled to 0.8, so that they end early. Fi
 
 ## What stands in the way
 
+[The catalogue's page](catalogue-at-scale.md) has slow and lost machines, and thousands of members.
+
 - **The heaviest member on one machine** is the forecast's bound: 67 s against 356, or 5.3 times. Nine times needs it on several machines at twice the speed of one, and the best that was measured is 1.4, in blocks of 128.
   A member keeps the blocks of its legs when it is spread, so it would have to be cut again then, or be spread from its start.
-- **A slow node holds the others up until its share changes,** and in the catalogue's run none did. The lanes follow shares in the unit tests, but no run beside a slow or a lost machine has been timed.
-- **A lost node holds the others up** once they are two rounds ahead, which is at most 4 s.
 - **Legs and spread members don't run at the same time,** since a leg keeps a worker for far longer than a sweep may wait.
-- **A nearly dry member** took 0.46 s against the wettest one's 16.4 at scale 1, without its start and its maps. What is left of it is mostly rims.
-- **Each event of a catalogue is a site of its own,** since its duration differs. Its edges are then found twice, which is 13 ms of 200. The run's first task began 8 s after the submit, and its 30,000 files took 16 s to arrive.
+- **A nearly dry member** of `outlook` at scale 4 takes 1.0 to 1.3 s of one core, with its start and its maps. The three heavy ones take 24, 38 and 53 s, so that is 2.3% of the wettest and 3.2% of their mean.
