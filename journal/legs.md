@@ -157,6 +157,19 @@ These are single runs of b18cfdf9. The real machines were sixteen of 8 cores, an
 In the second run of the forecast, the heaviest member's node was busy for 67 s and waited for 14. **A light member can't use a whole node.** Its storm lies in one or two large blocks, and its legs of 16 s of counted work took 10 to 13 s on eight
 workers, in both runs. Those lanes are filled to 0.8, so that they end early. Filling a lane by its work left, down to an eighth, should win the 14 s where members are too small to be spread. **That has not been timed.** It is commit 744f3cad, which is in the history and not in the code.
 
+### Against a run for each member
+
+`outlook` at scale 4 ran on four stand-in machines of two cores, with a round trip of 2.8 ms, in turn with a run for each member. The host was busy, and all maps were those of one machine.
+
+| | seconds | in kernels | GB sent |
+| --- | --- | --- | --- |
+| legs | 42.8, 42.9 | 72%, 75% | 0.9 |
+| a run for each member | 80.8, 58.2 | 61%, 66% | 2.1 |
+| `run` on one such machine | 82 | | |
+| the same with c6fac59d, at another time | 206, and 156 on an earlier day | | |
+
+Eight machines of four cores were not timed. The goal there is 11 s, and the heaviest member's 53 core seconds take 13 on one of them.
+
 ## What stands in the way
 
 [The catalogue's page](catalogue-at-scale.md) has slow and lost machines, and thousands of members.
