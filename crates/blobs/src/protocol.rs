@@ -86,3 +86,13 @@ pub(crate) async fn keep_waiting<T>(link: &mut Link, work: impl Future<Output = 
 pub(crate) fn disk_timeout(blob: Blob) -> Duration {
     IDLE_TIMEOUT + Duration::from_secs(blob.bytes / 5_000_000)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_keep_the_shapes_of_their_protocol() {
+        ledgerline_shapes::assert_kept::<(Request, Reply)>("blobs");
+    }
+}

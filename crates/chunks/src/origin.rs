@@ -151,3 +151,13 @@ impl Getter {
         Ok(bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_keep_the_shapes_of_their_protocol() {
+        ledgerline_shapes::assert_kept::<(Want, crate::catalog::Catalog)>("chunks");
+    }
+}

@@ -330,3 +330,22 @@ impl RaftNetworkV2<Types> for Client {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_keep_the_shapes_of_their_protocol() {
+        type Call = (Member, Lineage, Evidence, Request);
+        type Replies = (
+            Summary,
+            Log,
+            StreamAppendResult<Types>,
+            VoteResponse<Types>,
+            SnapshotResponse<Types>,
+            TransferLeaderResponse<Types>,
+        );
+        ledgerline_shapes::assert_kept::<(Call, Result<Replies, Refusal>)>("raft");
+    }
+}

@@ -84,3 +84,28 @@ impl Registry {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_api::{Reply, Request, delivery};
+    use ledgerline_core::control::{Launch, Order, Report};
+    use ledgerline_wire::link::Service;
+
+    use super::*;
+    use crate::Change;
+    use crate::session::{Down, Hello, Up, Verdict};
+
+    #[test]
+    fn messages_keep_the_shapes_of_their_protocol() {
+        type OfClients = (Service, Request, Reply, delivery::Request, Result<delivery::Reply, delivery::Error>);
+        type OfAgents = (Hello, Verdict, Up, Down, Launch, Order, Report);
+        ledgerline_shapes::assert_kept::<(OfClients, OfAgents, Registry, Change)>("cluster");
+    }
+
+    #[test]
+    fn a_registry_that_has_moved_on_to_a_newer_protocol_is_not_decoded() {
+        let newest = Build::this().protocols.newest.0;
+        assert!(postcard::from_bytes::<Adopted>(&[newest]).is_ok());
+        assert!(postcard::from_bytes::<Adopted>(&[newest + 1]).is_err());
+    }
+}

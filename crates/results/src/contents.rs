@@ -236,4 +236,9 @@ mod tests {
         let parts = [part(|it| it.piece("map", 0, b"abc")), part(|it| it.piece("map", 2, b"de"))];
         assert!(contents(&parts).pieces("map", 0..5).unwrap_err().to_string().contains("byte 2 of map twice"));
     }
+
+    #[test]
+    fn messages_keep_the_shapes_of_their_protocol() {
+        ledgerline_shapes::assert_kept::<(Query, Row, crate::part::PartEntry)>("parts");
+    }
 }

@@ -67,3 +67,21 @@ fn a_list_that_claims_to_be_huge_allocates_nothing() {
     let bytes = frame::encode(&(u64::MAX >> 4)).unwrap();
     assert_eq!(frame::read::<Vec<u64>>(&mut &bytes[..], 64).unwrap_err().kind(), ErrorKind::InvalidData);
 }
+
+#[test]
+fn a_field_or_a_variant_of_a_later_protocol_is_in_no_frame_of_an_earlier_one() {
+    use ledgerline_core::protocol::{NewField, NewVariant, Protocol};
+
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    enum Later {
+        Old(u8, #[serde(default, with = "NewField::<12>")] u8, u8),
+        New(#[serde(with = "NewVariant::<12>")] u8),
+    }
+    let encode = |protocol, message| frame::encode_in(Protocol(protocol), &message).ok();
+    let old = encode(11, Later::Old(1, 2, 3)).unwrap();
+    assert_eq!(old, [11, 3, 0, 0, 0, 0, 1, 3]);
+    assert_eq!(frame::read::<Later>(&mut &old[..], 9).unwrap(), Later::Old(1, 0, 3));
+    assert_eq!(encode(12, Later::Old(1, 2, 3)).unwrap(), [12, 4, 0, 0, 0, 0, 1, 2, 3]);
+    assert_eq!([11, 12].map(|protocol| encode(protocol, Later::New(4))), [None, Some(vec![12, 2, 0, 0, 0, 1, 4])]);
+    assert!(frame::read::<Later>(&mut &[11, 2, 0, 0, 0, 1, 4][..], 9).is_err());
+}

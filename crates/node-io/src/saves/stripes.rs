@@ -104,3 +104,15 @@ fn unacknowledged(socket: &TcpStream) -> usize {
     unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
     bytes as usize
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_keep_the_shapes_of_their_protocol() {
+        ledgerline_shapes::assert_kept::<(Opening, Routing, ledgerline_saves::Request, ledgerline_saves::Response)>(
+            "copying-saves",
+        );
+    }
+}

@@ -141,3 +141,8 @@ fn writing_to_a_dead_peer_raises_no_signal() {
         assert!(!is_pending());
     }
 }
+
+#[test]
+fn messages_keep_the_shapes_of_their_protocol() {
+    ledgerline_shapes::assert_kept::<Greeting>("greeting");
+}
