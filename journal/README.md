@@ -107,6 +107,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [founding-is-an-act](founding-is-an-act.md) | `cluster init`, and a `--found` that works once |
 | [anchor](anchor.md) | a place outside the cluster that shows a restored registry what it lacks |
 | [registry-format](registry-format.md) | letting stored state gain fields while old files still open |
+| [rolling-upgrades](rolling-upgrades.md) | upgrading a machine at a time, while runs end under the build that they began with |
 | [saving-round-a-slow-disk](saving-round-a-slow-disk.md) | a stand-in for a slow disk, timing links, and telling slow from busy |
 | [losses-on-slow-links](losses-on-slow-links.md) | the floor of a recovery, copies that yield to tiles, and saving among losses |
 | [slow-disks](slow-disks.md) | telling a slow disk from a hung one |
