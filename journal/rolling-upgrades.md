@@ -74,6 +74,8 @@ and a flood and a script afterwards. Each `submit` waited and fetched. In the fi
 
 The running flood's map had the same bytes in all five, and in a plain run of 0.7.0. One scenario gave two maps, by the command that had submitted it. An old agent was refused afterwards.
 
+With the new module installed over the old, a plain script went on from its saves and passed `verify --recompute` under the old one. A script that called the solver failed with the edition's refusal, and kept its saves.
+
 One 0.7.0 agent among those of 0.6.1 only said that the registry had no leader. Its own answer to its search hid the others' refusals, which it now names.
 
 ## What doesn't roll
