@@ -253,7 +253,7 @@ impl Search {
         let (dialer, mut next_review) = (self.dialer.clone(), Instant::now() + REVIEW_EVERY);
         let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
         let mut places = Vec::from_iter(self.known.iter().map(SocketAddr::to_string).chain(self.seeds.clone()));
-        let (mut refusers, mut waits, mut heard) = (HashSet::new(), BTreeMap::new(), false);
+        let (mut refusers, mut waits, mut heard) = (BTreeMap::new(), BTreeMap::new(), false);
         loop {
             let new = places.drain(..).filter(|place| asked.insert(place.clone()));
             asking.extend(new.map(|place| ask(&dialer, place, None, Duration::ZERO)));
@@ -277,6 +277,9 @@ impl Search {
                         Some((agent, why)) => format!("the registry has no leader. The agent at {agent} says: {why}"),
                         None => if self.known.is_empty() { NO_CLUSTER } else { NO_LEADER }.into(),
                     };
+                    // The leader may be among those, as when only this machine has been upgraded from 0.6.
+                    refusers.remove(&place);
+                    self.trouble.extend(refusers.values().take(1).map(|why| format!(" (An agent refuses: {why})")));
                     Some(link)
                 }
                 Ok((link, Reply::Leading(others))) => match link.socket().peer_addr() {
@@ -289,7 +292,7 @@ impl Search {
                 Ok(_) => None,
                 Err(error) => {
                     if error.kind() == ErrorKind::PermissionDenied
-                        && refusers.insert(place.clone())
+                        && refusers.insert(place.clone(), error.to_string()).is_none()
                         && refusers.len() == asked.len()
                     {
                         return Err(error);
@@ -369,6 +372,33 @@ mod tests {
         };
         tokio::spawn(async move { ledgerline_wire::link::serve(listener, &machine, answer).await });
         assert!(matches!(client.call(&Request::Cluster).await, Err(Error::Unanswered { .. })));
+    }
+
+    #[tokio::test]
+    async fn a_refusal_is_named_though_another_agent_answers() {
+        let [own, other] = [(); 2].map(|()| Credentials::new_cluster().unwrap().issue(Role::Machine).unwrap());
+        let (dialer, mut seeds) = (Dialer::new(&own).unwrap(), Vec::new());
+        for machine in [own, other] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            seeds.push(listener.local_addr().unwrap().to_string());
+            let answer = |_, mut link: Link| async move {
+                loop {
+                    link.recv::<Request>(REPLY_BYTES).await?;
+                    link.send(&Reply::Elsewhere(Vec::new(), None)).await?;
+                }
+            };
+            tokio::spawn(async move { ledgerline_wire::link::serve(listener, &machine, answer).await });
+        }
+        let (mut search, (tell, mut told)) = (Search::new(dialer, seeds), tokio::sync::mpsc::unbounded_channel());
+        let review = |search: &Search| {
+            tell.send(search.trouble.clone()).unwrap();
+            Vec::new()
+        };
+        let trouble = tokio::select! {
+            _ = search.leader_with(review) => panic!("there is no leader"),
+            trouble = told.recv() => trouble.unwrap(),
+        };
+        assert!(trouble.contains("An agent refuses") && trouble.contains("not a machine of the cluster"), "{trouble}");
     }
 
     #[tokio::test]
