@@ -19,7 +19,7 @@ The part is a quarter to start a run, and an eighth to go on growing. The gap is
 hang with a fifth of its disks empty. What is free is the sum over the machines with cores, but at most twice what is free beside the emptiest, since every file needs two.
 
 A flood's estimate is 64 bytes for each cell that is expected to get wet, times its copies, which is about two saves. It may be high, and a run that waits for ever on a guess is worse than one that fails. So
-with nothing else under way, half of that will do.
+with nothing else under way, half of that will do. That was not enough: [a mostly dry coast](breaking-0.7.md) waited for ever on empty disks. So an estimate that no removal could make room for counts as none.
 
 A run that grows too far fails, and keeps its saves. Sent back to the queue, it would give up its unfinished save, fit again, and start again.
 
@@ -75,7 +75,7 @@ The run under way had no recovery in any of them.
 ## What is left
 
 - A burst fills a disk between two surveys. The older rules for full disks then apply, as in the second and third rows. A quick allocation can likewise reach the kernel's limit first.
-- A run with `--nodes`, and any script, has no estimate. One whose estimate no disks could hold waits, and is not refused.
+- A run with `--nodes`, and any script, has no estimate. One whose estimate no disks could hold starts, and fails if that was right.
 - A large run can wait for room while smaller ones keep taking it.
 - Notices, collection, repairs and deletions are still decided in the leader, outside any simulation.
 - Logs are still in the registry. After 500 runs that print 300 KiB each, a voter took 530 MiB, and ten removals wrote 480 MiB.

@@ -81,6 +81,13 @@ impl Survey {
         self.held.values().copied().fold(0, u64::saturating_add)
     }
 
+    /// An estimate may be far too high, as for a coast that is mostly dry. If no removal could make room for it, its run
+    /// would wait for ever. So that run counts as one of unknown size.
+    fn believed(&self, needs: u64) -> u64 {
+        let most = self.usable().saturating_add(self.held_by_all());
+        if needs.saturating_add(needs / LEAVES_TO_START) <= most { needs } else { 0 }
+    }
+
     /// Whether a user has taken the room that is meant for others.
     fn is_crowding(&self, user: &str) -> bool {
         let held = self.held_by(user).min(self.total);
@@ -140,8 +147,8 @@ impl Disks {
         let (survey, usable) = (self.survey.clone(), self.survey.usable());
         let mut budget = Budget { survey, usable, promised: BTreeMap::new() };
         for &tenant in started {
-            let needs = tenant.needs.max(self.granted.get(&tenant.run).copied().unwrap_or(0));
-            budget.admit(Tenant { needs, ..tenant });
+            let granted = self.granted.get(&tenant.run).copied().unwrap_or(0);
+            budget.promise(tenant, self.survey.believed(tenant.needs).max(granted));
         }
         budget
     }
@@ -157,7 +164,11 @@ pub struct Budget {
 
 impl Budget {
     /// Sets aside what a run that starts is expected to take.
-    pub fn admit(&mut self, Tenant { owner, needs, holds, .. }: Tenant) {
+    pub fn admit(&mut self, tenant: Tenant) {
+        self.promise(tenant, self.survey.believed(tenant.needs));
+    }
+
+    fn promise(&mut self, Tenant { owner, holds, .. }: Tenant, needs: u64) {
         let promised = self.promised.entry(owner.into()).or_default();
         *promised = promised.saturating_add(needs.saturating_sub(holds));
     }
@@ -165,10 +176,11 @@ impl Budget {
     /// Why a run must wait, if it must.
     pub fn objection(&self, Tenant { owner, needs, holds, .. }: Tenant) -> Option<String> {
         // An estimate may be high. With no other run to harm, room for one save is worth a try.
-        let more = if self.promised.is_empty() { needs / 2 } else { needs }.saturating_sub(holds);
+        let more = |needs: u64| if self.promised.is_empty() { needs / 2 } else { needs }.saturating_sub(holds);
         let promised = self.promised.get(owner).copied().unwrap_or(0);
         let all_promised = self.promised.values().copied().fold(0, u64::saturating_add);
-        self.over_quota(owner, promised, more).or_else(|| self.lack(owner, promised, all_promised, more))
+        let lack = || self.lack(owner, promised, all_promised, more(self.survey.believed(needs)));
+        self.over_quota(owner, promised, more(needs)).or_else(lack)
     }
 
     /// Why a submission is refused, if it is. Its `inputs` take so many bytes that the disks don't have yet.

@@ -246,9 +246,26 @@ fn a_run_that_no_longer_grows_is_not_stopped_for_what_others_write() {
 fn room_on_one_machine_alone_holds_no_copies() {
     let objection = |free: [u64; 3]| {
         let mut disks = Disks::default();
-        disks.review(Survey { free: free.into(), total: 300 * GIB, ..Survey::default() }, &[]);
+        let held = [(MODEST.into(), 24 * GIB)].into();
+        disks.review(Survey { free: free.into(), total: 300 * GIB, held, ..Survey::default() }, &[]);
         disks.budget(&[]).objection(Tenant { run: 1, owner: MODEST, needs: 20 * GIB, holds: 0 })
     };
     assert_eq!(objection([8 * GIB; 3]), None);
-    assert!(objection([90 * GIB, GIB, GIB]).unwrap().contains("files of no run take 208"));
+    assert!(objection([90 * GIB, GIB, GIB]).unwrap().contains("files of no run take 184"));
+}
+
+#[test]
+fn no_run_waits_for_more_than_any_removal_could_free_and_only_a_quota_holds_it_back() {
+    let mut disks = Disks::default();
+    let held = [("ben".into(), 30 * GIB)].into();
+    let mut survey = Survey { free: vec![10 * GIB; 3], total: 300 * GIB, held, ..Survey::default() };
+    disks.review(survey.clone(), &[]);
+    let run = |run, gib| Tenant { run, owner: MODEST, needs: gib * GIB, holds: 0 };
+    assert!(disks.budget(&[run(1, 1)]).objection(run(2, 40)).unwrap().contains("ben holds"));
+    assert_eq!(disks.budget(&[]).objection(run(2, 100)), None);
+    assert_eq!(disks.budget(&[run(1, 1)]).objection(run(2, 100)), None);
+    assert_eq!(disks.budget(&[run(2, 100)]).objection(run(3, 1)), None);
+    survey.limits.set(Limit::Quota(None, Some(60 * GIB)));
+    disks.review(survey, &[]);
+    assert!(disks.budget(&[run(1, 1)]).objection(run(2, 100)).unwrap().contains("quota"));
 }
