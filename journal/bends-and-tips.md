@@ -75,6 +75,23 @@ With all five, those channels and a trapezoid and a parabola are within 4% at 2,
 
 Walls that are thinner than a cell still get no line.
 
+## What it costs
+
+These are CPU seconds of release builds on one core, three runs in turn. The later build also has that day's other changes.
+
+| | 0.6.1 | before | now |
+| --- | --- | --- | --- |
+| Merewether on its pixels | 5.7 to 6.8 | 6.1 to 6.9 | 5.8 to 6.2 |
+| at 2 pixels | 1.5 to 1.6 | 1.6 to 2.0 | 1.9 to 2.1 |
+| at 4 | 0.56 to 0.61 | 0.74 to 0.77 | 0.87 to 0.96 |
+| Missoula's river at 2 pixels | 7.9 to 9.2 | 5.7 to 7.1 | 5.1 to 6.4 |
+| at 4 | 2.0 to 2.3 | 2.1 to 2.4 | 2.2 to 2.3 |
+| Malpasset at 2 pixels | 3.3 to 4.4 | 2.8 to 3.2 | 3.0 to 3.2 |
+| at 4 | 1.2 to 1.3 | 1.2 to 1.3 | 1.2 to 1.3 |
+
+The search for lines is paid once, and is a quarter of Merewether's time at 4 pixels, where the vector loops are under a fifth. Lines are now grown by bisection, which paid for only part of the arcs.
+What stands in the way is that all of a tile is searched, though most of it stays dry, and that each corner walks and fits its contour anew.
+
 ## A slanting gap
 
 These are the worst errors of a drowned bridge's discharge, in percent, of 32 random angles and places. The gap is 16 m long, and the bridge 1 m inside it. A gap along the grid has −4 to −7%, by its own entrance.

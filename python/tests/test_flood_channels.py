@@ -7,7 +7,7 @@ from argparse import Namespace
 import numpy as np
 import pytest
 from conftest import COMMAND, ROOT
-from floods import CLOSED, solve, write_grid
+from floods import CLOSED, centres, on_array, solve, write_grid
 
 
 @pytest.fixture
@@ -61,6 +61,22 @@ def test_a_channel_at_a_slant_has_its_normal_depth_in_subgrid_cells_down_to_its_
     errors = too_deep(*case)
     assert abs(errors.if_long) < 5
     assert abs(errors.at_outlet) < 10
+
+
+@pytest.mark.parametrize(("degrees", "pixels"), [(41, 4), (118, 4), (192, 8), (310, 2)])
+def test_a_level_that_runs_through_nodata_at_a_slant_dams_no_subgrid_channel(degrees, pixels):
+    turn, (x, y) = np.exp(1j * np.radians(degrees)), centres(56 * pixels, 56 * pixels, 1 / pixels)
+    place = (x - 28.2 + 1j * (y - 27.7)) / turn
+    ground = 20 - 6e-4 * place.real + 6 * (abs(place.imag) > 5)
+    ground[(abs(place.real) > 24) | (abs(place.imag) > 8)] = np.nan
+
+    def line(along_m, half_m):
+        return [[28.2 + it.real, 27.7 + it.imag] for it in turn * (along_m + half_m * np.array([-1j, 1j]))]
+
+    inflow = {"line": line(-22.5, 5), "m3_s": [[0, 0], [30, 32.1]]}
+    level = {"line": line(24, 8), "level_m": 21.5 - 6e-4 * 24}
+    flood = on_array(ground, 1 / pixels, 250, pixels, manning=0.015, inflow=[inflow], level=[level])
+    assert flood.maps["depth"][abs(place - 5) < 4].mean() == pytest.approx(1.5, rel=0.05)
 
 
 @pytest.mark.parametrize(

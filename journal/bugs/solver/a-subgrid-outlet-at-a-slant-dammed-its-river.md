@@ -24,6 +24,9 @@ The correction of a walled outlet's width also went by cells, which are as low a
 
 With no correction of the width, walls were up to 9% too deep.
 
+A `[[level]]` had the same fault, since it holds the same cells. A channel of 1.5 m that ended in one stood up to 1.87 m deep, and now 1.56 m.
+Where a level feeds such a channel, it was up to 26% shallower than in plain cells, and is still up to 13% shallower at 8 pixels. I did not trace that. A held cell of a few pixels may give only 0.6 of its water in a step.
+
 ## Tests
 
-`test_a_channel_at_a_slant_has_its_normal_depth_in_subgrid_cells_down_to_its_outlet`, and `a_bend_and_an_outlet_through_nodata_have_the_same_bits_however_the_flood_is_cut`.
+`test_a_level_that_runs_through_nodata_at_a_slant_dams_no_subgrid_channel`, `test_a_channel_at_a_slant_has_its_normal_depth_in_subgrid_cells_down_to_its_outlet`, and `a_bend_and_an_outlet_through_nodata_have_the_same_bits_however_the_flood_is_cut`.

@@ -9,7 +9,7 @@ use ledgerline_flood_io::{Cell, Edge, Scenario, Subgrid, Window};
 
 use super::band::Band;
 use crate::Model;
-use crate::edges::{Law, outward};
+use crate::edges::outward;
 use crate::kernel::{U, V};
 
 /// An outline is at a slant within so many cells of a stair. Where it runs along the grid, no nodata is in the water's way.
@@ -28,7 +28,7 @@ impl Outlets {
     /// Those of some cells.
     pub fn of(model: &Model, cells: Window) -> Result<Self> {
         let open = model.edges.within(cells.grown(STAIR_CELLS + 1));
-        let open = open.filter(|face| face.law.is_way_out() && face.law != Law::Held);
+        let open = open.filter(|face| face.law.is_way_out());
         Self::among(&model.scenario, open.map(|face| (face.cell, face.facing)), cells)
     }
 
