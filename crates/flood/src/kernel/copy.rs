@@ -185,7 +185,7 @@ fn claim(constants: &Constants, inputs: &Inputs<'_>, patches: &[Patch], extras: 
     ask(&[Extra::Soaked], inputs.block.layers > LAYERS);
 }
 
-/// Gives some `cells` of a slab a `share` of the water that rounding and [slowing](super::films) have kept from them, if they are over a `least_m` deep. Returns their
+/// Gives some `cells` of a slab the water that rounding has kept from them, if they are over a `least_m` deep. Returns their
 /// new depths.
 ///
 /// That makes drizzle on a deep lake add up. It happens between tasks and not at each step, so no block needs its
@@ -195,14 +195,13 @@ pub fn repay<S: Simd>(
     slab: Slab<S>,
     (records, lines): (&mut [f32], Lines),
     cells: Flags<S, SIDE>,
-    [depth, carried, share]: [Rowed<S>; 3],
+    [depth, carried]: [Rowed<S>; 2],
     least_m: f32,
 ) -> Rowed<S> {
     let (earlier, is_wet) = (slab.read(records, lines.layer(Carry)), depth.over(least_m));
     let carry = earlier + carried;
-    let due = is_wet.select(carry * share, 0.0);
-    let [depth, left] = mass::add(depth, due);
-    slab.write(records, lines.layer(Carry), cells.select(left + (carry - due), earlier));
+    let [depth, left] = mass::add(depth, is_wet.select(carry, 0.0));
+    slab.write(records, lines.layer(Carry), cells.select(is_wet.select(left, carry), earlier));
     depth
 }
 
@@ -224,8 +223,7 @@ pub fn store_patches<S: Simd>(
         for col in Slab::<S>::firsts(cols) {
             let slab = Slab::new(simd, col, block.stride);
             let (patches, extras, cells) = (&*slab.of(here), &*slab.of(extras), slab.cells(cols));
-            let ended =
-                [slab.get(patches, Field::Depth), slab.get(patches, Field::Carry), slab.get(patches, Field::Lead)];
+            let ended = [slab.get(patches, Field::Depth), slab.get(patches, Field::Carry)];
             let (first, last) = (slab.read(water, layer(DEPTH)), repay(slab, (records, lines), cells, ended, repaid_m));
             slab.write(water, layer(DEPTH), cells.select(last, first));
             deepest = deepest.further(cells.select(last.abs(), 0.0));

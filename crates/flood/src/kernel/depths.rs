@@ -14,7 +14,7 @@ use super::soil::{self, Soil};
 use super::vector::{Band, CELLS, Cells, SIDE, apart, for_parts};
 use super::walls::Walls;
 use super::wholes::Wholes;
-use super::{Constants, FILM_M, films, light, storage, times};
+use super::{Constants, FILM_M, light, storage, times};
 use crate::slowed::Slowed;
 use crate::subgrid::tables::{ANY, NONE, Tables, by_side};
 
@@ -400,21 +400,12 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                 patch[Field::Since].set(simd, part, since.max(until));
                 let (old, brought) = (patch[Field::Depth].get(simd, part), fluxes.net() + self.supplied(extras, part));
                 let old_volume = extras[Extra::Volume].get(simd, part);
-                let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
-                let (mut brought, mut counted, mut repaid) = (brought, until.all(1.0), until.all(1.0));
-                let swift = self.leaving(col, [&velocities, &fluxes], old);
-                if !Self::HAS_TABLES && films::are_fast(swift).any() {
-                    let share = films::share(constants, old, swift);
-                    let carry = patch[Field::Carry].get(simd, part) + (brought - brought * share) * steps;
-                    patch[Field::Carry].set(simd, part, carry);
-                    counted = films::counted([old, swift], [brought, fluxes.leaving()]);
-                    (brought, repaid) = (brought * share, films::repaid(share));
-                }
                 let depth = self.take::<false>((patch, extras), (col, part), brought, steps);
+                let velocities = sides(simd, part, [patch, before, above], VELOCITIES);
                 let leaving = self.leaving(col, [&velocities, &fluxes], old.max(depth));
                 if THEN == then::END || now.own.contains(&col) {
                     let waving = if is_slowed { constants.calm.waving(depth, leaving) } else { depth.min(waving_m) };
-                    fastest.note(is_inside, waving, leaving * counted, steps);
+                    fastest.note(is_inside, waving, leaving, steps);
                     if is_slowed {
                         signal = signal.further(is_inside.select(pace::signal(leaving, pace::wave_speed(depth)), 0.0));
                         let depths =
@@ -432,9 +423,7 @@ impl<S: Simd, const IS_PLAIN: bool, const PIXELS: usize> Pass<'_, S, IS_PLAIN, P
                     raise(simd, &mut patch[Field::Speed2], part, speed2);
                     raise(simd, &mut patch[Field::Hazard2], part, hazard2);
                 }
-                if THEN == then::END {
-                    patch[Field::Lead].set(simd, part, repaid);
-                } else {
+                if THEN != then::END {
                     let (gain, roughness) = (
                         is_inside.select(self.less_soil(extras, part, brought, depth), 0.0),
                         self.roughness(extras, part),

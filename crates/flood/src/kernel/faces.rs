@@ -21,7 +21,7 @@ use super::strips::Strips;
 use super::vector::{Cells, Line, apart, east, for_parts, west};
 use super::walls::{Reaches, Walls};
 use super::wholes::Lightly;
-use super::{Constants, U, V, films};
+use super::{Constants, U, V};
 use crate::subgrid::tables::{Tables, by_side};
 
 /// So many patches' stages fit in the L1 cache.
@@ -456,19 +456,12 @@ fn pushed<S: Simd>(
     }
     let water = (&sill, pair(simd, part, patch, next, Field::Gain), inertia);
     let own = velocities(simd, patch, part);
-    let across = staged!(simd, layers, part, across);
-    let are_swift = films::are_swift(&sill, [own, across]);
-    if !(sill.deeper().over(constants.calm.deep_m) | are_swift).any() {
+    if !sill.deeper().over(constants.calm.deep_m).any() {
         return momentum::push(constants, (own, advected), water, (kick, None));
     }
     let pushed =
         momentum::push(constants, (own, advected), water, (kick, Some(constants.calm.damping(&sill, water.1))));
-    let pushed = constants.calm.slow(pushed, &sill, [own, across, pushed.lightness]);
-    if relief.is_some() {
-        pushed
-    } else {
-        films::slow(pushed, are_swift, [own, sill.both(), advected.entering * kick.steps])
-    }
+    constants.calm.slow(pushed, &sill, [own, staged!(simd, layers, part, across), pushed.lightness])
 }
 
 #[inline(always)]

@@ -29,7 +29,6 @@ mod depths;
 pub mod drifts;
 mod effort;
 mod faces;
-mod films;
 mod gauges;
 pub mod gpu;
 mod hooks;

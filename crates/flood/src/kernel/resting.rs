@@ -148,7 +148,7 @@ pub fn soak<S: Simd>(
                 continue;
             }
             let [depth, carry] = mass::add(first, change);
-            let last = copy::repay(slab, (records, lines), cells, [depth, carry, slab.all(1.0)], 0.0);
+            let last = copy::repay(slab, (records, lines), cells, [depth, carry], 0.0);
             let (before, greatest) = (slab.read(records, lines.layer(Line::Depth)), first.max(last));
             slab.write_some(water, layer(DEPTH), cells, last);
             slab.write(records, lines.layer(Line::Depth), cells.select(before.max(greatest), before));

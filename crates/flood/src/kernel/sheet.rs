@@ -40,7 +40,7 @@ pub enum Field {
     Bed,
     /// What its depth gains in a basic step.
     Gain,
-    /// See [`lead`](super::mass::lead). Once the task has ended, it is the share of the carry to be [repaid](super::films::repaid).
+    /// See [`lead`](super::mass::lead).
     Lead,
     /// The task's steps that its depth has taken. It is infinite outside the terrain.
     Since,

@@ -132,13 +132,6 @@ fn a_quarry_has_slowed_waves_until_it_is_stirred() {
 }
 
 #[test]
-fn a_film_is_slowed_where_it_falls() {
-    for (turned, slant) in falls::each_way().into_iter().zip([0.0, 0.15]) {
-        assert_eq!(share_on_gpu(&same_on_a_gpu(&falls::fall(turned, slant, 70.0))), 1.0);
-    }
-}
-
-#[test]
 fn lakes_and_flat_outlets() {
     let mut lake = shower();
     (lake.initial, lake.duration_s) = (Initial::Level(1997.5), 200.0);

@@ -11,7 +11,6 @@ mod design_storms;
 mod dry_structures;
 mod edges;
 mod ensembles;
-mod falls;
 mod gates;
 mod gpu;
 mod held_sections;

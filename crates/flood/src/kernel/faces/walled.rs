@@ -8,7 +8,7 @@ use crate::kernel::momentum::{self, Advected, Driven, Inertia, Narrowed};
 use crate::kernel::sheet::{Field, Rows, with_next};
 use crate::kernel::vector::for_parts;
 use crate::kernel::walls::{self, Reaching, Walls};
-use crate::kernel::{Constants, U, V, films};
+use crate::kernel::{Constants, U, V};
 use crate::subgrid::tables::Tables;
 
 #[inline(always)]
@@ -53,21 +53,15 @@ pub fn drive<S: Simd, const HAS_TABLES: bool>(
                 Some(relief) => reaches.among_strips((simd, part), (&sill, relief), (entering, wait)),
                 None => reaches.at(simd, part, &sill, walls.steep_m),
             };
-            let across = staged!(simd, layers, part, across);
-            let are_swift = films::are_swift(&sill, [own, across]);
-            let is_capped = if HAS_TABLES { reach } else { reach & !are_swift };
-            let volume = inertia.volume.max(is_capped.select(entering * kick.steps, 0.0));
+            let volume = inertia.volume.max(reach.select(entering * kick.steps, 0.0));
             let water = (&sill, pair(simd, part, patch, next, Field::Gain), Some(Inertia { volume, ..inertia }));
-            let advected = (own, Advected { brought, entering });
+            let (advected, across) = ((own, Advected { brought, entering }), staged!(simd, layers, part, across));
             let is_deep = sill.deeper().over(constants.calm.deep_m).any();
             let damping = if is_deep { constants.calm.damping(&sill, water.1) } else { own.all(0.0) };
             let mut pushed = momentum::push(constants, advected, water, (kick, Some(damping)));
             if is_deep {
                 let eased = if HAS_TABLES { pushed.lightness } else { own.all(1.0) };
                 pushed = constants.calm.slow(pushed, &sill, [own, across, eased]);
-            }
-            if !HAS_TABLES && are_swift.any() {
-                pushed = films::slow(pushed, are_swift, [own, volume, entering * kick.steps]);
             }
             let whole2 = across.mul_add(across, own * own);
             let approach = reach.select(walls::approach2(&sill, whole2).sqrt(), 0.0);

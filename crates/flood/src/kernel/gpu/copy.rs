@@ -123,9 +123,8 @@ fn store(s: &Scope, caught: &Caught, [peak, carry, speed2, hazard2]: [One; 4]) -
     };
     let (first, is_wet) = (get(s.plane(DEPTH, cell)), caught.depth.over(0.0));
     let carry = get(record(Line::Carry).expect("every flood has it")) + carry;
-    let due = is_wet.select(carry * super::films::repaid(caught.share), 0.0);
-    let [last, left] = mass::add(caught.depth, due);
-    change(Line::Carry, &|_| left + (carry - due));
+    let [last, left] = mass::add(caught.depth, is_wet.select(carry, 0.0));
+    change(Line::Carry, &|_| is_wet.select(left, carry));
     let before = change(Line::Depth, &|before| before.max(peak).max(last)).expect("every flood has it");
     change(Line::PeakTime, &|old| {
         let peak_s = (peak.over(first) & peak.reaches(last)).select(caught.times[0], time_s);
@@ -199,7 +198,7 @@ pub fn end(s: &Scope) {
                     entry = entry | (state.field(COPY) << (COPIES + near)) | (state.field(LAST_DUE) << since.0);
                 }
                 let [kind] = array!(kinds).at(patch, 1).read();
-                let caught = Caught::new(s, &spot, [patch, entry], Some((kind, has_changed)));
+                let caught = Caught::new(s, &spot, [patch, entry], Some(kind));
                 let (is_slowed, depth) = (states[0].has(IS_SLOWED), caught.depth);
                 let waving = |leaving| when(is_slowed).select(s.constants.calm.waving(depth, leaving), depth);
                 let leaving = caught.check(s, has_changed.pick(kind, 0), waving, &fastest);

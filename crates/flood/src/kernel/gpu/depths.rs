@@ -10,7 +10,7 @@ use super::pace::{Fastest, Water};
 use super::patches::{
     Gpu, Listed, One, Scope, Spot, floats, found_if, holds, is_inside, is_judged, item, one, states_up_to, when,
 };
-use super::{films, light, schedule, soil, sources};
+use super::{light, schedule, soil, sources};
 use crate::kernel::FILM_M;
 use crate::kernel::soil::SOAKED;
 
@@ -25,9 +25,6 @@ pub struct Caught {
     pub bed: One,
     gain: One,
     lead: One,
-    /// The share that it is [slowed](films) to, and that of its speed which counts.
-    pub share: One,
-    counted: One,
     source: Option<Word>,
     pub is_inside: Flags<Gpu>,
     pub velocities: Sides<Gpu>,
@@ -74,8 +71,8 @@ fn lead(s: &Scope, cell: Word, state: Word, water: [One; 3]) -> One {
 
 impl Caught {
     /// Takes a cell up to the step. Its time is the last at which any of its faces changed, so that isn't kept.
-    /// Its patch's `kind` is needed if that may have a source or a film to slow, and comes with whether the step is whole.
-    pub fn new(s: &Scope, spot: &Spot, [patch, entry]: [Word; 2], kind: Option<(Word, Mask)>) -> Self {
+    /// Its patch's `kind` is needed if that may have a source.
+    pub fn new(s: &Scope, spot: &Spot, [patch, entry]: [Word; 2], kind: Option<Word>) -> Self {
         let ([is_west, is_north], cell, [time_s, dither]) = (spot.edges(), spot.own(patch), s.moment);
         let beside = is_west.pick(entry.field(SINCE[1]), 0).max(is_north.pick(entry.field(SINCE[2]), 0));
         let since = entry.field(SINCE[0]).max(beside);
@@ -84,19 +81,11 @@ impl Caught {
         let [peak, carry, speed2, hazard2] = floats(has_notes.then_or([none; 4], || array!(notes).at(cell, 4).load()));
         let (is_inside, peak, rain) = (is_inside(bed), when(has_notes).select(peak, noted), s.rain(cell));
         let (steps, brought) = (is_inside.select((s.step - since).to_float(), 0.0), fluxes.net() + rain);
-        let source = kind.and_then(|(kind, _)| sources::of_cell(s, cell, kind));
-        let applied = source.map(|source| sources::apply(s, source, [noted, steps, fluxes.net(), rain]));
-        let (old, steps) = applied.map_or((noted, steps), |[old, steps, _]| (old, steps));
-        let unslowed = old.all(1.0).and(old.all(1.0));
-        let shares = kind.map_or(unslowed, |(kind, is_whole)| {
-            let swift = leaving(s, kind, [&velocities, &fluxes], old);
-            found_if(is_whole & holds(films::are_fast(swift)), unslowed, || {
-                films::share(&s.constants, old, swift).and(films::counted([old, swift], [brought, fluxes.leaving()]))
-            })
+        let source = kind.and_then(|kind| sources::of_cell(s, cell, kind));
+        let (old, steps, mut change) = source.map_or((noted, steps, brought * steps), |source| {
+            let [old, steps, added] = sources::apply(s, source, [noted, steps, fluxes.net(), rain]);
+            (old, steps, brought * steps + added)
         });
-        let (share, counted) = (shares.nth(0), shares.nth(1));
-        let (carry, brought) = (carry + (brought - brought * share) * steps, brought * share);
-        let mut change = applied.map_or(brought * steps, |[.., added]| brought * steps + added);
         let (mut soil, mut all_taken) = (s.soil(cell, rain), old.all(0.0));
         if s.features.soaks {
             let there = (old + change).max(0.0);
@@ -130,8 +119,6 @@ impl Caught {
             bed,
             gain,
             lead,
-            share,
-            counted,
             source,
             is_inside,
             velocities,
@@ -147,7 +134,7 @@ impl Caught {
     pub fn check(&self, s: &Scope, kind: Word, waving: impl FnOnce(One) -> One, fastest: &Fastest<Gpu>) -> One {
         let leaving = leaving(s, kind, [&self.velocities, &self.fluxes], self.old.max(self.depth));
         let (mut new, is_own) = (*fastest, kind.has(kind::IS_OWN));
-        new.note(self.is_inside, waving(leaving), leaving * self.counted, self.steps);
+        new.note(self.is_inside, waving(leaving), leaving, self.steps);
         for (old, new) in [(fastest.step, new.step), (fastest.wait, new.wait)] {
             old.bits().set(is_own.pick(new.bits(), old.bits()));
         }
@@ -248,8 +235,7 @@ pub fn step(s: &Scope, judges: bool) {
                     .set(is_restless(s, &spot, [patch, entry]).pick(state & !(state::IS_LIGHT | state::IS_FIT), state));
             });
         }
-        let caught @ Caught { cell, depth, gain, velocities, .. } =
-            Caught::new(s, &spot, [patch, entry], Some((kind, !state.has(state::IS_LIGHT))));
+        let caught @ Caught { cell, depth, gain, velocities, .. } = Caught::new(s, &spot, [patch, entry], Some(kind));
         let [_, _, speed2, hazard2] = caught.notes;
         let whole = (!state.has(state::IS_LIGHT)).then_or([caught.lead, speed2, hazard2].map(One::bits), || {
             let (leaving, [.., speed2, hazard2]) =

@@ -4,7 +4,6 @@ use std::array::from_fn;
 
 use ledgerline_gpu::ptx::{Place, Word};
 
-use super::films;
 use super::light::{self, Tangent};
 use super::mass::Sides;
 use super::memory::entry::{COPIES, SINCE};
@@ -109,19 +108,16 @@ impl<'a> Faces<'a> {
         let (Self { sill, cells, .. }, constants) = (self, &self.s.constants);
         let (advected, gains, own) = (momentum::advect(constants, flows, pair(cells, 0)), pair(cells, 2), flows.own);
         let advected = self.sources.map_or(advected, |sources| sources.hold(flows, advected));
-        let are_swift = films::are_swift(sill, [own, across]);
         let inertia = reaching.map(|&Reaching { reach, inertia, .. }| Inertia {
-            volume: inertia.volume.max((reach & !are_swift).select(advected.entering * kick.steps, 0.0)),
+            volume: inertia.volume.max(reach.select(advected.entering * kick.steps, 0.0)),
             ..inertia
         });
-        let [east, south] = (sill.deeper().over(constants.calm.deep_m) | are_swift).0;
+        let [east, south] = sill.deeper().over(constants.calm.deep_m).0;
         let damping = found_if(east | south, own.all(0.0), || constants.calm.damping(sill, gains));
         let pushed = momentum::push(constants, (own, advected), (sill, gains, inertia), (kick, Some(damping)));
         let both = |Pushed { velocity, lightness, .. }| kept([velocity, lightness]);
         let slowed = (east | south).then_or(both(pushed), || {
-            let (eased, volume) = inertia.map_or((pushed.lightness, sill.both()), |it| (own.all(1.0), it.volume));
-            let pushed = constants.calm.slow(pushed, sill, [own, across, eased]);
-            both(films::slow(pushed, are_swift, [own, volume, advected.entering * kick.steps]))
+            both(constants.calm.slow(pushed, sill, [own, across, reaching.map_or(pushed.lightness, |_| own.all(1.0))]))
         });
         let slowed = floats(slowed);
         Pushed { velocity: slowed[0].and(slowed[2]), lightness: slowed[1].and(slowed[3]), ..pushed }

@@ -36,9 +36,6 @@ mod twins;
 #[path = "../calm.rs"]
 mod calm;
 #[allow(dead_code, reason = "it also has what only the CPU calls")]
-#[path = "../films.rs"]
-mod films;
-#[allow(dead_code, reason = "it also has what only the CPU calls")]
 #[path = "../light.rs"]
 mod light;
 #[allow(dead_code, reason = "it also has what only the CPU calls")]
