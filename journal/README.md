@@ -187,7 +187,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [flood-shared-rows](flood-shared-rows.md) | copying less in a task, and giving its lower rows to idle workers |
 | [flood-lockstep](flood-lockstep.md) | sharing a task in bands with no halos, larger blocks for small rivers, and one node for a flood |
 | [cost-of-an-update](cost-of-an-update.md) | why rivers lost on 32 cores, a fixed grain, dry patches, idle steps, and the time to compile |
-| [slowed-films](slowed-films.md) | why a film that falls off a cliff no longer sets the step |
+| [slowed-films](slowed-films.md) | slowing a film that falls off a cliff, and why that was taken out |
 | [sudden-fronts](sudden-fronts.md) | why lone cells under a sudden front stay too fast |
 | [brief-peaks](brief-peaks.md) | why brief peaks keep their long steps |
 | [losses-from-rain](losses-from-rain.md) | losses that are taken from the rain |

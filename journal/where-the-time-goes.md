@@ -147,7 +147,7 @@ The cluster took it back 64 s later, and no machine was sick at the end. The for
 An update takes 114 cycles, where it took 170 in the first table, and [it has no hot spot](cost-of-an-update.md#what-stands-in-the-way).
 
 **A film still sets its step.** The run's note names one cell with under 5 cm of water, at up to 12.8 m/s, for about 75% of the steps. The steps fell from 239,000 to 175,000, but the lake's true waves need only 134,000.
-So slowed waves can't help here until falling films no longer set the step, and [braking those more](light-steps-and-slowed-waves.md#cliffs) makes the foot of a cliff too slow. They are now [slowed instead](slowed-films.md).
+So slowed waves can't help here until falling films no longer set the step, and [braking those more](light-steps-and-slowed-waves.md#cliffs) makes the foot of a cliff too slow. [Slowing them](slowed-films.md) gave false peaks on long chutes.
 
 **Its rounds take twice their work.** A round took 41 ms, of which the mean machine's workers needed 19 and the busiest one's 26. Waits for the survey are now the largest, but there were only 1,541 surveys, where long batches alone would have 1,367.
 So they are probably waits for whichever machine is behind. No one machine was that: in 45 looks at the status, none was named more than six times. Two causes are likely, and neither is proved, since the trace ends about a tenth into the steps:
