@@ -63,12 +63,12 @@ So the factor that is safe gives up three quarters of the gain, and a longer chu
 
 A rule by the ground may do better, and is untried: slow a cell only where its bed's slope is far from the one that friction needs for its speed. That holds at a brink and at a toe, and never along a chute. Water there changes its speed within a few cells, which bounds the sum.
 
-The same test showed an older error. On a smooth road of 250 cells at 15%, a brief hydrograph peaks 25% higher than in short steps with no slowing, and depths are 81 mm greater. That flow is fast enough to grow roll waves, which is my guess at the cause. It was not traced.
+The same test showed an older error. On a smooth road of 250 cells at 15%, a brief hydrograph peaks 25% higher than in short steps with no slowing, and depths are 81 mm greater. 0.6.1 has 26%. Half the step leaves 7%, and a quarter of it 0.3%. That flow is fast enough to grow roll waves, which is my guess at the cause. It was not traced.
 
 ## An echo
 
 A trace of the plans showed another loss. Slowed water reports the waves of the depth from which it counts as deep, which is 0.6 of what the step allows. So a shorter step raised the signal, the clock took that for growth, and shortened the step again.
-The whole quarry in cells of 5 m hunted so for an hour, in batches of 8 steps. A signal that is no more than that echo now never counts as a rise. That flood took 13,204 steps for 19,880, in a build that also slowed films.
+The whole quarry in cells of 5 m hunted so for an hour, in batches of 8 steps. A signal that is no more than that echo now never counts as a rise. That flood takes 17,892 steps for 19,880, and took 13,204 while films were slowed too.
 
 ## What stands in the way
 
