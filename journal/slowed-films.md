@@ -63,7 +63,7 @@ So the factor that is safe gives up three quarters of the gain, and a longer chu
 
 A rule by the ground may do better, and is untried: slow a cell only where its bed's slope is far from the one that friction needs for its speed. That holds at a brink and at a toe, and never along a chute. Water there changes its speed within a few cells, which bounds the sum.
 
-The same test showed an older error. On a smooth road of 250 cells at 15%, a brief hydrograph peaks 25% higher than in short steps with no slowing, and depths are 81 mm greater. 0.6.1 has 26%. Half the step leaves 7%, and a quarter of it 0.3%. That flow is fast enough to grow roll waves, which is my guess at the cause. It was not traced.
+The same test showed an older error. On a smooth road of 250 cells at 15%, a brief hydrograph peaks 25% higher than in short steps with no slowing, and depths are 81 mm greater. 0.6.1 has 26%. Half the step leaves 7%, and a quarter of it 0.3%. The rise steepens into a bore there. That is [a known issue](../docs/limits.md), and its cause was not traced.
 
 ## An echo
 
