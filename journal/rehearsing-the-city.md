@@ -91,6 +91,9 @@ Stand-ins have a link for each pair, so their holders are no bottleneck, and the
 
 **The bands were taken back.** Their time in kernels rose as much as the run's, and the share of the cores' time that was useful stayed at two thirds. The model had given two bands 58% of a task's time each, and helpers that come at once. The host's noise may have hidden a gain, so real machines might judge otherwise.
 
+**On 64 real machines,** one run had all four changes, the bands too. `submit` took 5.7 s in place of 10, the start and the load 7.6 in place of 18, and `fetch` and `verify` 8.5 in place of 11, with no trace this time.
+Kernels had 45% of the cores' time while it stepped, against 38%. That build also had another step for films, and gave slow machines smaller shares, so it says nothing of the dealer or the bands by themselves.
+
 ## What stands in the way
 
 1. **The kernels alone need 203 s,** with the steps that a film on a cliff forces. Nothing here changes that.
