@@ -71,7 +71,7 @@ What works is geometry. A steady flow has a stream function at the corners of ce
 
 These gained little or nothing, and are out: no tilt of the level beside walls, strips that aren't raised, and the mean speed of the entering water as that of approach.
 
-With all five, those channels and a trapezoid and a parabola are within 4% at 2, 4 and 8 pixels.
+With all five, those channels and a trapezoid and a parabola are within 4.6% at 2, 4 and 8 pixels, in 36 cases at other angles.
 
 Walls that are thinner than a cell still get no line.
 
@@ -84,6 +84,7 @@ These are CPU seconds of release builds on one core, three runs in turn. The lat
 | Merewether on its pixels | 5.7 to 6.8 | 6.1 to 6.9 | 5.8 to 6.2 |
 | at 2 pixels | 1.5 to 1.6 | 1.6 to 2.0 | 1.9 to 2.1 |
 | at 4 | 0.56 to 0.61 | 0.74 to 0.77 | 0.87 to 0.96 |
+| the first 900 s of a generated town | | 5.3 to 8.3 | 5.4 to 8.5 |
 | Missoula's river at 2 pixels | 7.9 to 9.2 | 5.7 to 7.1 | 5.1 to 6.4 |
 | at 4 | 2.0 to 2.3 | 2.1 to 2.4 | 2.2 to 2.3 |
 | Malpasset at 2 pixels | 3.3 to 4.4 | 2.8 to 3.2 | 3.0 to 3.2 |
