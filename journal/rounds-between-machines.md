@@ -53,7 +53,7 @@ Two things of ours made that worse:
 | blocks of 104 in place of 128 | 9.4, 9.7 | 10.4, 12.6 |
 | 4 workers | 12.9 | 18.4 |
 
-The first pair in the first row is from the build with checks, and the last run with blocks of 128 wrote a trace. The bold rows are built, and the third came with [a fixed grain](cost-of-an-update.md). Workers [stay awake](../crates/node-io/src/vigil.rs) for 100 ms, and only while tiles come from other machines.
+The first pair in the first row is from the build with checks, and the last run with blocks of 128 wrote a trace. The bold rows are built, and the third came with [a fixed grain](cost-of-an-update.md). Workers [stay awake](../crates/node-io/src/wakefulness.rs) for 100 ms, and only while tiles come from other machines.
 
 **Sending rims ahead gained nothing.** A task that did nothing read each block's rims before a short batch's survey was read, which takes two of its five trips off the path. With nearly all batches short, on four stand-in machines,
 a storm took 5.4, 5.2 and 5.9 s without, and 5.4, 5.5 and 6.1 with. It had 64% more tasks. It was not kept.

@@ -28,6 +28,6 @@ So each law has a wetness from 0 to 1 that falls evenly, and states keep their f
 | in the kernel, at the very step | A notch changes the ground, the walls and the clock's stops, which every node must know |
 | by the surveys, which are read a batch late | It would start up to 256 steps late: 21 minutes on coarse cells |
 | going back to the restart point, to start it exactly | Each breach could cost a ninth of the run, and a kept fork would hold a start that is still ahead |
-| **reading the level after each usual batch** | It is at most 32 steps late. [Drowned banks](bugs/inputs/a-drowned-bank-splashes.md) already settle their pace in this way |
+| **reading the level after each usual batch** | It is at most 32 steps late. [Drowned banks](bugs/solver/a-drowned-bank-splashes.md) already settle their pace in this way |
 
 The price is a full wait for each batch until the last such breach has started, and no long batches. That has not been timed on many machines. Looking less often while the water is far under the level would win most of it back.

@@ -366,7 +366,9 @@ impl Coordinator {
         if run.outcome() != Some(&Outcome::Complete) {
             view.missing_tiles = match run.outcome() {
                 Some(Outcome::Failed { cause: Cause::MissingTiles, missing_tiles, .. }) => missing_tiles.clone(),
-                _ => missing::each_once([stall.missing_tiles(run, partition), self.search.vigil.tiles(run)].concat()),
+                _ => {
+                    missing::each_once([stall.missing_tiles(run, partition), self.search.disk_wait.tiles(run)].concat())
+                }
             };
         }
         if view.state == State::Stalled && !run.has_begun() && stall.lacks_only_machines(run) {
@@ -596,7 +598,7 @@ impl Coordinator {
             self.saves.interrupt();
             self.deadlock.disturb();
             self.vouching.ask_again();
-            self.search.vigil.ask_again();
+            self.search.disk_wait.ask_again();
             self.collection.count_again();
         }
         for &node in machine.folders.iter().filter(|&&node| usize::from(node) < MAX_NODES) {
@@ -719,7 +721,7 @@ impl Coordinator {
             }
             return;
         }
-        let Some(report) = self.search.vigil.hear(instance, report) else { return };
+        let Some(report) = self.search.disk_wait.hear(instance, report) else { return };
         match report {
             Report::Remains(acks) => self.search.remains_seen(node, acks),
             Report::Up(acks) => {

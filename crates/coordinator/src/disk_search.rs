@@ -14,9 +14,9 @@ use ledgerline_core::control::{Order, RunLayout};
 use ledgerline_core::manifest::Ack;
 use ledgerline_core::{NodeId, Rule, SaveId};
 
+use crate::disk_wait::{DiskWait, Fragment};
 use crate::nodes::Phase;
 use crate::run::{Change, Destination, Run};
-use crate::vigil::{Fragment, Vigil};
 use crate::{Instance, Machine, MachineId, SaveEvery};
 use folders::{Folders, layout_of, tasks, walked};
 use review::Review;
@@ -66,7 +66,7 @@ pub(crate) struct DiskSearch {
     tasks_safe: u64,
     /// The epoch whose nodes have been told which earlier saves they need.
     settled_in: Option<u64>,
-    pub vigil: Vigil,
+    pub disk_wait: DiskWait,
 }
 
 impl DiskSearch {
@@ -84,7 +84,7 @@ impl DiskSearch {
 
     /// One that has seen no folder yet.
     fn blank(trust: Trust, epoch: Epoch) -> Self {
-        let (folders, review, unusable, retried, vigil) = Default::default();
+        let (folders, review, unusable, retried, disk_wait) = Default::default();
         Self {
             trust,
             epoch,
@@ -96,7 +96,7 @@ impl DiskSearch {
             retried,
             tasks_safe: 0,
             settled_in: None,
-            vigil,
+            disk_wait,
         }
     }
 
@@ -412,10 +412,10 @@ impl DiskSearch {
         let is_later = |fragment: &Fragment| best.as_ref().is_none_or(|acks| fragment.walked > walked(acks));
         let latest = self.folders.fragments().filter(is_later).max_by_key(|fragment| fragment.walked);
         if self.may_miss_a_save(run, best.is_some(), latest.is_some()) {
-            self.vigil.keep(run, latest);
+            self.disk_wait.keep(run, latest);
             return false;
         }
-        self.vigil.end(run);
+        self.disk_wait.end(run);
         if !run.nodes.all_up() {
             return false;
         }

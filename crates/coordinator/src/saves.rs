@@ -13,9 +13,9 @@ use crate::clock::doubled;
 use crate::commit_test::readers_behind;
 use crate::delay::{Cause, Delay};
 use crate::interval::Situation;
-use crate::lull::Lull;
 use crate::pause::Pause;
 use crate::run::{Change, Run};
+use crate::save_delay::SaveDelay;
 use crate::trouble::{Trouble, give_up_new_shares};
 use crate::walks::ADVICE;
 use crate::{Action, MachineId, SaveEvery, Time, reach};
@@ -88,7 +88,7 @@ pub(crate) struct Saves {
     behind: BTreeMap<NodeId, Position>,
     /// When a save is tried in any case. What they lacked may be redone although their prefixes stand still.
     behind_until: Time,
-    lull: Lull,
+    save_delay: SaveDelay,
     /// Whether work has been lost since the last save that came in its own time, and whether all nodes have run since.
     has_lost_work: bool,
     has_recovered: bool,
@@ -133,7 +133,7 @@ impl Saves {
 
     /// Whether the run waits for a replay or a shift.
     pub fn awaits_replay(&self, now: Time) -> bool {
-        self.lull.lasts(now)
+        self.save_delay.lasts(now)
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -214,7 +214,7 @@ impl Saves {
 
     pub fn rolled_back(&mut self) {
         self.behind.clear();
-        self.lull = Lull::default();
+        self.save_delay = SaveDelay::default();
     }
 
     /// A node has lost its work up to `prefix`. It redoes that at least as fast as it did it, and saves wait for that. But if
@@ -227,16 +227,16 @@ impl Saves {
         let is_pressed = is_starved || run.losses.gap(now).is_some_and(|gap| gap < needed.max(run.config.patience));
         self.hurried |= take(&mut self.has_recovered) && is_pressed && run.config.save_every == SaveEvery::Auto;
         self.has_lost_work = true;
-        self.lull.extend([node], prefix, run.now(), self.unsaved_for(run.now()) + run.config.patience);
+        self.save_delay.extend([node], prefix, run.now(), self.unsaved_for(run.now()) + run.config.patience);
     }
 
     /// Tiles are about to change nodes. By the stop after the shift, most have.
     pub fn await_shift(&mut self, run: &Run, position: Position) {
-        self.lull.extend(0..run.layout().nodes(), stop_after(position), run.now(), run.config.patience);
+        self.save_delay.extend(0..run.layout().nodes(), stop_after(position), run.now(), run.config.patience);
     }
 
     pub fn advanced(&mut self, node: NodeId, prefix: Position) {
-        self.lull.advanced(node, prefix);
+        self.save_delay.advanced(node, prefix);
         if self.behind.get(&node).is_some_and(|&needed| prefix >= needed) {
             self.behind.remove(&node);
         }
@@ -289,7 +289,7 @@ impl Saves {
         // The share that is saved doesn't fall while the run stands still.
         let stood_still = self.unsaved_for(run.now()).saturating_sub(self.unsaved_work(run));
         if !may_wait
-            || self.lull.is_over(&mut run.clock)
+            || self.save_delay.is_over(&mut run.clock)
             || run.clock.due(self.since + self.situation(run, None).keeping_half_saved() + stood_still)
         {
             self.unsettled |= run.pause_nodes();

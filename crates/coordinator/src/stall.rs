@@ -259,7 +259,7 @@ impl Stall {
         } else if self.misses_parts() {
             Some(self.missing_parts(run).describe(run))
         } else {
-            search.vigil.reason(run).or_else(|| partition.reason(run))
+            search.disk_wait.reason(run).or_else(|| partition.reason(run))
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::lookout::Lookout;
 use crate::pumps::Pumps;
 use crate::recorder::Recorder;
 use crate::sewer::Sewerage;
-use crate::state::{Keeper, past};
+use crate::state::{StateWriter, past};
 use crate::survey::{Pending, Survey};
 use crate::tally::Sum;
 use crate::{Model, once, passed, readings};
@@ -77,7 +77,7 @@ pub struct Solve {
     is_restart_point: bool,
     lookout: Lookout,
     recorder: Recorder,
-    keeper: Keeper,
+    keeper: StateWriter,
     limits: Limits,
     breach_gauges: triggers::Gauges,
 }
@@ -123,7 +123,7 @@ impl Opening {
             late: 0,
             is_restart_point: false,
             lookout: Lookout::new(&model),
-            keeper: Keeper::new(&model),
+            keeper: StateWriter::new(&model),
             limits: Limits::default(),
             breach_gauges: Default::default(),
             model,

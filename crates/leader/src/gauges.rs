@@ -35,7 +35,7 @@ impl Live {
         self.gauges.retain(|id, _| goes_on(id));
         self.gauges.iter_mut().filter(|(id, _)| !self.runs.contains_key(id)).for_each(|(_, gauge)| gauge.pause());
         for (&id, active) in &self.runs {
-            match active.leg.reading() {
+            match active.stint.reading() {
                 Some(reading) => {
                     self.gauges.entry(id).or_default().note(reading, active.demand.cores(), active.placed.len())
                 }

@@ -14,7 +14,6 @@ mod early;
 mod files;
 mod gate;
 mod gauges;
-mod legs;
 mod losses;
 mod machines;
 mod names;
@@ -31,6 +30,7 @@ mod schedule;
 mod sessions;
 mod sick;
 mod sizes;
+mod stints;
 mod store;
 mod submit;
 mod tally;
@@ -138,7 +138,7 @@ struct Live {
     repairs: Repairs,
     proofs: HashMap<RunId, Proof>,
     spared: Spared,
-    stores: HashMap<RunId, store::Keeper>,
+    stores: HashMap<RunId, store::StoreWatch>,
     /// For the submissions that are taking a store, by its place.
     store_turns: HashMap<String, Arc<tokio::sync::Mutex<()>>>,
     /// What the queue's last decision has set cores aside for.

@@ -29,9 +29,9 @@ use super::collection::{Collected, Collection};
 use super::early::EarlyParts;
 use super::files::{Pinned, attainable, machines_with_cores, required_among};
 use super::gate::Gate;
-use super::legs::Leg;
 use super::printed::Printed;
 use super::sessions::Session;
+use super::stints::Stint;
 use super::{Leader, Live, TICK, resume, schedule};
 
 /// New lines of a run's log are committed once a second.
@@ -47,7 +47,7 @@ pub struct Active {
     /// Where its nodes are, or are going.
     pub placed: Allotment,
     pub view: View,
-    pub leg: Leg,
+    pub stint: Stint,
     /// Whether the run is stopped or queued, and its nodes only copy its save.
     pub repairs: bool,
     /// Whether its nodes have finished and hold next to no memory, so that other runs may have their room.
@@ -184,7 +184,7 @@ pub fn launch(
         demand: schedule::demand(id, run),
         placed: allotment.clone(),
         view,
-        leg: Leg::new(record, changes_count),
+        stint: Stint::new(record, changes_count),
         repairs,
         made_way: repairs,
         delivered: None,
@@ -594,7 +594,7 @@ impl Runner {
         self.leader.with(|live, _| {
             self.note_copies(live, &view);
             live.update(self.id, |active| {
-                active.leg.note(&view);
+                active.stint.note(&view);
                 active.view = view;
                 placed.is_some_and(|placed| replace(&mut active.placed, placed) != active.placed)
             });

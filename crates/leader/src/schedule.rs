@@ -118,8 +118,8 @@ impl Live {
                 memory_at_home: sizes::memory_at_home(&active.view, demand.node_size),
                 ..demand
             };
-            let leeway = active.leg.leeway(&demand, &active.view, machines.is_settled);
-            Running { demand, allotment: active.placed.clone(), pace: active.leg.pace(&active.view), leeway }
+            let leeway = active.stint.leeway(&demand, &active.view, machines.is_settled);
+            Running { demand, allotment: active.placed.clone(), pace: active.stint.pace(&active.view), leeway }
         };
         self.occupants().map(running).collect()
     }

@@ -94,7 +94,7 @@ enum Load {
 
 /// What the leader knows of one run's store, beyond the registry.
 #[derive(Default)]
-pub struct Keeper {
+pub struct StoreWatch {
     /// Dropping this ends the upload under way.
     upload: Option<DropGuard>,
     /// Counts the uploads, to tell one that was replaced.
@@ -121,7 +121,7 @@ pub struct Keeper {
     awaited_since: Option<Instant>,
 }
 
-impl Keeper {
+impl StoreWatch {
     /// Forgets what held only until the run ended, or until it was resumed.
     fn follow(&mut self, run: &Run) {
         match run.ending() {
@@ -173,7 +173,7 @@ fn is_time(run: &Run, store: &RunStore) -> bool {
 }
 
 impl Live {
-    fn keeper(&mut self, id: RunId) -> &mut Keeper {
+    fn keeper(&mut self, id: RunId) -> &mut StoreWatch {
         self.stores.entry(id).or_default()
     }
 
@@ -258,7 +258,7 @@ impl Leader {
     /// It replaces any upload under way. The channel closes when it is over.
     fn begin_upload(
         self: &Arc<Self>,
-        keeper: &mut Keeper,
+        keeper: &mut StoreWatch,
         id: RunId,
         store: RunStore,
         load: Load,

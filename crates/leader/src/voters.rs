@@ -39,7 +39,7 @@ struct Conduct {
 
 /// A machine's claim to a vote, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Claim {
+enum Candidacy {
     Sitting,
     /// It has a vote, and has not been away for long.
     Silent,
@@ -51,7 +51,7 @@ enum Claim {
     Gone,
 }
 
-impl Claim {
+impl Candidacy {
     fn of(Conduct { votes, answers, away, is_unfit, is_on_notice }: Conduct, replace_after: Duration) -> Option<Self> {
         match (votes, answers) {
             (_, true) if is_on_notice => votes.then_some(Self::Going),
@@ -73,25 +73,25 @@ impl Claim {
 ///
 /// A change commits only with a majority of the new voters, and can't be taken back. So there is no choice unless most
 /// of them answer, or while nearly all machines are on notice.
-fn choose_voters<T: Ord + Copy>(mut candidates: Vec<(Claim, T, Zone)>, most: usize) -> Option<Vec<T>> {
+fn choose_voters<T: Ord + Copy>(mut candidates: Vec<(Candidacy, T, Zone)>, most: usize) -> Option<Vec<T>> {
     candidates.sort_unstable();
-    let count = |is: &dyn Fn(Claim) -> bool| candidates.iter().filter(|(claim, ..)| is(*claim)).count();
-    if count(&|claim| claim == Claim::Going) > 0 && count(&|claim| claim < Claim::Going) < 2 {
+    let count = |is: &dyn Fn(Candidacy) -> bool| candidates.iter().filter(|(claim, ..)| is(*claim)).count();
+    if count(&|claim| claim == Candidacy::Going) > 0 && count(&|claim| claim < Candidacy::Going) < 2 {
         return None;
     }
-    let seats = voters_among(count(&|claim| claim < Claim::Unfit).max(3), most);
+    let seats = voters_among(count(&|claim| claim < Candidacy::Unfit).max(3), most);
     // Each seat goes to the zone that has the fewest so far.
     let mut chosen = Vec::new();
-    let seats_of = |chosen: &[(Claim, T, Zone)], zone| chosen.iter().filter(|voter| voter.2 == zone).count();
+    let seats_of = |chosen: &[(Candidacy, T, Zone)], zone| chosen.iter().filter(|voter| voter.2 == zone).count();
     while let Some(at) = (0..candidates.len()).filter(|_| chosen.len() < seats).min_by_key(|&at| {
         let (claim, _, zone) = candidates[at];
-        (claim.max(Claim::New), seats_of(&chosen, zone))
+        (claim.max(Candidacy::New), seats_of(&chosen, zone))
     }) {
         chosen.push(candidates.remove(at));
     }
     // Three votes in three zones outlive the loss of any, where five with three in one zone would not.
     let any_may_go =
-        |chosen: &[(Claim, T, Zone)]| chosen.iter().all(|&(.., zone)| 2 * seats_of(chosen, zone) < chosen.len());
+        |chosen: &[(Candidacy, T, Zone)]| chosen.iter().all(|&(.., zone)| 2 * seats_of(chosen, zone) < chosen.len());
     if !any_may_go(&chosen) && chosen.get(..3).is_some_and(any_may_go) {
         chosen.truncate(3);
     }
@@ -165,7 +165,7 @@ impl Leader {
                 is_on_notice: live.session(id).is_some_and(|it| it.is_on_notice())
                     && !(id == self.id && live.leads_on(id)),
             };
-            let claim = Claim::of(conduct, self.policy.replace_voter)
+            let claim = Candidacy::of(conduct, self.policy.replace_voter)
                 .filter(|_| machine.standing == Standing::Active && !machine.profile.no_vote)?;
             // Those that have failed take turns.
             Some((
@@ -181,14 +181,14 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
-    use super::Claim::{Going, Gone, New, Silent, Sitting, Unfit};
+    use super::Candidacy::{Going, Gone, New, Silent, Sitting, Unfit};
     use super::*;
 
-    fn choose(claims: &[Claim], most: usize) -> Option<Vec<usize>> {
+    fn choose(claims: &[Candidacy], most: usize) -> Option<Vec<usize>> {
         choose_voters(claims.iter().zip(0..).map(|(&claim, at)| (claim, at, Zone::Alone(at as u64))).collect(), most)
     }
 
-    fn in_zones(zones: &[&[Claim]]) -> Vec<u64> {
+    fn in_zones(zones: &[&[Candidacy]]) -> Vec<u64> {
         let machines = (0..).zip(zones).flat_map(|(zone, claims)| claims.iter().map(move |&claim| (claim, zone)));
         let candidates = machines.zip(0..).map(|((claim, zone), at)| (claim, (at, zone), Zone::Named(zone))).collect();
         let mut chosen = Vec::from_iter(choose_voters(candidates, 5).unwrap().into_iter().map(|(_, zone)| zone));
@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn a_founder_keeps_its_vote_between_enrolling_and_connecting() {
         let minute = Duration::from_secs(60);
-        let claim = |votes, away| Claim::of(Conduct { votes, away, ..Conduct::default() }, minute);
+        let claim = |votes, away| Candidacy::of(Conduct { votes, away, ..Conduct::default() }, minute);
         assert_eq!(claim(true, None), Some(Silent));
         assert_eq!(claim(false, None), None);
         assert_eq!(claim(true, Some(minute / 2)), Some(Silent));

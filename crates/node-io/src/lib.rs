@@ -33,7 +33,7 @@ mod spare;
 mod start;
 mod team;
 mod trace;
-mod vigil;
+mod wakefulness;
 mod window;
 mod worker;
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::team::Mates;
-use crate::{pieces, spare, vigil};
+use crate::{pieces, spare, wakefulness};
 
 /// A worker that has been stuck for this long looks for a part whose own worker has lost its core.
 const SPIN: Duration = Duration::from_micros(150);
@@ -134,7 +134,7 @@ impl<'a, P> Crew<'a, P> {
                 moved_at = now;
             } else if waited < SEARCH {
                 (0..16).for_each(|_| std::hint::spin_loop());
-            } else if waited < vigil::OWN.extend(YIELD, self.began) {
+            } else if waited < wakefulness::OWN.extend(YIELD, self.began) {
                 std::thread::yield_now();
             } else {
                 std::thread::sleep(NAP);

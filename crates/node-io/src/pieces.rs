@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::printing::Voice;
 use crate::process::Process;
 use crate::team::Mates;
-use crate::vigil;
+use crate::wakefulness;
 use crate::worker::LONGEST_POLL;
 
 thread_local! {
@@ -192,7 +192,7 @@ impl Drop for Finisher<'_> {
         }
         let began = Instant::now();
         while offer.unfinished.load(Acquire) > 0 {
-            if began.elapsed() < vigil::OWN.extend(LONGEST_POLL, began) {
+            if began.elapsed() < wakefulness::OWN.extend(LONGEST_POLL, began) {
                 thread::yield_now();
                 (0..128).for_each(|_| std::hint::spin_loop());
             } else {

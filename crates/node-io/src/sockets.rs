@@ -20,7 +20,7 @@ use crate::codec::{Frame, Inbox, Outbox};
 use crate::loss::LossMeter;
 use crate::packing::{History, Room};
 use crate::sharing::{Address, Loans};
-use crate::vigil;
+use crate::wakefulness;
 
 const SCRATCH_BYTES: usize = 128 << 10;
 /// How many reads one connection gets before the node hears of what has arrived.
@@ -188,7 +188,7 @@ impl Sockets {
             if let Message::Have(_, version, _) = &message {
                 hold.arrived(version.bytes().len());
                 if encrypted {
-                    vigil::OWN.renew(Instant::now());
+                    wakefulness::OWN.renew(Instant::now());
                 }
             }
             self.events.push(LinkEvent::Received(*peer, token, message));

@@ -14,7 +14,7 @@ use crate::kernel::{Failure, Kernel, Runner};
 use crate::pace::{PaceMeter, Sample};
 use crate::process::{Locked, PLENTY_READY, Process, State, UNKNOWN_TASK_TIME};
 use crate::pump::GATHER;
-use crate::{crash, pieces, spare, trace, vigil};
+use crate::{crash, pieces, spare, trace, wakefulness};
 
 const LEAST_STACK: u64 = 64 << 20;
 const MOST_STACK: u64 = 1 << 30;
@@ -76,7 +76,7 @@ impl Hand {
 
     fn patience(&self) -> Duration {
         match self.longest * POLL_FOR_TASKS {
-            usual if usual > SHORTEST_POLL => vigil::OWN.extend(usual.min(LONGEST_POLL), Instant::now()),
+            usual if usual > SHORTEST_POLL => wakefulness::OWN.extend(usual.min(LONGEST_POLL), Instant::now()),
             _ => SHORTEST_POLL,
         }
     }

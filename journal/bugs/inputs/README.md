@@ -3,7 +3,6 @@
 - [A VRT's labels lost to its tiles'](a-vrts-labels-lost.md)
 - [A converted line could differ between processors](lines-differed-between-processors.md)
 - [A doubled line measured nothing, and a line lay 336 m off](lines-doubled-or-misplaced.md)
-- [A drowned bank that goes at once splashes](a-drowned-bank-splashes.md)
 - [A factor in words was dropped from a heading](a-factor-in-words-was-dropped.md)
 - [A few dated frames could begin hours into the run](a-few-frames-began-late.md)
 - [A forecast's date was ignored](a-forecasts-date-was-ignored.md)

@@ -10,6 +10,7 @@
 - [A culvert got only the part of its ditch that was in one sub-grid cell](a-culvert-got-half-its-ditch.md)
 - [A culvert in a ditch was refused for cutting a bank](a-culvert-in-a-ditch-was-refused.md)
 - [A culvert's two ends cut through its dike](a-culverts-ends-cut-through-its-dike.md)
+- [A drowned bank that goes at once splashes](a-drowned-bank-splashes.md)
 - [A drowned weir at a slant dammed a river](slanting-drowned-weir-dams-a-river.md)
 - [A false alarm failed a flood](false-alarm-fails-a-flood.md)
 - [A film on soaking ground peaked by the length of a step](a-film-on-soaking-ground.md)

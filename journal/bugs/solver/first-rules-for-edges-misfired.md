@@ -32,4 +32,4 @@ The tests are `a_sill_dams_no_flat_valley_that_begins_at_a_hillside` and `test_r
 
 Banks across valleys that enter [misled the rules again](banks-opened-valleys-that-enter.md).
 
-A drowned bank that goes at once [still splashes](../inputs/a-drowned-bank-splashes.md).
+A drowned bank that goes at once [still splashes](../solver/a-drowned-bank-splashes.md).

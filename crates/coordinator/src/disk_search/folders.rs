@@ -9,8 +9,8 @@ use ledgerline_core::{NodeId, Position};
 
 use crate::MachineId;
 use crate::commit_test::readers_behind;
+use crate::disk_wait::Fragment;
 use crate::run::Run;
-use crate::vigil::Fragment;
 
 /// A node's folder on one machine.
 pub(super) type Folder = (NodeId, MachineId);

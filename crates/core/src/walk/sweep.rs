@@ -32,7 +32,7 @@ pub struct Sweep {
 
 /// The sweeps that may write a tile without the walk's visit. Any other task that writes it is never idle.
 #[derive(Clone, Copy, PartialEq)]
-struct Claim {
+struct Sweepers {
     /// The place of the writer in each of them.
     place: u32,
     series: u16,
@@ -40,7 +40,7 @@ struct Claim {
     patterns: u16,
 }
 
-impl Claim {
+impl Sweepers {
     /// No sweep claims the tile.
     const FREE: Self = Self { place: 0, series: 0, patterns: 0 };
 
@@ -134,7 +134,7 @@ pub(super) struct Sweeps {
     /// Each series' place in `series`.
     places: HashMap<u64, usize>,
     /// For each record of the [`Table`], up to the last that was declared before a pattern was learnt.
-    claims: Vec<Claim>,
+    claims: Vec<Sweepers>,
     /// How often one of those has come to this node.
     arrivals: u64,
     /// For each run of them, that count when the last of its records came.
@@ -160,8 +160,8 @@ impl Sweeps {
     }
 
     #[inline]
-    fn claim(&self, record: usize) -> Claim {
-        self.claims.get(record).copied().unwrap_or(Claim::FREE)
+    fn claim(&self, record: usize) -> Sweepers {
+        self.claims.get(record).copied().unwrap_or(Sweepers::FREE)
     }
 
     /// Has the walk visit the tasks that claim a tile, and all that use it if it `has_arrived` on this node.
@@ -177,7 +177,7 @@ impl Sweeps {
     }
 
     /// Claims the outputs of a new pattern's task. Says whether it got each, once.
-    fn stake(&mut self, tiles: &Table, accesses: &[Access], wanted: Option<Claim>) -> bool {
+    fn stake(&mut self, tiles: &Table, accesses: &[Access], wanted: Option<Sweepers>) -> bool {
         let mut has_all = true;
         for &Access { tile, mode } in accesses {
             if tile >= tiles.len() {
@@ -202,8 +202,8 @@ impl Sweeps {
 }
 
 /// The claim of one task on its outputs. Past 65,536 series, tasks have none.
-fn claim_of(series: usize, pattern: usize, place: u32) -> Option<Claim> {
-    Some(Claim { place, series: series.try_into().ok()?, patterns: 1 << pattern })
+fn claim_of(series: usize, pattern: usize, place: u32) -> Option<Sweepers> {
+    Some(Sweepers { place, series: series.try_into().ok()?, patterns: 1 << pattern })
 }
 
 impl Walk {
@@ -268,7 +268,7 @@ impl Walk {
 
     /// Whether [`Walk::skip`] would pass a task, give no tile another owner, and write only versions that follow from
     /// `claim`. A tile that is going to come to this node counts as here already.
-    fn is_idle(&self, accesses: &[Access], claim: Option<Claim>) -> bool {
+    fn is_idle(&self, accesses: &[Access], claim: Option<Sweepers>) -> bool {
         let first = accesses.iter().find(|access| access.mode.is_output());
         let (Some(first), Some(own), false) = (first, claim, self.jumps_nothing) else { return false };
         let runner = self.home(first.tile);
@@ -276,7 +276,7 @@ impl Walk {
             let state = self.tiles[tile];
             let is_claimed = || {
                 let claim = self.sweeps.claim(self.tiles.record(tile));
-                Claim { patterns: claim.patterns & own.patterns, ..claim } == own
+                Sweepers { patterns: claim.patterns & own.patterns, ..claim } == own
             };
             let is_elsewhere = state.owner != self.me && state.home != self.me;
             is_elsewhere && (!mode.is_output() || (state.owner == runner && !state.has_copy() && is_claimed()))
@@ -289,7 +289,7 @@ impl Walk {
         if known.len() == u16::BITS as usize || known.first().is_some_and(|known| known.digests.len() != tasks) {
             self.forget(series);
         }
-        self.sweeps.claims.resize(self.tiles.states.len(), Claim::FREE);
+        self.sweeps.claims.resize(self.tiles.states.len(), Sweepers::FREE);
         self.sweeps.last_arrivals.resize(self.tiles.states.len().div_ceil(RECORDS_A_RUN), 0);
         let mut last_words = vec![u32::MAX; self.sweeps.last_arrivals.len()];
         let (index, mut accesses) = (self.sweeps.series[series].patterns.len(), Vec::new());
@@ -326,7 +326,7 @@ impl Walk {
         for tile in std::mem::take(&mut self.sweeps.series[series].claimed) {
             let record = self.tiles.record(tile);
             (self.tiles.states[record].version, self.tiles.written_by[record]) = self.written_in(record);
-            self.sweeps.claims[record] = Claim::FREE;
+            self.sweeps.claims[record] = Sweepers::FREE;
         }
         self.sweeps.series[series].patterns.clear();
     }

@@ -12,7 +12,6 @@ mod digests;
 pub mod first_water;
 pub mod forcing;
 mod history;
-mod keeper;
 mod maxima;
 mod passed;
 pub mod past;
@@ -22,6 +21,7 @@ pub mod regraded;
 mod resumed;
 mod sewer;
 mod unrecorded;
+mod writer;
 
 use bytemuck::{Pod, Zeroable};
 use ledgerline_flood_io::{Readings, Scenario};
@@ -32,9 +32,9 @@ use crate::kernel::records::Line;
 use crate::kernel::{DEPTH, U, V, soil};
 use crate::tally::{LEDGER, Sum};
 use culverts::Transit;
-pub use keeper::Keeper;
 pub use passed::Totals;
 pub use resumed::Resumed;
+pub use writer::StateWriter;
 
 /// The moments' folders.
 const MOMENTS: [&str; 2] = ["fork", "end"];

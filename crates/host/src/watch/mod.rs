@@ -30,7 +30,7 @@ pub(crate) use self::calls::{Act, Use};
 pub use self::notes::Changes;
 use self::notes::{Bytes, Note, Notes};
 use self::searches::Searches;
-use self::sightings::{Found, Log, Sighting, Witness};
+use self::sightings::{Found, Log, Lookout, Sighting};
 pub(crate) use self::signals::Tracer;
 pub use self::surroundings::Surroundings;
 use crate::disk;
@@ -55,7 +55,7 @@ pub(crate) type BeHeard = Box<dyn Fn() -> io::Result<()> + Send + Sync>;
 pub(crate) fn listen_for(host: OwnedFd, tracer: &mut Tracer) -> io::Result<BeHeard> {
     let host = UnixStream::from(host);
     let log = descriptors::receive(&host)?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
-    let mut witness = Witness::new(frame::read(&mut &host, usize::MAX)?, log.into(), host.try_clone()?);
+    let mut witness = Lookout::new(frame::read(&mut &host, usize::MAX)?, log.into(), host.try_clone()?);
     listen(move |heard| witness.hear(heard), Some(host), tracer)
 }
 

@@ -109,7 +109,7 @@ enum Step {
 }
 
 /// A supervisor's end.
-pub(super) struct Witness {
+pub(super) struct Lookout {
     around: Surroundings,
     /// The working folder, the temporary one and those above them. They are there, wherever the run goes on.
     given: HashSet<PathBuf>,
@@ -125,7 +125,7 @@ pub(super) struct Witness {
     steps: HashMap<u32, Step>,
 }
 
-impl Witness {
+impl Lookout {
     pub fn new(around: Surroundings, log: File, host: UnixStream) -> Self {
         let temporary = resolved(&std::env::temp_dir());
         let given = around.working_folder.ancestors().chain(temporary.ancestors()).map(Into::into).collect();

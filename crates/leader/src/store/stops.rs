@@ -8,7 +8,7 @@ use ledgerline_coordinator::{Cause, Outcome};
 use ledgerline_registry::{Registry, Run};
 use tokio::time::{Instant, sleep};
 
-use super::{Keeper, LOOK_EVERY, unstored};
+use super::{LOOK_EVERY, StoreWatch, unstored};
 use crate::sessions::Session;
 use crate::{Leader, Live};
 
@@ -21,7 +21,7 @@ const RETRIES_FOR: Duration = Duration::from_secs(60);
 /// secures what is saved already, and the second the last save that was made with it.
 pub type Warning = (u64, bool);
 
-impl Keeper {
+impl StoreWatch {
     fn retry_now(&mut self) {
         (self.failures, self.retry_at) = (0, None);
     }
@@ -38,7 +38,7 @@ impl Live {
     pub(crate) fn is_needed_for_store(&self, registry: &Registry, session: &Session) -> bool {
         registry.runs.iter().filter(|(_, run)| unstored(run).is_some()).any(|(&id, run)| {
             self.warning(id, run, session).is_some_and(|warning| {
-                let waits = |it: &Keeper| !it.heeded.contains(&warning) || run.ending().is_some();
+                let waits = |it: &StoreWatch| !it.heeded.contains(&warning) || run.ending().is_some();
                 self.stores.get(&id).is_none_or(|keeper| waits(keeper) && keeper.failures < TRIES)
             })
         })
@@ -46,7 +46,7 @@ impl Live {
 
     /// A notice is no time for pauses.
     pub(crate) fn retry_stores(&mut self) {
-        self.stores.values_mut().for_each(Keeper::retry_now);
+        self.stores.values_mut().for_each(StoreWatch::retry_now);
     }
 
     pub(super) fn backlog(&self, id: RunId, run: &Run) -> Option<Backlog> {

@@ -2,7 +2,7 @@
 //!
 //! Water keeps its depth as the ground falls. If such a bank went faster than water can follow, it would leave a hollow,
 //! which fills from both sides and splashes above the flood. So it falls slowly, whatever its breach says. A dam, with
-//! little water below it, makes no splash and goes as it is told. See journal/bugs/inputs/a-drowned-bank-splashes.md.
+//! little water below it, makes no splash and goes as it is told. See journal/bugs/solver/a-drowned-bank-splashes.md.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};

@@ -66,7 +66,7 @@ pub struct Network<'a> {
 
 /// A face on the way along a weir.
 #[derive(Clone, Copy)]
-struct Leg {
+struct WeirFace {
     pass: Pass,
     /// Whether it is in the middle one of a ring's three laps.
     is_home: bool,
@@ -204,7 +204,7 @@ impl<'a> Network<'a> {
         let start_m = (starts_m.filter(|&at_m| at_m >= least_m && at_m + width_m <= most_m + 1e-9))
             .min_by(|a, b| (a - start_m).abs().total_cmp(&(b - start_m).abs()))
             .unwrap_or(least_m);
-        let piece = |(leg, &[from_m, to_m]): (&Leg, &[f64; 2])| {
+        let piece = |(leg, &[from_m, to_m]): (&WeirFace, &[f64; 2])| {
             let share = |at_m: f64| ((at_m - from_m) / (to_m - from_m) * 1e6).round().clamp(0.0, 1e6) / 1e6;
             let part = share(start_m)..share(most_m.min(start_m + width_m));
             Piece { weir, pass: leg.pass, part }
@@ -214,11 +214,11 @@ impl<'a> Network<'a> {
 
     /// The faces of a weir that have its two sides on theirs. A ring's come three times over, so that a gap may be
     /// anywhere on it.
-    fn way(&self, weir: usize) -> Vec<Leg> {
+    fn way(&self, weir: usize) -> Vec<WeirFace> {
         let Laid { levee, passes, .. } = &self.weirs[weir];
         let laps: &[bool] = if levee.line.first() == levee.line.last() { &[false, true, false] } else { &[true] };
-        let mut way: Vec<Leg> = Vec::new();
-        for leg in laps.iter().flat_map(|&is_home| passes.iter().map(move |&pass| Leg { pass, is_home })) {
+        let mut way: Vec<WeirFace> = Vec::new();
+        for leg in laps.iter().flat_map(|&is_home| passes.iter().map(move |&pass| WeirFace { pass, is_home })) {
             // A corner that pokes between two centres and comes back has both of them on one side.
             if way.pop_if(|last| last.pass.face.between() == leg.pass.face.between()).is_none() {
                 way.push(leg);

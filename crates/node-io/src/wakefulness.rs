@@ -13,15 +13,15 @@ use std::time::{Duration, Instant};
 const VIGIL: Duration = Duration::from_millis(100);
 
 /// That of this process.
-pub static OWN: LazyLock<Vigil> = LazyLock::new(|| Vigil { born: Instant::now(), ends: AtomicU64::new(0) });
+pub static OWN: LazyLock<Wakefulness> = LazyLock::new(|| Wakefulness { born: Instant::now(), ends: AtomicU64::new(0) });
 
-pub struct Vigil {
+pub struct Wakefulness {
     born: Instant,
     /// In microseconds from then.
     ends: AtomicU64,
 }
 
-impl Vigil {
+impl Wakefulness {
     /// A tile has come from another machine.
     pub fn renew(&self, now: Instant) {
         self.ends.store(self.clock(now + VIGIL), Relaxed);
@@ -44,9 +44,9 @@ mod tests {
     #[test]
     fn it_lasts_only_while_tiles_keep_coming() {
         let (born, usual) = (Instant::now(), VIGIL / 10);
-        let vigil = Vigil { born, ends: AtomicU64::new(0) };
-        assert_eq!(vigil.extend(usual, born), usual);
-        vigil.renew(born + VIGIL);
-        assert_eq!([3, 4].map(|halves| vigil.extend(usual, born + VIGIL * halves / 2)), [VIGIL, usual]);
+        let wakefulness = Wakefulness { born, ends: AtomicU64::new(0) };
+        assert_eq!(wakefulness.extend(usual, born), usual);
+        wakefulness.renew(born + VIGIL);
+        assert_eq!([3, 4].map(|halves| wakefulness.extend(usual, born + VIGIL * halves / 2)), [VIGIL, usual]);
     }
 }

@@ -18,7 +18,7 @@ use crate::{Model, SCHEME, recorder};
 const ACCOUNTS_A_TASK: usize = 1024;
 
 /// Keeps the fork and the end.
-pub struct Keeper {
+pub struct StateWriter {
     model: Arc<Model>,
     /// The clock at each moment that has been kept.
     clocks: Vec<Memory>,
@@ -26,7 +26,7 @@ pub struct Keeper {
     files: Vec<String>,
 }
 
-impl Keeper {
+impl StateWriter {
     /// A keeper, which does nothing unless the scenario has `keep_state`.
     pub fn new(model: &Arc<Model>) -> Self {
         Self { model: Arc::clone(model), clocks: Vec::new(), transit: Vec::new(), files: Vec::new() }

@@ -21,7 +21,7 @@ const SHARES_CORES_AFTER: Duration = Duration::from_secs(2);
 const SAVE_LIMIT: (Duration, u32) = (Duration::from_secs(60), 4);
 
 /// What this leader has seen of a run since it last started.
-pub struct Leg {
+pub struct Stint {
     launched: Instant,
     /// The tasks that were saved by then.
     saved: u64,
@@ -36,7 +36,7 @@ pub struct Leg {
     pressed_since: Option<Instant>,
 }
 
-impl Leg {
+impl Stint {
     pub fn new(record: Option<&Record>, was_resized: bool) -> Self {
         let saved = record.map_or(0, Record::floor);
         Self {
@@ -108,7 +108,7 @@ impl Live {
     /// Has a run save, stop and join the queue again.
     pub(super) fn ask_to_stop(&mut self, run: RunId, why: Why) {
         let Some(active) = self.runs.get_mut(&run).filter(|active| !active.repairs) else { return };
-        active.leg.is_stopping = true;
+        active.stint.is_stopping = true;
         active.tell(Input::GiveWay(match why {
             Why::Priority(other) => format!("saving, to give way to run {other}, which has a higher priority"),
             Why::Share(other) => format!("saving, to leave run {other} its share of the cores"),
@@ -120,7 +120,7 @@ impl Live {
     /// Sends the runs back to the queue that have lost the machines for a node count which it gave them.
     pub(super) fn undo_resizes(&self, registry: &Registry) {
         let machines = LazyCell::new(|| self.machines(registry));
-        for (&id, active) in self.runs.iter().filter(|(_, active)| active.leg.was_resized && !active.repairs) {
+        for (&id, active) in self.runs.iter().filter(|(_, active)| active.stint.was_resized && !active.repairs) {
             let Some(run) = registry.runs.get(&id).filter(|run| run.spec.options.fit_to.is_some()) else { continue };
             let kept = machines.count_to_keep(&schedule::demand(id, run));
             if let Some(nodes) = kept.filter(|&nodes| nodes != run.spec.options.nodes && machines.is_settled) {
@@ -132,11 +132,11 @@ impl Live {
 
     /// Keeps a slow save from holding up a run of higher priority.
     pub(super) fn hurry_slow_savers(&mut self, registry: &Registry) {
-        for (id, active) in self.runs.iter_mut().filter(|(_, active)| active.leg.is_stopping) {
+        for (id, active) in self.runs.iter_mut().filter(|(_, active)| active.stint.is_stopping) {
             // Once the other run has started beside it, or is gone, nobody would gain by the loss of its work.
             let is_pressed =
                 registry.runs.get(id).is_some_and(|run| self.intent.is_pressing(registry.priority_of(run)));
-            let pressed_for = active.leg.press(is_pressed && !active.made_way, Instant::now());
+            let pressed_for = active.stint.press(is_pressed && !active.made_way, Instant::now());
             let is_slight = active.view.counters.peak_memory_bytes <= active.demand.node_size.memory / SLIGHT_MEMORY;
             if pressed_for >= SHARES_CORES_AFTER && is_slight {
                 active.made_way = true;
@@ -154,9 +154,9 @@ mod tests {
 
     #[test]
     fn the_time_for_a_last_save_runs_only_while_a_higher_run_waits() {
-        let (mut leg, start) = (Leg::new(None, false), Instant::now());
+        let (mut stint, start) = (Stint::new(None, false), Instant::now());
         let looks = [(true, 0), (true, 3), (false, 4), (false, 100), (true, 101), (true, 102)];
-        let pressed = looks.map(|(is_pressed, at)| leg.press(is_pressed, start + Duration::from_secs(at)).as_secs());
+        let pressed = looks.map(|(is_pressed, at)| stint.press(is_pressed, start + Duration::from_secs(at)).as_secs());
         assert_eq!(pressed, [0, 3, 0, 0, 0, 1]);
     }
 }

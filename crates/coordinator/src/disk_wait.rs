@@ -21,7 +21,7 @@ pub(crate) struct Fragment {
 }
 
 #[derive(Default)]
-pub(crate) struct Vigil {
+pub(crate) struct DiskWait {
     since: Option<Time>,
     /// Whether the folders have been listed again after the time-out.
     searched_last: bool,
@@ -33,7 +33,7 @@ pub(crate) struct Vigil {
     must_repeat: bool,
 }
 
-impl Vigil {
+impl DiskWait {
     /// A machine has connected anew.
     pub fn ask_again(&mut self) {
         self.must_repeat = true;

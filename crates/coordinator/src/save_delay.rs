@@ -12,14 +12,14 @@ use crate::Time;
 use crate::clock::Clock;
 
 #[derive(Default)]
-pub(crate) struct Lull {
+pub(crate) struct SaveDelay {
     /// The nodes that have yet to reach these prefixes.
     awaited: BTreeMap<NodeId, Position>,
     /// When saves go on in any case.
     until: Time,
 }
 
-impl Lull {
+impl SaveDelay {
     /// Lasts until these nodes have reached `prefix` too, or for `limit`.
     pub fn extend(&mut self, nodes: impl IntoIterator<Item = NodeId>, prefix: Position, now: Time, limit: Duration) {
         self.awaited.extend(nodes.into_iter().map(|node| (node, prefix)));
