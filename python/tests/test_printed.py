@@ -8,7 +8,7 @@ import pytest
 import test_c_on_nodes
 from conftest import COMMAND, PATIENCE, compile_with
 
-# Twenty tasks print the same line, as the walk does after each. Ten are saved, and node 0 dies after five more.
+# Twenty tasks print the same line, as the walk does after each. Ten are saved, and a node dies after five more.
 STEP = f"""
 test -e killed && exit
 test $1 = 10 && until {COMMAND} status --state out --json | grep -Eq '"tasks_saved": ?10'; do sleep 0.1; done
@@ -157,10 +157,13 @@ def test_a_restart_behind_a_filter_says_that_lines_may_be_missing(scene, first, 
 
 
 def test_a_line_that_differs_after_a_restart_is_shown_however_long_the_log(scene):
+    """Only node 0's lines are shown, so it must be the one that dies. It is the one that runs the kernels."""
+
     def starts(texts):
         Path("killed").unlink(missing_ok=True)
         before = f"print(*range({texts}), sep='\\n')\nos.system('test -e killed && echo again || echo first')\n"
-        lines = lines_of(scene.script(PYTHON.replace("PURE", "False").replace("PRINT", f"pass\n{before}")))
+        text = PYTHON.replace("PURE", "False").replace("PRINT", f"os.system('touch node-$PPID')\n{before}")
+        lines = lines_of(scene.script(text.replace("sh step", "test -e node-$PPID && sh step")))
         return [line for line in lines if line in ("first", "again")]
 
     assert starts(10) == ["first", "again"]
