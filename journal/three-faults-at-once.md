@@ -125,3 +125,38 @@ The test of a very slow machine once waited in vain, on a host with about ten bu
 | its processor time, as a part of the others' | 0.19 | 0.23 | 0.30 | 0.49 | 0.75 |
 
 From about four on, the victim is not very slow, and no verdict is due. The test passed twice beside two busy loops to each core, and had not ended after 150 s beside seven. It is unchanged, so it needs a host that is not starved.
+
+## Left, taken back, and left again
+
+Floods filled 64 real machines of eight cores, six of which were held at half speed. Two of the six fell further, perhaps for other tenants. Over two runs, each was found sick three times. **This is not fixed.** It costs time, and touches no result.
+
+| found sick | machine | its kernels' speed | well again after | the least that the trials allow |
+| --- | --- | --- | --- | --- |
+| 12:21:42, in a single flood | 26 | 22% | 25 s | 14 s |
+| 12:37:06, in a catalogue | 16 | 24% | 15 s | 14 s |
+| 12:37:48 | 26 | 28% | 25 s | 24 s |
+| 12:38:59 | 16 | 16% | 25 s | 24 s |
+| 12:39:18 | 26 | 15% | not in the next 200 s | 44 s |
+| 12:41:06 | 16 | not noted | 46 s | 44 s |
+
+**What the logs show.** The leader remembered both, and doubled the probation at each relapse. But it took them back five times in six, and four times with no time for a failed trial, while they were still held at half speed.
+
+**What the code shows.** A machine is left for its speed under load: kernels below 0.3 of the usual, and a loop beside them below 0.4. It is taken back for its speed when idle, if one thread reaches 0.4. Half speed passes that by design.
+In a full cluster it then has the only free cores. A node that must move goes there with the share that it had, and a parked one is sent there with a whole share.
+
+**What a story shows.** Two of 64 machines run at 0.22 with a node, and at 0.5 without. They are left, are well after 14 s, get the parked nodes with whole shares 6 s later, and are left again 2 s after that.
+If they run at 0.22 when idle too, each is left once, and stays out. The second round costs the story 1.2 s in 300, but its restarts are free and it redoes no work, so that says little of a real run.
+
+**What is inferred.**
+
+- That the two were faster when idle. No trial's figures are logged. Their tenants may just have paused, or the slower control may have been one of the six, which lowers the bar.
+- That they passed a node to each other. The run said that no cores were free at 12:37:06 and 12:39:18, and not at 12:37:48 and 12:38:59, which are just the times when the other machine was well and should have been empty. The story covers only the parked nodes' way back.
+- That the catalogue's 15 s with no save, in which it waited for a task on machine 26, came of the same return. The whole cost was not measured.
+
+| option, none of them built | |
+| --- | --- |
+| A higher bar in the trial | Sound machines differ by up to a half, so a slower kind might never return. Busy or slow controls would still lower it |
+| A higher bar only after a relapse | It would have spared at most the last two verdicts of the six |
+| A run never goes back to a machine that it has left | A long run on few machines would lose one for good over one burst |
+| A returning node begins with a small share | It softens the stay, but the verdict goes by speed |
+| The trial's loop runs on all the machine's cores | It measures more nearly what the machine was left for, and would also catch [a quota](sick-machines.md#what-is-left). Try it first, on real machines, with each trial's figures in the log |

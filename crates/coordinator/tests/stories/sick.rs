@@ -1,5 +1,6 @@
 //! Slow machines, and what they cost a run that computes in lockstep.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_coordinator::*;
@@ -485,4 +486,46 @@ fn beside_kernels_that_dont_compute_one_failed_checkup_makes_nobody_sick() {
         }
         assert_eq!(race.found_sick(), sick);
     }
+}
+
+/// Five minutes of a flood that fills its cluster, with sick machines tried as the leader tries them. Six machines are at half
+/// speed. After a while two of those fall to 0.22 whenever they have a node, and to `when_idle` otherwise.
+fn flood_with_trials(when_idle: f64) -> Race {
+    let (mut race, mut trials, mut sick) = (Race { trips: 0.0, ..large_flood() }, Trials::default(), BTreeSet::new());
+    let halved = |machine| at(if [7, 16, 26, 35, 49, 60].contains(&machine) { 0.5 } else { 1.0 });
+    let loop_at = |speed: f64| Pace { nanos: 1000, given: (1000.0 * speed) as u64, work: (1000.0 * speed) as u64 };
+    race.go(30.0, |machine, _| halved(machine));
+    for _ in 0..2700 {
+        let known = race.found_sick().len();
+        race.tick(|machine| if [16, 26].contains(&machine) { at(0.22) } else { halved(machine) });
+        for machine in race.found_sick().split_off(known) {
+            sick.insert(machine);
+            race.stage.happen(Event::MachineSick(machine, Some(Ailment::Processor)));
+        }
+        for machine in sick.clone() {
+            let (now, own) = (race.stage.now, loop_at(if race.uses(machine) { 0.22 } else { when_idle }));
+            if trials.is_due(now, machine, Ailment::Processor) {
+                let passes = trials.processor_passes(machine, (own, vec![loop_at(1.0); 2]));
+                if trials.conclude(now, machine, passes) {
+                    sick.remove(&machine);
+                    race.stage.happen(Event::MachineSick(machine, None));
+                }
+            }
+        }
+    }
+    race
+}
+
+#[test]
+fn a_machine_that_is_very_slow_when_idle_too_is_left_only_once() {
+    let race = flood_with_trials(0.22);
+    assert_eq!((race.found_sick().len(), race.uses(16), race.uses(26)), (2, false, false));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_machine_that_is_very_slow_only_under_load_is_left_only_once() {
+    let found = flood_with_trials(0.5).found_sick();
+    assert_eq!(BTreeSet::from_iter(&found), BTreeSet::from([&16, &26]));
+    assert!(found.len() == 2, "known issue: they were found sick in this order: {found:?}");
 }
