@@ -35,7 +35,7 @@ An estimate that no removal could make room for now counts as none: `no_run_wait
 | 15% | 0.012 | 30 s | 0.9 | 25% | 65% |
 | 15% | 0.012 | 30 s | 0.45 | 8% | 6% |
 
-With 100 cells, the first is 2% too high. So the rise seems to need room to become a bore, which long steps then damp too little. That cause was not confirmed, and no fix was tried.
+With 100 cells, the first is 2% too high. So the rise seems to need room to become a bore, which long steps then damp too little. It was [traced later](bugs/solver/roll-waves-go-by-the-step.md) to roll waves, which short steps damp too much. The test adds its slope to one of 2%.
 
 ## Held
 

@@ -43,6 +43,7 @@
 - [Long steps raised a shower's peak by 28%](long-steps-raise-peaks.md)
 - [Rain just over the film peaked by the length of a step](rain-just-over-the-film.md)
 - [Rain ponded in narrow gullies beside a river's mouth](rain-ponded-in-narrow-gullies.md)
+- [Roll waves are as high as the step and the cell let them grow](roll-waves-go-by-the-step.md)
 - [Rough ground misled an outlet with no slope](rough-ground-misled-an-outlet.md)
 - [Telling a lake from a river at a free edge](pools-at-free-edges.md)
 - [The "wettest member" was not the wettest](the-wettest-member-was-not.md)
