@@ -228,6 +228,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [simulator](simulator.md) | its shape, the bugs that it found, and its long runs |
 | [one node](one-node.md) | the node as a state machine with two drivers, what that cost, and the faults planted in it |
 | [promise-check](promise-check.md) | clients' records under faults, held against each promise |
+| [last-check](last-check.md) | the same for 0.7.0, with slow machines and upgrades |
 | [breaking-0.7](breaking-0.7.md) | the last changes of 0.7 against floods, disks and names that nobody tuned on |
 | [testing-real-runs](testing-real-runs.md) | fault tests that don't race a clock |
 | [tests-that-can-fail](tests-that-can-fail.md) | old seeds, missing tools and other tests that guarded nothing |
