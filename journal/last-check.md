@@ -50,14 +50,14 @@ Seven doctorings of a record, such as another map, a missing run and a dropped l
 
 ## The records
 
-The machine had 32 cores and a load average of 30 to 170. Each seed had 200 to 300 s of faults.
+The machine had 32 cores and a load average of 30 to 170. Each seed had 150 to 300 s of faults.
 
 | seeds | code | upgrades | runs | faults | recoveries | broken |
 | --- | --- | --- | --- | --- | --- | --- |
 | 101, 102, 104 | about 66240759 | 3 | 163 | 69 | 115 | none, but see below |
 | 201, 303, 304 | with four of five voters and quotas, as they landed in 3aa9bff9 | | 232 | 86 | 153 | likewise |
 | 405 | 3146819d | 1 | 90 | 33 | 66 | none |
-| 507 | 0ef477aa | | 166 | 31 | 46 | none |
+| 507, 508 | 0ef477aa | | 229 | 46 | 66 | none |
 
 Each machine's step of an upgrade counts as a fault. The judge objected to three records, and each time the set-up was at fault:
 
