@@ -58,6 +58,7 @@ The machine had 32 cores and a load average of 30 to 170. Each seed had 150 to 3
 | 201, 303, 304 | with four of five voters and quotas, as they landed in 3aa9bff9 | | 232 | 86 | 153 | likewise |
 | 405 | 3146819d | 1 | 90 | 33 | 66 | none |
 | 507, 508 | 0ef477aa | | 229 | 46 | 66 | none |
+| 609 | 842db89a | 1 | 80 | 21 | 48 | none |
 
 Each machine's step of an upgrade counts as a fault. The judge objected to three records, and each time the set-up was at fault:
 
