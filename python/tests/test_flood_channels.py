@@ -7,7 +7,7 @@ from argparse import Namespace
 import numpy as np
 import pytest
 from conftest import COMMAND, ROOT
-from floods import CLOSED, centres, on_array, solve, write_grid
+from floods import CLOSED, centres, known_issue, on_array, solve, write_grid
 
 
 @pytest.fixture
@@ -77,6 +77,41 @@ def test_a_level_that_runs_through_nodata_at_a_slant_dams_no_subgrid_channel(deg
     level = {"line": line(24, 8), "level_m": 21.5 - 6e-4 * 24}
     flood = on_array(ground, 1 / pixels, 250, pixels, manning=0.015, inflow=[inflow], level=[level])
     assert flood.maps["depth"][abs(place - 5) < 4].mean() == pytest.approx(1.5, rel=0.05)
+
+
+def fed_by_a_level(degrees, pixels, middle_m=28.2):
+    """The discharge of a chute that begins at nodata, as a share of the critical flow that its level can drive."""
+    turn, (x, y) = np.exp(1j * np.radians(degrees)), centres(56 * pixels, 56 * pixels, 1 / pixels)
+    place, slope, head_m = (x - middle_m + 1j * (y - 28)) / turn, 5e-3, 1.5
+    ground = 20 - slope * (place.real + 24) + 6 * (abs(place.imag) > 5)
+    ground[(abs(place.real) > 24) | (abs(place.imag) > 8)] = np.nan
+
+    def line(along_m, half_m):
+        return [[middle_m + it.real, 28 + it.imag] for it in turn * (along_m + half_m * np.array([-1j, 1j]))]
+
+    keys = {
+        "level": [{"line": line(-24, 8), "level_m": 20 + head_m}],
+        "boundary": [{"line": line(24, 8), "kind": "free", "slope": slope}],
+        "section": [{"name": "middle", "line": line(5, 7)}],
+    }
+    flood = on_array(ground, 1 / pixels, 100, pixels, manning=0.015, output_every_s=10, **keys)
+    return flood.readings["sections"]["middle"][-1] / (10 * 9.81**0.5 * (2 / 3 * head_m) ** 1.5)
+
+
+@pytest.mark.parametrize(("pixels", "middle_m"), [(1, 28.8), (4, 28), (8, 28)])
+def test_a_level_in_whole_cells_along_the_grid_feeds_a_chute_its_critical_flow(pixels, middle_m):
+    assert fed_by_a_level(0, pixels, middle_m) == pytest.approx(1, abs=0.05)
+
+
+@known_issue
+@pytest.mark.parametrize("case", [(160, 8), (250, 4), (0, 4, 28.8)])
+def test_known_issue_a_level_in_subgrid_cells_that_nodata_cuts_feeds_a_chute_too_little(case):
+    assert fed_by_a_level(*case) == pytest.approx(1, abs=0.05)
+
+
+@known_issue
+def test_known_issue_a_level_at_a_slant_in_plain_cells_feeds_a_chute_too_much():
+    assert fed_by_a_level(118, 1) == pytest.approx(1, abs=0.05)
 
 
 @pytest.mark.parametrize(

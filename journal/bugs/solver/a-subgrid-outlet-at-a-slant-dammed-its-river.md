@@ -25,7 +25,21 @@ The correction of a walled outlet's width also went by cells, which are as low a
 With no correction of the width, walls were up to 9% too deep.
 
 A `[[level]]` had the same fault, since it holds the same cells. A channel of 1.5 m that ended in one stood up to 1.87 m deep, and now 1.56 m.
-Where a level feeds such a channel, it was up to 26% shallower than in plain cells, and is still up to 13% shallower at 8 pixels. I did not trace that. A held cell of a few pixels may give only 0.6 of its water in a step.
+
+## Still open: a level that feeds a chute
+
+Such a channel was up to 26% shallower than in plain cells, and after the fix still 13% at 8 pixels. I blamed the slant, and took plain cells for the truth. The test's control showed that both were wrong.
+A chute has an exact answer, the critical flow: 31.3 m³/s for a width of 10 m and a head of 1.5 m.
+
+| m³/s | plain | 2 pixels | 4 | 8 | 8, with `alpha = 0.2` |
+| --- | --- | --- | --- | --- | --- |
+| along the grid, and the held cells are whole | 31.4 | 30.6 | 30.9 | 30.7 | 30.9 |
+| along the grid, and nodata takes half of each | 31.3 | 25.6 | 25.6 | 25.3 | |
+| along the grid, and it takes 0.8 | 31.4 | 30.7 | 22.1 | 22.1 | |
+| nine angles from 8° to 310° | 30.4 to 37.5 | 28.1 to 36.0 | 25.8 to 30.1 | 24.5 to 32.5 | 27.1 to 34.9 |
+
+So sub-grid cells feed too little wherever nodata cuts the held cells. A held cell of a few pixels may give only 0.6 of its water in a step, but short steps close only a part of the gap.
+Plain cells feed too much, most near a diagonal, perhaps since the stairs are longer than their line. I traced neither. Each has a `test_known_issue_a_level_` test.
 
 ## Tests
 
