@@ -39,7 +39,18 @@ A chute has an exact answer, the critical flow: 31.3 m³/s for a width of 10 m a
 | nine angles from 8° to 310° | 30.4 to 37.5 | 28.1 to 36.0 | 25.8 to 30.1 | 24.5 to 32.5 | 27.1 to 34.9 |
 
 So sub-grid cells feed too little wherever nodata cuts the held cells. A held cell of a few pixels may give only 0.6 of its water in a step, but short steps close only a part of the gap.
-Plain cells feed too much, most near a diagonal, perhaps since the stairs are longer than their line. I traced neither. Each has a `test_known_issue_a_level_` test.
+
+Plain cells feed too much, most near a diagonal. That needs no nodata: a level on the raster's edge does it too, in either kind of cell.
+
+| share of the critical flow | 0° | 30° | 45° |
+| --- | --- | --- | --- |
+| a level on the edge, in plain cells of 1 m | 1.00 | 1.13 | 1.37 |
+| the same in cells of 0.25 m | 0.98 | 1.11 | 1.23 |
+| in cells of 1 m and 4 pixels | 0.98 | 1.12 | 1.31 |
+| in plain cells of 1 m, with a pool between the level and the chute | 0.93 | 0.91 to 0.94 | 0.97 to 1.00 |
+
+So the extra energy comes from the held cells, and not from the chute's stairs. My guess is that the head pays only for the velocity across a held cell's face, and not for that along it.
+I traced neither error in the code. Each has a `test_known_issue_a_level_` test.
 
 ## Tests
 
