@@ -19,6 +19,7 @@ A page tells what was true when it was written, and says at its top if a later o
 | [loans](loans.md) | passing large tiles between nodes of one machine without a copy |
 | [trips](trips.md) | what a flood on twelve machines waits for, and what each cure gained |
 | [where-the-time-goes](where-the-time-goes.md) | the phases, tails and waits of long floods on up to 64 machines, beside their limits |
+| [the-target](the-target.md) | the large city and a catalogue on 64 machines, with and without three faults, and a county on paper |
 | [rounds-between-machines](rounds-between-machines.md) | what a round consists of on noisy machines, blocks that follow the machines, and workers that stay awake |
 | [rehearsing-the-city](rehearsing-the-city.md) | why the large city's rounds took twice their work, what a move costs, and models of the cures |
 | [long-batches](long-batches.md) | taking a flood's survey off the critical path, and waking blocks in time |

@@ -1,5 +1,7 @@
 # Where a flood's time goes on separate machines
 
+[The target](the-target.md) has later runs.
+
 ## The questions
 
 One machine of 32 cores can stand in for eight small ones, and no more. These need real ones:

@@ -35,6 +35,7 @@
 - [An early export of a changed input was kept](early-export-of-a-changed-input.md)
 - [An old record passed for checked](an-old-record-passed-for-checked.md)
 - [An old record passed for the true one](old-record-passes.md)
+- [Copies of saves yielded without end](copies-yielded-without-end.md)
 - [Copies with many bad sectors did not mend each other](many-bad-sectors-were-not-mended.md)
 - [Copies with neighbouring bad sectors did not mend each other](neighbouring-damage-was-not-mended.md)
 - [Damage to two kinds of working copy passed, and one could not be written](working-copies-that-were-not-guarded.md)

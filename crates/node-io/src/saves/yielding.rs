@@ -25,11 +25,11 @@ const SLICE: Duration = Duration::from_millis(3);
 const LEAST_SLICE: usize = 16 << 10;
 const CATCH_UP: Duration = Duration::from_millis(8);
 
-/// The limit with which the process's last copy ended. The next begins with it, and so needs no full queue to find it.
-static LAST: Mutex<Option<f64>> = Mutex::new(None);
+/// How the process's next copy begins.
+static NEXT: Mutex<Option<Pace>> = Mutex::new(None);
 
 /// Rates are in bytes a second.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Pace {
     limit: Option<f64>,
     /// The best rate that a look has found delivered.
@@ -51,7 +51,7 @@ pub struct Yielding {
 
 impl Yielding {
     pub fn new() -> Self {
-        let pace = Pace { limit: *LAST.lock(), ..Pace::default() };
+        let pace = NEXT.lock().unwrap_or_default();
         Self { pace, looked: None, queue: Duration::ZERO, due: Instant::now() }
     }
 
@@ -64,7 +64,7 @@ impl Yielding {
         if now >= then + LOOK_EVERY {
             self.pace.adjust(delivered.saturating_sub(before) as f64 / (now - then).as_secs_f64(), self.queue);
             (self.looked, self.queue) = (Some((now, delivered)), Duration::MAX);
-            *LAST.lock() = self.pace.limit;
+            *NEXT.lock() = self.pace.of_next_copy();
         }
     }
 
@@ -86,6 +86,12 @@ impl Yielding {
 }
 
 impl Pace {
+    /// A copy begins with the last one's limit, and so needs no full queue to find it. It inherits the best rate too.
+    /// Its own would be no more than that limit, so each copy could fall to a part of the one before, without end.
+    fn of_next_copy(self) -> Option<Self> {
+        self.limit.map(|_| Self { queue: Duration::ZERO, ..self })
+    }
+
     /// A look has found this rate `delivered`, and this `queue`.
     fn adjust(&mut self, delivered: f64, queue: Duration) {
         let is_draining = queue < std::mem::replace(&mut self.queue, queue).mul_f64(0.9);
@@ -138,6 +144,18 @@ mod tests {
     #[test]
     fn a_copy_goes_on_beside_tiles_that_fill_the_link() {
         assert!(settled(1.0).0 > 0.3);
+    }
+
+    #[test]
+    fn a_queue_that_stands_through_many_saves_starves_none_of_them() {
+        let mut pace = Pace::default();
+        for copy in 0..30 {
+            for _ in 0..20 {
+                pace.adjust(pace.limit.unwrap_or(1.0), 3 * QUEUE_ALLOWED);
+            }
+            assert_eq!(pace.limit, Some(LEAST), "copy {copy}");
+            pace = pace.of_next_copy().unwrap();
+        }
     }
 
     #[test]
