@@ -64,14 +64,32 @@ Two causes are known: the starved saves, which are mended, and [a sick machine t
 **Most of the loss is the slow pace between those events, and that was not traced.** My guess is that every round waits for whichever machine is slowest just then, and that a share can't follow that.
 A machine that is stopped for 4 ms in 8 also delays each of its trips, whatever its share. A faithful stand-in needs the tunnels and the tenants, and the rehearsal had neither.
 
+## From one machine to sixteen
+
+The same machines then ran as separate clusters side by side, with the second build, at scale 16. Each run on one machine had a machine of its own, and used `run`. So the two builds ran at the same time on like machines, and not in turn on the same ones.
+
+| seconds to verified maps | `town` | `outlook` | `lowland` |
+| --- | --- | --- | --- |
+| c6fac59d on one | 347, 357, 363 | 354, 356, 384 | 263, 331, 463 |
+| one | 215, 242, 244 | 178, 188, 206 | 122, 127, 135 |
+| two | 114, 119, 126 | | |
+| four | 89, 91, 97 | | |
+| eight | 68, 73, 75 | 65 | |
+| sixteen | 44, 45, 51 | 119 and 128 in one cluster, 75 in another | 159, 160, each ending on one node |
+| times as fast on sixteen, and the goal | 7.9, 6.5 | 3.0, 9 | 2.1, 4 |
+
+Each flood had the same maps in all runs of one build. The town's 7.9 is no gain over the 4.1 to 4.6 of [an earlier cluster](where-the-time-goes.md#what-stands-in-the-way), whose machines were faster: it took 34 and 39 s there, and c6fac59d 158.
+Slower cores hide more of each trip. The forecast took twice as long in one cluster of sixteen as in that of eight, and I don't know why. The lowland is a quarter slower than on one machine, against a promise of 5%.
+
 ## A county of 125 million cells and 72 hours, on paper
 
 The city's cores spent 106 ns for each update, with all waits. A flood of like size takes that for each of its own, while a round has more work than trips.
 
 | cells, and the rain throughout | updates for each cell and hour | steps | on these 64 machines |
 | --- | --- | --- | --- |
-| 10 m, like an event of the catalogue | 220 | 120,000 | 7 minutes |
-| 3 m, taken as 3.3 times that | 730 | 410,000 | 23 minutes |
+| 20 m, like an event of the catalogue | 220 | 120,000 | 7 minutes |
+| 5 m, taken as four times that | 880 | 490,000 | 28 minutes |
+| 3 m, likewise | 1,500 | 820,000 | 47 minutes |
 | 1 m, like the city's cloudburst | 11,000 | 7.6 million | 6 hours |
 
-So the design's 30 minutes hold for cells of 3 m or more under ordinary rain, with no fault. Memory is no bound, at 140 MB of cells a machine. One film on a cliff could double any of them.
+So the design's 30 minutes hold for cells of 5 m or more under ordinary rain, with no fault. Memory is no bound, at 140 MB of cells a machine. One film on a cliff could double any of them.
