@@ -16,6 +16,7 @@
 - [A film on soaking ground peaked by the length of a step](a-film-on-soaking-ground.md)
 - [A free outlet latched shut](free-outlet-latches-shut.md)
 - [A hair between a road and its bridge opened a whole cell](a-hair-beside-a-bridge-leaked.md)
+- [A level feeds a chute too much or too little](a-level-feeds-a-chute-wrongly.md)
 - [A level held polders and rivers' flanks](a-level-held-polders-and-flanks.md)
 - [A level missed a hidden bay, and flooded a polder through a notch](a-level-missed-a-bay-and-held-a-notch.md)
 - [A level poured in behind its dike, and missed a bay](a-level-poured-in-behind-its-dike.md)
