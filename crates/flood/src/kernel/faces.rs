@@ -414,8 +414,7 @@ fn limit_held<S: Simd>(
             let held = pair(simd, part, &extras[col], [&extras[col + 1], &extras_below[col]], Extra::Held);
             let mut faces = driven(simd, layers, part);
             let is_held = faces.velocity.over(0.0).select(held[0], held[1]).over(0.0);
-            let most2 = faces.most2_from_rest(constants, staged!(simd, layers, part, across));
-            faces.most2 = is_held.select(most2, faces.most2);
+            faces.most2 = is_held.select(faces.most2.min(momentum::critical2(constants, faces.depth)), faces.most2);
             stage!(simd, layers, part, faces: most2);
         });
     }

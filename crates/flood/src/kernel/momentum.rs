@@ -376,17 +376,6 @@ pub fn critical2<T: Copy + Mul<Output = T> + Mul<f32, Output = T>>(constants: &C
     (energy * constants.weir) * (energy * energy)
 }
 
-impl<S: Simd, const N: usize> Driven<S, N> {
-    /// Their greatest fluxes, squared, if still water feeds them and flows on with a velocity [across](Flows::across) them.
-    ///
-    /// It is the whole flow that can't pass the critical one. Otherwise each stair of a slanting level would give that much.
-    #[inline(always)]
-    pub fn most2_from_rest(&self, constants: &Constants, across: Lanes<S, N>) -> Lanes<S, N> {
-        let own2 = self.velocity.mul_add(self.velocity, LEAST_SPEED_M_S * LEAST_SPEED_M_S);
-        self.most2.min(critical2(constants, self.depth) * (own2 / across.mul_add(across, own2)))
-    }
-}
-
 /// Finds what the flows around some faces give them, given the depths before and after.
 #[inline(always)]
 pub fn advect<S: Simd, const N: usize>(

@@ -131,16 +131,15 @@ impl<'a> Faces<'a> {
         own.and(own) + east.and(south)
     }
 
-    fn limited(&self, faces: Driven<Gpu, 2>, across: Two) -> Driven<Gpu, 2> {
+    fn limited(&self, faces: Driven<Gpu, 2>) -> Driven<Gpu, 2> {
         let in_line = [self.flows.parallel[0], self.flows.parallel[1]];
-        self.sources.map_or(faces, |sources| sources.limit(self.s, faces, (in_line, across), pair(&self.cells, 1)))
+        self.sources.map_or(faces, |sources| sources.limit(self.s, faces, in_line, pair(&self.cells, 1)))
     }
 
     fn plain(&self, wait: &Wait, kick: &Kick) -> Rubbed {
         let (Self { flows, sill, cells, .. }, constants, across) = (self, &self.s.constants, self.flows.across());
         let (pushed, in_line) = (self.push(flows, across, kick, None), [flows.parallel[0], flows.parallel[1]]);
-        let driven =
-            self.limited(momentum::drive(constants, (pushed, in_line), (sill, pair(cells, 3), None), wait).0, across);
+        let driven = self.limited(momentum::drive(constants, (pushed, in_line), (sill, pair(cells, 3), None), wait).0);
         let n2 = self.roughness() * pushed.lightness;
         (driven, driven.rub(constants, [flows.own, across], n2 * kick.steps, wait), pushed, n2.all(1.0))
     }
@@ -153,7 +152,7 @@ impl<'a> Faces<'a> {
         let approach = reach.select(walls::approach2(sill, across.mul_add(across, own * own)).sqrt(), 0.0);
         let in_line = [0, 1].map(|side| flows.parallel[side].abs().max(approach));
         let water = (&sill.flattened(reach), pair(cells, 3), None);
-        let faces = self.limited(momentum::drive(constants, (pushed, in_line), water, wait).0, across);
+        let faces = self.limited(momentum::drive(constants, (pushed, in_line), water, wait).0);
         let depth = (reach & faces.depth.over(0.0)).select(walls::rubbed(sill, faces.depth), faces.depth);
         let n2 = self.roughness() * pushed.lightness;
         let mut friction = Driven { depth, ..faces }.rub(constants, [own, across], n2 * kick.steps, wait);

@@ -118,18 +118,12 @@ impl Beside {
         Advected { brought: is_held.select(-flows.own * flows.own_flux.abs(), advected.brought), ..advected }
     }
 
-    /// It needs the velocities `in_line` and `across`, and the `beds`.
-    pub fn limit(
-        &self,
-        s: &Scope,
-        faces: Driven<Gpu, 2>,
-        (in_line, across): ([Two; 2], Two),
-        beds: [Two; 2],
-    ) -> Driven<Gpu, 2> {
+    /// It needs the velocities `in_line`, and the `beds`.
+    pub fn limit(&self, s: &Scope, faces: Driven<Gpu, 2>, in_line: [Two; 2], beds: [Two; 2]) -> Driven<Gpu, 2> {
         let most2 = found_if(self.are_some, faces.most2, || {
             let (source, is_forward) = (self.upwind(faces.velocity), faces.velocity.over(0.0));
             let at_most = |most2: Two, energy| most2.min(momentum::critical2(&s.constants, energy));
-            let most2 = source.has_mark(IS_HELD).select(faces.most2_from_rest(&s.constants, across), faces.most2);
+            let most2 = source.has_mark(IS_HELD).select(at_most(faces.most2, faces.depth), faces.most2);
             let (behind, fall) = (is_forward.select(in_line[0], -in_line[1]).max(0.0), beds[0] - beds[1]);
             let head = behind * behind * (0.5 / GRAVITY) as f32 + is_forward.select(fall, -fall).max(0.0);
             (source.has_mark(IS_POURED) & faces.depth.over(0.0)).select(at_most(most2, faces.depth + head), most2)
