@@ -50,7 +50,7 @@ The emulator runs the same text, a warp at a time. It refuses what a card would 
 
 ## What has been checked
 
-**No card has run this code.** All six requests for an H200 were turned down for want of a free one. So none of the three goals for speed is measured,
+**No card has run this code.** All thirteen requests for an H200 were turned down for want of a free one. So none of the three goals for speed is measured,
 and `driver.rs` has never met a driver. It makes the prototype's kinds of calls, and more for graphs and events.
 
 - In the emulator, all result files and all tiles have the CPU's bytes in `tests/solver/gpu.rs`.

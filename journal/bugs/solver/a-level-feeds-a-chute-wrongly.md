@@ -27,7 +27,7 @@ On a true diagonal all held cells are cut alike, so their place matters. Moving 
 
 `limit_held` limits each face of a held cell by itself. The stairs of a diagonal are √2 times as long as the channel is wide, and so is a slanting cut along the raster's edge.
 
-The trial multiplied `critical2` there, and in the GPU's `Beside::limit`, by u² / (u² + v²), where u is the face's pushed velocity and v is `across`. So it is the whole speed that can't pass the critical one, and slow water is not limited.
+The trial, 87bfd1c2, multiplied `critical2` there, and in the GPU's `Beside::limit`, by u² / (u² + v²), where u is the face's pushed velocity and v is `across`. So it is the whole speed that can't pass the critical one, and slow water is not limited.
 A tide on a clipped beach changed by 0.04 mm. The flood crate's 343 tests passed, with the GPU's twins, and so did the Python tests of levels and channels.
 A fast current along a level, a real GPU, the speed and the other suites were not tested.
 
