@@ -31,22 +31,31 @@ pub fn large(mib: u64, rounds: usize) -> List {
 }
 
 /// Submits a run that does not fit beside a small one. The large one must fail with `words`, and the small one not.
-fn only_the_large_run_fails(prepare: impl FnOnce(&Scene), options: &str, words: &[&str]) {
+///
+/// If it is another user's, the rule that shares the disks may see it first, and then names its owner instead.
+fn only_the_large_run_fails(prepare: impl Fn(&Scene), options: &str, words: &[&str]) {
+    fails_beside_a_small_run("ana", &prepare, options, words);
+    fails_beside_a_small_run("ben", &prepare, options, words);
+}
+
+fn fails_beside_a_small_run(owner: &str, prepare: impl FnOnce(&Scene), options: &str, words: &[&str]) {
     let (scene, list) = (Scene::new(), List::ring(3, 4096, 2000));
     let (cluster, disks) = small_cluster(&scene);
     scene.model("small", &list, 100, "");
     prepare(&scene);
     let patience = "--nodes 3 --save-every 0.2 --stall-timeout 5";
     cluster.json("ana", &format!("submit {patience} ./small"));
-    cluster.json("ben", &format!("submit {patience} {options} ./large").replace("  ", " "));
-    cluster.ask("ben", "wait 2").says(1, words);
+    cluster.json(owner, &format!("submit {patience} {options} ./large").replace("  ", " "));
+    let ended = cluster.ask(owner, "wait 2");
+    let is_stopped_for_ana = owner == "ben" && ended.output.contains("are for other users");
+    ended.says(1, if is_stopped_for_ana { &["the disks are nearly full", "ben holds"] } else { words });
 
     let saves = || cluster.json("ana", "ps 1 --json")["saves"].as_u64().unwrap();
     let before = saves();
     wait_for("the small run to save again", || (saves() > before + 1).then_some(()));
     fs::remove_dir(scene.path("small.d/brake")).unwrap();
     cluster.ask("ana", "wait 1 --out out").right(&list);
-    cluster.ask("ben", "rm 2").says(0, &[]);
+    cluster.ask(owner, "rm 2").says(0, &[]);
     let taken = |machine| ["runs", "files"].map(|it| size_of_tree(&disks.path(&format!("cluster/m{machine}/{it}"))));
     wait_for("its room to be free", || (0..3).flat_map(taken).all(|bytes| bytes < MIB).then_some(()));
 }
