@@ -1,6 +1,6 @@
 //! Showing [`Disks`] who holds what, and carrying out its decisions. Also the admin's limits.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_api::limits::{Footprint, Limit};
@@ -29,6 +29,8 @@ pub struct Holdings {
     disks: Disks,
     /// What each run's folders and processes take of all machines.
     measured: HashMap<RunId, Footprint>,
+    /// The runs that were complete at each of the last three surveys, the oldest first.
+    complete: VecDeque<HashSet<RunId>>,
 }
 
 impl Holdings {
@@ -63,8 +65,14 @@ impl Holdings {
         registry.runs.iter().filter(|(_, run)| has_room(run)).map(|(&id, run)| self.tenant(id, run)).collect()
     }
 
+    /// Short runs can follow each other faster than the disks are measured, so the newest results count by themselves.
     pub fn budget(&self, registry: &Registry) -> Budget {
-        self.disks.budget(&self.started(registry))
+        let mut budget = self.disks.budget(&self.started(registry));
+        let is_new = |id| self.complete.front().is_some_and(|known| !known.contains(id));
+        for (_, run) in registry.runs.iter().filter(|(id, run)| run.is_complete() && is_new(id)) {
+            budget.charge(own_files(run).map(|blob| with_copies(blob, run)).fold(0, u64::saturating_add));
+        }
+        budget
     }
 
     /// Why a queued run waits for room, if it does.
@@ -115,6 +123,9 @@ impl Live {
             }
         }
         self.holdings.measured = measured;
+        let complete = &mut self.holdings.complete;
+        complete.push_back(registry.runs.iter().filter(|(_, run)| run.is_complete()).map(|(&id, _)| id).collect());
+        complete.drain(..complete.len().saturating_sub(3));
         let (free, total) = self.room(registry);
         let survey = Survey { free, total, held: self.held(registry), limits: registry.limits.clone() };
         let started = self.holdings.started(registry);

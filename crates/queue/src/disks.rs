@@ -163,6 +163,11 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// Takes off `bytes` that the survey may have missed.
+    pub fn charge(&mut self, bytes: u64) {
+        self.usable = self.usable.saturating_sub(bytes);
+    }
+
     /// Sets aside what a run that starts is expected to take.
     pub fn admit(&mut self, tenant: Tenant) {
         self.promise(tenant, self.survey.believed(tenant.needs));
