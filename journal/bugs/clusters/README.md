@@ -62,6 +62,7 @@
 - [Programs restored without their modes failed every run](restored-files-without-modes.md)
 - [Results that only salvage could give were lost](results-that-only-salvage-could-give.md)
 - [Results waited on a Slurm job's disks until its last 25 seconds](results-waited-for-a-jobs-end.md)
+- [Short runs outran the survey of the disks](short-runs-outran-the-survey-of-disks.md)
 - [Slurm's warning killed the cluster](slurms-warning-killed-the-cluster.md)
 - [Submissions and results were confirmed with too few copies](confirmed-with-too-few-copies.md)
 - [Surplus copies of results stayed until `rm`](surplus-copies-of-results.md)
