@@ -246,7 +246,7 @@ A page tells what was true when it was written, and says at its top if a later o
 
 ## Bugs
 
-Each page has the cause, the fix and the test. [The known issues](../docs/limits.md#known-issues) are those that are open.
+Each page has the cause, the fix and the test. [The known issues](../README.md#known-issues) are those that are open.
 
 | area | subject |
 | --- | --- |

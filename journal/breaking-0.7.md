@@ -23,7 +23,7 @@ An estimate that no removal could make room for now counts as none: `no_run_wait
 
 **Shortening the age of results** removes at once those that are older already, as its code shows. The manual said that setting it never does.
 
-**A bore on a long street is too high,** and was in 0.6.1. It is [a known issue](../docs/limits.md#floods). These have 250 cells of 2 m and the same inflow:
+**A bore on a long street is too high,** and was in 0.6.1. It is [a known issue](../README.md#floods). These have 250 cells of 2 m and the same inflow:
 
 | slope | n | rise | `alpha` | discharge, too high by | depth |
 | --- | --- | --- | --- | --- | --- |

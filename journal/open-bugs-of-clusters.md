@@ -1,6 +1,6 @@
 # Open bugs of clusters
 
-None of these computes a wrong result. No fix was built, and the causes come from reading the code and the logs. [The README](../docs/limits.md#known-issues) names their tests,
+None of these computes a wrong result. No fix was built, and the causes come from reading the code and the logs. [The README](../README.md#known-issues) names their tests,
 and lists the other open bugs. For their causes, see [the admitted losses](admitted-losses.md) and [witnesses](witnesses.md).
 
 ## A leader without the store's mount

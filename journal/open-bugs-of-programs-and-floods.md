@@ -1,6 +1,6 @@
 # Open bugs of programs and floods
 
-These are open in 0.6.1. [The README](../docs/limits.md#known-issues) names their tests, and lists the other open bugs, whose causes are on their own pages.
+These are open in 0.6.1. [The README](../README.md#known-issues) names their tests, and lists the other open bugs, whose causes are on their own pages.
 Only one assertion of each may fail, so a broken set-up doesn't pass for the bug.
 
 Models that read the README's limits and the history found them. Each gives a wrong answer with exit code 0.

@@ -1,7 +1,7 @@
 # A verdict on each loss and wrong result of 0.6.1
 
 These are the known issues of 0.6.1 that lost data (L) or gave a wrong result that passed for right (W), and those that models found after its release.
-A fixed one names a test. One with no fix links the argument, and is a line of [the manual's limits](../docs/limits.md#limits). A model matched the rows to their tests by reading, and did not repeat each fix's own trials.
+A fixed one names a test. One with no fix links the argument, and is a line of [the manual's limits](../docs/limits.md). A model matched the rows to their tests by reading, and did not repeat each fix's own trials.
 
 ## Programs
 
@@ -68,7 +68,7 @@ All are wrong results.
 
 | what happened | verdict |
 | --- | --- |
-| Walls at a slant | Fixed: `a_long_channel_between_walls_has_its_normal_depth_at_any_angle`. [Known issues](../docs/limits.md#floods) has what is left of it |
+| Walls at a slant | Fixed: `a_long_channel_between_walls_has_its_normal_depth_at_any_angle`. [Known issues](../README.md#floods) has what is left of it |
 | Smooth banks at a slant | Fixed: `a_long_channel_between_smooth_banks_has_its_normal_depth_at_any_angle` |
 | First depths | Fixed: `a_lake_stays_level_whatever_the_pixels_and_the_cells` |
 | A first level fills a polder | Fixed: `test_a_polder_is_in_doubt_and_both_printed_lines_settle_it`, `test_a_polder_behind_a_flap_is_in_doubt_and_both_printed_lines_settle_it`. [No fix](joined-ground.md) for one that is just like a tidal basin |

@@ -1,4 +1,4 @@
-//! Holds the known issues in docs/limits.md to the tests that show them.
+//! Holds the known issues in README.md to the tests that show them.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -20,7 +20,7 @@ fn the_docs_list_exactly_the_tests_that_are_expected_to_fail() {
             tests.extend(names(&fs::read_to_string(path).unwrap(), ["fn known_issue_", "def test_known_issue_"]));
         }
     }
-    let page = fs::read_to_string(root.join("docs/limits.md")).unwrap();
+    let page = fs::read_to_string(root.join("README.md")).unwrap();
     let (_, issues) = page.split_once("## Known issues").unwrap();
     let listed = names(issues, ["`known_issue_", "`test_known_issue_"]);
     assert_eq!(Vec::from_iter(tests.symmetric_difference(&listed)), [""; 0], "each must be in both places");

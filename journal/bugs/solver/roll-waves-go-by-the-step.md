@@ -87,4 +87,4 @@ It was left out, and the tests were not run on it. It costs a town 12% more step
 ## What stands in the way
 
 An answer that depends on neither step nor cell needs a term that limits roll waves, such as an eddy viscosity fitted to measured ones, and cells small enough to resolve it.
-Until then [the manual](../../../docs/limits.md#floods) says not to rely on such a peak. `test_known_issue_a_bore_on_a_long_street_is_too_high` checks only the step's part, and "too high" in its name means against short steps.
+Until then [the manual](../../../README.md#floods) says not to rely on such a peak. `test_known_issue_a_bore_on_a_long_street_is_too_high` checks only the step's part, and "too high" in its name means against short steps.
