@@ -22,12 +22,15 @@ impl Edition {
     pub const OF_0_6_1: Self = Self(2);
     /// The first in which a hash covers each value's class.
     pub const OF_0_7: Self = Self(3);
+    /// Its floods have other levels, walls, breaches and sewers.
+    pub const OF_0_8: Self = Self(4);
     /// That of new runs.
-    pub const CURRENT: Self = Self::OF_0_7;
+    pub const CURRENT: Self = Self::OF_0_8;
 
     /// That of the runs that a release began. Records and reports name theirs from 0.7 on.
     pub fn of_release(release: &str) -> Self {
         match release {
+            "0.7.0" => Self::OF_0_7,
             "0.6.1" => Self::OF_0_6_1,
             "0.6.0" => Self::OF_0_6_0,
             _ if (1..=5).any(|minor| release.starts_with(&format!("0.{minor}."))) => Self::UP_TO_0_5,
@@ -44,7 +47,7 @@ impl Edition {
     pub fn differs_in(self, part: Changed) -> bool {
         self < match part {
             Changed::PureKernels => Self::OF_0_6_1,
-            Changed::FloodSolver => Self::OF_0_7,
+            Changed::FloodSolver => Self::OF_0_8,
         }
     }
 }

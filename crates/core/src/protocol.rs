@@ -23,6 +23,8 @@ thread_local! {
 impl Protocol {
     /// That of 0.7, and the first that later releases speak too.
     pub const FIRST: Self = Self(11);
+    /// That of 0.8.
+    pub const OF_0_8: Self = Self(12);
 
     /// The edition by which a run of this protocol computes. A release that adds an edition adds a protocol too.
     pub fn edition(self) -> Edition {
@@ -101,7 +103,7 @@ impl Build {
     /// That of these sources.
     pub const COMPILED: Self = Self {
         release: env!("CARGO_PKG_VERSION"),
-        protocols: Protocols { oldest: Protocol::FIRST, newest: Protocol(11) },
+        protocols: Protocols { oldest: Protocol::FIRST, newest: Protocol::OF_0_8 },
     };
 
     /// That of this process.
