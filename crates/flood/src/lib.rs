@@ -70,7 +70,7 @@ use solve::Opening;
 use state::{Resumed, Totals};
 
 /// The version of the scheme and of its tiles. It is in the list's hash, so no run continues another scheme's save.
-pub const SCHEME: u32 = 10;
+pub const SCHEME: u32 = 11;
 /// The acceleration of gravity in m/s².
 const GRAVITY: f64 = 9.81;
 /// Water no deeper than this over a face does not flow.

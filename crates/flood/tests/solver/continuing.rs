@@ -281,14 +281,17 @@ fn continue_old(fixture: &str) -> String {
     let kept = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fixture);
     let text = |file: &str| std::fs::read_to_string(kept.join(file)).unwrap();
     let (days, longer) = (Days::new(), text("first.toml").replace("duration_s = 900", "duration_s = 1800"));
+    if longer.contains("walls.asc") {
+        days.write("walls.asc", &text("walls.asc"));
+    }
     let (last, whole) =
         (days.solve(&format!("continue_from = {kept:?}\n{longer}")).unwrap(), days.solve(&longer).unwrap());
     assert_within(last.m3("inflow"), 9000.0, 1e-9);
     last.assert_balanced();
     assert!(last.bytes("gauges.csv").starts_with(text("gauges.csv").rsplit_once("\n900,").unwrap().0.as_bytes()));
     for map in ["depth.tif", "max_level.tif"] {
-        let errors = last.map(map).into_iter().zip(whole.map(map)).map(|(last, whole)| last - whole);
-        assert!(rmse(errors) < 0.002, "{map}");
+        let error = |(last, whole): (f64, f64)| if last.is_nan() && whole.is_nan() { 0.0 } else { last - whole };
+        assert!(rmse(last.map(map).into_iter().zip(whole.map(map)).map(error)) < 0.002, "{map}");
     }
     assert!((last.m3("infiltration") - whole.m3("infiltration")).abs() <= 0.01 * whole.m3("infiltration"));
     let third = format!("continue_from = {:?}\n{}", last.0.path(), longer.replace("= 1800", "= 2700"));
@@ -352,6 +355,11 @@ fn a_state_of_version_4_is_continued() {
 #[test]
 fn a_state_of_scheme_9_is_continued() {
     assert!(continue_old("kept-scheme-9").contains("the first 900 s with another scheme"));
+}
+
+#[test]
+fn a_state_of_scheme_10_with_walls_a_weir_and_a_level_is_continued() {
+    assert!(continue_old("kept-scheme-10").contains("the first 900 s with another scheme"));
 }
 
 #[test]
