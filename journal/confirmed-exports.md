@@ -14,7 +14,7 @@ Another node's odd call was already caught, since each version travels with a ha
 
 A node gives the position of a part's last export. If another walk has agreed that far, nothing changes. That is the usual case, since a part gathers for half a second or more.
 Otherwise the record notes the part, its position and its hash, before the part is kept. That costs two more writes of the record, and on a cluster one more commit.
-`fetch`, the page and `run` leave such parts out until the run is complete. If a later walk has another hash there, the part stays hidden for good.
+`fetch`, the page and `run` leave such parts out until the run is complete. If a later walk has another hash there, the part stays hidden until then, and [its pieces are then left out](origins-of-exports.md).
 
 **What stays.**
 

@@ -44,7 +44,7 @@ use crate::vouching::Vouching;
 use crate::walks::Walks;
 use crate::{
     Action, Ailment, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, State, Time, View,
-    reach, unconfirmed, view,
+    choices, reach, unconfirmed, view,
 };
 
 /// One run's state machine. See the [crate's documentation](crate).
@@ -763,6 +763,7 @@ impl Coordinator {
                 unconfirmed::exported(run, node, part, position);
                 self.vouching.exported(run, node, part);
             }
+            Report::Proposed(choice) => choices::proposed(run, node, choice),
             Report::Vouched(round) => self.vouching.vouched(node, round),
             Report::LacksInput(why) => self.lacking_inputs.hear(run, instance, why),
             Report::CutOff(why) => {

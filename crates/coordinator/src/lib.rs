@@ -22,6 +22,7 @@
 
 mod balance;
 mod blame;
+mod choices;
 mod clock;
 mod collection;
 mod commit_test;

@@ -111,6 +111,8 @@ pub struct Record {
     /// The registry's voters when the run last began to compute.
     #[serde(default)]
     pub(crate) voters_at_start: crate::Voters,
+    #[serde(default, with = "ledgerline_core::protocol::NewField::<12>")]
+    pub(crate) choices: crate::choices::Choices,
 }
 
 /// The durable part of one node's state: where it runs, and where its saves are.
@@ -186,7 +188,7 @@ impl Record {
         let mut sums = self.retired;
         self.nodes.iter_mut().for_each(|it| add_counters(&mut sums, &std::mem::take(&mut it.counters)));
         if !self.may_have_saves() && !has_exports {
-            (self.software, self.undeclared, self.edition) = Default::default();
+            (self.software, self.undeclared, self.edition, self.choices) = Default::default();
         }
         let ran_for = self.ran_for.map(|_| Duration::ZERO);
         Self {

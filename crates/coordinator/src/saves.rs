@@ -474,6 +474,7 @@ impl Saves {
         }
         run.record_tiles(Some(save));
         run.use_save(save, run.layout().clone(), &acks);
+        crate::choices::saved(run, acks.iter().map(|ack| ack.walked).min().unwrap_or(0));
         for node in run.nodes.ids() {
             run.nodes.edit(node, |state| (state.short_of_copies, state.lacks_part) = (false, false));
         }

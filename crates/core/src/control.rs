@@ -27,6 +27,7 @@ pub use self::pace::{CHECKUP_TIME, Pace};
 pub use self::readout::{Readout, SmallMap};
 pub use self::values::{Values, Variable};
 use crate::manifest::Ack;
+use crate::protocol::NewVariant;
 use crate::{Incarnation, NodeId, Position, SaveId, TileId};
 
 /// Set in the environment of a program that is to be a node.
@@ -230,6 +231,19 @@ pub enum Order {
     Understudies(Vec<(NodeId, Incarnation)>),
     /// Run the fixed loop for [`CHECKUP_TIME`], and answer with [`Report::CheckedUp`] and this number.
     CheckUp(u64),
+    /// The answer to [`Report::Proposed`]: the run's record has this value.
+    Chosen(#[serde(with = "NewVariant::<12>")] Choice),
+}
+
+/// A value for one of the program's choices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    /// That of its task.
+    pub position: Position,
+    /// The hash of the list before it, which is the same on any number of nodes.
+    pub list: u64,
+    /// The value.
+    pub value: u64,
 }
 
 /// A walk's hash at one of the fixed positions at which nodes compare them.
@@ -481,6 +495,8 @@ pub enum Report {
     CheckedUp(u64, Pace),
     /// From node 0, before it seals a save: that has all of its tasks up to this number.
     Cut(u64),
+    /// The task of a choice asks what to write. Until [`Order::Chosen`], it does so again and again.
+    Proposed(#[serde(with = "NewVariant::<12>")] Choice),
 }
 
 /// A file that a program has used without declaring it.

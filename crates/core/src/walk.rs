@@ -761,7 +761,7 @@ impl Walk {
 
     /// The hash of the walk so far, without the placement.
     #[inline(always)]
-    fn running_hash(&self) -> u64 {
+    pub fn running_hash(&self) -> u64 {
         self.list_hash ^ self.data_hash ^ self.values_hash
     }
 

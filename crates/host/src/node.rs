@@ -349,7 +349,7 @@ fn vouches_for_inputs(report: &Report) -> bool {
         Report::Marks(_) | Report::Walked(_) | Report::Values(_) | Report::CheckedUp(..) => false,
         Report::CopyFailed(_) | Report::NothingToCopy(_) | Report::Tiles(_) | Report::RestoredTiles(..) => false,
         Report::Panicked { .. } | Report::Broken(_) | Report::Failed { .. } | Report::NotDeterministic(_) => false,
-        Report::Spoilt(_) | Report::Unchecked | Report::Terminated => false,
+        Report::Spoilt(_) | Report::Unchecked | Report::Terminated | Report::Proposed(_) => false,
         Report::LacksInput(_) | Report::CutOff(_) | Report::Note(_) | Report::Read(_) | Report::Cut(_) => false,
     }
 }

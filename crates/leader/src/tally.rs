@@ -9,6 +9,7 @@ use futures_util::{StreamExt, stream};
 use ledgerline_blobs::Blob;
 use ledgerline_registry::Coverage;
 use ledgerline_registry::session::{Answer, Ask};
+use ledgerline_results::file_of;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -45,12 +46,15 @@ impl Tally {
             if !tally.0.is_subset(&in_reach) {
                 *tally = Default::default();
             }
+            // An earlier collection may have been of another list.
+            tally.1.sizes.clear();
             tally.1.add(last);
             &in_reach - &tally.0
         };
         let survey = |part| async move { leader.survey(part).await.map(|it| self.count(part, it)).ok_or(part).err() };
         let unread: Vec<_> = stream::iter(uncounted).map(survey).buffer_unordered(AT_ONCE).collect().await;
-        Gap { files: self.0.lock().1.short_files(), unread: unread.into_iter().flatten().chain(lost).collect() }
+        let files = self.0.lock().1.short_files().iter().map(|label| file_of(label).into()).collect();
+        Gap { files, unread: unread.into_iter().flatten().chain(lost).collect() }
     }
 }
 

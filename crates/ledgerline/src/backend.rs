@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_core::control::Values;
 use ledgerline_core::walk::{Group, Step, Sweep, Walk};
 use ledgerline_core::{Access, Position, TileId};
+use ledgerline_node_io::Courier;
 pub use ledgerline_node_io::{VariableLog, WaitWrapper};
 
 use crate::exports::Exports;
@@ -121,6 +122,11 @@ pub(crate) trait Backend: Send {
     /// The threads that share the tasks of the flows which this one's kernels run. It is asked once.
     fn crew(&mut self) -> Arc<Crew> {
         Crew::without_helpers(0.0)
+    }
+
+    /// The way to the run's record, if this process is one of its nodes.
+    fn courier(&self) -> Option<Courier> {
+        None
     }
 
     /// Like [`Backend::read`], for a [choice](crate::Flow::choose).

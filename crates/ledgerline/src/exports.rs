@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::arg::fold_bytes;
-use crate::flow::early::EarlyFile;
+use crate::flow::early::{EarlyFile, Whole};
 use crate::ranges::Ranges;
 use crate::spool::Spool;
 use crate::{Arg, Result};
@@ -124,8 +124,8 @@ pub(crate) struct Exports {
     pub now: Option<BTreeMap<Arc<str>, EarlyFile>>,
     /// On node 0, where that call's exports and bytes go.
     pub ranges_now: Ranges,
-    /// The files of earlier calls, and how many bytes each was given.
-    pub whole: BTreeMap<Arc<str>, u64>,
+    /// The files of earlier calls.
+    pub whole: BTreeMap<Arc<str>, Whole>,
 }
 
 impl Exports {

@@ -222,8 +222,12 @@ impl Flow {
         if offset == 0 && self.nodes > 1 {
             self.compared.file(file, &bytes);
         }
-        let written = self.exports.write(&mut self.walk, file, offset, bytes);
+        let written = self.write_bytes(file, offset, bytes);
         self.keep(written);
+    }
+
+    pub(crate) fn write_bytes(&mut self, file: &str, offset: u64, bytes: Vec<u8>) -> Result<()> {
+        self.exports.write(&mut self.walk, file, offset, bytes).map(|()| _ = self.origin_of(file, 0))
     }
 
     /// Adds a field to `report.json`. Its last value must be the same on every node.

@@ -14,7 +14,7 @@ use crate::error::is_bad_input;
 use crate::exports::Exports;
 use crate::flow::early::EarlyParts;
 use crate::kernel::Kernel;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, has_origins, label};
 use crate::private::Crew;
 use crate::{Error, Flow, Result, Screen};
 
@@ -39,10 +39,12 @@ impl OnNode {
     fn deliver(&mut self, walk: &Walk, exports: &Exports) -> Result<()> {
         let launch = self.program.launch();
         self.outbox.iter().for_each(|outbox| _ = outbox.hurry());
-        let part = Arc::new(PartWriter::create(&launch.dir.join(PART_FILE), launch.node, launch.staging.as_deref())?);
+        let (path, lists) =
+            (launch.dir.join(PART_FILE), launch.node == 0 && !exports.whole.is_empty() && has_origins());
+        let part = Arc::new(PartWriter::create_with(&path, launch.node, launch.staging.as_deref(), lists)?);
         let (for_workers, their_part) = (exports.clone(), part.clone());
-        self.program.collect(walk, move |name, label, value| {
-            let delivered = for_workers.deliver_tile(&their_part, name, label, value, launch.settings.dump);
+        self.program.collect(walk, move |name, tile, value| {
+            let delivered = for_workers.deliver_tile(&their_part, name, tile, value, launch.settings.dump);
             delivered.map_err(|error| format!("{error:#}"))
         });
         for &tile in walk.delivered().iter().filter(|&&tile| walk.owner(tile) != launch.node) {
@@ -50,8 +52,8 @@ impl OnNode {
         }
         exports.deliver_rest(&part)?;
         if launch.node == 0 {
-            // The results can't then be put together without an early part that has been lost.
-            exports.whole.iter().try_for_each(|(file, &bytes)| part.whole(file, bytes))?;
+            // The results can't then be put together without an early part that has been lost, or with another list's.
+            exports.whole.iter().try_for_each(|(file, it)| part.list(&label(file, it.origin), it.bytes))?;
             let mut offset = 0;
             for piece in self.program.read_log() {
                 let piece = piece?;
@@ -152,6 +154,10 @@ impl Backend for OnNode {
 
     fn early_parts(&mut self) -> Result<Option<Arc<dyn EarlyParts>>> {
         Ok(Some(self.outbox.insert(Outbox::open(self.courier)).clone()))
+    }
+
+    fn courier(&self) -> Option<Courier> {
+        Some(self.courier)
     }
 
     fn crew(&mut self) -> Arc<Crew> {

@@ -31,7 +31,7 @@ impl Flow {
         let mut header = [MAGIC_AND_VERSION, &u16::try_from(end - lead)?.to_le_bytes(), fields.as_bytes()].concat();
         header.resize(end - 1, b' ');
         header.push(b'\n');
-        self.exports.write(&mut self.walk, file, 0, header)?;
+        self.write_bytes(file, 0, header)?;
         Ok(end as u64)
     }
 }

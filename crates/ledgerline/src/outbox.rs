@@ -8,13 +8,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_core::Position;
 use ledgerline_core::control::{EARLY_FOLDER, Launch, early_part};
+use ledgerline_core::{Edition, Position};
 use ledgerline_node_io::Courier;
 use ledgerline_results::PartWriter;
 use parking_lot::{Condvar, Mutex};
 
 use crate::Result;
+use crate::edition::edition;
 use crate::flow::early::EarlyParts;
 
 /// A part gathers pieces for the node's age divided by this, within the bounds below, so that a long run has few parts.
@@ -103,7 +104,8 @@ impl Outbox {
         state.begun += 1;
         self.changed.notify_all();
         fs::create_dir_all(dir.join(EARLY_FOLDER))?;
-        let part = PartWriter::create(&early_part(dir, self.base.wrapping_add(state.begun)), *node, None)?;
+        let path = early_part(dir, self.base.wrapping_add(state.begun));
+        let part = PartWriter::create_with(&path, *node, None, has_origins())?;
         Ok((part, Instant::now() + (self.courier.age() / AGE_A_PART).clamp(SHORTEST_GATHER, LONGEST_GATHER)))
     }
 
@@ -118,7 +120,21 @@ impl Outbox {
     }
 }
 
+/// Whether the run's parts give the origins of early files. A run that began without them goes on so.
+pub(crate) fn has_origins() -> bool {
+    edition() >= Edition::OF_0_8
+}
+
+/// What the run's parts call an early file.
+pub(crate) fn label(file: &str, origin: u64) -> String {
+    if has_origins() { ledgerline_results::label(file, origin) } else { file.into() }
+}
+
 impl EarlyParts for Outbox {
+    fn label(&self, file: &str, origin: u64) -> String {
+        label(file, origin)
+    }
+
     fn reach(&self, position: Position) {
         let state = &mut *self.state.lock();
         state.position = position.max(state.position);

@@ -1,11 +1,12 @@
-//! What a node must have confirmed before it seals a save: that its early parts are kept, and its inputs unchanged.
+//! What a node waits to hear from outside: before it seals a save, that its early parts are kept and its inputs unchanged,
+//! and before it makes a choice, that the run's record has it.
 
 use std::fmt::Display;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use ledgerline_core::Position;
-use ledgerline_core::control::{Launch, Order, Report};
+use ledgerline_core::control::{Choice, Launch, Order, Report};
 use parking_lot::{Condvar, Mutex};
 
 use crate::notice::await_own_signal;
@@ -20,8 +21,9 @@ type Answer = Result<(), String>;
 #[derive(Default)]
 pub struct Post {
     gate: OnceLock<Box<dyn Fn() + Send + Sync>>,
-    part: Question,
-    seal: Question,
+    part: Question<Answer>,
+    seal: Question<()>,
+    choice: Question<u64>,
     /// Held at the gate, to which a save that is staged comes on another thread than one that is sealed.
     turn: Mutex<()>,
 }
@@ -31,22 +33,28 @@ impl Post {
     pub fn hear(&self, order: &Order) {
         match order {
             Order::Kept(part, answer) => self.part.answer(*part, answer.clone()),
-            Order::Seal(save) => self.seal.answer(*save, Ok(())),
+            Order::Seal(save) => self.seal.answer(*save, ()),
+            Order::Chosen(choice) => self.choice.answer(choice.position, choice.value),
             _ => {}
         }
     }
 }
 
 /// A request that one thread at a time makes.
-#[derive(Default)]
-struct Question {
+struct Question<A> {
     /// The number that it is about, and the answer once it has come.
-    asked: Mutex<(u64, Option<Answer>)>,
+    asked: Mutex<(u64, Option<A>)>,
     answered: Condvar,
 }
 
-impl Question {
-    fn ask(&self, process: &Process, about: u64, report: impl Fn(u64) -> Report) -> Answer {
+impl<A> Default for Question<A> {
+    fn default() -> Self {
+        Self { asked: Mutex::default(), answered: Condvar::new() }
+    }
+}
+
+impl<A> Question<A> {
+    fn ask(&self, process: &Process, about: u64, report: impl Fn(u64) -> Report) -> A {
         let mut asked = self.asked.lock();
         *asked = (about, None);
         loop {
@@ -58,7 +66,7 @@ impl Question {
         }
     }
 
-    fn answer(&self, about: u64, answer: Answer) {
+    fn answer(&self, about: u64, answer: A) {
         let (asked, slot) = &mut *self.asked.lock();
         if *asked == about {
             slot.get_or_insert(answer);
@@ -73,11 +81,11 @@ impl Process {
         let _turn = self.post.turn.lock();
         self.post.gate.get().into_iter().for_each(|gate| gate());
         await_own_signal();
-        _ = self.post.seal.ask(self, save, Report::Sealing);
+        self.post.seal.ask(self, save, Report::Sealing);
     }
 }
 
-/// A handle for whatever writes the node's early parts.
+/// A handle for whatever writes the node's early parts or makes its choices.
 #[derive(Clone, Copy)]
 pub struct Courier(pub(crate) &'static Process);
 
@@ -106,6 +114,11 @@ impl Courier {
             self.0.kernel_failed(failure)
         }
         self.0.post.part.ask(self.0, part, |part| Report::Exported(part, position))
+    }
+
+    /// Returns the value that the run's record has for a choice, which is the proposed one if it had none. One thread at a time may call it.
+    pub fn choose(self, proposal: Choice) -> u64 {
+        self.0.post.choice.ask(self.0, proposal.position, |_| Report::Proposed(proposal))
     }
 
     /// Ends the node. A restart, maybe elsewhere, may help.

@@ -219,8 +219,8 @@ impl<K: Named> Node<K> {
                 let names = tiles.into_iter().filter_map(|tile| Some((tile, self.name_of(tile)?.to_owned())));
                 self.out.report(Report::Names(names.collect()));
             }
-            // The driver writes the early parts, and holds a seal back for them and for the agent's word.
-            Order::Kept(..) | Order::Seal(_) => {}
+            // The driver writes the early parts, and holds a seal back for them and for the agent's word. It also asks for choices.
+            Order::Kept(..) | Order::Seal(_) | Order::Chosen(_) => {}
             Order::Vouch(round) => self.out.report(Report::Vouched(round)),
             Order::Probe(number) => self.answer_probe(number),
             Order::CheckUp(round) => self.out.push(Action::CheckUp(round)),

@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::path::Path;
 
+use ledgerline_core::protocol::NewVariant;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::error::At;
 use crate::names::TRACE_SHARES;
+use crate::origins::{agreed, file_of, has_origin};
 use crate::part::{PartEntry, PartReader, Span, fill};
 use crate::{Error, Only, Result};
 
@@ -36,6 +38,7 @@ pub enum Query {
 enum Row {
     Piece { file: String, span: Span, at: u64 },
     Whole { file: String, bytes: u64 },
+    Listed(#[serde(with = "NewVariant::<12>")] String, u64),
 }
 
 impl Query {
@@ -65,6 +68,7 @@ fn write_table(mut reader: PartReader<impl Read + Seek>, mut to: impl Write) -> 
             let row = match reader.next()? {
                 PartEntry::Piece { file, span, staged: false } => Row::Piece { file, span, at: reader.skip(span)? },
                 PartEntry::Whole { file, bytes } => Row::Whole { file, bytes },
+                PartEntry::Listed(label, bytes) => Row::Listed(label, bytes),
                 PartEntry::End => return Ok(()),
                 _ => continue,
             };
@@ -77,6 +81,7 @@ fn write_table(mut reader: PartReader<impl Read + Seek>, mut to: impl Write) -> 
 /// Where each byte of a run's files lies, in parts that are known by a `P`.
 #[derive(Debug)]
 pub struct Contents<P> {
+    /// By their [labels](crate::origins).
     files: BTreeMap<String, File<P>>,
     /// Whether the parts have shares of a trace, which only a fetch joins into a file.
     pub has_trace: bool,
@@ -91,6 +96,14 @@ struct File<P> {
     /// How many they have.
     filled: u64,
     size: u64,
+    /// Whether the final part lists it.
+    is_listed: bool,
+}
+
+impl<P> File<P> {
+    fn is_whole(&self) -> Option<bool> {
+        self.whole.map(|size| fill(self.filled, size))
+    }
 }
 
 /// Some bytes of a file, and where they lie.
@@ -114,9 +127,13 @@ impl<P: Copy> Contents<P> {
         while !table.is_empty() {
             let row;
             (row, table) = postcard::take_from_bytes(table).map_err(|why| Error::damaged(Path::new(PART), why))?;
-            let new = || File { pieces: BTreeMap::new(), whole: None, filled: 0, size: 0 };
+            let new = || File { pieces: BTreeMap::new(), whole: None, filled: 0, size: 0, is_listed: false };
             match row {
                 Row::Whole { file, bytes } => self.files.entry(file).or_insert_with(new).whole = Some(bytes),
+                Row::Listed(label, bytes) => {
+                    let file = self.files.entry(label).or_insert_with(new);
+                    (file.whole, file.is_listed) = (Some(bytes), true);
+                }
                 Row::Piece { file, .. } if Path::new(&file).starts_with(TRACE_SHARES) => self.has_trace = true,
                 Row::Piece { file, span, at } => {
                     let file = self.files.entry(file).or_insert_with(new);
@@ -131,18 +148,34 @@ impl<P: Copy> Contents<P> {
 
     /// The names and sizes of the files that have all their bytes. Unless `has_all_parts`, those are early exports.
     pub fn files(&self, has_all_parts: bool) -> impl Iterator<Item = (&str, u64)> {
-        self.files.keys().filter_map(move |name| Some((name.as_str(), self.size(name, has_all_parts)?)))
+        let mut last = None;
+        let names = self.files.keys().map(|label| file_of(label)).filter(move |&name| last.replace(name) != Some(name));
+        names.filter_map(move |name| Some((name, self.size(name, has_all_parts)?)))
     }
 
     /// The size of one of those.
     pub fn size(&self, name: &str, has_all_parts: bool) -> Option<u64> {
-        let file = self.files.get(name)?;
-        file.whole.map_or(has_all_parts, |size| fill(file.filled, size)).then_some(file.size)
+        self.whole_file(name, has_all_parts).map(|file| file.size)
     }
 
-    /// The pieces that have any of these bytes of a file, in order. The gaps between them are zeros.
+    fn whole_file(&self, name: &str, has_all_parts: bool) -> Option<&File<P>> {
+        let from = (Bound::Included(name), Bound::Unbounded);
+        let tries = self.files.range::<str, _>(from).take_while(|(label, _)| file_of(label) == name);
+        if has_all_parts {
+            let (_, file) = tries.filter(|(label, file)| file.is_listed || !has_origin(label)).last()?;
+            return file.is_whole().unwrap_or(true).then_some(file);
+        }
+        let whole = tries.map(|(_, file)| file).filter(|file| file.is_whole() == Some(true));
+        agreed(whole, |one, other| one.pieces.keys().eq(other.pieces.keys()))
+    }
+
+    /// The pieces that have any of these bytes of such a file, in order. The gaps between them are zeros.
     pub fn pieces(&self, name: &str, bytes: Range<u64>) -> Result<Vec<Piece<P>>> {
-        let all = self.files.get(name).into_iter().flat_map(|file| &file.pieces);
+        let all = self
+            .whole_file(name, true)
+            .or_else(|| self.whole_file(name, false))
+            .into_iter()
+            .flat_map(|file| &file.pieces);
         let wanted = all.take_while(|(span, _)| span.offset < bytes.end).filter(|(span, _)| span.end() > bytes.start);
         let pieces = Vec::from_iter(wanted.map(|(&span, &(part, at))| Piece { part, at, span }));
         match pieces.windows(2).find(|pair| pair[0].span.end() > pair[1].span.offset) {
@@ -229,6 +262,19 @@ mod tests {
         let parts = [part(|it| it.whole("packed", crate::ANY_SIZE)), part(|it| it.piece("packed", 0, b"abc"))];
         assert_eq!(contents(&parts[..1]).size("packed", true), None);
         assert_eq!(contents(&parts).size("packed", false), Some(3));
+    }
+
+    #[test]
+    fn of_two_tries_only_the_listed_one_counts_and_until_then_they_must_agree() {
+        let made = |name, origin, bytes: &[u8]| {
+            let label = crate::label(name, origin);
+            part(|it| it.whole(&label, 2).and(it.piece(&label, 0, bytes)))
+        };
+        let last = part(|it| it.list(&crate::label("map", 2), 2));
+        let parts = [made("map", 1, b"ab"), made("map", 2, b"cd"), made("old", 1, b"ef"), made("old", 3, b"ef"), last];
+        assert_eq!(Vec::from_iter(contents(&parts[..4]).files(false)), [("old", 2)]);
+        assert_eq!(Vec::from_iter(contents(&parts).files(true)), [("map", 2)]);
+        assert_eq!(Vec::from_iter(contents(&parts).pieces("map", 0..2).unwrap().iter().map(|it| it.part)), [1]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use walkdir::WalkDir;
 
 use crate::error::At;
 use crate::names::{FILE_LIST, PENDING_REPORT, PENDING_TILES, check_piece_name, folders_of, is_cache, sidecars};
-use crate::replaced::{is_taken, keep_as, keep_for_user, make_parent, remove_empty_parents};
+use crate::replaced::{is_taken, keep_as, keep_for_user, link_above, make_parent, remove_empty_parents};
 use crate::{Checksum, EARLIER_FOLDER, Error, PARTIAL_FOLDER, REPORT_FILE, Report, Result, Status, TILES_FILE, sync};
 
 const LIST_HEADER: &str = "ledgerline files, format 1\n";
@@ -85,6 +85,16 @@ impl Earlier {
         self.all().pop().expect("the first is always listed")
     }
 
+    /// Whether a file's place is in the output folder itself, and not behind a link.
+    fn has_place(&self, name: &str) -> bool {
+        link_above(&self.out, name).is_none()
+    }
+
+    /// Those of the files that are listed in `folder` which have such a place.
+    fn placed_files(&self, folder: &Path) -> Result<Vec<String>> {
+        published_files(folder).map(|files| files.into_iter().filter(|file| self.has_place(file)).collect())
+    }
+
     /// Brings the results in [`SHELTER`] back, unless that run was complete, and deletes those of its flows.
     pub fn unshelter(&self) -> Result<()> {
         let shelter = self.sheltered().first;
@@ -137,7 +147,7 @@ impl Earlier {
     pub fn restore(&self) -> Result<()> {
         let aside = self.aside();
         self.arrange(|_| true)?;
-        for file in published_files(&aside)? {
+        for file in self.placed_files(&aside)? {
             if inode(&aside.join(&file)) == inode(&self.out.join(&file)) {
                 if_present(fs::remove_file(aside.join(&file))).at(&aside)?;
             }
@@ -157,7 +167,7 @@ impl Earlier {
 
     /// Puts the files that `stays` accepts in their places in the output folder, and the others aside.
     pub fn arrange(&self, stays: impl Fn(&str) -> bool + Sync) -> Result<()> {
-        let mut files = published_files(&self.aside())?;
+        let mut files = self.placed_files(&self.aside())?;
         // A later run may have had one of their folders as its own `--out`.
         let is_taken_over = |folder: &Path| {
             let mark = folder.join(TILES_FILE);
@@ -211,7 +221,7 @@ impl Earlier {
 
     /// Gives the files that have stayed in place a second name, so that `verify` finds the earlier results whole.
     pub fn link_stayers(&self, stays: impl Fn(&str) -> bool) -> Result<()> {
-        for file in published_files(&self.aside())?.iter().filter(|file| stays(file)) {
+        for file in self.placed_files(&self.aside())?.iter().filter(|file| stays(file)) {
             let (in_place, aside) = (self.out.join(file), self.aside().join(file));
             // Not every file system has links or room, and the file is safe where it is.
             if in_place.exists() && fs::write(self.stay_mark(file), "").is_ok() {
@@ -229,7 +239,7 @@ impl Earlier {
             self.remove_pending()?;
         } else if has(FILE_LIST) && !has(TILES_FILE) && is_newer {
             // The files that are still in `staging` were never published.
-            let mut files = published_files(&self.out)?;
+            let mut files = self.placed_files(&self.out)?;
             files.retain(|file| !staging.join(file).exists());
             // The tiles are written last, so a newer file has been edited. If there are none, it may as well be the user
             // who has removed them, from results that have failed in part.
@@ -256,7 +266,8 @@ impl Earlier {
             if_present(fs::rename(self.out.join(REPORT_FILE), &report)).at(&report)?;
         }
         let recorded = Report::read_file(&report).map(|report| report.checksums).unwrap_or_default();
-        let names = Vec::from_iter(recorded.keys().map(String::as_str).filter(|name| check_piece_name(name).is_ok()));
+        let is_ours = |name: &&str| check_piece_name(name).is_ok() && self.has_place(name);
+        let names = Vec::from_iter(recorded.keys().map(String::as_str).filter(is_ours));
         let found = names.iter().zip(Checksum::of_files(&self.out, &names));
         let unedited = found.filter(|(name, found)| found.as_ref().is_ok_and(|found| *found == recorded[**name]));
         let files = Vec::from_iter(unedited.map(|(name, _)| name.to_string()));
@@ -307,7 +318,9 @@ impl Earlier {
         results.iter().take(1).try_for_each(|name| remove(name))?;
         for (name, may_return) in edited {
             let family = Vec::from_iter(sidecars(name).chain([name.into()]).filter(|it| is_taken(&aside.join(it))));
-            if inode(&aside.join(name)) == inode(&self.out.join(name)) {
+            if !self.has_place(name) {
+                keep_for_user(&self.out, aside, name)?;
+            } else if inode(&aside.join(name)) == inode(&self.out.join(name)) {
                 remove(name)?;
             } else if may_return && family.iter().all(|member| inode(&self.out.join(member)).is_none()) {
                 make_parent(&self.out.join(name)).and_then(|()| move_all(family, aside, &self.out))?;
@@ -351,7 +364,7 @@ impl Earlier {
     /// comes back if the new file is taken back.
     pub fn displace(&self, name: &str) -> Result<()> {
         let list = self.out.join(DISPLACED);
-        for (name, kept) in keep_for_user(&self.out, &self.out, name)? {
+        for (name, kept) in keep_for_user(&self.out, &self.out, link_above(&self.out, name).unwrap_or(name))? {
             let kept = kept.strip_prefix(&self.out).expect("it is kept in the folder");
             let file = fs::File::options().create(true).append(true).open(&list);
             file.and_then(|mut file| file.write_all(format!("{name}\t{}\n", kept.display()).as_bytes())).at(&list)?;
@@ -380,7 +393,7 @@ impl Earlier {
 
     /// Gives the files that are aside their places too, and names those that had none.
     pub fn put_back(&self) -> Result<BTreeSet<String>> {
-        let mut files = BTreeSet::from_iter(published_files(&self.aside())?);
+        let mut files = BTreeSet::from_iter(self.placed_files(&self.aside())?);
         files.retain(|file| self.out.join(file).symlink_metadata().is_err() && self.aside().join(file).exists());
         files.retain(|file| !self.stay_mark(file).exists());
         for file in &files {

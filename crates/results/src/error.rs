@@ -62,6 +62,7 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn written_twice(file: &str, byte: u64) -> Self {
+        let file = crate::file_of(file);
         Self::Misfit(format!(
             "the program writes byte {byte} of {file} twice. Give each export its own range of the file"
         ))

@@ -12,13 +12,15 @@ use parking_lot::Mutex;
 use serde_json::{Map, Value};
 
 use crate::error::At;
-use crate::names::check_piece_name;
+use crate::names::check_label;
+use crate::origins::{agreed, file_of, has_origin};
 use crate::part::{PartEntry, PartReader, Span, fill};
 use crate::report::check_part_field;
 use crate::staged::StagedFiles;
 use crate::{Checksum, Error, Report, Result, TileLine};
 
-/// What some parts hold, apart from the pieces' bytes, which are in the staging folder.
+/// What some parts hold, apart from the pieces' bytes, which are in the staging folder. Files go by their
+/// [labels](crate::origins), until [`Intake::gather`] has chosen among those.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gathered {
     pub tiles: Vec<(TileId, TileLine)>,
@@ -29,6 +31,8 @@ pub(crate) struct Gathered {
     pub omitted: BTreeSet<String>,
     /// The files that were exported early, and how many bytes each one's pieces must have.
     whole: BTreeMap<String, u64>,
+    /// Those of them that the final part lists.
+    listed: BTreeSet<String>,
 }
 
 impl Gathered {
@@ -41,6 +45,7 @@ impl Gathered {
         self.fields.extend(part.fields);
         self.release = part.release;
         self.whole.extend(part.whole);
+        self.listed.extend(part.listed);
         self.omitted.extend(part.omitted);
         for (file, spans) in part.files {
             self.files.entry(file).or_default().extend(spans);
@@ -113,11 +118,15 @@ impl Intake {
                     self.note(&mut part, file, (span, checksum.crc32));
                 }
                 PartEntry::Omitted { file, span, crc32 } => {
-                    check_piece_name(&file)?;
+                    check_label(&file)?;
                     part.omitted.insert(file.clone());
                     self.note(&mut part, file, (span, crc32));
                 }
                 PartEntry::Whole { file, bytes } => _ = part.whole.insert(file, bytes),
+                PartEntry::Listed(label, bytes) => {
+                    part.whole.insert(label.clone(), bytes);
+                    part.listed.insert(label);
+                }
                 PartEntry::Owner { tile, node } => _ = owners.insert(tile, node),
                 PartEntry::Release(release) => part.release = Some(release),
                 PartEntry::Begin { .. } => return Err(Error::damaged(path, "it begins twice")),
@@ -135,12 +144,12 @@ impl Intake {
         part.files.entry(file).or_default().push((span, crc32));
     }
 
-    /// The files of which these parts, or the early ones, have a piece.
+    /// The files of the results that have these final parts.
     pub fn files<'a>(&self, parts: impl Iterator<Item = &'a Part>) -> Vec<String> {
         let early = self.early.lock();
-        let mut names = BTreeSet::from_iter(early.files.keys());
-        parts.for_each(|part| names.extend(part.contents.files.keys()));
-        names.into_iter().cloned().collect()
+        let mut labels = Vec::from_iter(early.files.keys().filter(|label| !has_origin(label)));
+        parts.for_each(|part| labels.extend(part.contents.files.keys().chain(&part.contents.listed)));
+        BTreeSet::from_iter(labels.into_iter().map(|label| file_of(label))).into_iter().map(String::from).collect()
     }
 
     /// Like [`Intake::read`], for an early part that is known to be the run's. A run has any number, and those of work
@@ -170,11 +179,15 @@ impl Intake {
         Ok(in_parallel(parts, read)?.into_iter().flatten().next_back())
     }
 
-    /// The files of which the early parts have every byte, once.
-    pub(crate) fn ready_files(&self) -> Vec<String> {
+    /// Stages the files of which the early parts have every byte, once, and returns their names.
+    pub(crate) fn stage_ready(&self) -> Result<Vec<String>> {
         let mut early = self.early.lock().clone();
         early.files.retain(|file, spans| check_disjoint(file, spans).is_ok());
-        early.files.keys().filter(|&file| early.is_whole(file) && !early.omitted.contains(file)).cloned().collect()
+        let is_ready = |label: &&String| early.is_whole(label) && !early.omitted.contains(*label);
+        let labels = Vec::from_iter(early.files.keys().filter(is_ready));
+        let tries = labels.chunk_by(|one, other| file_of(one) == file_of(other));
+        let ready = tries.filter_map(|all| agreed(all.iter(), |one, other| early.files[**one] == early.files[**other]));
+        ready.map(|label| self.files.accept(label).map(|()| file_of(label).into())).collect()
     }
 
     /// Joins one part for each of the report's nodes. The tiles and each file's spans come back in order.
@@ -189,15 +202,20 @@ impl Intake {
         parts.into_iter().rev().for_each(|part| all.add(part.contents));
         all.tiles.sort_unstable_by_key(|(tile, _)| *tile);
         check_each_once("tile", all.tiles.iter().map(|(tile, _)| *tile), report.tiles)?;
+        let listed = std::mem::take(&mut all.listed);
+        let counts = |label: &String| !has_origin(label) || listed.contains(label);
+        all.whole.retain(|label, _| counts(label));
+        all.files.retain(|label, _| counts(label));
         all.files.iter_mut().try_for_each(|(file, spans)| check_disjoint(file, spans))?;
-        let lost = Vec::from_iter(all.whole.keys().filter(|file| !all.is_whole(file)).cloned());
-        let loss = match (&lost[..], &report.error) {
-            ([], _) => None,
-            (_, None) => return Err(Error::Lost(lost.join(", "))),
-            (_, Some(_)) => Some(Error::Lost(lost.join(", "))),
+        let lost = BTreeSet::from_iter(all.whole.keys().filter(|file| !all.is_whole(file)).cloned());
+        let loss =
+            (!lost.is_empty()).then(|| Error::Lost(Vec::from_iter(lost.iter().map(|it| file_of(it))).join(", ")));
+        let loss = match (loss, &report.error) {
+            (Some(loss), None) => return Err(loss),
+            (loss, _) => loss,
         };
         // A damaged early part may have left pieces of the files that are lost.
-        let kept = |file: &String| !lost.contains(file);
+        let kept = |file: &String| counts(file) && !lost.contains(file);
         let settled: usize = self.settled.lock().iter().filter(|(file, _)| kept(file)).map(|(_, it)| it.len()).sum();
         all.files.retain(|file, _| kept(file));
         if settled > all.files.values().map(Vec::len).sum() {
@@ -208,6 +226,14 @@ impl Intake {
         if let Some(loss) = loss {
             let own = all.fields.get(crate::ERROR_FIELD).and_then(Value::as_str).map(|own| format!("\n{own}"));
             all.fields.insert(crate::ERROR_FIELD.into(), format!("{loss}{}", own.unwrap_or_default()).into());
+        }
+        for (label, pieces) in all.files.extract_if(.., |label, _| has_origin(label)).collect::<Vec<_>>() {
+            if all.omitted.remove(&label) {
+                all.omitted.insert(file_of(&label).into());
+            } else {
+                self.files.accept(&label)?;
+            }
+            all.files.insert(file_of(&label).into(), pieces);
         }
         Ok(all)
     }

@@ -27,6 +27,7 @@ mod gather;
 mod hex;
 mod names;
 mod only;
+mod origins;
 mod part;
 mod partial;
 mod provenance;
@@ -48,6 +49,7 @@ pub use names::{
     dump_file, trace_share,
 };
 pub use only::Only;
+pub use origins::{file_of, label};
 pub use part::{ANY_SIZE, Found, PartWriter, Unpacked, check_part};
 pub use provenance::{FIRST_RELEASE, Provenance, RELEASE, START_ENV, Source, Start};
 pub use report::{ERROR_FIELD, Report, Status, check_field_name};

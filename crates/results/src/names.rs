@@ -69,6 +69,11 @@ pub(crate) fn check_piece_name(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// Like [`check_piece_name`], for the [label](crate::origins) of a piece.
+pub(crate) fn check_label(label: &str) -> Result<()> {
+    check_piece_name(crate::file_of(label))
+}
+
 /// Every folder above the files, each before those inside it.
 pub(crate) fn folders_of(files: &[impl AsRef<str>]) -> BTreeSet<&str> {
     files.iter().map(AsRef::as_ref).flat_map(|file| file.match_indices('/').map(|(slash, _)| &file[..slash])).collect()

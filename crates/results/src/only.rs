@@ -44,14 +44,14 @@ impl Only {
     /// Copies a part. For a piece of any file that is not chosen, the copy has only the checksum.
     pub fn excerpt(&self, part: impl Read, to: impl Write) -> Result<()> {
         let path = Path::new("a part of the results");
-        let (mut reader, mut output) = (PartReader::new(path, part)?, Output::begin(to).at(path)?);
-        let mut unflushed = 0;
+        let mut reader = PartReader::new(path, part)?;
+        let (mut output, mut unflushed) = (Output::begin(to, reader.has_origins).at(path)?, 0);
         loop {
             match reader.next()? {
                 PartEntry::Piece { file, span, staged: false } => {
                     let bytes = reader.payload(&file, span)?;
                     unflushed += bytes.len();
-                    if self.takes(&file) {
+                    if self.takes(crate::file_of(&file)) {
                         output.append(path, &PartEntry::Piece { file, span, staged: false }, bytes)?;
                     } else {
                         output.append(

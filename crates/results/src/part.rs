@@ -10,6 +10,7 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use ledgerline_core::protocol::NewVariant;
 use ledgerline_core::{Digest, NodeId, TileId};
 use ledgerline_files::Framing;
 use parking_lot::Mutex;
@@ -17,13 +18,16 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::error::At;
-use crate::names::check_piece_name;
+use crate::names::check_label;
+use crate::origins::{file_of, has_origin};
 use crate::report::check_part_field;
 use crate::staged::StagedFiles;
 use crate::{Checksum, Error, RELEASE, Result};
 
-/// Its last byte is the format's version. There is no version 3, of which one flipped bit would make an earlier one.
-const MAGIC: &[u8; 8] = b"LLPART\0\x04";
+/// Its last byte is the format's version. There is no version 3, 5 or 6, of which one flipped bit would make an earlier one.
+const MAGIC: &[u8; 8] = b"LLPART\0\x07";
+/// The fourth format has no [origins](crate::origins). A part that needs none has it, so that 0.7 can read that.
+const MAGIC_4: &[u8; 8] = b"LLPART\0\x04";
 /// The second format lacks only [`PartEntry::Whole`].
 const MAGIC_2: &[u8; 8] = b"LLPART\0\x02";
 /// The first also lacks [`PartEntry::Release`] and [`PartEntry::Owner`].
@@ -74,6 +78,8 @@ pub(crate) enum PartEntry {
         span: Span,
         crc32: u32,
     },
+    /// In node 0's final part: the list has made the file with this label, whose pieces have so many bytes.
+    Listed(#[serde(with = "NewVariant::<12>")] String, u64),
 }
 
 /// Where a piece lies in its file, and what it holds.
@@ -112,8 +118,8 @@ pub(crate) struct Output<W> {
 }
 
 impl<W: Write> Output<W> {
-    pub fn begin(mut file: W) -> io::Result<Self> {
-        file.write_all(MAGIC).map(|()| Self { file, entries: 0, body: Vec::new() })
+    pub fn begin(mut file: W, has_origins: bool) -> io::Result<Self> {
+        file.write_all(if has_origins { MAGIC } else { MAGIC_4 }).map(|()| Self { file, entries: 0, body: Vec::new() })
     }
 
     /// Errors call the part `path`.
@@ -133,8 +139,13 @@ impl PartWriter {
     /// Starts the part at `path`, replacing any older one. With a `staging` folder, which all nodes must share,
     /// pieces go straight into their files there, and the part holds only their checksums.
     pub fn create(path: &Path, node: NodeId, staging: Option<&Path>) -> Result<Self> {
+        Self::create_with(path, node, staging, false)
+    }
+
+    /// Like [`PartWriter::create`]. A part that `has_origins` may name files by their [labels](crate::label).
+    pub fn create_with(path: &Path, node: NodeId, staging: Option<&Path>, has_origins: bool) -> Result<Self> {
         let file = BufWriter::with_capacity(64 << 10, File::create(path).at(path)?);
-        let output = Mutex::new(Output::begin(file).at(path)?);
+        let output = Mutex::new(Output::begin(file, has_origins).at(path)?);
         let writer = Self { path: path.into(), staging: staging.map(StagedFiles::new), output };
         writer.append(&PartEntry::Begin { node }, &[])?;
         writer.append(&PartEntry::Release(RELEASE.into()), &[])?;
@@ -154,7 +165,7 @@ impl PartWriter {
     /// Puts `bytes` at `offset` of the output folder's `file`. Gaps read as zeros. Pieces may not overlap, though
     /// the very same piece may be given twice.
     pub fn piece(&self, file: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        check_piece_name(file)?;
+        check_label(file)?;
         if let Some(staging) = &self.staging {
             staging.write(file, offset, bytes)?;
         }
@@ -172,6 +183,15 @@ impl PartWriter {
     /// Says that `file` is whole once its pieces, in this part or in others, have this many bytes. See also [`ANY_SIZE`].
     pub fn whole(&self, file: &str, bytes: u64) -> Result<()> {
         self.append(&PartEntry::Whole { file: file.into(), bytes }, &[])
+    }
+
+    /// Says that the list which has completed has made the early file with this label, of so many bytes.
+    pub fn list(&self, label: &str, bytes: u64) -> Result<()> {
+        if has_origin(label) {
+            self.append(&PartEntry::Listed(label.into(), bytes), &[])
+        } else {
+            self.whole(label, bytes)
+        }
     }
 
     /// Adds a field to `report.json`. The last value given for a key holds.
@@ -195,9 +215,9 @@ impl PartWriter {
 pub enum Found {
     /// A tile of this name.
     Tile(String),
-    /// These bytes of this file.
+    /// These bytes of the file with this label.
     Piece(String, Range<u64>),
-    /// How many bytes the pieces of this file, which is exported early, must have.
+    /// The results need the early file with this label, whose pieces must have so many bytes.
     Size(String, u64),
     /// Why the program has failed in part.
     Error(String),
@@ -214,7 +234,8 @@ pub fn check_part(path: &Path, mut each: impl FnMut(Found)) -> Result<Vec<String
                 each(Found::Piece(file, span.offset..span.end()));
             }
             PartEntry::Tile { name, .. } => each(Found::Tile(name)),
-            PartEntry::Whole { file, bytes } => each(Found::Size(file, bytes)),
+            PartEntry::Whole { file, bytes } if !has_origin(&file) => each(Found::Size(file, bytes)),
+            PartEntry::Listed(label, bytes) => each(Found::Size(label, bytes)),
             PartEntry::Field { key, json } if key == "notes" => notes = serde_json::from_str(&json).unwrap_or_default(),
             PartEntry::Field { key, json } if key == crate::ERROR_FIELD => {
                 each(Found::Error(serde_json::from_str(&json).map_err(|why| Error::damaged(path, why))?));
@@ -270,13 +291,17 @@ pub(crate) struct PartReader<'a, R> {
     file: BufReader<R>,
     entries: u64,
     buffer: Vec<u8>,
+    pub has_origins: bool,
 }
 
 impl<'a, R: Read> PartReader<'a, R> {
     /// Errors call the part `path`.
     pub fn new(path: &'a Path, bytes: R) -> Result<Self> {
-        let mut reader = Self { path, file: BufReader::with_capacity(32 << 10, bytes), entries: 0, buffer: Vec::new() };
-        if ![MAGIC, MAGIC_2, MAGIC_1].contains(&&reader.array()?) {
+        let file = BufReader::with_capacity(32 << 10, bytes);
+        let mut reader = Self { path, file, entries: 0, buffer: Vec::new(), has_origins: false };
+        let magic = &reader.array()?;
+        reader.has_origins = magic == MAGIC;
+        if ![MAGIC, MAGIC_4, MAGIC_2, MAGIC_1].contains(&magic) {
             return Err(Error::damaged(path, "it is not a part file of this version of Ledgerline"));
         }
         Ok(reader)
@@ -296,7 +321,7 @@ impl<'a, R: Read> PartReader<'a, R> {
     /// Sees to it that the piece just read is in its file in `staging`, with the bytes that its node hashed.
     /// Returns the checksum of those bytes.
     pub fn settle(&mut self, staging: &StagedFiles, file: &str, span: Span, staged: bool) -> Result<Checksum> {
-        check_piece_name(file)?;
+        check_label(file)?;
         if !staged {
             let bytes = self.payload(file, span)?;
             return staging.write(file, span.offset, bytes).map(|()| Checksum::of(bytes));
@@ -313,7 +338,7 @@ impl<'a, R: Read> PartReader<'a, R> {
     pub fn payload(&mut self, file: &str, span: Span) -> Result<&[u8]> {
         let (path, bytes) = (self.path, self.take(span.bytes as usize)?);
         if XxHash3_64::oneshot(bytes) != span.checksum {
-            return Err(Error::damaged(path, format!("{span} of {file} fail their checksum")));
+            return Err(Error::damaged(path, format!("{span} of {} fail their checksum", file_of(file))));
         }
         Ok(bytes)
     }

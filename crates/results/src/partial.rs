@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::At;
 use crate::names::{check_piece_name, is_cache, sidecars};
-use crate::replaced::{is_taken, keep_for_user, make_parent, remove_empty_parents, unused};
+use crate::replaced::{is_taken, keep_for_user, link_above, make_parent, remove_empty_parents, unused};
 use crate::{Checksum, Folder, Intake, PARTIAL_FOLDER, Report, Result, sync};
 
 /// Has a line of JSON for each [`Shown`] file. A line that can't be read only keeps its file from being deleted.
@@ -73,7 +73,7 @@ impl Folder {
 
     /// Shows the files of which the early parts in `intake` have every byte, and says how many there are.
     pub fn show_ready(&self, intake: &Intake) -> Result<usize> {
-        let files = intake.ready_files();
+        let files = intake.stage_ready()?;
         self.show(&files).map(|()| files.len())
     }
 
@@ -92,6 +92,9 @@ impl Folder {
             Some(files) => files,
             none => none.insert(self.make_way(is_made_again)?),
         };
+        for name in new.keys().map(|name| format!("{PARTIAL_FOLDER}/{name}")) {
+            link_above(self.out(), &name).map(|link| keep_for_user(self.out(), self.out(), link)).transpose()?;
+        }
         self.add_to_shown(&new)?;
         in_parallel(&Vec::from_iter(&new), |&(name, checksum)| self.show_one(name, *checksum))?;
         of_earlier_tries.extract_if(.., |it| is_made_again(it)).try_for_each(|it| it.delete(self.out()))
@@ -183,6 +186,7 @@ impl Folder {
         let is_there = |it: &Shown| {
             let is_inside = it.folder.starts_with(PARTIAL_FOLDER) && !it.folder.contains('/');
             let path = it.path(self.out());
+            let is_inside = is_inside && link_above(self.out(), &format!("{}/{}", it.folder, it.name)).is_none();
             is_inside && check_piece_name(&it.name).is_ok() && is_taken(&path) && seen.insert(path)
         };
         Ok(bytes.rsplit(|&byte| byte == b'\n').flat_map(serde_json::from_slice).filter(is_there).collect())

@@ -32,6 +32,12 @@ pub(crate) fn is_taken(path: &Path) -> bool {
     path.symlink_metadata().is_ok_and(|file| !file.is_dir())
 }
 
+/// The first of the folders on the way from `top` to the file `name` that is a link. Such a link is the user's, and so is
+/// all behind it.
+pub(crate) fn link_above<'a>(top: &Path, name: &'a str) -> Option<&'a str> {
+    name.match_indices('/').map(|(slash, _)| &name[..slash]).find(|folder| top.join(folder).is_symlink())
+}
+
 pub(crate) fn make_parent(path: &Path) -> Result<()> {
     path.parent().map_or(Ok(()), fs::create_dir_all).at(path)
 }

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 
 use crate::Result;
 use crate::error::At;
+use crate::origins::{file_of, staged_name};
+use crate::replaced::make_parent;
 
 /// An array's rows are a piece each, and opening the file for each would cost more than writing it.
 const OPEN_FILES_MAX: usize = 16;
@@ -48,8 +50,8 @@ impl StagedFiles {
         Self { is_last_use: true, ..self }
     }
 
-    pub fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        let Open { file, path, written_bytes } = &*self.open(name, true)?;
+    pub fn write(&self, label: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        let Open { file, path, written_bytes } = &*self.open(&staged_name(label), true)?;
         file.write_all_at(bytes, offset).at(path)?;
         if bytes.len() >= LONG_PIECE_BYTES {
             let before = written_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
@@ -66,6 +68,12 @@ impl StagedFiles {
     pub fn read(&self, name: &str, offset: u64, bytes: &mut [u8]) -> Result<()> {
         let open = self.open(name, false)?;
         open.file.read_exact_at(bytes, offset).at(&open.path)
+    }
+
+    /// Gives the pieces with this label their file's name.
+    pub fn accept(&self, label: &str) -> Result<()> {
+        let (from, to) = (self.staging.join(&*staged_name(label)), self.staging.join(file_of(label)));
+        if from == to { Ok(()) } else { make_parent(&to).and_then(|()| fs::rename(from, &to).at(&to)) }
     }
 
     fn open(&self, name: &str, create: bool) -> Result<Arc<Open>> {

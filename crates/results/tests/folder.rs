@@ -423,3 +423,31 @@ fn no_earlier_file_stays_under_the_name_of_one_that_is_not_fetched() {
     assert!(!run.out.join("input").exists() && !run.out.join("edited").exists());
     run.has(&[("c", "new"), ("ledgerline-replaced/edited", "mine")]);
 }
+
+#[test]
+fn nothing_behind_a_link_in_the_folder_is_replaced_or_deleted() {
+    for next in ["wet/depth", "dry/depth"] {
+        let run = Run::new();
+        run.publish(&[("wet/depth", 0, b"first"), ("wet/state/speed", 0, b"first")]).unwrap();
+        let archive = run.scratch.path().join("archive");
+        fs::rename(run.out.join("wet"), &archive).unwrap();
+        std::os::unix::fs::symlink(&archive, run.out.join("wet")).unwrap();
+        run.publish(&[(next, 0, b"second")]).unwrap();
+        let link = if next == "wet/depth" { "ledgerline-replaced/wet" } else { "wet" };
+        assert_eq!(run.out.join(link).read_link().unwrap(), archive);
+        run.has(&[(next, "second"), (&format!("{link}/depth"), "first"), (&format!("{link}/state/speed"), "first")]);
+    }
+}
+
+#[test]
+fn ready_files_that_the_user_has_moved_behind_a_link_are_left_alone() {
+    let run = Run::new();
+    run.show(&[("depth", "first")]);
+    let archive = run.scratch.path().join("archive");
+    fs::rename(run.out.join(PARTIAL_FOLDER), &archive).unwrap();
+    std::os::unix::fs::symlink(&archive, run.out.join(PARTIAL_FOLDER)).unwrap();
+    run.show(&[("depth", "second")]);
+    run.has(&[("ledgerline-partial/depth", "second")]);
+    run.publish(&[("depth", 0, b"third")]).unwrap();
+    assert_eq!(fs::read_to_string(archive.join("depth")).unwrap(), "first");
+}

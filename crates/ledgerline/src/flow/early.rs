@@ -3,7 +3,6 @@
 //! Each is a task that reads the tile and writes the bytes to an early part, so no copy of them is ever a tile. Its
 //! output is a receipt, which only gives it a home. Whoever redoes the task writes the same piece again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -23,6 +22,11 @@ pub(crate) trait EarlyParts: Send + Sync {
     /// The task at this position is about to write.
     fn reach(&self, _position: Position) {}
 
+    /// What to call a file in a part.
+    fn label(&self, file: &str, _origin: u64) -> String {
+        file.into()
+    }
+
     /// Has `write` add to a part.
     fn write(&self, write: &dyn Fn(&PartWriter) -> Result<()>) -> Result<()>;
 
@@ -39,6 +43,21 @@ pub(crate) struct EarlyFile {
     places: HashSet<(u64, usize, usize, usize)>,
     /// The program's own bytes, by offset.
     own: Vec<(u64, Vec<u8>)>,
+    /// See [`Whole::origin`]. Its first piece sets it.
+    origin: Option<u64>,
+}
+
+/// A file whose `export_now` has ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Whole {
+    pub bytes: u64,
+    /// Tells it from a file of the same name that another list has made, before the run was resumed.
+    pub origin: u64,
+}
+
+impl Whole {
+    /// The origin of a nested flow's files, which the outer list knows only by their names.
+    pub const NESTED: u64 = 0;
 }
 
 impl EarlyFile {
@@ -51,8 +70,9 @@ impl EarlyFile {
         self.places.insert((offset, rows.count, rows.bytes, if rows.count > 1 { rows.file_stride } else { 0 }));
     }
 
-    fn bytes(&self) -> u64 {
-        self.places.iter().map(|&(_, count, bytes, _)| count as u64 * bytes as u64).sum()
+    fn whole(&self) -> Whole {
+        let bytes = self.places.iter().map(|&(_, count, bytes, _)| count as u64 * bytes as u64).sum();
+        Whole { bytes, origin: self.origin.unwrap_or(Whole::NESTED) }
     }
 }
 
@@ -133,14 +153,15 @@ impl Flow {
             return Ok(());
         }
         std::mem::take(&mut self.exports.ranges_now).check_disjoint()?;
-        let sizes = BTreeMap::from_iter(files.iter().map(|(name, file)| (name.clone(), file.bytes())));
-        self.exports.whole.extend(sizes.clone());
+        self.exports.whole.extend(files.iter().map(|(name, file)| (name.clone(), file.whole())));
         let group = self.early.last_group.unwrap_or(0.into());
         self.export_task(0, None, group, move |parts, _| {
             parts.write(&|part| {
                 for (name, file) in &files {
-                    file.own.iter().try_for_each(|(offset, bytes)| part.piece(name, *offset, bytes))?;
-                    part.whole(name, sizes[name])?;
+                    let Whole { bytes, origin } = file.whole();
+                    let label = &parts.label(name, origin);
+                    file.own.iter().try_for_each(|(offset, bytes)| part.piece(label, *offset, bytes))?;
+                    part.whole(label, bytes)?;
                 }
                 Ok(())
             })?;
@@ -167,7 +188,9 @@ impl Flow {
         self.exports.fill(&name, offset, rows, self.walk.current(tile).version.fold(fingerprint));
         let group = *self.early.last_group.insert(self.group_raw(tile)?);
         self.early.groups.insert(group.id());
+        let origin = self.origin_of(&name, fingerprint);
         self.export_task(fingerprint, Some(tile), group, move |parts, value| {
+            let name = parts.label(&name, origin);
             // Other workers wait for the part, so it is not held while a file is packed.
             let packed = if let Taken::Packed(pack) = &taken { Some(pack(value)) } else { None };
             parts.write(&|part| match &packed {
@@ -175,6 +198,14 @@ impl Flow {
                 None => taken.deliver(value, part, &name),
             })
         })
+    }
+
+    /// Call it for each piece of a file, with a hash of what the walk does not yet know of that piece.
+    pub(crate) fn origin_of(&mut self, file: &str, piece: u64) -> u64 {
+        let is_nested = self.replay.is_some() || !self.backend.is_node();
+        let origin = if is_nested { Whole::NESTED } else { piece.fold(self.walk.running_hash()) };
+        let file = self.exports.now.as_mut().and_then(|files| files.get_mut(file));
+        file.map_or(origin, |file| *file.origin.get_or_insert(origin))
     }
 
     /// Adds a task at the home of `group` that gives `write` the bytes of `input`.

@@ -20,7 +20,7 @@ use super::saved::{Head, Log};
 use super::{AHEAD, Crew, List};
 use crate::backend::{Backend, Shape};
 use crate::exports::Exports;
-use crate::flow::early::EarlyParts;
+use crate::flow::early::{EarlyParts, Whole};
 use crate::kernel::Kernel;
 use crate::{Arg, Error, Flow, Result, Tile};
 
@@ -77,7 +77,8 @@ impl Flow {
     pub fn expect_files(&mut self, files: &[(String, u64)]) {
         for (file, bytes) in files {
             self.walk.note((file.as_str(), *bytes).fold(0));
-            self.attempt(|flow| flow.exports.name(file).map(|name| flow.exports.whole.insert(name, *bytes)));
+            let whole = Whole { bytes: *bytes, origin: Whole::NESTED };
+            self.attempt(|flow| flow.exports.name(file).map(|name| flow.exports.whole.insert(name, whole)));
         }
     }
 }
@@ -141,11 +142,15 @@ impl Nested {
 
     /// The names and sizes of all the files that it has exported, for [`Flow::expect_files`].
     pub fn files(&self) -> Vec<(String, u64)> {
-        self.flow.exports.whole.iter().map(|(name, &bytes)| (name.to_string(), bytes)).collect()
+        self.flow.exports.whole.iter().map(|(name, whole)| (name.to_string(), whole.bytes)).collect()
     }
 }
 
 impl EarlyParts for Shared {
+    fn label(&self, file: &str, origin: u64) -> String {
+        self.parts.as_ref().map_or_else(|| file.into(), |parts| parts.label(file, origin))
+    }
+
     fn write(&self, write: &dyn Fn(&PartWriter) -> Result<()>) -> Result<()> {
         self.parts.iter().try_for_each(|parts| {
             parts.reach(self.position.load(Relaxed));
