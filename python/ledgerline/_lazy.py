@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _halos, _values
-from ._native import reads_lazily
+from ._native import ignores_caches, reads_lazily
 
 _PACKAGES = {"dask", "h5netcdf", "h5py", "netCDF4", "zarr"}
 # Every node reads so many items along each axis, at both ends, for the nodes to compare.
@@ -21,7 +21,9 @@ def is_lazy(values: Any, shape: Sequence[int]) -> bool:
     """Whether it has this shape, and a part of it can be read for less than the whole."""
     package = type(values).__module__.partition(".")[0]
     if package == "xarray":
-        if getattr(values, "_in_memory", True):
+        # One node's kernel may have loaded a file's array, and that must not change how the nodes compare it.
+        is_of_a_file = ignores_caches() and bool(getattr(values, "encoding", None))
+        if getattr(values, "_in_memory", True) and not is_of_a_file:
             return False
     elif package not in _PACKAGES:
         return False

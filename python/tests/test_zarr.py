@@ -77,6 +77,22 @@ def test_an_array_whose_parts_need_the_whole_is_worked_out_once():
     assert len(calls) == 36
 
 
+@pytest.mark.parametrize("loading", ["cube.values", "cube.load()"])
+def test_a_cache_that_xarray_fills_on_one_node_changes_no_hash(scene, cube, loading):
+    script = scene.script(f"""
+        import contextlib, os
+        import xarray as xr
+
+        cube = xr.open_zarr({str(cube)!r}, chunks=None).depth
+        with ll.Flow() as flow:
+            with contextlib.suppress(FileExistsError):
+                os.mkdir("first")
+                {loading}
+            flow.export(flow.grid("u", cube.shape[1:], block=10, init=cube[1]))
+    """)
+    assert (scene.run("--nodes", 2, script)["u"] == CUBE[1]).all()
+
+
 def test_lazy_values_that_differ_between_nodes_or_dont_fit_are_refused(scene, cube):
     script = scene.script("""
         import dask.array as da

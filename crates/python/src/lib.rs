@@ -63,6 +63,7 @@ fn native(module: &Bound<PyModule>) -> PyResult<()> {
     module.add_class::<session::Placement>()?;
     module.add_function(wrap_pyfunction!(session::allow_pure_kernels, module)?)?;
     module.add_function(wrap_pyfunction!(session::allow_flood_solver, module)?)?;
+    module.add_function(wrap_pyfunction!(session::ignores_caches, module)?)?;
     module.add_function(wrap_pyfunction!(session::reads_lazily, module)?)?;
     module.add_class::<session::Session>()?;
     module.add_class::<tiles::Array>()?;

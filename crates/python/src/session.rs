@@ -91,6 +91,12 @@ pub fn reads_lazily() -> bool {
     raw::edition() >= raw::Edition::OF_0_7
 }
 
+/// Whether it does so for an array of a file that xarray has cached. In 0.7 all of that entered the list's hash.
+#[pyfunction]
+pub fn ignores_caches() -> bool {
+    raw::edition() >= raw::Edition::OF_0_8
+}
+
 fn allow(part: raw::Changed) -> PyResult<()> {
     raw::allow(part).map_err(|error| crate::Error::new_err(error.to_string()))
 }
