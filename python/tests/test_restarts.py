@@ -204,7 +204,7 @@ def test_a_process_id_is_refused_before_a_save_can_hide_it(scene):
 
 def begin_as(stopped, release, before, first, last=""):
     """Leaves saves as that release did: with its hashes, and with no record that names their edition."""
-    edition = {"0.6.0": "1", "0.6.1": "2", "0.7.0": "3"}[release]
+    edition = {"0.6.0": "1", "0.6.1": "2", "0.7.0": "3", "0.8.0": "4"}[release]
     earlier = f"if os.path.exists({str(stopped.brake)!r}):\n    os.environ['LEDGERLINE_EDITION'] = {edition!r}\n"
     # Until the stop, the script itself stands in for a release that knew no refusal.
     earlier += "    ll._watcher.allow_pure_kernels = int\n"
@@ -226,7 +226,9 @@ CHANGED = {
         ("pure kernels", "0.6.0", True),
         ("pure kernels", "0.6.1", False),
         ("flood solver", "0.6.1", True),
-        ("flood solver", "0.7.0", False),
+        ("flood solver", "0.7.0", True),
+        ("flood solver", "0.8.0", False),
+        ("pure kernels", "0.7.0", False),
     ],
 )
 def test_saves_of_an_earlier_release_are_refused_for_what_has_changed_since(stopped, what, release, is_refused):
@@ -240,7 +242,7 @@ def test_saves_of_an_earlier_release_are_refused_for_what_has_changed_since(stop
         assert (stopped.result(3) == 1).all()
 
 
-@pytest.mark.parametrize(("release", "edition", "nodes"), [("0.6.0", 1, 2), ("0.6.1", 2, 3)])
+@pytest.mark.parametrize(("release", "edition", "nodes"), [("0.6.0", 1, 2), ("0.6.1", 2, 3), ("0.7.0", 3, 3)])
 def test_saves_of_an_earlier_release_go_on_otherwise_with_their_own_hashes(stopped, release, edition, nodes):
     before = "rate = [2.0]" + kernel("h += x * rate[0]", parameters="h: ll.Update, x")
     begin_as(stopped, release, before, "step.map(y, 1)")

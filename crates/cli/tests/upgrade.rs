@@ -4,8 +4,8 @@ mod support;
 
 use support::Scene;
 
-fn each_release() -> [(&'static str, Scene); 7] {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1"]
+fn each_release() -> [(&'static str, Scene); 8] {
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.1", "0.7.0"]
         .map(|release| (release, Scene::with_files_of(release)))
 }
 
@@ -70,6 +70,17 @@ fn a_programs_saves_of_version_5_go_on() {
             run_own_program(&scene, out, "--resume --unwatched", last).says(0, &["going on from the saves"]);
             scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
         }
+    }
+}
+
+#[test]
+fn a_programs_saves_of_0_7_go_on_with_their_notes() {
+    let scene = with_own_program("0.7.0");
+    for (out, last) in [("plain", "rain"), ("folder", "soils"), ("option", "--rates=rates")] {
+        // The notes are of another machine's variables, so they must be read, and found to differ.
+        run_own_program(&scene, out, "--resume", last).says(2, &["changed after it was read", "CARGO"]);
+        run_own_program(&scene, out, "--resume --unwatched", last).says(0, &["going on from the saves"]);
+        scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
     }
 }
 

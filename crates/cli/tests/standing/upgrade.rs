@@ -23,7 +23,7 @@ fn a_registry_of_format_2_opens_with_its_queue_its_results_and_a_run_under_way()
 
 #[test]
 fn a_registry_of_format_3_or_later_opens_likewise_and_its_cancelled_run_goes_on_from_its_save() {
-    for release in RELEASES {
+    for release in RELEASES.into_iter().chain(["0.7.0"]) {
         let scene = Scene::with_files_of(release);
         let mut cluster = StandIn::on_disks(&scene, 2, &format!("TEST_COMMAND={COMMAND}"), OPTIONS);
         has_all_it_had(&scene, &mut cluster);
@@ -98,7 +98,7 @@ fn stand_in_for_python(scene: &Scene) -> String {
 /// Run 3 has no saves. `test_restarts.py` shows what a script does with its edition.
 #[test]
 fn a_scripts_saves_of_0_6_go_on_by_their_own_edition() {
-    for (release, edition) in [("0.6.0", 1), ("0.6.1", 2)] {
+    for (release, edition) in [("0.6.0", 1), ("0.6.1", 2), ("0.7.0", 3)] {
         let scene = with_disks(&format!("{release}/scripts.tar.gz"));
         let cluster = StandIn::on_disks(&scene, 2, &stand_in_for_python(&scene), OPTIONS);
         for (line, edition) in [("wait 2", edition), ("wait 3", 3), ("resume 1 --wait", edition)] {
@@ -130,7 +130,7 @@ fn scripts_are_refused_only_if_they_have_saved(release: &str) {
 
 #[test]
 fn an_outside_store_of_version_1_gives_its_save_and_its_results() {
-    ["0.6.0", "0.6.1"].into_iter().for_each(store_gives_its_save_and_its_results);
+    ["0.6.0", "0.6.1", "0.7.0"].into_iter().for_each(store_gives_its_save_and_its_results);
 }
 
 fn store_gives_its_save_and_its_results(release: &str) {
