@@ -77,9 +77,16 @@ fn a_programs_saves_of_version_5_go_on() {
 fn a_programs_saves_of_0_7_go_on_with_their_notes() {
     let scene = with_own_program("0.7.0");
     for (out, last) in [("plain", "rain"), ("folder", "soils"), ("option", "--rates=rates")] {
-        // The notes are of another machine's variables, so they must be read, and found to differ.
-        run_own_program(&scene, out, "--resume", last).says(2, &["changed after it was read", "CARGO"]);
-        run_own_program(&scene, out, "--resume --unwatched", last).says(0, &["going on from the saves"]);
+        let resume = |options: &str| {
+            let line = format!("run --nodes 3 --out {out} --resume {options} ./model list.compiled {last}");
+            let mut command = scene.command(&line);
+            command.env_clear().envs([("HOME", "/tmp"), ("PATH", "/usr/bin:/bin"), ("TEST_COMMAND", support::COMMAND)]);
+            support::Run::start(&scene, command).wait()
+        };
+        // The notes name the command that the fixture was made with.
+        let remedy = "--no-env TEST_COMMAND --output /tmp/0.7.0/bin/ledgerline";
+        resume("").says(2, &["changed after it was read", remedy]);
+        resume(remedy).says(0, &["going on from the saves"]);
         scene.ledgerline(&format!("verify --recompute {out} tasks list.jsonl")).says(0, &["digests"]);
     }
 }
