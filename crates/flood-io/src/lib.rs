@@ -26,5 +26,5 @@ pub use scenario::{
     Air, Beyond, Boundary, Breach, Bridge, Culvert, Cutter, Depths, Edges, Face, Fills, Frames, Gauge, Inflow, Initial,
     KeptState, LevelBoundary, LevelPoint, MapKind, Member, Opening, Pixels, Placement, Pump, Rain, Receptor, Receptors,
     Reduction, Region, Scenario, Section, Settings, Sewer, Share, Snapshot, Soil, SoilLaw, Statistic, Stretch, Subgrid,
-    Trigger, Weir, Wind,
+    Trigger, Watched, Weir, Wind,
 };

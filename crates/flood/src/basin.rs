@@ -15,7 +15,7 @@ use crate::drifts::Drifts;
 use crate::edges::Owner;
 use crate::gains::Gains;
 use crate::gpu::{self, Resident, Tiled};
-use crate::ground::Ground;
+use crate::ground::{Ground, triggers};
 use crate::kernel::culverts::Part;
 use crate::kernel::manholes::SewerTiles;
 use crate::kernel::records::Lines;
@@ -41,7 +41,7 @@ struct Companions {
     tally: Tile<Tally>,
     /// The current spell's rates, if any spell is a raster.
     rain: Option<Tile<f32>>,
-    /// The readings of its gauges, if it has any.
+    /// The readings of its gauges and its [watched](triggers::watched) cells, if it has any.
     readings: Option<Tile<f32>>,
     /// Its parts of the sections' readings, if any crosses it.
     discharges: Option<Tile<i64>>,
@@ -371,6 +371,11 @@ impl Basin {
         self.companions[block.index].map(|tiles| tiles.records)
     }
 
+    /// A block's tile of readings, if it is awake and has any.
+    pub fn readings(&self, block: &Block) -> Option<Tile<f32>> {
+        self.companions[block.index]?.readings
+    }
+
     /// Whether any gauge stands in a block.
     pub fn has_gauges(&self, block: &Block) -> bool {
         self.gauged.contains_key(&block.index)
@@ -413,7 +418,8 @@ impl Basin {
         let model = Arc::clone(&self.model);
         let read_ground = move |tile: &mut [f32]| Ground::read(&model, &block, tile);
         let gridded = stock::has_rain_rasters(scenario) && self.resident.is_none();
-        let readings = self.gauged.get(&index).map(|gauges| gauges.len() * self.model.gauge_times_s.len());
+        let readings = self.gauged.get(&index).map_or(0, Vec::len) * self.model.gauge_times_s.len()
+            + triggers::watched(scenario, &block).count();
         let discharges = sections::meters(&self.model, &block).count() * self.model.gauge_times_s.len();
         let lines = Lines::of(scenario);
         let tiles = Companions {
@@ -423,7 +429,7 @@ impl Basin {
             }),
             tally: flow.tile(tally, 1, group),
             rain: gridded.then(|| flow.tile(rain, stock::rain_len(&block), group)),
-            readings: readings.map(|len| flow.tile(of_gauges, len, group)),
+            readings: (readings > 0).then(|| flow.tile(of_gauges, readings, group)),
             discharges: (discharges > 0).then(|| flow.tile(of_sections, discharges, group)),
             kept: None,
         };

@@ -10,7 +10,7 @@ use ledgerline_flood_io::{Cell, Edge};
 
 use crate::edges::{self, Face, Law, Owner};
 use crate::footprint::Footprint;
-use crate::ground::{self, Ground, OUTSIDE};
+use crate::ground::{self, Ground, OUTSIDE, triggers};
 use crate::inlets::Inlet;
 use crate::kernel::sharing::RowCosts;
 use crate::kernel::{culverts, pumps, sections, weirs};
@@ -152,6 +152,8 @@ pub struct Boundary {
     pub fed: ByRow<(usize, bool)>,
     pub pumps: Vec<pumps::Site>,
     pub gauges: ByRow<Gauged>,
+    /// How many of those, at the last places, are [watched](triggers::watched) for a breach.
+    pub watched: usize,
     pub sections: ByRow<sections::Metered>,
     pub weirs: ByRow<weirs::Crest>,
     pub openings: ByRow<Opening>,
@@ -178,9 +180,12 @@ impl Boundary {
         let (levels, openings) = outline(model, block, ground);
         let gauges =
             model.scenario.gauges.iter().filter(|gauge| ground::own_window(block).index_of(gauge.cell).is_some());
+        let watched = Vec::from_iter(triggers::watched(&model.scenario, block).map(|(.., at)| at));
         let gauges = gauges
+            .map(|gauge| in_tile(gauge.cell))
+            .chain(watched.iter().map(|at| Some((at / block.stride, at % block.stride))))
             .enumerate()
-            .filter_map(|(place, gauge)| in_tile(gauge.cell).map(|(row, col)| (row, Gauged { col, place })));
+            .filter_map(|(place, cell)| cell.map(|(row, col)| (row, Gauged { col, place })));
         let inflows: ByRow<Fed> = inflows.collect();
         let culverts = culverts::Sites::of(model, block);
         let fed = inflows
@@ -195,6 +200,7 @@ impl Boundary {
             culverts,
             pumps: pumps::sites(model, block),
             gauges: gauges.collect(),
+            watched: watched.len(),
             sections: sections::faces(model, block),
             weirs: weirs::faces(model, block, ground),
             openings,

@@ -16,7 +16,7 @@ use crate::lookout::Lookout;
 use crate::pumps::Pumps;
 use crate::recorder::Recorder;
 use crate::sewer::Sewerage;
-use crate::state::{StateWriter, past};
+use crate::state::{StateWriter, past, starts};
 use crate::survey::{Pending, Survey};
 use crate::tally::Sum;
 use crate::{Model, once, passed, readings};
@@ -98,7 +98,7 @@ pub fn settle(
     mut model: Model,
     find: impl FnOnce(&mut Flow, &Model) -> Result<Arc<Edges>>,
 ) -> Result<Arc<Model>> {
-    triggers::recall(&mut model.scenario)?;
+    starts::recall(&mut model.scenario)?;
     drowned::recall(&mut model.scenario)?;
     let mut model = past::settle(flow, model, |flow, model| Ok(Model { edges: find(flow, &model)?, ..model }))?;
     triggers::rewind(&mut model);

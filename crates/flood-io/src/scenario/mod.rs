@@ -40,7 +40,7 @@ pub use inputs::wind::{Air, Frames, Wind};
 pub use kept::KeptState;
 use ledgerline_chunks::Extracts;
 pub use level_points::LevelPoint;
-pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Trigger, Weir};
+pub use lines::{Breach, Cutter, Face, Opening, Section, Share, Trigger, Watched, Weir};
 pub use matrix::{Reduction, Statistic};
 pub use members::Member;
 pub use pools::{Depths, Region};

@@ -4,7 +4,7 @@
 //! the answer, and no later one is added before it is known.
 
 use ledgerline::{Flow, Result};
-use ledgerline_flood_io::{Breach, Cell, KeptState, Scenario};
+use ledgerline_flood_io::{Breach, Cell, KeptState, Scenario, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::Model;
@@ -105,7 +105,14 @@ pub fn settle(flow: &mut Flow, model: &Model, basin: &Basin, time_s: f64) -> Res
             });
         }
         let depths_m = flow.read(depths)?;
-        drowning.judge([depths_m[0].into(), depths_m[1].into()]);
+        // An earlier breach may have lowered a foot.
+        let (mut over_m, now) = ([0.0; 2], model.scenario.terrain_at(time_s));
+        for (side, (cell, _)) in drowning.feet.into_iter().enumerate() {
+            let is_cut = model.scenario.notch_floors(Window::around([cell]), time_s).next().is_some();
+            let fallen_m = if is_cut { model.scenario.terrain.at(cell)? - now.at(cell)? } else { 0.0 };
+            over_m[side] = f64::from(depths_m[side]) - fallen_m;
+        }
+        drowning.judge(over_m);
     }
     Ok(!open.is_empty())
 }

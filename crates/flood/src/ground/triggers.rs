@@ -6,17 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ledgerline::grid::Block;
 use ledgerline::{Flow, Result, Tile};
-use ledgerline_flood_io::{Breach, Cell, KeptState, Scenario, Trigger};
+use ledgerline_flood_io::{Breach, Scenario, Trigger, Watched};
 
 use super::Ground;
 use crate::Model;
 use crate::basin::Basin;
 use crate::kernel::DEPTH;
-use crate::state::forcing;
-
-/// A state's list of the starts, each with a hash of its breach's cells. It has none unless such a breach has started.
-const FILE: &str = "breaches.bin";
 
 fn triggers(scenario: &Scenario) -> impl Iterator<Item = &Trigger> {
     scenario.breaches().flat_map(|breach| &breach.trigger)
@@ -26,25 +23,26 @@ fn breaches_mut(scenario: &mut Scenario) -> impl Iterator<Item = &mut Breach> {
     scenario.weirs.iter_mut().flat_map(|weir| &mut weir.breach)
 }
 
+/// What starts each of a scenario's breaches by level.
+pub fn all_mut(scenario: &mut Scenario) -> impl Iterator<Item = &mut Trigger> {
+    breaches_mut(scenario).flat_map(|breach| &mut breach.trigger)
+}
+
+/// Those of a block's own cells that are watched, each with its trigger's place, and its own in the block's tile.
+///
+/// The block's tile of readings ends with the greatest depth that each has had in the last batch.
+pub fn watched<'a>(
+    scenario: &'a Scenario,
+    block: &Block,
+) -> impl Iterator<Item = (usize, &'a Watched, usize)> + use<'a> {
+    let (own, tile) = (super::own_window(block), super::window(block));
+    let all = triggers(scenario).enumerate().flat_map(|(place, it)| it.watched.iter().map(move |it| (place, it)));
+    all.filter_map(move |(place, it)| own.index_of(it.cell).and(Some((place, it, tile.index_of(it.cell)?))))
+}
+
 /// Whether any breach is waiting.
 pub fn any_waits(scenario: &Scenario) -> bool {
     triggers(scenario).any(|trigger| trigger.start_s().is_none())
-}
-
-/// Readies a scenario for a run: breaches that started in the run that it continues keep their times, and the rest wait.
-pub fn recall(scenario: &mut Scenario) -> Result<()> {
-    let kept: BTreeMap<u64, f64> = match scenario.continue_from.as_ref().filter(|state| state.has(FILE)) {
-        Some(state) => {
-            let is_sound =
-                |kept: &BTreeMap<u64, f64>| kept.values().all(|&start_s| start_s > 0.0 && start_s <= state.time_s());
-            postcard::from_bytes(&state.bytes(FILE)?).ok().filter(is_sound).ok_or_else(|| state.damaged(FILE))?
-        }
-        None => BTreeMap::new(),
-    };
-    for trigger in breaches_mut(scenario).flat_map(|breach| &mut breach.trigger) {
-        trigger.reset(kept.get(&forcing::text(&trigger.cells)).copied());
-    }
-    Ok(())
 }
 
 /// Has those wait again that started after the moment from which a model goes on.
@@ -62,79 +60,66 @@ pub fn rewind(model: &mut Model) {
 /// The tiles through which the levels are read.
 #[derive(Default)]
 pub struct Gauges {
-    /// For each trigger and block, 1 if the water there has reached the level.
-    parts: BTreeMap<(usize, usize), Tile<u8>>,
-    /// The same for each trigger.
+    /// For each block, 1 for each trigger whose level the water there has reached.
+    parts: BTreeMap<usize, Tile<u8>>,
+    /// The same of all blocks.
     all: Option<Tile<u8>>,
 }
 
 impl Gauges {
-    /// Starts the breaches whose water is at their levels at the basin's time. Returns whether there were any.
-    pub fn settle(&mut self, flow: &mut Flow, model: &Model, basin: &Basin, time_s: f64) -> Result<bool> {
+    /// Starts the breaches whose water has got to their levels in the last batch. Returns whether there were any.
+    pub fn settle(&mut self, flow: &mut Flow, model: &Arc<Model>, basin: &Basin, time_s: f64) -> Result<bool> {
         // At time 0 a breach would be a part of the terrain, which has been read.
-        if !any_waits(&model.scenario) || time_s == 0.0 || time_s >= model.scenario.duration_s {
+        if !any_waits(&model.scenario) || time_s == 0.0 {
             return Ok(false);
         }
-        let (layout, mut reads, mut places) = (model.settings.layout, Vec::new(), Vec::new());
-        for (place, trigger) in triggers(&model.scenario).enumerate().filter(|(_, it)| it.start_s().is_none()) {
-            let blocks = BTreeMap::from_iter(
-                trigger.cells.iter().map(|it| layout.holding(it.row, it.col)).map(|it| (it.index, it)),
-            );
-            for (index, block) in blocks {
-                // A block that is asleep is dry.
-                let Some(((water, group), ground)) = basin.water(&block).zip(basin.ground(&block)) else { continue };
-                let name = || model.own(&format!("level at breach {place} in {index}"));
-                let part = *self.parts.entry((place, index)).or_insert_with(|| flow.tile(&name(), 1, group));
-                let (cells, level_m) = (Arc::clone(&trigger.cells), trigger.level_m);
-                flow.task(
-                    "gauge a breach",
-                    (ground.read(), water.read(), part.fill()),
-                    move |(ground, water, part)| {
-                        let has_reached = |&cell: &Cell| {
-                            let at = super::window(&block).index_of(cell).expect("it is the block's");
-                            let depth_m =
-                                water[at / block.stride * block.pitch() + DEPTH * block.stride + at % block.stride];
-                            let needed_m = level_m - f64::from(Ground::of(&block, ground).bed[at]);
-                            needed_m >= Trigger::LEAST_DEPTH_M && f64::from(depth_m) >= needed_m
-                        };
-                        let mut own = cells.iter().filter(|&&cell| super::own_window(&block).index_of(cell).is_some());
-                        part[0] = own.any(has_reached).into();
-                    },
-                );
-                reads.push(part.read());
-                places.push(place);
-            }
+        let (count, waiting) = (triggers(&model.scenario).count(), triggers(&model.scenario));
+        let cells = waiting.filter(|it| it.start_s().is_none()).flat_map(|it| it.watched.iter());
+        let blocks = cells.map(|it| model.settings.layout.holding(it.cell.row, it.cell.col));
+        let mut reads = Vec::new();
+        for (index, block) in BTreeMap::from_iter(blocks.map(|block| (block.index, block))) {
+            // A block that is asleep is dry.
+            let (Some((water, group)), Some(ground), Some(readings)) =
+                (basin.water(&block), basin.ground(&block), basin.readings(&block))
+            else {
+                continue;
+            };
+            let name = || model.own(&format!("levels at breaches in {index}"));
+            let (part, model) =
+                (*self.parts.entry(index).or_insert_with(|| flow.tile(&name(), count, group)), Arc::clone(model));
+            let accesses = ((ground.read(), water.read(), readings.read()), part.fill());
+            flow.task_with("gauge breaches", time_s, accesses, move |time_s, ((ground, water, readings), part)| {
+                let (scenario, cells) = (&model.scenario, Vec::from_iter(watched(&model.scenario, &block)));
+                let beds_m = Ground::of(&block, ground).bed_at(scenario, &block, time_s);
+                part.fill(0);
+                for (&(place, cell, at), peak_m) in cells.iter().zip(&readings[readings.len() - cells.len()..]) {
+                    // No batch comes before a continued run's first look.
+                    let depth_m = water[at / block.stride * block.pitch() + DEPTH * block.stride + at % block.stride];
+                    part[place] |= u8::from(cell.has_reached(beds_m[at].into(), peak_m.max(depth_m).into()));
+                }
+            });
+            reads.push(part.read());
         }
         if reads.is_empty() {
             return Ok(false);
         }
-        let count = triggers(&model.scenario).count();
         let all = *self.all.get_or_insert_with(|| flow.tile(&model.own("levels at breaches"), count, 0));
-        flow.task("gauge breaches", (reads, all.fill()), move |(parts, all)| {
+        flow.task("gather breaches", (reads, all.fill()), move |(parts, all)| {
             all.fill(0);
-            parts.into_iter().zip(&places).for_each(|(part, &place)| all[place] |= part[0]);
+            parts.into_iter().for_each(|part| all.iter_mut().zip(part).for_each(|(all, part)| *all |= part));
         });
-        let reached = flow.read(all)?;
-        triggers(&model.scenario)
-            .zip(&reached)
-            .filter(|(_, it)| **it == 1)
-            .for_each(|(trigger, _)| trigger.start(time_s));
-        Ok(reached.contains(&1))
+        let reached = triggers(&model.scenario).zip(flow.read(all)?);
+        let due =
+            Vec::from_iter(reached.filter(|(trigger, has_reached)| *has_reached == 1 && trigger.start_s().is_none()));
+        due.iter().for_each(|(trigger, _)| trigger.start(time_s));
+        Ok(!due.is_empty())
     }
-}
-
-/// Writes the list into the state if any has started, and returns its name there.
-pub fn keep(flow: &mut Flow, model: &Model) -> Result<Option<String>> {
-    let starts = triggers(&model.scenario).filter_map(|it| Some((forcing::text(&it.cells), it.start_s()?)));
-    let Some(starts) = Some(BTreeMap::from_iter(starts)).filter(|starts| !starts.is_empty()) else { return Ok(None) };
-    flow.write_file(&model.own(&KeptState::result_name(FILE)), postcard::to_stdvec(&starts)?);
-    Ok(Some(FILE.to_owned()))
 }
 
 /// What the results say of them.
 pub fn notes(scenario: &Scenario) -> Vec<String> {
     let note = |it: &Trigger| {
-        Some(format!("{} started at {:.0} s, when the water reached {} m", it.what, it.start_s()?, it.level_m))
+        Some(format!("{} started at {:.0} s, when the water reached {} m", it.what, it.start_s()?, it.reached_m))
     };
     triggers(scenario).filter_map(note).collect()
 }

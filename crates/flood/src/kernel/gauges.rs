@@ -42,9 +42,14 @@ impl<'a> Traces<'a> {
         }
     }
 
-    /// Ends them with the water after the task, and [writes](Self::write) them.
+    /// Ends them with the water after the task, and [writes](Self::write) them. Of a watched cell, it keeps the batch's peak.
     pub fn finish(mut self, model: &Model, water: &[f32], readings: &mut [f32]) {
         self.copy(water, self.work.steps.len());
+        let watched = self.work.boundary.watched;
+        let (readings, peaks) = readings.split_at_mut(readings.len() - watched);
+        for (peak, depths) in peaks.iter_mut().zip(self.depths.split_off(self.depths.len() - watched)) {
+            *peak = depths.into_iter().fold(if self.work.steps.start == 0 { 0.0 } else { *peak }, f32::max);
+        }
         self.write(model, readings);
     }
 

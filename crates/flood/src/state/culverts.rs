@@ -117,6 +117,11 @@ impl KeptCulverts {
         Ok(Self { stored, built, waters })
     }
 
+    /// How much more water they hold than they began with.
+    pub fn gained_m3(&self) -> f64 {
+        self.waters.iter().map(|water| water.0).sum::<f64>() - self.stored.initial_m3
+    }
+
     /// For each culvert, its column among the kept `headings`, and whether that counts the other way. One with no name
     /// of its own goes by its place.
     pub fn columns(&self, scenario: &Scenario, headings: &[String]) -> Vec<Option<(usize, bool)>> {

@@ -13,6 +13,7 @@ pub mod first_water;
 pub mod forcing;
 mod history;
 mod maxima;
+mod notches;
 mod passed;
 pub mod past;
 mod pumps;
@@ -20,6 +21,7 @@ mod recut;
 pub mod regraded;
 mod resumed;
 mod sewer;
+pub mod starts;
 mod unrecorded;
 mod writer;
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::corrected::Corrected;
 use super::history::{History, RAIN};
-use super::{Resumed, digests, forcing, recut, regraded, unrecorded};
+use super::{Resumed, digests, forcing, notches, recut, regraded, unrecorded};
 use crate::basin::Basin;
 use crate::edges::Edges;
 use crate::kernel::DEPTH;
@@ -86,12 +86,20 @@ pub fn settle(
                 forcing::parts(&compared, rasters, end_s)
             };
             let former = recut::former(&model.scenario, scheme)?;
-            let former = former.filter(|former| as_kept(former, rasters)[3] == kept.parts[3]);
+            let had_breach = kept.breaches_s.iter().any(|&time_s| time_s < end_s);
+            let has_kept_weirs = |scenario: &Scenario| as_kept(scenario, rasters)[3] == kept.parts[3];
+            let (former, has_kept_notches) = match former {
+                Some(former) if has_kept_weirs(&former) => (Some(former), true),
+                _ if has_kept_weirs(&model.scenario) || !had_breach => (None, true),
+                _ if notches::are_kept(flow, (&model, "notches"), state, &model.scenario)? => (None, true),
+                Some(it) if notches::are_kept(flow, (&model, "former notches"), state, &it)? => (Some(it), true),
+                _ => (None, false),
+            };
             let now = match &former {
                 Some(former) => as_kept(former, digests::named(flow, &model, "former digest", former)?.0),
                 None => as_kept(&model.scenario, rasters),
             };
-            if now[3] != kept.parts[3] {
+            if now[3] != kept.parts[3] && !(had_breach && has_kept_notches) {
                 recut::check_cuts(&model.scenario)?;
             }
             changed.extend((0..PARTS.len()).filter(|&at| now[at] != kept.parts[at]).map(|at| PARTS[at].to_owned()));
@@ -108,8 +116,9 @@ pub fn settle(
             past.notes.extend(snapshots);
             changed.extend(series);
             let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground && is_same_rain);
+            // In plain cells, the marks in a notch that is dry by now are checked too.
             let may_have_other_notches =
-                now[3] != kept.parts[3] && kept.breaches_s.iter().any(|&time_s| time_s < end_s);
+                !has_kept_notches || model.scenario.subgrid.is_none() && had_breach && now[3] != kept.parts[3];
             past.is_regraded = kept.is_regraded || now[0] != kept.parts[0] || may_have_other_notches;
             if former.is_some() {
                 past.is_regraded |= model.scenario.subgrid.is_none();
@@ -129,7 +138,7 @@ pub fn settle(
         if past.is_regraded && model.scenario.subgrid.is_some() {
             return Err(bad_input(
                 "`continue_from`: with `subgrid`, the ground can't change between runs. Keep the first run's terrain, \
-                 buildings and culverts' inverts, and its weirs too once one has been breached",
+                 buildings and culverts' inverts, and the notches that its breaches have cut",
             ));
         } else if past.is_regraded {
             resumed.regraded = regraded::Regraded::open(state, &model.scenario).map_err(bad_input)?;
@@ -200,6 +209,11 @@ impl Past {
         };
         let read = || decode(&state.bytes(FILE)?).filter(is_sound).ok_or_else(|| state.damaged(FILE));
         state.has(FILE).then(read).transpose().map_err(bad_input)
+    }
+
+    /// When each of a state's breaches begins, in their order.
+    pub(super) fn breaches_s(state: &KeptState) -> Result<Vec<f64>> {
+        Ok(Self::read(state)?.map(|past| past.breaches_s).unwrap_or_default())
     }
 
     /// A breach that is whole at time 0 is an opening, and counts as a change to the weirs.

@@ -57,6 +57,11 @@ impl KeptPumps {
         Ok(state.has(file).then(read).transpose()?.unwrap_or_default())
     }
 
+    /// The water that is on its way through them.
+    pub fn m3(&self) -> f64 {
+        self.0.values().flatten().flat_map(|(_, ends)| ends).map(|end| end.m3).sum()
+    }
+
     /// The state of each of a scenario's pumps, and the outlets that are gone but still have water to give. A pump is
     /// known by its ends, and among several with the same ends by its name, or else by its order.
     pub fn share_out(&self, pumps: &[Pump]) -> (Vec<[End; 2]>, Vec<(Cell, End)>) {

@@ -40,19 +40,25 @@ pub fn keep_volumes([former, now]: [&Scenario; 2], time_s: f64, window: Window, 
     for at in BTreeSet::from_iter(notches.map(|(at, _)| at).filter(|&at| depths_m[at] > 0.0)) {
         let [down, right] = [at / window.cols, at % window.cols].map(|cells| cells as isize);
         let cell = Window { row: window.row + down, col: window.col + right, rows: 1, cols: 1 };
-        // The heights of its pixels over its bed, to which a culvert may have lowered the first.
         let [before_m, after_m] = grounds.each_ref().map(|(pixels, beds)| {
-            let (mut heights_m, bed_m) = (pixels.read(cell.refined(side))?, beds.read(cell)?[0]);
-            heights_m.retain(|height_m| !height_m.is_nan());
-            heights_m.sort_unstable_by(f64::total_cmp);
-            let others_m = heights_m.iter().skip(1).map(|height_m| height_m - bed_m);
-            Ok::<_, ledgerline::Error>(Vec::from_iter([0.0].into_iter().chain(others_m)))
+            Ok::<_, ledgerline::Error>(over_bed(pixels.read(cell.refined(side))?, beds.read(cell)?[0]))
         });
         let (before_m, mut after_m) = (before_m?, after_m?);
         if before_m != after_m {
-            let sum_m = before_m.iter().map(|height_m| (depths_m[at] - height_m).max(0.0)).sum();
-            depths_m[at] = Subgrid::level(&mut after_m, sum_m);
+            depths_m[at] = Subgrid::level(&mut after_m, held_m(&before_m, depths_m[at]));
         }
     }
     Ok(())
+}
+
+/// The heights of a cell's pixels over its bed, in order. A culvert may have lowered the first to that bed.
+pub fn over_bed(mut heights_m: Vec<f64>, bed_m: f64) -> Vec<f64> {
+    heights_m.retain(|height_m| !height_m.is_nan());
+    heights_m.sort_unstable_by(f64::total_cmp);
+    [0.0].into_iter().chain(heights_m.iter().skip(1).map(|height_m| height_m - bed_m)).collect()
+}
+
+/// The sum of those pixels' depths, given the cell's.
+pub fn held_m(over_bed_m: &[f64], depth_m: f64) -> f64 {
+    over_bed_m.iter().map(|height_m| (depth_m - height_m).max(0.0)).sum()
 }

@@ -58,10 +58,8 @@ impl Regraded {
         }))
     }
 
-    /// For each cell, whether its level is not its depth on top of the terrain.
-    fn misfits(&self, window: Window, [levels, depths]: [&Raster; 2]) -> Result<Vec<bool>> {
-        let cells = levels.read(window)?.into_iter().zip(depths.read(window)?).zip(self.terrain.read(window)?);
-        Ok(cells.map(|((level, depth), bed)| depth > 0.0 && level as f32 != depth as f32 + bed as f32).collect())
+    fn misfits(&self, window: Window, maps: [&Raster; 2]) -> Result<Vec<bool>> {
+        misfits(&self.terrain, window, maps)
     }
 
     /// Maps of levels and of depths, which differ by the ground under the kept water.
@@ -167,6 +165,12 @@ impl Regraded {
         }
         Ok(())
     }
+}
+
+/// For each cell, whether its level is not its depth on top of the terrain.
+pub(super) fn misfits(terrain: &Raster, window: Window, [levels, depths]: [&Raster; 2]) -> Result<Vec<bool>> {
+    let cells = levels.read(window)?.into_iter().zip(depths.read(window)?).zip(terrain.read(window)?);
+    Ok(cells.map(|((level, depth), bed)| depth > 0.0 && level as f32 != depth as f32 + bed as f32).collect())
 }
 
 /// The places in a window that breaches cut, at any time.

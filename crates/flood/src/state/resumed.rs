@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use ledgerline::grid::{Block, Layout};
 use ledgerline::{Result, bad_input};
-use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Window};
+use ledgerline_flood_io::{Cell, KeptState, Raster, Readings, Scenario, Volume, Window};
 
 use super::corrected::Corrected;
 use super::culverts::{self, KeptCulverts};
@@ -52,6 +52,7 @@ pub struct Resumed {
     pub keeps_maxima: bool,
     /// The [`deepest`] water of the snapshots that count, if there were any.
     pub deepest: Option<Raster>,
+    had_sewer: bool,
     /// Some blocks' shares of the volume ledger.
     ledgers: BTreeMap<usize, [Sum; LEDGER]>,
     water: Vec<(Raster, usize)>,
@@ -158,6 +159,7 @@ impl Resumed {
             maxima_from_s,
             keeps_maxima,
             deepest: pixels.map(|subgrid| state.map(deepest::FILE, &subgrid.pixels)).transpose()?,
+            had_sewer: state.has(&named(sewer::FILE)),
             ledgers,
             water,
             records,
@@ -168,6 +170,17 @@ impl Resumed {
     /// Whether the first run of all began with any water.
     pub fn began_wet(&self) -> bool {
         self.ledgers.values().any(|&[initial_m3, ..]| initial_m3.value() > 0.0)
+    }
+
+    /// By the ledger, the water that the cells hold and all that has come in. Neither is known if there was a sewer.
+    pub(super) fn on_the_ground_m3(&self) -> Option<[f64; 2]> {
+        let mut tally: Tally = bytemuck::Zeroable::zeroed();
+        for ledger in self.ledgers.values() {
+            tally.ledger().into_iter().zip(ledger).for_each(|(sum, &m3)| *sum += m3);
+        }
+        let Volume { initial_m3, rain_m3, inflow_m3, outflow_m3, infiltration_m3, .. } = tally.volume();
+        let (all_m3, piped_m3) = (initial_m3 + rain_m3 + inflow_m3, self.culverts.gained_m3() + self.pumps.m3());
+        (!self.had_sewer).then_some([all_m3 - outflow_m3 - infiltration_m3 - piped_m3, all_m3])
     }
 
     /// Fills a water tile of zeros, halo included.

@@ -71,7 +71,8 @@ impl StateWriter {
         self.files.extend(basin.deepest.keep(flow, &self.model)?);
         self.files.extend(super::first_water::keep(flow, &self.model)?);
         self.files.extend(crate::ground::drowned::keep(flow, &self.model)?);
-        self.files.extend(crate::ground::triggers::keep(flow, &self.model)?);
+        self.files.extend(super::starts::keep(flow, &self.model)?);
+        self.files.extend(super::notches::keep(flow, &self.model)?);
         let (file, index) = KeptState::index(scenario, self.files);
         flow.write_file(&self.model.own(&file), index);
         Ok(())

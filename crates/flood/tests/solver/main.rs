@@ -6,6 +6,7 @@ mod clipped;
 mod coasts;
 mod continuing;
 mod culverts;
+mod dead_ends;
 mod deep_water;
 mod design_storms;
 mod dry_structures;

@@ -144,6 +144,21 @@ impl Survey {
         Ok(Some([before?, after?]).filter(|slopes| slopes.iter().all(|slope| !slope.is_empty())))
     }
 
+    /// The cells of the slopes from a gap down to a floor, on its left and on its right. None is beyond another weir.
+    pub fn sides(&mut self, gap: &[Piece], floor_m: f64, network: &Network<'_>) -> Result<[Vec<[isize; 2]>; 2]> {
+        let mut sides = [Vec::new(), Vec::new()];
+        for (Piece { pass, .. }, side) in gap.iter().flat_map(|piece| [(piece, 0), (piece, 1)]) {
+            let way = away(pass, side);
+            let mut slope = self.slope(pass.face.between()[side], way, [floor_m, pass.crest_m])?;
+            while is_barred(&slope, pass, floor_m, network) {
+                slope.pop();
+            }
+            let is_right = pass.heading[0] * way[1] > pass.heading[1] * way[0];
+            sides[usize::from(is_right)].extend(slope.into_iter().map(|(cell, _)| cell));
+        }
+        Ok(sides)
+    }
+
     /// Whether both slopes of a face would get down to a floor, if all high ground beside it were a berm of its bank.
     fn may_be_on_berm(&mut self, pass: &Pass, floor_m: f64) -> Result<bool> {
         let within_m = [floor_m, pass.crest_m];

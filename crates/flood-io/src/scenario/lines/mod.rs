@@ -27,7 +27,7 @@ pub use notches::Cut;
 pub use openings::Opening;
 pub(super) use plane::{direction, distance};
 pub use spans::Share;
-pub use triggers::Trigger;
+pub use triggers::{Trigger, Watched};
 
 use self::banks::Survey;
 use self::faces::Pass;

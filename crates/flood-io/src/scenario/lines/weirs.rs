@@ -10,7 +10,7 @@ use super::gaps::{Network, Piece};
 use super::joints::{self, MEET, Slit};
 use super::levees::{self, Drawn, Levee};
 use super::plane::{Point, distance, foot, nearest};
-use super::triggers::{NEVER_S, Trigger};
+use super::triggers::{LEAST_DEPTH_M, NEVER_S, Trigger};
 use super::{Breach, Cutter, Drowning, Laid, Weir, compartments, heights};
 use crate::Result;
 use crate::scenario::document::{BreachKeys, Document, Line, WeirKeys};
@@ -330,17 +330,14 @@ impl Scenario {
             *height_m -= banks.at(*cell)? - self.terrain.at(*cell)?;
         }
         let drowning = Drowning::of(&notch, &gap, &during_s, grid);
-        let trigger = keys.level_m.map(|level_m| Trigger::new(what, [level_m, lasts_s], (&gap, &notch), grid));
-        if let Some(Trigger { level_m, cells, .. }) = &trigger {
-            let beds_m: Vec<f64> = cells.iter().map(|&cell| self.terrain.at(cell)).collect::<Result<_>>()?;
-            if !beds_m.into_iter().any(|bed_m| level_m - bed_m >= Trigger::LEAST_DEPTH_M) {
-                let fix =
-                    "It is a height on the terrain's datum. If the weir stands on a bank, give the breach a `crest_m`";
-                return Err(refuse(format!(
-                    "has a `level_m` of {level_m}, which is not above the ground beside it. {fix}"
-                )));
-            }
-        }
+        let trigger = keys.level_m.map(|level_m| {
+            let sides = survey.sides(&gap, level_m - LEAST_DEPTH_M, network)?;
+            let fix = "It is a height on the terrain's datum, not a depth";
+            Trigger::new(what, [level_m, lasts_s], (&gap, &notch, sides), &self.terrain)?.ok_or_else(|| {
+                refuse(format!("has a `level_m` of {level_m}, which is not above the ground beside it. {fix}"))
+            })
+        });
+        let trigger = trigger.transpose()?;
         Ok(Breach { stretches, during_s, crest_m, bank: notch.cuts, drowning, trigger })
     }
 }
