@@ -13,7 +13,7 @@ const PIECE: (usize, usize) = (256, 2048);
 /// How many rasters of rain one task reads a piece of.
 const FRAMES: usize = 16;
 /// The hash of a piece with a faulty cell. Rain that is past may have one. Any other is refused by the check before the run.
-const FAULTY: u64 = u64::MAX;
+pub const FAULTY: u64 = u64::MAX;
 
 /// Waits for the numbers of a model's jobs.
 pub fn gather(flow: &mut Flow, model: &Model, name: &'static str, jobs: Vec<Job<u64>>) -> Result<Vec<u64>> {

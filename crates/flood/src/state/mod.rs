@@ -23,6 +23,7 @@ mod resumed;
 mod sewer;
 pub mod starts;
 mod unrecorded;
+mod winds;
 mod writer;
 
 use bytemuck::{Pod, Zeroable};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::corrected::Corrected;
 use super::history::{History, RAIN};
+use super::winds::Winds;
 use super::{Resumed, digests, forcing, notches, recut, regraded, unrecorded};
 use crate::basin::Basin;
 use crate::edges::Edges;
@@ -47,6 +48,9 @@ pub struct Past {
     /// The times of the snapshots. They follow the rest in the file, from version 3 of the state on.
     #[serde(skip)]
     snapshots_s: Option<Vec<f64>>,
+    /// These have a file of their own.
+    #[serde(skip)]
+    pub(super) winds: Winds,
 }
 
 /// Compares a model with the state that it continues, if any, and has `find` complete it with its edges.
@@ -62,7 +66,7 @@ pub fn settle(
     let (rasters, rain) = digests::of(flow, &model)?;
     let own = History::of(&model.scenario, &rain);
     let parts = forcing::parts(&model.scenario, rasters, model.scenario.duration_s);
-    let mut past = Past { parts, history: own, ..Past::default() };
+    let mut past = Past { parts, history: own, winds: Winds::of(flow, &model)?, ..Past::default() };
     let gauges =
         model.scenario.gauges.iter().map(|gauge| (format!("gauge {:?}", gauge.name), forcing::text(&gauge.cell)));
     let sections =
@@ -115,6 +119,7 @@ pub fn settle(
             (past.history, past.notes, kept_edges) = (history, kept.notes, Some(kept.edges));
             past.notes.extend(snapshots);
             changed.extend(series);
+            changed.extend(past.winds.follow(state)?.then(|| "the frames of `wind`".to_owned()));
             let resumed = Resumed::at(state, &model.scenario, model.settings.layout, is_same_ground && is_same_rain);
             // In plain cells, the marks in a notch that is dry by now are checked too.
             let may_have_other_notches =

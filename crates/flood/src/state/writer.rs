@@ -67,6 +67,7 @@ impl StateWriter {
         };
         flow.write_file(&self.model.own(&file), postcard::to_stdvec(&(SCHEME, summary))?);
         self.files.extend(super::past::keep(flow, &self.model, basin)?);
+        self.files.extend(self.model.past.winds.keep(flow, &self.model)?);
         self.files.extend(super::maxima::keep(flow, &self.model)?);
         self.files.extend(basin.deepest.keep(flow, &self.model)?);
         self.files.extend(super::first_water::keep(flow, &self.model)?);

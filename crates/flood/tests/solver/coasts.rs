@@ -167,3 +167,47 @@ fn wind_and_points_that_cannot_be_meant_are_refused() {
         "the run needs 0 s to 50000 s",
     );
 }
+
+#[test]
+fn the_winds_north_is_true_all_over_a_wide_terrain() {
+    // Two lakes are 360 km west and east of the middle of a zone of UTM, at 56 degrees north.
+    let is_lake = |cell: Cell, col: f64| (cell.row as f64 - 10.0).hypot(cell.col as f64 - col) < 8.0;
+    let site =
+        Site::new([21, 201], 4000.0, |cell| if is_lake(cell, 10.0) || is_lake(cell, 190.0) { -20.0 } else { 50.0 });
+    let text = std::fs::read_to_string(site.0.path().join("bed.asc")).unwrap();
+    site.write("bed.asc", text.replace("xllcorner 0\nyllcorner 0", "xllcorner 98000\nyllcorner 6158000"));
+    site.write("bed.prj", "Projection UTM\nZone 31\nDatum WGS84\nUnits METERS\nSpheroid WGS84\n");
+    let keys = "duration_s = 100000\nedges = 'closed'\ninitial_level_m = 0\n\
+                wind = { speed_m_s = [[0, 0], [80000, 25], [100000, 25]], from_deg = 180 }";
+    let scenario = metered(site.scenario(keys).unwrap());
+    let run = |block| {
+        let mut scenario = scenario.clone();
+        scenario.solver.block = block;
+        Run::of(&scenario).map("depth.tif")
+    };
+    let depths = run(Some(400));
+    for (col, true_deg) in [(10, 4.8), (190, -4.8)] {
+        let at = |down: isize, right: isize| depths[((10 + down) * 201 + col + right) as usize];
+        let deg = (at(0, 5) - at(0, -5)).atan2(at(-5, 0) - at(5, 0)).to_degrees();
+        assert!((deg - true_deg).abs() < 1.0, "{deg} degrees, and not {true_deg}");
+    }
+    assert!(depths == run(Some(24)));
+}
+
+#[test]
+fn gridded_wind_with_another_past_gets_a_note_however_long_ago_that_was() {
+    let site = Site::new([4, 20], 100.0, |_| -2.0);
+    let run = |first: Option<&Run>, hours: usize, gale_h: f64| {
+        let east = move |hour: f64, _, _| if hour == gale_h { 30.0 } else { 5.0 };
+        air(&site, (9, 5), &[("u", "m/s", &east), ("v", "m/s", &|_, _, _| 0.0)]);
+        let first = first.map_or(String::new(), |first| format!("continue_from = {:?}", first.0.path()));
+        let keys = LAKE.replace("43200", &(3600 * hours).to_string());
+        site.solve(&format!(
+            "{keys}{first}\nkeep_state = true\nwind = {{ file = 'air.zarr', east = 'u', north = 'v' }}"
+        ))
+    };
+    let second = run(Some(&run(None, 4, -1.0)), 5, 7.0);
+    assert!(!second.notes().contains("one run"), "{}", second.notes());
+    assert!(!run(Some(&second), 7, 6.0).notes().contains("one run"));
+    assert!(run(Some(&second), 7, 1.0).notes().contains("the frames of `wind`"));
+}

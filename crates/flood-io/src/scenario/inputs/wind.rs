@@ -50,8 +50,6 @@ pub struct Wind {
     pub air: Air,
     /// The coefficient of its drag, if that is fixed.
     pub drag: Option<f64>,
-    /// The bearing of the grid's north, in radians east of true north.
-    pub grid_north: f64,
 }
 
 /// The two ways to give it.
@@ -74,6 +72,8 @@ pub struct Frames {
     stack: Arc<Stack>,
     /// Each one's time, with its file and its place in that.
     frames: Arc<[(f64, (usize, usize))]>,
+    /// Likewise those from time 0 on that a continued run no longer needs.
+    past: Arc<[(f64, (usize, usize))]>,
     /// The size of its unit.
     unit: f64,
     range: [f64; 2],
@@ -101,7 +101,19 @@ impl Frames {
 
     /// A frame's pixels around the terrain, in m/s or in pascals.
     pub fn read(&self, frame: usize) -> Result<Vec<f64>> {
-        let (stack, (_, (file, place))) = (&self.stack, self.frames[frame]);
+        self.read_at(self.frames[frame].1)
+    }
+
+    /// The time of each frame that the flood has had since time 0, as far as it is given, and a way to read it.
+    pub fn history(&self) -> impl Iterator<Item = (f64, impl Fn() -> Result<Vec<f64>> + Send + Sync + use<>)> {
+        self.past.iter().chain(&*self.frames).map(|&(time_s, place)| {
+            let frames = self.clone();
+            (time_s, move || frames.read_at(place))
+        })
+    }
+
+    fn read_at(&self, (file, place): (usize, usize)) -> Result<Vec<f64>> {
+        let stack = &self.stack;
         let mut values = stack.read((file, place), stack.pixels())?;
         values.iter_mut().for_each(|value| *value *= self.unit);
         let [least, most] = self.range;
@@ -167,7 +179,7 @@ impl Inputs<'_> {
             (Air::Gridded(all.into()), keys.drag)
         };
         let drag = drag.map(|drag| self.document.within(at, "drag", drag, 0.0..=0.01)).transpose()?;
-        Ok((Wind { air, drag, grid_north: terrain.crs().grid_north(terrain.grid()) }, requirements))
+        Ok((Wind { air, drag }, requirements))
     }
 
     fn air_frames(
@@ -205,8 +217,8 @@ impl Inputs<'_> {
         };
         let all = Vec::from_iter(self.frames(&stack)?.iter().map(|(stamp, place)| (stamp.time_s - zero_s, *place)));
         // A continued run goes back a few minutes, and may need the frames before those of its own time.
-        let [first, earliest] =
-            [run.from_s, run.from_s - 3600.0].map(|time_s| all.partition_point(|frame| frame.0 <= time_s));
+        let [first, earliest, zero] =
+            [run.from_s, run.from_s - 3600.0, 0.0].map(|time_s| all.partition_point(|frame| frame.0 <= time_s));
         let last = all.partition_point(|frame| frame.0 < run.duration_s);
         if first == 0 || last == all.len() {
             let (from_s, to_s) = (all[0].0, all[all.len() - 1].0);
@@ -221,8 +233,9 @@ impl Inputs<'_> {
             return Err(refuse(format!("has no frame from {} s to {} s. Add the files of that time", from.0, to.0)));
         }
         let mut needed = BTreeMap::<usize, Vec<usize>>::new();
-        frames.iter().for_each(|&(_, (file, frame))| needed.entry(file).or_default().push(frame));
+        let past = &all[zero.min(earliest).saturating_sub(1)..earliest.saturating_sub(1)];
+        past.iter().chain(frames).for_each(|&(_, (file, frame))| needed.entry(file).or_default().push(frame));
         self.remember_frames(&stack, needed)?;
-        Ok(Frames { stack, frames: frames.into(), unit, range })
+        Ok(Frames { stack, frames: frames.into(), past: past.into(), unit, range })
     }
 }

@@ -68,12 +68,14 @@ impl Crs {
             && (!texts.contains("primem") || texts.contains("greenwich") || texts.contains("reference_meridian"))
     }
 
-    /// The bearing of the north of a grid in this system, at its middle, in radians. It is 0 if the system is not known.
-    pub fn grid_north(&self, grid: &Grid) -> f64 {
-        let (Some(onto), (x, y)) = (self.onto(&Crs::degrees(), grid), grid.middle()) else { return 0.0 };
-        let places = onto.apply([(x, y - 50.0), (x, y + 50.0)].into_iter());
-        let (east, north) = (places[1].0 - places[0].0, places[1].1 - places[0].1);
-        Some(libm::atan2(east * libm::cos(places[0].1.to_radians()), north)).filter(|it| it.is_finite()).unwrap_or(0.0)
+    /// The bearing of the north of a grid in this system at each of some points, in radians, unless the system is not known.
+    pub fn grid_norths(&self, grid: &Grid, points: impl Iterator<Item = (f64, f64)>) -> Option<Vec<f64>> {
+        let places = self.onto(&Crs::degrees(), grid)?.apply(points.flat_map(|(x, y)| [(x, y - 50.0), (x, y + 50.0)]));
+        let bearing = |[from, to]: &[Place; 2]| {
+            let bearing = libm::atan2((to.0 - from.0) * libm::cos(from.1.to_radians()), to.1 - from.1);
+            if bearing.is_finite() { bearing } else { 0.0 }
+        };
+        Some(places.as_chunks().0.iter().map(bearing).collect())
     }
 
     /// The way from this system, which is a grid's, to another, if it is known. A datum that is not known counts as WGS 84.
