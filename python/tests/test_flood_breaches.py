@@ -217,8 +217,13 @@ def test_a_state_of_0_6_0_keeps_the_water_in_a_notch_that_it_cut_too_far(kept, s
     for out in second, solve("third", 110, 'continue_from = "second"\n' + keys):
         assert_balanced(out)
         assert json.loads((out / "volume.json").read_text())["infiltration_m3"] == 0
-    widened = keys.replace("width_m = 12", "width_m = 12.5")
-    assert attempt("widened", 100, 'continue_from = "first"\n' + widened).returncode == 2
+    # Only in the plain cells does half a metre more cut the same notch.
+    for width_m, code in (12.5, 0 if kept == "cells" else 2), (20, 2):
+        widened = keys.replace("width_m = 12", f"width_m = {width_m}")
+        assert attempt("widened", 100, 'continue_from = "first"\n' + widened).returncode == code
+        if code == 0:
+            assert_balanced(Path("widened"))
+            assert json.loads(Path("widened/volume.json").read_text())["infiltration_m3"] == 0
 
 
 @pytest.mark.parametrize("kept", ["cross-bank-cells", "cross-bank-subgrid"])
