@@ -25,7 +25,7 @@ impl Winds {
         for (frames, own) in variables.iter().zip(&mut own.0) {
             for (time_s, read) in frames.iter().flat_map(|frames| frames.history()) {
                 own.push((time_s, 0));
-                jobs.push(Job::new(1, move || Ok(vec![read().map_or(FAULTY, |values| (&values[..]).fold(0))])));
+                jobs.push(Job::new(1, move || Ok(vec![read().map_or(FAULTY, |values| values.as_slice().fold(0))])));
             }
         }
         let hashes = digests::gather(flow, model, "wind digest", jobs)?;
