@@ -1,17 +1,11 @@
-//! Tells from the kernel's counters how a connection fares, and whether it has to resend much of what it sends.
+//! Tells from the kernel's counters whether a connection has to resend much of what it sends.
 
 use std::os::fd::{AsFd, AsRawFd};
-use std::time::Duration;
 
 /// In Linux's `struct tcp_info`, the 32-bit words of `tcpi_total_retrans`, `tcpi_data_segs_out` and `tcpi_dsack_dups`.
 const RESENT: usize = 25;
 const SENT: usize = 39;
 const DUPLICATES: usize = 54;
-/// Those of `tcpi_unacked`, `tcpi_rtt`, `tcpi_bytes_acked`, which has two, and `tcpi_min_rtt`.
-const UNACKNOWLEDGED: usize = 6;
-const TRIP: usize = 17;
-const DELIVERED: usize = 30;
-const LEAST_TRIP: usize = 37;
 /// Each look keeps this much of the counts before it.
 const DECAY: f32 = 0.8;
 /// A healthy link that is full may resend a hundredth, and a few segments may be chance.
@@ -39,22 +33,6 @@ impl LossMeter {
         let is_lossy = resent >= FEWEST_RESENT && resent >= sent * LOSSY_FROM;
         (std::mem::replace(&mut self.is_lossy, is_lossy) != is_lossy).then_some(is_lossy)
     }
-}
-
-/// What a connection has sent, and how long that takes to arrive.
-pub struct Flight {
-    pub delivered: u64,
-    /// Whether anything is on its way, so that `trip` is up to date.
-    pub is_under_way: bool,
-    pub trip: Duration,
-    pub least_trip: Duration,
-}
-
-pub fn flight(socket: impl AsFd) -> Option<Flight> {
-    let counters = counters(socket)?;
-    let [trip, least_trip] = [TRIP, LEAST_TRIP].map(|word| Duration::from_micros(counters[word].into()));
-    let delivered = bytemuck::cast([counters[DELIVERED], counters[DELIVERED + 1]]);
-    Some(Flight { delivered, is_under_way: counters[UNACKNOWLEDGED] > 0, trip, least_trip })
 }
 
 type Counters = [u32; DUPLICATES + 1];

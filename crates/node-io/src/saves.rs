@@ -3,7 +3,6 @@
 
 mod send_file;
 mod stripes;
-mod yielding;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
@@ -22,7 +21,6 @@ use send_file::send_file;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripes::{Opening, Stripes};
-use yielding::Yielding;
 
 use crate::process::Process;
 
@@ -92,7 +90,6 @@ struct Connection {
     stripes: Stripes,
     /// The payload so far, in both directions.
     carried: usize,
-    yielding: Yielding,
 }
 
 enum End {
@@ -190,7 +187,7 @@ impl Process {
 
 impl Connection {
     fn new(process: &'static Process, channel: ChannelId, end: End, stream: Stream) -> Self {
-        Self { process, channel, end, stripes: Stripes::new(stream), carried: 0, yielding: Yielding::new() }
+        Self { process, channel, end, stripes: Stripes::new(stream), carried: 0 }
     }
 
     fn is_to(&self, node: NodeId) -> bool {
@@ -254,8 +251,7 @@ impl Connection {
     /// Opens the other stripes of a conversation that has turned out to be long, all at once.
     fn widen_if_due(&mut self) -> io::Result<()> {
         let (process, End::Dialled(dial)) = (self.process, &self.end) else { return Ok(()) };
-        // More connections get no more through a link that is full.
-        if self.carried < STRIPE_AFTER || self.stripes.count() > 1 || self.yielding.has_limit() {
+        if self.carried < STRIPE_AFTER || self.stripes.count() > 1 {
             return Ok(());
         }
         let more = std::thread::scope(|scope| {
@@ -275,13 +271,8 @@ impl Connection {
     fn send(&mut self, mut message: impl Message) -> io::Result<()> {
         let data = message.payload().map(|(_, data)| std::mem::take(data)).unwrap_or_default();
         let len = data.len();
-        // Only copies are sent from the end that has dialled. All nodes wait for a restore, so that never yields.
-        let yields = len > 0 && matches!(self.end, End::Dialled(_)) && self.stripes.is_encrypted();
-        if yields {
-            self.yielding.look(self.stripes.sockets());
-        }
         let stream = self.stripes.send(&message, len)?;
-        if yields { self.yielding.write(stream, &data) } else { stream.write_all(&data) }?;
+        stream.write_all(&data)?;
         self.process.gauges.add_backup_bytes(len as u64);
         self.carried += len;
         stream.flush()

@@ -49,10 +49,6 @@ impl Stripes {
         self.streams[0].is_encrypted()
     }
 
-    pub fn sockets(&self) -> impl Iterator<Item = &TcpStream> {
-        self.streams.iter().map(Stream::socket)
-    }
-
     /// Adds stripes that the other end has acknowledged.
     pub fn add(&mut self, more: Vec<Stream>) {
         self.streams.extend(more);
