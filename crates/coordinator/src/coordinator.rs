@@ -44,7 +44,7 @@ use crate::vouching::Vouching;
 use crate::walks::Walks;
 use crate::{
     Action, Ailment, Cause, Config, Event, Instance, Machine, MachineId, Outcome, Process, Record, State, Time, View,
-    choices, reach, unconfirmed, view,
+    choices, lags, reach, reserves, unconfirmed, view,
 };
 
 /// One run's state machine. See the [crate's documentation](crate).
@@ -101,7 +101,7 @@ impl Coordinator {
             failures: Failures::default(),
             search: DiskSearch::new(&mut run, inherited),
             saves: Saves::new(&mut run, inherited),
-            slow_disks: SlowDisks::default(),
+            slow_disks: SlowDisks::new(&mut run),
             stall: Stall::default(),
             lacking_inputs: LackingInputs::default(),
             partition: Partition::default(),
@@ -135,7 +135,7 @@ impl Coordinator {
     /// task and make no save. The outcome is [`Outcome::Complete`] once each part is on enough machines.
     pub fn repairing(config: Config, record: Record, now: Time) -> Self {
         let record = record.with_layouts();
-        let config = Config { nodes: record.saved_layout.nodes(), time_limit: None, ..config };
+        let config = Config { nodes: record.saved_layout.nodes(), time_limit: None, balance: true, ..config };
         let mut this = Self::new(config, Some(record), now);
         this.run.repairs = true;
         this
@@ -246,10 +246,12 @@ impl Coordinator {
             return self.run.outbox.drain_ready();
         }
         let repair: &[fn(&mut Self)] = &[
+            |this| sick::review(&mut this.run),
             |this| reach::poll(&mut this.run),
             |this| this.search.poll(&mut this.run),
             |this| this.partition.poll(&mut this.run),
             |this| this.stall.poll(&mut this.run, &mut this.search, &this.partition),
+            Self::go_round_slow_machines,
             Self::relocate,
             |this| this.recovery.decide(&mut this.run),
             |this| this.recovery.spawn(&mut this.run),
@@ -271,9 +273,7 @@ impl Coordinator {
             },
             |this| this.slowness.poll(&mut this.run, &mut this.saves),
             |this| this.returns.poll(&mut this.run),
-            |this| this.slow_disks.poll(&mut this.run, &mut this.saves),
-            |this| this.speeds.poll(&mut this.run, &this.saves),
-            |this| sick::leave(&mut this.run),
+            Self::go_round_slow_machines,
             Self::rebalance,
             |this| this.shifts.poll(&mut this.run, this.saves.is_under_way()),
             |this| {
@@ -451,6 +451,7 @@ impl Coordinator {
                 self.run.clock.wake_at(now);
             }
             Change::Reviewed => {
+                self.recovery.check_backups();
                 self.relocation.look_again();
                 self.run.clock.wake_at(now);
             }
@@ -487,6 +488,7 @@ impl Coordinator {
                 self.understudies.dismiss(&mut self.run);
             }
             Change::SaveCommitted => {
+                self.run.lags.save_committed();
                 self.search.save_committed();
                 self.values.save_committed();
                 self.partition.save_committed();
@@ -522,7 +524,19 @@ impl Coordinator {
         }
     }
 
+    fn go_round_slow_machines(&mut self) {
+        let run = &mut self.run;
+        self.slow_disks.poll(run, &mut self.saves);
+        self.slow_disks.end_restores(run, self.search.is_sure());
+        self.speeds.poll(run, &self.saves);
+        lags::poll(run, &self.saves, self.speeds.is_timing());
+        self.pass_on_changes();
+        sick::leave(&mut self.run);
+    }
+
     fn relocate(&mut self) {
+        reserves::poll(&mut self.run);
+        self.pass_on_changes();
         let patience = self.saves.patience(&self.run);
         self.relocation.poll(&mut self.run, patience);
     }

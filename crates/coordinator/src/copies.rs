@@ -44,6 +44,13 @@ impl Run {
         !host.is_closed() && host.nodes.range(..self.keepers()).next().is_some()
     }
 
+    /// Whether other machines, whose disks keep up, would do for all the copies.
+    pub fn can_spread_without(&self, machine: MachineId) -> bool {
+        let is_fit = |host: &Host| host.accepts_nodes(self.now()) && !host.is_disk_spared;
+        let others = self.hosts.iter().filter(|&(id, host)| id != machine && is_fit(host));
+        self.spread_needed().is_met_by(others.map(|(id, _)| self.hosts.place(id)))
+    }
+
     /// How many more zones the run would need, if it had only these machines.
     pub fn zones_lacking<'a>(&self, machines: impl IntoIterator<Item = &'a MachineId>) -> usize {
         self.spread_needed().zones_lacking(machines.into_iter().map(|&machine| self.hosts.place(machine)))
@@ -60,9 +67,14 @@ impl Run {
         self.machine_of(node).map(|machine| self.hosts.place(machine))
     }
 
-    /// How many processes back each other up: the layout's nodes, at least one for each machine that is needed, and any scouts.
+    /// How many processes back each other up: the run's own keepers, then any reserves, and then any scouts.
     pub fn keepers(&self) -> NodeId {
-        self.layout().nodes().max(self.machines_needed() as NodeId) + self.scouts
+        self.own_keepers() + self.reserves + self.scouts
+    }
+
+    /// The layout's nodes, and at least one process for each machine that is needed.
+    pub fn own_keepers(&self) -> NodeId {
+        self.layout().nodes().max(self.machines_needed() as NodeId)
     }
 
     /// The machines of these keepers. A process beyond them ends at the next commit, and keeps no copy.

@@ -100,7 +100,7 @@ impl DiskSearch {
         }
     }
 
-    fn is_sure(&self) -> bool {
+    pub fn is_sure(&self) -> bool {
         self.trust == Trust::Sure
     }
 

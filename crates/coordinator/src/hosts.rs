@@ -10,7 +10,7 @@ use crate::{Ailment, Machine, MachineId, Place, Time};
 
 /// How long a machine that gave trouble is the last choice for nodes.
 const AVOIDED_FOR: Duration = Duration::from_secs(600);
-/// How soon it is tried again by a run that has too few machines for its copies. It doubles each time.
+/// How soon it is tried again by a run that has too few machines or zones for its copies. It doubles each time.
 const FIRST_RETRY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -57,6 +57,20 @@ impl Host {
     /// Whether it is a good place for a node.
     pub fn accepts_nodes(&self, now: Time) -> bool {
         self.connected && !self.is_closed() && !self.is_avoided(now) && !self.is_shunned
+    }
+
+    /// Whether it is a good place for a process that only keeps copies.
+    pub fn takes_copies(&self, now: Time) -> bool {
+        self.connected && !self.draining && !self.is_avoided(now) && !self.is_shunned && !self.is_slow_to_copy()
+    }
+
+    pub fn has_poor_link(&self) -> bool {
+        self.ailment == Some(Ailment::Link)
+    }
+
+    /// Whether copies go round it where they can.
+    pub fn is_slow_to_copy(&self) -> bool {
+        self.is_disk_spared || self.has_poor_link()
     }
 
     pub fn is_avoided(&self, now: Time) -> bool {
@@ -188,6 +202,14 @@ impl Hosts {
         self.entry(machine).lacked_room = true;
     }
 
+    /// The cluster calls a machine well. If it was avoided for want of room, that is over.
+    pub fn has_room_again(&mut self, machine: MachineId) {
+        let host = self.entry(machine);
+        if host.ailment == Some(Ailment::FullDisk) {
+            host.avoided_until = Time::ZERO;
+        }
+    }
+
     /// Says what is wrong with a machine and until when, or that it is well.
     pub fn diagnose(&mut self, machine: MachineId, sickness: Option<(Ailment, Time)>) {
         self.entry(machine).ailment = sickness.map(|(ailment, _)| ailment);
@@ -280,7 +302,8 @@ impl Hosts {
     }
 
     pub fn assign(&mut self, node: NodeId, from: Option<MachineId>, to: MachineId) {
-        self.unassign(node, from);
+        // A restart in place doesn't end the emptying of its machine.
+        self.unassign(node, from.filter(|&from| from != to));
         self.entry(to).nodes.insert(node);
         self.add_folder(node, to);
     }
@@ -305,7 +328,8 @@ impl Hosts {
 
     /// Each machine that takes nodes, once for every node that it has free cores for.
     pub fn free_places(&self, now: Time) -> impl Iterator<Item = MachineId> {
-        let vacant = self.iter().filter(move |(_, host)| host.accepts_nodes(now) && !host.is_on_trial);
+        let is_fit = move |host: &Host| host.accepts_nodes(now) && !host.is_on_trial && !host.is_disk_spared;
+        let vacant = self.iter().filter(move |(_, host)| is_fit(host));
         vacant.flat_map(|(machine, host)| (host.nodes.len()..host.capacity()).map(move |_| machine))
     }
 

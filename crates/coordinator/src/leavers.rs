@@ -64,6 +64,13 @@ impl Leavers {
 
 /// Has the nodes go back to the save, if they may hold what nobody vouches for.
 pub(crate) fn poll(run: &mut Run) {
+    // A process can't end in the middle of a sync. A machine that is known to be slow is soon taken for a lost one.
+    for (machine, since) in Vec::from_iter(run.leavers.awaited.values().copied()) {
+        let is_slow = run.hosts[machine].is_disk_spared || run.hosts[machine].is_shunned;
+        if is_slow && run.clock.due(since + run.config.patience) {
+            run.leavers.give_up(machine);
+        }
+    }
     let is_overdue = run.leavers.deadline().is_some_and(|deadline| run.clock.due(deadline));
     let lacks_word = take(&mut run.leavers.lacks_word) && run.config.has_inputs;
     if is_overdue || lacks_word {

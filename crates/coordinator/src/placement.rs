@@ -33,6 +33,7 @@ pub(crate) struct Home {
     pub drains: bool,
     /// Whether its disk is to be spared.
     pub is_slow: bool,
+    pub has_poor_link: bool,
 }
 
 /// The nodes of each machine. Any [`GROUP`] neighbours in the list are in different zones, if no zone is too large for that.
@@ -72,18 +73,21 @@ pub(crate) fn first_backups(homes: &[Home], copies: usize) -> Vec<Vec<NodeId>> {
 }
 
 /// What speaks against `backup` as the next of a node's `disks`, which begin with its own, gravest first.
-fn flaws(homes: &[Home], disks: &[NodeId], backup: NodeId) -> [bool; 4] {
+fn flaws(homes: &[Home], disks: &[NodeId], backup: NodeId) -> [bool; 5] {
     let home = |node: NodeId| homes[usize::from(node)];
     let (mut taken, place) = (disks.iter().map(|&disk| home(disk).place), home(backup).place);
+    let is_slow = home(backup).is_slow || home(backup).has_poor_link;
     [
         taken.clone().any(|it| it == place),
+        // The copy may be racing a notice.
+        home(disks[0]).drains && is_slow,
         taken.any(|it| it.zone == place.zone),
         home(disks[0]).drains && home(backup).drains,
-        home(backup).is_slow,
+        is_slow,
     ]
 }
 
-/// New backups for the nodes whose copies could lie further apart, would all drain at once, or overload or need a slow disk. It keeps
+/// New backups for the nodes whose copies could lie further apart, would all drain at once, or overload or need a slow disk or link. It keeps
 /// those that still serve, and then prefers machines that already back each other up, which adds no fatal pair.
 pub(crate) fn repair(homes: &[Home], backups: &[&[NodeId]]) -> Vec<(NodeId, Vec<NodeId>)> {
     let machine = |node: NodeId| homes[usize::from(node)].place.machine;
@@ -135,8 +139,8 @@ pub(crate) fn stand_ins(homes: &[Home], backups: &[Vec<NodeId>], earlier: &[Opti
         (home.is_slow && !theirs.is_empty()).then_some(())?;
         let own = flaws(homes, theirs, node);
         let serves = |&other: &NodeId| {
-            let [same_machine, same_zone, _, is_slow] = flaws(homes, theirs, other);
-            !same_machine && same_zone <= own[1] && !is_slow && !homes[usize::from(other)].drains
+            let [same_machine, _, same_zone, _, is_slow] = flaws(homes, theirs, other);
+            !same_machine && same_zone <= own[2] && !is_slow && !homes[usize::from(other)].drains
         };
         let cost = |&other: &NodeId| (Some(other) != earlier[usize::from(node)], wards[usize::from(other)]);
         (0..homes.len() as NodeId).filter(serves).min_by_key(cost).inspect(|&other| wards[usize::from(other)] += 1)
@@ -152,7 +156,12 @@ mod tests {
         let machines = blocks(nodes, &(0..machines).map(|machine| (machine, 1)).collect::<Vec<_>>());
         machines
             .into_iter()
-            .map(|machine| Home { place: Place::new(machine, None), drains: false, is_slow: false })
+            .map(|machine| Home {
+                place: Place::new(machine, None),
+                drains: false,
+                is_slow: false,
+                has_poor_link: false,
+            })
             .collect()
     }
 
@@ -161,7 +170,12 @@ mod tests {
         let zones = (0..).zip(sizes).flat_map(|(zone, &size)| vec![Some(zone); size]);
         (0..)
             .zip(zones)
-            .map(|(machine, zone)| Home { place: Place::new(machine, zone), drains: false, is_slow: false })
+            .map(|(machine, zone)| Home {
+                place: Place::new(machine, zone),
+                drains: false,
+                is_slow: false,
+                has_poor_link: false,
+            })
             .collect()
     }
 

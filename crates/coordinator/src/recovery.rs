@@ -60,7 +60,7 @@ impl Recovery {
     pub fn decide(&mut self, run: &mut Run) {
         self.follows_stop &= !run.nodes.all_running();
         let lost = take(&mut self.work_lost);
-        let roll_back = take(&mut self.must_roll_back) || lost && !can_replay(run);
+        let roll_back = take(&mut self.must_roll_back) || lost && !run.repairs && !can_replay(run);
         if (lost || roll_back) && run.has_begun() {
             run.record.recoveries += u64::from(lost && !self.follows_stop);
             run.record.roll_backs += u64::from(roll_back && !self.follows_stop);
@@ -152,7 +152,12 @@ impl Recovery {
         let home = |node| {
             let place = run.place_of(node)?;
             let host = &run.hosts[place.machine];
-            Some(Home { place, drains: host.draining, is_slow: host.is_disk_spared })
+            Some(Home {
+                place,
+                drains: host.draining,
+                is_slow: host.is_disk_spared,
+                has_poor_link: host.has_poor_link(),
+            })
         };
         let homes: Option<Vec<Home>> = run.nodes.ids().map(|node| home(node).filter(|_| self.moved)).collect();
         let Some(homes) = homes else { return };
@@ -192,7 +197,7 @@ fn place_new_nodes(run: &mut Run) -> bool {
     let spare = (1..run.layout().nodes()).rev().filter(|&node| zone(node) == zone(node - 1));
     homeless.extend(spare.take(run.zones_lacking(&homes).saturating_sub(homeless.len())));
     let (count, new) = (homes.len(), run.nodes.ids().filter(|&node| run.machine_of(node).is_none()));
-    for node in new.collect::<Vec<_>>() {
+    for node in new.filter(|&node| !run.is_reserve(node) || !run.to_spawn.contains_key(&node)).collect::<Vec<_>>() {
         let (home, mut folders) = (homes[usize::from(node) % count], run.hosts.folders_of(node));
         let has_folder_at_home = folders.clone().any(|machine| machine == home);
         let folder = folders.find(|&machine| !has_folder_at_home && run.hosts.is_connected(machine));
@@ -221,7 +226,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
     let partners = run.nodes.ids().filter(|&other| backs_up(other, node) || backs_up(node, other));
     let partners: BTreeSet<MachineId> = partners.filter_map(|other| run.machine_of(other)).collect();
     // Safety comes before room: if the run spans too few machines, some save has two copies on one.
-    let shared = run.machines_of_keepers(|other| other != node);
+    let shared = run.machines_of_keepers(|other| other != node && !run.is_reserve(other));
     let too_narrow = shared.len() < run.machines_needed();
     let lacks_zones = run.zones_lacking(&shared) > 0;
     let shared_zones = BTreeSet::from_iter(shared.iter().map(|&machine| run.hosts.place(machine).zone));
@@ -246,7 +251,7 @@ fn choose_machine(run: &Run, node: NodeId, to: Destination, batch: &Batch) -> Op
             lacks_zones && shared_zones.contains(&zone),
             // Machines that fall silent together are given up one by one.
             run.hosts.late.contains(&id),
-            host.is_last_resort,
+            (host.is_slow_to_copy(), host.is_last_resort),
             lot(id).filter(|_| !run.is_in_layout(node)),
             host.overload() >= 0,
             batch.get(&id).map_or(0, Vec::len),

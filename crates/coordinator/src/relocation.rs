@@ -8,6 +8,7 @@ use ledgerline_core::NodeId;
 use ledgerline_core::control::DiskFailure;
 
 use crate::clock::doubled;
+use crate::hosts::Host;
 use crate::pause::Pause;
 use crate::run::{Change, Destination, Run};
 use crate::trouble::Trouble;
@@ -80,7 +81,10 @@ impl Relocation {
     fn send_to_places(&mut self, run: &mut Run) -> bool {
         let Some(shares) = run.hosts.shares(run.now()).filter(|_| run.nodes.all_running()) else { return false };
         let is_due = |&(node, home): &(NodeId, _)| {
-            run.machine_of(node) != Some(home) && !self.sent.contains(&node) && run.has_elsewhere(node)
+            run.machine_of(node) != Some(home)
+                && !run.hosts[home].is_disk_spared
+                && !self.sent.contains(&node)
+                && run.has_elsewhere(node)
         };
         let homes = placement::blocks(run.layout().nodes(), &shares);
         // Some of the allotted machines are lost, so `poll` finds others.
@@ -204,7 +208,7 @@ impl Relocation {
 
     /// The moves that take a run to more machines or zones, if its copies need those.
     fn spreading(&mut self, run: &mut Run, may_move: bool) -> Moves {
-        let in_use = run.machines_of_keepers(|_| true);
+        let in_use = run.machines_of_keepers(|node| !run.is_reserve(node));
         let mut leaving = Vec::new();
         if in_use.len() < run.machines_needed() {
             let vacant = run.hosts.connected().filter(|(id, _)| may_move && !in_use.contains(id));
@@ -213,7 +217,11 @@ impl Relocation {
             if vacant.map(|(_, host)| host).any(|host| host.accepts_nodes(run.now())) {
                 leaving = half_of_fullest(run);
                 let would_redo = leaving.iter().any(|&node| run.has_unsaved_work(node)) && run.can_save_last();
-                if self.has_narrowed && would_redo && usize::from(run.scouts) < run.machines_needed() {
+                if self.has_narrowed
+                    && would_redo
+                    && run.reserves == 0
+                    && usize::from(run.scouts) < run.machines_needed()
+                {
                     run.scouts += 1;
                     run.grow_to(run.keepers());
                     run.note(Change::Resized);
@@ -231,6 +239,13 @@ impl Relocation {
             return following_scouts(run, may_move);
         } else if run.zones_lacking(&in_use) > 0 {
             leaving.extend(keepers_by_zone(run).into_values().max_by_key(Vec::len).and_then(|mut nodes| nodes.pop()));
+        } else if let Some((time, machine)) = next_zone_to_try(run, &in_use) {
+            // Without that zone, the loss of another could take all saved work.
+            self.pardon = Some(self.pardon.map_or(time, |pardon| pardon.min(time)));
+            if run.clock.due(time) {
+                run.hosts.retry(machine);
+                return self.spreading(run, may_move);
+            }
         }
         leaving.into_iter().map(|node| (node, Destination::Elsewhere)).collect()
     }
@@ -261,18 +276,27 @@ impl Relocation {
     }
 }
 
-/// The moves off machines that are to be emptied.
+/// An avoided machine whose zone the copies lack, and when it is tried again. One that is known to be unwell still is not.
+fn next_zone_to_try(run: &Run, in_use: &BTreeSet<MachineId>) -> Option<(Time, MachineId)> {
+    let zones = BTreeSet::from_iter(in_use.iter().map(|&machine| run.hosts.place(machine).zone));
+    let lacks = |id| zones.len() < run.machines_needed() && !zones.contains(&run.hosts.place(id).zone);
+    let is_well = |host: &Host| !host.is_closed() && !host.is_cut_off && host.ailment.is_none();
+    let avoided = run.hosts.connected().filter(|&(id, host)| lacks(id) && is_well(host) && host.is_avoided(run.now()));
+    avoided.map(|(id, host)| (host.retry_at, id)).min()
+}
+
+/// The moves off machines that are to be emptied. Reserves find their own.
 fn leaving(run: &Run) -> Moves {
     let emptied = run.hosts.iter().filter(|(_, host)| host.is_closed() || host.evacuating);
     let nodes = emptied.flat_map(|(_, host)| &host.nodes).copied().filter(|&node| run.has_elsewhere(node));
-    nodes.map(|node| (node, Destination::Elsewhere)).collect()
+    nodes.filter(|&node| !run.is_reserve(node)).map(|node| (node, Destination::Elsewhere)).collect()
 }
 
 /// The moves to a machine that the run needs, and has only a scout on. Once there are none, the next commit ends the scouts.
 fn following_scouts(run: &mut Run, may_move: bool) -> Moves {
-    let settled = run.machines_of_keepers(|node| node < run.keepers() - run.scouts);
+    let settled = run.machines_of_keepers(|node| node < run.own_keepers());
     if settled.len() < run.machines_needed() {
-        let mut scouted = (&run.machines_of_keepers(|_| true) - &settled).into_iter();
+        let mut scouted = (&run.machines_of_keepers(|node| !run.is_reserve(node)) - &settled).into_iter();
         let Some(to) = scouted.find(|&machine| run.hosts[machine].accepts_nodes(run.now())) else { return Vec::new() };
         return half_of_fullest(run).into_iter().map(|node| (node, Destination::At(to))).collect();
     }
@@ -285,7 +309,7 @@ fn following_scouts(run: &mut Run, may_move: bool) -> Moves {
 
 /// Every other one of the fullest machine's nodes. If some have no unsaved work, it takes only those.
 fn half_of_fullest(run: &Run) -> Vec<NodeId> {
-    let keepers = run.hosts.connected().map(|(_, host)| host.nodes.range(..run.keepers() - run.scouts));
+    let keepers = run.hosts.connected().map(|(_, host)| host.nodes.range(..run.own_keepers()));
     let nodes = Vec::from_iter(keepers.max_by_key(|nodes| nodes.clone().count()).into_iter().flatten().copied());
     let all_lose = nodes.iter().all(|&node| run.has_unsaved_work(node));
     let in_turn = nodes.iter().skip(1).step_by(2).chain(nodes.iter().step_by(2)).copied();
@@ -321,7 +345,9 @@ fn would_leave_too_few(run: &Run, moves: &Moves) -> bool {
 
 fn keepers_by_zone(run: &Run) -> BTreeMap<Zone, Vec<NodeId>> {
     let mut zones = BTreeMap::<_, Vec<_>>::new();
-    for (node, place) in (0..run.keepers()).filter_map(|node| Some((node, run.place_of(node)?))) {
+    for (node, place) in
+        (0..run.keepers()).filter(|&node| !run.is_reserve(node)).filter_map(|node| Some((node, run.place_of(node)?)))
+    {
         zones.entry(place.zone).or_default().push(node);
     }
     zones

@@ -13,6 +13,7 @@ use ledgerline_core::{Edition, NodeId, Position, Rule, SaveId};
 use crate::clock::Clock;
 use crate::copies::Question;
 use crate::hosts::{Host, Hosts};
+use crate::lags::Lags;
 use crate::leavers::Leavers;
 use crate::losses::Losses;
 use crate::missing::each_once;
@@ -100,6 +101,7 @@ pub(crate) struct Run {
     pub voters: Voters,
     pub reach: Reach,
     pub nodes: Nodes,
+    pub lags: Lags,
     pub leavers: Leavers,
     pub losses: Losses,
     /// The failure that it ends with, [unless an input is damaged](crate::blame).
@@ -115,6 +117,8 @@ pub(crate) struct Run {
     pub saves_finished_until: Option<Time>,
     /// The keepers that only lend their disks to a last save, so that nodes can move to their machines.
     pub scouts: NodeId,
+    /// The keepers that lend it the disks of [further machines](crate::reserves).
+    pub reserves: NodeId,
     /// The parked nodes that are to move to free cores.
     pub returning: Vec<(NodeId, MachineId)>,
     /// When this coordinator took the run on, and how long it then took to begin, if it had not.
@@ -142,6 +146,7 @@ impl Run {
             voters: Voters::default(),
             reach: Reach::default(),
             nodes: Nodes::new(record.nodes.len(), config.replay_budget),
+            lags: Lags::default(),
             leavers: Leavers::new(&record),
             losses: Losses::default(),
             blame: None,
@@ -152,6 +157,7 @@ impl Run {
             halt: None,
             saves_finished_until: None,
             scouts: 0,
+            reserves: 0,
             returning: Vec::new(),
             taken_on: now,
             start_took: Duration::ZERO,

@@ -161,10 +161,10 @@ impl Saves {
         (run.now() - acked_at).checked_sub(acked_at - self.announced_at)
     }
 
-    /// The same, if each of those parts is this machine's, or goes there.
+    /// The same, if one of those parts is this machine's, or goes there.
     pub fn held_up_by(&self, run: &Run, machine: MachineId) -> Option<Duration> {
         let needs_it = |node| run.disks_of(node).chain([node]).any(|disk| run.machine_of(disk) == Some(machine));
-        self.lag(run).filter(|_| self.awaited(run).all(needs_it))
+        self.lag(run).filter(|_| self.awaited(run).any(needs_it))
     }
 
     /// Whether some node has finished its part of a save that was announced at this time or later.

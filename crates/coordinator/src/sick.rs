@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::nodes::Phase;
 use crate::pause::Halt;
-use crate::relocation::move_some;
 use crate::run::{Change, Destination, Run};
 use crate::{Action, MachineId, Place, Spread, Time};
 
@@ -48,20 +48,7 @@ pub fn needed_for_copies(
     healthy: impl Iterator<Item = Place> + Clone,
     sick: &[Place],
 ) -> Vec<MachineId> {
-    let needed = Spread::among(copies, healthy.clone().chain(sick.iter().copied()));
-    let mut kept: Vec<Place> = Vec::new();
-    let with = |kept: &[Place]| healthy.clone().chain(kept.to_vec());
-    for &place in sick {
-        if needed.zones_lacking(with(&kept).chain([place])) < needed.zones_lacking(with(&kept)) {
-            kept.push(place);
-        }
-    }
-    for place in sick {
-        if !kept.contains(place) && !needed.is_met_by(with(&kept)) {
-            kept.push(*place);
-        }
-    }
-    kept.into_iter().map(|place| place.machine).collect()
+    Spread::among(copies, healthy.clone().chain(sick.iter().copied())).completed_by(healthy, sick)
 }
 
 impl Run {
@@ -93,6 +80,9 @@ impl Run {
 
 /// The driver has said what is wrong with a machine, if anything.
 pub(crate) fn hear(run: &mut Run, machine: MachineId, ailment: Option<Ailment>) {
+    if ailment.is_none() {
+        run.hosts.has_room_again(machine);
+    }
     run.hosts.diagnose(machine, ailment.map(|ailment| (ailment, Time::MAX)));
     run.note(Change::Reviewed);
 }
@@ -123,9 +113,10 @@ pub(crate) fn review(run: &mut Run) {
 }
 
 /// Restarts the nodes of the sick machines that are being left, with no last save and no probe, as if those were lost.
-/// Their folders stay until the next commit, so no part of the save has a copy fewer meanwhile.
+/// Their folders stay until the next commit, so no part of the save has a copy fewer meanwhile. A node waits only while its
+/// folder has the last copy of some part.
 pub(crate) fn leave(run: &mut Run) {
-    if !run.nodes.all_running() || run.all_computed() || run.halt == Some(Halt::Stop) {
+    if run.all_computed() || run.halt == Some(Halt::Stop) {
         return;
     }
     let sick = run.hosts.sick_until().keys().map(|&machine| &run.hosts[machine]);
@@ -134,9 +125,10 @@ pub(crate) fn leave(run: &mut Run) {
     if !nodes.is_empty() && run.halt.take().is_some() {
         run.note(Change::Reviewed);
     }
-    // A node restores its part from its backup. Other nodes' copies may be on their way to the sick machine.
-    if !nodes.iter().any(|&node| run.nodes[node].short_of_copies) {
-        move_some(run, nodes.into_iter().map(|node| (node, Destination::Elsewhere)));
+    for node in nodes {
+        if matches!(run.nodes[node].phase, Phase::Restoring | Phase::Running) {
+            run.move_ahead(node, Destination::Elsewhere);
+        }
     }
 }
 

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! A disk is judged by the bytes that it writes for each second of waiting, against the others. So neither a node with much
-//! data nor a cluster of slow disks is suspect.
+//! data nor a cluster of slow disks is suspect. If no other disk has had such work, as in a repair or a lone node's first save,
+//! the disk is spared on trial, and the one that takes its place shows whether it was slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use ledgerline_core::control::DiskUse;
 
 use crate::clock::doubled;
 use crate::nodes::Phase;
-use crate::run::{Change, Run};
+use crate::run::{Change, Destination, Run};
 use crate::saves::Saves;
 use crate::text::rate;
 use crate::{Ailment, MachineId, Time};
@@ -58,16 +59,59 @@ pub(crate) struct SlowDisks {
     spared: BTreeMap<MachineId, Spared>,
     /// How often each disk has been tried again.
     retries: BTreeMap<MachineId, u32>,
+    /// Whether one has been spared on trial since the last commit. Each trial begins a copy again, so there is only one.
+    has_tried: bool,
 }
 
 impl Spared {
+    /// With a `usual` rate of 0, that is not known.
+    fn new(since: Time, waited: Duration, bytes: u64, usual: f64) -> Self {
+        let (is_sick, leaves_at_commit) = (false, false);
+        Self { since, waited, waited_until: since, is_waiting: true, bytes, usual, is_sick, leaves_at_commit }
+    }
+
     fn evidence(&self) -> String {
         let most = rate(self.bytes as f64 / self.waited.as_secs_f64());
-        format!("it writes at most {most}, and the others {}", rate(self.usual))
+        let others = if self.usual > 0.0 { format!(", and the others {}", rate(self.usual)) } else { String::new() };
+        format!("it writes at most {most}{others}")
     }
 }
 
 impl SlowDisks {
+    /// It goes on sparing the disks that the record's saves go round. Their nodes' parts are not there.
+    pub fn new(run: &mut Run) -> Self {
+        let (mut this, waited) = (Self::default(), run.config.patience.mul_f64(SUSPECT_FROM));
+        let with_stand_ins = run.record.nodes.iter().filter(|node| node.stand_in.is_some());
+        for machine in BTreeSet::from_iter(with_stand_ins.filter_map(|node| node.machine)) {
+            run.hosts.set_disk_spared(machine, true);
+            this.spared.insert(machine, Spared::new(run.now(), waited, 0, 0.0));
+        }
+        this
+    }
+
+    /// Moves the nodes that would restore to a spared disk, for all others wait for them. Unless the record's save `is_sure`,
+    /// a node must first list its folder.
+    pub fn end_restores(&self, run: &mut Run, is_sure: bool) {
+        for &machine in self.spared.keys() {
+            for node in run.hosts[machine].nodes.clone() {
+                let (phase, lacks_part) = (run.nodes[node].phase, run.assignment(node).stand_in.is_some());
+                let would_wait = match phase {
+                    Phase::Launching | Phase::Up => lacks_part && is_sure,
+                    Phase::Restoring => lacks_part || self.waiting.contains(&node),
+                    _ => false,
+                };
+                if would_wait
+                    && run.has_part(node)
+                    && run.can_spread_without(machine)
+                    && run.move_ahead(node, Destination::Elsewhere)
+                {
+                    let name = run.hosts.name_of(machine);
+                    run.log(format!("moving node {node}, which would wait for the disk of {name}"));
+                }
+            }
+        }
+    }
+
     pub fn note(&mut self, run: &Run, node: NodeId, disk: &DiskUse) {
         if disk.spell() >= run.config.patience.mul_f64(SUSPECT_FROM) {
             self.waiting.insert(node);
@@ -78,6 +122,7 @@ impl SlowDisks {
 
     /// A node that leaves now has next to nothing to redo.
     pub fn save_committed(&mut self, run: &mut Run) {
+        self.has_tried = false;
         for (&machine, spared) in &mut self.spared {
             if std::mem::take(&mut spared.leaves_at_commit) && !run.all_computed() {
                 run.leave_sick(machine, Ailment::Disk, &spared.evidence());
@@ -94,12 +139,20 @@ impl SlowDisks {
         self.look_at = run.now() + run.config.patience / LOOKS;
         let disks = disks(run);
         let suspects = BTreeSet::from_iter(self.waiting.iter().filter_map(|&node| run.machine_of(node)));
-        for &machine in &suspects {
-            if let Some(usual) =
-                usual_rate_if_slow(run, &disks, machine).filter(|_| !self.spared.contains_key(&machine))
-            {
-                self.spare(run, machine, disks[&machine], usual);
+        // The other disks may have become as slow, as when they share one store. They then have enough to do.
+        let has_company = |machine| suspects.iter().filter(|&&it| it != machine).count() * 2 + 1 >= disks.len();
+        for &machine in suspects.iter().filter(|&&it| !has_company(it)) {
+            let Some(&own) = disks.get(&machine).filter(|_| !self.spared.contains_key(&machine)) else { continue };
+            let mut usual = usual_rate_if_slow(run, &disks, machine);
+            if usual.is_none() {
+                // A disk that has been given next to nothing shows nothing of its rate.
+                let least = if run.lags_since().is_some() { own.fresh_bytes as f64 / TIMES_SLOWER } else { 0.0 };
+                let mut alike = disks.clone();
+                alike.retain(|_, disk| disk.bytes as f64 > least);
+                let is_trial = alike.keys().all(|&it| it == machine) && !std::mem::replace(&mut self.has_tried, true);
+                usual = usual_rate_if_slow(run, &alike, machine).or(is_trial.then_some(0.0));
             }
+            usual.into_iter().for_each(|usual| self.spare(run, machine, own, usual));
         }
         for (machine, mut spared) in std::mem::take(&mut self.spared) {
             let spell = disks.get(&machine).map_or(Duration::ZERO, |disk| disk.spell());
@@ -108,9 +161,7 @@ impl SlowDisks {
                 (spared.waited, spared.waited_until) = (spell, run.now());
             }
             let retries = self.retries.entry(machine).or_default();
-            // The other disks may have become as slow, as when they share one store. They then have enough to do.
-            let has_company = suspects.iter().filter(|&&it| it != machine).count() * 2 + 1 >= disks.len();
-            if has_company && !spared.is_sick
+            if has_company(machine) && !spared.is_sick
                 || run.clock.due(spared.waited_until + doubled(spared.waited * SPARED_FOR, *retries))
             {
                 *retries += 1;
@@ -121,7 +172,11 @@ impl SlowDisks {
             } else {
                 // Only a later save shows that the others are still fast.
                 let is_tested = saves.has_part_from(spared.since) || spell >= run.config.patience * UNTESTED;
-                if spared.is_sick || is_tested && usual_rate_if_slow(run, &disks, machine).is_some() {
+                let usual = usual_rate_if_slow(run, &disks, machine).filter(|_| is_tested);
+                if let Some(usual) = usual.filter(|_| spared.usual == 0.0) {
+                    (spared.bytes, spared.usual) = (disks[&machine].fresh_bytes, usual);
+                }
+                if spared.is_sick || usual.is_some() {
                     decide_on_leaving(run, saves, machine, &mut spared, spell);
                 }
                 self.spared.insert(machine, spared);
@@ -130,17 +185,7 @@ impl SlowDisks {
     }
 
     fn spare(&mut self, run: &mut Run, machine: MachineId, disk: DiskUse, usual: f64) {
-        let (since, waited, bytes) = (run.now(), disk.spell(), disk.fresh_bytes);
-        let spared = Spared {
-            since,
-            waited,
-            waited_until: since,
-            is_waiting: true,
-            bytes,
-            usual,
-            is_sick: false,
-            leaves_at_commit: false,
-        };
+        let spared = Spared::new(run.now(), disk.spell(), disk.fresh_bytes, usual);
         let name = run.hosts.name_of(machine);
         run.log(format!("saves go round the disk of {name} where they can: {}", spared.evidence()));
         set_spared(run, machine, true);
@@ -187,10 +232,9 @@ fn decide_on_leaving(run: &mut Run, saves: &mut Saves, machine: MachineId, spare
         return;
     }
     spared.is_sick = true;
-    let restores = host.nodes.iter().any(|&node| run.nodes[node].phase == Phase::Restoring);
     let holds_up = spell >= patience / 2
         && run.now() >= spared.since + patience / 2
-        && (restores || saves.held_up_by(run, machine).is_some_and(|held| held >= patience / 2));
+        && saves.held_up_by(run, machine).is_some_and(|held| held >= patience / 2);
     if holds_up && run.config.balance {
         run.leave_sick(machine, Ailment::Disk, &spared.evidence());
         return;

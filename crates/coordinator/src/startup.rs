@@ -141,9 +141,12 @@ pub(crate) fn note_start(run: &mut Run, node: NodeId) {
 /// Where a new process of the node begins.
 pub(crate) fn start_of(run: &Run, node: NodeId) -> Start {
     let assignment = run.assignment(node);
+    // They are asked in turn.
+    let mut holders = assignment.holders.clone();
+    holders.sort_by_key(|&it| run.machine_of(it).map(|it| run.hosts[it].is_slow_to_copy()));
     Start {
         save: run.record.save,
-        holders: assignment.holders.clone(),
+        holders,
         walked: assignment.walked,
         tasks: assignment.tasks,
         announced: run.record.announced,

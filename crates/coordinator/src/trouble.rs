@@ -146,7 +146,7 @@ impl Trouble {
                 (now - self.since).as_secs()
             );
             run.fail_for_tiles(error, tiles);
-        } else if now >= deadline {
+        } else if now >= deadline && is_overdue {
             run.fail(format!(
                 "{}. No save has succeeded for {} s. Free some space or mend the disk, then resume the run",
                 self.error,

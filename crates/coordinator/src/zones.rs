@@ -63,6 +63,23 @@ impl Spread {
             && self.zones_lacking(places) == 0
     }
 
+    /// The first of the `others` that bring these places nearer to being enough: for zones, and then for machines.
+    pub(crate) fn completed_by(self, places: impl Iterator<Item = Place> + Clone, others: &[Place]) -> Vec<MachineId> {
+        let mut added: Vec<Place> = Vec::new();
+        let with = |added: &[Place]| places.clone().chain(added.to_vec());
+        for &place in others {
+            if self.zones_lacking(with(&added).chain([place])) < self.zones_lacking(with(&added)) {
+                added.push(place);
+            }
+        }
+        for place in others {
+            if !added.contains(place) && !(Self { zones: 0, ..self }).is_met_by(with(&added)) {
+                added.push(*place);
+            }
+        }
+        added.into_iter().map(|place| place.machine).collect()
+    }
+
     /// How many more zones these places would need.
     pub fn zones_lacking(self, places: impl IntoIterator<Item = Place>) -> usize {
         self.zones - count_up_to(self.zones, places.into_iter().map(|place| place.zone))

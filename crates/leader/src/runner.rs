@@ -533,7 +533,10 @@ impl Runner {
             let sources = Sources { holders, route: live.route(self.id, machine) };
             let hold = hold_among(live.sessions().map(|it| it.profile.size.cores).fold(0, u32::saturating_add));
             let (spec, age) = (self.spec.clone(), self.coordinator.age(self.leader.began.elapsed()));
-            session.send(Down::Open(self.id, Opening { spec, repairs: self.repairs, sources, hold, age }));
+            // A keeper on a machine without cores needs neither the program nor its inputs.
+            let is_keeper = matches!(command, Command::Spawn { instance, .. } if instance.node >= spec.options.nodes);
+            let repairs = self.repairs || is_keeper && session.profile.size.cores == 0;
+            session.send(Down::Open(self.id, Opening { spec, repairs, sources, hold, age }));
         }
         session.send(Down::Command(self.id, command));
     }

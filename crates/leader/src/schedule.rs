@@ -291,9 +291,8 @@ impl Leader {
         let has_left = |id| {
             record.is_some_and(|it| !it.is_moving() && (0..it.processes()).all(|node| it.machine(node) != Some(id)))
         };
-        for (&id, &ailment) in
-            live.sick.machines.iter().filter(|&(&id, _)| !allotment.contains_key(&id) || has_left(id))
-        {
+        let was_given = |id| !active.repairs && allotment.contains_key(&id) && !has_left(id);
+        for (&id, &ailment) in live.sick.machines.iter().filter(|&(&id, _)| !was_given(id)) {
             active.tell(runner::Input::Sick(id, Some(ailment)));
         }
         for session in live.sessions() {

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use ledgerline_blobs::Blob;
+use serde_json::Value;
 
 use crate::notices::give_notice;
 use crate::resume::start;
@@ -76,7 +77,14 @@ fn three_copies_stay_three_after_a_reclaimed_machine_is_forgotten() {
     wait_for("it to be forgotten", || (listed() == 3).then_some(()));
 
     cluster.ask("ana", "resume 1").says(0, &[]);
-    wait_for("the reason", || cluster.ask("ana", "ps 1").output.contains("a save needs 3 machines").then_some(()));
+    // Only the machine without cores is left for the third copy.
+    let has_three = |run: &Value| {
+        let machines =
+            BTreeSet::from_iter(run["nodes"].as_array().into_iter().flatten().map(|it| it["machine"].as_str()));
+        run["state"] == "running" && run["short_of_copies"] == 0 && machines == ["m0", "m1", "m2"].map(Some).into()
+    };
+    let run = crate::notices::until(&cluster, has_three);
+    assert!((0..2).all(|node| run["nodes"][node]["backups"].as_array().unwrap().len() == 2), "{run}");
     scene.release();
     cluster.ask("ana", "wait 1 --out out").right(&list);
 }

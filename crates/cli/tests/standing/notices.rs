@@ -171,6 +171,24 @@ fn a_run_computes_on_on_the_last_machine_with_cores() {
 }
 
 #[test]
+fn a_voter_without_cores_keeps_the_saves_of_the_last_worker() {
+    let (scene, list) = (Scene::new(), List::ring(2, 4096, 400));
+    let mut cluster = StandIn::founding(&scene, 3, "--notice 9999");
+    cluster.machines[0].command.push("--cores=0".into());
+    cluster.machines[1..].iter_mut().for_each(|it| it.command.extend(["--cores=1".into(), "--no-vote".into()]));
+    (0..3).for_each(|machine| cluster.restart(machine));
+    cluster.until_whole(1);
+    start(&scene, &cluster, &list, "--nodes 2 --stall-timeout 5");
+    give_notice(&cluster, &[2]);
+    cluster.kill(&[1]);
+    for machine in [1, 2] {
+        fs::remove_dir_all(&cluster.machines[machine].dir).unwrap();
+        cluster.restart(machine);
+    }
+    finish(&scene, &cluster, &list);
+}
+
+#[test]
 fn an_idle_agent_hands_its_results_on_and_keeps_them_too_and_is_forgotten_if_it_has_no_vote() {
     let (scene, list) = (Scene::new(), List::ring(4, 4096, 5));
     let mut cluster = StandIn::founding(&scene, 4, &format!("{OPTIONS} --forget-after 1"));

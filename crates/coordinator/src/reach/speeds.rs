@@ -80,6 +80,10 @@ impl Speeds {
         }
     }
 
+    pub fn is_timing(&self) -> bool {
+        self.round.is_some()
+    }
+
     /// Its counters begin again.
     pub fn node_restarted(&mut self) {
         self.sample = None;
@@ -95,19 +99,27 @@ impl Speeds {
             }
             return;
         }
-        let computes = run.has_begun() && run.nodes.all_running() && !run.all_computed();
+        // While restores or copies lag, they are timed whenever that has lasted twice as long.
+        if let Some(since) = run.lags_since().filter(|_| run.hosts.late.is_empty() && in_use(run).len() > PARTNERS)
+            && self.timed_at.is_none_or(|at| run.clock.due(since + at.saturating_sub(since) * 2))
+        {
+            self.timed_at = Some(run.now());
+            return self.begin(run, 0, 0, BTreeMap::new());
+        }
+        let computes = !run.repairs && run.has_begun() && run.nodes.all_running() && !run.all_computed();
         if !computes || !run.config.balance || !run.hosts.late.is_empty() || saves.awaits_replay(run.now()) {
             return self.sample = None;
         }
         let window = run.config.patience / LOOKS;
-        // Statuses keep coming while a run gets anywhere. A save may be all that is left to wait for.
-        if self.sample.as_ref().is_some_and(|sample| run.now() < sample.at + window) {
+        // Statuses stop coming if a save or a tile is all that is left to wait for.
+        let next = self.sample.as_ref().map(|sample| sample.at + window).filter(|&next| run.now() < next);
+        if saves.is_under_way() || run.nodes.tally.in_flight != 0 {
+            run.clock.wake_at(next.unwrap_or(run.now() + window));
+        }
+        if next.is_some() {
             return;
         }
         let Some(before) = self.sample.replace(Sample::of(run)) else { return };
-        if saves.is_under_way() {
-            run.clock.wake_at(run.now() + window);
-        }
         if let Some(bytes) = self.bytes_to_time_with(run, saves, &before) {
             (self.timed_at, self.load) = (Some(run.now()), 0.0);
             self.begin(run, bytes, 0, BTreeMap::new());
@@ -116,7 +128,8 @@ impl Speeds {
 
     /// Nothing, unless the run has been held up since `before`, and the links have not been timed lately.
     fn bytes_to_time_with(&mut self, run: &Run, saves: &Saves, before: &Sample) -> Option<u64> {
-        let (sample, patience) = (self.sample.as_ref().filter(|it| it.sent.len() > PARTNERS)?, run.config.patience);
+        let (sample, patience) =
+            (self.sample.as_ref().filter(|it| it.sent.len() > 1 && in_use(run).len() > PARTNERS)?, run.config.patience);
         let seconds = (sample.at - before.at).as_secs_f64();
         let sent = |(machine, now): (_, &u64)| now.saturating_sub(*before.sent.get(machine).unwrap_or(now));
         let most_sent = sample.sent.iter().map(sent).max().unwrap_or(0);
@@ -125,7 +138,8 @@ impl Speeds {
         let load = sample.busy_micros.saturating_sub(before.busy_micros) as f64 / capacity;
         self.load = self.load.max(load);
         // A machine's cores go with its link, so the run must be losing more than those.
-        let waits = most_sent > 0 && load < FULL_LOAD * (1.0 - 1.0 / sample.sent.len() as f64);
+        let has_traffic = most_sent > 0 || run.nodes.tally.in_flight != 0;
+        let waits = has_traffic && load < FULL_LOAD * (1.0 - 1.0 / sample.sent.len() as f64);
         let lags =
             saves.lag(run).is_some_and(|lag| lag >= patience / 4 && lag * 8 >= run.record.ran_for.unwrap_or_default());
         let is_new = lags || load < self.load * FALLEN || self.has_doubt;
@@ -202,8 +216,11 @@ impl Sample {
 }
 
 /// The run's machines, zone by zone, so that a link is timed against its neighbours and not across the way between zones.
+/// It takes three to tell, so idle ones make up the number.
 fn in_use(run: &Run) -> Vec<MachineId> {
     let mut machines = Vec::from_iter(run.hosts.connected().filter(|(_, it)| !it.nodes.is_empty()).map(|(id, _)| id));
+    let idle = run.hosts.iter().filter(|(_, it)| it.nodes.is_empty() && it.takes_copies(run.now()));
+    machines.extend(idle.map(|(id, _)| id).take((PARTNERS + 1).saturating_sub(machines.len())));
     machines.sort_by_key(|&machine| run.hosts.place(machine));
     machines
 }

@@ -182,18 +182,59 @@ fn a_part_is_short_from_the_moment_that_its_keeper_dies() {
 }
 
 #[test]
-fn a_machine_without_cores_gets_no_node_but_may_hold_a_stopped_runs_copy() {
+fn a_machine_without_cores_runs_no_task_but_holds_copies_while_no_other_can() {
     let login_host = || Event::MachineUp(Machine { id: 7, has_no_cores: true, ..Machine::default() });
     let mut stage = on_a_cluster(4, 2, 2);
     stage.happen(login_host());
     stage.save(5);
+    assert_eq!(stage.view().machines, [0, 1]);
     stage.happen(Event::MachineLost(1));
-    stage.wait(60);
-    assert_eq!(stage.view().machines, [0]);
+    assert_eq!((stage.view().machines, spread(&stage), stage.view().short_of_copies), (vec![0, 7], 2, 0));
+    assert!((0..4).all(|node| stage.nodes[&node].machine == 0));
+    assert_eq!(stage.nodes[&4].start.as_ref().unwrap().role, Role::Serve);
+    stage.save(6);
+    assert_eq!((stage.view().tasks_saved, stage.view().error), (24, None));
     repair(&mut stage);
     stage.run.handle(stage.now, login_host());
     stage.connect(1);
     assert_eq!((stage.view().state, stage.view().machines), (State::Complete, vec![0, 7]));
+}
+
+/// A saved run of two nodes that has lost machine 1, and keeps its second copies on machine 7, which has no cores.
+fn with_a_reserve() -> Stage {
+    let mut stage = on_a_cluster(2, 2, 2);
+    stage.happen(Event::MachineUp(Machine { id: 7, has_no_cores: true, ..Machine::default() }));
+    stage.save(5);
+    stage.happen(Event::MachineLost(1));
+    assert_eq!(stage.view().machines, [0, 7]);
+    stage
+}
+
+#[test]
+fn a_reserve_outlasts_its_leader_and_ends_once_the_nodes_have_spread_with_no_work_redone() {
+    let mut stage = with_a_reserve();
+    let recoveries = stage.view().recoveries;
+    stage.run = Coordinator::new(Config { seed: 2, ..stage.config.clone() }, stage.record.clone(), stage.now);
+    let processes = vec![(stage.nodes[&2].process.clone(), stage.nodes[&2].latest.clone())];
+    stage.happen(Event::MachineUp(Machine { id: 7, has_no_cores: true, processes, ..Machine::default() }));
+    stage.connect(1);
+    assert_eq!((stage.view().machines, stage.incarnations()[2]), (vec![0, 7], 0));
+    stage.happen(spare(8));
+    (6..9).for_each(|tasks| stage.save(tasks));
+    let view = stage.view();
+    assert_eq!((view.machines, view.nodes.len(), view.recoveries, view.tasks_saved), (vec![0, 8], 2, recoveries, 16));
+}
+
+#[test]
+fn a_run_computes_on_if_the_only_disk_for_a_reserve_is_full() {
+    let mut stage = with_a_reserve();
+    stage.work(6);
+    while stage.view().machines.contains(&7) {
+        stage.wait(2);
+        stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(2)));
+    }
+    stage.wait(400);
+    assert_eq!((stage.view().state, stage.view().machines), (State::Running, vec![0]));
 }
 
 #[test]
@@ -252,7 +293,7 @@ fn with_only_a_machine_without_cores_left_nodes_name_their_tiles_there_and_run_n
     assert_eq!((stage.view().state, stage.view().missing_tiles), (State::Stalled, vec!["depth-0".into()]));
     assert_eq!(stage.nodes[&1].start.as_ref().unwrap().role, Role::Serve);
     stage.doomed.clear();
-    (8..10).for_each(|id| stage.happen(spare(id)));
+    (8..10).for_each(|id| stage.run.handle(stage.now, spare(id)));
     stage.wait(20);
     assert_eq!((stage.view().state, stage.view().machines), (State::Running, vec![8, 9]));
 }

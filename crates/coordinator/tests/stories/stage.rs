@@ -35,6 +35,8 @@ pub struct Stage {
     pub frozen: Vec<NodeId>,
     /// The machines on which a node hears none of the holders of its save.
     pub cut_off: Vec<MachineId>,
+    /// The machine on which no restore ends.
+    pub never_restores_on: Option<MachineId>,
     /// The machines whose probes reach only each other.
     pub apart: Vec<MachineId>,
     /// The saves that no node can restore.
@@ -80,6 +82,7 @@ impl Stage {
             doomed,
             frozen: Vec::new(),
             cut_off: Vec::new(),
+            never_restores_on: None,
             apart: Vec::new(),
             rotten: Vec::new(),
             refusals: BTreeMap::new(),
@@ -142,6 +145,7 @@ impl Stage {
             self.nodes.get_mut(&node).unwrap().start = Some(start.clone());
         }
         match order {
+            Order::Start(_) if self.never_restores_on == Some(self.nodes[&node].machine) => {}
             Order::Start(_) if self.cut_off.contains(&self.nodes[&node].machine) => {
                 self.note(node, Report::Missing { tiles: vec![], only: None, is_partial: true, all_answered: false });
             }

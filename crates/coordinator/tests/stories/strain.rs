@@ -225,3 +225,61 @@ fn a_save_that_stands_still_has_the_machine_left_that_loses_large_packets() {
     stage.wait(10);
     assert_eq!(stage.incarnations(), [0, 0, 1, 0]);
 }
+
+#[test]
+fn a_run_of_one_node_saves_round_its_slow_disk_on_an_idle_machine() {
+    let mut stage = Stage::new(1, 4, |config| config.machines = 2);
+    hold_up(&mut stage, 0..4);
+    let view = stage.view();
+    assert!(view.tasks_saved > 0 && spares_own_disk(&stage, 0) && view.nodes[0].incarnation == 0);
+    assert_eq!((view.machines.len(), view.nodes[0].backups.len()), (3, 2));
+}
+
+#[test]
+fn no_node_restores_to_a_disk_that_saves_go_round() {
+    let resume = |stage: &mut Stage| {
+        stage.nodes.clear();
+        stage.run = Coordinator::new(stage.config.clone(), stage.record.clone(), stage.now);
+        stage.connect(5);
+    };
+    for restart in [|stage: &mut Stage| stage.kill(0, None), resume] {
+        let mut stage = Stage::new(5, 5, |_| {});
+        hold_up(&mut stage, 0..4);
+        stage.never_restores_on = Some(0);
+        restart(&mut stage);
+        assert_eq!((stage.view().state, stage.nodes[&0].machine != 0), (State::Running, true));
+    }
+}
+
+#[test]
+fn a_node_leaves_a_sick_machine_without_waiting_for_the_copy_that_it_sends_from_there() {
+    let mut stage = Stage::new(5, 5, |_| {});
+    stage.save(5);
+    stage.slow_to_copy = true;
+    stage.connect(5);
+    stage.happen(Event::MachineSick(2, Some(Ailment::Link)));
+    stage.wait(5);
+    assert_ne!(stage.nodes[&2].machine, 2);
+}
+
+#[test]
+fn a_repair_moves_no_node_to_a_machine_that_is_known_to_be_sick() {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    stage.nodes.clear();
+    stage.run = Coordinator::repairing(stage.config.clone(), stage.record.clone().unwrap(), stage.now);
+    stage.run.handle(stage.now, Event::MachineSick(3, Some(Ailment::Link)));
+    stage.run.handle(stage.now, Event::MachineLost(0));
+    (1..5).for_each(|id| stage.run.handle(stage.now, Event::MachineUp(Machine { id, ..Machine::default() })));
+    stage.wait(1);
+    assert_eq!((stage.view().state, stage.view().machines), (State::Complete, vec![1, 2, 4]));
+}
+
+#[test]
+fn disks_of_which_most_are_slow_are_not_spared_and_used_in_turn() {
+    let mut stage = Stage::new(4, 4, |_| {});
+    stage.work(1);
+    use_disks(&mut stage, |node| [(1, 30, true), (0, 30, true), (0, 30, true), (50, 1, false)][usize::from(node)]);
+    stage.wait(3);
+    assert!(!logged(&stage, "use the disk of"));
+}

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_coordinator::{Event, Machine, State};
+use ledgerline_coordinator::{Ailment, Event, Machine, State};
+use ledgerline_core::control::Report;
 
-use crate::stage::Stage;
+use crate::stage::{Stage, full};
 
 fn zone_of(stage: &Stage, node: u16) -> u64 {
     stage.zones[stage.nodes[&node].machine as usize]
@@ -82,5 +83,24 @@ fn a_move_to_a_new_zone_waits_for_a_slow_save_but_not_for_one_that_stands_still(
         stage.wait(seconds);
         stage.acknowledge(6);
         assert_eq!((spread(&stage), stage.view().recoveries), (2, recoveries));
+    }
+}
+
+#[test]
+fn a_zone_whose_disk_was_full_gets_copies_again_as_soon_as_the_cluster_calls_it_well_or_else_at_a_retry() {
+    for is_known in [true, false] {
+        let mut stage = Stage::in_zones(3, 3, &[1, 1, 2], |_| {});
+        stage.save(5);
+        stage.happen(Event::MachineSick(2, is_known.then_some(Ailment::FullDisk)));
+        stage.work(6);
+        while stage.nodes[&2].machine == 2 {
+            stage.wait(2);
+            stage.say(0, Report::SaveFailed(stage.announced().unwrap().number, full(2)));
+        }
+        (7..if is_known { 60 } else { 9 }).for_each(|tasks| stage.save(tasks));
+        assert_eq!(spread(&stage), 1);
+        stage.happen(Event::MachineSick(2, None));
+        (60..if is_known { 62 } else { 72 }).for_each(|tasks| stage.save(tasks));
+        assert_eq!((spread(&stage), stage.view().short_of_copies), (2, 0), "{is_known}");
     }
 }
