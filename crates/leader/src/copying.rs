@@ -2,7 +2,7 @@
 
 mod surplus;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,7 +64,7 @@ impl Leader {
         Ok(pinned)
     }
 
-    /// Asks `homes` in turn, until those that hold `blob` are enough for `spread`.
+    /// Asks `homes` in turn, until those that hold `blob` are enough for `spread`. One that is slow and sick is asked last.
     async fn hold(
         self: &Arc<Self>,
         blob: Blob,
@@ -74,14 +74,22 @@ impl Leader {
     ) -> Result<(), Uncopied> {
         let (wanted, mut copies) = (spread.machines, Vec::<Place>::new());
         let mut trouble = format!("fewer than {wanted} machines are up and take work");
-        for home in homes {
+        let mut turns = VecDeque::from_iter(homes.iter().map(|home| (home, true)));
+        while let Some((home, is_first_turn)) = turns.pop_front() {
             if copies.len() >= wanted && copies.iter().any(|place| place.zone == home.place.zone) {
                 continue;
             }
             let sources =
                 self.with(|live, _| [&live.sources(blob), hints, &live.addresses(&live.with_damaged(blob))].concat());
             let claims = self.live.lock().spared.claims(blob).collect();
-            match home.ask(Ask::Hold(blob, claims, sources)).await {
+            let answer = tokio::select! {
+                answer = home.ask(Ask::Hold(blob, claims, sources)) => answer,
+                () = self.until_lagging(home.id), if is_first_turn && !turns.is_empty() => {
+                    turns.push_back((home, false));
+                    continue;
+                }
+            };
+            match answer {
                 Some(Ok(_)) => {
                     self.live.lock().files.confirmed(home.id, blob);
                     copies.push(home.place);

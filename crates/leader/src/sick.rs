@@ -23,6 +23,8 @@ use crate::log;
 
 /// A machine that has not answered a trial in this time has failed it.
 const TRIAL_LIMIT: Duration = Duration::from_secs(10);
+/// How long a sick machine gets to take a copy of a file, before another is asked.
+const COPY_DEADLINE: Duration = Duration::from_secs(2);
 /// A disk is sick if it is slow in this many trials in a row.
 const DISK_TRIALS: u32 = 3;
 /// How many disks are tried at a time. If all are slow they may be one, which the trials must not slow further.
@@ -96,6 +98,14 @@ impl Leader {
     pub(super) fn review_sick(&self) {
         if self.with(Live::review_sick) {
             self.requeue.notify_one();
+        }
+    }
+
+    /// Returns once a copy to this machine has had its time, and the machine is known to have a slow disk or link.
+    pub(super) async fn until_lagging(&self, id: MachineId) {
+        sleep(COPY_DEADLINE).await;
+        while !matches!(self.live.lock().sick.machines.get(&id), Some(Ailment::Disk | Ailment::Link)) {
+            sleep(TICK).await;
         }
     }
 

@@ -113,6 +113,7 @@ impl Courier {
         if let Some(failure) = doubt {
             self.0.kernel_failed(failure)
         }
+        self.0.sync_early_part(part).map_err(|error| format!("an early export can't be synced: {error}"))?;
         self.0.post.part.ask(self.0, part, |part| Report::Exported(part, position))
     }
 

@@ -15,6 +15,14 @@ use crate::process::{Process, SMALL_STACK};
 pub struct Lanes([OnceLock<Sender<DiskJob>>; 4]);
 
 impl Process {
+    /// Saves wait for an early part, and its agent would sync it in any case. Here, that wait counts against the node's disk.
+    pub fn sync_early_part(&self, part: u64) -> std::io::Result<()> {
+        let (path, meter) = (ledgerline_core::control::early_part(&self.launch.dir, part), self.disk.store.meter());
+        meter.count(path.metadata()?.len());
+        let _waiting = meter.wait();
+        ledgerline_files::sync(&path)
+    }
+
     pub fn queue(&'static self, job: DiskJob) {
         let lane = job.lane();
         let queue = self.lanes.0[lane as usize].get_or_init(|| {

@@ -36,6 +36,11 @@ impl Meter {
         self.has_failed.swap(false, Relaxed)
     }
 
+    /// Counts bytes that the disk is given for a file which is not the store's, and which a save waits for.
+    pub fn count(&self, bytes: u64) {
+        self.written.fetch_add(bytes, Relaxed);
+    }
+
     /// Begins a wait for the disk.
     pub fn wait(self: &Arc<Self>) -> Waiting {
         self.waiting.fetch_add(1, Relaxed);
@@ -56,7 +61,7 @@ pub(crate) struct Metered {
 
 impl Metered {
     fn metered(&self, bytes: usize, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        self.meter.written.fetch_add(bytes as u64, Relaxed);
+        self.meter.count(bytes as u64);
         let _waiting = self.meter.wait();
         operation().inspect_err(|_| self.meter.has_failed.store(true, Relaxed))
     }
