@@ -10,7 +10,7 @@ use ledgerline_core::manifest::{Cut, Entry, Manifest};
 use ledgerline_core::{Buffer, Digest, Name, NodeId, Position, Rules, SaveId, TileId};
 use ledgerline_saves::{Caller, MemFs, Store};
 
-use crate::agent::Folder;
+use crate::agent::{Folder, Machine};
 use crate::conditions::AMPLE;
 use crate::dice::{Micros, SECOND};
 use crate::faults::Moment;
@@ -374,8 +374,7 @@ impl World {
         };
         if view.short_of_copies > 0 {
             let is_explained = view.error.is_some() || self.history.harmed.values().any(|&time| time == Micros::MAX);
-            if is_explained && self.has_too_few_machines() || self.conditions.coordinator.save_every == SaveEvery::Never
-            {
+            if is_explained && self.has_too_few_disks() || self.conditions.coordinator.save_every == SaveEvery::Never {
                 self.history.troubled_at = self.clock.now;
             } else if self.clock.now > self.history.troubled_at + REPAIR_TIME
                 && view.short_of_copies > self.parts_held_up(&record, self.clock.now - REPAIR_TIME)
@@ -703,6 +702,12 @@ impl World {
             || saves.any(|save| history.stands_for_confirmed(save) && history.manifests_of(save).all(is_accounted_for))
     }
 
+    /// A node whose part of the record's save has tasks, and is on no disk.
+    pub fn lost_part(&self) -> Option<NodeId> {
+        let (save, disks) = (self.registry.records.last()?.save()?, self.all_disks());
+        self.history.manifests_of(save).find(|it| it.cut.tasks > 0 && !hold(&disks, it.node, save)).map(|it| it.node)
+    }
+
     /// Whether what faults have destroyed may have been a save that counted, for all that
     /// the leader can know.
     fn may_have_lost_a_save(&self) -> bool {
@@ -727,6 +732,13 @@ impl World {
 
     fn has_too_few_machines(&self) -> bool {
         self.has_too_few_machines_for(self.conditions.coordinator.machines)
+    }
+
+    /// A machine without cores can hold a copy too, unless it has been tried, and may have given trouble.
+    fn has_too_few_disks(&self) -> bool {
+        let is_untried = |(index, it): (usize, &Machine)| !self.has_cores(index) && it.connected && !it.was_used;
+        let has_one = self.machines.iter().enumerate().any(is_untried);
+        self.has_too_few_machines_for(self.conditions.coordinator.machines - u8::from(has_one))
     }
 
     pub fn has_too_few_machines_for(&self, copies: u8) -> bool {

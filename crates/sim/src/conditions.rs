@@ -45,7 +45,7 @@ pub fn node_count(dice: &mut Dice) -> NodeId {
 }
 
 impl Conditions {
-    pub fn new(dice: &mut Dice, program: &Program, rules: Rules, is_long: bool) -> Self {
+    pub fn new(dice: &mut Dice, program: &Program, rules: Rules, is_long: bool, is_roomy: bool) -> Self {
         let nodes = program.nodes;
         let least = program.least_memory();
         let engine = engine::Config {
@@ -68,9 +68,9 @@ impl Conditions {
         let interval = Duration::from_millis(stretch * dice.pick(&[0, 20, 60, 60, 200, 200]));
         let workers = if is_long { dice.pick(&[1, 1, 1, 2]) } else { dice.pick(&[1, 1, 2, 3]) };
         let machines = dice.pick(&[1, 2, 3, 4, nodes, nodes]).max(if is_long { 3 } else { 1 }).min(nodes);
-        let (spares, copies) = (dice.pick(&[0, 0, 1, 2]), dice.pick(&[2, 2, 2, 3]));
+        let (spares, copies) = (dice.pick(&[0, 0, 1, 2]) + 3 * u16::from(is_roomy), dice.pick(&[2, 2, 2, 3]));
         // A cluster wants a machine for each copy, and `run` only as many as it was given.
-        let for_copies = if dice.one_in(4) { machines } else { machines + spares };
+        let for_copies = if dice.one_in(4) && !is_roomy { machines } else { machines + spares };
         let coordinator = Config {
             workers,
             copies,

@@ -62,6 +62,8 @@ pub enum Input {
     Request(ChannelId, Waiting),
     /// A conversation's thread starts.
     Converse(ChannelId),
+    /// A slow disk has finished the sync with which a conversation ends.
+    Conversed(ChannelId, node::Outcome, Waiting),
     /// A conversation has waited as long as it may, if it has had no more than this many answers.
     TimeOut(ChannelId, u64),
 }
@@ -219,6 +221,7 @@ impl Driver {
             Input::Request(session, _waiting) => self.admit(world, session),
             Input::DiskDone(done) => self.node.handle(node::Input::Disk(done)),
             Input::Converse(channel) => self.converse(world, channel),
+            Input::Conversed(channel, outcome, _waiting) => self.node.handle(node::Input::Conversed(channel, outcome)),
             Input::TimeOut(channel, answers) => self.time_out(world, channel, answers),
         }
     }

@@ -45,6 +45,8 @@ pub enum Cure {
     Space(usize),
     /// The leader looks at a machine on notice.
     Notice(usize),
+    /// A second fault comes while a machine is slow.
+    Hardship,
     /// The leader hears a late machine again.
     Heard(usize),
 }
@@ -125,6 +127,8 @@ pub enum Focus {
     Understudies,
     /// Long runs with slow disks and links. Half of the seeds have just one such fault, and must get on in spite of it.
     Strain,
+    /// One slow disk or link, and then a crash, a resume or notices, for a run under way or a stopped one. No save may be lost.
+    Hardship,
 }
 
 impl Focus {
@@ -147,6 +151,7 @@ impl Focus {
                 ["machine late", "machine paused", "destroyed", "from the registry", "from all"].map(named).into()
             }
             Focus::Strain => ["slow disk", "slow disk", "slow link", "links slow"].map(named).into(),
+            Focus::Hardship => vec![("fault: slow machine, and then another fault", World::begin_hardship)],
             Focus::Zones => ["for good", "without power", "without power", "notice", "moved"].map(named).into(),
         }
     }
@@ -169,7 +174,7 @@ pub fn plan(dice: &mut Dice, program: &Program, focus: Option<Focus>) -> VecDequ
         }
         // The coordinator needs a quiet stretch to measure in.
         count = if matches!(focus, Focus::Speeds | Focus::Notices) { 2 + count } else { 4 + 2 * count };
-        if focus == Focus::Strain && dice.one_in(2) {
+        if focus == Focus::Strain && dice.one_in(2) || focus == Focus::Hardship {
             (kinds, count) = (focus.faults(), 1);
         }
     }
@@ -229,6 +234,7 @@ impl World {
                 self.inform(coordinator::Event::MachineHeard(machine as u64));
             }
             Cure::Heard(_) => {}
+            Cure::Hardship => self.add_to_hardship(),
             Cure::Notice(machine) => self.watch_notice(machine),
             Cure::Space(index) => {
                 let machine = &self.machines[index];

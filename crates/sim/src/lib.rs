@@ -17,6 +17,7 @@ mod conditions;
 mod dice;
 mod driver;
 mod faults;
+mod hardship;
 mod net;
 mod notices;
 mod program;

@@ -17,13 +17,17 @@ impl World {
             return self.history.free_faults += 1;
         }
         let length = if self.dice.one_in(4) { target.until - self.clock.now } else { AMPLE_NOTICE };
-        let machine = &mut self.machines[target.machine];
-        (machine.draining, machine.notice_ends) = (true, Some(self.clock.now + length));
+        self.put_on_notice(target.machine, length);
         let staying = self.machines_left().filter(|it| !it.draining && it.away_until <= self.clock.now);
         let has_elsewhere = staying.count() >= self.conditions.coordinator.machines.min(2).into();
         self.history.free_faults += u32::from(length == AMPLE_NOTICE && has_elsewhere && self.saves());
-        self.tell_of_draining(target.machine);
-        self.clock.after(LOOK_EVERY, Event::Cure(Cure::Notice(target.machine)));
+    }
+
+    pub fn put_on_notice(&mut self, index: usize, length: Micros) {
+        let machine = &mut self.machines[index];
+        (machine.draining, machine.notice_ends) = (true, Some(self.clock.now + length));
+        self.tell_of_draining(index);
+        self.clock.after(LOOK_EVERY, Event::Cure(Cure::Notice(index)));
     }
 
     pub fn tell_of_draining(&mut self, index: usize) {
@@ -41,6 +45,9 @@ impl World {
             return self.clock.after(LOOK_EVERY, Event::Cure(Cure::Notice(index)));
         }
         self.tally.note(if is_left { "machines left in time" } else { "notices that ran out" });
+        if self.hardship.going.contains(&index) {
+            return self.go_for_good(index);
+        }
         if self.dice.one_in(2) && self.machines_left().filter(|machine| !machine.draining).count() > 0 {
             return self.destroy_machine(index);
         }

@@ -46,8 +46,11 @@ impl World {
         let config = Config { seed: self.dice.any(), ..self.conditions.coordinator.clone() };
         let record = self.registry.records.last().cloned();
         // With a record, the leader need not wait for the agents before it decides anything.
-        let patient = record.is_none() || self.dice.one_in(2);
-        let mut leader = Coordinator::new(config, record, self.time());
+        let patient = record.is_none() || self.hardship.is_stopped || self.dice.one_in(2);
+        let mut leader = match record {
+            Some(record) if self.hardship.is_stopped => Coordinator::repairing(config, record, self.time()),
+            record => Coordinator::new(config, record, self.time()),
+        };
         (0..self.machines.len()).for_each(|index| leader.name_machine(index as u64, &format!("m{index}")));
         // A record is lost or old only after the voters have restarted. They may have without that, too.
         let boots = [self.history.records_lost.into()].into_iter().filter(|_| self.registry.term % 4 != 3).collect();
@@ -182,8 +185,10 @@ impl World {
             self.note_folders_out_of_reach();
         }
         actions.into_iter().for_each(|action| self.act(action));
-        self.check_repairs();
-        self.check_progress();
+        if !self.hardship.is_stopped {
+            self.check_repairs();
+            self.check_progress();
+        }
     }
 
     /// The admin does as the leader asks, unless enough machines are gone to have held all copies of a part.
@@ -252,6 +257,7 @@ impl World {
                     self.poll_soon();
                 }
             }
+            Action::End(_) if self.hardship.is_stopped => self.resume_after_repair(true),
             Action::End(coordinator::Outcome::Cancelled) => self.resume(),
             Action::End(outcome) => self.outcome = Some(outcome),
         }

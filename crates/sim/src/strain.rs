@@ -24,7 +24,9 @@ pub struct Strain {
     /// Until when its syncs wait, and whether its writes do too.
     disk_until: Micros,
     holds_writes: bool,
+    /// Until when its link is slow, and what that takes for a packet with a tile's bytes.
     link_until: Micros,
+    packet: Micros,
     /// When its link has sent what it has been given.
     link_free_at: Micros,
 }
@@ -40,6 +42,15 @@ pub struct Strains {
     victim: Option<(usize, Micros)>,
     /// When the first save since the last commit was announced.
     pub saving_since: Option<Micros>,
+    /// When the run was first seen recovering, if it has not been seen otherwise since.
+    recovering_since: Option<Micros>,
+}
+
+impl Strains {
+    /// Another fault has come, so the run has its whole time again.
+    pub fn begin_again(&mut self, now: Micros) {
+        self.victim.iter_mut().for_each(|(_, since)| *since = now);
+    }
 }
 
 impl World {
@@ -51,8 +62,18 @@ impl World {
     }
 
     pub fn slow_one_link(&mut self, target: Target) {
-        self.machines[target.machine].strain.link_until = self.clock.now + LASTS;
-        self.strains.victim = Some((target.machine, self.clock.now));
+        self.slow_link_to(target.machine, SLOW_PACKET);
+    }
+
+    pub fn slow_disk_for_long(&mut self, machine: usize) {
+        self.machines[machine].strain.disk_until = self.clock.now + LASTS;
+        self.strains.victim = Some((machine, self.clock.now));
+    }
+
+    pub fn slow_link_to(&mut self, machine: usize, packet: Micros) {
+        let strain = &mut self.machines[machine].strain;
+        (strain.link_until, strain.packet) = (self.clock.now + LASTS, packet);
+        self.strains.victim = Some((machine, self.clock.now));
     }
 
     pub fn slow_all_alike(&mut self, _: Target) {
@@ -90,7 +111,7 @@ impl World {
         for machine in [from, to].into_iter().filter(|_| from != to) {
             let strain = &mut self.machines[machine].strain;
             if now < strain.link_until {
-                strain.link_free_at = (strain.link_free_at.max(now) + SLOW_PACKET).min(strain.link_until);
+                strain.link_free_at = (strain.link_free_at.max(now) + strain.packet).min(strain.link_until);
                 arrives = arrives.max(strain.link_free_at);
             }
         }
@@ -131,19 +152,27 @@ impl World {
         if self.machines[victim].children.is_empty() && self.sickness.known.contains_key(&(victim as MachineId)) {
             return self.strains.victim = Some((victim, now));
         }
-        let waits = self.strains.saving_since.is_some_and(|began| now > began.max(since) + TOLERATED);
+        let is_recovering = self.view().is_some_and(|view| view.state == coordinator::State::Recovering);
+        self.strains.recovering_since = is_recovering.then(|| self.strains.recovering_since.unwrap_or(now));
+        let is_long_ago = |began: Micros| now > began.max(since) + TOLERATED;
+        let waits = self.strains.saving_since.is_some_and(is_long_ago);
+        let stands_still = self.strains.recovering_since.is_some_and(is_long_ago);
         let crawls = now > since + TOLERATED && self.machines[victim].strain.link_free_at > now;
-        if !waits && !crawls {
+        if !waits && !crawls && !stands_still {
             return;
         }
-        let usable = Vec::from_iter((0..self.machines.len()).filter(|&it| self.has_cores(it)));
+        let usable =
+            Vec::from_iter((0..self.machines.len()).filter(|&it| self.has_cores(it) && !self.machines[it].draining));
         let others = Vec::from_iter(usable.iter().copied().filter(|&it| it != victim));
         let zones =
             |of: &[usize]| BTreeSet::from_iter(of.iter().map(|&it| self.zone(it))).len().min(config.machines.into());
-        let in_use = self.machines.iter().filter(|machine| machine.was_used).count();
+        // It takes three machines to tell which is slow.
         let is_dispensable = others.len() >= config.machines.max(2).into() && zones(&others) == zones(&usable);
-        let Some(view) = self.view().filter(|view| view.tasks_done < self.program.tasks) else { return };
-        if is_dispensable && in_use > 2 && config.save_every != SaveEvery::Never {
+        let saves = self.registry.records.last().map(coordinator::Record::saves);
+        let Some(view) = self.view().filter(|it| it.tasks_done < self.program.tasks && Some(it.saves) == saves) else {
+            return;
+        };
+        if is_dispensable && usable.len() > 2 && config.save_every != SaveEvery::Never {
             self.violation(format!("machine {victim} still holds the run up: {:?}", view.error));
         } else if waits && view.error.is_none() && now > since + LASTS - 10 * SECOND && now < since + LASTS {
             self.violation("the run has long been without a save, and doesn't say so".into());

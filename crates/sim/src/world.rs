@@ -77,6 +77,7 @@ pub struct World {
     pub registry: Registry,
     pub sickness: crate::sickness::Sickness,
     pub faults: VecDeque<Planned>,
+    pub hardship: crate::hardship::Hardship,
     pub history: History,
     pub strains: Strains,
     pub tally: Tally,
@@ -88,10 +89,14 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, Setup { rules, focus, sweeps, trace }: Setup) -> Self {
         let mut dice = Dice::new(seed);
-        let is_long = matches!(focus, Some(Focus::Speeds | Focus::Strain)) || dice.one_in(64);
-        let nodes = if is_long { dice.pick(&[3, 4, 4, 5, 6]) } else { conditions::node_count(&mut dice) };
+        let is_long = matches!(focus, Some(Focus::Speeds | Focus::Strain | Focus::Hardship)) || dice.one_in(64);
+        let nodes = match focus {
+            Some(Focus::Hardship) => dice.pick(&[1, 2, 3, 4, 5, 6]),
+            _ if is_long => dice.pick(&[3, 4, 4, 5, 6]),
+            _ => conditions::node_count(&mut dice),
+        };
         let program = Program::new(dice.any(), nodes, is_long, sweeps);
-        let conditions = Conditions::new(&mut dice, &program, rules, is_long);
+        let conditions = Conditions::new(&mut dice, &program, rules, is_long, focus == Some(Focus::Hardship));
         let faults = crate::faults::plan(&mut dice, &program, focus);
         if trace {
             println!("{conditions:?}\n{program}");
@@ -104,6 +109,7 @@ impl World {
             nodes: Vec::new(),
             registry: Registry::default(),
             sickness: Default::default(),
+            hardship: Default::default(),
             history: History::default(),
             strains: Strains::default(),
             tally: Tally::default(),

@@ -99,6 +99,12 @@ fn long_seeds_get_on_beside_slow_disks_and_links() {
 }
 
 #[test]
+fn no_save_is_lost_and_runs_get_on_when_a_second_fault_comes_beside_a_slow_machine() {
+    let paths = ["repairs beside a slow machine", "saves that outlasted a notice beside a slow machine"];
+    pass_and_reach(2000, Some(Focus::Hardship), &paths);
+}
+
+#[test]
 fn seeds_pass_while_walks_jump_through_sweeps() {
     for focus in [None, Some(Focus::Layouts), Some(Focus::Shifts)] {
         let (tally, failures) = simulate_all(0..1000, Setup { focus, sweeps: true, ..Setup::default() });

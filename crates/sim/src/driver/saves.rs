@@ -96,6 +96,8 @@ impl Driver {
             }
         };
         connection.iter().for_each(|&(_, conn)| world.close(conn, self.pid));
+        // A restore that has fetched anything ends with a sync.
+        let syncs = *answers > 0 && matches!(outcome, Outcome::Restored(Ok(_)));
         self.channels.conversations.remove(&channel);
         self.note_outcome(world, channel, &outcome);
         match &outcome {
@@ -115,7 +117,13 @@ impl Driver {
             Outcome::Fetched(None) => self.seen.failed_fetches += 1,
             _ => {}
         }
-        self.node.handle(node::Input::Conversed(channel, outcome));
+        match if syncs { world.disk_delay(self.machine, true) } else { 0 } {
+            0 => self.node.handle(node::Input::Conversed(channel, outcome)),
+            delay => {
+                let input = Input::Conversed(channel, outcome, self.disk.store.meter().wait());
+                world.clock.after(delay, Event::Node(self.pid, input));
+            }
+        }
     }
 
     pub(super) fn answered(&mut self, world: &mut World, conn: Conn, response: Response) {
