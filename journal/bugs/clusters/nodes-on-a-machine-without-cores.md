@@ -8,5 +8,5 @@ of them. A repair still may, since it only copies files. A resumed run visits su
 That was too strict at first. With every working machine cut off, a fault test found the stall without its tiles' names, which only the program knows. So
 such a machine is the last resort after all, for a process that walks the list and runs no task.
 
-Test: `a_machine_without_cores_gets_no_node_but_may_hold_a_stopped_runs_copy`, and a check at each start in the simulator. With two working
+Test: `a_machine_without_cores_runs_no_task_but_holds_copies_while_no_other_can`, and a check at each start in the simulator. With two working
 machines and one without cores, a run makes no save while one of the two is down.

@@ -17,3 +17,5 @@ The next copy inherits the best rate with the limit. If a link then becomes much
 ## Test
 
 `a_queue_that_stands_through_many_saves_starves_none_of_them`. Without the fix, its second copy has 0.36.
+
+The rule has since been [taken out](../../copies-no-longer-yield.md), with this test.
