@@ -14,6 +14,9 @@ Three tiles with the same tasks then held different sums, with exit code 0, and 
 
 So there are two kinds. `choose` takes any argument. `propose` takes only what is the same in all of a node's processes between two resumes, and its value now enters the hash that nodes compare. A program that breaks that rule fails, and gives no wrong result.
 
+**A wrong guess.** I took such a proposal to be safe across resumes, since a reader cuts before it uses what the owner has sent after its own cut. A model testing the core showed otherwise. While node 0 replays, a save can have the others' reads and lack its task, and a resume
+with other workers then proposes anew. [That save no longer commits](bugs/saves/a-save-lacked-a-proposal-that-others-had-read.md).
+
 A choice is known by its position and the hash of the list before it, so another list makes its own. It leaves the record once every node's saved walk is beyond its read. A run that is resumed with neither saves nor exports forgets its choices, as it does its software.
 
 **What it costs.** One write of the record for each `choose`. A flood makes one or two when it starts. A flood with `--gpu` makes one for each stretch, since its node may move to a machine without a card, so it waits while the registry is down.

@@ -22,6 +22,20 @@ fn main() -> ExitCode {
                 let proposal = flow.propose("process", process.to_le_bytes().into());
                 flow.chosen(proposal).map(|value| sums(flow, u64::from_le_bytes(value.try_into().unwrap())))?
             }
+            "workers" => {
+                let first = flow.tile::<u8>("first", 1, 1);
+                flow.read(first)?;
+                wait_for("signs/gate");
+                let proposal = flow.propose("workers", vec![flow.workers() as u8]);
+                let workers = flow.chosen(proposal)?[0];
+                let tiles = Vec::from_iter((0..3).map(|node| flow.tile::<u8>(&format!("on {node}"), 1, node)));
+                for (at, &tile) in (0..).zip(&tiles) {
+                    flow.task_with("set", workers, tile.fill(), |workers, it| it.fill(workers));
+                    flow.export(tile, "workers", at);
+                }
+                flow.read(tiles[2])?;
+                wait_for("signs/brake");
+            }
             _ => panic!("no such test program: {how}"),
         }
         Ok(())
@@ -38,7 +52,7 @@ fn frames(flow: &mut Flow, parts: usize) {
             flow.export(tile, &format!("frames/{at}-of-{parts}"), 0);
         }
     });
-    flow.task("brake", tiles[0].update(), |_| brake());
+    flow.task("brake", tiles[0].update(), |_| wait_for("signs/brake"));
 }
 
 /// Adds `value` to a tile of each node. The list does not depend on it.
@@ -46,13 +60,14 @@ fn sums(flow: &mut Flow, value: u64) {
     for node in 0..3 {
         let tile = flow.tile::<u64>(&format!("sum {node}"), 1, node);
         flow.task("add", tile.update(), move |sum| sum[0] += value);
-        flow.task("brake", tile.update(), |_| brake());
+        flow.task("brake", tile.update(), |_| wait_for("signs/brake"));
         flow.export(tile, "sums", 8 * node);
     }
 }
 
-fn brake() {
-    while Path::new("signs/brake").exists() {
+/// Waits until a sign has gone.
+fn wait_for(sign: &str) {
+    while Path::new(sign).exists() {
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -82,3 +82,20 @@ fn a_restarted_node_gets_the_choice_that_the_others_have() {
 fn a_proposal_that_differs_after_a_restart_fails_the_run() {
     after_a_kill("proposed").1.failed(1, &["different lists"]);
 }
+
+#[test]
+fn no_save_has_a_proposals_value_and_lacks_its_task() {
+    let scene = braked("workers");
+    let mut run = scene.start("--nodes 3 --workers 1 --save-every 9999", "./model");
+    let first = run.until("all nodes to have the value", |now| now.tasks_done >= 4).nodes[0].pid();
+    fs::create_dir(scene.path("signs/gate")).unwrap();
+    signal(first, libc::SIGKILL);
+    run.until_recovered(1);
+    signal(run.pid(), libc::SIGTERM);
+    run.wait().failed(1, &["SIGTERM"]);
+    fs::remove_dir(scene.path("signs/gate")).unwrap();
+    release(&scene);
+    scene.start("--nodes 3 --workers 2", "./model").wait().complete();
+    let workers = fs::read(scene.path("out/workers")).unwrap();
+    assert_eq!(workers, [workers[0]; 3]);
+}

@@ -152,6 +152,8 @@ pub(crate) enum Op<K> {
     Task { position: Position, number: u64, uses: Range<usize>, kernel: Option<K>, lane: Lane, walk: u64 },
     /// A `flow.read`. It is `logged` if the restored save includes it.
     Read { position: Position, input: Use, logged: bool },
+    /// The next read is of a proposal, which the `owner`'s task at this position writes.
+    Proposal { owner: NodeId, position: Position },
     /// Another node reads one of this node's versions.
     Owe { name: Name, reader: NodeId, position: Position },
     /// Another node overwrites one of this node's versions.
@@ -509,6 +511,13 @@ impl Walk {
         }
         self.publish(batch);
         Ok(())
+    }
+
+    /// The next call reads `tile`, into which the task at `position` has put a value that may depend on its process.
+    pub fn expect_proposal<K>(&self, tile: TileId, position: Position, batch: &mut Batch<K>) {
+        if self.me < self.nodes && self.owner(tile) != self.me {
+            batch.ops.push(Op::Proposal { owner: self.owner(tile), position });
+        }
     }
 
     /// Passes a `flow.read`, and returns where its value is, or will be, in the log of reads.

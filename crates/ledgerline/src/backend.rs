@@ -129,8 +129,8 @@ pub(crate) trait Backend: Send {
         None
     }
 
-    /// Like [`Backend::read`], for a [choice](crate::Flow::choose).
-    fn read_choice(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+    /// Like [`Backend::read`], for a [choice](crate::Flow::choose) whose task has this position.
+    fn read_choice(&mut self, walk: &mut Walk, tile: TileId, _task: Position) -> Result<Vec<u8>> {
         self.read(walk, tile)
     }
 

@@ -105,7 +105,11 @@ impl Backend for OnNode {
     }
 
     fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
-        Ok(self.program.read(walk, tile)?)
+        Ok(self.program.read(walk, tile, None)?)
+    }
+
+    fn read_choice(&mut self, walk: &mut Walk, tile: TileId, task: Position) -> Result<Vec<u8>> {
+        Ok(self.program.read(walk, tile, Some(task))?)
     }
 
     fn stop(&mut self, walk: &mut Walk, what: &dyn Fn() -> String) -> Result<()> {

@@ -291,7 +291,7 @@ impl Backend for Sequential {
         self.read_as_in(None, walk, tile)
     }
 
-    fn read_choice(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>> {
+    fn read_choice(&mut self, walk: &mut Walk, tile: TileId, _task: ledgerline_core::Position) -> Result<Vec<u8>> {
         self.read_as_in(self.choices.clone(), walk, tile)
     }
 

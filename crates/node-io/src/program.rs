@@ -135,9 +135,10 @@ impl Program {
         self.hand_over(found, Some(wait));
     }
 
-    /// Returns a tile's current value.
-    pub fn read(&mut self, walk: &mut Walk, tile: TileId) -> Result<Vec<u8>, WalkError> {
+    /// Returns a tile's current value. If that is a proposal, `task` has the position of its task.
+    pub fn read(&mut self, walk: &mut Walk, tile: TileId, task: Option<Position>) -> Result<Vec<u8>, WalkError> {
         let mut found = self.begin_step();
+        task.into_iter().for_each(|position| self.walker.expect_proposal(walk, &mut found, tile, position));
         let wait = self.walker.read(walk, &mut found, tile)?;
         self.hand_over(found, Some(wait));
         Ok(self.process.lock().node.take_value())

@@ -197,6 +197,11 @@ impl Walker {
         std::mem::take(&mut self.has_share).then_some(Wait::Call)
     }
 
+    /// See [`Walk::expect_proposal`].
+    pub fn expect_proposal<K>(&self, walk: &Walk, found: &mut Findings<K>, tile: TileId, position: Position) {
+        walk.expect_proposal(tile, position, &mut found.batch);
+    }
+
     /// Passes a `flow.read`. After the wait, the node has [its value](crate::Node::take_value).
     pub fn read<K>(&mut self, walk: &mut Walk, found: &mut Findings<K>, tile: TileId) -> Result<Wait, WalkError> {
         let place = walk.read(tile, &mut found.batch)?;

@@ -24,6 +24,7 @@ impl<K: Clone, S: Clone> Engine<K, S> {
                     }
                 }
                 Op::Read { position, input, logged } => self.read(position, input, logged),
+                Op::Proposal { owner, position } => self.reads.proposal = Some((owner, position)),
                 Op::Owe { name, reader, position } => self.owe(name, reader, position),
                 Op::HandOver { name, writer, position } => self.overwritten_by(name, writer, position),
                 Op::Retire(name) => self.retire_copy(name),

@@ -92,14 +92,19 @@ impl<K: Clone, S: Clone> Engine<K, S> {
             self.cut(save);
         }
         let Some(key) = self.awaiting_handover(name) else { return };
-        // Without replay, this node restarts whenever the owner does.
-        if written_at > 0 && self.config.replay_budget > 0 {
-            self.handovers.taken.push_back((self.cuts.newest, peer, written_at));
-        }
+        self.rely_on(peer, written_at);
         let version = &mut self.versions[key];
         (version.awaits_handover, version.stamp) = (false, stamp);
         let task = version.successor.expect("its successor waits for this");
         self.arrive_for(task, Urgency::Plain);
+    }
+
+    /// Rule 16: no save with this node's next cut may lack the `owner`'s task at `position`.
+    pub(super) fn rely_on(&mut self, owner: NodeId, position: Position) {
+        // Without replay, this node restarts whenever the owner does.
+        if position > 0 && self.config.replay_budget > 0 {
+            self.handovers.taken.push_back((self.cuts.newest, owner, position));
+        }
     }
 
     /// `peer` no longer holds a version. Says whether this node was waiting to take it over from there.

@@ -17,17 +17,20 @@ pub(super) struct Reads<S> {
     pub forgotten: Position,
     /// Children's wants of values that are not logged yet, or not in memory, each with its offset.
     pub wanted: Vec<(Name, NodeId, u64)>,
+    /// If the read that the walk waits at is of another node's proposal: that node, and the position of its task.
+    pub proposal: Option<(NodeId, Position)>,
 }
 
 impl<S> Default for Reads<S> {
     fn default() -> Self {
-        Self { log: ReadLog::default(), forgotten: 0, wanted: Vec::new() }
+        Self { log: ReadLog::default(), forgotten: 0, wanted: Vec::new(), proposal: None }
     }
 }
 
 impl<K: Clone, S: Clone> Engine<K, S> {
     /// Takes in a read, which is `logged` if the restored save includes it.
     pub(super) fn read(&mut self, position: Position, input: Use, logged: bool) {
+        self.reads.proposal.take_if(|_| logged);
         let offset = self.reads.log.walked.end;
         self.reads.log.walked = offset..place_in_log(offset, input.bytes as usize).end;
         self.load_from_log(offset);
@@ -56,6 +59,10 @@ impl<K: Clone, S: Clone> Engine<K, S> {
 
     /// Adds a read's value to the log, and passes it on.
     pub(super) fn finish_read(&mut self, value: &Buffer) {
+        // The task might write another value after a resume, so a save that has this read must have that too.
+        if let Some((owner, position)) = self.reads.proposal.take() {
+            self.rely_on(owner, position);
+        }
         self.append_to_log(value);
         self.answer_wants_from_log();
     }

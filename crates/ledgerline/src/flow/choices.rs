@@ -5,8 +5,8 @@
 //!
 //! Until a save has that log, the task may be run again. So the task of a choice writes what the run's record has for it.
 
-use ledgerline_core::Edition;
 use ledgerline_core::control::Choice;
+use ledgerline_core::{Edition, Position};
 
 use crate::edition::edition;
 use crate::raw::digest_of;
@@ -14,7 +14,7 @@ use crate::{Flow, Result, ScratchTiles, Tile};
 
 /// A choice whose task is in the list.
 #[must_use]
-pub struct Proposal(Tile<u8>, ScratchTiles);
+pub struct Proposal(Tile<u8>, ScratchTiles, Position);
 
 impl Flow {
     /// Returns `proposal`, unless the run has already passed this call: then it returns what it did the first time.
@@ -55,8 +55,8 @@ impl Flow {
     }
 
     /// Its second half.
-    pub fn chosen(&mut self, Proposal(tile, tiles): Proposal) -> Result<Vec<u8>> {
-        let value = self.read_by(tile.id(), |backend, walk| backend.read_choice(walk, tile.id()))?;
+    pub fn chosen(&mut self, Proposal(tile, tiles, task): Proposal) -> Result<Vec<u8>> {
+        let value = self.read_by(tile.id(), |backend, walk| backend.read_choice(walk, tile.id(), task))?;
         if edition() >= Edition::OF_0_8 {
             self.walk.note_data(digest_of(&value));
         }
@@ -73,6 +73,6 @@ impl Flow {
         let mut tiles = ScratchTiles::default();
         let tile = self.adding_to(&mut tiles, |flow| flow.tile(name, bytes, 0));
         self.task(name, tile.fill(), move |value: &mut [u8]| fill(value));
-        Proposal(tile, tiles)
+        Proposal(tile, tiles, self.walk.position())
     }
 }
