@@ -56,7 +56,7 @@ function showRuns({ runs, older_runs, now }, chosen) {
     runBadge(run),
     number(run.node_count),
     run.inputs_lost ?? run.waiting ?? (run.fraction !== null && element("span", {}, bar(run), percent(run.fraction))),
-    duration((run.ended ?? now) - (run.started ?? run.submitted)),
+    duration(run.earlier_seconds + (run.ended ?? now) - (run.started ?? run.submitted)),
     timeLeft(run),
   ];
   const headings = ["run", "name", "owner", "priority", "state", "nodes", "progress", "time", "left"];

@@ -41,7 +41,7 @@ async function load(own, run) {
   }
   if (shown !== own) return;
   const option = (value) => element("option", { value, id: `folder ${run}/${value}` }, value || "(top)");
-  fill("folder", ...[...own.folders.keys()].sort().map(option));
+  fill("folder", ...[...own.folders.keys()].sort(new Intl.Collator("en", { numeric: true }).compare).map(option));
   byId("folders").hidden = own.folders.size === Number(own.folders.has(""));
   byId("results").hidden = !own.folders.size;
   byId("report").hidden = ![...own.folders.values()].flat().some(({ name }) => name === "volume.json");
