@@ -20,8 +20,12 @@ fn the_docs_list_exactly_the_tests_that_are_expected_to_fail() {
             tests.extend(names(&fs::read_to_string(path).unwrap(), ["fn known_issue_", "def test_known_issue_"]));
         }
     }
+    let scripts = walkdir::WalkDir::new(root.join("python/tests/open_bugs")).min_depth(2).max_depth(2);
+    let scripts = scripts.into_iter().map(|entry| entry.unwrap().file_name().to_string_lossy().into_owned());
+    tests.extend(scripts.filter(|name| name.ends_with(".py") && name != "kit.py"));
     let page = fs::read_to_string(root.join("README.md")).unwrap();
     let (_, issues) = page.split_once("## Known issues").unwrap();
-    let listed = names(issues, ["`known_issue_", "`test_known_issue_"]);
+    let mut listed = names(issues, ["`known_issue_", "`test_known_issue_"]);
+    listed.extend(issues.split('`').filter(|code| code.ends_with(".py") && !code.contains(' ')).map(String::from));
     assert_eq!(Vec::from_iter(tests.symmetric_difference(&listed)), [""; 0], "each must be in both places");
 }
