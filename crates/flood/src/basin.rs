@@ -155,6 +155,7 @@ impl Basin {
         basin.water.for_each(flow, "open", fingerprint, accesses, move |_, block, (ground, water, records, tally)| {
             stock::open(&model, block, Ground::of(block, ground), water, records, &mut tally[0])
         });
+        basin.pipes.open(flow, |block| basin.ground(block).zip(basin.water(block).map(|(tile, _)| tile)));
         Ok(basin)
     }
 

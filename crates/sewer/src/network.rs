@@ -6,7 +6,7 @@ use jiff::civil::DateTime;
 use crate::conduit::Conduit;
 use crate::curve::Curve;
 use crate::shape::Shape;
-use crate::structure::Structure;
+use crate::structure::{Pumping, Structure};
 
 /// Nodes, the links between them, and what flows in.
 pub struct Network {
@@ -20,12 +20,34 @@ pub struct Network {
     pub notes: Vec<String>,
     /// A hash of all that its flow depends on, except the points of its [series](Self::series).
     pub digest: u64,
+    /// The time series that it uses.
+    pub series: Vec<Series>,
     pub(crate) shapes: Vec<Shape>,
-    /// Those that are used, with their names. Times are from the start, and values in the file's units.
-    pub(crate) series: Vec<(String, Curve)>,
     pub(crate) patterns: Vec<Pattern>,
     pub(crate) start: DateTime,
     pub(crate) rules: Rules,
+}
+
+/// A time series.
+pub struct Series {
+    /// As it is written.
+    pub name: String,
+    /// The line of each point.
+    pub lines: Vec<usize>,
+    /// Whether it has dates, and not only hours.
+    pub is_dated: bool,
+    /// If it is an outfall's stage, its unit in metres.
+    pub stage_m: Option<f64>,
+    /// If it is an inflow, the greatest that its unit is taken for, in m³/s.
+    pub inflow_m3_s: Option<f64>,
+    pub(crate) curve: Curve,
+}
+
+impl Series {
+    /// Its seconds from the file's start, with its values as they are written.
+    pub fn points(&self) -> &[(f64, f64)] {
+        &self.curve.0
+    }
 }
 
 /// The file's choices for the equations.
@@ -53,6 +75,8 @@ pub struct Node {
     pub invert_m: f64,
     /// The head that its cover holds. It is 0 unless it is bolted down.
     pub surcharge_m: f64,
+    /// The level of its top, if the file gives it a depth. An outfall's is the highest crown of its links.
+    pub top_m: Option<f64>,
     /// Its coordinates, in the file's units.
     pub place: Option<[f64; 2]>,
     /// From its floor to its top, which is no lower than its pipes' crowns.
@@ -147,8 +171,17 @@ pub struct Link {
     pub(crate) sills_m: [f64; 2],
     /// The least and the greatest flow. A flap sets one to 0.
     pub(crate) range_m3_s: [f64; 2],
+    /// Whether it has a flap of its own, which takes head. An outfall's gate takes none.
+    pub(crate) has_flap: bool,
     pub(crate) first_m3_s: f64,
     pub(crate) kind: Kind,
+}
+
+impl Link {
+    /// Whether it is an ideal pump or a dummy link, which passes on whatever flows into its first node.
+    pub(crate) fn is_ideal(&self) -> bool {
+        matches!(self.kind, Kind::Structure(Structure::Pump { rating: Pumping::Ideal, .. }))
+    }
 }
 
 pub(crate) enum Kind {
@@ -157,11 +190,6 @@ pub(crate) enum Kind {
 }
 
 impl Network {
-    /// The names and points of the time series that it uses. Times are seconds from its start.
-    pub fn series(&self) -> impl Iterator<Item = (&str, &[(f64, f64)])> {
-        self.series.iter().map(|(name, curve)| (name.as_str(), &curve.0[..]))
-    }
-
     /// The date and time of its time 0, if anything in it changes with time.
     pub fn start(&self) -> Option<String> {
         let is_tidal = self.nodes.iter().any(|node| matches!(node.stage, Some(Stage::Tidal(_))));
@@ -186,7 +214,7 @@ impl Network {
                 factors[*cycle as usize] = all.get(calendar[*cycle as usize]).copied();
             }
             let [month, day, hour, weekend] = factors;
-            let series = series.map(|(series, factor)| (&self.series[series].1, factor));
+            let series = series.map(|(series, factor)| (&self.series[series].curve, factor));
             let series = series.filter(|(curve, _)| curve.span().contains(&time_s));
             base_m3_s * [month, day, weekend.or(hour)].into_iter().flatten().product::<f64>()
                 + series.map_or(0.0, |(curve, factor)| factor * curve.at(time_s))
@@ -200,7 +228,7 @@ impl Network {
             None => node.invert_m,
             Some(Stage::Fixed(level_m)) => *level_m,
             Some(Stage::Tidal(curve)) => curve.at(curve.span().start() + time_s % 86_400.0),
-            Some(Stage::Series(series, unit_m)) => unit_m * self.series[*series].1.at(time_s),
+            Some(Stage::Series(series, unit_m)) => unit_m * self.series[*series].curve.at(time_s),
         })
     }
 }

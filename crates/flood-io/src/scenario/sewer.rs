@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_sewer::{Network, Node, Role};
@@ -12,7 +12,7 @@ use toml::Spanned;
 use super::Scenario;
 use super::document::{Document, Number};
 use super::inputs::Inputs;
-use crate::{Cell, Error, Result, Series, text};
+use crate::{Cell, Error, Result, Series, table, text};
 
 /// Every node holds the tables of readings as it writes them.
 const READINGS_MAX: f64 = 5e7;
@@ -64,9 +64,7 @@ impl Scenario {
         let (file, ignores) = (inputs.file(&keys.swmm, "swmm", keys.swmm.get_ref())?, keys.subcatchments.is_some());
         let network = match inputs.shared.networks.get(&(file.clone(), ignores)) {
             Some(network) => Arc::clone(network),
-            None => Network::read(&text::read_lossy(&file)?, ignores)
-                .map_err(|fault| Error::on_line(&file, fault.line, fault.what))?
-                .into(),
+            None => read(&file, ignores)?.into(),
         };
         inputs.shared.networks.insert((file.clone(), ignores), Arc::clone(&network));
         inputs.notes.extend_from_slice(&network.notes);
@@ -84,7 +82,8 @@ impl Scenario {
                 format_args!("the sewer's tables have {columns} columns. Raise `output_every_s` to {shortest_s}");
             return Err(document.error(&keys.swmm, what));
         }
-        let series = network.series().map(|(name, points)| (name.to_owned(), Series::new(points.to_vec())));
+        check_series(&network, &inputs.run).map_err(|fault| fault.in_file(&file))?;
+        let series = network.series.iter().map(|series| (series.name.clone(), Series::new(series.points().to_vec())));
         let mut sewer = Sewer {
             cells: Arc::default(),
             sealed: sealed(document, keys, &network, &mut inputs.notes)?.into(),
@@ -112,6 +111,31 @@ impl Scenario {
         self.sewer = Some(sewer);
         Ok(())
     }
+}
+
+fn read(file: &Path, ignores_subcatchments: bool) -> Result<Network> {
+    let (text, is_in_a_code_page) = text::read_names(file)?;
+    let mut network =
+        Network::read(&text, ignores_subcatchments).map_err(|fault| Error::on_line(file, fault.line, fault.what))?;
+    let mut names = network.nodes.iter().map(|node| &node.name).chain(network.links.iter().map(|link| &link.name));
+    if let Some(name) = names.find(|name| is_in_a_code_page && !name.is_ascii()) {
+        let fix = "If that is wrong, save it as UTF-8";
+        network.notes.push(format!("the sewer's file is read as Windows-1252, with names such as {name:?}. {fix}"));
+    }
+    Ok(network)
+}
+
+/// Checks each series as a level or a flow of the scenario's own would be.
+fn check_series(network: &Network, run: &table::Run) -> Result<(), table::Fault> {
+    for series in &network.series {
+        let point = |(&(time_s, value), &line)| table::Point { line, time_s, value };
+        let points = Vec::from_iter(series.points().iter().zip(&series.lines).map(point));
+        for (quantity, size) in [(&table::SEWER_STAGE, series.stage_m), (&table::SEWER_INFLOW, series.inflow_m3_s)] {
+            let check = |size| table::check_listed(points.clone(), (quantity, size), series.is_dated, run);
+            size.filter(|&size| size > 0.0).map(check).transpose().map_err(|fault| fault.of_key(&series.name))?;
+        }
+    }
+    Ok(())
 }
 
 /// Which nodes are sealed: the storage units, and the junctions that `sealed` names or else those with a surcharge depth.

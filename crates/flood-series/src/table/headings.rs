@@ -46,6 +46,10 @@ pub const LEVEL: Quantity = Quantity {
 pub const OBSERVED_LEVEL: Quantity = Quantity { key: "observed", ..LEVEL };
 /// The discharges that were observed at a section, which may run either way.
 pub const OBSERVED_DISCHARGE: Quantity = Quantity { key: "observed", range: [-1e8, 1e8], noise: 0.0, ..DISCHARGE };
+/// The stage at a sewer's outfall.
+pub const SEWER_STAGE: Quantity = Quantity { key: "stage", ..LEVEL };
+/// What flows into a sewer's node, or is drawn from it.
+pub const SEWER_INFLOW: Quantity = Quantity { key: "inflow", ..OBSERVED_DISCHARGE };
 /// The rate of rain.
 pub const RAIN: Quantity = Quantity {
     key: "rain_mm_h",

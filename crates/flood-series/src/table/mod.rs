@@ -7,6 +7,7 @@ mod datum;
 mod flags;
 mod gaps;
 mod headings;
+mod listed;
 mod numbers;
 mod origins;
 mod points;
@@ -26,8 +27,10 @@ pub use dates::Start;
 pub use datum::GIVE_AN_OFFSET;
 pub use gaps::{Record, Values, ask_period, is_short_hole, meets, must_be_wet_after};
 pub use headings::{
-    BEARING, DISCHARGE, LEVEL, OBSERVED_DISCHARGE, OBSERVED_LEVEL, OPENING, Quantity, RAIN, WIND_SPEED,
+    BEARING, DISCHARGE, LEVEL, OBSERVED_DISCHARGE, OBSERVED_LEVEL, OPENING, Quantity, RAIN, SEWER_INFLOW, SEWER_STAGE,
+    WIND_SPEED,
 };
+pub use listed::check_listed;
 pub use points::{Point, check_times, check_values};
 use serde::Deserialize;
 use sheet::Sheet;

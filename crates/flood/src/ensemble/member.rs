@@ -3,21 +3,27 @@
 use std::sync::Arc;
 
 use ledgerline::{Flow, Result, ScratchTiles, Tile};
-use ledgerline_flood_io::{Map, MapKind, Statistic, write_maps};
+use ledgerline_flood_io::{Field, Map, MapKind, Statistic, write_maps};
 
 use super::odds::Lists;
 use super::sheet::{Cut, Sheet};
 use crate::edges::Edges;
+use crate::kernel::sections;
 use crate::solve::{self, Figures, Opening, Solve};
 use crate::survey::Survey;
 use crate::watch::{Glances, Period, Progress};
 use crate::{Model, maps};
 
-/// Work is counted in nanoseconds of a usual core, from the cells that were computed and the tasks that were listed.
-/// Only the members' balance depends on how right these are. journal/legs.md has the fit.
+/// Work is counted in nanoseconds of a usual core, from all that a step does. A save waits for a leg, so nothing that a
+/// scenario can have any amount of may be left out. No result depends on how right these are. journal/legs.md has the fit.
 const UPDATE_NS: u64 = 24;
 const TASK_NS: u64 = 5_000;
 const BLOCK_CELL_NS: u64 = 2;
+/// A step of a sewer's node or link, a gauge, a part of a structure or a face of a section, or one reading.
+const POINT_NS: u64 = 40;
+/// Opening a frame of rain, and each of its cells.
+const FRAME_NS: u64 = 500_000;
+const FRAME_CELL_NS: u64 = 10;
 /// A member looks at its gauges and its map no more often than once in this much work.
 const WORK_A_GLANCE: u64 = 100_000_000;
 
@@ -58,6 +64,8 @@ pub struct Member {
     progress: Progress,
     /// Those in the last survey that was counted.
     updates: u64,
+    /// See [`points`].
+    points: u64,
     glances: Glances,
     /// Its last glance, and the work by then.
     sights: Tile<u64>,
@@ -76,6 +84,24 @@ pub fn apart<V>(flow: &mut Flow, tiles: &mut ScratchTiles, work: impl FnOnce(&mu
     flow.adding_to(tiles, |flow| flow.export_now(work))
 }
 
+/// How many things a step visits one by one, besides cells and pipes.
+fn points(Model { scenario, chains, pumps, .. }: &Model) -> u64 {
+    let faces = scenario.sections.iter().map(|it| it.faces.len()).chain(scenario.weirs.iter().map(|it| it.faces.len()));
+    let places = [scenario.gauges.len(), scenario.inflows.len(), chains.parts.first.len(), pumps.parts.first.len()];
+    faces.chain(places).sum::<usize>() as u64
+}
+
+/// The work of the readings and the frames of rain that fall in a time.
+fn timed_ns(Model { scenario, gauge_times_s, .. }: &Model, times_s: [f64; 2]) -> u64 {
+    let [first, end] = times_s.map(|time_s| gauge_times_s.partition_point(|&due_s| due_s < time_s));
+    let pipes = scenario.sewer.as_ref().map_or(0, |sewer| sewer.network.nodes.len() + sewer.network.links.len());
+    let readings = end.saturating_sub(first) * (scenario.gauges.len() + sections::meter_count(scenario) + pipes);
+    let [first, end] = times_s.map(|time_s| scenario.rain.partition_point(|spell| spell.from_s < time_s));
+    let frames = scenario.rain[first..end.max(first)].iter().filter(|spell| matches!(spell.m_s, Field::Raster(_)));
+    let cells = scenario.terrain.grid().window().cells() as u64;
+    POINT_NS * readings as u64 + frames.count() as u64 * (FRAME_NS + FRAME_CELL_NS * cells)
+}
+
 impl Member {
     /// Reads its ground and puts its first water in. This and the other calls add what they declare to `tiles`.
     pub fn start(
@@ -92,7 +118,7 @@ impl Member {
             Ok((opening.start(flow, &first)?, first))
         })?;
         let (progress, updates) = (Progress::of(&first, 0, 0), first.tally.cell_updates);
-        Ok(Self { solve, progress, updates, glances, sights, glanced_at: 0 })
+        Ok(Self { points: points(&solve.model), solve, progress, updates, glances, sights, glanced_at: 0 })
     }
 
     /// As of its newest sound survey.
@@ -102,8 +128,8 @@ impl Member {
 
     /// Adds a batch of steps, unless it has ended.
     pub fn advance(&mut self, flow: &mut Flow, tiles: &mut ScratchTiles) -> Result<bool> {
-        let Self { solve, progress, updates, .. } = self;
-        let position = flow.position();
+        let Self { solve, progress, updates, points, .. } = self;
+        let (position, from_s, piped) = (flow.position(), solve.time_s(), solve.basin.pipes.updates);
         let note = |_: &mut Flow, survey: &Survey| {
             let before = std::mem::replace(updates, survey.tally.cell_updates);
             *progress =
@@ -113,6 +139,8 @@ impl Member {
         let (rows, cols) = solve.model.settings.layout.block;
         let tasks = flow.position() - position;
         progress.work += tasks * (TASK_NS + BLOCK_CELL_NS * (rows * cols) as u64);
+        let visits = *points * solve.model.settings.steps_per_batch as u64 + (solve.basin.pipes.updates - piped);
+        progress.work += POINT_NS * visits + timed_ns(&solve.model, [from_s, time_s]);
         progress.sweeps += tasks / solve.basin.water.blocks_after(0).len().max(1) as u64;
         let may_glance = progress.work >= self.glanced_at + WORK_A_GLANCE && solve.basin.is_settled();
         if may_glance && self.glances.is_due(Period::of(&solve.model), time_s) {

@@ -9,12 +9,16 @@ use super::cols::Cols;
 use super::sheet::{Extra, Sheet};
 use super::vector::{Cells, SIDE};
 use super::{DEPTH, FILM_M, Tiles, storage};
-use crate::Model;
 use crate::boundary::ByRow;
+use crate::ground::Ground;
 use crate::sewer::{Manhole, Share};
+use crate::{GRAVITY, Model};
 
 /// A sewer's node costs as much in a task as this many updates of cells.
 const UPDATES_A_NODE: f64 = 30.0;
+
+/// The shortest ripples turn about once in a task if a wave crosses so many cells in it. See journal/sound-sewers.md.
+const RINGING: std::ops::Range<f64> = 0.5..2.0;
 
 /// A block's tiles of the sewer. They are empty if it has none.
 #[derive(Default)]
@@ -41,10 +45,34 @@ pub struct Trade<'a> {
 }
 
 /// A cell's depth, its volume over its area, and its narrowness.
-fn water(block: &Block, tiles: &Tiles<'_>, &Manhole { row, col, .. }: &Manhole) -> [f32; 3] {
-    let depth = tiles.water[row * block.pitch() + DEPTH * block.stride + col];
-    let [volume, narrowness] = storage::of_cell(&tiles.ground.tables, row, col, depth);
+fn water(block: &Block, (ground, water): (&Ground<'_>, &[f32]), &Manhole { row, col, .. }: &Manhole) -> [f32; 3] {
+    let depth = water[row * block.pitch() + DEPTH * block.stride + col];
+    let [volume, narrowness] = storage::of_cell(&ground.tables, row, col, depth);
     [depth, volume, narrowness]
+}
+
+/// The level in a cell, and the area of each of its nodes' equal shares of it.
+fn street(block: &Block, surface: (&Ground<'_>, &[f32]), manhole: &Manhole, cell_m2: f64) -> [f64; 2] {
+    let [depth_m, _, narrowness] = water(block, surface, manhole).map(f64::from);
+    let bed_m = f64::from(surface.0.bed[manhole.row * block.stride + manhole.col]);
+    [bed_m + depth_m, cell_m2 / (narrowness * manhole.nodes.len() as f64)]
+}
+
+/// Shows a block's nodes their streets before a run's first step. Those that an earlier run has left so stay as they are.
+pub fn open(model: &Model, block: &Block, ground: Ground<'_>, water: &[f32], state: &mut [u64]) {
+    let Some(share) = model.sewerage.laid.as_ref().and_then(|laid| laid.share(model.settings.layout, block.index))
+    else {
+        return;
+    };
+    let stores = share.stores(state);
+    for manhole in share.manholes.iter().filter(|manhole| manhole.is_own) {
+        let [level_m, area_m2] = street(block, (&ground, water), manhole, model.cell_m2());
+        for &(place, invert_m) in &manhole.nodes {
+            if !stores[place].has_seen(level_m - invert_m, area_m2) {
+                stores[place].see_still_street(level_m - invert_m, area_m2);
+            }
+        }
+    }
 }
 
 impl<'a> Trade<'a> {
@@ -53,7 +81,8 @@ impl<'a> Trade<'a> {
         let share = model.sewerage.laid.as_ref().and_then(|laid| laid.share(model.settings.layout, block.index));
         let (mut gains, mut sources, mut first_m) = (Vec::new(), Vec::new(), Vec::new());
         for (manhole, &m3) in share.iter().flat_map(|share| &share.manholes).zip(tiles.sewer.given_m3) {
-            let ([depth, volume, _], given_m) = (water(block, tiles, manhole), m3 / model.cell_m2());
+            let ([depth, volume, _], given_m) =
+                (water(block, (&tiles.ground, tiles.water), manhole), m3 / model.cell_m2());
             first_m.push(volume);
             if m3 != 0.0 {
                 gains.push((manhole.row, (manhole.col, (given_m / steps as f64) as f32)));
@@ -109,14 +138,15 @@ impl<'a> Trade<'a> {
         let stores = share.stores(std::mem::take(&mut tiles.sewer.state));
         let manholes = share.manholes.iter().zip(tiles.sewer.given_m3).zip(&self.first_m);
         for ((manhole, given_m3), &first_m) in manholes.filter(|((manhole, _), _)| manhole.is_own) {
-            let [depth_m, last_m, narrowness] = water(block, tiles, manhole).map(f64::from);
-            let level_m = f64::from(tiles.ground.bed[manhole.row * block.stride + manhole.col]) + depth_m;
-            // Nodes in one cell have equal shares of it.
+            let surface = (&tiles.ground, &*tiles.water);
+            let [depth_m, last_m, _] = water(block, surface, manhole).map(f64::from);
+            let [level_m, area_m2] = street(block, surface, manhole, cell_m2);
             let count = manhole.nodes.len() as f64;
             let brought_m3_s = ((last_m - f64::from(first_m)) * cell_m2 - given_m3) / (time_s * count);
             let brought_m3_s = if depth_m > FILM_M.into() { brought_m3_s } else { brought_m3_s.min(0.0) };
+            let may_ring = RINGING.contains(&(time_s * (GRAVITY * depth_m / cell_m2).sqrt()));
             for &(place, invert_m) in &manhole.nodes {
-                stores[place].see_street(level_m - invert_m, cell_m2 / (narrowness * count), brought_m3_s);
+                stores[place].see_street(level_m - invert_m, area_m2, brought_m3_s, may_ring);
             }
         }
         for store in &mut *stores {

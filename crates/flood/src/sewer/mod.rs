@@ -8,22 +8,23 @@
 mod results;
 mod share;
 mod tasks;
+mod tops;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use ledgerline::grid::Layout;
-use ledgerline::{Flow, Result, bad_input};
+use ledgerline::{Flow, Result};
 use ledgerline_flood_io::{self as io, Cell, Window};
-use ledgerline_sewer::{Role, Sewer, Top, Water};
+use ledgerline_sewer::{Sewer, Water};
 
 use crate::kernel::REACH;
-use crate::{Model, readings, survey};
+use crate::{Model, survey};
 pub use share::{Manhole, Share};
 pub use tasks::Pipes;
 
-/// A junction whose floor is further above the ground than this is on another datum, or in another unit.
-const MOST_ABOVE_GROUND_M: f64 = 1.0;
+/// The file of the nodes' levels.
+pub const LEVELS: &str = "sewer_levels.csv";
 
 /// A sewer under a flood.
 pub struct Laid {
@@ -57,7 +58,7 @@ pub struct Sewerage {
     pub laid: Option<Laid>,
     /// The water that sewers have begun with, in all runs so far.
     pub initial_m3: f64,
-    /// That of the nodes which continued runs have removed. It counts as having left.
+    /// That for which the networks of continued runs had no room. It counts as having left.
     pub removed_m3: f64,
     /// What the results say of it.
     pub notes: Vec<String>,
@@ -66,12 +67,28 @@ pub struct Sewerage {
 impl Sewerage {
     /// Reads the ground over the nodes, and refuses a network that doesn't fit under it.
     pub fn lay(flow: &mut Flow, model: &Model) -> Result<Self> {
-        let (kept, mut notes) = (model.resumed.as_ref().map(|resumed| &resumed.sewer), Vec::new());
+        let (kept, mut notes) = (model.resumed.as_ref().and_then(|resumed| resumed.sewer.as_ref()), Vec::new());
         let mut laid =
             model.scenario.sewer.as_ref().map(|given| Laid::new(flow, model, given, &mut notes)).transpose()?;
-        let water = laid.as_mut().map(|laid| (&*laid.sewer.network, &mut laid.first));
-        let [initial_m3, removed_m3] = kept.unwrap_or(&Default::default()).recall(water);
-        Ok(Self { laid, initial_m3, removed_m3, notes })
+        let Some(kept) = kept else {
+            let initial_m3 = laid.iter().flat_map(|laid| &laid.first.nodes).fold(0.0, |m3, store| m3 + store.m3);
+            return Ok(Self { laid, initial_m3, removed_m3: 0.0, notes });
+        };
+        let (mut water, [added_m3, gone_m3]) = kept.recall(laid.as_ref().map(|laid| &laid.sewer), model.start_s());
+        if let Some(laid) = &mut laid {
+            if model.scenario.maxima_from_s == Some(model.start_s()) {
+                laid.sewer.restart_peaks(&mut water, 0.., model.start_s());
+            }
+            laid.first = water;
+        }
+        notes.extend((added_m3.max(gone_m3) >= 0.5).then(|| {
+            format!(
+                "the sewer goes on with its levels, but its nodes hold other volumes than they did: {added_m3:.0} m³ count as \
+                 first water, and {gone_m3:.0} m³ as outflow"
+            )
+        }));
+        let [initial_m3, removed_m3] = kept.initial_and_removed_m3();
+        Ok(Self { laid, initial_m3: initial_m3 + added_m3, removed_m3: removed_m3 + gone_m3, notes })
     }
 
     /// The blocks that are awake from the start: those that have a task of the sewer's, and those that its water can soon reach.
@@ -88,17 +105,9 @@ impl Sewerage {
 impl Laid {
     fn new(flow: &mut Flow, model: &Model, given: &io::Sewer, notes: &mut Vec<String>) -> Result<Self> {
         let (network, layout) = (&given.network, model.settings.layout);
-        let tops = tops(flow, model, given)?;
-        let is_lost = |&(node, top): &(&ledgerline_sewer::Node, &Top)| node.role == Role::Junction && *top == Top::Away;
-        if let [(first, _), more @ ..] = &Vec::from_iter(network.nodes.iter().zip(&tops).filter(is_lost))[..] {
-            notes.push(format!(
-                "{} of the sewer's junctions, such as {:?}, have no place on the terrain. What overflows there leaves the \
-                 model, unless the file lets it pond",
-                1 + more.len(),
-                first.name
-            ));
-        }
-        let sewer = Sewer::new(Arc::clone(network), &tops, given.opening_m2);
+        let tops = tops::find(flow, model, given)?;
+        notes.extend(tops::notes(&network.nodes, &tops));
+        let sewer = Sewer::with_steps_of(model.settings.max_dt_s, Arc::clone(network), &tops, given.opening_m2);
         let cells = Vec::from_iter((0..tops.len()).map(|node| given.cells[node].filter(|_| sewer.has_street(node))));
         let (mut holdings, mut homes) = (BTreeMap::<usize, Holding>::new(), [Vec::new(), Vec::new()]);
         for (node, block) in blocks_of_nodes(&sewer, &given.cells, layout).into_iter().enumerate() {
@@ -124,40 +133,6 @@ impl Laid {
         let holding = self.holdings.get(&index)?;
         Some(holding.share.get_or_init(|| Share::new(self, holding, &layout.nth(index))))
     }
-}
-
-/// What is over each node. On sub-grid terrain, its ground is that of its own pixel.
-fn tops(flow: &mut Flow, model @ Model { scenario, .. }: &Model, given: &io::Sewer) -> Result<Vec<Top>> {
-    let (nodes, ground) =
-        (&given.network.nodes, scenario.subgrid.as_ref().map_or(&scenario.terrain, |subgrid| &subgrid.pixels));
-    let pixel = |node: usize| match (&scenario.subgrid, nodes[node].place) {
-        (Some(_), Some([x, y])) => given.cells[node].and(ground.grid().cell_at(x, y)),
-        _ => given.cells[node],
-    };
-    let (placed, pixels): (Vec<_>, Vec<_>) = (0..nodes.len()).filter_map(|node| Some((node, pixel(node)?))).unzip();
-    let mut grounds_m = readings::cells_of(flow, &model.own("sewer grounds"), ground, &pixels)?;
-    if scenario.subgrid.is_some() {
-        // A node behind a bank trades with the next cell, whose lowest pixel may be higher than its own.
-        let cells = Vec::from_iter(placed.iter().filter_map(|&node| given.cells[node]));
-        let beds_m = readings::cells_of(flow, &model.own("sewer beds"), &scenario.terrain, &cells)?;
-        grounds_m
-            .iter_mut()
-            .zip(beds_m)
-            .filter(|(own, _)| !own.is_nan())
-            .for_each(|(own, bed_m)| *own = own.max(bed_m));
-    }
-    let mut tops = vec![Top::Away; nodes.len()];
-    for (number, ground_m) in placed.into_iter().zip(grounds_m).filter(|(_, ground_m)| !ground_m.is_nan()) {
-        let (node, is_sealed) = (&nodes[number], given.sealed[number]);
-        if node.role == Role::Junction && !is_sealed && node.invert_m > f64::from(ground_m) + MOST_ABOVE_GROUND_M {
-            let fix = "Check the file's datum and FLOW_UNITS, or seal it";
-            let what =
-                format_args!("has its invert at {:.2} m, above the ground at {ground_m:.2} m. {fix}", node.invert_m);
-            return Err(bad_input(given.error(node, what)));
-        }
-        tops[number] = if is_sealed { Top::Sealed } else { Top::Open }(ground_m.into());
-    }
-    Ok(tops)
 }
 
 /// Each node's block. One with no cell goes with the nearest along the pipes that has one, or else with the first.

@@ -3,10 +3,11 @@
 use bytemuck::Pod;
 use ledgerline::{Flow, Result, Tile};
 use ledgerline_flood_io::{self as io, Readings};
-use ledgerline_sewer::Water;
+use ledgerline_sewer::{Overrun, Sewer, Water};
 
-use super::Pipes;
+use super::{LEVELS, Pipes};
 use crate::settings::MOST_READ_BYTES;
+use crate::solve::Unstable;
 use crate::tally::Tally;
 
 impl Pipes {
@@ -24,13 +25,14 @@ impl Pipes {
         Ok(water)
     }
 
-    /// Writes the peaks, and adds the water that sewers began with and end with to the last tally.
+    /// Checks and writes the peaks, and adds the water that sewers began with and end with to the last tally.
     pub fn finish(&self, flow: &mut Flow, tally: &mut Tally) -> Result<()> {
         let (sewerage, water) = (&self.model.sewerage, self.water(flow, "last")?);
         tally.initial_m3 += sewerage.initial_m3;
         tally.sewer_outflow_m3 += sewerage.removed_m3;
         water.nodes.iter().for_each(|store| tally.stored_m3 += store.m3);
         if let Some(laid) = &sewerage.laid {
+            check(&laid.sewer, &water)?;
             flow.write_file(&self.model.own("sewer_peaks.csv"), io::sewer_peaks(&laid.sewer.network, &water));
         }
         Ok(())
@@ -60,8 +62,21 @@ impl Pipes {
                 values.iter_mut().zip(rows[column..].iter().step_by(own.columns())).for_each(|(to, from)| *to = *from);
             }
         }
-        Ok(["sewer_levels.csv", "sewer_flows.csv"].into_iter().zip(tables).collect())
+        Ok([LEVELS, "sewer_flows.csv"].into_iter().zip(tables).collect())
     }
+}
+
+/// Fails a flood whose sewer had heads that its steps could not follow.
+fn check(sewer @ Sewer { network, step_s, .. }: &Sewer, water: &Water) -> Result<(), Unstable> {
+    let Some(Overrun { node, link, step_s: shorter_s }) = sewer.overrun(water) else { return Ok(()) };
+    Err(Unstable(format!(
+        "the sewer's steps of {step_s} s can't follow the head at the link {:?}, where {:?} stood {:.0} m over its floor. Its \
+         levels would be too low. If that node can overflow, give it its true depth. Otherwise add `max_dt_s = {}` to [solver]",
+        network.links[link].name,
+        network.nodes[node].name,
+        water.nodes[node].peak_m,
+        (shorter_s * 1e3).floor().max(1.0) / 1e3
+    )))
 }
 
 /// Waits for some tiles, one after another. They are gathered into as few as can be read, since every read stops every node.

@@ -36,8 +36,8 @@ pub struct Resumed {
     pub culverts: KeptCulverts,
     /// The pumps' state.
     pub pumps: KeptPumps,
-    /// The water in the sewer.
-    pub sewer: KeptSewer,
+    /// The water in the sewer, if any run has had one.
+    pub sewer: Option<KeptSewer>,
     /// What has passed the outline.
     pub passed: Totals,
     /// What it takes to go on, if the terrain may have changed.
@@ -104,7 +104,7 @@ impl Resumed {
         // No run of this scheme passes through another's fork.
         let is_of_this_scheme = scheme == SCHEME;
         let corrected = Corrected::open(state, scenario)?;
-        let may_fork = may_fork && is_of_this_scheme && corrected.is_none();
+        let may_fork = may_fork && is_of_this_scheme && corrected.is_none() && sewer::has_levels(state, MOMENTS[0]);
         // Rain that is past may have a faulty cell, and is then not the first run's.
         let is_repeated = || forcing::hash(scenario, clocks[0].now_s..clocks[1].now_s).is_ok_and(|own| own == forcing);
         let moment = usize::from(!may_fork || !is_repeated());
@@ -151,7 +151,7 @@ impl Resumed {
             awake,
             culverts,
             pumps: KeptPumps::open(state, &named(pumps::FILE), scenario)?,
-            sewer: KeptSewer::open(state, &named(sewer::FILE))?,
+            sewer: KeptSewer::open(state, &named(sewer::FILE), &tables, clocks[moment].now_s)?,
             passed: Totals::open(state, &named(passed::FILE))?,
             regraded: None,
             corrected,

@@ -93,7 +93,7 @@ impl StateWriter {
             let file = self.name(format!("{moment}/{}", pumps::FILE));
             flow.write_file(&model.own(&file), postcard::to_stdvec(&KeptPumps::of(&model, &ends))?);
         }
-        if let Some(bytes) = KeptSewer::bytes(&model.sewerage, &basin.pipes.water(flow, moment)?)? {
+        if let Some(bytes) = KeptSewer::bytes(&model.sewerage, &basin.pipes.water(flow, moment)?, time_s)? {
             flow.write_file(&model.own(&self.name(format!("{moment}/{}", sewer::FILE))), bytes);
         }
         let totals = model.totals(&basin.passed(flow, &format!("{moment} passed"))?);

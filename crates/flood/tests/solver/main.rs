@@ -28,6 +28,8 @@ mod releases;
 mod results;
 mod rounding;
 mod same_bits;
+mod sewer_changes;
+mod sewer_inputs;
 mod sewers;
 mod shipped_faults;
 mod showers;

@@ -8,29 +8,29 @@ use crate::same_bits::{assert_same_at_every_cut, metered};
 use crate::site::Site;
 use crate::*;
 
-const FILES: [&str; 3] = ["sewer_levels.csv", "sewer_flows.csv", "sewer_peaks.csv"];
+pub const FILES: [&str; 3] = ["sewer_levels.csv", "sewer_flows.csv", "sewer_peaks.csv"];
 const SI: &str = "[OPTIONS]\nFLOW_UNITS CMS\n";
 
 impl Site {
     /// `keys` come before `[sewer]`, and `more` in it.
-    fn open(&self, keys: &str, more: &str, network: &str) -> ledgerline_flood::io::Result<Scenario> {
+    pub fn open(&self, keys: &str, more: &str, network: &str) -> ledgerline_flood::io::Result<Scenario> {
         self.write("net.inp", format!("{SI}{network}"));
         self.scenario(&format!("{keys}\n[sewer]\nswmm = 'net.inp'\n{more}"))
     }
 
-    fn run(&self, keys: &str, more: &str, network: &str) -> Run {
+    pub fn run(&self, keys: &str, more: &str, network: &str) -> Run {
         let run = Run::of(&self.open(keys, more, network).unwrap());
         run.assert_balanced();
         run
     }
 }
 
-fn last(run: &Run, file: &str) -> Vec<f64> {
+pub fn last(run: &Run, file: &str) -> Vec<f64> {
     run.rows(file).pop().unwrap()[1..].to_vec()
 }
 
 /// A manhole 3 m deep at a place, whose pipe of 0.6 m leads 400 m to an outfall.
-fn one_pipe([x, y]: [f64; 2], surcharge_m: f64, outfall: &str, more: &str) -> String {
+pub fn one_pipe([x, y]: [f64; 2], surcharge_m: f64, outfall: &str, more: &str) -> String {
     format!(
         "[JUNCTIONS]\ntop 7 3 0 {surcharge_m}\n[OUTFALLS]\nsea {outfall}\n[CONDUITS]\npipe top sea 400 0.013 0 0\n\
          [XSECTIONS]\npipe CIRCULAR 0.6\n[COORDINATES]\ntop {x} {y}\n{more}\n"
@@ -42,7 +42,7 @@ fn full_pipe_m3_s(head_m: f64) -> f64 {
     PI * 0.3 * 0.3 * 0.15_f64.powf(2.0 / 3.0) * (head_m / 400.0).sqrt() / 0.013
 }
 
-fn dome(cell_m: f64) -> Site {
+pub fn dome(cell_m: f64) -> Site {
     Site::new([41, 41], cell_m, move |cell| {
         10.0 - 0.05 * cell_m * (cell.row as f64 - 20.0).hypot(cell.col as f64 - 20.0)
     })
@@ -271,5 +271,122 @@ fn a_network_that_does_not_fit_the_scenario_is_refused() {
         let opened = site.open(&format!("duration_s = 9\n{keys}"), more, &network).map_err(ledgerline::Error::from);
         let error = opened.and_then(|scenario| Run::try_model(Model::new(scenario)?)).unwrap_err().to_string();
         assert!(error.contains(fault), "{error}");
+    }
+}
+
+/// A node's greatest level and its spill, or a link's greatest flow.
+pub fn peak(run: &Run, name: &str) -> Vec<f64> {
+    let peaks = String::from_utf8(run.bytes(FILES[2])).unwrap();
+    let row = peaks.lines().find_map(|line| line.strip_prefix(&format!("{name},"))).unwrap();
+    row.split(',').filter_map(|cell| cell.parse().ok()).collect()
+}
+
+#[test]
+fn a_manhole_is_open_from_the_first_step() {
+    let network = one_pipe([205.0; 2], 0.0, "6 FIXED 8", "[DWF]\ntop FLOW 2.0");
+    let run = dome(10.0).run("duration_s = 300\nedges = 'free'", "", &network);
+    assert!(peak(&run, "top")[0] < last(&run, FILES[0])[0] + 1.0, "{:?}", peak(&run, "top"));
+}
+
+#[test]
+fn only_an_open_junction_has_an_opening() {
+    let place = "[COORDINATES]\ntop 205 205\n[DWF]\ntop FLOW 3";
+    let drain = "[OUTFALLS]\nsea 6 FIXED 6\n[OUTLETS]\nhole top sea 0 FUNCTIONAL 0.01 0.5";
+    let pumped = "[STORAGE]\nwell 5 4 2 FUNCTIONAL 0 0 9999\n[PUMPS]\np well top c\n[CURVES]\nc PUMP2 9 1";
+    for node in [
+        format!("[STORAGE]\ntop 8 2 0 FUNCTIONAL 0 0 50\n{drain}"),
+        format!("[JUNCTIONS]\ntop 8 1 0 1\n{drain}"),
+        format!("[OUTFALLS]\ntop 10 FREE\n{pumped}"),
+    ] {
+        let keys = "duration_s = 600\nedges = 'free'\n[[gauge]]\nname = 'top'\nx = 205\ny = 205";
+        let run = dome(10.0).run(keys, "opening_m2 = 0.05", &format!("{node}\n{place}"));
+        let (level_m, street_m) = (last(&run, FILES[0])[0], last(&run, "levels.csv")[0]);
+        assert!((level_m - street_m).abs() < 0.02, "{level_m} m under water at {street_m} m, with {node}");
+    }
+}
+
+#[test]
+fn peaks_start_afresh_when_the_maps_do() {
+    let storm = "[INFLOWS]\ntop FLOW q\n[TIMESERIES]\nq 0 0 0.1 2 0.2 0";
+    let (site, network) =
+        (Site::new([9, 9], 50.0, |cell| 10.0 - cell.col as f64), one_pipe([9.0; 2], 0.0, "6 FREE", storm));
+    let run = |keys: &str| site.run(&format!("edges = 'free'\nkeep_state = true\n{keys}"), "", &network);
+    let first = run("duration_s = 3600");
+    assert!(peak(&first, "top")[1] > 100.0);
+    let continued = format!("duration_s = 3700\ncontinue_from = {:?}", first.0.path());
+    for keys in ["duration_s = 3600", "duration_s = 3700", &continued] {
+        let run = run(&format!("{keys}\nmaxima_from_s = 3600"));
+        assert!(peak(&run, "top")[0] < 7.1 && peak(&run, "top")[1] < 0.01 && peak(&run, "pipe")[0] < 0.02, "{keys}");
+    }
+}
+
+#[test]
+fn a_pipe_under_a_pond_lifts_no_water_as_the_rain_fills_it() {
+    let site = Site::new([30, 30], 5.0, |_| 10.0);
+    let network = "[JUNCTIONS]\na 10 2.5 1.35\n[OUTFALLS]\nb 10 FREE\n[CONDUITS]\nc a b 100 0.013 0 0\n\
+                   [XSECTIONS]\nc CIRCULAR 1.5\n[COORDINATES]\na 27.5 77.5\nb 122.5 77.5";
+    let keys = "duration_s = 2400\nedges = 'closed'\ninitial_level_m = 11.35\nrain_mm_h = 300\noutput_every_s = 10";
+    let run = Run::of(&site.open(&format!("{keys}\nsolver = {{ max_dt_s = 0.1 }}"), "", network).unwrap());
+    let lifted_m = greatest(run.rows(FILES[0])[40..].iter().map(|row| (row[1] - row[2]).abs()));
+    let m3_s = greatest(run.rows(FILES[1])[40..].iter().map(|row| row[1].abs()));
+    assert!(lifted_m < 0.1 && m3_s < 0.5, "{m3_s} m³/s and {lifted_m} m");
+}
+
+#[test]
+fn a_members_legs_end_as_often_as_its_pipes_and_gauges_take_time() {
+    let site = Site::new([9, 9], 10.0, |_| 10.0);
+    let chain = (0..400).map(|at| format!("[JUNCTIONS]\n{at} 7 3 0 1\n[CONDUITS]\n{at} {at} top 90 0.01 0 0\n"));
+    let chain = String::from_iter(chain.chain((0..400).map(|at| format!("[XSECTIONS]\n{at} CIRCULAR 0.3\n"))));
+    let gauges = String::from_iter((0..2000).map(|at| format!("[[gauge]]\nname = 'g{at}'\nx = 5\ny = 5\n")));
+    let tasks = |keys: &str, pipes: &str| {
+        let keys = format!("duration_s = 3600\nedges = 'closed'\nsolver = {{ max_dt_s = 1 }}\n{keys}");
+        let network = one_pipe([45.0; 2], 0.0, "6 FREE", pipes);
+        let all = Model::new(site.open(&keys, "[[member]]\nname = 'a'", &network).unwrap()).unwrap();
+        let run = Run(tempfile::tempdir().unwrap());
+        let mut flow = Flow::sequential(Some(run.0.path()));
+        let outcome = solve(&mut flow, all.with_legs_of(std::time::Duration::from_millis(10)));
+        flow.close(outcome).unwrap();
+        run.number("report.json", "tasks")
+    };
+    // The outer list has tasks for each leg. Either takes 6 million steps or so, which is over a tenth of a second.
+    let [few, piped, gauged] = [tasks("", ""), tasks("", &chain), tasks(&gauges, "")];
+    assert!(piped > few + 10.0 && gauged > few + 10.0, "{few}, {piped} and {gauged} tasks");
+}
+
+#[test]
+fn a_head_that_the_steps_cannot_follow_fails_the_run_until_they_are_shorter() {
+    // Large bolted pipes end in a throttle, and get a burst that only 300 m of head can drive through that.
+    let mut network = "[OUTFALLS]\n20 6 FREE\n[COORDINATES]\n0 25 25\n[INFLOWS]\n0 FLOW q\n\
+                       [TIMESERIES]\nq 0 0 0:01 0 0:04 0.53 0:30 0.53 0:33 0\n"
+        .to_owned();
+    for at in 0..20 {
+        let (next, length_m, size_m) = if at < 19 { (at + 1, 30, 1.8) } else { (20, 1000, 0.3) };
+        network += &format!("[JUNCTIONS]\n{at} 7 3 2.9 900\n[CONDUITS]\n{at} {at} {next} {length_m} 0.013 0 0\n");
+        network += &format!("[XSECTIONS]\n{at} CIRCULAR {size_m}\n");
+    }
+    let site = Site::new([4, 4], 50.0, |_| 10.0);
+    let solved = |keys: &str| {
+        Run::try_model(Model::new(site.open(&format!("duration_s = 2400\n{keys}"), "", &network).unwrap())?)
+    };
+    let error = solved("").unwrap_err().to_string();
+    assert!(error.contains("can't follow the head at the link"), "{error}");
+    let advised = format!("[solver]\n{}", error.split('`').nth(1).unwrap());
+    let lost_m = 1000.0 * (0.53 * 0.013 / (PI * 0.0225 * 0.075_f64.powf(2.0 / 3.0))).powi(2);
+    assert_within(peak(&solved(&advised).unwrap(), "0")[0] - 6.3, lost_m, 0.05);
+}
+
+#[test]
+fn a_still_pond_over_a_large_pipe_stays_still_with_steps_of_any_length() {
+    let site = Site::new([30, 30], 5.0, |_| 10.0);
+    let network = "[JUNCTIONS]\na 10 2.5 1.35\n[OUTFALLS]\nb 10 FREE\n[CONDUITS]\nc a b 300 0.013 0 0\n\
+                   [XSECTIONS]\nc CIRCULAR 1.5\n[COORDINATES]\na 27.5 77.5\nb 122.5 77.5";
+    for dt_s in [0.05, 0.07, 0.09, 0.11, 0.14, 0.2, 5.0] {
+        let keys = format!(
+            "duration_s = 600\nedges = 'closed'\ninitial_level_m = 11\noutput_every_s = 1\n\
+             solver = {{ max_dt_s = {dt_s} }}\ngauge = [{{ name = 'b', x = 122.5, y = 77.5 }}]"
+        );
+        let run = Run::of(&site.open(&keys, "", network).unwrap());
+        let swing_m = greatest(run.readings()[400..].iter().map(|row| (row[1] - 0.99).abs()));
+        assert!(swing_m < 0.06, "{swing_m} m with steps of {dt_s} s");
     }
 }

@@ -5,7 +5,7 @@ use std::f64::consts::PI;
 
 use super::options::FOOT_M;
 use super::text::Row;
-use super::{Reader, Result};
+use super::{FLOWS_M3_S, Fault, Reader, Result};
 use crate::conduit::{Conduit, Pressed};
 use crate::curve::Curve;
 use crate::network::{Kind, Link, Node, Role};
@@ -37,6 +37,33 @@ fn by_depth(curve: Curve, node: &Node) -> Curve {
     )
 }
 
+/// That of a structure. With 0 it is shut.
+fn coefficient(row: &Row<'_>, at: usize, most: f64) -> Result<f64> {
+    row.number(at, "coefficient").and(row.within(at, "coefficient", 1.0, 0.0..=most))
+}
+
+/// Those that a row of [LOSSES] takes at a conduit's entry, at its exit, and along it.
+fn velocity_heads(row: &Row<'_>) -> Result<[f64; 3]> {
+    let loss = |at, what| row.within(at, what, 1.0, 0.0..=1e6);
+    Ok([loss(1, "entry loss")?, loss(2, "exit loss")?, loss(3, "mean loss")?])
+}
+
+/// Whether a link has a flap, given its row of [LOSSES] and whether its own row gives it one.
+fn flap_in_losses(row: &Row<'_>, link: &Link, has_flap: bool) -> Result<bool> {
+    if row.amount(5, "seepage", 0.0)? > 0.0 {
+        return row.lacking("seepage", "Set it to 0");
+    }
+    if matches!(link.kind, Kind::Structure(_)) && velocity_heads(row)? != [0.0; 3] {
+        return row.fault("has losses, which only a conduit with a cross-section takes. Set them to 0");
+    }
+    match row.flag(4, "flap gate", has_flap)? {
+        false if has_flap && !link.is_ideal() => {
+            row.fault(format_args!("has no flap gate here, and has one on line {}. Make them agree", link.line))
+        }
+        has_one_here => Ok(has_flap || has_one_here),
+    }
+}
+
 impl<'a> Reader<'a> {
     pub(super) fn read_links(&mut self) -> Result<()> {
         let rows = self.merged(&["CONDUIT", "ORIFICE", "WEIR", "OUTLET", "PUMP"]);
@@ -59,9 +86,13 @@ impl<'a> Reader<'a> {
                 ends,
                 sills_m: ends.map(|node| self.network.nodes[node].invert_m),
                 range_m3_s: [f64::NEG_INFINITY, f64::INFINITY],
+                has_flap: false,
                 first_m3_s: 0.0,
                 kind: Kind::Structure(DUMMY),
             };
+            if let Some(section) = section.filter(|_| kind != "CONDUIT") {
+                self.check_unused(section, kind)?;
+            }
             let section = || section.map_or_else(|| row.fault("has no line in [XSECTIONS]"), Ok);
             let (height_m, has_flap) = match kind {
                 "CONDUIT" => self.conduit((row, section()?, losses), &mut shapes, &mut link)?,
@@ -70,12 +101,19 @@ impl<'a> Reader<'a> {
                 "OUTLET" => (0.0, self.outlet(row, &mut link)?),
                 _ => (0.0, true),
             };
+            link.has_flap = losses.map_or(Ok(has_flap), |losses| flap_in_losses(losses, &link, has_flap))?;
             for (end, node) in ends.into_iter().enumerate() {
                 let node = &mut self.network.nodes[node];
-                if node.role == Role::Junction && height_m > 0.0 && (end == 0 || kind == "CONDUIT") {
-                    node.depth_m = node.depth_m.max(link.sills_m[end] - node.invert_m + height_m);
+                let crown_m = link.sills_m[end] + height_m;
+                if matches!(node.role, Role::Outlet | Role::Sea) {
+                    node.top_m = Some(node.top_m.unwrap_or(node.invert_m).max(crown_m));
+                } else if (node.role == Role::Junction || node.surcharge_m > 0.0)
+                    && height_m > 0.0
+                    && (end == 0 || kind == "CONDUIT")
+                {
+                    node.depth_m = node.depth_m.max(crown_m - node.invert_m);
                 }
-                if node.is_gated || has_flap && end == 1 {
+                if node.is_gated || link.has_flap && end == 1 {
                     link.range_m3_s[1 - end] = 0.0;
                 }
             }
@@ -85,6 +123,54 @@ impl<'a> Reader<'a> {
         for row in self.rows("PUMP") {
             let number = self.links.find(row, 0, "link")?;
             self.network.links[number].kind = Kind::Structure(self.pump(row, self.network.links[number].ends[0])?);
+        }
+        self.note_cliffs();
+        self.check_ideal_links()
+    }
+
+    /// Refuses or notes what a structure's row of [XSECTIONS] says in vain.
+    fn check_unused(&mut self, section: &Row<'_>, kind: &str) -> Result<()> {
+        if section.amount(6, "barrels", 1.0)? > 1.0 {
+            return section.fault("has several barrels, which only a conduit takes. Give each as a link of its own");
+        }
+        // Files that were made from older ones have such rows, and they leave no doubt of the flow.
+        if ["PUMP", "OUTLET"].contains(&kind) && !section.word(1, "shape")?.eq_ignore_ascii_case("DUMMY") {
+            self.note_once("the cross-sections of the sewer's pumps and outlets have no effect, as in SWMM");
+        }
+        Ok(())
+    }
+
+    /// Notes the conduits that fall further than they are long, as SWMM does.
+    fn note_cliffs(&mut self) {
+        let is_cliff = |link: &&Link| matches!(link.kind, Kind::Conduit(it) if (link.sills_m[0] - link.sills_m[1]).abs() > it.length_m);
+        if let [first, more @ ..] = &Vec::from_iter(self.network.links.iter().filter(is_cliff))[..] {
+            let [from, to] = first.ends.map(|node| &self.network.nodes[node].name);
+            self.network.notes.push(format!(
+                "{} of the sewer's conduits fall further than they are long, such as {:?} from {from:?} to {to:?}. Check \
+                 their lengths and inverts",
+                1 + more.len(),
+                first.name
+            ));
+        }
+    }
+
+    /// As SWMM does, it refuses a link that is to take all of its node's inflow if another starts there too.
+    fn check_ideal_links(&self) -> Result<()> {
+        let mut leaving = vec![None::<&Link>; self.network.nodes.len()];
+        for link in &self.network.links {
+            // SWMM takes a conduit that rises for one that leads the other way.
+            if matches!(link.kind, Kind::Conduit(_)) && link.sills_m[0] < link.sills_m[1] {
+                continue;
+            }
+            let node = link.ends[0];
+            if let Some(first) = leaving[node].replace(link).filter(|first| first.is_ideal() || link.is_ideal()) {
+                let what = format!(
+                    "{:?} and {:?} both leave {:?}, but a DUMMY conduit or a pump with no curve takes all that flows in \
+                     there. Give it a cross-section or a curve",
+                    first.name, link.name, self.network.nodes[node].name
+                );
+                return Err(Fault { line: link.line, what });
+            }
         }
         Ok(())
     }
@@ -107,7 +193,7 @@ impl<'a> Reader<'a> {
             return Ok(invert_m);
         }
         Ok(invert_m
-            .max(self.options.m * row.number(at, "offset")? + if self.options.has_levels { 0.0 } else { invert_m }))
+            .max(row.height_m(at, "offset", self.options.m)? + if self.options.has_levels { 0.0 } else { invert_m }))
     }
 
     /// Gives a link a structure, whose crest is no lower than the floor of either node.
@@ -117,7 +203,7 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// Returns its height, and whether it has a flap.
+    /// Returns its height, and whether it lets water pass only one way.
     fn conduit(
         &mut self,
         (row, section, losses): (&Row<'_>, &'a Row<'a>, Option<&Row<'_>>),
@@ -142,12 +228,16 @@ impl<'a> Reader<'a> {
             let barrels = section.amount(6, "barrels", 1.0)?;
             link.range_m3_s = [-most_m3_s * barrels, most_m3_s * barrels];
         }
-        link.first_m3_s = m3_s * row.given(7).map_or(Ok(0.0), |_| row.number(7, "initial flow"))?;
+        link.first_m3_s = row.within(7, "initial flow", m3_s, FLOWS_M3_S)?;
         link.sills_m = [self.sill_m(row, 5, link.ends[0])? + silt_m, self.sill_m(row, 6, link.ends[1])? + silt_m];
-        let (length_m, height_m) = (m * row.positive(3, "length")?, self.network.shapes[shape].height_m);
+        let (length_m, height_m) = (
+            row.positive(3, "length").and(row.within(3, "length", m, 1e-4..=1e7))?,
+            self.network.shapes[shape].height_m,
+        );
         let fall_m = (link.sills_m[0] - link.sills_m[1]).abs().max(LEAST_FALL_M);
         let run_m = if fall_m < length_m { (length_m * length_m - fall_m * fall_m).sqrt() } else { length_m };
-        let (slope, mut manning) = ((fall_m / run_m).max(self.options.least_slope), row.positive(4, "roughness")?);
+        let slope = (fall_m / run_m).max(self.options.least_slope);
+        let mut manning = row.positive(4, "roughness").and(row.within(4, "roughness", 1.0, 1e-9..=10.0))?;
         let mut pressed = None;
         if kind == "FORCE_MAIN" {
             let rough = section.positive(3, "roughness")?;
@@ -161,27 +251,21 @@ impl<'a> Reader<'a> {
         }
         let mut conduit =
             Conduit { shape, length_m, manning, steepness: slope.sqrt() / manning, losses: [0.0; 3], pressed };
-        let mut has_flap = false;
         if let Some(row) = losses {
-            conduit.losses =
-                [row.amount(1, "entry loss", 0.0)?, row.amount(2, "exit loss", 0.0)?, row.amount(3, "mean loss", 0.0)?];
-            has_flap = row.flag(4, "flap gate", false)?;
-            if row.amount(5, "seepage", 0.0)? > 0.0 {
-                return row.lacking("seepage", "Set it to 0");
-            }
+            conduit.losses = velocity_heads(row)?;
         }
         link.kind = Kind::Conduit(conduit);
-        Ok((height_m, has_flap))
+        Ok((height_m, false))
     }
 
     /// Returns its height in its node's wall.
     fn orifice(&self, row: &Row<'_>, section: &Row<'_>, link: &mut Link) -> Result<f64> {
         let (is_in_the_floor, m) = (row.choice(3, "kind", &[("SIDE", false), ("BOTTOM", true)])?, self.options.m);
-        let (height_m, coefficient) = (m * section.positive(2, "height")?, row.positive(5, "coefficient")?);
+        let (height_m, coefficient) = (section.size_m(2, "height", m)?, coefficient(row, 5, 10.0)?);
         let (area_m2, perimeter_m) = if section.choice(1, "shape", &[("CIRCULAR", true), ("RECT_CLOSED", false)])? {
             (PI / 4.0 * height_m * height_m, PI * height_m)
         } else {
-            section.positive(3, "width").map(|width| (height_m * m * width, 2.0 * (height_m + m * width)))?
+            section.size_m(3, "width", m).map(|width_m| (height_m * width_m, 2.0 * (height_m + width_m)))?
         };
         let weir_m = if is_in_the_floor { coefficient * area_m2 / (perimeter_m * SHARP_CREST) } else { height_m };
         let areas_m2 = [area_m2, coefficient * area_m2];
@@ -202,9 +286,9 @@ impl<'a> Reader<'a> {
             _ => "RECT_OPEN",
         };
         section.choice(1, "shape", &[(shape, ())])?;
-        let (height_m, width_m) = (m * section.positive(2, "height")?, m * section.positive(3, "width")?);
-        let [main, sides] =
-            [row.positive(5, "coefficient")?, row.amount(8, "ends' coefficient", 0.0)?].map(|it| it * m.sqrt());
+        let (height_m, width_m) = (section.size_m(2, "height", m)?, section.size_m(3, "width", m)?);
+        let [main, sides] = [coefficient(row, 5, 100.0)?, row.within(8, "ends' coefficient", 1.0, 0.0..=100.0)?]
+            .map(|it| it * m.sqrt());
         let (width_m, flare, coefficients) = match kind {
             "V-NOTCH" => (0.0, 0.5 * width_m / height_m, [0.0, main]),
             "TRAPEZOIDAL" => {
@@ -212,7 +296,8 @@ impl<'a> Reader<'a> {
             }
             _ => (width_m, 0.0, [main, 0.0]),
         };
-        let contractions = if flare > 0.0 { 0.0 } else { row.amount(7, "end contractions", 0.0)? };
+        let contractions =
+            if shape == "RECT_OPEN" { row.within(7, "end contractions", 1.0, 0.0..=100.0)? } else { 0.0 };
         let (is_sideways, has_roof) = (kind == "SIDEFLOW", row.flag(9, "surcharge", true)?);
         let weir = Weir { height_m, width_m, flare, coefficients, contractions, is_sideways, has_roof };
         self.set_structure((row, 4), Structure::Weir(weir), link).map(|()| height_m)
@@ -232,8 +317,8 @@ impl<'a> Reader<'a> {
         let rating = if is_table {
             Rating::Table(self.curve(row, 5, &["RATING"])?.0.scaled([m, m3_s]))
         } else {
-            let power = row.number(6, "exponent").and(row.amount(6, "exponent", 0.0))?;
-            Rating::Power(m3_s * row.positive(5, "coefficient")? / libm::pow(m, power), power)
+            let power = row.number(6, "exponent").and(row.within(6, "exponent", 1.0, 0.0..=10.0))?;
+            Rating::Power(m3_s * coefficient(row, 5, 1e9)? / libm::pow(m, power), power)
         };
         self.set_structure((row, 3), Structure::Outlet { rating, is_by_head }, link)?;
         row.flag(if is_table { 6 } else { 7 }, "flap gate", false)

@@ -10,6 +10,7 @@ mod tables;
 mod text;
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use twox_hash::XxHash3_64;
 
@@ -109,6 +110,33 @@ const SECTIONS: [(&[&str], Fate); 7] = [
     (&["EVENT"], Fate::Refused("Delete it: the whole run is routed")),
 ];
 
+/// The start in [`SECTIONS`] that a heading has, with its fate.
+fn known(heading: &str) -> Option<(&'static str, Fate)> {
+    let upper = heading.to_ascii_uppercase();
+    let mut all = SECTIONS.iter().flat_map(|(starts, fate)| starts.iter().map(move |start| (*start, *fate)));
+    all.find(|(start, _)| upper.starts_with(start))
+}
+
+/// The most columns of the sections whose rows don't go on for as long as they like.
+const COLUMNS: [(&str, usize); 14] = [
+    ("JUNC", 6),
+    ("OUTFALL", 6),
+    ("STORAGE", 13),
+    ("DIVIDER", 11),
+    ("CONDUIT", 9),
+    ("PUMP", 7),
+    ("ORIFICE", 8),
+    ("WEIR", 13),
+    ("OUTLET", 8),
+    ("XSECT", 8),
+    ("LOSS", 6),
+    ("INFLOW", 8),
+    ("DWF", 7),
+    ("COORDINATE", 3),
+];
+/// No flow is greater, either way. A scenario's inflows have the same limit.
+const FLOWS_M3_S: RangeInclusive<f64> = -1e8..=1e8;
+
 /// A file on its way to a network.
 struct Reader<'a> {
     /// By the starts in [`SECTIONS`].
@@ -134,6 +162,12 @@ impl<'a> Reader<'a> {
         all
     }
 
+    fn note_once(&mut self, note: &str) {
+        if !self.network.notes.iter().any(|it| it == note) {
+            self.network.notes.push(note.to_owned());
+        }
+    }
+
     /// A hash of the words that its flow depends on.
     fn digest(&self) -> u64 {
         let read = SECTIONS[0]
@@ -149,11 +183,11 @@ impl Network {
     /// Reads the text of a SWMM input file. One with subcatchments is refused unless it `ignores_subcatchments`.
     pub fn read(text: &str, ignores_subcatchments: bool) -> Result<Self> {
         let mut sections = HashMap::<_, Vec<_>>::new();
-        for (heading, line, rows) in text::sections(text)?.into_iter().filter(|(.., rows)| !rows.is_empty()) {
-            let (upper, refuse) =
-                (heading.to_ascii_uppercase(), |what: &str| Fault { line, what: format!("[{heading}] {what}") });
-            let mut known = SECTIONS.iter().flat_map(|(starts, fate)| starts.iter().map(move |start| (*start, *fate)));
-            match known.find(|(start, _)| upper.starts_with(start)) {
+        for (heading, line, rows) in
+            text::sections(text, |heading| known(heading).is_some())?.into_iter().filter(|(.., rows)| !rows.is_empty())
+        {
+            let refuse = |what: &str| Fault { line, what: format!("[{heading}] {what}") };
+            match known(heading) {
                 Some((start, Fate::Read)) => sections.entry(start).or_default().extend(rows),
                 Some((_, Fate::Runoff)) if !ignores_subcatchments => {
                     return Err(refuse(
@@ -190,6 +224,10 @@ impl Network {
         reader.read_nodes()?;
         reader.read_links()?;
         reader.read_inflows()?;
+        reader.check_first_depths()?;
+        for (section, columns) in COLUMNS {
+            rows(section).iter().try_for_each(|row| row.ends_after(columns))?;
+        }
         if reader.network.links.is_empty() {
             return Err(Fault {
                 line: 1,

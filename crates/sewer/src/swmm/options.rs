@@ -97,7 +97,8 @@ impl Options {
                     all.notes.clear();
                 }
                 "FLOW_ROUTING" => {
-                    is_dynamic = ["DYNWAVE", "DW"].contains(&&*row.word(1, "value")?.to_ascii_uppercase())
+                    let methods = ["DYNWAVE", "DW", "KINWAVE", "KW", "XKINWAVE", "EKW", "STEADY", "NF", "NONE"];
+                    is_dynamic = row.choice(1, "value", &methods.map(|method| (method, method.starts_with('D'))))?;
                 }
                 "START_DATE" => all.start = row.date(1)?.into(),
                 "START_TIME" => start_s = row.seconds(1)?,
@@ -107,8 +108,8 @@ impl Options {
                 "SURCHARGE_METHOD" => {
                     all.rules.has_slot = row.choice(1, "value", &[("EXTRAN", false), ("SLOT", true)])?
                 }
-                "MIN_SLOPE" => all.least_slope = row.amount(1, "value", 0.0)? / 100.0,
-                "MIN_SURFAREA" => all.manhole_m2 = row.amount(1, "value", 0.0)?,
+                "MIN_SLOPE" => all.least_slope = row.within(1, "value", 0.01, 0.0..=1.0)?,
+                "MIN_SURFAREA" => all.manhole_m2 = row.within(1, "value", 1.0, 0.0..=1e6)?,
                 "INERTIAL_DAMPING" => {
                     all.rules.advection =
                         row.choice(1, "value", &[("NONE", Some(1.0)), ("PARTIAL", None), ("FULL", Some(0.0))])?;

@@ -1,5 +1,7 @@
 //! The cross-sections of conduits.
 
+use std::f64::consts::PI;
+
 use super::text::Row;
 use super::{Reader, Result};
 use crate::shape::{Shape, chord_m, egg};
@@ -14,21 +16,21 @@ fn rise_m(radius_m: f64, width_m: f64) -> f64 {
 
 impl Reader<'_> {
     /// That of a row of [XSECTIONS], and the depth of any silt under it.
-    pub(super) fn shape(&self, row: &Row<'_>) -> Result<(Shape, f64)> {
+    pub(super) fn shape(&mut self, row: &Row<'_>) -> Result<(Shape, f64)> {
         let (m, kind) = (self.options.m, row.word(1, "shape")?.to_ascii_uppercase());
         let lacking = || row.lacking(format_args!("the shape {kind}"), &format!("Give it as {KNOWN}"));
         if ["IRREGULAR", "STREET"].contains(&&*kind) {
             return lacking();
         }
-        let (high, barrels) = (m * row.positive(2, "height")?, row.amount(6, "barrels", 1.0)?);
-        if barrels < 1.0 || barrels.fract() != 0.0 {
-            return row.fault(format_args!("has {barrels} barrels, and needs a whole number from 1"));
+        let (high, barrels) = (row.size_m(2, "height", m)?, row.amount(6, "barrels", 1.0)?);
+        if !(1.0..=1000.0).contains(&barrels) || barrels.fract() != 0.0 {
+            return row.fault(format_args!("has {barrels} barrels, and needs a whole number from 1 to 1000"));
         }
         if row.amount(7, "culvert code", 0.0)? > 0.0 {
             return row
                 .lacking("a culvert's code", "Delete it and give an entry loss in [LOSSES], or use a [[culvert]]");
         }
-        let wide = || row.positive(3, "width").map(|width| m * width);
+        let wide = || row.size_m(3, "width", m);
         let closed = |width_m: &dyn Fn(f64) -> f64| Shape::new(high, true, [barrels, 1.0], width_m);
         let open = |width_m: &dyn Fn(f64) -> f64| Shape::new(high, false, [barrels, 1.0], width_m);
         // The radius of a round floor or roof, and how far that rises.
@@ -49,12 +51,24 @@ impl Reader<'_> {
                 }
                 return Ok((Shape::new(high - silt, true, [barrels, 1.0], |y| chord_m(high, y + silt)), silt));
             }
-            "EGG" => closed(&|y| high * egg(y / high)),
+            "EGG" => {
+                // SWMM's table has 0.31 of its greatest width near the crown, where the true egg has 0.47.
+                let mut shape = closed(&|y| high * egg(y / high));
+                shape.drowned_m = barrels * 0.31 * high * 2.0 / 3.0;
+                shape
+            }
             "HORIZ_ELLIPSE" | "VERT_ELLIPSE" => {
                 if row.amount(3, "width", 0.0)? == 0.0 || row.amount(4, "size code", 0.0)? > 0.0 {
                     return row.lacking("a code for its size", "Give its height and width, and 0 after them");
                 }
                 let wide = wide()?;
+                // SWMM gives every ellipse the proportions of a standard one.
+                let standard = if kind == "HORIZ_ELLIPSE" { 1.2692 * high * high } else { 1.2692 * wide * wide };
+                let note = "some of the sewer's ellipses are far from the standard proportions, which SWMM takes for them. \
+                            Here they have their given heights and widths";
+                if !(0.9..1.1).contains(&(PI / 4.0 * wide * high / standard)) {
+                    self.note_once(note);
+                }
                 closed(&|y| wide * chord_m(1.0, y / high))
             }
             "CUSTOM" => {
@@ -68,7 +82,7 @@ impl Reader<'_> {
                 closed(&|y| high * curve.at(y / high).max(1e-6))
             }
             "TRAPEZOIDAL" => {
-                let [floor, left, right] = [3, 4, 5].map(|at| row.amount(at, "width and slopes", 0.0));
+                let [floor, left, right] = [3, 4, 5].map(|at| row.within(at, "width and slopes", 1.0, 0.0..=1e5));
                 let (floor, left, right) = (m * floor?, left?, right?);
                 if floor + left + right == 0.0 {
                     return row.fault("has no width");

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::text::{Names, Row};
 use super::{Reader, Result};
 use crate::curve::Curve;
-use crate::network::{Cycle, Pattern};
+use crate::network::{Cycle, Pattern, Series};
 
 /// The rows of each name in a section.
 #[derive(Default)]
@@ -63,7 +63,11 @@ impl Reader<'_> {
             let first = 1 + usize::from(row.given(1).is_some_and(|word| word.eq_ignore_ascii_case(kind)));
             for at in (first..row.words.len()).step_by(2) {
                 let y = row.number(at + 1, "second value")?;
-                let y = if kinds == ["TIDAL"] { y } else { row.amount(at + 1, "second value", 0.0)? };
+                if kinds == ["TIDAL"] {
+                    row.height_m(at + 1, "level", self.options.m)?;
+                } else {
+                    row.amount(at + 1, "second value", 0.0)?;
+                }
                 push(&mut points, (row.number(at, "first value")?, y), row)?;
             }
         }
@@ -78,6 +82,7 @@ impl Reader<'_> {
             return Ok(place);
         }
         let (rows, mut points, mut day_s) = (&groups.rows[number], Vec::new(), 0.0);
+        let (mut lines, mut is_dated) = (Vec::new(), false);
         for row in rows {
             if row.word(1, "time")?.eq_ignore_ascii_case("FILE") {
                 return row.lacking("its points in another file", "Put them in [TIMESERIES]");
@@ -86,9 +91,10 @@ impl Reader<'_> {
             while at < row.words.len() {
                 if row.words[at].matches(['/', '-']).count() == 2 {
                     day_s = jiff::civil::DateTime::from(row.date(at)?).duration_since(self.options.start).as_secs_f64();
-                    at += 1;
+                    (at, is_dated) = (at + 1, true);
                 }
                 push(&mut points, (day_s + row.seconds(at)?, row.number(at + 1, "value")?), row)?;
+                lines.push(row.line);
                 at += 2;
             }
         }
@@ -97,7 +103,8 @@ impl Reader<'_> {
                 .fault(format_args!("ends before the file's START_DATE and START_TIME, {}", self.options.start));
         }
         groups.places.insert(number, all.len());
-        all.push((rows[0].name().to_owned(), Curve(points)));
+        let name = rows[0].name().to_owned();
+        all.push(Series { name, lines, is_dated, stage_m: None, inflow_m3_s: None, curve: Curve(points) });
         Ok(all.len() - 1)
     }
 
@@ -118,7 +125,7 @@ impl Reader<'_> {
         let (cycle, count) = rows[0].choice(1, "kind", &cycles)?;
         for (place, row) in rows.iter().enumerate() {
             for at in if place == 0 { 2 } else { 1 }..row.words.len() {
-                factors.push(row.number(at, "factor")?);
+                factors.push(row.number(at, "factor").and(row.within(at, "factor", 1.0, -1e6..=1e6))?);
             }
         }
         if factors.len() > count {

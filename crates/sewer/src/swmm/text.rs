@@ -2,10 +2,16 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 
 use jiff::civil::Date;
 
 use super::{Fault, Result};
+
+/// No height is further from the datum, and nothing is deeper or wider. A scenario's levels have the same range.
+const FURTHEST_M: f64 = 9000.0;
+/// What surveys write for a height that they lack, with either sign.
+const MARKERS: [f64; 6] = [9999.0, 9999.9, 9999.99, 9999.999, 32_767.0, 32_768.0];
 
 /// One line that has words.
 pub struct Row<'a> {
@@ -13,21 +19,23 @@ pub struct Row<'a> {
     pub words: Vec<&'a str>,
 }
 
-/// Each heading as it is written, with its line and its rows.
-pub fn sections(text: &str) -> Result<Vec<(&str, usize, Vec<Row<'_>>)>> {
+/// Each heading as it is written, with its line and its rows. A title goes on until a line starts with a heading that `is_known`.
+pub fn sections(text: &str, is_known: impl Fn(&str) -> bool) -> Result<Vec<(&str, usize, Vec<Row<'_>>)>> {
     let mut sections: Vec<(&str, usize, Vec<Row<'_>>)> = Vec::new();
     for (line, text) in (1..).zip(text.lines()) {
         let text = text.split(';').next().unwrap_or_default().trim_matches(is_blank);
         let is_title = sections.last().is_some_and(|(heading, ..)| heading.eq_ignore_ascii_case("TITLE"));
-        match (text.strip_prefix('[').and_then(|rest| rest.split_once(']')), sections.last_mut()) {
-            (Some((heading, "")), _) => sections.push((heading.trim(), line, Vec::new())),
-            _ if text.is_empty() || is_title => {}
-            (None, Some((.., rows))) if !text.starts_with('[') => rows.push(Row { line, words: words(text) }),
-            _ => {
-                let what = format!(
-                    "`{text:.40}` is in no section. A SWMM file has headings such as [JUNCTIONS], each on its own line"
-                );
-                return Err(Fault { line, what });
+        let (opened, fault) =
+            (text.strip_prefix('['), |what| Err(Fault { line, what: format!("`{text:.40}` {what}") }));
+        match (opened.map(|rest| rest.split_once(']')), sections.last_mut()) {
+            (Some(Some((heading, ""))), _) => sections.push((heading.trim(), line, Vec::new())),
+            _ if text.is_empty() || is_title && !opened.is_some_and(|rest| is_known(rest.trim())) => {}
+            (None, Some((.., rows))) => rows.push(Row { line, words: words(text) }),
+            (Some(_), _) => {
+                return fault("is no heading such as [JUNCTIONS], alone on its line. Put a `;` before any remark");
+            }
+            (None, None) => {
+                return fault("is in no section. Put its heading above it, such as [OPTIONS], or [TITLE] for a remark");
             }
         }
     }
@@ -81,6 +89,42 @@ impl<'a> Row<'a> {
         let fix = if word.contains(',') { ". Write decimals with a point, and thousands with nothing" } else { "" };
         let number = word.parse().ok().filter(|number: &f64| number.abs() < 1e12);
         number.map_or_else(|| self.fault(format_args!("has `{word}` for its {what}, which takes a number{fix}")), Ok)
+    }
+
+    /// A number times its unit, which must be in a range. It is 0 if it is left out and that is in the range.
+    pub fn within(&self, at: usize, what: &str, unit: f64, range: RangeInclusive<f64>) -> Result<f64> {
+        let number = if self.given(at).is_none() && range.contains(&0.0) { 0.0 } else { self.number(at, what)? };
+        if range.contains(&(unit * number)) {
+            return Ok(unit * number);
+        }
+        let [least, most] = [range.start(), range.end()].map(|end| (end / unit) as f32);
+        self.fault(format_args!("has {number} for its {what}, which must be from {least} to {most}"))
+    }
+
+    /// A height on the datum or over a floor, in metres, given the file's unit.
+    pub fn height_m(&self, at: usize, what: &str, m: f64) -> Result<f64> {
+        match self.number(at, what)? {
+            number if MARKERS.contains(&number.abs()) || number == -999.0 => {
+                self.fault(format_args!("has {number} for its {what}, which marks a missing value. Fill it in"))
+            }
+            _ => self.within(at, what, m, -FURTHEST_M..=FURTHEST_M),
+        }
+    }
+
+    /// Likewise the height or width of a cross-section.
+    pub fn size_m(&self, at: usize, what: &str, m: f64) -> Result<f64> {
+        self.positive(at, what).and(self.height_m(at, what, m)).and(self.within(at, what, m, 1e-4..=FURTHEST_M))
+    }
+
+    /// Refuses words beyond so many columns, which would be dropped.
+    pub fn ends_after(&self, columns: usize) -> Result<()> {
+        let fix = "Put a name that has spaces in quotes, and a `;` before any remark";
+        match (columns..self.words.len()).find_map(|at| self.given(at)) {
+            Some(word) => {
+                self.fault(format_args!("has `{word}` after its last column, which is number {columns}. {fix}"))
+            }
+            None => Ok(()),
+        }
     }
 
     /// A number that is not negative, and is `absent` if it is left out.
