@@ -1,5 +1,7 @@
 # Sewers
 
+The rules for stability here were [later replaced](sound-sewers.md).
+
 ## The problem
 
 A city has 50,000 pipes, and a manhole every 9 to 50 m. Its sewer must give the same bits on any blocks, be spread over the machines, add at most 30% to the flood's time, and agree with SWMM to 5% and 10 cm.
