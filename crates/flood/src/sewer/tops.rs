@@ -8,8 +8,6 @@ use crate::{Model, readings};
 
 /// A junction whose floor is further above the ground than this is on another datum, or in another unit.
 const MOST_ABOVE_GROUND_M: f64 = 1.0;
-/// So is a network, if most of its manholes' tops are further under the ground than this.
-const MOST_UNDER_GROUND_M: f64 = 10.0;
 /// A top that is further from its ground than this, either way, is noted.
 const NEAR_GROUND_M: f64 = 2.0;
 /// A note names so many nodes.
@@ -46,29 +44,13 @@ pub fn find(flow: &mut Flow, model @ Model { scenario, .. }: &Model, given: &io:
         }
         tops[number] = if is_sealed { Top::Sealed } else { Top::Open }(ground_m.into());
     }
-    check_depths(given, &tops).map(|()| tops)
+    Ok(tops)
 }
 
 /// How far the ground is over the top that the file gives a node.
 fn cover_m(node: &Node, top: Top) -> Option<f64> {
     let (Top::Open(ground_m) | Top::Sealed(ground_m)) = top else { return None };
     Some(ground_m - node.top_m?)
-}
-
-fn is_manhole(node: &Node, top: Top) -> bool {
-    node.role == Role::Junction && matches!(top, Top::Open(_))
-}
-
-fn check_depths(given: &io::Sewer, tops: &[Top]) -> Result<()> {
-    let manholes = given.network.nodes.iter().zip(tops).filter(|&(node, &top)| is_manhole(node, top));
-    let covers_m = Vec::from_iter(manholes.filter_map(|(node, &top)| Some((node, cover_m(node, top)?))));
-    let deep = Vec::from_iter(covers_m.iter().filter(|(_, cover_m)| *cover_m > MOST_UNDER_GROUND_M));
-    let Some((node, cover_m)) = deep.first().filter(|_| 2 * deep.len() > covers_m.len()) else { return Ok(()) };
-    let what = format_args!(
-        "has its top {cover_m:.2} m under the ground, and most open junctions are over {MOST_UNDER_GROUND_M} m under it. \
-         Check the file's datum and FLOW_UNITS. If they are shafts, give their whole depths, or seal them"
-    );
-    Err(bad_input(given.error(node, what)))
 }
 
 /// Names the nodes whose water leaves the model, and those whose tops are at odds with their ground.
@@ -93,11 +75,15 @@ pub fn notes(nodes: &[Node], tops: &[Top]) -> Vec<String> {
              that the file leaves out, make it FIXED at its invert, and its water will leave the model",
         ),
         note(
-            &|node, top| is_manhole(node, top) && cover_m(node, top).is_some_and(|it| it.abs() > NEAR_GROUND_M),
+            &|node, top| {
+                node.role == Role::Junction
+                    && matches!(top, Top::Open(_))
+                    && cover_m(node, top).is_some_and(|it| it.abs() > NEAR_GROUND_M)
+            },
             "open junctions",
             &format!(
                 "have their tops over {NEAR_GROUND_M} m from the ground, which is taken for their rims. Check their \
-                 places and heights, or seal them"
+                 places, and the file's datum and FLOW_UNITS, or seal them"
             ),
         ),
     ]

@@ -60,6 +60,4 @@ fn nodes_that_lose_water_or_are_at_odds_with_their_ground_are_named() {
         assert!(notes.contains(note), "{notes}");
     }
     assert!(!outcome(&format!("{plain}sea 335 205")).unwrap().notes().contains("of the sewer's"));
-    let error = outcome(&plain.replace("top 7", "top -93")).unwrap_err();
-    assert!(error.contains("\"top\" has its top 100.00 m under the ground"), "{error}");
 }
