@@ -1,6 +1,7 @@
 """Makes a check in a forked process, so that it changes none of the script's variables and none of the user's files."""
 
 import gc
+import math
 import os
 import pickle
 import random
@@ -9,33 +10,41 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from ._native import apart
 
 _Answer = TypeVar("_Answer")
 
-# A check may take this many seconds, and this many times its function's longest task. Without one, it has ten minutes.
-_PATIENCE_S, _MOST_TASKS, _FIRST_PATIENCE_S = 10.0, 10, 600.0
+# A check may take this many seconds, and this many times its function's longest task.
+_PATIENCE_S, _MOST_TASKS = 10.0, 10
+
+
+class Run(NamedTuple, Generic[_Answer]):
+    """What came of a check."""
+
+    answer: _Answer
+    # Whether it has written no file and started no process, so that nothing had to stand in for the real thing.
+    is_plain: bool
+    # The statuses of the processes that it has started and that have failed.
+    failures: frozenset[int]
 
 
 class Forks:
     """Makes the checks of one function."""
 
     def __init__(self) -> None:
-        self._longest_s = 0.0
-        self._has_hung = self._needs_folders = False
+        self._longest_s = self._waited_in_vain_s = 0.0
+        self._needs_folders = False
 
     def note_task(self, began: float) -> None:
         """One of its tasks has just ended."""
         if (seconds := time.monotonic() - began) > self._longest_s:
             self._longest_s = seconds
 
-    def ask(self, check: Callable[[], _Answer]) -> _Answer | None:
-        """What it returns. There is no answer if it raises an exception, crashes, hangs or can't be confined,
-        or if a process fails that it has started.
-        """
-        seconds = _PATIENCE_S + _MOST_TASKS * self._longest_s if self._longest_s else _FIRST_PATIENCE_S
+    def run(self, check: Callable[[], _Answer]) -> Run[_Answer] | None:
+        """There is no answer if it raises an exception, crashes, hangs or can't be confined."""
+        seconds = _PATIENCE_S + _MOST_TASKS * self._longest_s
         draws = random.getstate()
 
         def in_the_child() -> bytes:
@@ -45,30 +54,31 @@ class Forks:
             gc.freeze()
             _revive_executors()
             failures = _note_failed_processes()
-            answer = check()
-            # A process may have failed only since it could not write here.
-            return pickle.dumps(None if failures else answer)
+            return pickle.dumps((check(), frozenset(failures)))
 
-        if self._has_hung:
+        # A check that came before the function's first task may just have needed more time.
+        if self._waited_in_vain_s > _MOST_TASKS * self._longest_s:
             return None
         try:
             # Few kernels write files, and private folders cost more. Some systems have none.
-            answer = b"" if self._needs_folders else apart(in_the_child, seconds, None)
-            if not answer:
-                answer = apart(in_the_child, seconds, _folders())
-                self._needs_folders = bool(answer)
-            return cast(_Answer, pickle.loads(answer))
+            data, is_plain = (b"", False) if self._needs_folders else apart(in_the_child, seconds, None)
+            if not data:
+                data, is_plain = apart(in_the_child, seconds, _folders())
+                self._needs_folders = bool(data)
+            answer, failures = pickle.loads(data)
+            return Run(answer, is_plain, failures)
         except TimeoutError:
-            self._has_hung = True
+            self._waited_in_vain_s = math.inf if self._longest_s else seconds
         except (OSError, EOFError, pickle.UnpicklingError):
             pass
         return None
 
 
 def _folders() -> list[str]:
-    """Where kernels keep their own files."""
+    """Kernels keep their own files in these, or near them. Pools keep their locks in the last."""
     temporary = tempfile.tempdir or os.environ.get("TMPDIR") or "/tmp"
-    return sorted({os.path.realpath(folder) for folder in (".", temporary) if Path(folder).is_dir()})
+    folders = ".", temporary, os.environ.get("HOME", "."), "/dev/shm"
+    return sorted({os.path.realpath(folder) for folder in folders if Path(folder).is_dir()})
 
 
 def _note_failed_processes() -> list[int]:

@@ -178,6 +178,10 @@ class State:
                 if witness.try_again(_trials.try_hidden_state):
                     break
 
+    def witnesses_of(self, name: str) -> list[Witness]:
+        """The kept tasks of a function."""
+        return self.functions[name].witnesses if name in self.functions else []
+
     def _note_last(self) -> None:
         for variable in self.variables.values():
             if variable.latest:

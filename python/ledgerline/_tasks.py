@@ -1,10 +1,9 @@
 """Runs a task again, on copies of its arguments, to see what its result depends on."""
 
 import copy
-import hashlib
-import subprocess
 import sys
 import types
+import zlib
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
@@ -13,10 +12,8 @@ from numpy.typing import NDArray
 
 from ._values import without_padding
 
-Outcome: TypeAlias = list[bytes] | type[Exception]
+Outcome: TypeAlias = list[int] | type[Exception]
 
-# A check's process has no other threads, no connections and few files to write, so these say nothing of the task.
-_OF_THE_CHECK = (OSError, RuntimeError, MemoryError, subprocess.SubprocessError)
 # Functions that give one answer throughout a process, so that the audit can't tell that a kernel depends on them.
 _IDENTITIES = [("os", "getpid"), ("os", "getppid"), ("socket", "gethostname"), ("platform", "node")]
 
@@ -46,16 +43,19 @@ def size(args: tuple[Any, ...]) -> int:
     return sum(array.nbytes for array in _arrays(args))
 
 
-def outcome(body: Callable[..., Any], args: tuple[Any, ...]) -> Outcome | None:
-    """Digests of what a task leaves in its tiles, or the built-in kind of exception that it raises."""
+def outcome(body: Callable[..., Any], args: tuple[Any, ...]) -> Outcome:
+    """What a task leaves in its tiles, or the built-in kind of exception that it raises."""
     args = copied(args)
     try:
         returned = body(*args)
-    except _OF_THE_CHECK:
-        return None
     except Exception as error:
         return next(kind for kind in type(error).__mro__ if kind.__module__ == "builtins")
-    return [hashlib.sha256(without_padding(array)).digest() for array in _arrays((*args, returned))]
+    return left_in(args, returned)
+
+
+def left_in(args: tuple[Any, ...], returned: Any) -> list[int]:
+    """Checksums of the arrays of a task that has run."""
+    return [zlib.crc32(without_padding(array)) for array in _arrays((*args, returned))]
 
 
 def _arrays(args: tuple[Any, ...]) -> list[NDArray[Any]]:

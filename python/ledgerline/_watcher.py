@@ -148,7 +148,8 @@ class Watcher:
         outers += dict.fromkeys(outer for some in self._uncalled.values() for outer in some if outer not in outers)
         self._outers = {outer.slot: outer for outer in outers}
         caches, identities = list(reach.caches.values()), _tasks.identities_named(reach.attributes)
-        self._subject = Subject(function.name, self._subject.body, outers, read, caches, identities, function.forks)
+        body, forks = self._subject.body, function.forks
+        self._subject = Subject(function.name, body, outers, read, caches, identities, forks, state.witnesses_of)
         # A function that seeds the generator may draw from it.
         self._position = ctypes.c_uint64() if {"random", "seed"} <= reach.attributes else generators_position()
         self.native.set_slots(list(self._outers))
@@ -209,9 +210,10 @@ class Watcher:
         for slot in changed:
             self._changed_meanwhile(self._outers[slot])
         versions = [(frozen, frozen.versions()) for frozen in self._frozen]
+        witness = None
         if not self._pure:
             if self._wants_a_witness(run) and _tasks.size(args) <= _LARGEST_WITNESS:
-                function.witnesses[1:] = [Witness(self._subject, args)]
+                function.witnesses[1:] = [witness := Witness(self._subject, args)]
             if function.doubtful_runs:
                 if _is_power(function.doubtful_runs):
                     try_changes(self._subject, args, is_kept=False)
@@ -219,6 +221,8 @@ class Watcher:
         began = time.monotonic()
         returned = self._run_traced(args, run) if self._uncalled or self._caches else self._subject.body(*args)
         function.forks.note_task(began)
+        if witness:
+            witness.note_result(args, returned)
         for frozen, count in versions:
             frozen.note_since(count)
         changed = Watch.after(due) if due else []
@@ -275,7 +279,7 @@ class Watcher:
         if function.witnesses:
             return function.witnesses[-1].is_outdated(subject)
         constant = int | float | str | types.FunctionType
-        return has_memory or any(not isinstance(outer.slot.value(), constant) for outer in subject.read)
+        return has_memory or any(not isinstance(outer.slot.value(), constant) for outer in subject.outers)
 
     def _changed_meanwhile(self, outer: Outer) -> None:
         """It has changed since the last look, or this is the first. The script's changes make a new baseline."""

@@ -5,6 +5,7 @@ use std::fs;
 use bytesize::ByteSize;
 use ledgerline_api::RunId;
 use ledgerline_coordinator::Instance;
+use ledgerline_host::family;
 
 /// What a program may take beside its tiles and their buffers, as an interpreter with its packages does.
 const FOR_A_PROGRAM: u64 = 256 << 20;
@@ -28,32 +29,25 @@ impl Node {
     }
 }
 
-/// A field of a file in `/proc` that lists sizes.
-fn bytes_in(file: &str, field: &str) -> Option<u64> {
-    let text = fs::read(file).ok()?;
-    let kib = |line: &str| line.strip_prefix(field)?.trim_matches([':', ' ', '\t', 'k', 'B']).parse::<u64>().ok();
-    Some(String::from_utf8_lossy(&text).lines().find_map(kib)? << 10)
+/// Some fields of a file in `/proc` that lists sizes, added up.
+fn bytes_in(file: &str, fields: &[&str]) -> Option<u64> {
+    let text = String::from_utf8_lossy(&fs::read(file).ok()?).into_owned();
+    let kib =
+        |field, line: &str| line.strip_prefix(field)?.trim_matches([':', ' ', '\t', 'k', 'B']).parse::<u64>().ok();
+    fields.iter().map(|&field| Some(text.lines().find_map(|line| kib(field, line))? << 10)).sum()
 }
 
-/// A process, and those that descend from its first thread.
-fn family(pid: u32) -> Vec<u32> {
-    let (mut found, mut next) = (vec![pid], 0);
-    while let Some(parent) = found.get(next) {
-        let children = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap_or_default();
-        found.extend(children.split_whitespace().flat_map(str::parse::<u32>));
-        next += 1;
-    }
-    found
-}
-
-/// The memory that a process and its descendants have written to. What forks still share counts for each. It blocks.
+/// The memory that a program's processes have written to, and that no file on a disk holds. What they share counts for each. It blocks.
 pub fn taken_by(pid: u32) -> u64 {
-    family(pid).iter().filter_map(|pid| bytes_in(&format!("/proc/{pid}/status"), "RssAnon")).sum()
+    family(pid).iter().filter_map(|pid| bytes_in(&format!("/proc/{pid}/status"), &["RssAnon", "RssShmem"])).sum()
 }
 
 /// The same with shared pages counted once, for which the kernel must walk them all.
 fn taken_exactly_by(pid: u32) -> u64 {
-    family(pid).iter().filter_map(|pid| bytes_in(&format!("/proc/{pid}/smaps_rollup"), "Pss_Anon")).sum()
+    family(pid)
+        .iter()
+        .filter_map(|pid| bytes_in(&format!("/proc/{pid}/smaps_rollup"), &["Pss_Anon", "Pss_Shmem"]))
+        .sum()
 }
 
 /// The node that is furthest beyond its `--memory`, if the machine is running out. By default a machine offers three
@@ -66,7 +60,7 @@ fn hog(nodes: &[Node], offered: u64, is_scarce: bool) -> Option<Node> {
 /// The node to stop, and what to tell its owner. It blocks.
 pub fn culprit(nodes: &[Node], offered: u64, machine: &str) -> Option<(Node, String)> {
     nodes.iter().find(|node| node.excess() > 0)?;
-    let [left, total] = ["MemAvailable", "MemTotal"].map(|field| bytes_in("/proc/meminfo", field));
+    let [left, total] = ["MemAvailable", "MemTotal"].map(|field| bytes_in("/proc/meminfo", &[field]));
     let is_scarce = left.zip(total).is_some_and(|(left, total)| left < total / 16);
     hog(nodes, offered, is_scarce)?;
     let exact = Vec::from_iter(nodes.iter().map(|&node| Node { takes: taken_exactly_by(node.pid), ..node }));

@@ -9,7 +9,8 @@ pub(crate) const HELP: &str = "Exit codes: 0 complete, 2 bad input or usage, 3 t
 /// Prints the error, if any, and gives the exit code.
 pub(crate) fn code(result: anyhow::Result<()>) -> u8 {
     let Err(error) = result else { return 0 };
-    let message = format!("{error:#}");
+    // It may quote what another user has written, such as a run's arguments.
+    let message = crate::text::printable_lines(&format!("{error:#}"));
     if !message.is_empty() {
         // The terminal may have closed, and `eprintln!` would then panic.
         let _ = writeln!(std::io::stderr(), "error: {message}");

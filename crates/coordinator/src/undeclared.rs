@@ -1,7 +1,6 @@
 //! Holding a resumed run to the versions of the undeclared files that it read before.
 
 use std::collections::BTreeMap;
-use std::mem::discriminant;
 use std::path::{Path, PathBuf};
 
 use ledgerline_core::control::{FileRead, FileVersion};
@@ -25,7 +24,7 @@ impl Undeclared {
 
     /// Notes what a machine has read, or says why the run can't go on. A file that differs between machines is their own.
     pub fn hear(&mut self, files: Vec<FileRead>) -> Result<(), String> {
-        use FileVersion::{Absent, Any, Logs, Names, Present, Unknown};
+        use FileVersion::{Absent, Any, Contents, Date, Logs, Names, Present, Unknown};
         let is_unknown =
             |(path, known): (&String, &(FileVersion, bool))| (*known == (Unknown, true)).then(|| path.clone());
         if let Some(path) = self.0.iter().find_map(is_unknown) {
@@ -54,9 +53,10 @@ impl Undeclared {
                 (Some((known, false)), Names(_)) => *known = Unknown,
                 (Some((known, _)), _) if *known == version || *known == Unknown => {}
                 (Some((known @ Present, _)), _) if version != Absent => *known = version,
-                (Some((known, _)), _)
-                    if ![*known, version].contains(&Absent) && discriminant(known) != discriminant(&version) => {}
+                (Some((known, _)), Present) if *known != Absent => {}
                 (Some((_, true)), _) => changed.push(path),
+                // A hash and a date don't show that two machines have different files.
+                (Some((Contents(_), _)), Date(_)) | (Some((Date(_), _)), Contents(_)) => {}
                 (Some((known, false)), _) => *known = Any,
             }
         }

@@ -4,6 +4,7 @@
 
 mod framing;
 mod hash;
+mod journals;
 mod links;
 mod lock;
 mod moves;
@@ -25,11 +26,13 @@ use std::path::{Component, Path, PathBuf};
 
 pub use framing::{Envelope, Framing, Trailer};
 pub use hash::{Hashes, hash_file, hash_piece};
+pub use journals::{has_contents, is_journal};
 pub use links::{follow_links, resolved, without_steps_back};
 pub use lock::Lock;
 pub use parallel::in_parallel;
 pub use passing::{SPARE, WITNESS_FOLDER, WITNESS_PREFIX};
 pub use pin::{CHANGED_INPUT_EXIT, Pin};
+pub use seen::times_show_writes;
 pub use tree::Tree;
 pub use urls::{in_bucket, is_object, path_or_object, refuse_url, shown, without_logins};
 pub use view::PrivateView;

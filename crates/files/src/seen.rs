@@ -15,10 +15,17 @@ use serde::{Deserialize, Serialize};
 use crate::hash::Hash;
 use crate::passing::has_passing;
 use crate::tree::names_in;
-use crate::{about, hash_file};
+use crate::{about, hash_file, is_journal};
 
 /// The numbers of tmpfs, ramfs and hugetlbfs.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+
+/// Whether every write to a file will move its times from now on. In memory, one through a mapping never does.
+pub fn times_show_writes(file: &File) -> bool {
+    // On a disk it does only if its page is clean. Not every file system can sync.
+    _ = file.sync_data();
+    !rustix::fs::fstatfs(file).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)))
+}
 
 /// What has happened to a path, in words that follow its name.
 pub(crate) struct Change {
@@ -97,9 +104,7 @@ impl SeenFile {
 
     pub fn input(path: &Path, hash: impl Fn(&Path) -> io::Result<Hash>) -> io::Result<Self> {
         let (seen, file) = (Self::without_bytes(path)?, File::open(path)?);
-        // On a disk, a write through a mapping moves the times only if its page is clean. Not every file system can sync.
-        _ = file.sync_data();
-        let is_in_memory = rustix::fs::fstatfs(&file).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)));
+        let is_in_memory = !times_show_writes(&file);
         Ok(Self { hash: Some(hash(path)?), is_in_memory, ..seen })
     }
 
@@ -129,7 +134,7 @@ impl SeenFile {
         // A network file system may answer from its cache, unless the file is opened.
         let now = Stat::of(&File::open(path).and_then(|file| file.metadata()).map_err(&unreadable)?);
         drop(guard);
-        holds(now.may_be(&then))?;
+        holds(now.may_be(&then) || is_journal(path) && now.contents == then.contents)?;
         if depth == Depth::Bytes && (now != then || self.is_in_memory) {
             holds(hash_file(path).map_err(unreadable)? == hash)?;
             *locked(&self.stat) = now;

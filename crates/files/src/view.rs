@@ -2,7 +2,7 @@
 //!
 //! Everything is read-only at first. A folder that is *covered* takes changes, which go to an overlay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsString};
 use std::fs::{self, File};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -11,6 +11,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{env, io};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::{MountFlags, mount, mount_bind_recursive, mount_move};
 
@@ -24,38 +25,110 @@ pub struct PrivateView {
     own: BTreeSet<PathBuf>,
     /// The user and the group, if only their files can be changed.
     only_of: Option<(u32, u32)>,
+    /// What lies under each overlay.
+    real: BTreeMap<PathBuf, OwnedFd>,
+    /// The table of mounts, which signals each change, and whether a mount that has come since may be writable.
+    table: File,
+    has_news: bool,
 }
 
 impl PrivateView {
+    /// Gives this process, which has one thread, a view in which `bytes` of changes stay in memory. As much
+    /// [round](Self::cover_round) these `folders` is covered as can be.
+    pub fn in_memory(folders: &[PathBuf], bytes: u64) -> io::Result<Self> {
+        let (working_folder, mut view) = (env::current_dir()?, Self::read_only(MEMORY.into(), libc::MS_PRIVATE)?);
+        mount("tmpfs", MEMORY, "tmpfs", MountFlags::empty(), &*CString::new(format!("size={bytes}"))?)?;
+        let points = mount_points()?;
+        for folder in BTreeSet::from_iter(folders).into_iter().rev() {
+            // No real pipe may be left in a covered folder, so the mounts in it are covered too, or it is not.
+            let mut inside = points.iter().rev().filter(|it| *it != folder && it.starts_with(folder) && !it.is_file());
+            _ = inside.try_for_each(|point| view.cover(point)).and_then(|()| view.cover_round(folder));
+        }
+        env::set_current_dir(working_folder)?;
+        Ok(view)
+    }
+
+    fn read_only(changes: PathBuf, propagation: u64) -> io::Result<Self> {
+        let (only_of, table) = (enter_namespace()?, File::open("/proc/self/mounts")?);
+        set_read_only("/".as_ref(), true, propagation)?;
+        Ok(Self { changes, own: BTreeSet::new(), only_of, real: BTreeMap::new(), table, has_news: false })
+    }
+
     /// Gives this process, which has one thread, a view in which these `folders` are covered.
     ///
-    /// A `scratch` folder stays the real one, and takes the changes in its subfolder `changes`. With none, they stay in memory.
-    pub fn enter(folders: &[PathBuf], scratch: Option<&Path>) -> io::Result<Self> {
-        let (working_folder, only_of) = (env::current_dir()?, enter_namespace()?);
-        // A program that runs for long must see what is mounted on demand.
-        let propagation = if scratch.is_some() { libc::MS_SLAVE } else { libc::MS_PRIVATE };
-        set_read_only("/".as_ref(), true, propagation)?;
-        let changes = scratch.map_or(MEMORY.into(), |scratch| scratch.join("changes"));
-        match scratch {
-            Some(scratch) => {
-                mount_bind_recursive(scratch, scratch)?;
-                set_read_only(scratch, false, 0)?;
-                // The program's own checks may need a view too, and write their users there.
-                _ = set_read_only("/proc".as_ref(), false, 0);
-            }
-            None => mount("tmpfs", MEMORY, "tmpfs", MountFlags::empty(), c"size=1g")?,
-        }
-        let mut view = Self { changes, own: scratch.map(Into::into).into_iter().collect(), only_of };
+    /// The `scratch` folder stays the real one, and takes the changes in its subfolder `changes`. If the view
+    /// `gets_later_mounts`, as of shares that are mounted on demand, each change must wait for [`Self::close_later_mounts`].
+    pub fn enter(folders: &[PathBuf], scratch: &Path, gets_later_mounts: bool) -> io::Result<Self> {
+        let propagation = if gets_later_mounts { libc::MS_SLAVE } else { libc::MS_PRIVATE };
+        let (working_folder, mut view) = (env::current_dir()?, Self::read_only(scratch.join("changes"), propagation)?);
+        mount_bind_recursive(scratch, scratch)?;
+        set_read_only(scratch, false, 0)?;
+        // The program's own checks may need a view too, and write their users there.
+        _ = set_read_only("/proc".as_ref(), false, 0);
+        view.own.insert(scratch.into());
         // The inner ones come first, so that no overlay lies on another.
         for folder in BTreeSet::from_iter(folders).into_iter().rev() {
             match view.cover(folder) {
                 // A user may lay nothing over the system's mounts. The folders beside those can still be covered.
-                Err(_) if only_of.is_some() && view.has_foreign_mounts(folder, &mount_points()?) => {}
+                Err(_) if view.only_of.is_some() && view.has_foreign_mounts(folder, &mount_points()?) => {}
                 covered => covered?,
             }
         }
         env::set_current_dir(working_folder)?;
         Ok(view)
+    }
+
+    /// The folders that take changes.
+    pub fn covered(&self) -> impl Iterator<Item = &Path> {
+        self.real.keys().map(PathBuf::as_path)
+    }
+
+    /// Makes the mounts that have arrived read-only. They come as they are outside.
+    pub fn close_later_mounts(&mut self) -> io::Result<()> {
+        let mut waits = [PollFd::new(&self.table, PollFlags::PRI)];
+        self.has_news |= poll(&mut waits, Some(&Timespec::default())) != Ok(0);
+        if self.has_news {
+            let is_foreign = |point: &Path| !self.own.contains(point) && !point.starts_with("/proc");
+            let is_scratch = |point: &Path| self.changes.parent().is_some_and(|scratch| point.starts_with(scratch));
+            for (point, _) in mounts()?.iter().filter(|(it, writes)| **writes && is_foreign(it) && !is_scratch(it)) {
+                set_mount(point, [libc::MOUNT_ATTR_RDONLY, 0, 0], 0).or_else(|error| match error.raw_os_error() {
+                    // It lies under another, or is out of this user's reach.
+                    Some(libc::EINVAL | libc::ENOENT | libc::EACCES) => Ok(()),
+                    _ => Err(error),
+                })?;
+            }
+            self.has_news = false;
+        }
+        Ok(())
+    }
+
+    /// Puts the real named pipe in the place of an overlay's own, at whose other end nobody would wait.
+    pub fn reach_pipe(&mut self, path: &Path) -> io::Result<()> {
+        if mount_points()?.contains(path) {
+            return Ok(());
+        }
+        // The outermost overlay lies on the real files, unless it came later.
+        for (folder, real) in &self.real {
+            let Ok(inside) = path.strip_prefix(folder) else { continue };
+            let real = Path::new(&path_of(real)).join(inside);
+            if real.metadata().is_ok_and(|it| it.file_type().is_fifo()) && !is_in_an_overlay(&real) {
+                return Ok(mount_bind_recursive(real, path)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets a covered file be written that no overlay can copy, since its owner or its group is unknown here.
+    pub fn replace_if_foreign(&mut self, file: &Path) -> io::Result<()> {
+        let found = file.metadata()?;
+        let is_foreign = self.only_of.is_some_and(|ids| ids != (found.uid(), found.gid()));
+        if is_foreign && is_in_an_overlay(file) && !self.own.contains(file) {
+            let copy = self.changes.join(format!("file-{}", self.own.len()));
+            copy_tree(file, &copy)?;
+            mount_bind_recursive(&copy, file)?;
+            self.own.insert(file.into());
+        }
+        Ok(())
     }
 
     /// Lets `folder` take changes. It covers as much round it as one overlay can, so that files can be renamed there.
@@ -118,17 +191,26 @@ impl PrivateView {
         let [upper, work] = ["upper", "work"].map(|name| self.changes.join(format!("{name}-{}", self.own.len())));
         [&upper, &work].into_iter().try_for_each(fs::create_dir_all)?;
         // A path could have a comma or a colon in it, or lie under the overlay.
-        let path_of = |opened: &OwnedFd| format!("/proc/self/fd/{}", opened.as_raw_fd());
         let layers = [open(folder)?, open(&upper)?, open(&work)?];
         let [lower, upper, work] = layers.each_ref().map(path_of);
         let options = CString::new(format!("lowerdir={lower},upperdir={upper},workdir={work},userxattr"))?;
         mount("overlay", folder, "overlay", MountFlags::empty(), &*options)?;
+        let [real, ..] = layers;
         self.own.insert(folder.into());
+        self.real.insert(folder.into(), real);
         // A mount that is moved stays the same one for the processes that work in it.
         inside.iter().try_for_each(|(old, point)| {
             Ok(mount_move(path_of(old), point).or_else(|_| mount_bind_recursive(path_of(old), point))?)
         })
     }
+}
+
+fn path_of(opened: &OwnedFd) -> String {
+    format!("/proc/self/fd/{}", opened.as_raw_fd())
+}
+
+fn is_in_an_overlay(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| it.f_type == libc::OVERLAYFS_SUPER_MAGIC)
 }
 
 /// Gives this process mounts of its own. Returns its user and group, if that has taken a namespace with only those.
@@ -152,10 +234,14 @@ fn enter_namespace() -> io::Result<Option<(u32, u32)>> {
 
 /// Makes a mount and all in it read-only, or else that one writable.
 fn set_read_only(point: &Path, is_read_only: bool, propagation: u64) -> io::Result<()> {
-    let (attr_set, attr_clr, flags) = match is_read_only {
-        true => (libc::MOUNT_ATTR_RDONLY, 0, libc::AT_RECURSIVE),
-        false => (0, libc::MOUNT_ATTR_RDONLY, 0),
-    };
+    match is_read_only {
+        true => set_mount(point, [libc::MOUNT_ATTR_RDONLY, 0, propagation], libc::AT_RECURSIVE),
+        false => set_mount(point, [0, libc::MOUNT_ATTR_RDONLY, propagation], 0),
+    }
+}
+
+fn set_mount(point: &Path, [attr_set, attr_clr, propagation]: [u64; 3], flags: i32) -> io::Result<()> {
+    let flags = flags | libc::AT_NO_AUTOMOUNT;
     let attributes = libc::mount_attr { attr_set, attr_clr, propagation, userns_fd: 0 };
     let point: &CStr = &CString::new(point.as_os_str().as_bytes())?;
     // SAFETY: the call only reads the path and the attributes.
@@ -168,6 +254,11 @@ fn set_read_only(point: &Path, is_read_only: bool, propagation: u64) -> io::Resu
 }
 
 fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
+    Ok(mounts()?.into_keys().collect())
+}
+
+/// Each mount point, with whether some mount there is writable.
+fn mounts() -> io::Result<BTreeMap<PathBuf, bool>> {
     // Every backslash begins three octal digits.
     let unescaped = |text: &[u8]| {
         let mut pieces = text.split(|&it| it == b'\\');
@@ -177,8 +268,13 @@ fn mount_points() -> io::Result<BTreeSet<PathBuf>> {
         });
         PathBuf::from(OsString::from_vec(bytes))
     };
-    let mounts = fs::read("/proc/self/mounts")?;
-    Ok(mounts.split(|&it| it == b'\n').filter_map(|line| line.split(|&it| it == b' ').nth(1)).map(unescaped).collect())
+    let mut mounts = BTreeMap::new();
+    for line in fs::read("/proc/self/mountinfo")?.split(|&it| it == b'\n') {
+        if let [_, _, _, _, point, options, ..] = Vec::from_iter(line.split(|&it| it == b' '))[..] {
+            *mounts.entry(unescaped(point)).or_default() |= options.starts_with(b"rw");
+        }
+    }
+    Ok(mounts)
 }
 
 /// The sockets that are bound by their whole paths.

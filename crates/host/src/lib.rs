@@ -43,7 +43,7 @@ pub use exec::{Exec, command, command_under, is_python, python, settled_environm
 pub use ledgerline_core::control::printing::SUPERVISOR;
 pub use mentions::{Code, set_variables};
 pub use overlay::Overlays;
-pub use process::{Machine, Ports, raise_descriptor_limit};
+pub use process::{Machine, Ports, family, raise_descriptor_limit};
 pub use reread::{Reread, reread};
 pub use strays::end_strays;
 pub use supervisor::{Supervised, supervise};

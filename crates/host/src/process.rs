@@ -8,6 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 
+use ledgerline_core::control::printing::SUPERVISOR;
 use ledgerline_wire::node::{Identity, Line, Switchboard};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 use socket2::{Domain, Socket, Type};
@@ -139,14 +140,16 @@ pub(super) fn die_with_parent(command: &mut std::process::Command) {
 
 /// Whether a signal has stopped this process.
 pub(super) fn is_stopped(pid: u32) -> bool {
-    // Its supervisor may be its tracer. Another one is a debugger.
-    state_and_parent(pid).is_some_and(|(state, parent)| state == 'T' || state == 't' && tracer_of(pid) == Some(parent))
+    state_and_parent(pid).is_some_and(|(state, _)| state == 'T')
 }
 
-/// The id of a thread's tracer, or 0.
-pub(super) fn tracer_of(thread: u32) -> Option<u32> {
-    let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
-    String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix("TracerPid:")?.trim().parse().ok())
+/// Whether a signal waits for this thread that it has not blocked.
+pub(super) fn has_a_signal(thread: u32) -> bool {
+    let status = std::fs::read(format!("/proc/{thread}/status")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let set = |name| status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), 16).ok());
+    let [own, shared, blocked] = ["SigPnd:", "ShdPnd:", "SigBlk:"].map(|name| set(name).unwrap_or(0));
+    (own | shared) & !blocked != 0
 }
 
 fn state_and_parent(pid: u32) -> Option<(char, u32)> {
@@ -156,17 +159,37 @@ fn state_and_parent(pid: u32) -> Option<(char, u32)> {
     fields.next()?.parse().ok().zip(fields.next()?.parse().ok())
 }
 
-/// The children of a process, for its first thread if no other starts any. Only a kernel with `CONFIG_PROC_CHILDREN` lists them.
+/// This process's children.
 pub(super) fn children() -> Vec<Pid> {
-    let listed = std::fs::read_to_string("/proc/thread-self/children");
-    let pids = listed.map_or_else(|_| search_children(), |it| it.split_whitespace().flat_map(str::parse).collect());
-    pids.into_iter().filter_map(|pid| Pid::from_raw(pid as i32)).collect()
+    children_of(std::process::id()).into_iter().filter_map(|pid| Pid::from_raw(pid as i32)).collect()
 }
 
-fn search_children() -> Vec<u32> {
-    all_processes()
-        .filter(|&pid| state_and_parent(pid).is_some_and(|(_, parent)| parent == std::process::id()))
-        .collect()
+/// Those of all its threads. Only a kernel with `CONFIG_PROC_CHILDREN` lists them.
+fn children_of(parent: u32) -> Vec<u32> {
+    if !std::path::Path::new("/proc/thread-self/children").exists() {
+        return search_children(parent);
+    }
+    let threads = std::fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten();
+    let lists = threads.flat_map(|thread| std::fs::read_to_string(thread.path().join("children")));
+    lists.collect::<String>().split_whitespace().flat_map(str::parse).collect()
+}
+
+fn search_children(parent: u32) -> Vec<u32> {
+    all_processes().filter(|&pid| state_and_parent(pid).is_some_and(|(_, it)| it == parent)).collect()
+}
+
+/// A program's processes: all under its supervisor, which adopts its daemons, or else itself and its descendants. It blocks.
+pub fn family(program: u32) -> Vec<u32> {
+    let is_supervisor = |pid: &u32| {
+        std::fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name.trim_end() == SUPERVISOR)
+    };
+    let supervisor = state_and_parent(program).map(|(_, parent)| parent).filter(is_supervisor);
+    let (mut found, mut next) = (supervisor.map_or(vec![program], children_of), 0);
+    while let Some(&parent) = found.get(next) {
+        found.extend(children_of(parent));
+        next += 1;
+    }
+    found
 }
 
 pub(super) fn all_processes() -> impl Iterator<Item = u32> {
@@ -187,7 +210,7 @@ mod tests {
     #[test]
     fn a_search_finds_a_child_and_not_its_parent() {
         let mut child = std::process::Command::new("true").spawn().unwrap();
-        let found = search_children();
+        let found = search_children(std::process::id());
         child.wait().unwrap();
         assert!(found.contains(&child.id()) && !found.contains(&std::process::id()));
     }

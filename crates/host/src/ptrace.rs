@@ -1,24 +1,24 @@
-//! A supervisor's requests to the threads that it traces. Only its first thread makes them.
+//! Closing a descriptor in a wrapper's process, which is the only time that a supervisor traces one.
 
 use std::mem;
 
 use nix::libc::{self, c_uint};
 
 /// Says whether it worked. It fails if the thread has just been killed.
-pub(crate) fn request(request: c_uint, thread: u32, data: usize) -> bool {
+fn request(request: c_uint, thread: u32, data: usize) -> bool {
     // SAFETY: this crate's requests take a number, or the address of a thread's registers.
     unsafe { libc::syscall(libc::SYS_ptrace, request, thread, 0_usize, data) == 0 }
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) fn registers(thread: u32) -> Option<libc::user_regs_struct> {
+fn registers(thread: u32) -> Option<libc::user_regs_struct> {
     // SAFETY: it holds only numbers.
     let mut registers: libc::user_regs_struct = unsafe { mem::zeroed() };
     request(libc::PTRACE_GETREGS, thread, &raw mut registers as usize).then_some(registers)
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) fn set_registers(thread: u32, registers: &libc::user_regs_struct) -> bool {
+fn set_registers(thread: u32, registers: &libc::user_regs_struct) -> bool {
     request(libc::PTRACE_SETREGS, thread, &raw const *registers as usize)
 }
 

@@ -27,7 +27,7 @@ use tokio::io::Interest;
 
 use super::process::{children, die_with_parent};
 use super::strays::Mark;
-use super::watch::{self, BeHeard, Tracer};
+use super::watch::{self, BeHeard};
 use super::{Exec, Machine, Overlays};
 
 /// More than the kernel lets a command line and an environment have.
@@ -163,11 +163,10 @@ pub fn supervise() -> io::Result<u8> {
     let watch = node.as_mut().and_then(|node| node.watch.take());
     let Request { host, exec, mark } = frame::read(&mut &socket, REQUEST_BYTES)?;
     let (sockets, _lock) = node.map(|it| ([(it.control, CONTROL_FD), (it.listener, LISTENER_FD)], it.lock)).unzip();
-    let mut tracer = Tracer::default();
     let started = exec.overlays.as_ref().map(Overlays::put_in_place).transpose().and_then(|covers| {
-        let be_heard = match covers.filter(|_| watch::check_system().is_ok()) {
-            Some(covers) => Some(watch::listen(covers, None, &mut tracer)?),
-            None => watch.map(|host| watch::listen_for(host, &mut tracer)).transpose()?,
+        let be_heard = match covers.flatten() {
+            Some(covers) => Some(watch::listen(covers, None)?),
+            None => watch.map(watch::listen_for).transpose()?,
         };
         start(exec.command(), mark, sockets.into_iter().flatten(), be_heard)
     });
@@ -181,7 +180,7 @@ pub fn supervise() -> io::Result<u8> {
 
     let (is_node, mut has_notice, mut has_had_orphans, mut is_killed) = (_lock.is_some(), false, false, false);
     let status = loop {
-        match tracer.wait(is_killed)? {
+        match rustix::process::wait(if is_killed { WaitOptions::empty() } else { WaitOptions::NOHANG })? {
             Some((pid, status)) if pid == program => break status,
             Some(_) => {
                 has_had_orphans = true;
@@ -200,7 +199,7 @@ pub fn supervise() -> io::Result<u8> {
             is_killed = true;
         }
     };
-    drop((group, tracer));
+    drop(group);
     let status = ExitStatus::from_raw(if has_notice { Signal::TERM.as_raw() } else { status.as_raw() });
     kill_descendants(|| drop((&socket).write_all(&status.into_raw().to_ne_bytes())));
     let _ = (&socket).write_all(&[0]);

@@ -19,11 +19,12 @@ use crate::confined::{Changes, confine};
 /// A node can tell only one such child from its kernels'.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
-/// The bytes that `function` returns, which are none if its process ends early or can't be confined.
+/// The bytes that `function` returns, which are none if its process ends early or can't be confined, and whether it has
+/// done just what it would have done unconfined.
 ///
 /// It is ended at its first change of a file, unless it has `private` folders. It raises `TimeoutError` if it hangs.
 #[pyfunction]
-pub fn apart(function: &Bound<PyAny>, seconds: f64, private: Option<Vec<PathBuf>>) -> PyResult<Vec<u8>> {
+pub fn apart(function: &Bound<PyAny>, seconds: f64, private: Option<Vec<PathBuf>>) -> PyResult<(Vec<u8>, bool)> {
     let (py, changes) = (function.py(), private.as_deref().map_or(Changes::Fatal, Changes::PrivateIn));
     let _turn = loop {
         match ONE_AT_A_TIME.try_lock() {
@@ -33,7 +34,7 @@ pub fn apart(function: &Bound<PyAny>, seconds: f64, private: Option<Vec<PathBuf>
     };
     loop {
         let mut answer = File::from(memfd_create("answer", MFdFlags::MFD_CLOEXEC).map_err(std::io::Error::from)?);
-        let Some(child) = start(function, changes, &answer) else { return Ok(Vec::new()) };
+        let Some(child) = start(function, changes, &answer) else { return Ok((Vec::new(), false)) };
         let began = Instant::now();
         while !child.has_ended() && !child.is_in_the_way() {
             if began.elapsed().as_secs_f64() > seconds || is_deadlocked(child.id()) {
@@ -46,7 +47,8 @@ pub fn apart(function: &Bound<PyAny>, seconds: f64, private: Option<Vec<PathBuf>
             let mut bytes = Vec::new();
             answer.rewind()?;
             answer.read_to_end(&mut bytes)?;
-            return Ok(bytes);
+            let is_plain = bytes.pop() == Some(1);
+            return Ok((bytes, is_plain));
         }
     }
 }
@@ -65,10 +67,12 @@ fn start(function: &Bound<PyAny>, changes: Changes, mut answer: &File) -> Option
             // The kernel may open a flow of its own.
             ONE_AT_A_TIME.force_unlock();
             libc::setpgid(0, 0);
-            confine(changes, answer.as_raw_fd())?;
+            let confinement = confine(changes, answer.as_raw_fd())?;
             nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
             pyo3::ffi::PyOS_AfterFork_Child();
-            Ok(answer.write_all(&function.call0()?.extract::<Vec<u8>>()?)?)
+            let mut bytes = function.call0()?.extract::<Vec<u8>>()?;
+            bytes.push(confinement.was_not_felt().into());
+            Ok(answer.write_all(&bytes)?)
         }));
         libc::_exit(0)
     }

@@ -79,7 +79,7 @@ impl<'py> Loan<'py> {
             return Err(PyTypeError::new_err("`tiles[i] = ...` leaves the tile as it was; write `tiles[i][:] =`"));
         }
         if !self.is_repaid() {
-            // A debugger or a cycle of garbage may be all that holds one.
+            // A debugger, a traceback or a cycle of garbage may be all that holds one.
             self.py.import("ledgerline._debuggers")?.call_method0("release")?;
             self.py.import("gc")?.call_method0("collect")?;
         }

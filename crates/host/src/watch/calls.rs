@@ -1,12 +1,11 @@
 //! Hearing from the kernel of each path that a process tree names in a system call, by seccomp's notifications.
 //!
-//! The call waits for the listener and then goes on as it is. Nothing is denied, so this is no sandbox.
+//! The call waits for the listener and then goes on as it is. This is no sandbox.
 
 use std::ffi::OsStr;
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{fs, mem};
 
@@ -14,10 +13,10 @@ use ledgerline_files::follow_links;
 use nix::errno::Errno;
 use nix::libc::{self, c_long, seccomp_notif, sock_filter};
 use nix::sys::uio::{RemoteIoVec, process_vm_readv, process_vm_writev};
-use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
 
-use super::signals::{Remedy, Requests};
+use super::listener::Hear;
+use super::signals::{self, Handlers};
 
 /// What a call does to a file that is there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +29,11 @@ pub(crate) enum Act {
     Run,
     /// It may read it and write it.
     Update,
+    /// It writes, and the old bytes stay.
+    Append,
     Write,
+    /// It changes its mode, owner, times or attributes.
+    Touch,
     Remove,
     /// It gives the file another name, under which its bytes may be read.
     MoveAway,
@@ -50,22 +53,31 @@ pub(crate) struct Use {
     pub makes: bool,
     /// Whether it follows a link at the path's end.
     pub follows: bool,
+    /// The folder that stands for `/` in the path and its links, if that is another.
+    pub root: Option<PathBuf>,
 }
 
 impl Use {
     /// Whether it may change the file.
     pub fn changes(&self) -> bool {
-        self.makes || matches!(self.act, Act::Update | Act::Write | Act::Remove | Act::MoveAway)
+        self.makes
+            || matches!(self.act, Act::Update | Act::Append | Act::Write | Act::Touch | Act::Remove | Act::MoveAway)
     }
 
     /// The path without links. `target_of` reads one.
     pub fn real_path(&self, mut target_of: impl FnMut(&Path) -> Option<PathBuf>) -> PathBuf {
         let is_own = |step: &Path| step == Path::new("/proc/self") || step == Path::new("/proc/thread-self");
-        let target_of = |step: &Path| if is_own(step) { Some(self.thread.to_string().into()) } else { target_of(step) };
-        match self.path.parent().zip(self.path.file_name()).filter(|_| !self.follows) {
+        let outside = |root: &Path, path: &Path| root.join(path.strip_prefix("/").unwrap_or(path));
+        let target_of = |step: &Path| match &self.root {
+            Some(root) => target_of(&outside(root, step)),
+            None if is_own(step) => Some(self.thread.to_string().into()),
+            None => target_of(step),
+        };
+        let real = match self.path.parent().zip(self.path.file_name()).filter(|_| !self.follows) {
             Some((folder, name)) => follow_links(folder, target_of).join(name),
             None => follow_links(&self.path, target_of),
-        }
+        };
+        self.root.as_ref().map(|root| outside(root, &real)).unwrap_or(real)
     }
 }
 
@@ -75,7 +87,7 @@ enum Meaning {
     Looks(Act, Place),
     /// The same for a link itself.
     LooksAtName(Act, Place),
-    /// Its `AT_` flags say whether it follows a link. With `AT_EMPTY_PATH` it is `fstat`, and is not heard.
+    /// Its `AT_` flags say whether it follows a link. With `AT_EMPTY_PATH` and a descriptor it is `fstat`, and is not heard.
     LooksBy(Act, Place, usize),
     Opens(Place, usize),
     /// Its flags are in a structure.
@@ -85,6 +97,7 @@ enum Meaning {
     Renames(Place, Place),
     Lists,
     SetsHandler,
+    EndsHandler,
     /// It evades if it gives files another path. An overlay on a folder, as Python's trials have, doesn't.
     /// Nor does a mount that is moved on top of that.
     Mounts,
@@ -96,6 +109,7 @@ enum Meaning {
 type Place = (Option<usize>, usize);
 const PATH: Place = (None, 0);
 const AT: Place = (Some(0), 1);
+const FCHMODAT2: c_long = 452;
 const OWN_MOUNTS: &str = "had mounts of its own";
 const MOUNTS: Meaning = Meaning::Evades(OWN_MOUNTS);
 
@@ -118,7 +132,16 @@ const CALLS: &[(c_long, Meaning)] = &[
     (libc::SYS_symlinkat, Meaning::Makes((Some(1), 2))),
     (libc::SYS_renameat2, Meaning::Renames(AT, (Some(2), 3))),
     (libc::SYS_getdents64, Meaning::Lists),
+    (libc::SYS_fchmodat, Meaning::Looks(Act::Touch, AT)),
+    (FCHMODAT2, Meaning::LooksBy(Act::Touch, AT, 3)),
+    (libc::SYS_fchownat, Meaning::LooksBy(Act::Touch, AT, 4)),
+    (libc::SYS_utimensat, Meaning::LooksBy(Act::Touch, AT, 3)),
+    (libc::SYS_setxattr, Meaning::Looks(Act::Touch, PATH)),
+    (libc::SYS_lsetxattr, Meaning::LooksAtName(Act::Touch, PATH)),
+    (libc::SYS_removexattr, Meaning::Looks(Act::Touch, PATH)),
+    (libc::SYS_lremovexattr, Meaning::LooksAtName(Act::Touch, PATH)),
     (libc::SYS_rt_sigaction, Meaning::SetsHandler),
+    (libc::SYS_rt_sigreturn, Meaning::EndsHandler),
     (libc::SYS_io_uring_setup, Meaning::Evades("used io_uring")),
     (libc::SYS_open_by_handle_at, Meaning::Evades("opened a file by its handle")),
     (libc::SYS_chroot, MOUNTS),
@@ -148,6 +171,11 @@ const NATIVE: (u32, &[(c_long, Meaning)]) = (
         (libc::SYS_rename, Meaning::Renames(PATH, (None, 1))),
         (libc::SYS_renameat, Meaning::Renames(AT, (Some(2), 3))),
         (libc::SYS_getdents, Meaning::Lists),
+        (libc::SYS_chmod, Meaning::Looks(Act::Touch, PATH)),
+        (libc::SYS_chown, Meaning::Looks(Act::Touch, PATH)),
+        (libc::SYS_lchown, Meaning::LooksAtName(Act::Touch, PATH)),
+        (libc::SYS_utime, Meaning::Looks(Act::Touch, PATH)),
+        (libc::SYS_utimes, Meaning::Looks(Act::Touch, PATH)),
     ],
 );
 #[cfg(not(target_arch = "x86_64"))]
@@ -169,8 +197,16 @@ fn filter() -> Vec<sock_filter> {
     for &(number, meaning) in calls() {
         let then = match meaning {
             Meaning::LooksBy(_, _, flags) => {
-                let flags = load(mem::offset_of!(libc::seccomp_data, args) + 8 * flags);
-                vec![flags, jump(libc::BPF_JSET, libc::AT_EMPTY_PATH as u32, 0, 1), pass, tell]
+                let argument = |index: usize| load(mem::offset_of!(libc::seccomp_data, args) + 8 * index);
+                let is_here = jump(libc::BPF_JEQ, libc::AT_FDCWD as u32, 3, 0);
+                vec![
+                    argument(0),
+                    is_here,
+                    argument(flags),
+                    jump(libc::BPF_JSET, libc::AT_EMPTY_PATH as u32, 0, 1),
+                    pass,
+                    tell,
+                ]
             }
             _ => vec![tell],
         };
@@ -187,6 +223,8 @@ pub(super) fn install() -> io::Result<OwnedFd> {
     // An older one can't let a call go on, or never says that the last process has ended.
     if NATIVE.1.is_empty() || linux < vec![5, 9] {
         return Err(io::Error::other("that takes Linux 5.9 on x86-64"));
+    } else if signals::limit_for_marks().is_none() {
+        return Err(io::Error::other("that takes an unlimited `ulimit -R` or `ulimit -m`"));
     }
     let mut flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
     if linux >= vec![5, 19] {
@@ -205,57 +243,6 @@ pub(super) fn install() -> io::Result<OwnedFd> {
     Ok(unsafe { OwnedFd::from_raw_fd(listener as i32) })
 }
 
-/// Gives `hear` each use before it happens, or what the program has done to go unheard, until the last process has ended.
-pub(super) fn listen(listener: &OwnedFd, tracer: &Requests, mut hear: impl FnMut(Result<Use, &'static str>)) {
-    const SYNC_WAKE_UP: u64 = 1;
-    // SAFETY: this request takes a number. From Linux 6.6 it keeps both sides on one core.
-    unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP) };
-    loop {
-        let mut waits = [PollFd::new(listener, PollFlags::IN)];
-        if poll(&mut waits, None).is_err() {
-            continue;
-        } else if !waits[0].revents().contains(PollFlags::IN) {
-            return;
-        }
-        // SAFETY: it holds only numbers.
-        let mut told: seccomp_notif = unsafe { mem::zeroed() };
-        // SAFETY: the request fills a structure of this type. It fails if the caller has been interrupted or killed.
-        if unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut told) } != 0 {
-            continue;
-        }
-        // SAFETY: the request reads one number.
-        let waits = || unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &told.id) == 0 };
-        let call = Call { thread: told.pid, args: told.data.args };
-        let meaning = meaning_of(told.data.nr).filter(|_| told.data.arch == NATIVE.0);
-        if matches!(meaning, Some(Meaning::SetsHandler)) {
-            _ = call.make_handler_harmless(tracer, waits);
-        }
-        match call.uses(meaning.unwrap_or(Meaning::Evades("ran 32-bit code"))) {
-            Ok(uses) => uses.into_iter().map(Ok).for_each(&mut hear),
-            Err(Unheard::Evaded(how)) if waits() => hear(Err(how)),
-            Err(_) => {}
-        }
-        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-        let answer = libc::seccomp_notif_resp { id: told.id, val: 0, error: 0, flags };
-        // SAFETY: the request reads a structure of this type.
-        unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
-    }
-}
-
-/// Whether the listener is all that this call can have waited for. To open a pipe waits for its other end too.
-#[cfg(target_arch = "x86_64")]
-pub(super) fn waits_only_to_be_heard(thread: u32, number: i32, args: [u64; 6]) -> bool {
-    let is_pipe = |path: PathBuf| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo());
-    meaning_of(number).is_some_and(|meaning| match meaning {
-        Meaning::Opens(place, _) | Meaning::OpensBy(place, _) => !Call { thread, args }.path(place).is_ok_and(is_pipe),
-        _ => true,
-    })
-}
-
-fn meaning_of(number: i32) -> Option<Meaning> {
-    calls().find(|(known, _)| *known == c_long::from(number)).map(|(_, meaning)| *meaning)
-}
-
 enum Unheard {
     /// The call will fail for its arguments, and learn nothing.
     Void,
@@ -271,22 +258,58 @@ impl From<io::Error> for Unheard {
     }
 }
 
-struct Call {
-    thread: u32,
-    args: [u64; 6],
+/// A system call that waits.
+#[derive(Clone, Copy)]
+pub(super) struct Call {
+    pub thread: u32,
+    pub number: c_long,
+    pub args: [u64; 6],
 }
 
 impl Call {
+    pub fn of(told: &seccomp_notif) -> Self {
+        let number = if told.data.arch == NATIVE.0 { told.data.nr.into() } else { FOREIGN_NUMBERS.into() };
+        Self { thread: told.pid, number, args: told.data.args }
+    }
+
+    fn meaning(&self) -> Option<Meaning> {
+        calls().find(|(known, _)| *known == self.number).map(|(_, meaning)| *meaning)
+    }
+
+    /// Does all that must come before the call. `waits` says whether the caller still does.
+    pub fn tell(&self, hear: &impl Hear, handlers: &Handlers, waits: impl Fn() -> bool) -> Result<(), Errno> {
+        let meaning = self.meaning().unwrap_or(Meaning::Evades("ran 32-bit code"));
+        _ = match meaning {
+            Meaning::SetsHandler => handlers.set(self, &waits),
+            Meaning::EndsHandler => signals::end_handler(self, &waits),
+            _ => Ok(()),
+        };
+        match self.uses(meaning) {
+            Ok(uses) => uses.into_iter().map(Ok).try_for_each(hear),
+            Err(Unheard::Evaded(how)) if waits() => hear(Err(how)),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// The path that it opens, if any.
+    pub fn opened(&self) -> Option<PathBuf> {
+        match self.meaning()? {
+            Meaning::Opens(place, _) | Meaning::OpensBy(place, _) => self.path(place).ok(),
+            _ => None,
+        }
+    }
+
     fn uses(&self, meaning: Meaning) -> Result<Vec<Use>, Unheard> {
         let args = self.args;
-        let used = |path, act, makes, follows| Use { thread: self.thread, path, act, makes, follows };
+        let used = |path, act, makes, follows| Use { thread: self.thread, path, act, makes, follows, root: None };
         let opened = |place: Place, flags: i32| -> Result<_, Unheard> {
             let has = |all| flags & all == all;
             let is_new = has(libc::O_CREAT | libc::O_EXCL);
             let act = match flags & libc::O_ACCMODE {
-                _ if has(libc::O_DIRECTORY) && self.number(args[place.1])? as u8 == b'/' => Act::Enter,
+                _ if has(libc::O_DIRECTORY) && self.read(args[place.1], &mut [0])? == b"/" => Act::Enter,
                 _ if is_new || has(libc::O_PATH) || has(libc::O_DIRECTORY) => Act::Find,
-                mode if mode == libc::O_WRONLY || has(libc::O_TRUNC) => Act::Write,
+                _ if has(libc::O_TRUNC) => Act::Write,
+                libc::O_WRONLY => Act::Append,
                 libc::O_RDONLY => Act::Read,
                 _ => Act::Update,
             };
@@ -299,7 +322,13 @@ impl Call {
                 used(self.path(place)?, act, false, args[flags] as i32 & libc::AT_SYMLINK_NOFOLLOW == 0)
             }
             Meaning::Opens(place, flags) => opened(place, args[flags] as i32)?,
-            Meaning::OpensBy(place, how) => opened(place, self.number(args[how])? as i32)?,
+            Meaning::OpensBy(place, how) => match self.words(args[how])? {
+                [flags, _, resolve] if resolve & libc::RESOLVE_IN_ROOT == 0 => opened(place, flags as i32)?,
+                [flags, ..] => {
+                    let (root, path) = (self.folder(args[0] as i32)?, Path::new("/").join(self.text(args[place.1])?));
+                    Use { path, root: Some(root), ..opened(place, flags as i32)? }
+                }
+            },
             Meaning::Makes(place) => used(self.path(place)?, Act::Find, true, false),
             Meaning::Links(from, to) => {
                 let from = self.path(from).map(|from| used(from, Act::Measure, false, false));
@@ -310,7 +339,7 @@ impl Call {
                 return Ok(vec![from, used(self.path(to)?, Act::Write, true, false)]);
             }
             Meaning::Lists => used(self.folder(args[0] as i32)?, Act::List, false, true),
-            Meaning::SetsHandler => return Ok(Vec::new()),
+            Meaning::SetsHandler | Meaning::EndsHandler => return Ok(Vec::new()),
             Meaning::Mounts if args[3] & (libc::MS_BIND | libc::MS_MOVE) == 0 => return Ok(Vec::new()),
             Meaning::Mounts => {
                 let real = |place| {
@@ -322,37 +351,27 @@ impl Call {
         }])
     }
 
-    /// Sees to it that the handler which this call sets fails no call that waits for the listener.
-    fn make_handler_harmless(&self, tracer: &Requests, waits: impl Fn() -> bool) -> io::Result<()> {
-        let (remedy, action) = (Remedy::for_signal(self.args[0] as i32), self.args[1]);
-        if action == 0 || matches!(remedy, Remedy::None) {
-            return Ok(());
-        }
-        let (handler, flags) = (self.number(action)? as usize, self.number(action + 8)?);
-        let interrupts = handler > libc::SIG_IGN && flags & libc::SA_RESTART as u64 == 0;
-        if interrupts && waits() && !(matches!(remedy, Remedy::Trace) && tracer.trace(self.thread)) {
-            let flags = (flags | libc::SA_RESTART as u64).to_ne_bytes();
-            let there = RemoteIoVec { base: action as usize + 8, len: 8 };
-            process_vm_writev(self.process(), &[IoSlice::new(&flags)], &[there])?;
-        }
-        Ok(())
-    }
-
     fn process(&self) -> nix::unistd::Pid {
         nix::unistd::Pid::from_raw(self.thread as i32)
     }
 
     /// Reads the caller's memory, as far as it is mapped.
-    fn read<'a>(&self, address: u64, into: &'a mut [u8]) -> io::Result<&'a [u8]> {
+    pub fn read<'a>(&self, address: u64, into: &'a mut [u8]) -> io::Result<&'a [u8]> {
         let there = RemoteIoVec { base: address as usize, len: into.len() };
         let count = process_vm_readv(self.process(), &mut [IoSliceMut::new(into)], &[there])?;
         Ok(&into[..count])
     }
 
-    fn number(&self, address: u64) -> io::Result<u64> {
-        let mut bytes = [0; 8];
-        self.read(address, &mut bytes)?;
-        Ok(u64::from_ne_bytes(bytes))
+    pub fn words<const N: usize>(&self, address: u64) -> io::Result<[u64; N]> {
+        let mut bytes = [[0; 8]; N];
+        self.read(address, bytes.as_flattened_mut())?;
+        Ok(bytes.map(u64::from_ne_bytes))
+    }
+
+    pub fn write(&self, address: u64, words: &[u64]) -> io::Result<()> {
+        let bytes = Vec::from_iter(words.iter().flat_map(|it| it.to_ne_bytes()));
+        let there = RemoteIoVec { base: address as usize, len: bytes.len() };
+        Ok(process_vm_writev(self.process(), &[IoSlice::new(&bytes)], &[there]).map(drop)?)
     }
 
     fn folder(&self, descriptor: i32) -> io::Result<PathBuf> {
@@ -362,14 +381,18 @@ impl Call {
         })
     }
 
-    fn path(&self, (folder, path): Place) -> Result<PathBuf, Unheard> {
-        let (args, mut bytes) = (self.args, [0; libc::PATH_MAX as usize]);
-        let bytes = self.read(args[path], &mut bytes)?;
+    fn text(&self, address: u64) -> Result<PathBuf, Unheard> {
+        let mut bytes = [0; libc::PATH_MAX as usize];
+        let bytes = self.read(address, &mut bytes)?;
         let length = memchr::memchr(0, bytes).filter(|length| *length > 0).ok_or(Unheard::Void)?;
-        let path = Path::new(OsStr::from_bytes(&bytes[..length]));
+        Ok(OsStr::from_bytes(&bytes[..length]).into())
+    }
+
+    fn path(&self, (folder, path): Place) -> Result<PathBuf, Unheard> {
+        let path = self.text(self.args[path])?;
         if path.is_absolute() {
-            return Ok(path.into());
+            return Ok(path);
         }
-        Ok(self.folder(folder.map_or(libc::AT_FDCWD, |folder| args[folder] as i32))?.join(path))
+        Ok(self.folder(folder.map_or(libc::AT_FDCWD, |folder| self.args[folder] as i32))?.join(path))
     }
 }

@@ -2,13 +2,15 @@
 //! resume can be refused if any of it has changed. The README of the crate `local` has the rule.
 
 mod calls;
+mod listener;
 mod notes;
+mod rule;
 mod searches;
 mod sightings;
 mod signals;
 mod surroundings;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -19,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Barrier};
 
 use ledgerline_core::control::FileRead;
-use ledgerline_files::{about, if_present};
+use ledgerline_files::{about, if_present, times_show_writes};
 use ledgerline_wire::{descriptors, frame};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
@@ -27,20 +29,22 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use self::calls::install;
 pub(crate) use self::calls::{Act, Use};
+pub(crate) use self::listener::Hear;
 pub use self::notes::Changes;
 use self::notes::{Bytes, Note, Notes};
+use self::rule::Step;
 use self::searches::Searches;
 use self::sightings::{Found, Log, Lookout, Sighting};
-pub(crate) use self::signals::Tracer;
 pub use self::surroundings::Surroundings;
 use crate::disk;
 
 /// A submitted run whose environment has this is not watched.
 pub const UNWATCHED_ENV: &str = "LEDGERLINE_UNWATCHED";
 const UNWATCHED: &str = "was not watched";
-/// A larger file counts by its length and times, and so does any once a command has hashed the second figure.
+/// A larger file counts by its length and times, and so does any once `run` has hashed the second figure.
 const HASHED_FILE_BYTES: u64 = 64 << 20;
 const HASHED_BYTES: u64 = 1 << 30;
+const PASSING_FOLDERS: usize = 1 << 10;
 
 /// Says why programs can't be watched on this machine, if so.
 pub fn check_system() -> io::Result<()> {
@@ -52,28 +56,29 @@ pub fn check_system() -> io::Result<()> {
 pub(crate) type BeHeard = Box<dyn Fn() -> io::Result<()> + Send + Sync>;
 
 /// Begins a supervisor's listening, for the `host` at the other end of [`Watch::socket`].
-pub(crate) fn listen_for(host: OwnedFd, tracer: &mut Tracer) -> io::Result<BeHeard> {
+pub(crate) fn listen_for(host: OwnedFd) -> io::Result<BeHeard> {
     let host = UnixStream::from(host);
     let log = descriptors::receive(&host)?.pop().ok_or(io::ErrorKind::UnexpectedEof)?;
-    let mut witness = Lookout::new(frame::read(&mut &host, usize::MAX)?, log.into(), host.try_clone()?);
-    listen(move |heard| witness.hear(heard), Some(host), tracer)
+    let lookout = Lookout::new(frame::read(&mut &host, usize::MAX)?, log.into(), host.try_clone()?);
+    let hear = move |heard: Result<Use, &'static str>| {
+        lookout.hear(heard);
+        Ok(())
+    };
+    listen(hear, Some(host))
 }
 
 /// Starts the thread that listens. When this returns, it holds no lock until the program has started. A `keeper` gets
 /// a copy of the listener.
-pub(crate) fn listen(
-    hear: impl FnMut(Result<Use, &'static str>) + Send + 'static,
-    keeper: Option<UnixStream>,
-    tracer: &mut Tracer,
-) -> io::Result<BeHeard> {
-    let ((ours, programs), requests, started) = (UnixStream::pair()?, tracer.requests(), Arc::new(Barrier::new(2)));
+pub(crate) fn listen(hear: impl Hear, keeper: Option<UnixStream>) -> io::Result<BeHeard> {
+    let ((ours, programs), started) = (UnixStream::pair()?, Arc::new(Barrier::new(2)));
     let has_started = started.clone();
     std::thread::Builder::new().name("watch".into()).spawn(move || {
         // A limit on the size of files holds for the log too.
         _ = SigSet::from(Signal::SIGXFSZ).thread_block();
         has_started.wait();
-        let listener = descriptors::receive(ours).unwrap_or_default().pop();
-        listener.inspect(|listener| calls::listen(listener, &requests, hear));
+        if let Some(kernel) = descriptors::receive(ours).unwrap_or_default().pop() {
+            listener::listen(kernel, hear);
+        }
     })?;
     started.wait();
     Ok(Box::new(move || {
@@ -109,6 +114,20 @@ struct State {
     strangers: HashSet<PathBuf>,
     opened_stranger: Option<PathBuf>,
     hashed_bytes: u64,
+    /// For a coordinator, the files that were measured. Their times may differ between machines, so their bytes count.
+    measured: HashMap<OsString, Bytes>,
+    /// The folders of its own that the program has asked to remove since the notes were last tidied.
+    passing: Vec<OsString>,
+}
+
+impl State {
+    fn tidy(&mut self) {
+        for folder in self.passing.drain(..).filter(|it| Path::new(it).symlink_metadata().is_err()) {
+            self.notes.listings.remove(&folder);
+            self.searches.forget(&mut self.notes.searched, &folder);
+        }
+        self.notes.tidy();
+    }
 }
 
 impl Watch {
@@ -135,7 +154,7 @@ impl Watch {
         let written = if_present(fs::read(list_of_written(&store))).map_err(about(&store))?.unwrap_or_default();
         for path in written.split_inclusive(|&byte| byte == 0).filter_map(|path| path.strip_suffix(&[0])) {
             let note = notes.files.entry(std::ffi::OsStr::from_bytes(path).into()).or_insert(Note::Absent);
-            *note = if note.is_input() { note.clone() } else { Note::Own(None) };
+            *note = if note.is_input() || *note == Note::Appended { note.clone() } else { Note::Own(None) };
         }
         let (mut changes, mut strangers) = (notes.move_to(&around, variables), HashSet::new());
         let logs = Vec::from_iter([1, 2].iter().flat_map(|it| fs::read_link(format!("/proc/self/fd/{it}"))));
@@ -176,8 +195,10 @@ impl Watch {
                  folder: {path}. Undo the change, or start anew. If it makes no difference to the saved work, add --output {path}"
             )));
         }
-        state.notes.tidy();
-        let Some(store) = &self.0.store else { return Ok(state.notes.for_coordinator(&self.0.around)) };
+        state.tidy();
+        let Some(store) = &self.0.store else {
+            return Ok(state.notes.for_coordinator(&self.0.around, &state.measured));
+        };
         if !state.is_stored {
             disk::store(store, &state.notes)?;
             (state.is_stored, state.written) = (true, File::create(list_of_written(store)).ok());
@@ -219,7 +240,7 @@ impl Watcher {
             let notes = &mut state.notes;
             let is_news = match sighting {
                 Sighting::Path { path, act, makes, found } => {
-                    self.note(state, path.as_ref(), act, makes, found);
+                    self.note(state, path.as_ref(), &Step { act, makes, found: found.as_ref() });
                     continue;
                 }
                 Sighting::Listing { folder, names, searcher } => {
@@ -235,48 +256,21 @@ impl Watcher {
             };
             state.is_stored &= !is_news;
         }
+        // A run may have no saves. Tidying looks at all notes, so it waits until there is much to gain.
+        if state.passing.len() > PASSING_FOLDERS.max(state.notes.files.len() / 16) {
+            state.tidy();
+        }
         Ok(())
     }
 
-    /// The first use of a path decides what it is to the run.
-    fn note(&self, state: &mut State, path: &Path, act: Act, makes: bool, found: Option<Found>) {
+    fn note(&self, state: &mut State, path: &Path, step: &Step) {
         let old = state.notes.files.get(path.as_os_str()).cloned();
         let in_own_folder = || {
             let mut folders = path.ancestors().skip(1);
             folders.any(|it| state.notes.files.get(it.as_os_str()).is_some_and(Note::is_own))
         };
-        let file = if let Some(Found::File(bytes)) = &found { Some(bytes) } else { None };
-        let is_opened = file.is_some() && matches!(act, Act::Read | Act::Update);
-        let is_written = if found.is_some() { act == Act::Write } else { makes };
-        let mut new = match (&old, file) {
-            (Some(Note::Input(bytes) | Note::Own(Some(bytes))), Some(file))
-                if act == Act::Read && bytes.is_untouched(file) =>
-            {
-                return;
-            }
-            (Some(Note::Input(bytes)), Some(file)) if is_opened && !bytes.is_untouched(file) => {
-                let mut bytes = *bytes;
-                if bytes.hold(path, file) { Note::Input(bytes) } else { Note::Mixed }
-            }
-            (Some(Note::Input(_) | Note::Mixed), _) => return,
-            _ if is_written => Note::Own(None),
-            (Some(Note::MovedAway), _) => return,
-            (None | Some(Note::Present | Note::Measured(_)), Some(_)) if act == Act::MoveAway && !in_own_folder() => {
-                Note::MovedAway
-            }
-            _ if matches!(act, Act::Remove | Act::MoveAway) && found.is_some() => Note::Removed,
-            (Some(Note::Own(_) | Note::Removed), Some(file)) if is_opened => {
-                Note::Own((act == Act::Read).then_some(*file))
-            }
-            (None, Some(file)) if in_own_folder() => Note::Own((act == Act::Read).then_some(*file)),
-            (None | Some(Note::Present | Note::Measured(_)), Some(file)) if is_opened => Note::Input(*file),
-            (None | Some(Note::Present), Some(file)) if act == Act::Measure => Note::Measured(file.date),
-            (Some(_), _) => return,
-            (None, _) if found.is_none() => Note::Absent,
-            (None, _) if in_own_folder() => Note::Own(None),
-            (None, _) if let Some(Found::Link(target)) = &found => Note::Link(target.clone()),
-            (None, _) => Note::Present,
-        };
+        let again = |mut bytes: Bytes, now: &Bytes| bytes.hold(path, now).then_some(bytes);
+        let Some(mut new) = step.after(old.as_ref(), in_own_folder, again) else { return };
         if old.as_ref() == Some(&new) {
             return;
         }
@@ -287,14 +281,29 @@ impl Watcher {
         if new.is_own() && !matches!(old, Some(Note::Own(None) | Note::Removed)) {
             self.list_as_written(state, path);
         }
-        if let Note::Input(bytes @ Bytes { hash: None, .. }) | Note::Own(Some(bytes)) = &mut new
-            && bytes.date.0 <= HASHED_FILE_BYTES.min(HASHED_BYTES - state.hashed_bytes)
-        {
-            state.hashed_bytes += bytes.date.0;
-            bytes.hash = bytes.hash_at(path);
+        match (&mut new, step.found) {
+            (Note::Input(bytes @ Bytes { hash: None, .. }), _) => self.hash(state, path, bytes, true),
+            (Note::Own(Some(bytes)), _) if self.store.is_some() => self.hash(state, path, bytes, false),
+            (Note::Measured(_), Some(&Found::File(mut bytes))) if self.store.is_none() => {
+                self.hash(state, path, &mut bytes, true);
+                state.measured.insert(path.into(), bytes);
+            }
+            (Note::Removed, Some(Found::Other)) if matches!(old, Some(Note::Own(_))) => state.passing.push(path.into()),
+            _ => {}
         }
         state.notes.files.insert(path.into(), new);
         state.is_stored = false;
+    }
+
+    /// Gives the bytes their hash, if the file is small, or if it `is_input` and its times can't stand for them.
+    fn hash(&self, state: &mut State, path: &Path, bytes: &mut Bytes, is_input: bool) {
+        // Each try on a cluster must choose alike for a file, so there all that a coordinator can hold are hashed.
+        let budget = if self.store.is_some() { HASHED_BYTES } else { HASHED_FILE_BYTES * FileRead::MOST as u64 };
+        let is_small = bytes.date.0 <= HASHED_FILE_BYTES.min(budget - state.hashed_bytes);
+        state.hashed_bytes += if is_small { bytes.date.0 } else { 0 };
+        if is_small || is_input && File::open(path).is_ok_and(|file| !times_show_writes(&file)) {
+            bytes.hash = bytes.hash_at(path);
+        }
     }
 
     /// If this is lost, a resume takes the program's writing for another's, and is refused.

@@ -1,15 +1,15 @@
 //! How a run has found each path, and whether it is still so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, mem};
 
 use ledgerline_core::control::{FileRead, FileVersion};
-use ledgerline_files::{hash_file, resolved};
+use ledgerline_files::{hash_file, resolved, times_show_writes};
 use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
@@ -51,6 +51,11 @@ impl Bytes {
         let holds = self.hash.map_or(self.is_untouched(now), has_hash);
         holds.then(|| *self = Self { hash: self.hash, ..*now }).is_some()
     }
+
+    fn version(&self) -> FileVersion {
+        // Records of 0.6.1 have dates in this form.
+        self.hash.map_or_else(|| FileVersion::Date(hash_of(&(2_u8, self.date))), FileVersion::Contents)
+    }
 }
 
 /// What the program knows of a path.
@@ -68,13 +73,15 @@ pub(super) enum Note {
     /// The program has made or written it. If it has since read it, it must stay as it was then, or go.
     Own(Option<Bytes>),
     Removed,
-    /// The program has renamed a file that it had not made. It would take a new one too, so the name must stay free.
+    /// The program has renamed something that it had not made. It would take a new one too, so the name must stay free.
     MovedAway,
+    /// The program has only written to a file that it had not made. If it reads that later, it is an input.
+    Appended,
 }
 
 impl Note {
     pub fn is_own(&self) -> bool {
-        matches!(self, Self::Own(_) | Self::Removed | Self::MovedAway)
+        matches!(self, Self::Own(_) | Self::Removed | Self::MovedAway | Self::Appended)
     }
 
     pub fn is_input(&self) -> bool {
@@ -83,25 +90,31 @@ impl Note {
 
     fn holds(&mut self, path: &Path) -> bool {
         match (self, fs::symlink_metadata(path).ok().as_ref().map(Bytes::of)) {
-            (Self::Own(None) | Self::Removed, _) | (Self::Absent | Self::Own(_) | Self::MovedAway, None) => true,
+            (Self::Own(None) | Self::Removed | Self::Appended, _)
+            | (Self::Absent | Self::Own(_) | Self::MovedAway, None) => true,
             (Self::Absent | Self::Mixed | Self::MovedAway, _) | (_, None) => false,
             (Self::Present, Some(_)) => true,
             (Self::Measured(then), Some(now)) => *then == now.date,
             (Self::Link(target), Some(_)) => fs::read_link(path).is_ok_and(|now| now == *target),
+            (Self::Input(Bytes { hash: None, .. }), _)
+                if !(path.is_file() && File::open(path).is_ok_and(|it| times_show_writes(&it))) =>
+            {
+                false
+            }
             (Self::Input(bytes) | Self::Own(Some(bytes)), Some(now)) => bytes.hold(path, &now),
         }
     }
 
-    fn version(&self) -> FileVersion {
-        // Records of 0.6.1 have dates in this form.
-        let dated = |date: &Date| FileVersion::Date(hash_of(&(2_u8, date)));
+    /// `measured` has its bytes, if only its length or time was asked for.
+    fn version(&self, measured: Option<&Bytes>) -> FileVersion {
         match self {
             Self::Absent => FileVersion::Absent,
-            Self::Present | Self::Measured(_) => FileVersion::Present,
+            Self::Present => FileVersion::Present,
+            Self::Measured(_) => measured.map_or(FileVersion::Unknown, Bytes::version),
             Self::Link(target) => FileVersion::Contents(hash_of(target)),
-            Self::Input(bytes) => bytes.hash.map_or_else(|| dated(&bytes.date), FileVersion::Contents),
+            Self::Input(bytes) => bytes.version(),
             Self::Mixed => FileVersion::Unknown,
-            Self::Own(_) | Self::Removed | Self::MovedAway => FileVersion::Any,
+            Self::Own(_) | Self::Removed | Self::MovedAway | Self::Appended => FileVersion::Any,
         }
     }
 }
@@ -119,7 +132,8 @@ pub(super) fn names_in(folder: &Path) -> BTreeSet<OsString> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.file_name()).collect()
 }
 
-/// What a save's work may have come from. A change of its form needs another file name.
+/// What a save's work may have come from. A change of its form needs another file name, but a [`Note`] may get
+/// a new last variant, which an earlier release refuses to read.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Notes {
     pub working_folder: OsString,
@@ -244,7 +258,7 @@ impl Notes {
     }
 
     /// The same for a coordinator, which sees no folder and has little room.
-    pub fn for_coordinator(&self, around: &Surroundings) -> Vec<FileRead> {
+    pub fn for_coordinator(&self, around: &Surroundings, measured: &HashMap<OsString, Bytes>) -> Vec<FileRead> {
         let read = |path: &Path, version| FileRead { path: path.to_string_lossy().into(), version };
         let mut kinds = BTreeMap::<_, BTreeSet<_>>::new();
         for (folder, names) in &self.listings {
@@ -269,7 +283,7 @@ impl Notes {
                 all.push(read(&path, if is_own { FileVersion::Any } else { version }));
             }
         }
-        all.extend(self.files.iter().map(|(path, note)| read(path.as_ref(), note.version())));
+        all.extend(self.files.iter().map(|(path, note)| read(path.as_ref(), note.version(measured.get(path)))));
         all.sort_by_key(|file| file.version == FileVersion::Any);
         let rest = all.split_off(all.len().min(FileRead::MOST));
         let rest =

@@ -17,6 +17,11 @@ impl Searches {
         is_new
     }
 
+    pub fn forget(&mut self, searched: &mut BTreeSet<OsString>, folder: &OsString) {
+        searched.remove(folder);
+        self.0.remove(folder);
+    }
+
     /// Takes back a thread's listings, or lets them stand for good. Says whether fewer folders are `searched` now.
     pub fn turn(&mut self, searched: &mut BTreeSet<OsString>, thread: u32, takes_back: bool) -> bool {
         let before = searched.len();

@@ -4,7 +4,7 @@
 //! host that is paused holds up no program.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ledgerline_files::resolved;
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, MemfdFlags, OFlags};
 use rustix::net::RecvFlags;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,9 @@ const REMEMBERED: usize = 1 << 14;
 /// is about to list for an import.
 const STARTED: &str = ".ledgerline-started";
 const IMPORT: &str = ".ledgerline-import";
+/// Linux reads this much of a program to find its interpreter, which may be a script too, and so on this many times.
+const FIRST_LINE_BYTES: u64 = 256;
+const MOST_INTERPRETERS: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Sighting {
@@ -108,11 +112,15 @@ enum Step {
     Opened(PathBuf),
 }
 
-/// A supervisor's end.
+/// A supervisor's end. It looks at no file while it holds its lock.
 pub(super) struct Lookout {
     around: Surroundings,
     /// The working folder, the temporary one and those above them. They are there, wherever the run goes on.
     given: HashSet<PathBuf>,
+    teller: Mutex<Teller>,
+}
+
+struct Teller {
     log: File,
     /// The host answers each byte once it has read the log, and then reads on.
     host: UnixStream,
@@ -130,55 +138,70 @@ impl Lookout {
         let temporary = resolved(&std::env::temp_dir());
         let given = around.working_folder.ancestors().chain(temporary.ancestors()).map(Into::into).collect();
         let (told, listed, steps) = Default::default();
-        Self { around, given, log, host, is_answered: true, is_late: false, told, count: 0, listed, steps }
+        let teller = Teller { log, host, is_answered: true, is_late: false, told, count: 0, listed, steps }.into();
+        Self { around, given, teller }
     }
 
     /// The call goes on when this returns.
-    pub fn hear(&mut self, heard: Result<Use, &'static str>) {
-        let used @ Use { thread, act, makes, .. } = match heard {
+    pub fn hear(&self, heard: Result<Use, &'static str>) {
+        let mut used @ Use { thread, act, .. } = match heard {
             Ok(used) => used,
-            Err(how) => return self.tell(&Sighting::Evasion(how.into()), false),
+            Err(how) => return self.teller.lock().tell(&Sighting::Evasion(how.into()), false),
         };
-        if let Some(name) = used.path.file_name().filter(|_| act == Act::Run) {
-            self.tell(&Sighting::Command(name.into()), false);
-        }
         if act == Act::Run || used.path.ends_with(STARTED) {
-            // What follows a turn is no repeat of what came before.
-            (self.told, self.listed) = Default::default();
-            self.tell(&Sighting::Turn { thread, has_started_python: act != Act::Run }, false);
-        }
-        let path = used.real_path(|step| fs::read_link(step).ok().inspect(|_| self.see(step, Act::Find, false, false)));
-        // A descriptor's link may lead to a file that has no name.
-        if path.as_os_str().as_bytes().ends_with(b" (deleted)") {
-            return;
-        }
-        // Python reads a module's compiled form in place of a source that it has measured.
-        let is_read = act == Act::Run || act == Act::Measure && is_python(&path);
-        self.see(&path, if is_read { Act::Read } else { act }, makes, used.changes());
-        self.follow(thread, path, act);
-    }
-
-    /// An import says so, opens the folder and lists it, with no call between. Any other listing is a search.
-    fn follow(&mut self, thread: u32, path: PathBuf, act: Act) {
-        let next = match (self.steps.remove(&thread), act) {
-            (_, Act::Find) if path.ends_with(IMPORT) => path.parent().map(|folder| Step::Announced(folder.into())),
-            (Some(Step::Announced(last)), Act::Enter | Act::Find) if last == path => Some(Step::Opened(path)),
-            (last, Act::List) => {
-                let searcher = (last != Some(Step::Opened(path.clone()))).then_some(thread);
-                if !self.around.leaves_out(&path) && self.listed.insert((path.clone(), searcher)) {
-                    self.tell(&Sighting::Listing { names: names_in(&path), folder: path.into(), searcher }, false);
-                }
-                last
+            let mut teller = self.teller.lock();
+            if let Some(name) = used.path.file_name().filter(|_| act == Act::Run) {
+                teller.tell(&Sighting::Command(name.into()), false);
             }
-            _ => None,
-        };
-        if self.steps.len().max(self.listed.len()) >= REMEMBERED {
-            (self.steps, self.listed) = Default::default();
+            // What follows a turn is no repeat of what came before.
+            (teller.told, teller.listed) = Default::default();
+            teller.tell(&Sighting::Turn { thread, has_started_python: act != Act::Run }, false);
         }
-        self.steps.extend(next.map(|next| (thread, next)));
+        let Some(mut path) = self.look(&used) else { return };
+        let listing = self.teller.lock().follow(thread, &path, act);
+        if let Some(searcher) = listing.filter(|_| !self.around.leaves_out(&path)) {
+            return self.list(path, searcher);
+        }
+        // Linux loads a script's interpreter with no further call.
+        for _ in (0..MOST_INTERPRETERS).take_while(|_| act == Act::Run) {
+            let Some(interpreter) = interpreter_of(&path, thread) else { return };
+            used = Use { path: interpreter, ..used };
+            let Some(real) = self.look(&used) else { return };
+            path = real;
+        }
     }
 
-    fn see(&mut self, path: &Path, act: Act, makes: bool, changes: bool) {
+    /// Tells of the path and of the links on the way. Returns the real one, unless the file has no name.
+    fn look(&self, used: &Use) -> Option<PathBuf> {
+        let mut is_nameless = false;
+        let path = used.real_path(|step| {
+            let target = fs::read_link(step).ok()?;
+            self.see(step, Act::Find, false, false);
+            is_nameless |= step.starts_with("/proc") && step.metadata().is_ok_and(|it| it.nlink() == 0);
+            Some(target)
+        });
+        let act = match used.act {
+            _ if is_nameless => return None,
+            Act::Run => Act::Read,
+            // Python reads a module's compiled form in place of a source that it has measured.
+            Act::Measure if is_python(&path) => Act::Read,
+            act => act,
+        };
+        self.see(&path, act, used.makes, used.changes());
+        Some(path)
+    }
+
+    fn list(&self, folder: PathBuf, searcher: Option<u32>) {
+        let listed = (folder.clone(), searcher);
+        if !self.teller.lock().listed.contains(&listed) {
+            let listing = Sighting::Listing { names: names_in(&folder), folder: folder.into(), searcher };
+            let mut teller = self.teller.lock();
+            teller.tell(&listing, false);
+            teller.listed.insert(listed);
+        }
+    }
+
+    fn see(&self, path: &Path, act: Act, makes: bool, changes: bool) {
         if self.around.leaves_out(path) || self.given.contains(path) {
             return;
         }
@@ -186,7 +209,37 @@ impl Lookout {
         if let Some(folder) = path.parent().filter(|it| found.is_none() && it.symlink_metadata().is_err()) {
             return self.see(folder, Act::Find, false, false);
         }
-        self.tell(&Sighting::Path { path: path.into(), act, makes, found }, changes);
+        self.teller.lock().tell(&Sighting::Path { path: path.into(), act, makes, found }, changes);
+    }
+}
+
+/// What a script's `#!` line names.
+fn interpreter_of(script: &Path, thread: u32) -> Option<PathBuf> {
+    let mut start = Vec::new();
+    script.is_file().then(|| File::open(script).ok())??.take(FIRST_LINE_BYTES).read_to_end(&mut start).ok()?;
+    let line = start.strip_prefix(b"#!")?.split(|&it| it == b'\n').next()?;
+    let name = line.split(|it| b" \t\0".contains(it)).find(|word| !word.is_empty())?;
+    Some(Path::new(&format!("/proc/{thread}/cwd")).join(OsStr::from_bytes(name)))
+}
+
+impl Teller {
+    /// An import says so, opens the folder and lists it, with no call between. Any other listing is a search.
+    ///
+    /// For a listing, this returns its searcher.
+    fn follow(&mut self, thread: u32, path: &Path, act: Act) -> Option<Option<u32>> {
+        let last = self.steps.remove(&thread);
+        let listing = (act == Act::List).then(|| (last != Some(Step::Opened(path.into()))).then_some(thread));
+        let next = match (last, act) {
+            (_, Act::Find) if path.ends_with(IMPORT) => path.parent().map(|folder| Step::Announced(folder.into())),
+            (Some(Step::Announced(last)), Act::Enter | Act::Find) if last == path => Some(Step::Opened(last)),
+            (last, Act::List) => last,
+            _ => None,
+        };
+        if self.steps.len().max(self.listed.len()) >= REMEMBERED {
+            (self.steps, self.listed) = Default::default();
+        }
+        self.steps.extend(next.map(|next| (thread, next)));
+        listing
     }
 
     fn tell(&mut self, sighting: &Sighting, changes: bool) {

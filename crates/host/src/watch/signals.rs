@@ -1,138 +1,150 @@
-//! Keeps a signal from failing a call that only waits for the listener.
+//! Makes a signal do to each call what it would do unwatched, with no process traced.
 //!
-//! The kernel takes that wait for a blocked call, so `stat` could fail with `EINTR`, and `exists` would say no. Most handlers
-//! simply get `SA_RESTART`. But an alarm must still break off a `read`. So a process that sets such a handler is traced
-//! until its next `exec`, and each of its signals restarts the heard calls alone. `journal/hearing-what-a-program-opens.md` has the other ways.
+//! The kernel takes the wait for the listener for a blocked call, so `stat` could fail with `EINTR`, and `exists` would say no.
+//! So every handler gets `SA_RESTART` as it is set. When one returns that was set without it, and the call to be restarted
+//! is one that really waits, such as a `read` of a pipe, that call gets its `EINTR` after all.
+//! `journal/signals-under-the-watch.md` has the other ways.
 
-use std::collections::HashSet;
-use std::sync::mpsc;
-use std::{fs, io, mem};
+use std::collections::HashMap;
+use std::os::unix::fs::FileTypeExt;
+use std::{fs, io};
 
-use nix::errno::Errno;
-use nix::libc;
-use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
+use nix::libc::{self, c_long};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 
-use crate::process::{children, tracer_of};
-use crate::ptrace;
+use super::calls::Call;
 
-/// What the handler of a signal needs, if it has no `SA_RESTART`.
-pub(super) enum Remedy {
-    /// The signal asks the process to end.
-    None,
-    Restart,
-    Trace,
+/// `SA_EXPOSE_TAGBITS`, which Linux keeps and which does nothing on x86-64. It marks an `SA_RESTART` as ours, for a program
+/// that saves an action and sets it again later.
+const OURS: u64 = 0x800;
+const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// Places in the frame that a handler returns to, in words of 8 bytes.
+const R10: usize = 7;
+const R11: usize = 8;
+const RDI: usize = 13;
+const RSI: usize = 14;
+const RDX: usize = 17;
+const RAX: usize = 18;
+const RCX: usize = 19;
+const RIP: usize = 21;
+const FLAGS: usize = 22;
+const SIGNAL: usize = 38;
+/// So many threads' last questions are remembered.
+const REMEMBERED: usize = 1 << 10;
+
+/// The limit in which each process holds a cleared bit for each handler that breaks calls off. Threads share it and forks
+/// inherit it, just as they do handlers. It stays far too large to bind.
+pub(super) fn limit_for_marks() -> Option<u32> {
+    let limits = [Resource::Rttime, Resource::Rss];
+    limits.into_iter().find(|it| getrlimit(*it).maximum.is_none()).map(|it| it as u32)
 }
 
-impl Remedy {
-    pub fn for_signal(signal: i32) -> Self {
-        match signal {
-            libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM => Self::None,
-            libc::SIGALRM | libc::SIGUSR1 | libc::SIGUSR2 => Self::Trace,
-            _ if signal >= libc::SIGRTMIN() => Self::Trace,
-            // Shells and debuggers have such handlers, and a debugger must trace its children itself.
-            _ => Self::Restart,
-        }
-    }
+/// SIGKILL has no handler, and its bit is a high one.
+fn bit_of(signal: i32) -> u64 {
+    if (1..=64).contains(&signal) && signal != libc::SIGKILL { 1 << (64 - signal) } else { 0 }
 }
 
-type Request = (u32, mpsc::Sender<bool>);
-
-/// The listener's means of having a process traced.
-pub(super) struct Requests(mpsc::Sender<Request>);
-
-impl Requests {
-    /// Says whether the process of this thread is now traced.
-    pub fn trace(&self, thread: u32) -> bool {
-        let (reply, answer) = mpsc::channel();
-        _ = self.0.send((thread, reply));
-        _ = rustix::process::kill_process(rustix::process::getpid(), Signal::CHILD);
-        answer.recv() == Ok(true)
-    }
+/// Gives a process new marks, if any, and returns those that it had.
+fn marks(thread: u32, new: Option<u64>) -> io::Result<u64> {
+    let limit = limit_for_marks().ok_or(io::ErrorKind::Unsupported)?;
+    let (new, mut old) = (new.map(|marks| [marks, u64::MAX]), [0_u64; 2]);
+    let new = new.as_ref().map_or(std::ptr::null(), |it| it.as_ptr());
+    // SAFETY: the call reads and fills pairs of numbers.
+    nix::errno::Errno::result(unsafe { libc::syscall(libc::SYS_prlimit64, thread, limit, new, old.as_mut_ptr()) })?;
+    Ok(old[0])
 }
 
-/// Does the waiting of a supervisor's first thread, which is told of its children and of the processes that it traces alike.
+/// The signal whose action each thread has just asked for.
 #[derive(Default)]
-pub(crate) struct Tracer {
-    requests: Option<mpsc::Receiver<Request>>,
-    has_traced: bool,
-}
+pub(super) struct Handlers(Mutex<HashMap<u32, i32>>);
 
-impl Tracer {
-    pub(super) fn requests(&mut self) -> Requests {
-        let (requests, received) = mpsc::channel();
-        self.requests = Some(received);
-        Requests(requests)
-    }
-
-    /// The next child that has ended. SIGCHLD says when to call this again.
-    pub fn wait(&mut self, blocks: bool) -> io::Result<Option<(Pid, WaitStatus)>> {
-        loop {
-            for (thread, reply) in self.requests.iter().flat_map(mpsc::Receiver::try_iter) {
-                self.has_traced = true;
-                _ = reply.send(seize_process(thread));
+impl Handlers {
+    /// Before `rt_sigaction`. `waits` says whether the call still does.
+    pub fn set(&self, call: &Call, waits: impl Fn() -> bool) -> io::Result<()> {
+        let (signal, action) = (call.args[0] as i32, call.args[1]);
+        if action == 0 {
+            let mut asked = self.0.lock();
+            if asked.len() >= REMEMBERED {
+                asked.clear();
             }
-            // SAFETY: all zeros are a valid `siginfo_t`.
-            let mut event: libc::siginfo_t = unsafe { mem::zeroed() };
-            let looks = libc::WEXITED | libc::WNOWAIT | if blocks { 0 } else { libc::WNOHANG };
-            // SAFETY: the call fills that in, with a process id or with none.
-            let pid =
-                unsafe { Errno::result(libc::waitid(libc::P_ALL, 0, &mut event, looks)).map(|_| event.si_pid()) }?;
-            let Some(pid) = Pid::from_raw(pid) else { return Ok(None) };
-            // A traced thread or grandchild is reported too.
-            let is_child = !self.has_traced || children().contains(&pid);
-            match rustix::process::waitpid(Some(pid), WaitOptions::NOHANG)? {
-                Some((_, status)) if status.stopped() => go_on(pid.as_raw_pid() as u32, status.as_raw()),
-                Some(ended) if is_child => return Ok(Some(ended)),
-                _ => {}
-            }
+            asked.insert(call.thread, signal);
+            return Ok(());
         }
+        // `siginterrupt` asks for the action, and at once sets it as it wants it.
+        let is_edit = self.0.lock().remove(&call.thread) == Some(signal);
+        let [handler, flags] = call.words(action)?;
+        if handler as usize <= libc::SIG_IGN || !waits() {
+            return Ok(());
+        }
+        let breaks_off = flags & libc::SA_RESTART as u64 == 0 || flags & OURS != 0 && !is_edit;
+        // Only with `SA_SIGINFO` does the frame name its signal. A handler may ignore the further arguments.
+        let new = flags & !OURS | (libc::SA_RESTART | libc::SA_SIGINFO) as u64 | if breaks_off { OURS } else { 0 };
+        if new != flags {
+            call.write(action + 8, &[new])?;
+        }
+        let (_one_at_a_time, old) = (self.0.lock(), marks(call.thread, None)?);
+        marks(call.thread, Some(if breaks_off { old & !bit_of(signal) } else { old | bit_of(signal) })).map(drop)
     }
 }
 
-/// Begins to trace all threads of a process, and those that it starts. That fails under a debugger.
-fn seize_process(thread: u32) -> bool {
-    const FOLLOWS: i32 = libc::PTRACE_O_TRACECLONE | libc::PTRACE_O_TRACEFORK | libc::PTRACE_O_TRACEEXEC;
-    let is_ours = |thread| tracer_of(thread) == Some(std::process::id());
-    if is_ours(thread) {
-        return true;
+/// Before `rt_sigreturn`.
+pub(super) fn end_handler(call: &Call, waits: impl Fn() -> bool) -> io::Result<()> {
+    let breaking = !marks(call.thread, None)?;
+    if breaking == 0 {
+        return Ok(());
     }
-    let mut tried = HashSet::new();
-    loop {
-        let tasks = fs::read_dir(format!("/proc/{thread}/task")).into_iter().flatten().flatten();
-        let threads = tasks.filter_map(|task| task.file_name().to_str()?.parse().ok());
-        let new = threads.filter(|it| tried.insert(*it));
-        if new.filter(|it| ptrace::request(libc::PTRACE_SEIZE, *it, FOLLOWS as usize)).count() == 0 {
-            return is_ours(thread);
+    let frame = loop {
+        // It gives the stack's top only once the thread sleeps.
+        let state = fs::read_to_string(format!("/proc/{}/syscall", call.thread))?;
+        match state.split(' ').nth(7).and_then(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok()) {
+            _ if !waits() => return Ok(()),
+            Some(top) => break top,
+            None => std::thread::yield_now(),
         }
-    }
-}
-
-/// Has a traced thread do what it would have done untraced.
-fn go_on(thread: u32, status: i32) {
-    match (status >> 16, libc::WSTOPSIG(status)) {
-        (0, signal) => {
-            #[cfg(target_arch = "x86_64")]
-            restart_heard_call(thread);
-            ptrace::request(libc::PTRACE_CONT, thread, signal as usize)
-        }
-        (libc::PTRACE_EVENT_EXEC, _) => ptrace::request(libc::PTRACE_DETACH, thread, 0),
-        (libc::PTRACE_EVENT_STOP, signal) if signal != libc::SIGTRAP => ptrace::request(libc::PTRACE_LISTEN, thread, 0),
-        _ => ptrace::request(libc::PTRACE_CONT, thread, 0),
     };
+    let mut saved: [u64; SIGNAL + 1] = call.words(frame)?;
+    // The instruction leaves its end in `rcx` and the flags in `r11`. For a restart, Linux steps back over it.
+    let after = saved[RIP].wrapping_add(SYSCALL.len() as u64);
+    let is_restart =
+        saved[RCX] == after && saved[R11] == saved[FLAGS] && call.read(saved[RIP], &mut [0; 2])? == SYSCALL;
+    let broken =
+        Call { args: [saved[RDI], saved[RSI], saved[RDX], saved[R10], 0, 0], number: saved[RAX] as c_long, ..*call };
+    if is_restart && breaking & bit_of(saved[SIGNAL] as i32) != 0 && may_wait(&broken) && waits() {
+        (saved[RAX], saved[RIP]) = (-libc::EINTR as u64, after);
+        call.write(frame + 8 * RAX as u64, &saved[RAX..=RIP])?;
+    }
+    Ok(())
 }
 
-#[cfg(target_arch = "x86_64")]
-fn restart_heard_call(thread: u32) {
-    /// The kernel's own results: restart if the handler has `SA_RESTART`, and restart in any case.
-    const ERESTARTSYS: u64 = -512_i64 as u64;
-    const ERESTARTNOINTR: u64 = -513_i64 as u64;
-    if let Some(it) = ptrace::registers(thread).filter(|it| it.rax == ERESTARTSYS)
-        && super::calls::waits_only_to_be_heard(
-            thread,
-            it.orig_rax as i32,
-            [it.rdi, it.rsi, it.rdx, it.r10, it.r8, it.r9],
-        )
-    {
-        ptrace::set_registers(thread, &libc::user_regs_struct { rax: ERESTARTNOINTR, ..it });
+/// Whether it is among the calls that signal(7) lists under `SA_RESTART`, with arguments that let it wait.
+///
+/// A signal just before such a call can leave the same frame. Its `EINTR` is then one that the program must expect anyway.
+fn may_wait(call: &Call) -> bool {
+    use libc::*;
+    let argument = |index: usize| call.args[index] as i32;
+    let is_slow = |index| {
+        let place = |folder| format!("/proc/{}/{folder}/{}", call.thread, argument(index));
+        let about = fs::read_to_string(place("fdinfo")).unwrap_or_default();
+        let flags = about.lines().find_map(|it| i32::from_str_radix(it.strip_prefix("flags:")?.trim(), 8).ok());
+        // Pipes, sockets and the like have no path.
+        let is_special = |it: fs::Metadata| it.file_type().is_fifo() || it.file_type().is_char_device();
+        flags.is_some_and(|it| it & O_NONBLOCK == 0)
+            && (fs::read_link(place("fd")).is_ok_and(|it| it.is_relative())
+                || fs::metadata(place("fd")).is_ok_and(is_special))
+    };
+    #[allow(non_upper_case_globals)]
+    match call.number {
+        SYS_read | SYS_readv | SYS_preadv2 | SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendfile | SYS_tee
+        | SYS_vmsplice | SYS_accept | SYS_accept4 | SYS_connect | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg
+        | SYS_sendto | SYS_sendmsg | SYS_sendmmsg => is_slow(0),
+        SYS_splice => is_slow(0) || is_slow(2),
+        SYS_wait4 => argument(2) & WNOHANG == 0,
+        SYS_waitid => argument(3) & WNOHANG == 0,
+        SYS_flock => argument(1) & (LOCK_NB | LOCK_UN) == 0,
+        SYS_fcntl => matches!(argument(1), F_SETLKW | F_OFD_SETLKW),
+        SYS_futex => matches!(argument(1) & FUTEX_CMD_MASK, FUTEX_WAIT | FUTEX_WAIT_BITSET),
+        SYS_mq_timedsend | SYS_mq_timedreceive => true,
+        _ => call.opened().is_some_and(|path| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo())),
     }
 }
