@@ -4,7 +4,7 @@
 //! run's own and starts the program in the mirror of the submitter's working folder, so relative paths still work.
 //! A flood's inputs are not laid out. Its nodes [read them by chunk](ledgerline_chunks), from their agent.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
@@ -14,9 +14,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_blobs::{Blob, Store};
 use ledgerline_chunks::{Access, Origin};
-use ledgerline_core::protocol::{Build, Protocol};
+use ledgerline_core::protocol::{Build, NewField, Protocol};
 pub use ledgerline_files::normalized;
-use ledgerline_files::{Pin, Tree, about, create_private, is_object, remove_tree};
+use ledgerline_files::{Pin, Tree, about, create_private, follow_links, is_object, remove_tree, resolved};
 use ledgerline_host::{Code, Exec, Unready, is_python, set_variables};
 use ledgerline_results::Provenance;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,36 @@ pub struct Folders {
     /// The inputs and the folders in them, with their [times](Input::modified).
     #[serde(default)]
     pub modified: Vec<(PathBuf, i64)>,
+    /// The links among the inputs and on the way to them, each with its text. A file's path may lead through them.
+    #[serde(default, with = "NewField::<12>")]
+    pub links: Vec<(PathBuf, PathBuf)>,
+}
+
+/// Finds where a package's paths lead on a machine. It follows their links by itself, so that none leads out of `root`.
+struct Places<'a> {
+    root: &'a Path,
+    links: HashMap<&'a Path, &'a PathBuf>,
+}
+
+impl Places<'_> {
+    fn of(&self, path: &Path) -> PathBuf {
+        Package::mirror(self.root, &follow_links(path, |step| self.links.get(step).map(|&text| text.clone())))
+    }
+
+    /// Makes the links. What is written under the root afterwards could go through them.
+    fn make_links(&self) -> io::Result<()> {
+        let places = Vec::from_iter(self.links.iter().map(|(link, text)| (Package::mirror(self.root, link), text)));
+        // All folders come first, so that a link under another link is an error.
+        places.iter().try_for_each(|(place, _)| make_folder_of(place))?;
+        places.iter().try_for_each(|(place, text)| {
+            let text = if text.is_absolute() { Package::mirror(self.root, text) } else { text.to_path_buf() };
+            std::os::unix::fs::symlink(text, place).map_err(about(place))
+        })
+    }
+}
+
+fn make_folder_of(place: &Path) -> io::Result<()> {
+    place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(place))
 }
 
 /// One of a package's files.
@@ -170,7 +200,12 @@ impl Package {
         let mut folders: HashSet<&Path> = self.folder.ancestors().collect();
         folders.extend(self.files.iter().flat_map(|file| file.path.ancestors().skip(1)));
         let mut seen = HashSet::new();
-        let Folders { inputs, outputs, empty, shared, written, modified } = &self.folders;
+        let Folders { inputs, outputs, empty, shared, written, modified, links } = &self.folders;
+        if links.len() > MAX_FILES {
+            return Err(format!("a run has at most {MAX_FILES} symbolic links"));
+        } else if let Some((link, _)) = links.iter().find(|(_, text)| text.to_str().is_none_or(|it| it.len() > 4096)) {
+            return Err(format!("{link:?} can't be sent to a cluster, as it leads to a name that is not UTF-8"));
+        }
         if inputs.len().max(shared.len()) + outputs.len() + empty.len().max(written.len()) > MAX_FILES
             || modified.len() > 2 * MAX_FILES
         {
@@ -182,6 +217,7 @@ impl Package {
             .chain(empty)
             .chain(shared)
             .chain(modified.iter().map(|(folder, _)| folder))
+            .chain(links.iter().map(|(link, _)| link))
             .chain([&self.folder])
             .try_for_each(|path| check_path(path))?;
         folders.extend(inputs.iter().chain(empty).flat_map(|folder| folder.ancestors()));
@@ -261,21 +297,24 @@ impl Package {
         self.check().and_then(|()| self.check_release()).map_err(Unready::Run)?;
         let mirror = |path: &Path| Self::mirror(root, path);
         remove_tree(root).map_err(about(root))?;
-        create_private(root).and_then(|()| fs::create_dir_all(mirror(&self.folder))).map_err(about(root))?;
-        let (mut pins, mut program) = (Vec::new(), None);
+        let places = Places { root, links: self.folders.links.iter().map(|(link, text)| (&**link, text)).collect() };
+        create_private(root).and_then(|()| fs::create_dir_all(places.of(&self.folder))).map_err(about(root))?;
+        let mut made = HashSet::new();
         for (index, file) in self.unchecked_files().iter().enumerate() {
-            let place = mirror(&file.path);
-            place.parent().map_or(Ok(()), fs::create_dir_all).map_err(about(&place))?;
+            let place = places.of(&file.path);
+            // Several paths may lead to one file.
+            if !made.insert(place.clone()) {
+                continue;
+            }
+            make_folder_of(&place)?;
             if file.shared {
                 std::os::unix::fs::symlink(&file.path, &place).map_err(about(&place))?;
-                pins.push(file.pin_shared().map_err(Unready::Run)?);
             } else if index == 0 && is_agents_own {
                 let agent = format!("/proc/{}/exe", std::process::id());
                 std::os::unix::fs::symlink(agent, &place).map_err(about(&place))?;
             } else if index == 0 && !is_python(&file.path) {
                 // The kernel lets nobody write to a running executable, so runs can share it.
                 fs::hard_link(store.path(file.blob), &place).map_err(about(&place))?;
-                program = Some(Pin::copy(&place)?);
             } else {
                 // A link would let a program that writes to its input spoil that of other runs.
                 fs::copy(store.path(file.blob), &place).map_err(about(&place))?;
@@ -283,7 +322,18 @@ impl Package {
                 // The agent's account must be able to read it, and nothing may be setuid.
                 let modes = file.mode.map(|mode| fs::Permissions::from_mode(mode & 0o777 | 0o400));
                 modes.into_iter().try_for_each(|mode| fs::set_permissions(&place, mode)).map_err(about(&place))?;
-                pins.push(Pin::copy(&place)?);
+            }
+        }
+        if origin.is_none() || self.chunk_files.is_none() {
+            self.lay_out_folders(&places)?;
+        }
+        let (mut pins, mut program) = (Vec::new(), None);
+        for (index, file) in self.unchecked_files().iter().enumerate() {
+            match index {
+                _ if file.shared => pins.push(file.pin_shared().map_err(Unready::Run)?),
+                0 if is_agents_own => {}
+                0 if !is_python(&file.path) => program = Some(Pin::copy(&mirror(&file.path))?),
+                _ => pins.push(Pin::copy(&mirror(&file.path))?),
             }
         }
         let argument = |arg: &Arg| match arg {
@@ -310,9 +360,7 @@ impl Package {
                 command.env(ledgerline_chunks::ENV, Access { catalog: catalog.blob.into(), origin }.to_env());
                 self.check_shared_storage().map_err(Unready::Run)?;
             }
-            None => {
-                pins.extend([self.lay_out_folders(root)?, self.pin_shared_folders().map_err(Unready::Run)?].concat())
-            }
+            None => pins.extend([self.pin_folders(root)?, self.pin_shared_folders().map_err(Unready::Run)?].concat()),
         }
         Ok((Exec::of(&command), pins))
     }
@@ -325,14 +373,26 @@ impl Package {
         firsts.try_for_each(|file| fs::File::open(&file.path).map(drop).map_err(about(&file.path))).map_err(unshared)
     }
 
-    /// Makes the folders that no file has brought, and pins the names in those that are inputs.
-    fn lay_out_folders(&self, root: &Path) -> io::Result<Vec<Pin>> {
-        let mirrored = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| Self::mirror(root, path)));
-        let [inputs, outputs, empty] =
-            [&self.folders.inputs, &self.folders.outputs, &self.folders.empty].map(|it| mirrored(it));
-        inputs.iter().chain(&empty).try_for_each(|folder| fs::create_dir_all(folder).map_err(about(folder)))?;
-        self.folders.modified.iter().try_for_each(|(folder, time)| set_modified(&Self::mirror(root, folder), *time))?;
-        inputs.iter().map(|folder| Pin::names(&Tree::list(folder, &outputs)?)).collect()
+    /// Makes the folders that no file has brought, and the links.
+    fn lay_out_folders(&self, places: &Places) -> io::Result<()> {
+        let Folders { inputs, empty, modified, .. } = &self.folders;
+        for folder in inputs.iter().chain(empty).map(|folder| places.of(folder)) {
+            fs::create_dir_all(&folder).map_err(about(&folder))?;
+        }
+        places.make_links()?;
+        let is_inside = |place: &PathBuf| place.canonicalize().is_ok_and(|it| it.starts_with(resolved(places.root)));
+        let timed = modified.iter().map(|(folder, time)| (places.of(folder), *time));
+        timed.filter(|(place, _)| is_inside(place)).try_for_each(|(place, time)| set_modified(&place, time))
+    }
+
+    /// Pins the names in the folders that are inputs.
+    fn pin_folders(&self, root: &Path) -> io::Result<Vec<Pin>> {
+        let outputs = Vec::from_iter(self.folders.outputs.iter().map(|path| Self::mirror(root, path)));
+        self.folders
+            .inputs
+            .iter()
+            .map(|folder| Pin::names(&Tree::list(&Self::mirror(root, folder), &outputs)?))
+            .collect()
     }
 
     /// Pins the names in the shared folders themselves, which a program may open without the mirror.

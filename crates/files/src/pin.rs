@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
+use crate::journals::{has_contents, log_of};
 use crate::moves::Moves;
 use crate::seen::{Change, Depth, SeenFile, SeenFolder, SeenLink};
 use crate::writers::Writers;
@@ -34,7 +35,7 @@ struct Pinned {
     folders: Vec<SeenFolder>,
     /// The symbolic links on the way to an input. One that is turned and turned back is a new link.
     links: Vec<SeenLink>,
-    /// The links in a folder that lead nowhere, and must stay so.
+    /// The links in a folder that lead nowhere, and must stay so. A database's log that holds nothing is among them.
     broken_links: Vec<OsString>,
     /// The folders on the way.
     moves: Moves,
@@ -56,6 +57,7 @@ impl Pin {
         let mut pinned = Pinned::new(path, Kind::Input)?;
         pinned.note_ways([PathBuf::from(&pinned.absolute)])?;
         let file = SeenFile::input(pinned.absolute.as_ref(), hash).map_err(about(path))?;
+        pinned.broken_links.extend(log_of(path).filter(|log| !has_contents(log)).map(Into::into));
         Self::checked(Pinned { hash: file.hash(), files: vec![file], ..pinned })
     }
 
@@ -147,8 +149,13 @@ impl Pin {
         let change = |what| Change { path: self.absolute().into(), what };
         let look = || {
             folders.iter().try_for_each(SeenFolder::check)?;
-            if let Some(link) = broken_links.iter().map(Path::new).find(|link| link.is_file() || link.is_dir()) {
-                return Err(Change { path: link.into(), what: "appeared".into() });
+            if let Some(link) = broken_links.iter().map(Path::new).find(|link| has_contents(link)) {
+                let has_commit = self.0.kind == Kind::Input;
+                return Err(if has_commit {
+                    change("changed".into())
+                } else {
+                    Change { path: link.into(), what: "appeared".into() }
+                });
             }
             in_parallel(files, |file| file.check(depth))?;
             if let Some(path) = writers.written() {

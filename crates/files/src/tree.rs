@@ -94,6 +94,11 @@ impl Tree {
         self.files.iter().map(|file| self.root.join(file))
     }
 
+    /// The paths of the links in it, broken ones too.
+    pub fn links(&self) -> impl Iterator<Item = PathBuf> {
+        self.links.iter().chain(&self.broken_links).map(|link| self.root.join(link))
+    }
+
     /// The folders inside it, but for those on the way to an output, which may come and go.
     pub fn subfolders(&self) -> impl Iterator<Item = &PathBuf> {
         self.folders.iter().skip(1).filter(|folder| !self.left_out.iter().any(|output| output.starts_with(folder)))

@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use ledgerline_files::resolved;
+use ledgerline_files::{has_contents, resolved};
 
 /// What follows any file's name, or its name without the ending: placings, headers, masks, overviews, indices and journals.
 const OF_ANY: &str = ".aux .aux.xml .blw .clr .cpg .csvt .gfs .hdr .imd .msk .ovr .prj .rpb .rrd .stx .wld _rpc.txt -wal \
-                      .bai .crai .csi .fai .gzi .tbi";
+                      -journal .bai .crai .csi .fai .gzi .tbi";
 /// Endings, each with the others that make up its format.
 const OF_ENDINGS: [(&str, &str); 12] = [
     ("shp", ".dbf .qix .qpj .sbn .sbx .shx .shp.xml"),
@@ -29,14 +29,19 @@ const OF_ENDINGS: [(&str, &str); 12] = [
 pub(super) fn companions<'a>(named: impl Iterator<Item = &'a Path>, outputs: &[PathBuf]) -> BTreeSet<PathBuf> {
     let (named, outputs) = (Vec::from_iter(named), HashSet::<_>::from_iter(outputs.iter().map(|it| resolved(it))));
     let (mut folders, mut found) = (HashMap::new(), BTreeSet::new());
-    for file in named.iter().filter(|file| file.is_file() && !outputs.contains(&resolved(file))) {
-        let folder = file.parent().unwrap_or(file);
-        let names = folders.entry(folder).or_insert_with(|| names_in(folder));
+    let files = named.iter().filter(|file| file.is_file() && !outputs.contains(&resolved(file)));
+    // GDAL looks beside a link, and SQLite beside its target.
+    for file in files.flat_map(|file| [file.to_path_buf()].into_iter().chain(file.is_symlink().then(|| resolved(file))))
+    {
+        let folder = file.parent().unwrap_or(&file);
+        let names = folders.entry(folder.to_owned()).or_insert_with(|| names_in(folder));
         let beside = names_beside(&file.file_name().unwrap_or_default().to_string_lossy().to_lowercase());
         found.extend(beside.iter().filter_map(|name| names.get(name)).flatten().cloned());
     }
     let named = HashSet::<_>::from_iter(named.into_iter().map(resolved));
-    found.retain(|file| file.is_file() && !named.contains(&resolved(file)) && !outputs.contains(&resolved(file)));
+    found.retain(|file| {
+        file.is_file() && has_contents(file) && !named.contains(&resolved(file)) && !outputs.contains(&resolved(file))
+    });
     found
 }
 

@@ -14,7 +14,7 @@ use walkdir::WalkDir;
 
 /// The files in the script's folder that it imports, directly or through each other.
 pub fn own_modules(script: &Path) -> Result<BTreeSet<PathBuf>> {
-    // Python looks beside a link's target, and a cluster's copy of the script lies where the link does.
+    // Python looks beside a link's target, and beside the link too if that is the working folder on `PYTHONPATH`.
     let target = if script.is_symlink() { script.canonicalize()? } else { script.into() };
     let roots = BTreeSet::from_iter([script, &target].into_iter().filter_map(Path::parent));
     let mut found = modules_in(&roots, vec![script.into()])?;

@@ -15,6 +15,7 @@ use ledgerline_files::{Tree, about, follow_links, in_parallel, is_object, resolv
 use ledgerline_host::is_python;
 use ledgerline_results::{Provenance, Source, Start, path_in};
 
+use crate::companions::companions;
 use crate::exit::bad_input;
 use crate::imports::{drop_stale_bytecode, modules_on_the_path, own_modules};
 use crate::job::Job;
@@ -58,8 +59,13 @@ impl Job {
     /// Settles its inputs and outputs. `own` has the command's own folders, such as that of `--out`.
     ///
     /// The inputs come in this order, on which `verify` relies: the plain arguments, a script's modules, those of
-    /// `--input` and `--requirements`, and the arguments that follow a `=`.
+    /// `--input`, the companions, those of `--requirements`, and the arguments that follow a `=`.
     pub fn declare(&mut self, declared: &Declared, own: &[PathBuf]) -> Result<()> {
+        self.declare_beside(declared, own, &[])
+    }
+
+    /// The same for a job that also reads some `shared` files where they lie.
+    pub(crate) fn declare_beside(&mut self, declared: &Declared, own: &[PathBuf], shared: &[PathBuf]) -> Result<()> {
         // The command's own output may be sent to a file inside an input folder.
         let printed = ["/proc/self/fd/1", "/proc/self/fd/2"].iter().flat_map(std::fs::canonicalize);
         self.outputs = own.iter().chain(&declared.output).map(|path| resolved(path)).chain(printed).collect();
@@ -82,7 +88,16 @@ impl Job {
             }
         }
         self.requirements = declared.requirements.as_deref().map(|path| self.read_requirements(path)).transpose()?;
-        let named = declared.input.iter().chain(self.requirements.iter().flat_map(|it| it.files())).cloned();
+        if self.built_in.is_none() {
+            let named = plain.iter().chain(&after_a_sign).chain(&declared.input).chain(shared).map(PathBuf::as_path);
+            self.companions = companions(named, &self.outputs);
+        }
+        let named = declared
+            .input
+            .iter()
+            .chain(&self.companions)
+            .chain(self.requirements.iter().flat_map(|it| it.files()))
+            .cloned();
         self.inputs.extend(plain.into_iter().chain(modules).chain(named).chain(after_a_sign));
         let mut folders = HashSet::new();
         self.inputs.retain(|path| *path != self.program && (!path.is_dir() || folders.insert(absolute(path).ok())));

@@ -1,5 +1,6 @@
 //! What to run: `tasks FILE`, `flood SCENARIO` or a user's own program, checked and made into one command line.
 
+use std::collections::BTreeSet;
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::PermissionsExt;
@@ -32,6 +33,8 @@ pub struct Job {
     pub args: Vec<OsString>,
     /// The files and folders that it reads. Those of a user's program are known after [`Job::declare`].
     pub inputs: Vec<PathBuf>,
+    /// Those of the inputs that only lie beside another. A library may make them, so a later try may have more.
+    pub companions: BTreeSet<PathBuf>,
     /// What it writes, which is left out of the folders that it reads.
     pub outputs: Vec<PathBuf>,
     /// Which of the command's own programs it is, if any.
@@ -124,6 +127,7 @@ pub fn prepare_with(words: &[OsString], scratch: &Path, check: impl Fn(&Scenario
                 program,
                 args: rest.to_vec(),
                 inputs: Vec::new(),
+                companions: BTreeSet::new(),
                 outputs: Vec::new(),
                 built_in: None,
                 access: None,
@@ -161,6 +165,7 @@ fn built_in(which: BuiltIn, input: &Path, inputs: Vec<PathBuf>) -> Result<Job> {
         program,
         args,
         inputs,
+        companions: BTreeSet::new(),
         outputs: Vec::new(),
         built_in: Some(which),
         access: None,

@@ -1,7 +1,7 @@
 //! Turns a [job](crate::job::Job) into a [`Package`]: which files go, which stay on shared storage, and their hashes.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -12,12 +12,11 @@ use ledgerline_api::sizing::JobSize;
 use ledgerline_blobs::Blob;
 use ledgerline_chunks::Commit;
 use ledgerline_client::LocalFiles;
-use ledgerline_files::{Tree, about, in_parallel, without_steps_back};
+use ledgerline_files::{Tree, about, follow_links, in_parallel, resolved, without_steps_back};
 use ledgerline_flood::io::Scenario;
 use ledgerline_host::watch::UNWATCHED_ENV;
 use ledgerline_results::{Start, path_in};
 
-use super::companions::companions;
 use crate::environment::Named;
 use crate::exit::bad_input;
 use crate::flood_files::FloodFiles;
@@ -75,12 +74,7 @@ impl Parcel {
         if let Some(command) = self.command.as_ref().filter(|_| job.built_in.is_some()) {
             job.program.clone_from(command);
         }
-        let mut declared = self.declared.clone();
-        let arguments = job.args.iter().filter_map(|arg| Some(path_in(arg)?.1));
-        let named = arguments.chain(declared.input.iter().chain(&self.shared).map(PathBuf::as_path));
-        let companions = companions(named.filter(|_| job.built_in.is_none()), &declared.output);
-        declared.input.extend(companions);
-        job.declare(&declared, &self.written)?;
+        job.declare_beside(&self.declared, &self.written, &self.shared)?;
         job.refuse_streams(true)?;
         let (folder, items) = (std::env::current_dir()?, self.items(&job)?);
         let place = |path: &Path| match path.strip_prefix(scratch) {
@@ -142,7 +136,10 @@ impl Parcel {
             })
         });
 
-        let folders = folders(&items, &self.declared.output, job.built_in.is_none())?;
+        let mut folders = folders(&items, &self.declared.output, job.built_in.is_none())?;
+        if job.built_in.is_none() {
+            folders.links = links(&items)?;
+        }
         let argument = |text| argument(text, &folders, |path| numbers.get(&place(path).ok()?).copied());
         let args = job.args.iter().map(argument).collect::<Result<_>>()?;
         let mut notes = Vec::new();
@@ -272,6 +269,22 @@ fn folders(items: &[Item], outputs: &[PathBuf], with_times: bool) -> Result<Fold
         folders.written.push(place);
     }
     Ok(folders)
+}
+
+/// The links in the inputs and on the way to them, by their real places.
+fn links(items: &[Item]) -> Result<Vec<(PathBuf, PathBuf)>> {
+    let mut links = BTreeMap::new();
+    for path in items.iter().flat_map(|item| item.tree.iter().flat_map(Tree::links).chain([item.path.clone()])) {
+        follow_links(&normalized(&path)?, |step| {
+            let target = step.read_link().ok().filter(|_| !step.starts_with("/proc"))?;
+            // A folder that the text enters and leaves again may not be shipped.
+            let has_detour = target.iter().skip_while(|it| *it == ".." || *it == ".").any(|it| it == "..");
+            let target = if has_detour { resolved(step) } else { target };
+            links.insert(step.to_owned(), target.clone());
+            Some(target)
+        });
+    }
+    Ok(links.into_iter().collect())
 }
 
 /// An argument that names an input is rewritten on each machine, unless it stays inside the working folder.

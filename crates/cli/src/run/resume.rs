@@ -32,7 +32,9 @@ pub(super) struct Chosen {
 pub(super) fn choose_saves(args: &Args, state: &State, checked: &Checked) -> Result<Chosen> {
     let place = args.state.as_ref().unwrap_or(&args.out).display();
     let variables = args.env.iter().map(|name| (name.clone(), env::var_os(name)));
-    let mut identity = checked.job.identity(checked.options.nodes, &args.words, &checked.hashed, variables);
+    // The watch holds a resume to the companions that the program has read.
+    let named = Vec::from_iter(checked.hashed.iter().filter(|it| !checked.job.companions.contains(&it.path)).cloned());
+    let mut identity = checked.job.identity(checked.options.nodes, &args.words, &named, variables);
     if let Some(old) = OldSaves::find(args, state, checked) {
         match old.doubt {
             _ if args.fresh => state.saves(&old.identity).forget(),
@@ -83,6 +85,7 @@ fn watch(args: &Args, state: &State, job: &Job, saves: &Saves) -> Result<Watch> 
         inputs: job
             .inputs
             .iter()
+            .filter(|input| !job.companions.contains(*input))
             .chain([&job.program])
             .map(|path| resolved(path))
             .chain([state.dir().into()])

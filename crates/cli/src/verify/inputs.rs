@@ -6,7 +6,7 @@ use std::ffi::OsStr;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::Result;
-use ledgerline_files::{Pin, Tree, in_parallel, is_object, shown};
+use ledgerline_files::{Pin, Tree, in_parallel, is_journal, is_object, shown};
 use ledgerline_host::is_python;
 use ledgerline_results::{Report, Source, path_in};
 
@@ -37,6 +37,15 @@ pub(super) fn check(dir: &Path, report: &Report, job: &Job) -> Result<Findings> 
     let arguments = HashSet::<_>::from_iter(job.args.iter().filter_map(|arg| Some(path_in(arg)?.1)));
     let is_argument = |file: &PathBuf| job.built_in.is_none() && arguments.contains(&**file);
     for input in job.inputs.iter().filter(|file| !is_argument(file)) {
+        let is_namesake = |source: &Source| Path::new(&source.path).file_name() == input.file_name();
+        // A library may have made it since, as GDAL does for its statistics. A journal holds later commits.
+        if job.companions.contains(input) && !recorded.inputs.iter().any(is_namesake) {
+            match is_journal(input) && is_at_least(&recorded.release, 8) {
+                true => findings.add(|| format!("{} holds changes that the run's input did not have", shown(input))),
+                false => findings.unchecked.push(format!("{}: the run recorded no such file", shown(input))),
+            }
+            continue;
+        }
         // Earlier releases recorded each file of a flood, however many it had.
         let files = match job.set(input).filter(|_| !is_at_least(&recorded.release, 6)) {
             Some(set) => set.paths().collect(),
