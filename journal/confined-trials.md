@@ -20,7 +20,7 @@ Neither sees what is open already. So the fork replaces every descriptor, and ma
 
 My first version gave a working folder inside `TMPDIR` no overlay of its own. That worked for root. But a user can't copy up a folder of root's on the way, so the trial had no answer.
 
-**What is left.** In the namespace, a write outside those two folders fails. A kernel that ignored such a failure of its child computed something else, and a correct cache was refused for it.
+**What is left.** *[Controls](controls-for-trials.md) have replaced this rule.* In the namespace, a write outside those two folders fails. A kernel that ignored such a failure of its child computed something else, and a correct cache was refused for it.
 Now a trial has no answer if a process fails that it has started by `os.system` or `subprocess`. A child that hides its failure too breaks the rule for wrappers.
 
 ## What a fork breaks

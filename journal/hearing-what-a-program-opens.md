@@ -31,7 +31,7 @@ so that what was read is hashed, and the file is listed as written. A late host 
 
 **What the program writes is listed at once.** Otherwise a file that it had found absent and made after its last save would refuse the resume after a kill. That list is not synced, since its loss only refuses.
 
-**Signals.** An earlier trial dropped seccomp because a timer made 1 `open` in 5,000 fail with `EINTR`. That is worse than it sounds, since `os.path.exists` then says no. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time
+**Signals.** *[Since 0.8.0 nothing is traced.](signals-under-the-watch.md)* An earlier trial dropped seccomp because a timer made 1 `open` in 5,000 fail with `EINTR`. That is worse than it sounds, since `os.path.exists` then says no. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time
 after the listener has taken the call. So the listener at first added `SA_RESTART` to each handler as it was set, except for the four signals that ask a process to end. An alarm then no longer broke off a blocked `read`, and programs hung.
 
 | way to have both | outcome |
