@@ -29,7 +29,9 @@ static int ends[2], noted[2];
 static volatile sig_atomic_t signals;
 static char byte;
 static void note(int _) { signals++; if (noted[1]) (void)!write(noted[1], "", 1); }
-static void handle(int signal, int flags) { sigaction(signal, &(struct sigaction){.sa_handler = note, .sa_flags = flags}, 0); }
+static void handle(int signal, int flags) {
+    sigaction(signal, &(struct sigaction){.sa_handler = note, .sa_flags = flags}, 0);
+}
 static void await_call(int process, int number) {
     char path[99], text[999] = "";
     sprintf(path, "/proc/%d/syscall", process);
@@ -47,7 +49,9 @@ static int interrupter(int signal, int call) {
     await_call(parent, call), kill(parent, signal);
     _exit(read(noted[0], &byte, 1) + write(ends[1], "x", 1));
 }
-static void show(const char *what, long result) { printf("%s: %s\n", what, result < 0 ? strerror(errno) : "done"), fflush(stdout); }
+static void show(const char *what, long result) {
+    printf("%s: %s\n", what, result < 0 ? strerror(errno) : "done"), fflush(stdout);
+}
 static void show_read(const char *what, int signal) { interrupter(signal, 0), show(what, read(ends[0], &byte, 1)); }
 """
 
@@ -61,7 +65,8 @@ PROGRAMS = {
     """,
     "a handler is saved and set again, edited, and inherited": r"""
         struct sigaction old;
-        handle(SIGALRM, 0), sigaction(SIGALRM, &(struct sigaction){.sa_handler = SIG_IGN}, &old), sigaction(SIGALRM, &old, 0);
+        handle(SIGALRM, 0), sigaction(SIGALRM, &(struct sigaction){.sa_handler = SIG_IGN}, &old);
+        sigaction(SIGALRM, &old, 0);
         show_read("set again", SIGALRM);
         if (!fork()) return show_read("inherited", SIGALRM), 0;
         while (wait(0) > 0);
@@ -87,7 +92,8 @@ PROGRAMS = {
         struct stat found;
         handle(SIGTERM, 0), handle(SIGINT, 0);
         if (!(child = fork())) for (;; usleep(200)) kill(parent, SIGTERM), kill(parent, SIGINT);
-        while (signals < 2000) failures += stat("helper.c", &found) + access("helper.c", R_OK) + (read(file, &byte, 1) < 0);
+        while (signals < 2000)
+            failures += stat("helper.c", &found) + access("helper.c", R_OK) + (read(file, &byte, 1) < 0);
         kill(child, SIGKILL), printf("%d\n", failures);
     """,
     "a process with an alarm may be traced": r"""

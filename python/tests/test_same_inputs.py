@@ -80,8 +80,8 @@ def database(journal, *statements):
     rows = "with recursive n(i) as (select 1 union all select i + 1 from n limit 2000) select 1, zeroblob(200) from n"
     first = f"pragma journal_mode={journal}", "create table rain(mm, remark)", f"insert into rain {rows}"
     steps = [*first, "pragma wal_checkpoint(truncate)", "pragma cache_size=5", *statements]
-    line = f"import os, sqlite3\ndb = sqlite3.connect('gauges.db', isolation_level=None)\nfor it in {steps}: db.execute(it)"
-    subprocess.run([sys.executable, "-c", line + "\nos._exit(0)"], check=True)
+    opens = "import os, sqlite3\ndb = sqlite3.connect('gauges.db', isolation_level=None)"
+    subprocess.run([sys.executable, "-c", f"{opens}\nfor it in {steps}: db.execute(it)\nos._exit(0)"], check=True)
     Path("latest.db").symlink_to("gauges.db")
 
 
@@ -161,16 +161,16 @@ def test_a_companion_counts_for_verify_and_one_that_a_library_has_made_since_doe
 
 
 HOLDS = {
-    "a thread's child": "threading.Thread(target=subprocess.run, args=[[sys.executable, '-c', HOG]], daemon=True).start()",
-    "a daemon": "subprocess.run(['setsid', '-f', sys.executable, '-c', HOG])",
+    "a thread's child": "threading.Thread(target=subprocess.run, args=[HOG], daemon=True).start()",
+    "a daemon": "subprocess.run(['setsid', '-f', *HOG])",
     "a shared mapping": "held = mmap.mmap(-1, 200 << 20)\nheld[::4096] = bytes(len(held) // 4096)",
 }
 
 
 @pytest.mark.parametrize("holder", HOLDS)
 def test_a_runs_memory_counts_wherever_it_is(scene, submit, holder):
-    hog = "import time; held = b'x' * (200 << 20); time.sleep(900)"
-    script = f"import mmap, subprocess, sys, threading, time\nHOG = {hog!r}\n{HOLDS[holder]}\nwith ll.Flow(): time.sleep(900)"
+    hog = [sys.executable, "-c", "import time; held = b'x' * (200 << 20); time.sleep(900)"]
+    script = f"import mmap, subprocess, threading, time\nHOG = {hog}\n{HOLDS[holder]}\nwith ll.Flow(): time.sleep(900)"
     run = subprocess.check_output([COMMAND, "submit", "--nodes", "1", scene.script(script)], text=True).strip()
     try:
         until(lambda: json.loads(scene.command("ps", run, "--json"))["memory_bytes"] > 200 << 20)

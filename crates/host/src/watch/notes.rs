@@ -283,7 +283,9 @@ impl Notes {
                 all.push(read(&path, if is_own { FileVersion::Any } else { version }));
             }
         }
-        all.extend(self.files.iter().map(|(path, note)| read(path.as_ref(), note.version(measured.get(path)))));
+        // A coordinator never takes `Any` back, and a file that was only appended to may yet be read.
+        let files = self.files.iter().filter(|(path, note)| **note != Note::Appended || measured.contains_key(*path));
+        all.extend(files.map(|(path, note)| read(path.as_ref(), note.version(measured.get(path)))));
         all.sort_by_key(|file| file.version == FileVersion::Any);
         let rest = all.split_off(all.len().min(FileRead::MOST));
         let rest =
