@@ -49,6 +49,9 @@ With these rules the old seeds passed, but for one, and I took the design for wh
 | Two slow disks of four were spared and used again at every look | No disk is spared that would be used again at once |
 | A sync failed, a slow save took 100 s, and a sync failed on another machine. That failed the run | The last machine gets its 5 s too |
 
+With the old coordinator, the finished focus fails 107 of 1,000 seeds. Of the first 30, 17 lose a save to a notice and 13 wait for the slow machine. One of 3,000 plain seeds finds the save that has one copy beside a voter.
+It does not find the zone that was shunned or the small run's gap of 22 s, which is within what it tolerates. It has no early exports, stores or rates of copies.
+
 ## Results
 
 Single runs of the testers' scripts, with a debug build on a loaded machine.
@@ -64,7 +67,9 @@ Single runs of the testers' scripts, with a debug build on a loaded machine.
 
 ## What is left
 
-- A link under five times slower than the others is not found, nor is a link that is slow one way on a machine which sends much the other way. A copy over it still waits.
+- A link under five times slower than the others is not found, nor is a link that is slow one way on a machine which sends much the other way. A copy over it still waits, and can lose a race with a notice if its part is large:
+  `known_issue_a_copy_that_races_a_notice_goes_round_a_link_that_is_only_a_few_times_slower`. Both ways without a diagnosis, above, lose other races. A threshold of two while machines drain was not tried.
+  It needs real links, since a wrong verdict empties a sound machine in the middle of the notice.
 - Only one disk is spared on trial between two commits, so a repair beside two slow disks may still wait for the second.
 - If the slow machine has the only copy of a part, the run waits for it.
 - A node's final results still go through its own disk.

@@ -1,5 +1,7 @@
 //! Slow disks and slow links.
 
+use std::time::Duration;
+
 use ledgerline_coordinator::*;
 use ledgerline_core::NodeId;
 use ledgerline_core::control::{Counters, DiskUse, Order, Report};
@@ -282,4 +284,30 @@ fn disks_of_which_most_are_slow_are_not_spared_and_used_in_turn() {
     use_disks(&mut stage, |node| [(1, 30, true), (0, 30, true), (0, 30, true), (50, 1, false)][usize::from(node)]);
     stage.wait(3);
     assert!(!logged(&stage, "use the disk of"));
+}
+
+/// A stopped run's nodes 1 and 2 are on notice, so their copies go to node 0, whose link is so many times slower than the others.
+/// Says whether they have other backups half way through the notice.
+fn copies_go_round_a_link_that_is_slower_by(times: u64) -> bool {
+    let mut stage = Stage::new(3, 3, |_| {});
+    stage.save(5);
+    (stage.nodes, stage.slow_to_copy) = (Default::default(), true);
+    stage.run = Coordinator::repairing(stage.config.clone(), stage.record.clone().unwrap(), stage.now);
+    stage.connect(6);
+    (1..3).for_each(|id| stage.happen(Event::MachineOnNotice(id, Duration::from_secs(24))));
+    for _ in 0..3 {
+        run_on_links(&mut stage, 0.0, |machine| if machine == 0 { (10, 10) } else { (2, 10 * times) });
+    }
+    stage.view().nodes[1..3].iter().all(|node| node.backups.iter().all(|backup| stage.nodes[backup].machine != 0))
+}
+
+#[test]
+fn a_repairs_copies_go_round_a_slow_link() {
+    assert!(copies_go_round_a_link_that_is_slower_by(10));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_that_races_a_notice_goes_round_a_link_that_is_only_a_few_times_slower() {
+    assert!(copies_go_round_a_link_that_is_slower_by(4), "known issue");
 }
