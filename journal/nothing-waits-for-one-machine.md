@@ -65,6 +65,9 @@ Single runs of the testers' scripts, with a debug build on a loaded machine.
 | The longest gap between saves of a run of one node | 22 s | 5 s |
 | The first save of a flood with snapshots, after its disk turns slow | none in 63 to 100 s | 14 s |
 
+Under a heavier load, 2 of 7 runs of the first case still took all 25 s, though neither lost its save. In the one with a log, the link was found slow only at the third timing, after 9 s. Why the first two missed it was not traced.
+A repair that empties a machine now counts an idle slow link too, and times a doubtful one again at once, moving no node meanwhile. All of 12 further runs took 4 to 5 s.
+
 ## What is left
 
 - A link under five times slower than the others is not found, nor is a link that is slow one way on a machine which sends much the other way. A copy over it still waits, and can lose a race with a notice if its part is large:

@@ -529,7 +529,8 @@ impl Coordinator {
         self.slow_disks.poll(run, &mut self.saves);
         self.slow_disks.end_restores(run, self.search.is_sure());
         self.speeds.poll(run, &self.saves);
-        lags::poll(run, &self.saves, self.speeds.is_timing());
+        let is_timing = self.speeds.is_timing(run);
+        lags::poll(run, &self.saves, is_timing);
         self.pass_on_changes();
         sick::leave(&mut self.run);
     }

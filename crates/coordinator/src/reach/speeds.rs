@@ -80,8 +80,15 @@ impl Speeds {
         }
     }
 
-    pub fn is_timing(&self) -> bool {
-        self.round.is_some()
+    /// Whether a verdict is on its way.
+    pub fn is_timing(&self, run: &Run) -> bool {
+        self.round.is_some() || self.must_settle_doubt(run)
+    }
+
+    /// A repair that races a notice has no time to wait for the next turn, and would meanwhile move nodes behind that link.
+    fn must_settle_doubt(&self, run: &Run) -> bool {
+        let is_early = |since| run.now() < since + run.config.patience * 2;
+        self.has_doubt && run.lags_since().is_some_and(is_early) && is_racing(run)
     }
 
     /// Its counters begin again.
@@ -96,12 +103,18 @@ impl Speeds {
                 && let Some(round) = self.round.take()
             {
                 self.judge(run, round);
+                if is_racing(run) {
+                    run.clock.wake_at(run.now());
+                }
             }
             return;
         }
         // While restores or copies lag, they are timed whenever that has lasted twice as long.
         if let Some(since) = run.lags_since().filter(|_| run.hosts.late.is_empty() && in_use(run).len() > PARTNERS)
-            && self.timed_at.is_none_or(|at| run.clock.due(since + at.saturating_sub(since) * 2))
+            && self.timed_at.is_none_or(|at| {
+                let soon = self.must_settle_doubt(run).then(|| at + run.config.patience / LOOKS);
+                run.clock.due(soon.unwrap_or(since + at.saturating_sub(since) * 2))
+            })
         {
             self.timed_at = Some(run.now());
             return self.begin(run, 0, 0, BTreeMap::new());
@@ -180,7 +193,7 @@ impl Speeds {
         let is_suspect = |&(at, machine): &(usize, &MachineId)| {
             measured.contains(machine)
                 && is_below(machine, 2)
-                && best[machine].used as f64 >= best[machine].most as f64 * FILLED
+                && (is_racing(run) || best[machine].used as f64 >= best[machine].most as f64 * FILLED)
                 && !partners(&machines, at).all(|partner| is_below(&partner, 2))
         };
         let suspects = Vec::from_iter(machines.iter().enumerate().filter(is_suspect).map(|(_, &machine)| machine));
@@ -213,6 +226,11 @@ impl Sample {
         }
         sample
     }
+}
+
+/// Whether it is a repair that empties a machine. Any of its links may be needed next, so one need not be full to count.
+fn is_racing(run: &Run) -> bool {
+    run.repairs && run.hosts.connected().any(|(_, host)| host.draining && !host.nodes.is_empty())
 }
 
 /// The run's machines, zone by zone, so that a link is timed against its neighbours and not across the way between zones.

@@ -287,8 +287,8 @@ fn disks_of_which_most_are_slow_are_not_spared_and_used_in_turn() {
 }
 
 /// A stopped run's nodes 1 and 2 are on notice, so their copies go to node 0, whose link is so many times slower than the others.
-/// Says whether they have other backups half way through the notice.
-fn copies_go_round_a_link_that_is_slower_by(times: u64) -> bool {
+/// It can carry 10 MB/s, of which so many are `used`. Says whether they have other backups half way through the notice.
+fn copies_go_round_a_link_that_is_slower_by(times: u64, used: u64) -> bool {
     let mut stage = Stage::new(3, 3, |_| {});
     stage.save(5);
     (stage.nodes, stage.slow_to_copy) = (Default::default(), true);
@@ -296,18 +296,18 @@ fn copies_go_round_a_link_that_is_slower_by(times: u64) -> bool {
     stage.connect(6);
     (1..3).for_each(|id| stage.happen(Event::MachineOnNotice(id, Duration::from_secs(24))));
     for _ in 0..3 {
-        run_on_links(&mut stage, 0.0, |machine| if machine == 0 { (10, 10) } else { (2, 10 * times) });
+        run_on_links(&mut stage, 0.0, |machine| if machine == 0 { (used, 10) } else { (2, 10 * times) });
     }
     stage.view().nodes[1..3].iter().all(|node| node.backups.iter().all(|backup| stage.nodes[backup].machine != 0))
 }
 
 #[test]
-fn a_repairs_copies_go_round_a_slow_link() {
-    assert!(copies_go_round_a_link_that_is_slower_by(10));
+fn a_repairs_copies_go_round_a_slow_link_even_if_that_is_idle_when_it_is_timed() {
+    assert!([10, 0].into_iter().all(|used| copies_go_round_a_link_that_is_slower_by(10, used)));
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_copy_that_races_a_notice_goes_round_a_link_that_is_only_a_few_times_slower() {
-    assert!(copies_go_round_a_link_that_is_slower_by(4), "known issue");
+    assert!(copies_go_round_a_link_that_is_slower_by(4, 10), "known issue");
 }
