@@ -35,9 +35,12 @@ FLOWS = {
     "concrete": Flow(10, 1.5, 0.015, 6e-4, 600, 2500),
     "chute": Flow(10, 1, 0.015, 5e-3, 600, 900),
 }
-#: The bed in normal depths, by the distance from the middle in half widths.
+#: The bed in normal depths, by the distance from the middle in half widths. Weirs stand on a flat bed.
 SHAPES: dict[str, Callable[[Cells], Cells]] = {
     "walls": lambda aside: 4.0 * (aside > 1),
+    "weirs": lambda aside: 4.0 * (aside > 1),
+    "berms": lambda aside: 0.8 * (aside > 0.5) + 3.2 * (aside > 1),
+    "steep": lambda aside: np.clip((aside - 0.925) / 0.15, 0, 8 / 3),
     "blurred": lambda aside: 3 * np.clip((aside - 0.9) / 0.3, 0, 1),
     "trapezoid": lambda aside: np.clip((aside - 0.6) / 0.4, 0, 4),
     "parabola": lambda aside: np.minimum(aside**2, 4),
@@ -87,7 +90,7 @@ def too_deep(options: argparse.Namespace, shape: str, name: str, degrees: float,
     x, y = place * np.meshgrid(np.arange(cols) + 0.5, np.arange(rows) + 0.5)
     start = flow.width_m * (1.2 + 1.2j) + 0.13j * cell_m * (degrees > 0) - complex(min(middle.real), min(middle.imag))
     at = course.place(x + 1j * y - start)
-    bank = flow.depth_m * SHAPES[shape](2 * abs(at.imag) / flow.width_m)
+    bank = flow.depth_m * SHAPES[shape](2 * abs(at.imag) / flow.width_m) * (shape != "weirs")
     bed = 20 - flow.slope * at.real + bank + options.noise_m * np.random.default_rng(0).normal(size=bank.shape)
     is_in = (at.real > 0) & (at.real < flow.length_m) & (abs(at.imag) < 0.8 * flow.width_m)
 
@@ -100,8 +103,11 @@ def too_deep(options: argparse.Namespace, shape: str, name: str, degrees: float,
             out.write(np.where(is_in, bed, -9999).astype(np.float32), 1)
         terrain = f"{{ file = 'bed.tif', cell_m = {cell_m}, subgrid = true }}" if side > 1 else "'bed.tif'"
         scenario = f"terrain = {terrain}\nedges = 'closed'\nmanning = {flow.manning}\nduration_s = {flow.duration_s}\n"
-        scenario += f"[[inflow]]\nline = {line(1.5 * cell_m, 0.5)}\nm3_s = {m3_s}\n"
+        scenario += f"[[inflow]]\nline = {line(1.5 * cell_m, 0.4 if shape == 'weirs' else 0.5)}\nm3_s = {m3_s}\n"
         scenario += f"[[boundary]]\nline = {line(flow.length_m, 0.8)}\nkind = 'free'\nslope = {flow.slope}\n"
+        for side_m in (-flow.width_m / 2, flow.width_m / 2) * (shape == "weirs"):
+            wall = start + course.point(np.linspace(-cell_m, flow.length_m + cell_m, 99 if bend else 2) + 1j * side_m)
+            scenario += f"[[weir]]\nline = {np.c_[wall.real, wall.imag].tolist()}\ncrest_m = 30\n"
         Path(folder, "channel.toml").write_text(scenario, encoding="utf-8")
         words = ["run", "--sequential", "--out", "out", "flood", "channel.toml"]
         subprocess.run([options.command.resolve(), *words], cwd=folder, capture_output=True, check=True)
