@@ -39,6 +39,7 @@ mod solve;
 mod state;
 mod stock;
 mod subgrid;
+mod supplies;
 mod survey;
 mod tally;
 mod tree;

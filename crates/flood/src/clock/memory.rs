@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Batch;
+use super::breaks::Breaks;
 use super::calm::Calm;
 use super::outlook::{Outlook, Sight, Storm};
 
@@ -22,6 +23,7 @@ pub struct Memory {
     /// The least signal to which deep water may be [slowed](crate::slowed). It never falls: a seiche's surface is flat just when
     /// its current is fastest, and inertia that was added then would pump it like a swing.
     pub(super) slowest_m_s: f64,
+    pub(super) breaks: Breaks,
 }
 
 impl Memory {
@@ -29,9 +31,24 @@ impl Memory {
     pub(super) fn learn(&mut self, cell_m: f64) {
         if let Some(sight) = self.unseen.take() {
             let (steps, before_m_s) = (sight.steps, self.outlook.lately_m_s());
-            self.outlook.learn(sight, cell_m);
+            self.outlook.learn(sight, cell_m, !self.breaks.are_too_many());
+            self.breaks.pay(steps);
             self.calm.learn(steps, self.outlook.lately_m_s() / before_m_s);
         }
+    }
+}
+
+/// A [`Memory`] as scheme 10 kept it.
+#[derive(Deserialize)]
+pub struct MemoryOfScheme10 {
+    older: MemoryOfScheme9,
+    calm: Calm,
+    slowest_m_s: f64,
+}
+
+impl From<MemoryOfScheme10> for Memory {
+    fn from(MemoryOfScheme10 { older, calm, slowest_m_s }: MemoryOfScheme10) -> Self {
+        Self { calm, slowest_m_s, ..older.into() }
     }
 }
 

@@ -154,13 +154,13 @@ impl Outlook {
         if is_true { model.settings.alpha / RINGING_COURANT * wave_m_s } else { 0.0 }
     }
 
-    /// Takes in the next batch.
-    pub fn learn(&mut self, sight: Sight, cell_m: f64) {
+    /// Takes in the next batch. Earlier signals count for less from now on, if they `may_fade`.
+    pub fn learn(&mut self, sight: Sight, cell_m: f64, may_fade: bool) {
         let [fading, slowing] = FADING.map(|share| libm::pow(share, sight.steps as f64 / STEPS_A_FADING));
         let least_s = LEAST_CELLS_CROSSED * cell_m / self.lately_m_s();
         let lasted_s = (sight.during_s.end - sight.during_s.start).max(least_s);
         self.growth_m_s2 = ((sight.signal_m_s - self.seen.signal_m_s) / lasted_s).max(slowing * self.growth_m_s2);
-        self.remembered_m_s = sight.signal_m_s.max(fading * self.remembered_m_s);
+        self.remembered_m_s = sight.signal_m_s.max(if may_fade { fading } else { 1.0 } * self.remembered_m_s);
         if sight.signal_m_s > NEW_HIGH * self.high_m_s {
             (self.high_m_s, self.high_s) = (sight.signal_m_s, sight.during_s.end);
         }

@@ -13,7 +13,7 @@ use super::pumps::{self, KeptPumps};
 use super::regraded::Regraded;
 use super::sewer::{self, KeptSewer};
 use super::{ACCOUNTS, Account, MOMENTS, SUMMARY, Summary, WATER, forcing, maxima, record_map, recut};
-use crate::clock::{Memory, MemoryOfScheme2, MemoryOfScheme9};
+use crate::clock::{Memory, MemoryOfScheme2, MemoryOfScheme9, MemoryOfScheme10};
 use crate::kernel::DEPTH;
 use crate::kernel::records::{Line, Lines};
 use crate::subgrid::deepest;
@@ -76,7 +76,8 @@ impl Resumed {
         let (scheme, bytes) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| damaged(SUMMARY))?;
         let summary = match scheme {
             // The earlier schemes' water and records are kept as this one keeps them.
-            10..=SCHEME => postcard::from_bytes(bytes),
+            11..=SCHEME => postcard::from_bytes(bytes),
+            10 => postcard::from_bytes::<Summary<MemoryOfScheme10>>(bytes).map(Summary::renewed),
             3..10 => postcard::from_bytes::<Summary<MemoryOfScheme9>>(bytes).map(Summary::renewed),
             2 => postcard::from_bytes::<Summary<MemoryOfScheme2>>(bytes).map(Summary::renewed),
             _ => {

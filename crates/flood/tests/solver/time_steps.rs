@@ -110,6 +110,16 @@ fn a_cliff_that_a_river_reaches_unforeseen_costs_a_bounded_share_at_any_time() {
 }
 
 #[test]
+fn surprises_that_keep_coming_cost_a_seventh_in_all() {
+    for every_s in [150, 300, 600] {
+        let surges = (0..6000).step_by(every_s).map(f64::from);
+        let surges = surges.flat_map(|at_s| [(at_s, 0.0), (at_s, 60.0), (at_s + 30.0, 60.0), (at_s + 30.0, 0.0)]);
+        let run = Run::of(&cliff(400.0, 200.0, 6000.0, &Vec::from_iter(surges)));
+        assert!(0.0 < share_redone(&run) && share_redone(&run) < 1.0 / 7.0, "{} at {every_s} s", share_redone(&run));
+    }
+}
+
+#[test]
 fn going_back_to_a_copy_gives_the_bits_of_going_back_to_the_start() {
     let [copied, anew] = [500.0, 12_000.0].map(|duration_s| {
         let mut scenario = cliff(1500.0, 60.0, duration_s, &[(0.0, 60.0)]);
